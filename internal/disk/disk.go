@@ -12,6 +12,8 @@ import (
 // A file's contents are durable after its Sync, and its name after SyncDir.
 type FS interface {
 	ReadFile(name string) ([]byte, error)
+	// Exposed reports whether users other than its owner may read or write a file.
+	Exposed(name string) bool
 	// Create makes a file that only its owner can read, or empties the one that is there.
 	Create(name string) (File, error)
 	// Append opens an existing file for writing at its end.

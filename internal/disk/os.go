@@ -41,6 +41,14 @@ func (d folder) path(name string) string { return filepath.Join(string(d), name)
 
 func (d folder) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.path(name)) }
 
+func (d folder) Exposed(name string) bool { return Exposed(d.path(name)) }
+
+// Exposed reports whether users other than its owner may read or write the regular file at a path.
+func Exposed(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && info.Mode()&0o066 != 0
+}
+
 func (d folder) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
 
 func (d folder) Append(name string) (File, error) { return d.open(name, os.O_APPEND) }

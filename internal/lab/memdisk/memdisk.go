@@ -165,6 +165,9 @@ func (d *Disk) ReadFile(name string) (data []byte, err error) {
 	return data, err
 }
 
+// Exposed implements disk.FS.
+func (*Disk) Exposed(string) bool { return false }
+
 // Create implements disk.FS.
 func (d *Disk) Create(name string) (f disk.File, err error) {
 	err = d.do(Op{Kind: Create, Name: name}, func(refusal error) error {
