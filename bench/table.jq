@@ -42,3 +42,8 @@ def proposals:
   (map(.eligible_proposals) | add) as $owed | (map(.proposal_waits_ms) | add | sort) as $waits
   | def rank($percent): $waits[($owed * $percent / 100 | ceil) - 1] | if . then "\(.) ms" else "missed" end;
   "\($waits | length) of \($owed) eligible proposals landed, p50 \(rank(50)), p99 \(rank(99)), max \(rank(100))";
+
+# The figures of a run without faults that lasted so many seconds, with the simulated chain's load, as CSV.
+def size($seconds):
+  [(figures | del(.[3])) + [1000 * .chain_cpu_s / .duties, .chain_cpu_s / $seconds, .setup_s], [2, 0, 0, 2, 2, 0, 3, 2, 2, 0]]
+  | transpose | map(.[1] as $places | .[0] | fixed($places) | tostring) | join(",");

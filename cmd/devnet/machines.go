@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
@@ -41,6 +42,24 @@ func prepareCommand() *cobra.Command {
 	return cmd
 }
 
+func depotCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "depot DIR --listen HOST:PORT",
+		Short: "Several machines, in place of copying: hand each host its part of DIR, and take in its record",
+		Args:  cobra.ExactArgs(1),
+	}
+	address := cmd.Flags().String("listen", "", "such as :8999. Whoever can reach it gets the run's keys")
+	require(cmd, "listen")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		listener, err := net.Listen("tcp", *address)
+		if err != nil {
+			return err
+		}
+		return devnet.Depot(cmd.Context(), args[0], listener, cmd.OutOrStdout())
+	}
+	return cmd
+}
+
 func chainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "chain DIR",
@@ -64,6 +83,7 @@ func hostCommand() *cobra.Command {
 	operators := cmd.Flags().String("operators", "", "the operators to run, such as 1-75")
 	cmd.Flags().StringVar(&cfg.Data, "data", "", "the folder to run the operators from")
 	cmd.Flags().StringVar(&cfg.Record, "record", "", "the folder for this host's part of the record, which a power cut must not harm")
+	cmd.Flags().StringVar(&cfg.Depot, "depot", "", "HOST:PORT of a depot: fetch DIR from it if there is none, and send it the record")
 	cmd.Flags().DurationVar(&cfg.Patience, "patience", 10*time.Minute, "how long to wait for the other machines")
 	require(cmd, "operators", "data", "record")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

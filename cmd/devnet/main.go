@@ -58,7 +58,7 @@ func newCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(runCommand(), auditCommand(), soakCommand(), prepareCommand(), chainCommand(), hostCommand(), gatherCommand(), operatorCommand())
+	root.AddCommand(runCommand(), auditCommand(), soakCommand(), prepareCommand(), depotCommand(), chainCommand(), hostCommand(), gatherCommand(), operatorCommand())
 	return root
 }
 

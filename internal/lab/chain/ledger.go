@@ -44,14 +44,12 @@ type ledger struct {
 	finish func() error // judges what is left and completes the files, once
 }
 
-// openLedger writes cluster.json and starts the chain's other files of the record.
+// openLedger starts the chain's files of the record, all but cluster.json.
 func openLedger(cfg Config, world *World, chain *duty.Chain) (*ledger, error) {
 	l := &ledger{world: world, keys: cfg.Cluster, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
 	l.finish = sync.OnceValue(l.complete)
-	err := record.ClusterFile.Save(cfg.Dir, describe(cfg, world.first, chain))
-	if err == nil {
-		l.slots, err = record.Slots.CreateUnbuffered(cfg.Dir)
-	}
+	var err error
+	l.slots, err = record.Slots.CreateUnbuffered(cfg.Dir)
 	if err == nil {
 		l.duties, err = record.Duties.CreateUnbuffered(cfg.Dir)
 	}
@@ -61,17 +59,17 @@ func openLedger(cfg Config, world *World, chain *duty.Chain) (*ledger, error) {
 	return l, err
 }
 
-func describe(cfg Config, first duty.Slot, chain *duty.Chain) record.Cluster {
+// describe returns all of cluster.json but the genesis.
+func describe(cfg Config, first duty.Slot) record.Cluster {
 	c := record.Cluster{
-		GenesisMS:             chain.Genesis.UnixMilli(),
 		FirstSlot:             first,
 		Slots:                 cfg.Plan.Slots,
 		SlotMS:                cfg.Plan.SlotMS,
 		SlotsPerEpoch:         cfg.Plan.SlotsPerEpoch,
 		DeadlineMS:            cfg.Plan.DeadlineMS,
 		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
-		ForkVersion:           chain.ForkVersion,
-		GenesisValidatorsRoot: chain.GenesisValidatorsRoot,
+		ForkVersion:           cfg.Cluster.Network.ForkVersion,
+		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
 	}
 	for _, v := range cfg.Cluster.Validators() {
 		operators := make([]uint32, len(v.Operators))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -31,6 +32,7 @@ type server struct {
 	Config
 	world *World
 	baits atomic.Int64
+	draft record.ClusterDraft // until the start
 
 	starting sync.Mutex
 	started  chan struct{} // closed once the fields below are set
@@ -48,6 +50,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		}
 	}
 	s := &server{Config: cfg, world: NewWorld(cfg.Plan), started: make(chan struct{})}
+	var err error
+	if s.draft, err = record.DraftCluster(describe(cfg, s.world.first)); err != nil {
+		return err
+	}
 	mux := http.NewServeMux()
 	s.routeControl(mux)
 	s.routeBeaconAPI(mux)
@@ -60,7 +66,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		<-ctx.Done()
 		_ = web.Close()
 	})
-	err := web.Serve(listener)
+	err = web.Serve(listener)
 	cancel()
 	workers.Wait()
 	if errors.Is(err, http.ErrServerClosed) {
@@ -141,11 +147,14 @@ func (s *server) begin(at time.Time) error {
 	genesis := at.Add(s.world.Start(0) + time.Second - 1).Truncate(time.Second)
 	start := genesis.Add(-s.world.Start(0))
 	chain := s.world.Chain(start, s.Cluster.Network)
+	if err := s.draft.Save(s.Dir, chain.Genesis); err != nil {
+		return err
+	}
 	ledger, err := openLedger(s.Config, s.world, chain)
 	if err != nil {
 		return err
 	}
-	s.start, s.chain, s.ledger = start, chain, ledger
+	s.start, s.chain, s.ledger, s.draft = start, chain, ledger, nil
 	close(s.started)
 	return nil
 }

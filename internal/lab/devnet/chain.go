@@ -26,6 +26,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// leastLead lets operators learn genesis, fetch duties and catch up with their peers before slot 0.
 	leastLead = 3 * time.Second
+	// leadOfValidator is added to that, since the lists of duties and the peers' answers grow with the network.
+	leadOfValidator = 40 * time.Microsecond
 	// linger keeps the chain up while the operators stop.
 	linger = 300 * time.Millisecond
 )
@@ -80,7 +82,8 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 // conduct takes the chain from genesis to its end.
 func conduct(ctx context.Context, s *setup, client *chain.Client, out io.Writer) (result chainResult, err error) {
 	ready := time.Now()
-	zero, err := client.Start(ctx, ready.Add(max(leastLead, millis(s.Plan.SlotMS))))
+	lead := max(leastLead, millis(s.Plan.SlotMS)) + time.Duration(s.Plan.Validators)*leadOfValidator
+	zero, err := client.Start(ctx, ready.Add(lead))
 	if err != nil {
 		return result, err
 	}

@@ -1,16 +1,15 @@
 package devnet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
@@ -78,12 +77,15 @@ func (m *member) lookAtStore() error {
 		return err
 	}
 	look := record.Store{AtMS: time.Now().UnixMilli(), Operator: m.id, Floors: []record.Floor{}}
-	for key, floor := range floors {
-		if index, ours := m.host.indices()[key]; ours {
-			look.Floors = append(look.Floors, record.Floor{Validator: index, Source: floor.Source, Target: floor.Target, Slot: floor.Slot})
+	seats, err := cluster.Load(filepath.Join(record.OperatorDir(m.host.Dir, m.id), operator.ClusterFile))
+	if err != nil {
+		return err
+	}
+	for _, v := range seats.Validators() {
+		if floor, held := floors[v.PublicKey]; held {
+			look.Floors = append(look.Floors, record.Floor{Validator: v.Index, Source: floor.Source, Target: floor.Target, Slot: floor.Slot})
 		}
 	}
-	slices.SortFunc(look.Floors, func(a, b record.Floor) int { return cmp.Compare(a.Validator, b.Validator) })
 	return m.host.journal.write(entry{Store: &look})
 }
 

@@ -14,9 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -35,6 +33,7 @@ type HostConfig struct {
 	Operators Range
 	Data      string        // for the operators' folders: what a power cut may harm
 	Record    string        // for the host's part of the record: what it must not
+	Depot     string        // host:port, if a depot has the prepared folder and wants the record
 	Patience  time.Duration // how long to wait for slot 0 with nothing moving
 	Programs  Programs
 	Out       io.Writer
@@ -46,6 +45,9 @@ type Programs struct{ Devnet, Splitkey string }
 // Host runs a range of operators and their faults until the last slot is over. If it finds that
 // it was cut off in the middle of this run, it records a power cut and carries on.
 func Host(ctx context.Context, cfg HostConfig) error {
+	if err := cfg.fetch(ctx); err != nil {
+		return err
+	}
 	s, err := loadSetup(cfg.Dir)
 	if err != nil {
 		return err
@@ -61,7 +63,10 @@ func Host(ctx context.Context, cfg HostConfig) error {
 		return err
 	}
 	defer group.Close()
-	return runHost(ctx, cfg, s, group)
+	if err := runHost(ctx, cfg, s, group); err != nil {
+		return err
+	}
+	return cfg.handIn(ctx, s)
 }
 
 // install checks the machine and copies the operators' folders to the data folder, once.
@@ -104,7 +109,6 @@ type host struct {
 	journal  *journal
 	past     *history // of this run, before a power cut
 	members  map[uint32]*member
-	indices  func() map[bls.PublicKey]duty.ValidatorIndex
 	zero     time.Time // when measured slot 0 begins; set before the timetable runs
 	chores   queue     // measuring
 	pinning  queue
@@ -174,13 +178,6 @@ func (h *host) open() error {
 	for id, threads := range loadOf(h.setup.Plan).threads(h.Operators, runtime.NumCPU()) {
 		h.members[id] = &member{host: h, id: id, threads: threads, before: before[id], kills: 1, twins: map[int]*life{}}
 	}
-	h.indices = sync.OnceValue(func() map[bls.PublicKey]duty.ValidatorIndex {
-		indices := make(map[bls.PublicKey]duty.ValidatorIndex, len(h.setup.Validators))
-		for i, key := range h.setup.Validators {
-			indices[key] = duty.ValidatorIndex(i)
-		}
-		return indices
-	})
 	return errors.Join(os.MkdirAll(h.path(logsDir), 0o755), os.MkdirAll(h.path(scratchDir), 0o700))
 }
 

@@ -105,9 +105,6 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		return err
 	}
 	s := setup{ID: network.GenesisValidatorsRoot, Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
-	for _, v := range keys.Cluster.Validators() {
-		s.Validators = append(s.Validators, v.PublicKey)
-	}
 	err = inParallel(ctx, everyone(plan), func(id uint32) error { return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys) })
 	if err != nil {
 		return err

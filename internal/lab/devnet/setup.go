@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -27,12 +26,11 @@ const (
 
 // setup is what the parts of one run agree on.
 type setup struct {
-	ID         duty.Root       `json:"id"` // the network's genesis validators root
-	Plan       *scenario.Plan  `json:"plan"`
-	Chain      string          `json:"chain"` // host:port
-	NoPartials bool            `json:"no_partials"`
-	Validators []bls.PublicKey `json:"validators"` // by index
-	BeganMS    int64           `json:"began_ms"`   // when the preparation did
+	ID         duty.Root      `json:"id"` // the network's genesis validators root
+	Plan       *scenario.Plan `json:"plan"`
+	Chain      string         `json:"chain"` // host:port
+	NoPartials bool           `json:"no_partials"`
+	BeganMS    int64          `json:"began_ms"` // when the preparation did
 }
 
 func loadSetup(dir string) (*setup, error) {

@@ -4,7 +4,12 @@
 package record
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,6 +50,24 @@ type Cluster struct {
 	ForkVersion           duty.Version `json:"fork_version"`
 	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
 	Validators            []Validator  `json:"validators"`
+}
+
+// ClusterDraft is a ClusterFile that lacks only its genesis. A large one takes longer to encode than there is from the
+// choice of a genesis to slot 0.
+type ClusterDraft []byte
+
+const clusterOpening = `{"genesis_ms":%d`
+
+// DraftCluster encodes all of c but its genesis.
+func DraftCluster(c Cluster) (ClusterDraft, error) {
+	text, err := json.Marshal(c)
+	return bytes.TrimPrefix(text, fmt.Appendf(nil, clusterOpening, c.GenesisMS)), err
+}
+
+// Save writes the ClusterFile into a record's folder.
+func (d ClusterDraft) Save(dir string, genesis time.Time) error {
+	text := slices.Concat(fmt.Appendf(nil, clusterOpening, genesis.UnixMilli()), d, []byte("\n"))
+	return os.WriteFile(filepath.Join(dir, string(ClusterFile)), text, 0o644)
 }
 
 // Chain returns the run's clock and signing domains.
