@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -15,16 +14,18 @@ import (
 var ErrNoGenesis = errors.New("beacon node: genesis is not known yet")
 
 type genesis struct {
-	Time           uint32    `json:"genesis_time,string"`
-	ValidatorsRoot duty.Root `json:"genesis_validators_root"`
+	Time           uint32       `json:"genesis_time,string"`
+	ValidatorsRoot duty.Root    `json:"genesis_validators_root"`
+	ForkVersion    duty.Version `json:"genesis_fork_version"`
 }
 
 // spec holds what we use of the node's configuration. The narrow types keep arithmetic on time from overflowing.
 type spec struct {
-	SlotMS        uint32        `json:"SLOT_DURATION_MS,string"`
-	SlotSeconds   uint16        `json:"SECONDS_PER_SLOT,string"`
-	SlotsPerEpoch uint16        `json:"SLOTS_PER_EPOCH,string"`
-	FuluVersion   *duty.Version `json:"FULU_FORK_VERSION"`
+	SlotMS         uint32        `json:"SLOT_DURATION_MS,string"`
+	SlotSeconds    uint16        `json:"SECONDS_PER_SLOT,string"`
+	SlotsPerEpoch  uint16        `json:"SLOTS_PER_EPOCH,string"`
+	CapellaVersion duty.Version  `json:"CAPELLA_FORK_VERSION"`
+	FuluVersion    *duty.Version `json:"FULU_FORK_VERSION"`
 }
 
 type fork struct {
@@ -37,7 +38,7 @@ type syncing struct {
 	Distance duty.Slot `json:"sync_distance,string"`
 }
 
-// Chain returns the node's network, with Deadline left zero. It refuses one that is not at the Fulu fork.
+// Chain returns the node's network, with Deadline left zero.
 func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
 	g, err := get[genesis](ctx, c, request{path: "/eth/v1/beacon/genesis"})
 	if refusedWith(err, http.StatusNotFound) {
@@ -53,33 +54,30 @@ func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	slot, err := c.CurrentSlot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return newChain(g, s, forks, slot)
+	return newChain(g, s, forks)
 }
 
-func newChain(g genesis, s spec, forks []fork, current duty.Slot) (*duty.Chain, error) {
+func newChain(g genesis, s spec, forks []fork) (*duty.Chain, error) {
 	chain := &duty.Chain{
 		Genesis:               time.Unix(int64(g.Time), 0),
 		SlotLength:            cmp.Or(time.Duration(s.SlotMS)*time.Millisecond, time.Duration(s.SlotSeconds)*time.Second),
 		SlotsPerEpoch:         uint64(s.SlotsPerEpoch),
 		GenesisValidatorsRoot: g.ValidatorsRoot,
+		GenesisForkVersion:    g.ForkVersion,
+		CapellaVersion:        s.CapellaVersion,
 	}
 	if g.Time == 0 || chain.SlotLength == 0 || chain.SlotsPerEpoch == 0 {
 		return nil, errors.New("beacon node: it gives no genesis time, slot length or epoch length")
 	}
-	var active fork
+	schedule := []duty.Fork{{Version: g.ForkVersion}}
 	for _, f := range forks {
-		if f.Epoch <= chain.EpochOf(current) && f.Epoch >= active.Epoch {
-			active = f
+		known := duty.Fork{Version: f.Version, Epoch: f.Epoch}
+		if s.FuluVersion != nil && f.Version == *s.FuluVersion {
+			known.Name = duty.Fulu
 		}
+		schedule = append(schedule, known)
 	}
-	if s.FuluVersion == nil || active.Version != *s.FuluVersion {
-		return nil, fmt.Errorf("beacon node: its chain is at fork %v, and this version of splitkey signs only for Fulu", active.Version)
-	}
-	chain.ForkVersion = active.Version
+	chain.SetForks(schedule)
 	return chain, nil
 }
 

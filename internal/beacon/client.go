@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,9 @@ var errSilent = errors.New("no answer in time")
 type Client struct {
 	base string
 	http *http.Client
+
+	validators atomic.Pointer[validatorSet]
+	changed    chan struct{} // tells Follow of new validators
 }
 
 // New returns a client of the node at an http or https URL. It sends nothing yet.
@@ -41,8 +45,9 @@ func New(address string) (*Client, error) {
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
 		return nil, errors.New("the beacon node's address must be a URL such as http://localhost:5052")
 	}
-	return &Client{
-		base: strings.TrimRight(address, "/"),
+	c := &Client{
+		changed: make(chan struct{}, 1),
+		base:    strings.TrimRight(address, "/"),
 		http: &http.Client{
 			Transport: &http.Transport{
 				MaxIdleConnsPerHost:    4,
@@ -52,7 +57,9 @@ func New(address string) (*Client, error) {
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-	}, nil
+	}
+	c.validators.Store(newValidatorSet(nil))
+	return c, nil
 }
 
 // request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.

@@ -33,12 +33,12 @@ func TestOnlyFulu(t *testing.T) {
 	s := spec{SlotSeconds: 12, SlotsPerEpoch: 32, FuluVersion: &fulu}
 	forks := []fork{{electra, 0}, {fulu, 10}, {next, 20}}
 	for slot, want := range map[duty.Slot]bool{319: false, 320: true, 639: true, 640: false} {
-		if _, err := newChain(genesis{Time: 1}, s, forks, slot); (err == nil) != want {
+		if err := ok(newChain(genesis{Time: 1}, s, forks)).CheckFork(duty.Epoch(slot / 32)); (err == nil) != want {
 			t.Errorf("slot %d: %v", slot, err)
 		}
 	}
 	s.SlotSeconds = 0
-	if _, err := newChain(genesis{Time: 1}, s, forks, 320); err == nil {
+	if _, err := newChain(genesis{Time: 1}, s, forks); err == nil {
 		t.Error("took slots of no length")
 	}
 }
@@ -58,7 +58,7 @@ func TestBadAttestationData(t *testing.T) {
 	}
 }
 
-var testValidators = map[duty.ValidatorIndex]bls.PublicKey{1: {1}}
+var testValidators = []Validator{{Index: 1, PublicKey: bls.PublicKey{1}}}
 
 func dutyJSON(key byte, validator, slot uint64) string {
 	return fmt.Sprintf(`{"pubkey":"%v","validator_index":"%d","slot":"%d"}`, bls.PublicKey{key}, validator, slot)
@@ -66,7 +66,7 @@ func dutyJSON(key byte, validator, slot uint64) string {
 
 func TestDutiesAreChecked(t *testing.T) {
 	const refused = -1
-	source := newDutySource(nil, &duty.Chain{SlotsPerEpoch: 4}, testValidators)
+	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4}, newValidatorSet(testValidators)}
 	for name, test := range map[string]struct {
 		kind duty.Kind
 		data []string
@@ -109,7 +109,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{"data":[` + dutyJSON(1, 1, 5) + `]}`))
 	f.Add([]byte(`{"data":{"block":{"slot":"1","body":null},"kzg_proofs":[],"blobs":[]}}`))
 	f.Add([]byte(`{"data":{"SLOT_DURATION_MS":"1","SLOTS_PER_EPOCH":"1","FULU_FORK_VERSION":"0x00000000"}}`))
-	source := newDutySource(nil, &duty.Chain{SlotsPerEpoch: 4}, testValidators)
+	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4}, newValidatorSet(testValidators)}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = readHeads(bytes.NewReader(body), func(head) {})
 		_, _ = parseData[duty.Attestation](body)
@@ -117,7 +117,7 @@ func FuzzAnswers(f *testing.F) {
 			_, _ = parseBlock(body, http.Header{versionHeader: {forkName}, "Content-Type": {content}})
 		}
 		s, _ := parseData[spec](body)
-		if chain, err := newChain(genesis{Time: 1}, s, nil, 0); err == nil && chain.SlotLength <= 0 {
+		if chain, err := newChain(genesis{Time: 1}, s, nil); err == nil && chain.SlotLength <= 0 {
 			t.Errorf("took %+v", chain)
 		}
 		list, _ := source.parse(topic{duty.KindAttestation, 1}, body)

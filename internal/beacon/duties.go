@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
@@ -30,24 +28,12 @@ type roster struct {
 
 // dutySource fetches the duties of one set of validators.
 type dutySource struct {
-	client     *Client
-	chain      *duty.Chain
-	validators map[duty.ValidatorIndex]bls.PublicKey
-	indices    []byte // the body of a request for attester duties
+	client *Client
+	chain  *duty.Chain
+	*validatorSet
 }
 
-func newDutySource(c *Client, chain *duty.Chain, validators map[duty.ValidatorIndex]bls.PublicKey) *dutySource {
-	indices := []byte{'['}
-	for i, index := range slices.Sorted(maps.Keys(validators)) {
-		if i > 0 {
-			indices = append(indices, ',')
-		}
-		indices = fmt.Appendf(indices, `"%d"`, index)
-	}
-	return &dutySource{c, chain, validators, append(indices, ']')}
-}
-
-func (s *dutySource) fetch(ctx context.Context, t topic, patience time.Duration) (roster, error) {
+func (s dutySource) fetch(ctx context.Context, t topic, patience time.Duration) (roster, error) {
 	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/proposer/%d", t.epoch), patience: patience}
 	if t.kind == duty.KindAttestation {
 		r.path = fmt.Sprintf("/eth/v1/validator/duties/attester/%d", t.epoch)
@@ -67,7 +53,7 @@ func (s *dutySource) fetch(ctx context.Context, t topic, patience time.Duration)
 
 // parse returns our validators' duties, each once. A validator may have several: a reorg can ask it twice,
 // and only the signer knows whether that is safe.
-func (s *dutySource) parse(t topic, body []byte) (roster, error) {
+func (s dutySource) parse(t topic, body []byte) (roster, error) {
 	var answer struct {
 		DependentRoot duty.Root `json:"dependent_root"`
 		Data          []struct {
@@ -86,15 +72,15 @@ func (s *dutySource) parse(t topic, body []byte) (roster, error) {
 	list := roster{dependentRoot: answer.DependentRoot}
 	seen := map[duty.Duty]bool{}
 	for _, d := range answer.Data {
-		key, ours := s.validators[d.Validator]
+		v, ours := s.validators[d.Validator]
 		owed := duty.Duty{Kind: t.kind, Slot: d.Slot, Validator: d.Validator}
 		switch {
 		case s.chain.EpochOf(d.Slot) != t.epoch:
 			return roster{}, fmt.Errorf("slot %d is not in epoch %d", d.Slot, t.epoch)
 		case !ours && t.kind == duty.KindAttestation:
 			return roster{}, fmt.Errorf("validator %d was not asked for", d.Validator)
-		case ours && key != d.PublicKey:
-			return roster{}, fmt.Errorf("validator %d has key %v, but %v in the cluster file: check both for the right network", d.Validator, d.PublicKey, key)
+		case ours && v.PublicKey != d.PublicKey:
+			return roster{}, fmt.Errorf("validator %d has key %v, but %v in the cluster file: check both for the right network", d.Validator, d.PublicKey, v.PublicKey)
 		case ours && !seen[owed]:
 			seen[owed] = true
 			owed.CommitteeIndex = d.Committee

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
@@ -19,12 +18,11 @@ type Listener interface {
 	Trouble(error)
 }
 
-// Follow reports heads, and the validators' duties in this epoch and the next, until ctx ends.
+// Follow reports heads, and the duties of SetValidators' validators in this epoch and the next, until ctx ends.
 // While nothing goes wrong it makes two requests an epoch.
-func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.Time,
-	validators map[duty.ValidatorIndex]bls.PublicKey, l Listener) {
+func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.Time, l Listener) {
 	f := &follower{
-		dutySource: newDutySource(c, chain, validators),
+		dutySource: dutySource{c, chain, c.validators.Load()},
 		now:        now,
 		listener:   l,
 		// Together under a slot, so that a node that hung is asked again within a slot of its return.
@@ -44,6 +42,13 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			return
 		case handle := <-f.inbox:
 			handle()
+		case <-c.changed:
+			set := c.validators.Load()
+			if set == f.validatorSet {
+				continue
+			}
+			f.validatorSet = set
+			clear(f.watches) // the listener keeps its lists until the new ones come
 		case <-alarm.C:
 		}
 		alarm.Reset(f.refresh(ctx))
@@ -52,7 +57,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 
 // follower's state belongs to Follow's loop. Workers do all that can be slow, and post their results to it.
 type follower struct {
-	*dutySource
+	dutySource
 	now      func() time.Time
 	listener Listener
 	patience time.Duration // with a request that gets no answer
@@ -197,8 +202,9 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 
 func (f *follower) begin(ctx context.Context, t topic, w *watch) {
 	w.fetching, w.overtaken = true, nil
+	source := f.dutySource
 	f.workers.Go(func() {
-		list, err := f.fetch(ctx, t, f.patience)
+		list, err := source.fetch(ctx, t, f.patience)
 		if ctx.Err() == nil {
 			f.post(ctx, func() { f.onFetched(t, w, list, err) })
 		}

@@ -42,7 +42,8 @@ func follow(t *testing.T, test func(*rig)) {
 		r := &rig{t: t, chain: chain, held: map[topic][]duty.Duty{}, hung: func(string) bool { return false }}
 		c := ok(New("http://node"))
 		c.http.Transport = r
-		go c.Follow(t.Context(), chain, r.now, testValidators, r)
+		c.SetValidators(testValidators)
+		go c.Follow(t.Context(), chain, r.now, r)
 		test(r)
 	})
 }

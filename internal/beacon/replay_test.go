@@ -90,7 +90,7 @@ func TestPrysmChain(t *testing.T) {
 		exchange{Method: "GET", URI: "/eth/v1/config/spec", Resp: captured(t, "spec.json")})
 	chain := ok(c.Chain(t.Context()))
 	if chain.Genesis.Unix() != 1799050904 || chain.SlotLength != 2*time.Second || chain.SlotsPerEpoch != 32 ||
-		chain.ForkVersion.String() != "0x20000095" || !strings.HasPrefix(chain.GenesisValidatorsRoot.String(), "0x83431ec7") {
+		chain.ForkAt(0).Version.String() != "0x20000095" || !strings.HasPrefix(chain.GenesisValidatorsRoot.String(), "0x83431ec7") {
 		t.Errorf("got %+v", chain)
 	}
 	if slot := ok(c.CurrentSlot(t.Context())); slot != 20 {
@@ -130,14 +130,14 @@ func TestPrysmDuties(t *testing.T) {
 	proposers := capturedExchange(t, "GET_eth_v1_validator_duties_proposer")
 	c := replay(t, attesters, proposers)
 	fetch := func(e exchange, kind duty.Kind) roster {
-		keys := map[duty.ValidatorIndex]bls.PublicKey{}
+		var keys []Validator
 		for _, d := range ok(parseData[[]struct {
 			Key   bls.PublicKey       `json:"pubkey"`
 			Index duty.ValidatorIndex `json:"validator_index,string"`
 		}](e.Resp)) {
-			keys[d.Index] = d.Key
+			keys = append(keys, Validator{Index: d.Index, PublicKey: d.Key})
 		}
-		return ok(newDutySource(c, &duty.Chain{SlotsPerEpoch: 32}, keys).fetch(t.Context(), topic{kind, 0}, 0))
+		return ok(dutySource{c, &duty.Chain{SlotsPerEpoch: 32}, newValidatorSet(keys)}.fetch(t.Context(), topic{kind, 0}, 0))
 	}
 	list := fetch(attesters, duty.KindAttestation)
 	if len(list.duties) != 4 || list.duties[2] != (duty.Duty{Kind: duty.KindAttestation, Slot: 21, Validator: 58}) ||

@@ -21,7 +21,7 @@ type OperatorID uint32
 // Network names the chain that the validators are on.
 type Network struct {
 	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
-	ForkVersion           duty.Version `json:"fork_version"`
+	GenesisForkVersion    duty.Version `json:"genesis_fork_version"`
 }
 
 // Operator is a holder of shares.

@@ -38,6 +38,9 @@ func (Attestation) Kind() Kind { return KindAttestation }
 // Root implements Message.
 func (a Attestation) Root() Root { return must(a.spec().HashTreeRoot()) }
 
+// SignedIn implements Message.
+func (a Attestation) SignedIn(*Chain) Epoch { return a.Target.Epoch }
+
 // Bytes implements Message and Value.
 func (a Attestation) Bytes() []byte { return must(a.spec().MarshalSSZ()) }
 

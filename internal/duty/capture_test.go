@@ -61,7 +61,7 @@ func capturedMessages(t *testing.T, c *Chain, file string) map[string]Message {
 func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 	c := &Chain{
 		SlotsPerEpoch: 32,
-		ForkVersion: answer[struct {
+		GenesisForkVersion: answer[struct {
 			Version Version `json:"current_version"`
 		}](t, "fork.json").Version,
 		GenesisValidatorsRoot: answer[struct {
@@ -92,8 +92,8 @@ func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 		}
 		checked[m.Kind()] = true
 		root := c.SigningRoot(m)
-		if c.Domain(m.Kind()) != want.Domain || m.Root() != want.ObjectRoot || root != want.SigningRoot {
-			t.Errorf("%s of %s: domain %v, root %v, signing root %v", want.Kind, want.File, c.Domain(m.Kind()), m.Root(), root)
+		if c.Domain(m.Kind(), m.SignedIn(c)) != want.Domain || m.Root() != want.ObjectRoot || root != want.SigningRoot {
+			t.Errorf("%s of %s: domain %v, root %v, signing root %v", want.Kind, want.File, c.Domain(m.Kind(), m.SignedIn(c)), m.Root(), root)
 		}
 		// A block holds the sum of its attesters' signatures, which the sum of their keys verifies.
 		var signers blst.P1

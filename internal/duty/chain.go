@@ -4,6 +4,7 @@ package duty
 
 import (
 	"crypto/sha256"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/hextext"
@@ -30,8 +31,11 @@ type Chain struct {
 	SlotLength            time.Duration
 	SlotsPerEpoch         uint64
 	Deadline              time.Duration // every duty is due this long after its slot starts
-	ForkVersion           Version
 	GenesisValidatorsRoot Root
+	GenesisForkVersion    Version
+	CapellaVersion        Version // exits are signed with it for ever
+
+	forks atomic.Pointer[[]Fork] // all that changes while we run
 }
 
 // SlotAt returns the slot that holds t. Before genesis there is none.
@@ -59,19 +63,6 @@ func (c *Chain) EpochOf(s Slot) Epoch { return Epoch(uint64(s) / c.SlotsPerEpoch
 
 // FirstSlot returns the slot that starts an epoch.
 func (c *Chain) FirstSlot(e Epoch) Slot { return Slot(uint64(e) * c.SlotsPerEpoch) }
-
-// Domain is the specification's compute_domain for a kind of duty.
-func (c *Chain) Domain(k Kind) Root {
-	var version Root
-	copy(version[:], c.ForkVersion[:])
-	forkData := merkle(version, c.GenesisValidatorsRoot)
-	domain := Root{kinds[k].domain}
-	copy(domain[4:], forkData[:28])
-	return domain
-}
-
-// SigningRoot is the specification's compute_signing_root: the bytes that BLS signs.
-func (c *Chain) SigningRoot(m Message) Root { return merkle(m.Root(), c.Domain(m.Kind())) }
 
 // merkle is the root of an SSZ container of two 32-byte fields.
 func merkle(left, right Root) Root { return sha256.Sum256(append(left[:], right[:]...)) }

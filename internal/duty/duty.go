@@ -76,6 +76,8 @@ type Duty struct {
 type Message interface {
 	Kind() Kind
 	Root() Root
+	// SignedIn returns the epoch whose fork the signature is for.
+	SignedIn(*Chain) Epoch
 	// Bytes is the SSZ encoding, which ParseMessage reads.
 	Bytes() []byte
 	// Check returns why the message may not be signed for this duty, whatever was signed before.

@@ -35,6 +35,9 @@ func (Header) Kind() Kind { return KindProposal }
 // Root implements Message.
 func (h Header) Root() Root { return must(h.spec().HashTreeRoot()) }
 
+// SignedIn implements Message.
+func (h Header) SignedIn(c *Chain) Epoch { return c.EpochOf(h.Slot) }
+
 // Bytes implements Message.
 func (h Header) Bytes() []byte { return must(h.spec().MarshalSSZ()) }
 

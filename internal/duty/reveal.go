@@ -26,6 +26,9 @@ func (r Reveal) Root() (root Root) {
 	return root
 }
 
+// SignedIn implements Message.
+func (r Reveal) SignedIn(*Chain) Epoch { return r.Epoch }
+
 // Bytes implements Message.
 func (r Reveal) Bytes() []byte { return binary.LittleEndian.AppendUint64(nil, uint64(r.Epoch)) }
 

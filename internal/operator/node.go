@@ -5,17 +5,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
 )
 
 func (o *operator) follow(ctx context.Context, chain *duty.Chain) {
-	validators := make(map[duty.ValidatorIndex]bls.PublicKey, len(o.cluster.Validators()))
+	var validators []beacon.Validator
 	for _, v := range o.cluster.Validators() {
-		validators[v.Index] = v.PublicKey
+		validators = append(validators, beacon.Validator{Index: v.Index, PublicKey: v.PublicKey, FeeRecipient: v.FeeRecipient})
 	}
-	o.node.Follow(ctx, chain, o.seams.Now, validators, o)
+	o.node.SetValidators(validators)
+	o.node.Follow(ctx, chain, o.seams.Now, o)
 }
 
 // Head implements beacon.Listener.

@@ -56,9 +56,9 @@ func (o *operator) askChain(ctx context.Context, startup *engine.Startup) (*duty
 }
 
 func (o *operator) checkChain(c *duty.Chain) error {
-	if want := o.cluster.Network; c.GenesisValidatorsRoot != want.GenesisValidatorsRoot || c.ForkVersion != want.ForkVersion {
-		return fmt.Errorf("the beacon node is on network %v, fork %v, but %s is for %v, fork %v; point beacon at a node of that network",
-			c.GenesisValidatorsRoot, c.ForkVersion, ClusterFile, want.GenesisValidatorsRoot, want.ForkVersion)
+	if want := o.cluster.Network; c.GenesisValidatorsRoot != want.GenesisValidatorsRoot || c.GenesisForkVersion != want.GenesisForkVersion {
+		return fmt.Errorf("the beacon node is on network %v, genesis fork %v, but %s is for %v, genesis fork %v; point beacon at a node of that network",
+			c.GenesisValidatorsRoot, c.GenesisForkVersion, ClusterFile, want.GenesisValidatorsRoot, want.GenesisForkVersion)
 	}
 	if c.Deadline > c.SlotLength {
 		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s", c.Deadline, c.SlotLength, ConfigFile)

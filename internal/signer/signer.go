@@ -90,6 +90,9 @@ func (s *Signer) record(r Request) error {
 	if err := r.Message.Check(s.chain, r.Duty); err != nil {
 		return err
 	}
+	if err := s.chain.CheckFork(s.chain.EpochOf(r.Duty.Slot)); err != nil {
+		return err
+	}
 	if !s.inTime(r.Duty.Slot) {
 		return ErrLate
 	}

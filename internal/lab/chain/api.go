@@ -94,7 +94,7 @@ func (s *server) genesis(c *call) error {
 	return c.sendData(object{
 		"genesis_time":            fmt.Sprint(s.chain.Genesis.Unix()),
 		"genesis_validators_root": s.chain.GenesisValidatorsRoot,
-		"genesis_fork_version":    s.chain.ForkVersion,
+		"genesis_fork_version":    s.chain.GenesisForkVersion,
 	})
 }
 
@@ -105,8 +105,9 @@ func (s *server) spec(c *call) error {
 		"SLOT_DURATION_MS":       fmt.Sprint(s.Plan.SlotMS),
 		"SECONDS_PER_SLOT":       fmt.Sprint(max(s.Plan.SlotMS/1000, 1)),
 		"SLOTS_PER_EPOCH":        fmt.Sprint(s.Plan.SlotsPerEpoch),
-		"GENESIS_FORK_VERSION":   s.chain.ForkVersion,
-		"FULU_FORK_VERSION":      s.chain.ForkVersion,
+		"GENESIS_FORK_VERSION":   s.chain.GenesisForkVersion,
+		"CAPELLA_FORK_VERSION":   s.chain.CapellaVersion,
+		"FULU_FORK_VERSION":      s.chain.GenesisForkVersion,
 		"FULU_FORK_EPOCH":        "0",
 		"DOMAIN_BEACON_PROPOSER": "0x00000000",
 		"DOMAIN_BEACON_ATTESTER": "0x01000000",
@@ -115,7 +116,7 @@ func (s *server) spec(c *call) error {
 }
 
 func (s *server) forkSchedule(c *call) error {
-	return c.sendData([]object{{"previous_version": s.chain.ForkVersion, "current_version": s.chain.ForkVersion, "epoch": "0"}})
+	return c.sendData([]object{{"previous_version": s.chain.GenesisForkVersion, "current_version": s.chain.GenesisForkVersion, "epoch": "0"}})
 }
 
 func syncing(c *call) error {

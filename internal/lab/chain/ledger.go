@@ -68,7 +68,7 @@ func describe(cfg Config, first duty.Slot) record.Cluster {
 		SlotsPerEpoch:         cfg.Plan.SlotsPerEpoch,
 		DeadlineMS:            cfg.Plan.DeadlineMS,
 		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
-		ForkVersion:           cfg.Cluster.Network.ForkVersion,
+		ForkVersion:           cfg.Cluster.Network.GenesisForkVersion,
 		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
 	}
 	for _, v := range cfg.Cluster.Validators() {

@@ -41,7 +41,7 @@ type testbed struct {
 
 func newTestbed(t *testing.T, scenario string) *testbed {
 	plan := planOf("{" + scenario + "}")
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}, ForkVersion: duty.Version{6}}, Committees: plan.Committees}
+	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: duty.Version{6}}, Committees: plan.Committees}
 	for id := range plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("127.0.0.1:%d", 9000+id))
 	}
@@ -220,14 +220,16 @@ func (l listener) Duties(_ duty.Kind, _ duty.Epoch, duties []duty.Duty) { l.duti
 
 func TestFollowerHearsOfAReshuffle(t *testing.T) {
 	b := newTestbed(t, longSlots+", events: [{at: 0.025, do: reshuffle}]").startNow(t)
-	keys := map[duty.ValidatorIndex]bls.PublicKey{}
+	var validators []beacon.Validator
 	for _, v := range b.Cluster.Validators() {
-		keys[v.Index] = v.PublicKey
+		validators = append(validators, beacon.Validator{Index: v.Index, PublicKey: v.PublicKey})
 	}
+	node := b.node(1)
+	node.SetValidators(validators)
 	want, _ := attesters(b.world.View(1, ms(1500)), firstEpoch)
 	ctx, heard := context.WithTimeout(t.Context(), 30*time.Second)
 	defer heard()
-	b.node(1).Follow(ctx, b.chain, time.Now, keys, listener{func(duties []duty.Duty) {
+	node.Follow(ctx, b.chain, time.Now, listener{func(duties []duty.Duty) {
 		if slices.Equal(duties, want) {
 			heard()
 		}

@@ -126,7 +126,8 @@ func (w *World) Chain(start time.Time, network cluster.Network) *duty.Chain {
 		SlotLength:            w.slot,
 		SlotsPerEpoch:         uint64(w.perEpoch),
 		Deadline:              w.deadline,
-		ForkVersion:           network.ForkVersion,
+		GenesisForkVersion:    network.GenesisForkVersion,
+		CapellaVersion:        network.GenesisForkVersion,
 		GenesisValidatorsRoot: network.GenesisValidatorsRoot,
 	}
 }

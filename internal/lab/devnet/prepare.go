@@ -96,7 +96,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		return err
 	}
 	say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
-	network := cluster.Network{ForkVersion: forkVersion}
+	network := cluster.Network{GenesisForkVersion: forkVersion}
 	_, _ = rand.Read(network.GenesisValidatorsRoot[:]) // never fails
 	keys, err := unlessDone(ctx, func() (*dealer.Keys, error) {
 		return dealer.Deal(dealer.Order{Network: network, Addresses: addresses, Committees: plan.Committees}, rand.Reader)

@@ -77,7 +77,7 @@ func (c *Cluster) Chain() *duty.Chain {
 		SlotLength:            time.Duration(c.SlotMS) * time.Millisecond,
 		SlotsPerEpoch:         uint64(c.SlotsPerEpoch),
 		Deadline:              time.Duration(c.DeadlineMS) * time.Millisecond,
-		ForkVersion:           c.ForkVersion,
+		GenesisForkVersion:    c.ForkVersion,
 		GenesisValidatorsRoot: c.GenesisValidatorsRoot,
 	}
 }
