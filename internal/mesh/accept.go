@@ -36,7 +36,7 @@ func (m *mesh) accept() {
 	}
 }
 
-// serve runs one inbound handshake and ends, and its grown stack with it.
+// serve runs one inbound handshake and ends, and its grown stack with it. Only a guest keeps it.
 func (m *mesh) serve(s *socket) {
 	defer context.AfterFunc(m.ctx, s.hangUp)()
 	err := m.answer(s)
@@ -61,7 +61,10 @@ func (m *mesh) answer(s *socket) error {
 	if err != nil {
 		return err
 	}
-	p := m.peers[claimed.id]
+	if claimed == guestHello(m.self.network) {
+		return m.receiveGuest(s, claimed)
+	}
+	p := m.peers()[claimed.id]
 	if p == nil {
 		return fmt.Errorf("%w: operator %d is not among our peers; compare the cluster files", errRefused, claimed.id)
 	}
@@ -106,10 +109,15 @@ func (p *peer) allowHandshake(s *socket, incarnation uint64, serial header) erro
 
 // lobby bounds the callers that are not authenticated yet.
 type lobby struct {
+	mu       sync.Mutex
 	capacity int
+	callers  []*socket // oldest first
+}
 
-	mu      sync.Mutex
-	callers []*socket // oldest first
+func (l *lobby) resize(capacity int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.capacity = capacity
 }
 
 // enter seats s. When the lobby is full, the host with the most seats loses

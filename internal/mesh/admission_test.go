@@ -90,9 +90,9 @@ func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
 	n := newNode(t, 3)
 	n.cfg.Patience = time.Hour
 	n.run(listed(2, nowhere))
-	n.peers[2].mu.Lock()
-	n.peers[2].callsFromElsewhere.charge(time.Now(), handshakeBurst) // as by an impostor on another host
-	n.peers[2].mu.Unlock()
+	n.peers()[2].mu.Lock()
+	n.peers()[2].callsFromElsewhere.charge(time.Now(), handshakeBurst) // as by an impostor on another host
+	n.peers()[2].mu.Unlock()
 	done := 0
 	for range 3 * handshakeBurst {
 		if tls.Client(knock(t, n, hello{id: 2}), must(newTLSConfig(key(2)))).Handshake() == nil {

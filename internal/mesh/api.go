@@ -22,6 +22,9 @@ type Peer struct {
 	Address  string
 	Identity ed25519.PublicKey
 	Budget   Budget
+	// Passive is for a peer that we have no business with now. It is admitted, but
+	// dialled only when there is something to send, and not counted in the Status.
+	Passive bool
 }
 
 // Budget limits what we read from a peer. Over budget we read more slowly. A peer that
@@ -38,6 +41,7 @@ type Config struct {
 	Network  [32]byte
 	Listen   string
 	Peers    []Peer        // an entry for Self is ignored
+	Guests   Guests        // nil admits none
 	Patience time.Duration // the time scale of waits and retries: a quarter of a slot
 	Log      *slog.Logger  // nil discards
 }
@@ -59,6 +63,9 @@ type Handler interface {
 type Links interface {
 	// Send never blocks. The frame is shared and must not change afterwards.
 	Send(to ID, frame []byte)
+	// SetPeers replaces the list of peers, and leaves alone the links of those that stay with
+	// the same identity. A faulty list changes nothing.
+	SetPeers([]Peer) error
 	Status() Status
 	Close() error
 }

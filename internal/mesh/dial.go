@@ -44,7 +44,8 @@ func (p *peer) dialAt(at time.Time) {
 	if earliest := d.began.Add(p.mesh.patience / 2); at.Before(earliest) {
 		at = earliest
 	}
-	if d.running || p.mesh.closed() || !d.due.IsZero() && !at.Before(d.due) {
+	needless := p.passive && p.waiting.empty() && p.inService() == 0
+	if needless || d.running || p.closed() || !d.due.IsZero() && !at.Before(d.due) {
 		return
 	}
 	d.cancel()
@@ -60,31 +61,32 @@ func (d *dialler) cancel() {
 
 // dial makes one attempt and ends, and its grown stack with it.
 func (p *peer) dial() {
-	if !p.beginDial() {
+	address, begun := p.beginDial()
+	if !begun {
 		return
 	}
 	p.mesh.dialSlots <- struct{}{}
 	release := sync.OnceFunc(func() { <-p.mesh.dialSlots })
 	lease := time.AfterFunc(slotLease, release)
-	err := p.connect()
+	err := p.connect(address)
 	lease.Stop()
 	release()
 	if errors.Is(err, errRefused) {
-		p.mesh.complain("cannot link to a peer", "peer", p.ID, "address", p.Address, "error", err)
+		p.mesh.complain("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
 	}
 	p.endDial(err)
 }
 
-func (p *peer) beginDial() bool {
+func (p *peer) beginDial() (address string, begun bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	d := &p.dialler
 	if d.running || d.due.IsZero() {
-		return false // cancelled as the timer fired
+		return "", false // cancelled as the timer fired
 	}
 	d.cancel()
 	d.running, d.prompted, d.began = true, false, time.Now()
-	return true
+	return p.address, true
 }
 
 func (p *peer) endDial(err error) {
@@ -110,13 +112,13 @@ func (p *peer) endDial(err error) {
 }
 
 // connect links to p, unless that turns out to be needless.
-func (p *peer) connect() error {
+func (p *peer) connect(address string) error {
 	if linked, _ := p.state(); linked {
 		return nil
 	}
 	deadline := time.Now().Add(max(p.mesh.patience, time.Second))
 	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
-	conn, err := dialer.DialContext(p.mesh.ctx, "tcp", p.Address)
+	conn, err := dialer.DialContext(p.mesh.ctx, "tcp", address)
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return err

@@ -112,17 +112,29 @@ func (p *peer) authenticate(conn *tls.Conn, claimed hello) error {
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
-	certificates := conn.ConnectionState().PeerCertificates
-	if len(certificates) == 0 || !p.Identity.Equal(certificates[0].PublicKey) {
+	if !p.Identity.Equal(provenKey(conn)) {
 		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; compare the cluster files", errRefused, p.ID)
 	}
 	// The dialler thus learns that it was admitted before it counts on the link.
-	if err := p.mesh.self.write(conn); err != nil {
+	return repeatHellos(conn, p.mesh.self, claimed)
+}
+
+// provenKey returns the key that the other side has proved to hold, or nil.
+func provenKey(conn *tls.Conn) (key ed25519.PublicKey) {
+	if certificates := conn.ConnectionState().PeerCertificates; len(certificates) > 0 {
+		key, _ = certificates[0].PublicKey.(ed25519.PublicKey)
+	}
+	return key
+}
+
+// repeatHellos says our hello inside TLS, and checks that the other side's is the one that it said in the clear.
+func repeatHellos(conn *tls.Conn, own, claimed hello) error {
+	if err := own.write(conn); err != nil {
 		return err
 	}
 	proven, err := readHello(conn, claimed.network)
 	if err == nil && proven != claimed {
-		return fmt.Errorf("%w: the hello of operator %d was altered on its way", errRefused, p.ID)
+		return fmt.Errorf("%w: the hello of operator %d was altered on its way", errRefused, claimed.id)
 	}
 	return err
 }

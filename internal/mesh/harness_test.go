@@ -114,7 +114,7 @@ func (n *node) hasLogged(text string) bool {
 }
 
 func (n *node) linksTo(id ID) []*link {
-	p := n.peers[id]
+	p := n.peers()[id]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return append([]*link(nil), p.links...)

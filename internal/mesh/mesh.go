@@ -23,13 +23,16 @@ type mesh struct {
 	log      *slog.Logger
 	tls      *tls.Config
 	listener net.Listener
-	peers    map[ID]*peer // fixed once open
+
+	listMu sync.Mutex                   // held while the list is replaced
+	list   atomic.Pointer[map[ID]*peer] // never changed in place, so Send needs no lock
 
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
 
 	dialSlots chan struct{}
 	lobby     lobby
+	parlour   parlour
 
 	dropped, oversize atomic.Uint64
 
@@ -66,8 +69,12 @@ func (cfg Config) check() error {
 	if cfg.Patience <= 0 {
 		return errors.New("patience must be positive")
 	}
-	listed := make(map[ID]bool, len(cfg.Peers))
-	for _, p := range cfg.Peers {
+	return nil
+}
+
+func checkPeers(peers []Peer) error {
+	listed := make(map[ID]bool, len(peers))
+	for _, p := range peers {
 		if listed[p.ID] {
 			return fmt.Errorf("peer %d is listed twice", p.ID)
 		}
@@ -94,30 +101,57 @@ func start(cfg Config, handler Handler, listener net.Listener) (*mesh, error) {
 		log:        cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		tls:        tlsConfig,
 		listener:   listener,
-		peers:      make(map[ID]*peer, len(cfg.Peers)),
 		dialSlots:  make(chan struct{}, concurrentDials),
-		lobby:      lobby{capacity: len(cfg.Peers) + spareSeats},
+		parlour:    newParlour(cfg.Guests),
 		complaints: bucket{perSecond: 0.1, burst: 10},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
-	for _, p := range cfg.Peers {
-		if p.ID != cfg.Self {
-			m.peers[p.ID] = newPeer(m, p)
-		}
-	}
-	// The map's random order keeps processes that start together from all
-	// dialling the same peer first.
-	for _, p := range m.peers {
-		p.mu.Lock()
-		p.dialAt(time.Now())
-		p.mu.Unlock()
+	m.list.Store(&map[ID]*peer{})
+	if err := m.SetPeers(cfg.Peers); err != nil {
+		m.stop()
+		return nil, err
 	}
 	go m.accept()
 	return m, nil
 }
 
+func (m *mesh) peers() map[ID]*peer { return *m.list.Load() }
+
+func (m *mesh) SetPeers(list []Peer) error {
+	if err := checkPeers(list); err != nil {
+		return err
+	}
+	m.listMu.Lock()
+	defer m.listMu.Unlock()
+	before, after := m.peers(), make(map[ID]*peer, len(list))
+	for _, listed := range list {
+		if listed.ID == m.self.id {
+			continue
+		}
+		p := before[listed.ID]
+		if p == nil || !p.Identity.Equal(listed.Identity) {
+			p = newPeer(m, listed.ID, listed.Identity)
+		}
+		p.update(listed)
+		after[p.ID] = p
+	}
+	m.list.Store(&after)
+	m.lobby.resize(len(list) + spareSeats)
+	for id, p := range before {
+		if after[id] != p {
+			p.close()
+		}
+	}
+	// The map's random order keeps processes that start together from all
+	// dialling the same peer first.
+	for _, p := range after {
+		p.dialIfNew()
+	}
+	return nil
+}
+
 func (m *mesh) Send(to ID, frame []byte) {
-	if p := m.peers[to]; p != nil {
+	if p := m.peers()[to]; p != nil {
 		p.send(frame)
 	} else {
 		m.dropped.Add(1)
@@ -125,8 +159,8 @@ func (m *mesh) Send(to ID, frame []byte) {
 }
 
 func (m *mesh) Status() Status {
-	s := Status{Peers: len(m.peers), Dropped: m.dropped.Load(), Oversize: m.oversize.Load()}
-	for _, p := range m.peers {
+	s := Status{Dropped: m.dropped.Load(), Oversize: m.oversize.Load()}
+	for _, p := range m.peers() {
 		p.report(&s)
 	}
 	slices.Sort(s.Unlinked)
@@ -138,7 +172,7 @@ func (m *mesh) Status() Status {
 func (m *mesh) Close() error {
 	m.stop()
 	err := m.listener.Close()
-	for _, p := range m.peers {
+	for _, p := range m.peers() {
 		p.close()
 	}
 	if errors.Is(err, net.ErrClosed) {

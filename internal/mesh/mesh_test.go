@@ -79,7 +79,7 @@ func TestCrossedDialsLeaveOneLinkAndLoseNothing(t *testing.T) {
 		if len(distinct) != len(n.received()) {
 			t.Error("a frame came twice")
 		}
-		for id := range n.peers {
+		for id := range n.peers() {
 			eventually(t, "one link is left", func() bool { return len(n.linksTo(id)) == 1 })
 		}
 	}
@@ -102,7 +102,7 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 				s := &socket{TCPConn: must(net.Dial("tcp", b.address())).(*net.TCPConn)}
 				must(0, a.self.write(s))
 				claimed := must(readHello(s, a.cfg.Network))
-				p, conn := a.peers[ids[1]], tls.Client(s, a.tls)
+				p, conn := a.peers()[ids[1]], tls.Client(s, a.tls)
 				if p.authenticate(conn, claimed) == nil {
 					must(0, p.attach(s, conn, claimed.incarnation))
 				}

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -16,10 +17,14 @@ const maxLinks = 4
 // peer is all that we keep about one listed operator. Its mutex guards its
 // links too, and is never held across a read, a write or a Handler call.
 type peer struct {
-	Peer
-	mesh *mesh
+	ID       ID
+	Identity ed25519.PublicKey
+	mesh     *mesh
 
 	mu      sync.Mutex
+	address string
+	passive bool
+	removed bool
 	links   []*link // oldest first; nearly always one
 	serial  header  // counts the links made
 	waiting queue   // frames for the next link, while there is none
@@ -33,19 +38,37 @@ type peer struct {
 	callsFromHome, callsFromElsewhere bucket
 }
 
-func newPeer(m *mesh, listed Peer) *peer {
+func newPeer(m *mesh, id ID, identity ed25519.PublicKey) *peer {
 	calls := bucket{perSecond: 1 / m.patience.Seconds(), burst: handshakeBurst}
-	address, _ := netip.ParseAddrPort(listed.Address) // a host name gives no home until the first link
-	return &peer{
-		Peer:               listed,
-		mesh:               m,
-		frames:             bucket{perSecond: listed.Budget.FramesPerSecond, burst: float64(listed.Budget.FrameBurst)},
-		bytes:              bucket{perSecond: listed.Budget.BytesPerSecond, burst: float64(listed.Budget.ByteBurst)},
-		home:               address.Addr(),
-		callsFromHome:      calls,
-		callsFromElsewhere: calls,
+	return &peer{ID: id, Identity: identity, mesh: m, callsFromHome: calls, callsFromElsewhere: calls}
+}
+
+// update takes over what the list says now. A link that is up stays, even to a former address.
+func (p *peer) update(listed Peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.frames.perSecond, p.frames.burst = listed.Budget.FramesPerSecond, float64(listed.Budget.FrameBurst)
+	p.bytes.perSecond, p.bytes.burst = listed.Budget.BytesPerSecond, float64(listed.Budget.ByteBurst)
+	if listed.Address != p.address {
+		address, _ := netip.ParseAddrPort(listed.Address) // a host name gives no home until the first link
+		p.home = address.Addr()
+	}
+	if listed.Address != p.address || listed.Passive != p.passive {
+		p.address, p.passive, p.dialler.failures = listed.Address, listed.Passive, 0
+		p.dialler.cancel()
 	}
 }
+
+// dialIfNew starts to dial a peer that has neither a link nor a dial planned.
+func (p *peer) dialIfNew() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.linked() && p.dialler.due.IsZero() {
+		p.dialAt(time.Now())
+	}
+}
+
+func (p *peer) closed() bool { return p.removed || p.mesh.closed() }
 
 func (p *peer) send(frame []byte) {
 	p.mu.Lock()
@@ -62,7 +85,7 @@ func (p *peer) send(frame []byte) {
 		return
 	}
 	p.expireWaiting(e.sent)
-	if p.mesh.closed() || !p.waiting.push(e) {
+	if p.closed() || !p.waiting.push(e) {
 		p.mesh.dropped.Add(1)
 	}
 	p.dialler.prompted = true
@@ -76,7 +99,7 @@ func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mesh.closed() {
+	if p.closed() {
 		return net.ErrClosed
 	}
 	p.makeRoom(incarnation)
@@ -188,6 +211,10 @@ func (p *peer) state() (linked, silent bool) {
 func (p *peer) report(s *Status) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.passive {
+		return
+	}
+	s.Peers++
 	if p.linked() {
 		s.Linked++
 	} else {
@@ -204,6 +231,7 @@ func (p *peer) report(s *Status) {
 func (p *peer) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.removed = true
 	p.dialler.cancel()
 	p.twins = false // not worth a log line: it is we who go
 	for len(p.links) > 0 {

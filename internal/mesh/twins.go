@@ -15,7 +15,7 @@ func (p *peer) hasTwins() bool {
 
 // reviewTwins logs a change, and has each link told of it.
 func (p *peer) reviewTwins() {
-	twins := !p.mesh.closed() && p.hasTwins()
+	twins := !p.closed() && p.hasTwins()
 	if twins && !p.twins {
 		p.mesh.log.Error("TWO PROCESSES HOLD ONE OPERATOR'S IDENTITY: it counts as Byzantine until its owner stops one", "peer", p.ID)
 	} else if p.twins && !twins {

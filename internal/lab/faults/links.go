@@ -26,17 +26,7 @@ type Opener func(mesh.Config, mesh.Handler) (mesh.Links, error)
 // directions by itself, so its peers need know nothing.
 func (t *Timetable) Links(open Opener) Opener {
 	return func(cfg mesh.Config, handler mesh.Handler) (mesh.Links, error) {
-		l := &links{Handler: handler, timetable: t, closed: make(chan struct{}), in: map[mesh.ID]*line{}, out: map[mesh.ID]*line{}}
-		distant, slow := t.Network.MaxRTTMS() > 0, t.has(scenario.Slow)
-		for _, peer := range cfg.Peers {
-			id := peer.ID
-			if distant {
-				l.in[id] = newLine(receiveWindow, l.closed, func(frame []byte, due time.Time) { l.arrive(id, frame, due) })
-			}
-			if slow {
-				l.out[id] = newLine(sendWindow, l.closed, func(frame []byte, _ time.Time) { l.leave(id, frame) })
-			}
-		}
+		l := &links{Handler: handler, timetable: t, closed: make(chan struct{}), distant: t.Network.MaxRTTMS() > 0, slow: t.has(scenario.Slow)}
 		// The handler may be called before open returns, but cannot send before we do.
 		var err error
 		if l.Links, err = open(cfg, l); err != nil {
@@ -50,21 +40,35 @@ func (t *Timetable) Links(open Opener) Opener {
 type links struct {
 	mesh.Links
 	mesh.Handler
-	timetable *Timetable
-	in, out   map[mesh.ID]*line
-	closed    chan struct{}
-	closeOnce sync.Once
+	timetable     *Timetable
+	distant, slow bool
+	lines         sync.Map // of *route, by mesh.ID: peers come and go
+	closed        chan struct{}
+	closeOnce     sync.Once
+}
+
+// route is both directions between us and one peer.
+type route struct{ in, out *line }
+
+func (l *links) route(peer mesh.ID) *route {
+	r, known := l.lines.Load(peer)
+	if !known {
+		r, _ = l.lines.LoadOrStore(peer, &route{
+			in:  newLine(receiveWindow, l.closed, func(frame []byte, due time.Time) { l.arrive(peer, frame, due) }),
+			out: newLine(sendWindow, l.closed, func(frame []byte, _ time.Time) { l.leave(peer, frame) }),
+		})
+	}
+	return r.(*route)
 }
 
 func (l *links) Frame(from mesh.ID, frame []byte) {
-	in := l.in[from]
-	if in == nil {
+	if !l.distant {
 		l.arrive(from, frame, time.Now())
 		return
 	}
 	network := l.timetable.Network
 	jitter := time.Duration(rand.Float64() * network.JitterMS * float64(time.Millisecond))
-	in.push(frame, network.OneWay(uint32(from), l.timetable.Operator)+jitter)
+	l.route(from).in.push(frame, network.OneWay(uint32(from), l.timetable.Operator)+jitter)
 }
 
 // arrive tells a tap when the frame came off the link, which is long ago if this process was paused meanwhile.
@@ -79,7 +83,8 @@ func (l *links) arrive(from mesh.ID, frame []byte, at time.Time) {
 }
 
 func (l *links) Send(to mesh.ID, frame []byte) {
-	if out := l.out[to]; out != nil {
+	if l.slow {
+		out := l.route(to).out
 		if delay := l.timetable.delay(scenario.Slow); delay > 0 || !out.idle() {
 			out.offer(frame, delay)
 			return

@@ -1,0 +1,161 @@
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Guests receives callers that are no operators, such as a pool, on the port of the links.
+type Guests interface {
+	// Admits is asked once the caller has proved that it holds key.
+	Admits(key ed25519.PublicKey) bool
+	// Serve has the connection, with no deadline, until it returns or the mesh is closed.
+	Serve(conn *tls.Conn, key ed25519.PublicKey)
+}
+
+// What Call can fail with, besides a broken connection or another protocol or network.
+var (
+	ErrUnreachable   = errors.New("no operator answers")
+	ErrOtherIdentity = errors.New("the operator there has another identity than its card")
+	ErrNotAdmitted   = errors.New("the operator does not serve this pool")
+)
+
+const (
+	// maxGuests bounds the guests that are served at once, and the hosts remembered for them.
+	maxGuests = 64
+	// A guest hears one byte after the hellos.
+	turnedAway, admitted byte = 0, 1
+	// guestKeepAlive finds a guest or an operator that has vanished in a long call.
+	guestKeepAlive = 15 * time.Second
+)
+
+// guestHello has neither id nor incarnation.
+func guestHello(network [32]byte) hello { return hello{network: network} }
+
+// parlour is all that we keep about guests.
+type parlour struct {
+	guests Guests
+	seated lobby
+
+	mu sync.Mutex
+	// Hosts from which a guest was admitted have an allowance of handshakes apart, so strangers cannot shut a pool out.
+	hosts               []netip.Addr
+	regulars, strangers bucket
+}
+
+func newParlour(guests Guests) parlour {
+	calls := bucket{perSecond: 20, burst: maxGuests}
+	return parlour{guests: guests, seated: lobby{capacity: maxGuests}, regulars: calls, strangers: calls}
+}
+
+func (p *parlour) allowHandshake(host netip.Addr) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Contains(p.hosts, host) {
+		return p.regulars.allow(time.Now())
+	}
+	return p.strangers.allow(time.Now())
+}
+
+func (p *parlour) remember(host netip.Addr) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.hosts, host) {
+		p.hosts = append(p.hosts[max(0, len(p.hosts)+1-maxGuests):], host)
+	}
+}
+
+// receiveGuest returns when the guest has been served.
+func (m *mesh) receiveGuest(s *socket, claimed hello) error {
+	p := &m.parlour
+	if !p.allowHandshake(s.remote()) {
+		return fmt.Errorf("%w: too many calls from guests", errRefused)
+	}
+	conn := tls.Server(s, m.tls)
+	if err := repeatHellos(conn, m.self, claimed); err != nil {
+		return err
+	}
+	key := provenKey(conn)
+	if p.guests == nil || key == nil || !p.guests.Admits(key) {
+		_, _ = conn.Write([]byte{turnedAway}) // only so that it can tell its user why
+		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
+	}
+	m.lobby.leave(s)
+	p.remember(s.remote())
+	p.seated.enter(s)
+	defer p.seated.leave(s)
+	s.trusted = true
+	_, err := conn.Write([]byte{admitted})
+	// Unlike a peer, a guest may take its time over reading.
+	err = errors.Join(err, s.SetDeadline(time.Time{}), setUserTimeout(s.TCPConn, 0),
+		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: guestKeepAlive, Interval: guestKeepAlive}))
+	if err != nil {
+		return err
+	}
+	p.guests.Serve(conn, key)
+	return conn.Close()
+}
+
+// Call connects, as a guest with the key own, to the operator that holds identity. ctx bounds the connecting only.
+func Call(ctx context.Context, address string, identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey) (*tls.Conn, error) {
+	if len(own) != ed25519.PrivateKeySize || len(identity) != ed25519.PublicKeySize {
+		return nil, errors.New("a call needs an Ed25519 key on each side")
+	}
+	config, err := newTLSConfig(own)
+	if err != nil {
+		return nil, err
+	}
+	limited, cancel := context.WithTimeout(ctx, 3*handshakeTime)
+	defer cancel()
+	raw, err := (&net.Dialer{KeepAlive: guestKeepAlive}).DialContext(limited, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+	}
+	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
+	conn := tls.Client(raw, config)
+	err = introduce(conn, identity, guestHello(network))
+	if !keep() {
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, limited.Err())
+	}
+	if err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("calling %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+func introduce(conn *tls.Conn, identity ed25519.PublicKey, own hello) error {
+	if err := own.write(conn.NetConn()); err != nil {
+		return err
+	}
+	claimed, err := readHello(conn.NetConn(), own.network)
+	if err != nil {
+		return err
+	}
+	if err := conn.Handshake(); err != nil {
+		return err
+	}
+	if !identity.Equal(provenKey(conn)) {
+		return ErrOtherIdentity
+	}
+	if err := repeatHellos(conn, own, claimed); err != nil {
+		return err
+	}
+	var verdict [1]byte
+	if _, err := io.ReadFull(conn, verdict[:]); err != nil {
+		return err
+	}
+	if verdict[0] != admitted {
+		return ErrNotAdmitted
+	}
+	return nil
+}
