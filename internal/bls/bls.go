@@ -96,11 +96,14 @@ func (p Point) Compress() Signature {
 }
 
 // Digest is a message hashed to the curve: work done once for any number of signatures and checks.
-type Digest struct{ point blst.P2Affine }
+type Digest struct {
+	point blst.P2Affine
+	comb  *comb // nil until Tabulate
+}
 
 // Hash maps a message to the curve.
 func Hash(message []byte) *Digest {
-	return &Digest{*blst.HashToG2(message, []byte(ciphersuite)).ToAffine()}
+	return &Digest{point: *blst.HashToG2(message, []byte(ciphersuite)).ToAffine()}
 }
 
 // SecretKey is a whole key or a share of one. Neither fmt nor slog will show it.
@@ -144,6 +147,9 @@ func (k *SecretKey) Sign(d *Digest) Signature { return Signature(k.times(d).Comp
 func (k *SecretKey) SignPartial(d *Digest) Point { return Point(k.times(d).Serialize()) }
 
 func (k *SecretKey) times(d *Digest) *blst.P2 {
+	if d.comb != nil {
+		return d.comb.times(k.scalar)
+	}
 	var p blst.P2
 	p.FromAffine(&d.point)
 	return p.MultAssign(k.scalar)

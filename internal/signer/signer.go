@@ -40,15 +40,12 @@ type Signer struct {
 	guard   *slashing.Guard
 	chain   *duty.Chain
 	now     func() time.Time
-
-	// A slot's attestations mostly share one message, so the last hash is kept.
-	hashed duty.Message
-	digest *bls.Digest
+	digests map[duty.Kind]lastDigest
 }
 
 // New returns a signer for the validators of a cluster.
 func New(c *cluster.Cluster, shares keystore.Shares, guard *slashing.Guard, chain *duty.Chain, now func() time.Time) *Signer {
-	return &Signer{cluster: c, shares: shares, guard: guard, chain: chain, now: now}
+	return &Signer{cluster: c, shares: shares, guard: guard, chain: chain, now: now, digests: map[duty.Kind]lastDigest{}}
 }
 
 // Sign answers each request, in order, with one fsync for all of them.
@@ -68,18 +65,10 @@ func (s *Signer) Sign(requests []Request) []Result {
 		case !s.inTime(r.Duty.Slot): // the fsync may have taken any time
 			r.Err = ErrLate
 		default:
-			r.Partial = s.shares[s.cluster.Validator(r.Duty.Validator).PublicKey].SignPartial(s.hash(r.Message))
+			r.Partial = s.shares[s.cluster.Validator(r.Duty.Validator).PublicKey].SignPartial(s.digest(r.Request))
 		}
 	}
 	return results
-}
-
-func (s *Signer) hash(m duty.Message) *bls.Digest {
-	if s.hashed != m {
-		root := s.chain.SigningRoot(m)
-		s.hashed, s.digest = m, bls.Hash(root[:])
-	}
-	return s.digest
 }
 
 func (s *Signer) record(r Request) error {
