@@ -16,6 +16,7 @@ type Combine struct {
 	Root      duty.Root     // the signing root
 	Trusted   []bls.Partial // checked only if their sum is wrong
 	Suspect   []bls.Partial // from members that sent a bad one lately: checked first, used last
+	Again     bool          // it is not the first for this duty, and must not be handed back
 }
 
 // Combined answers a Combine.
@@ -23,19 +24,23 @@ type Combined struct {
 	Duty      duty.Duty
 	Signature *bls.Signature // nil if too few partials were good
 	Bad       []int          // the x of each partial found to be bad
+
+	// HandedBack says that nothing was checked: while the job was queued, one of its trusted members was caught.
+	HandedBack bool
 }
 
 // Combiner does Combines. It shares nothing with the engine, so it can have a goroutine of its own.
 type Combiner struct {
 	root   duty.Root
-	digest *bls.Digest // of root
+	digest *bls.Digest          // of root
+	caught []cluster.OperatorID // with a bad partial on root
 }
 
 // Run answers each job, in order. Neighbours with the same root share one pairing check.
 func (c *Combiner) Run(jobs []Combine) (results []Combined) {
 	for len(jobs) > 0 {
 		if c.digest == nil || c.root != jobs[0].Root {
-			c.root, c.digest = jobs[0].Root, bls.Hash(jobs[0].Root[:])
+			*c = Combiner{root: jobs[0].Root, digest: bls.Hash(jobs[0].Root[:])}
 		}
 		same := 1
 		for same < len(jobs) && jobs[same].Root == c.root {
@@ -52,13 +57,16 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	var claims []bls.Claim
 	for i, job := range jobs {
 		results[i].Duty = job.Duty
+		if c.handBack(job, &results[i]) {
+			continue
+		}
 		if partials := c.sift(job, &results[i], slices.Clone(job.Trusted), job.Suspect); partials != nil {
 			hopeful, claims = append(hopeful, i), append(claims, job.claim(partials))
 		}
 	}
 	for k, valid := range bls.VerifyBatch(c.digest, claims) {
 		job, result, claim := jobs[hopeful[k]], &results[hopeful[k]], claims[k]
-		if !valid {
+		if !valid && !c.handBack(job, result) {
 			result.Bad = nil
 			if partials := c.sift(job, result, nil, slices.Concat(job.Trusted, job.Suspect)); partials != nil {
 				claim = job.claim(partials)
@@ -72,6 +80,14 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	return results
 }
 
+// handBack spares the queue behind a liar's first bad partial, where each job would take five pairings to find it again.
+func (c *Combiner) handBack(job Combine, result *Combined) bool {
+	result.HandedBack = !job.Again && slices.ContainsFunc(job.Trusted, func(p bls.Partial) bool {
+		return slices.Contains(c.caught, job.Validator.Operators[p.X-1])
+	})
+	return result.HandedBack
+}
+
 // sift adds to good the candidates that check, and returns a threshold of partials or nil.
 func (c *Combiner) sift(job Combine, result *Combined, good, candidates []bls.Partial) []bls.Partial {
 	threshold := job.Validator.Committee().Threshold()
@@ -82,6 +98,9 @@ func (c *Combiner) sift(job Combine, result *Combined, good, candidates []bls.Pa
 			good = append(good, p)
 		default:
 			result.Bad = append(result.Bad, p.X)
+			if id := job.Validator.Operators[p.X-1]; !slices.Contains(c.caught, id) {
+				c.caught = append(c.caught, id)
+			}
 		}
 	}
 	if len(good) < threshold {

@@ -24,12 +24,15 @@ type seat struct {
 	released  bool      // our own
 	waitUntil time.Time // for the last partials, once it has a threshold
 	combining bool
+	tried     bool // a Combine has come back
 	signature *bls.Signature
 }
 
 const (
 	// suspectSlots is how long a bad partial is held against its sender.
 	suspectSlots = 64
+	// patienceShare: a suspect's partial is checked only after an eighth of the deadline has brought no other in its place.
+	patienceShare = 8
 	// tooLateShare: in the last hundredth of the deadline, a partial could no longer be of use, and stays here.
 	tooLateShare = 100
 )
@@ -166,20 +169,12 @@ func (e *Engine) collect(t *task, s *seat, from cluster.OperatorID, partial bls.
 	e.combine(t, s)
 }
 
-// combine has a threshold of partials checked by a pairing. All of them together need none,
-// at a twentieth of the cost, so it waits a moment for members that took part in the vote.
+// combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
 func (e *Engine) combine(t *task, s *seat) {
 	if s.signature != nil || s.combining || len(s.partials) < t.committee.Threshold() {
 		return
 	}
-	if s.waitUntil.IsZero() {
-		s.waitUntil = e.now.Wall.Add(e.grace())
-		t.waiting = append(t.waiting, s)
-	}
-	if e.expectsAll(t, s) && !e.due(s.waitUntil) {
-		return
-	}
-	job := Combine{Duty: s.duty, Validator: s.validator, Root: e.Chain.SigningRoot(t.message)}
+	job := Combine{Duty: s.duty, Validator: s.validator, Again: s.tried}
 	for _, partial := range s.partials {
 		if e.suspects(s.validator.Operators[partial.X-1]) {
 			job.Suspect = append(job.Suspect, partial)
@@ -187,15 +182,31 @@ func (e *Engine) combine(t *task, s *seat) {
 			job.Trusted = append(job.Trusted, partial)
 		}
 	}
-	s.combining = true
+	if wait := e.worthWaiting(t, s, len(job.Trusted)); wait > 0 {
+		if s.waitUntil.IsZero() {
+			s.waitUntil = e.now.Wall.Add(wait)
+			t.waiting = append(t.waiting, s)
+		}
+		if !e.due(s.waitUntil) {
+			return
+		}
+	}
+	s.combining, job.Root = true, e.Chain.SigningRoot(t.message)
 	e.do(job)
 }
 
-// expectsAll reports whether a seat's missing partials are likely to come, and to be good.
-func (e *Engine) expectsAll(t *task, s *seat) bool {
+// worthWaiting returns how long a seat that has a threshold of partials should hope for more. All of them
+// together need no pairing, at a twentieth of the cost. A suspect's needs one of its own, most likely in vain.
+func (e *Engine) worthWaiting(t *task, s *seat, trusted int) time.Duration {
 	members := len(t.committee.Members)
-	return bits.OnesCount16(s.heard) < members && bits.OnesCount16(t.heard) == members-1 &&
-		!slices.ContainsFunc(t.committee.Members, e.suspects)
+	switch {
+	case bits.OnesCount16(s.heard) == members:
+	case trusted < t.committee.Threshold():
+		return min(e.Chain.Deadline/patienceShare, e.Chain.Due(t.id.Slot).Sub(e.now.Wall)/2)
+	case bits.OnesCount16(t.heard) == members-1 && !slices.ContainsFunc(t.committee.Members, e.suspects):
+		return e.grace()
+	}
+	return 0
 }
 
 func (e *Engine) suspects(id cluster.OperatorID) bool {
@@ -205,12 +216,11 @@ func (e *Engine) suspects(id cluster.OperatorID) bool {
 
 // stopWaiting goes on with the seats that have waited long enough.
 func (e *Engine) stopWaiting(t *task) {
-	t.waiting = slices.DeleteFunc(t.waiting, func(s *seat) bool { return s.signature != nil || s.combining })
+	t.waiting = slices.DeleteFunc(t.waiting, func(s *seat) bool { return s.signature != nil || s.combining || s.waitUntil.IsZero() })
 	for _, s := range t.waiting {
-		if !e.due(s.waitUntil) {
-			break
+		if e.due(s.waitUntil) {
+			e.combine(t, s)
 		}
-		e.combine(t, s)
 	}
 }
 
@@ -219,7 +229,7 @@ func (e *Engine) onCombined(c Combined) {
 	if s == nil {
 		return
 	}
-	s.combining = false
+	s.combining, s.tried, s.waitUntil = false, true, time.Time{}
 	for _, x := range c.Bad {
 		e.blame(s.validator, x, c.Duty.Slot)
 		s.partials = slices.DeleteFunc(s.partials, func(p bls.Partial) bool { return p.X == x })
@@ -228,7 +238,7 @@ func (e *Engine) onCombined(c Combined) {
 	case s.signature != nil:
 	case c.Signature != nil:
 		e.finish(t, s, *c.Signature)
-	case len(c.Bad) > 0:
+	case len(c.Bad) > 0 || c.HandedBack:
 		e.combine(t, s)
 	default:
 		s.combining = true // for good: no other partial can help

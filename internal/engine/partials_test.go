@@ -3,9 +3,12 @@ package engine_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
@@ -93,5 +96,50 @@ func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 			}
 			n.expectNotice(n.members[2], "operator 1 sent a bad partial")
 		})
+	}
+}
+
+func TestASuspectsPartialIsCheckedOnlyIfNoOtherComes(t *testing.T) {
+	const patience = 500 * time.Millisecond
+	for _, lastIsDead := range []bool{false, true} {
+		n := newNetwork(t, 4)
+		n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+			if p, ok := f.(*wire.Partials); ok && from == 1 && p.Instance.Slot < firstSlot+4 {
+				p.Shares[0].Point = bls.Point{0x40}
+			}
+			return f
+		}
+		n.expectLanded("xxxx")
+		slot, want, combines := duty.Slot(firstSlot+4), patience, 2
+		for slices.Contains(n.collectors(slot), 1) || slices.Contains(n.collectors(slot), 4) {
+			slot++
+		}
+		n.runTo(slot, -step)
+		if n.pairings = 0; lastIsDead {
+			n.kill(4)
+		} else {
+			want, combines = 2*grace, 0 // all four fit
+			n.members[4].lag = want
+		}
+		if n.runTo(slot+1, -step); n.landed[slot] != want || n.pairings != combines {
+			t.Errorf("it landed after %v and %d combines, want %v and %d", n.landed[slot], n.pairings, want, combines)
+		}
+	}
+}
+
+func TestJobsQueuedBehindALiarsFirstBadPartialAreHandedBackOnce(t *testing.T) {
+	n := newNetwork(t, 4)
+	v, root := n.keys.Cluster.Validator(0), duty.Root{7}
+	job := engine.Combine{Validator: v, Root: root, Trusted: []bls.Partial{{X: 1, Point: bls.Point{0x40}}}}
+	for x := 2; x <= 4; x++ {
+		share := n.keys.Secrets[v.Operators[x-1]].Shares[v.PublicKey]
+		job.Trusted = append(job.Trusted, bls.Partial{X: x, Point: share.SignPartial(bls.Hash(root[:]))})
+	}
+	again := job
+	again.Again = true
+	for i, got := range new(engine.Combiner).Run([]engine.Combine{job, job, again}) {
+		if handedBack := i == 1; got.HandedBack != handedBack || (got.Signature == nil) != handedBack {
+			t.Errorf("job %d came back as %+v", i, got)
+		}
 	}
 }
