@@ -114,7 +114,7 @@ func TestPrysmProposal(t *testing.T) {
 	c := replay(t, capturedExchange(t, "GET_eth_v3_validator_blocks"), submission)
 	signed := decode[fulu.SignedBlockContents](submission.Req).SignedBlock
 	d := duty.Duty{Kind: duty.KindProposal, Slot: 65, Validator: 58}
-	q := duty.NewQuery(d, duty.Address{1}, bls.Signature(signed.Message.Body.RANDAOReveal))
+	q := duty.NewQuery(d, duty.Wishes{FeeRecipient: duty.Address{1}}, bls.Signature(signed.Message.Body.RANDAOReveal), duty.Root{})
 	value := ok(c.Fetch(t.Context(), q))
 	if err := c.Submit(t.Context(), []duty.Signed{{Duty: d, Value: value, Signature: bls.Signature(signed.Signature)}}); err != nil {
 		t.Fatal(err)

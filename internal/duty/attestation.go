@@ -11,7 +11,9 @@ import (
 var attestationTraits = traits{
 	name:         "attestation",
 	domain:       1,
+	slashable:    true,
 	waitsForHead: true,
+	leaderless:   true,
 	parseMessage: func(b []byte) (Message, error) { return parseAttestation(b) },
 	parseValue:   func(b []byte) (Value, error) { return parseAttestation(b) },
 }
@@ -89,13 +91,17 @@ func parseAttestation(b []byte) (Attestation, error) {
 	if err := data.UnmarshalSSZ(b); err != nil {
 		return Attestation{}, fmt.Errorf("attestation data: %w", err)
 	}
+	return attestationOf(&data), nil
+}
+
+func attestationOf(data *phase0.AttestationData) Attestation {
 	return Attestation{
 		Slot:   Slot(data.Slot),
 		Index:  uint64(data.Index),
 		Head:   Root(data.BeaconBlockRoot),
 		Source: Checkpoint{Epoch(data.Source.Epoch), Root(data.Source.Root)},
 		Target: Checkpoint{Epoch(data.Target.Epoch), Root(data.Target.Root)},
-	}, nil
+	}
 }
 
 // must unwraps the encoding or hashing of a fixed-size container, which no input can make fail.

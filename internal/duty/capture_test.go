@@ -55,7 +55,7 @@ func capturedMessages(t *testing.T, c *Chain, file string) map[string]Message {
 			Body struct{ Attestations []struct{ Data Attestation } }
 		}
 	}](t, file).Message.Body
-	return map[string]Message{"block": header, "randao": KindReveal.OnlyMessage(c, header.Slot), "attestation": body.Attestations[0].Data}
+	return map[string]Message{"block": header, "randao": Reveal{c.EpochOf(header.Slot)}, "attestation": body.Attestations[0].Data}
 }
 
 func TestRootsAndSignaturesOfARealChain(t *testing.T) {
@@ -104,7 +104,7 @@ func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 			t.Errorf("%s of %s: the real signature does not verify", want.Kind, want.File)
 		}
 	}
-	if len(checked) != len(kinds) {
+	if len(checked) != 3 {
 		t.Errorf("only %v were checked", checked)
 	}
 }

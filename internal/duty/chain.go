@@ -30,10 +30,16 @@ type Chain struct {
 	Genesis               time.Time
 	SlotLength            time.Duration
 	SlotsPerEpoch         uint64
-	Deadline              time.Duration // every duty is due this long after its slot starts
+	Deadline              time.Duration // attestations are due this long after their slot starts
+	ProposalDeadline      time.Duration // if proposals are due sooner
 	GenesisValidatorsRoot Root
 	GenesisForkVersion    Version
 	CapellaVersion        Version // exits are signed with it for ever
+
+	// Where these are zero, nobody aggregates.
+	AggregatorsPerCommittee  uint64
+	AggregatorsPerSyncSubnet uint64
+	SyncCommitteeSize        uint64
 
 	forks atomic.Pointer[[]Fork] // all that changes while we run
 }
@@ -49,14 +55,8 @@ func (c *Chain) SlotAt(t time.Time) (Slot, bool) {
 // Start returns the moment at which a slot begins.
 func (c *Chain) Start(s Slot) time.Time { return c.Genesis.Add(time.Duration(s) * c.SlotLength) }
 
-// Due returns the moment from which a slot's duties may no longer be signed.
+// Due returns the moment from which nothing slashable may be signed for a slot, and aggregation starts.
 func (c *Chain) Due(s Slot) time.Time { return c.Start(s).Add(c.Deadline) }
-
-// InWindow reports whether a slot's duties may be signed at t.
-func (c *Chain) InWindow(s Slot, t time.Time) bool {
-	current, ok := c.SlotAt(t)
-	return ok && current == s && t.Before(c.Due(s))
-}
 
 // EpochOf returns the epoch that holds a slot.
 func (c *Chain) EpochOf(s Slot) Epoch { return Epoch(uint64(s) / c.SlotsPerEpoch) }

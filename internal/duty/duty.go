@@ -14,23 +14,44 @@ const (
 	KindAttestation Kind = iota + 1
 	KindReveal
 	KindProposal
+	KindEarlySelection
+	KindSelection
+	KindAggregate
+	KindSyncMessage
+	KindSyncSelection
+	KindContribution
+	KindRegistration
 )
 
 // traits is all that the pipeline needs to know about a kind.
 type traits struct {
 	name         string
-	domain       byte
+	domain       uint32
+	phase        phase
+	slashable    bool
 	waitsForHead bool
+	leaderless   bool
+	forEveryNode bool
 	needs        Kind
+	sumsUp       Kind
+	part         func(Duty) uint64
 	parseMessage func([]byte) (Message, error)
-	parseValue   func([]byte) (Value, error) // for kinds that are agreed on
-	onlyMessage  func(*Chain, Slot) Message  // for kinds that are not
+	parseValue   func([]byte) (Value, error)        // for kinds that are agreed on
+	onlyMessage  func(*Chain, Duty, Wishes) Message // for kinds that are not
 }
 
-var kinds = map[Kind]traits{
-	KindAttestation: attestationTraits,
-	KindReveal:      revealTraits,
-	KindProposal:    proposalTraits,
+// kinds has a place for every number, so that one from outside is never out of range.
+var kinds = [256]traits{
+	KindAttestation:    attestationTraits,
+	KindReveal:         revealTraits,
+	KindProposal:       proposalTraits,
+	KindEarlySelection: earlySelectionTraits,
+	KindSelection:      selectionTraits,
+	KindAggregate:      aggregateTraits,
+	KindSyncMessage:    syncMessageTraits,
+	KindSyncSelection:  syncSelectionTraits,
+	KindContribution:   contributionTraits,
+	KindRegistration:   registrationTraits,
 }
 
 // Known reports whether k is a kind of duty at all.
@@ -46,33 +67,63 @@ func (k Kind) String() string {
 // WaitsForHead reports whether the duty opens with the slot's block rather than with the slot.
 func (k Kind) WaitsForHead() bool { return kinds[k].waitsForHead }
 
-// Leaderless reports whether sound members mostly have the same value, so that none need propose it.
-// They do where it comes from the slot's block; a block of their own, they each build differently.
-func (k Kind) Leaderless() bool { return k.WaitsForHead() }
+// Slashable reports whether two signatures of this kind can conflict.
+func (k Kind) Slashable() bool { return kinds[k].slashable }
 
-// Agreed reports whether a committee must agree on a value, which it then submits.
+// Leaderless reports whether sound members mostly have the same value, so that none need propose it.
+// They do where it comes from what the network has seen; a block of their own, they each build differently.
+func (k Kind) Leaderless() bool { return kinds[k].leaderless }
+
+// Agreed reports whether a committee must agree on a value.
 func (k Kind) Agreed() bool { return kinds[k].parseValue != nil }
+
+// Submitted reports whether the signature goes to the beacon node. Any other only leads to a further duty.
+func (k Kind) Submitted() bool { return k.Agreed() || kinds[k].forEveryNode }
 
 // Needs returns the kind whose signature goes into this kind's Query, if there is one.
 func (k Kind) Needs() (Kind, bool) { return kinds[k].needs, kinds[k].needs != 0 }
 
+// SumsUp returns the kind whose messages this kind aggregates, if there is one.
+func (k Kind) SumsUp() (Kind, bool) { return kinds[k].sumsUp, kinds[k].sumsUp != 0 }
+
+// Parted reports whether a committee can have several messages of this kind in one slot.
+func (k Kind) Parted() bool { return kinds[k].part != nil }
+
+// Duty is one signature that one validator owes.
+type Duty struct {
+	Kind      Kind
+	Slot      Slot
+	Validator ValidatorIndex
+
+	CommitteeIndex   uint64 // an attester's or aggregator's beacon committee; for a sync selection or contribution, the subnet
+	CommitteeLength  uint64 // of that beacon committee
+	CommitteesAtSlot uint64
+	Subnets          uint8 // for a sync message, bit i: the validator has a place in subnet i
+}
+
+// As returns the duty of another kind that goes with d.
+func (d Duty) As(k Kind) Duty {
+	d.Kind = k
+	return d
+}
+
+// Part tells apart the duties of one committee, slot and kind that cannot share a message.
+func (d Duty) Part() uint64 {
+	if part := kinds[d.Kind].part; part != nil {
+		return part(d)
+	}
+	return 0
+}
+
 // OnlyMessage returns the one message that a duty can have, or nil where a committee must agree on one.
-func (k Kind) OnlyMessage(c *Chain, s Slot) Message {
-	if only := kinds[k].onlyMessage; only != nil {
-		return only(c, s)
+func (d Duty) OnlyMessage(c *Chain, w Wishes) Message {
+	if only := kinds[d.Kind].onlyMessage; only != nil {
+		return only(c, d, w)
 	}
 	return nil
 }
 
-// Duty is one signature that one validator owes.
-type Duty struct {
-	Kind           Kind
-	Slot           Slot
-	Validator      ValidatorIndex
-	CommitteeIndex uint64 // an attester's beacon committee
-}
-
-// Message is what a validator signs: an Attestation, a Reveal or a Header.
+// Message is what a validator signs. Two can be compared with ==.
 type Message interface {
 	Kind() Kind
 	Root() Root
@@ -84,10 +135,10 @@ type Message interface {
 	Check(*Chain, Duty) error
 }
 
-// Value is what a committee agrees on: an Attestation or a Block.
+// Value is what a committee agrees on: a block, or for other kinds the message itself.
 type Value interface {
 	Message() Message
-	// Bytes is the SSZ encoding, which ParseValue reads. It must not be changed.
+	// Bytes is what ParseValue reads. It must not be changed.
 	Bytes() []byte
 	// Fits returns why the value is not valid for a member with this view.
 	Fits(View) error
@@ -102,13 +153,25 @@ type Query struct {
 	Proposer     ValidatorIndex
 	FeeRecipient Address
 	Reveal       bls.Signature
+	Graffiti     Graffiti
+	Builder      bool // a blinded block will do
+
+	// For an aggregate or a contribution only.
+	Aggregator     ValidatorIndex
+	Proof          bls.Signature
+	CommitteeIndex uint64
+	About          Root // of the attestation data, or the head that the sync messages are for
 }
 
-// NewQuery returns the query for a duty. needed is the signature that Kind.Needs asks for.
-func NewQuery(d Duty, feeRecipient Address, needed bls.Signature) Query {
+// NewQuery returns the query for a duty. needed is the signature that Kind.Needs asks for,
+// and about the root of the message that Kind.SumsUp does.
+func NewQuery(d Duty, w Wishes, needed bls.Signature, about Root) Query {
 	q := Query{Kind: d.Kind, Slot: d.Slot}
-	if d.Kind == KindProposal {
-		q.Proposer, q.FeeRecipient, q.Reveal = d.Validator, feeRecipient, needed
+	switch d.Kind {
+	case KindProposal:
+		q.Proposer, q.FeeRecipient, q.Reveal, q.Graffiti, q.Builder = d.Validator, w.FeeRecipient, needed, w.Graffiti, w.Builder
+	case KindAggregate, KindContribution:
+		q.Aggregator, q.Proof, q.CommitteeIndex, q.About = d.Validator, needed, d.CommitteeIndex, about
 	}
 	return q
 }
@@ -119,13 +182,14 @@ type View struct {
 	Own Value // its beacon node's answer, nil until there is one
 }
 
-// Complete reports whether the view is enough to judge a value by. A block is judged by the query alone.
+// Complete reports whether the view is enough to judge a value by. Blocks and aggregates are judged by the query alone.
 func (v View) Complete() bool { return v.Own != nil || !v.Kind.WaitsForHead() }
 
 // Signed is a duty done.
 type Signed struct {
 	Duty      Duty
-	Value     Value
+	Message   Message
+	Value     Value // nil for a kind that is not agreed on
 	Signature bls.Signature
 }
 

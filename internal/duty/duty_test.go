@@ -51,12 +51,12 @@ func checkVerdict(t *testing.T, subject any, err error, want string) {
 func TestTheWindowRunsFromTheStartToJustBeforeTheDeadline(t *testing.T) {
 	for offset, want := range map[time.Duration]bool{-1: false, 0: true, chain.Deadline - 1: true, chain.Deadline: false, chain.SlotLength: false} {
 		for _, slot := range []Slot{0, 100} {
-			if at := time.Unix(1000+12*int64(slot), 0).Add(offset); chain.InWindow(slot, at) != want {
+			if at := time.Unix(1000+12*int64(slot), 0).Add(offset); chain.InWindow(KindAttestation, slot, at) != want {
 				t.Errorf("%v into slot %d: want %v", offset, slot, want)
 			}
 		}
 	}
-	if chain.InWindow(1<<53, chain.Genesis) {
+	if chain.InWindow(KindAttestation, 1<<53, chain.Genesis) {
 		t.Error("a slot whose start overflows to genesis is in its window")
 	}
 	if chain.EpochOf(95) != 2 || chain.EpochOf(96) != 3 || chain.FirstSlot(3) != 96 {
@@ -65,7 +65,7 @@ func TestTheWindowRunsFromTheStartToJustBeforeTheDeadline(t *testing.T) {
 }
 
 func TestCheck(t *testing.T) {
-	attest, reveal, propose := Duty{KindAttestation, 100, 7, 5}, Duty{KindReveal, 100, 7, 0}, Duty{KindProposal, 100, 7, 0}
+	attest, reveal, propose := Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Duty{Kind: KindReveal, Slot: 100, Validator: 7}, Duty{Kind: KindProposal, Slot: 100, Validator: 7}
 	for _, c := range []struct {
 		message Message
 		duty    Duty
@@ -94,7 +94,7 @@ func TestCheck(t *testing.T) {
 }
 
 func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
-	view := View{Query: NewQuery(Duty{KindAttestation, 100, 7, 5}, Address{9}, bls.Signature{8})}
+	view := View{Query: NewQuery(Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{})}
 	if view.Complete() || vote.Fits(view) == nil || view.Query != (Query{Kind: KindAttestation, Slot: 100}) {
 		t.Errorf("%+v must be the same for all validators, and judge nothing yet", view)
 	}
@@ -113,11 +113,11 @@ func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
 
 func TestABlockMustFitTheQuery(t *testing.T) {
 	for want, q := range map[string]Query{
-		"":              NewQuery(Duty{KindProposal, 100, 7, 0}, Address{9}, bls.Signature{8}),
-		"slot":          NewQuery(Duty{KindProposal, 101, 7, 0}, Address{9}, bls.Signature{8}),
-		"proposer":      NewQuery(Duty{KindProposal, 100, 6, 0}, Address{9}, bls.Signature{8}),
-		"fee recipient": NewQuery(Duty{KindProposal, 100, 7, 0}, Address{1}, bls.Signature{8}),
-		"RANDAO":        NewQuery(Duty{KindProposal, 100, 7, 0}, Address{9}, bls.Signature{1}),
+		"":              NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"slot":          NewQuery(Duty{Kind: KindProposal, Slot: 101, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"proposer":      NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 6}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"fee recipient": NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{1}}, bls.Signature{8}, Root{}),
+		"RANDAO":        NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{1}, Root{}),
 	} {
 		checkVerdict(t, q, block(t).Fits(View{Query: q}), want)
 	}

@@ -2,7 +2,6 @@ package duty
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -56,6 +55,9 @@ func (c *Chain) CheckFork(e Epoch) error {
 
 // Domain is the specification's get_domain for a kind of duty.
 func (c *Chain) Domain(k Kind, e Epoch) Root {
+	if kinds[k].domain == builderDomain {
+		return computeDomain(builderDomain, c.GenesisForkVersion, Root{})
+	}
 	return computeDomain(kinds[k].domain, c.ForkAt(e).Version, c.GenesisValidatorsRoot)
 }
 
@@ -66,17 +68,14 @@ func (c *Chain) SigningRoot(m Message) Root {
 
 // ExitRoot is the signing root of a voluntary exit.
 func (c *Chain) ExitRoot(epoch Epoch, index ValidatorIndex) Root {
-	var when, who Root
-	binary.LittleEndian.PutUint64(when[:], uint64(epoch))
-	binary.LittleEndian.PutUint64(who[:], uint64(index))
-	return merkle(merkle(when, who), computeDomain(exitDomain, c.CapellaVersion, c.GenesisValidatorsRoot))
+	return merkle(merkle(leaf(epoch), leaf(index)), computeDomain(exitDomain, c.CapellaVersion, c.GenesisValidatorsRoot))
 }
 
-func computeDomain(purpose byte, v Version, genesisValidatorsRoot Root) Root {
+func computeDomain(purpose uint32, v Version, genesisValidatorsRoot Root) Root {
 	var version Root
 	copy(version[:], v[:])
 	forkData := merkle(version, genesisValidatorsRoot)
-	domain := Root{purpose}
+	domain := leaf(uint64(purpose))
 	copy(domain[4:], forkData[:28])
 	return domain
 }

@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,9 +12,19 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 )
 
+const (
+	// MaxBlock is the most that a block with its blobs may take. Gossip carries a block of 10 MiB,
+	// and each blob takes 134 KiB with its proofs: that leaves room for 45, where Ethereum allows 21.
+	MaxBlock = 16<<20 - 64<<10
+	// proofsPerBlob is the specification's CELLS_PER_EXT_BLOB.
+	proofsPerBlob = 128
+)
+
 var proposalTraits = traits{
 	name:         "proposal",
 	domain:       0,
+	phase:        proposing,
+	slashable:    true,
 	needs:        KindReveal,
 	parseMessage: parseHeader,
 	parseValue:   parseBlock,
@@ -48,6 +59,10 @@ func (h Header) Check(_ *Chain, d Duty) error {
 		differs("slot", h.Slot, d.Slot),
 		differs("proposer", h.Proposer, d.Validator),
 	)
+}
+
+func (h Header) fits(v View) error {
+	return cmp.Or(differs("slot", h.Slot, v.Slot), differs("proposer", h.Proposer, v.Proposer))
 }
 
 func (h Header) spec() *phase0.BeaconBlockHeader {
@@ -85,6 +100,9 @@ func NewBlock(contents *fulu.BlockContents) (*Block, error) {
 }
 
 func parseBlock(b []byte) (Value, error) {
+	if ssz, blinded := bytes.CutPrefix(b, []byte(blindedMark)); blinded {
+		return ParseBlindedBlock(ssz)
+	}
 	contents := new(fulu.BlockContents)
 	if err := contents.UnmarshalSSZ(b); err != nil {
 		return nil, fmt.Errorf("block: %w", err)
@@ -93,6 +111,9 @@ func parseBlock(b []byte) (Value, error) {
 }
 
 func newBlock(contents *fulu.BlockContents, encoded []byte) (*Block, error) {
+	if len(encoded) > MaxBlock {
+		return nil, fmt.Errorf("block: it takes %d bytes with its blobs, and the links carry %d", len(encoded), MaxBlock)
+	}
 	b := contents.Block
 	if b == nil || b.Body == nil || b.Body.ExecutionPayload == nil {
 		return nil, errors.New("block: no body or no execution payload")
@@ -118,8 +139,9 @@ func (b *Block) Bytes() []byte { return b.encoded }
 func (b *Block) Fits(v View) error {
 	body := b.contents.Block.Body
 	return cmp.Or(
-		differs("slot", b.header.Slot, v.Slot),
-		differs("proposer", b.header.Proposer, v.Proposer),
+		b.header.fits(v),
+		differs("number of blobs", len(b.contents.Blobs), len(body.BlobKZGCommitments)),
+		differs("number of KZG proofs", len(b.contents.KZGProofs), proofsPerBlob*len(body.BlobKZGCommitments)),
 		differs("RANDAO reveal", bls.Signature(body.RANDAOReveal), v.Reveal),
 		differs("fee recipient", Address(body.ExecutionPayload.FeeRecipient), v.FeeRecipient),
 	)

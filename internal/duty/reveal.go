@@ -9,8 +9,9 @@ import (
 var revealTraits = traits{
 	name:         "reveal",
 	domain:       2,
+	phase:        proposing,
 	parseMessage: parseReveal,
-	onlyMessage:  func(c *Chain, s Slot) Message { return Reveal{c.EpochOf(s)} },
+	onlyMessage:  func(c *Chain, d Duty, _ Wishes) Message { return Reveal{c.EpochOf(d.Slot)} },
 }
 
 // Reveal is a proposer's RANDAO reveal. It has one possible value and cannot be
@@ -21,10 +22,7 @@ type Reveal struct{ Epoch Epoch }
 func (Reveal) Kind() Kind { return KindReveal }
 
 // Root implements Message.
-func (r Reveal) Root() (root Root) {
-	copy(root[:], r.Bytes())
-	return root
-}
+func (r Reveal) Root() Root { return leaf(r.Epoch) }
 
 // SignedIn implements Message.
 func (r Reveal) SignedIn(*Chain) Epoch { return r.Epoch }

@@ -26,6 +26,7 @@ type Config struct {
 
 	AttestationWait time.Duration // how long into a slot an attester waits for its block
 	MaxSkew         time.Duration // how far a sound clock may be off
+	Preferences     duty.Preferences
 }
 
 // Engine is the honest Machine.

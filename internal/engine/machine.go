@@ -86,6 +86,8 @@ type (
 	Sign struct{ Requests []signer.Request }
 	// Submit hands a signature to the beacon node.
 	Submit struct{ duty.Signed }
+	// Subscribe tells the beacon node that a validator will aggregate, so that it gathers that committee's votes.
+	Subscribe struct{ Duty duty.Duty }
 	// ExpectBlocks names the only peers that have a reason to send a large frame, until the next one.
 	ExpectBlocks struct{ From []cluster.OperatorID }
 	// Notice is something that a person should know.
@@ -101,5 +103,6 @@ func (AskSlot) isAction()      {}
 func (Sign) isAction()         {}
 func (Combine) isAction()      {}
 func (Submit) isAction()       {}
+func (Subscribe) isAction()    {}
 func (ExpectBlocks) isAction() {}
 func (Notice) isAction()       {}

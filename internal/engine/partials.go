@@ -111,7 +111,7 @@ func (e *Engine) onSigned(results []signer.Result) {
 			continue
 		}
 		// Even a step of the clock that is too small to count as a jump can have left the slot behind, or ahead.
-		if !e.Chain.InWindow(t.id.Slot, e.now.Wall) || e.Chain.Due(t.id.Slot).Sub(e.now.Wall) < e.Chain.Deadline/tooLateShare {
+		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.Chain.Due(t.id.Slot).Sub(e.now.Wall) < e.Chain.Deadline/tooLateShare {
 			continue
 		}
 		if shares[t] == nil {
@@ -249,7 +249,7 @@ func (e *Engine) onCombined(c Combined) {
 func (e *Engine) finish(t *task, s *seat, signature bls.Signature) {
 	s.signature, s.partials = &signature, nil
 	if t.value != nil {
-		e.do(Submit{duty.Signed{Duty: s.duty, Value: t.value, Signature: signature}})
+		e.do(Submit{duty.Signed{Duty: s.duty, Message: t.message, Value: t.value, Signature: signature}})
 	} else {
 		e.slot.alarm = e.now.Wall // another duty needs this signature
 	}

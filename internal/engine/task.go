@@ -42,7 +42,7 @@ func (e *Engine) advance(t *task) {
 		return
 	}
 	if t.message == nil {
-		t.message = t.id.Kind.OnlyMessage(e.Chain, t.id.Slot)
+		t.message = t.duties[0].OnlyMessage(e.Chain, duty.Wishes{})
 	}
 	if t.message == nil && e.pose(t) {
 		e.agree(t)
@@ -69,7 +69,7 @@ func (e *Engine) pose(t *task) bool {
 		needed = *before.seats[d.Validator].signature
 		t.before = before
 	}
-	t.view.Query = duty.NewQuery(d, e.Cluster.Validator(d.Validator).FeeRecipient, needed)
+	t.view.Query = duty.NewQuery(d, duty.Wishes{FeeRecipient: e.Cluster.Validator(d.Validator).FeeRecipient}, needed, duty.Root{})
 	return true
 }
 

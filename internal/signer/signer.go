@@ -62,7 +62,7 @@ func (s *Signer) Sign(requests []Request) []Result {
 		case r.Err != nil:
 		case stored != nil:
 			r.Err = fmt.Errorf("%w: %w", ErrStore, stored)
-		case !s.inTime(r.Duty.Slot): // the fsync may have taken any time
+		case !s.inTime(r.Duty): // the fsync may have taken any time
 			r.Err = ErrLate
 		default:
 			r.Partial = s.shares[s.cluster.Validator(r.Duty.Validator).PublicKey].SignPartial(s.digest(r.Request))
@@ -79,15 +79,15 @@ func (s *Signer) record(r Request) error {
 	if err := r.Message.Check(s.chain, r.Duty); err != nil {
 		return err
 	}
-	if err := s.chain.CheckFork(s.chain.EpochOf(r.Duty.Slot)); err != nil {
+	if err := s.chain.CheckFork(max(s.chain.EpochOf(r.Duty.Slot), r.Message.SignedIn(s.chain))); err != nil {
 		return err
 	}
-	if !s.inTime(r.Duty.Slot) {
+	if !s.inTime(r.Duty) {
 		return ErrLate
 	}
 	return s.guard.Record(v.PublicKey, r.Duty.Slot, r.Message)
 }
 
-func (s *Signer) inTime(slot duty.Slot) bool {
-	return s.chain.InWindow(slot, s.now()) && s.guard.Open(slot)
+func (s *Signer) inTime(d duty.Duty) bool {
+	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot)
 }

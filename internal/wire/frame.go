@@ -17,7 +17,7 @@ const (
 	// SmallFrame is the most that a frame takes, unless it carries a block.
 	SmallFrame = 64 << 10
 	// BlockFrame is the most that a frame with a block takes.
-	BlockFrame = 12 << 20
+	BlockFrame = duty.MaxBlock + SmallFrame
 	// MaxItems is how many shares or floors go in one frame, which keeps it small.
 	MaxItems = 256
 )

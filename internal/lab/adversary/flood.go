@@ -72,7 +72,7 @@ func (a *adversary) newBulk() bulkFrame {
 		frame = &wire.Answer{Slot: a.slot, Floors: make([]wire.Floor, wire.MaxItems)}
 	default: // reveals, since a run's record would keep any other partials
 		p.id.Kind = duty.KindReveal
-		frame = &wire.Partials{Instance: p.id, Message: p.id.Kind.OnlyMessage(a.Chain, p.id.Slot), Shares: make([]wire.Share, wire.MaxItems)}
+		frame = &wire.Partials{Instance: p.id, Message: (duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}).OnlyMessage(a.Chain, duty.Wishes{}), Shares: make([]wire.Share, wire.MaxItems)}
 	}
 	return bulkFrame{p, wire.Encode(a.now, frame)}
 }

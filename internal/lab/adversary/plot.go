@@ -130,7 +130,7 @@ func (a *adversary) dropPlots(stale func(*plot) bool) {
 // plan starts a plot for each of the slot's duties, and wakes them all when the attestations open.
 func (a *adversary) plan() {
 	opened := a.head >= a.slot || !a.now.Before(a.Chain.Start(a.slot).Add(a.AttestationWait))
-	if a.planned && opened == a.opened || !a.Chain.InWindow(a.slot, a.now) {
+	if a.planned && opened == a.opened || !a.Chain.InWindow(duty.KindAttestation, a.slot, a.now) {
 		return
 	}
 	a.planned, a.opened = true, opened
@@ -198,7 +198,7 @@ func (a *adversary) findOwnValue(p *plot) {
 	if p.own != nil {
 		return
 	}
-	if only := p.id.Kind.OnlyMessage(a.Chain, p.id.Slot); only != nil {
+	if only := (duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}).OnlyMessage(a.Chain, duty.Wishes{}); only != nil {
 		p.own, p.decided = &value{message: only}, only
 		p.proposals = []proposal{{value: p.own}}
 		return
@@ -224,11 +224,11 @@ func (a *adversary) pose(p *plot) bool {
 	case p.id.Kind == duty.KindProposal && len(p.duties) > 0:
 		d := p.duties[0]
 		v := a.Cluster.Validator(d.Validator)
-		reveal, ok := a.complete(v, a.memory.deed(v.Index, duty.KindReveal.OnlyMessage(a.Chain, d.Slot)))
+		reveal, ok := a.complete(v, a.memory.deed(v.Index, d.As(duty.KindReveal).OnlyMessage(a.Chain, duty.Wishes{})))
 		if !ok {
 			return false
 		}
-		p.query = duty.NewQuery(d, v.FeeRecipient, reveal)
+		p.query = duty.NewQuery(d, duty.Wishes{FeeRecipient: v.FeeRecipient}, reveal, duty.Root{})
 	default:
 		return false
 	}

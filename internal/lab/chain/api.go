@@ -272,9 +272,9 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal: %w", err))
 	}
 	proposer := s.Cluster.Validator(proposal.Validator)
-	root := s.chain.SigningRoot(duty.KindReveal.OnlyMessage(s.chain, proposal.Slot))
+	root := s.chain.SigningRoot(proposal.As(duty.KindReveal).OnlyMessage(s.chain, duty.Wishes{}))
 	if !bls.Verify(proposer.PublicKey, bls.Hash(root[:]), reveal) {
 		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal is not that of validator %d", proposer.Index))
 	}
-	return duty.NewQuery(proposal, proposer.FeeRecipient, reveal), nil
+	return duty.NewQuery(proposal, duty.Wishes{FeeRecipient: proposer.FeeRecipient}, reveal, duty.Root{}), nil
 }

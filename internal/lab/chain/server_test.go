@@ -77,8 +77,8 @@ func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) bls.Signature 
 }
 
 func (b *testbed) query(d duty.Duty) duty.Query {
-	reveal := b.sign(d.Validator, duty.KindReveal.OnlyMessage(b.chain, d.Slot))
-	return duty.NewQuery(d, b.Cluster.Validator(d.Validator).FeeRecipient, reveal)
+	reveal := b.sign(d.Validator, d.As(duty.KindReveal).OnlyMessage(b.chain, duty.Wishes{}))
+	return duty.NewQuery(d, duty.Wishes{FeeRecipient: b.Cluster.Validator(d.Validator).FeeRecipient}, reveal, duty.Root{})
 }
 
 // perform does a duty with what an operator's node offers.

@@ -1,0 +1,43 @@
+package duty
+
+import (
+	"cmp"
+	"time"
+)
+
+// phase is the part of a slot in which a kind of duty is done.
+type phase uint8
+
+const (
+	attesting   phase = iota // from the slot's start until aggregation starts
+	proposing                // from the slot's start, and on a real chain half as long
+	aggregating              // the rest of the slot
+	idling                   // its second half, when the aggregates are out of the way
+)
+
+// Window returns from when and until just before when a slot's duties of one kind are done.
+func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
+	start, end := c.Start(s), c.Start(s+1)
+	switch kinds[k].phase {
+	case proposing:
+		return start, start.Add(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)))
+	case aggregating:
+		return c.Due(s), end
+	case idling:
+		return c.Due(s).Add((c.SlotLength - c.Deadline) / 2), end
+	}
+	return start, c.Due(s)
+}
+
+// DueAt returns the moment from which a duty may no longer be signed.
+func (c *Chain) DueAt(d Duty) time.Time {
+	_, due := c.Window(d.Kind, d.Slot)
+	return due
+}
+
+// InWindow reports whether a slot's duties of one kind may be signed at t.
+// To open is only our own pace: a peer whose clock is a little ahead is not refused.
+func (c *Chain) InWindow(k Kind, s Slot, t time.Time) bool {
+	current, ok := c.SlotAt(t)
+	return ok && current == s && t.Before(c.DueAt(Duty{Kind: k, Slot: s}))
+}
