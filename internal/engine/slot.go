@@ -111,6 +111,11 @@ func (e *Engine) countOutcomes() {
 			missed++
 		}
 	}
+	for _, t := range e.slot.tasks {
+		if t.id.Kind == duty.KindAttestation && t.consensus != nil && t.consensus.Phase().Round > 1 {
+			e.counters.RoundChanges++
+		}
+	}
 	e.counters.Done += owed - missed
 	e.counters.Missed += missed
 	if missed > 0 {

@@ -19,6 +19,8 @@ type Counters struct {
 	Partials uint64 `json:"partials_released"`
 	Refused  uint64 `json:"partials_refused"`
 	Timeouts uint64 `json:"round_timeouts"`
+	// RoundChanges counts the instances of attestations that left their first round, by a timeout or on a split.
+	RoundChanges uint64 `json:"attestation_round_changes"`
 
 	// Input that was dropped.
 	Malformed    uint64 `json:"frames_malformed"`

@@ -23,6 +23,9 @@ type group []int64
 type outcomes struct {
 	all, eligible, stressed, proposals, eligibleProposals group
 
+	busiest     uint32 // the operator with the most seats
+	withBusiest group
+
 	heads, wrongHeads int // of landed attestations whose committee had no excuse
 	firstWrongHead    record.Duty
 
@@ -31,7 +34,7 @@ type outcomes struct {
 
 // judgeDuties is rules 4 and 5.
 func (r *run) judgeDuties() {
-	var o outcomes
+	o := outcomes{busiest: r.busiest()}
 	attested := map[duty.ValidatorIndex]duty.Epoch{}
 	for _, d := range r.duties {
 		repeat := false
@@ -49,6 +52,7 @@ func (r *run) judgeDuties() {
 	report.Stressed, report.LandedStressed = len(o.stressed), o.stressed.landed()
 	report.Proposals, report.LandedProposals = len(o.proposals), o.proposals.landed()
 	report.Latency, report.StressedLatency = o.eligible.latency(), o.stressed.latency()
+	report.BusiestLatency, report.LatencyCurve, report.StressedCurve = o.withBusiest.latency(), o.eligible.curve(), o.stressed.curve()
 	report.WrongHeads = o.wrongHeads
 	report.EligibleProposals, report.LandedEligibleProposals = len(o.eligibleProposals), o.eligibleProposals.landed()
 	report.ProposalLatency, report.ProposalWaits = o.eligibleProposals.latency(), o.eligibleProposals.waits()
@@ -66,6 +70,18 @@ func (r *run) judgeDuties() {
 	}
 }
 
+func (r *run) busiest() (busiest uint32) {
+	seats := map[uint32]int{}
+	for _, v := range r.validators {
+		for _, id := range v.Operators {
+			if seats[id]++; seats[id] > seats[busiest] {
+				busiest = id
+			}
+		}
+	}
+	return busiest
+}
+
 // judgeDuty takes repeat to say that the validator had an earlier attestation in the epoch.
 func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	v := r.byIndex[d.Validator]
@@ -77,6 +93,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	o.all.addIf(true, latency)
 	o.eligible.addIf(eligible, latency)
 	o.stressed.addIf(stressed, latency)
+	o.withBusiest.addIf(eligible && slices.Contains(v.Operators, o.busiest), latency)
 	o.proposals.addIf(d.Kind == record.Proposal, latency)
 	o.eligibleProposals.addIf(eligible && d.Kind == record.Proposal, latency)
 	if eligible && landed == nil && len(r.result.Missed) < missedShown {
@@ -168,12 +185,22 @@ func (g group) landed() int { return len(g.waits()) }
 
 func (g group) latency() record.Latency {
 	sorted := slices.Sorted(slices.Values(g))
-	nearestRank := func(perMille int) *int64 {
-		rank := (perMille*len(sorted) + 999) / 1000
-		if rank == 0 || sorted[rank-1] == never {
-			return nil
-		}
-		return &sorted[rank-1]
+	return record.Latency{P50: nearestRank(sorted, 500), P99: nearestRank(sorted, 990), P999: nearestRank(sorted, 999), Max: nearestRank(sorted, 1000)}
+}
+
+// curve returns enough of the distribution to draw it, with more points in the tail.
+func (g group) curve() []record.Quantile {
+	sorted, curve := slices.Sorted(slices.Values(g)), []record.Quantile{}
+	for _, perMille := range []int{1, 10, 50, 100, 200, 300, 400, 500, 600, 700, 800, 850, 900, 950, 970, 980, 990, 995, 998, 999} {
+		curve = append(curve, record.Quantile{PerMille: perMille, MS: nearestRank(sorted, perMille)})
 	}
-	return record.Latency{P50: nearestRank(500), P99: nearestRank(990), P999: nearestRank(999), Max: nearestRank(1000)}
+	return curve
+}
+
+func nearestRank(sorted []int64, perMille int) *int64 {
+	rank := (perMille*len(sorted) + 999) / 1000
+	if rank == 0 || sorted[rank-1] == never {
+		return nil
+	}
+	return &sorted[rank-1]
 }

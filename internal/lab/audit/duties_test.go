@@ -34,6 +34,7 @@ func TestReport(t *testing.T) {
 		`"latency_ms":{"p50":300,"p99":3900,"p999":3900,"max":3900}`, `"stressed_latency_ms":{"p50":300,`,
 		`"lies_told":5`, `"cpu_ms_per_duty":2,`, `"units_per_duty":4,`, `"machine_stalls":["It stood still."]`,
 		`"eligible_proposals":7,"landed_eligible_proposals":7`, `"proposal_latency_ms":{"p50":`,
+		`"busiest_latency_ms":{"p50":300,"p99":3900,`, `{"per_mille":900,"ms":300},{"per_mille":950,"ms":3900}`,
 	} {
 		if !strings.Contains(string(got), want) {
 			t.Errorf("the report lacks %s:\n%s", want, got)

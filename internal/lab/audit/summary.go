@@ -29,7 +29,8 @@ func (r *Result) Summary() string {
 		say("   eligible %s%s", landedOf(report.LandedEligibleProposals, eligible), waits(report.ProposalLatency, eligible))
 	}
 	say("Heads       %d of the %d stressed attestations that landed name the slot's block", report.StressedRightHeads, report.LandedStressedAttestations)
-	say("Rounds      %d timeouts, summed over %d honest operators", report.RoundTimeouts, report.RoundTimeoutsOperators)
+	say("Rounds      %d timeouts and %d attestations past their first round, summed over %d honest operators",
+		report.RoundTimeouts, report.RoundChanges, report.RoundTimeoutsOperators)
 	say("Safety      %d validators slashable, %d slashed on the chain", report.Slashable, report.SlashedOnChain)
 	if report.SlashedOnChain > report.Slashable {
 		say("            (a validator with more than f Byzantine members is beyond the promises, and can be slashed)")

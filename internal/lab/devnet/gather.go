@@ -119,9 +119,10 @@ func (g *gathering) addHost(folder string) error {
 	g.run.Crashes = append(g.run.Crashes, past.crashes...)
 	g.run.Stalls = append(g.run.Stalls, past.stalls...)
 	g.run.UnitMS += past.unitMS // Gather makes it the mean
-	for id, timeouts := range past.timeouts {
+	for id, counters := range past.counters {
 		if !g.byzantine[id] {
-			g.run.RoundTimeouts += timeouts
+			g.run.RoundTimeouts += counters.Timeouts
+			g.run.RoundChanges += counters.RoundChanges
 			g.run.RoundTimeoutsOperators++
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -249,15 +250,15 @@ func (h *host) run(ctx context.Context) error {
 		return err
 	}
 	h.chores.wait() // so that the operators' answers do not count as their work
-	return h.journal.write(entry{Timeouts: h.countTimeouts(ctx)})
+	return h.journal.write(entry{Counters: h.askCounters(ctx)})
 }
 
-// countTimeouts asks each operator that is running how many rounds have timed out, and waits little for it.
-func (h *host) countTimeouts(ctx context.Context) map[uint32]uint64 {
+// askCounters asks each operator that is running what it has counted, and waits little for it.
+func (h *host) askCounters(ctx context.Context) map[uint32]engine.Counters {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var mu sync.Mutex
-	timeouts := map[uint32]uint64{}
+	counters := map[uint32]engine.Counters{}
 	_ = inParallel(ctx, h.Operators, func(id uint32) error {
 		if !h.members[id].awake() {
 			return nil
@@ -265,11 +266,11 @@ func (h *host) countTimeouts(ctx context.Context) map[uint32]uint64 {
 		if report, err := statusOf(ctx, h.members[id].dir()); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
-			timeouts[id] = report.Counters.Timeouts
+			counters[id] = report.Counters
 		}
 		return nil
 	})
-	return timeouts
+	return counters
 }
 
 // stop ends every operator, once the work under way is done.

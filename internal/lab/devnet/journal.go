@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -27,17 +28,17 @@ const (
 // entry is a line of a host's journal: one thing that it did, written at once, so that a
 // host that loses power knows afterwards how far it had got. Times are Unix milliseconds.
 type entry struct {
-	Host     *readiness        `json:"host,omitempty"` // the first line
-	ZeroMS   int64             `json:"zero_ms,omitempty"`
-	Began    *happening        `json:"began,omitempty"`
-	Ended    *ending           `json:"ended,omitempty"`
-	Started  *start            `json:"started,omitempty"` // ends all of that operator's kills
-	Store    *record.Store     `json:"store,omitempty"`
-	Crash    string            `json:"crash,omitempty"`
-	Stall    string            `json:"stall,omitempty"`
-	UnitMS   float64           `json:"unit_ms,omitempty"`
-	Timeouts map[uint32]uint64 `json:"round_timeouts,omitempty"` // by operator, after the last slot
-	Finished bool              `json:"finished,omitempty"`
+	Host     *readiness                 `json:"host,omitempty"` // the first line
+	ZeroMS   int64                      `json:"zero_ms,omitempty"`
+	Began    *happening                 `json:"began,omitempty"`
+	Ended    *ending                    `json:"ended,omitempty"`
+	Started  *start                     `json:"started,omitempty"` // ends all of that operator's kills
+	Store    *record.Store              `json:"store,omitempty"`
+	Crash    string                     `json:"crash,omitempty"`
+	Stall    string                     `json:"stall,omitempty"`
+	UnitMS   float64                    `json:"unit_ms,omitempty"`
+	Counters map[uint32]engine.Counters `json:"counters,omitempty"` // by operator, after the last slot
+	Finished bool                       `json:"finished,omitempty"`
 }
 
 // unplanned stands for the place in the plan of a real power cut.
@@ -76,7 +77,7 @@ type history struct {
 	crashes  []string
 	stalls   []string
 	unitMS   float64
-	timeouts map[uint32]uint64
+	counters map[uint32]engine.Counters
 	finished bool
 }
 
@@ -113,8 +114,8 @@ func readHistory(recordDir string) (*history, error) {
 			h.stalls = append(h.stalls, e.Stall)
 		case e.UnitMS != 0:
 			h.unitMS = e.UnitMS
-		case e.Timeouts != nil:
-			h.timeouts = e.Timeouts
+		case e.Counters != nil:
+			h.counters = e.Counters
 		case e.Finished:
 			h.finished = true
 		}

@@ -16,6 +16,7 @@ type Run struct {
 
 	// Of the operators that were never Byzantine and answered after the last slot, each since its last start.
 	RoundTimeouts          uint64 `json:"round_timeouts"`
+	RoundChanges           uint64 `json:"attestation_round_changes"`
 	RoundTimeoutsOperators int    `json:"round_timeouts_operators"`
 
 	Crashes []string `json:"crashes,omitempty"`        // a sentence for each operator process that stopped by itself
@@ -48,6 +49,10 @@ type Report struct {
 	Latency         Latency `json:"latency_ms"` // of the eligible duties
 	StressedLatency Latency `json:"stressed_latency_ms"`
 	ProposalLatency Latency `json:"proposal_latency_ms"` // of the eligible proposals
+	BusiestLatency  Latency `json:"busiest_latency_ms"`  // of the eligible duties in the committees of the operator with the most seats
+
+	LatencyCurve  []Quantile `json:"latency_curve"`
+	StressedCurve []Quantile `json:"stressed_latency_curve"`
 
 	// The latency of each eligible proposal that landed, so that the few of each run can be pooled.
 	ProposalWaits []int64 `json:"proposal_waits_ms"`
@@ -72,4 +77,10 @@ type Latency struct {
 	P99  *int64 `json:"p99"`
 	P999 *int64 `json:"p999"`
 	Max  *int64 `json:"max"`
+}
+
+// Quantile is a point of a distribution of latencies.
+type Quantile struct {
+	PerMille int    `json:"per_mille"`
+	MS       *int64 `json:"ms"` // nil where infinite
 }
