@@ -71,6 +71,12 @@ func (c *Chain) ExitRoot(epoch Epoch, index ValidatorIndex) Root {
 	return merkle(merkle(leaf(epoch), leaf(index)), computeDomain(exitDomain, c.CapellaVersion, c.GenesisValidatorsRoot))
 }
 
+// DepositRoot is the signing root of a deposit message. It can be signed before genesis, and is valid on every fork.
+func DepositRoot(message Root, genesisForkVersion Version) Root {
+	const depositDomain = 3
+	return merkle(message, computeDomain(depositDomain, genesisForkVersion, Root{}))
+}
+
 func computeDomain(purpose uint32, v Version, genesisValidatorsRoot Root) Root {
 	var version Root
 	copy(version[:], v[:])
