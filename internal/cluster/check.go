@@ -13,6 +13,14 @@ import (
 
 var committeeSizes = []int{4, 7, 10, 13}
 
+// CheckSize returns why no committee has n members.
+func CheckSize(n int) error {
+	if !slices.Contains(committeeSizes, n) {
+		return fmt.Errorf("it has %d operators, and the size of a committee is one of %v", n, committeeSizes)
+	}
+	return nil
+}
+
 func (c *Cluster) checkOperators() error {
 	identities := map[string]OperatorID{}
 	for i, o := range c.operators {
@@ -57,8 +65,8 @@ func (c *Cluster) checkValidator(v *Validator) error {
 	switch {
 	case v.PublicKey == bls.PublicKey{}:
 		return errors.New("it has no public key")
-	case !slices.Contains(committeeSizes, n):
-		return fmt.Errorf("it has %d operators, and the size of a committee is one of %v", n, committeeSizes)
+	case CheckSize(n) != nil:
+		return CheckSize(n)
 	case len(v.Shares) != n:
 		return fmt.Errorf("it has %d share keys for %d operators", len(v.Shares), n)
 	case !slices.Equal(v.committee.Members, slices.Sorted(slices.Values(v.Operators))):
