@@ -1,0 +1,132 @@
+package interchange
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/vectors"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+type attempt struct {
+	Pubkey  bls.PublicKey
+	Slot    duty.Slot  `json:",string"`
+	Source  duty.Epoch `json:"source_epoch,string"`
+	Target  duty.Epoch `json:"target_epoch,string"`
+	Succeed bool       `json:"should_succeed"`
+}
+
+type vector struct {
+	Network duty.Root `json:"genesis_validators_root"`
+	Steps   []struct {
+		Succeed              bool `json:"should_succeed"`
+		Interchange          json.RawMessage
+		Blocks, Attestations []attempt
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each step imports into the real store, cuts the power, and asks the real rules.
+func TestVectors(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(vectors.Dir(t, "slashing-interchange"), "generated", "*.json"))
+	if len(paths) == 0 {
+		t.Fatal("no vectors")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			var v vector
+			data, _ := os.ReadFile(path)
+			must(t, json.Unmarshal(data, &v))
+			fs := memdisk.New()
+			store, err := slashing.Open(fs, slashing.Owner{})
+			must(t, err)
+			for i, step := range v.Steps {
+				floors, err := Parse(step.Interchange, v.Network)
+				if (err == nil) != step.Succeed {
+					t.Fatalf("step %d: importing gave %v", i, err)
+				}
+				for key, floor := range floors {
+					store.Raise(key, floor)
+				}
+				must(t, store.Commit())
+				fs = fs.Durable()
+				store, err = slashing.Open(fs, slashing.Owner{})
+				must(t, err)
+				guard := slashing.NewGuard(store, &duty.Chain{SlotsPerEpoch: 32})
+				try := func(a attempt, m duty.Message) {
+					if err := guard.Record(a.Pubkey, a.Slot, m); (err == nil) != a.Succeed {
+						t.Errorf("step %d: %+v gave %v", i, a, err)
+					}
+				}
+				for _, a := range step.Blocks {
+					try(a, duty.Header{Slot: a.Slot})
+				}
+				for _, a := range step.Attestations {
+					try(a, duty.Attestation{Source: duty.Checkpoint{Epoch: a.Source}, Target: duty.Checkpoint{Epoch: a.Target}})
+				}
+			}
+		})
+	}
+}
+
+func TestPrysmsExportComesBackTheSame(t *testing.T) {
+	data, _ := os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), "prysm_slashing_export.json"))
+	var f file
+	must(t, json.Unmarshal(data, &f))
+	floors, err := Parse(data, *f.Metadata.Network)
+	must(t, err)
+	data, err = Marshal(floors, *f.Metadata.Network)
+	must(t, err)
+	again, err := Parse(data, *f.Metadata.Network)
+	must(t, err)
+	if first := floors[*f.Data[0].PublicKey]; first.Slot <= 143 || first.Target == 0 || !maps.Equal(floors, again) {
+		t.Errorf("read %v, and then %v", floors, again)
+	}
+}
+
+var good = fmt.Sprintf(`{"metadata":{"interchange_format_version":"5","genesis_validators_root":"%v"},"data":[{"pubkey":"%v",
+	"signed_blocks":[{"slot":"7"}],"signed_attestations":[{"source_epoch":"8","target_epoch":"9"}]}]}`, duty.Root{}, bls.PublicKey{})
+
+func TestNothingIsGuessed(t *testing.T) {
+	for _, c := range [][2]string{
+		{`"5"`, `"4"`}, {`"genesis_`, `"`}, {`"data"`, `"date"`}, {`"pubkey"`, `"key"`}, {`"slot"`, `"sot"`},
+		{`"source_`, `"`}, {`"target_`, `"`}, {`"9"`, `null`}, {`"9"`, `"-1"`}, {`"signed_`, `"`},
+		{`"7"`, `"18446744073709551615"`}, {`"9"`, `"18446744073709551615"`},
+	} {
+		if floors, err := Parse([]byte(strings.ReplaceAll(good, c[0], c[1])), duty.Root{}); err == nil {
+			t.Errorf("%s for %s gave %v", c[1], c[0], floors)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(good))
+	f.Add([]byte(strings.Replace(good, `"8"`, `"80"`, 1)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		floors, err := Parse(data, duty.Root{})
+		if err != nil {
+			return
+		}
+		data, _ = Marshal(floors, duty.Root{})
+		again, err := Parse(data, duty.Root{})
+		for key, floor := range floors {
+			if err == nil && again[key].Max(floor) != again[key] {
+				t.Errorf("%v was lowered to %v", floor, again[key])
+			}
+		}
+	})
+}
