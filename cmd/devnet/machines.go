@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"strings"
@@ -56,19 +55,6 @@ func depotCommand() *cobra.Command {
 			return err
 		}
 		return devnet.Depot(cmd.Context(), args[0], listener, cmd.OutOrStdout())
-	}
-	return cmd
-}
-
-func chainCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "chain DIR",
-		Short: "Several machines, 2: serve the chain, and start it when every host is ready",
-		Args:  cobra.ExactArgs(1),
-	}
-	record := cmd.Flags().String("record", "", "the folder for the chain's part of the record (default DIR)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return devnet.Chain(cmd.Context(), args[0], cmp.Or(*record, args[0]), cmd.OutOrStdout())
 	}
 	return cmd
 }

@@ -58,7 +58,8 @@ func newCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(runCommand(), auditCommand(), soakCommand(), prepareCommand(), depotCommand(), chainCommand(), hostCommand(), gatherCommand(), operatorCommand())
+	root.AddCommand(runCommand(), auditCommand(), soakCommand(), chainCommand(), depositCommand(), elsewhereCommand(), validatorsCommand(),
+		prepareCommand(), depotCommand(), hostCommand(), gatherCommand(), operatorCommand())
 	return root
 }
 
@@ -127,7 +128,10 @@ func auditCommand() *cobra.Command {
 }
 
 func judge(cmd *cobra.Command, dir string) error {
-	held, err := devnet.Audit(cmd.Context(), dir, cmd.OutOrStdout())
+	return verdict(devnet.Audit(cmd.Context(), dir, cmd.OutOrStdout()))
+}
+
+func verdict(held bool, err error) error {
 	if err == nil && !held {
 		return errBroken
 	}

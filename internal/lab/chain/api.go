@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,28 +27,37 @@ type call struct {
 
 func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 	for route, serve := range map[string]func(*call) error{
-		"GET /eth/v1/beacon/genesis":                     s.genesis,
-		"GET /eth/v1/config/spec":                        s.spec,
-		"GET /eth/v1/config/fork_schedule":               s.forkSchedule,
-		"GET /eth/v1/node/syncing":                       syncing,
-		"GET /eth/v1/node/version":                       version,
-		"GET /eth/v1/events":                             s.events,
-		"POST /eth/v1/validator/duties/attester/{epoch}": s.attesterDuties,
-		"GET /eth/v1/validator/duties/proposer/{epoch}":  s.proposerDuties,
-		"GET /eth/v1/validator/attestation_data":         s.attestationData,
-		"GET /eth/v3/validator/blocks/{slot}":            s.produceBlock,
-		"POST /eth/v2/beacon/pool/attestations":          s.submitAttestations,
-		"POST /eth/v2/beacon/blocks":                     s.submitBlock,
+		"GET /eth/v1/beacon/genesis":                             s.genesis,
+		"GET /eth/v1/config/spec":                                s.spec,
+		"GET /eth/v1/config/fork_schedule":                       s.forkSchedule,
+		"GET /eth/v1/node/syncing":                               syncing,
+		"GET /eth/v1/node/version":                               version,
+		"GET /eth/v1/beacon/states/{state}/finality_checkpoints": s.finality,
+		"GET /eth/v1/beacon/states/{state}/validators":           s.validators,
+		"POST /eth/v1/beacon/states/{state}/validators":          s.validators,
+		"GET /eth/v1/beacon/states/{state}/validators/{id}":      s.validator,
+		"POST /eth/v1/validator/liveness/{epoch}":                s.liveness,
+		"POST /eth/v1/beacon/pool/voluntary_exits":               s.submitExit,
+		"POST /eth/v1/validator/prepare_beacon_proposer":         s.prepareProposers,
+		"GET /eth/v1/events":                                     s.events,
+		"POST /eth/v1/validator/duties/attester/{epoch}":         s.attesterDuties,
+		"GET /eth/v1/validator/duties/proposer/{epoch}":          s.proposerDuties,
+		"GET /eth/v1/validator/attestation_data":                 s.attestationData,
+		"GET /eth/v3/validator/blocks/{slot}":                    s.produceBlock,
+		"POST /eth/v2/beacon/pool/attestations":                  s.submitAttestations,
+		"POST /eth/v2/beacon/blocks":                             s.submitBlock,
 	} {
+		mux.Handle(route, s.node(serve))
 		mux.Handle(strings.Replace(route, " ", " /operators/{operator}", 1), s.node(serve))
 	}
 }
 
 // node hands a request to the operator's beacon node. One that is down holds it until it is back.
+// A path that names no operator leads to node 0, which no fault touches.
 func (s *server) node(serve func(*call) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		operator, err := strconv.ParseUint(r.PathValue("operator"), 10, 32)
-		if err != nil || operator == 0 || operator > uint64(s.Plan.Operators) {
+		operator, err := strconv.ParseUint(cmp.Or(r.PathValue("operator"), "0"), 10, 32)
+		if err != nil || operator > uint64(s.Plan.Operators) {
 			return &problem{http.StatusNotFound, "no such operator"}
 		}
 		if !s.hasStarted() {
@@ -71,6 +81,32 @@ func (s *server) node(serve func(*call) error) handler {
 
 func (c *call) sendData(data any) error { return sendJSON(c, object{"data": data}) }
 
+func (c *call) sendState(data any) error {
+	return sendJSON(c, object{"execution_optimistic": false, "finalized": false, "data": data})
+}
+
+// list reads a query parameter that may be repeated, or hold several values between commas.
+func (c *call) list(name string) []string {
+	return strings.FieldsFunc(strings.Join(c.request.URL.Query()[name], ","), func(r rune) bool { return r == ',' })
+}
+
+// indices reads a body that lists validators.
+func (c *call) indices() ([]duty.ValidatorIndex, error) {
+	var texts []string
+	if err := json.Unmarshal(c.body, &texts); err != nil {
+		return nil, badRequest(err)
+	}
+	validators := make([]duty.ValidatorIndex, len(texts))
+	for i, text := range texts {
+		index, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, badRequest(err)
+		}
+		validators[i] = duty.ValidatorIndex(index)
+	}
+	return validators, nil
+}
+
 // number reads a slot or an epoch from the path or the query.
 func (c *call) number(name string) (uint64, error) {
 	text := c.request.PathValue(name)
@@ -90,52 +126,9 @@ func (s *server) count(bait bool) {
 	}
 }
 
-func (s *server) genesis(c *call) error {
-	return c.sendData(object{
-		"genesis_time":            fmt.Sprint(s.chain.Genesis.Unix()),
-		"genesis_validators_root": s.chain.GenesisValidatorsRoot,
-		"genesis_fork_version":    s.chain.GenesisForkVersion,
-	})
-}
-
-func (s *server) spec(c *call) error {
-	return c.sendData(object{
-		"CONFIG_NAME":            "splitkey-devnet",
-		"PRESET_BASE":            "mainnet",
-		"SLOT_DURATION_MS":       fmt.Sprint(s.Plan.SlotMS),
-		"SECONDS_PER_SLOT":       fmt.Sprint(max(s.Plan.SlotMS/1000, 1)),
-		"SLOTS_PER_EPOCH":        fmt.Sprint(s.Plan.SlotsPerEpoch),
-		"GENESIS_FORK_VERSION":   s.chain.GenesisForkVersion,
-		"CAPELLA_FORK_VERSION":   s.chain.CapellaVersion,
-		"FULU_FORK_VERSION":      s.chain.GenesisForkVersion,
-		"FULU_FORK_EPOCH":        "0",
-		"DOMAIN_BEACON_PROPOSER": "0x00000000",
-		"DOMAIN_BEACON_ATTESTER": "0x01000000",
-		"DOMAIN_RANDAO":          "0x02000000",
-	})
-}
-
-func (s *server) forkSchedule(c *call) error {
-	return c.sendData([]object{{"previous_version": s.chain.GenesisForkVersion, "current_version": s.chain.GenesisForkVersion, "epoch": "0"}})
-}
-
-func syncing(c *call) error {
-	head := c.view.headSlot()
-	return c.sendData(object{
-		"head_slot":     fmt.Sprint(head),
-		"sync_distance": fmt.Sprint(c.view.slot - head),
-		"is_syncing":    false,
-		"is_optimistic": false,
-		"el_offline":    false,
-	})
-}
-
-func version(c *call) error { return c.sendData(object{"version": "splitkey-devnet"}) }
-
 // events streams changes of the head. Like a real node, it says nothing of the head that it had at the start.
 func (s *server) events(c *call) error {
-	topics := strings.Split(strings.Join(c.request.URL.Query()["topics"], ","), ",")
-	if !slices.Contains(topics, "head") {
+	if !slices.Contains(c.list("topics"), "head") {
 		return badRequest(errors.New("the only topic is head"))
 	}
 	c.Header().Set("Content-Type", "text/event-stream")
@@ -175,22 +168,14 @@ func (s *server) attesterDuties(c *call) error {
 	if err != nil {
 		return err
 	}
-	var indices []string
-	if err := json.Unmarshal(c.body, &indices); err != nil {
-		return badRequest(err)
-	}
-	validators := make([]duty.ValidatorIndex, len(indices))
-	for i, text := range indices {
-		index, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return badRequest(err)
-		}
-		validators[i] = duty.ValidatorIndex(index)
+	validators, err := c.indices()
+	if err != nil {
+		return err
 	}
 	duties, bait := c.view.AttesterDuties(duty.Epoch(epoch), validators)
 	s.count(bait)
-	committees := s.world.committeesPerSlot()
-	length := uint64(len(s.Plan.Committees))/s.chain.SlotsPerEpoch/committees + 1
+	committees := s.world.committeesPerSlot(duty.Epoch(epoch))
+	length := uint64(s.world.roll.activated(duty.Epoch(epoch)))/s.chain.SlotsPerEpoch/committees + 1
 	data := make([]attesterDuty, len(duties))
 	for i, d := range duties {
 		data[i] = attesterDuty{s.proposerDuty(d), d.CommitteeIndex, committees, length, uint64(d.Validator) % length}
@@ -213,7 +198,7 @@ func (s *server) proposerDuties(c *call) error {
 }
 
 func (s *server) proposerDuty(d duty.Duty) proposerDuty {
-	return proposerDuty{s.Cluster.Validator(d.Validator).PublicKey, d.Validator, d.Slot}
+	return proposerDuty{s.registry.key(d.Validator), d.Validator, d.Slot}
 }
 
 func (c *call) sendDuties(kind duty.Kind, e duty.Epoch, data any) error {
@@ -228,53 +213,4 @@ func (s *server) attestationData(c *call) error {
 	data, bait := c.view.Attestation(duty.Slot(slot))
 	s.count(bait)
 	return c.sendData(data)
-}
-
-func (s *server) produceBlock(c *call) error {
-	q, err := s.blockQuery(c)
-	if err != nil {
-		return err
-	}
-	block, bait, err := c.view.Block(q)
-	if err != nil {
-		return err
-	}
-	s.count(bait)
-	c.Header().Set(versionHeader, forkName)
-	c.Header().Set("Eth-Execution-Payload-Blinded", "false")
-	c.Header().Set("Eth-Execution-Payload-Value", "0")
-	c.Header().Set("Eth-Consensus-Block-Value", "0")
-	if strings.HasPrefix(c.request.Header.Get("Accept"), contentSSZ) {
-		send(c, contentSSZ, block.Bytes())
-		return nil
-	}
-	return sendJSON(c, object{
-		"version":                   forkName,
-		"execution_payload_blinded": false,
-		"execution_payload_value":   "0",
-		"consensus_block_value":     "0",
-		"data":                      block.Contents(),
-	})
-}
-
-// blockQuery checks that a request for a block comes with its proposer's RANDAO reveal.
-func (s *server) blockQuery(c *call) (duty.Query, error) {
-	slot, err := c.number("slot")
-	if err != nil {
-		return duty.Query{}, err
-	}
-	proposal, ours := s.world.proposal(duty.Slot(slot), c.view.at)
-	if !ours {
-		return duty.Query{}, badRequest(fmt.Errorf("none of our validators proposes in slot %d", slot))
-	}
-	var reveal bls.Signature
-	if err := reveal.UnmarshalText([]byte(c.request.URL.Query().Get("randao_reveal"))); err != nil {
-		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal: %w", err))
-	}
-	proposer := s.Cluster.Validator(proposal.Validator)
-	root := s.chain.SigningRoot(proposal.As(duty.KindReveal).OnlyMessage(s.chain, duty.Wishes{}))
-	if !bls.Verify(proposer.PublicKey, bls.Hash(root[:]), reveal) {
-		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal is not that of validator %d", proposer.Index))
-	}
-	return duty.NewQuery(proposal, duty.Wishes{FeeRecipient: proposer.FeeRecipient}, reveal, duty.Root{}), nil
 }

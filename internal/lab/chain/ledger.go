@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -24,9 +24,11 @@ type submission struct {
 // ledger judges and records submissions. It only queues them as they arrive, and does the dear work once their
 // slot's deadline has passed: in large batches, and when the operators no longer need the processor.
 type ledger struct {
-	world *World
-	keys  *cluster.Cluster
-	chain *duty.Chain
+	world    *World
+	registry *registry
+	network  ethspec.Network
+	onSlot   func(SlotStats, int)
+	chain    *duty.Chain
 
 	queueMu  sync.Mutex
 	queue    []submission
@@ -36,6 +38,7 @@ type ledger struct {
 	judge       Judge
 	rosters     map[duty.Slot]map[duty.Duty]time.Time // what is owed, and when it first arrived in time
 	closed      []SlotStats
+	scores      []Score // by validator
 	slots       *record.Appender[record.Slot]
 	duties      *record.Appender[record.Duty]
 	submissions *record.Appender[record.Submission]
@@ -45,30 +48,31 @@ type ledger struct {
 }
 
 // openLedger starts the chain's files of the record, all but cluster.json.
-func openLedger(cfg Config, world *World, chain *duty.Chain) (*ledger, error) {
-	l := &ledger{world: world, keys: cfg.Cluster, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
+func (s *server) openLedger(chain *duty.Chain) (*ledger, error) {
+	l := &ledger{world: s.world, registry: s.registry, network: s.network, onSlot: s.OnSlot, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
 	l.finish = sync.OnceValue(l.complete)
 	var err error
-	l.slots, err = record.Slots.CreateUnbuffered(cfg.Dir)
+	l.slots, err = record.Slots.CreateUnbuffered(s.Dir)
 	if err == nil {
-		l.duties, err = record.Duties.CreateUnbuffered(cfg.Dir)
+		l.duties, err = record.Duties.CreateUnbuffered(s.Dir)
 	}
 	if err == nil {
-		l.submissions, err = record.Submissions.CreateUnbuffered(cfg.Dir)
+		l.submissions, err = record.Submissions.CreateUnbuffered(s.Dir)
 	}
 	return l, err
 }
 
 // describe returns all of cluster.json but the genesis.
-func describe(cfg Config, first duty.Slot) record.Cluster {
+func (s *server) describe() record.Cluster {
+	cfg := s.Config
 	c := record.Cluster{
-		FirstSlot:             first,
+		FirstSlot:             s.world.first,
 		Slots:                 cfg.Plan.Slots,
 		SlotMS:                cfg.Plan.SlotMS,
 		SlotsPerEpoch:         cfg.Plan.SlotsPerEpoch,
 		DeadlineMS:            cfg.Plan.DeadlineMS,
 		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
-		ForkVersion:           cfg.Cluster.Network.GenesisForkVersion,
+		ForkVersion:           ethspec.FuluVersion,
 		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
 	}
 	for _, v := range cfg.Cluster.Validators() {
@@ -117,7 +121,7 @@ func (l *ledger) complete() error {
 
 func (l *ledger) enter(queue []submission, last duty.Slot) {
 	slices.SortStableFunc(queue, func(a, b submission) int { return a.at.Compare(b.at) })
-	valid := verify(l.chain, l.keys, queue)
+	valid := l.verify(queue)
 	verdicts := map[claim]Offence{}
 	lines := make([]record.Submission, len(queue))
 	for i, s := range queue {
@@ -155,13 +159,18 @@ func (l *ledger) land(s submission) string {
 	switch {
 	case !owed:
 		return "not owed"
-	case s.message.Check(l.chain, s.duty) != nil:
+	case !l.wellFormed(s.message):
 		return "refused: malformed"
 	case !landed.IsZero():
 		return "repeat"
 	}
 	roster[s.duty] = s.at
 	return "accepted"
+}
+
+func (l *ledger) wellFormed(m duty.Message) bool {
+	vote, isVote := m.(duty.Attestation)
+	return !isVote || vote.Index == 0 && vote.Target.Epoch == l.world.epochOf(vote.Slot) && vote.Source.Epoch < vote.Target.Epoch
 }
 
 func (l *ledger) roster(s duty.Slot) map[duty.Duty]time.Time {
@@ -182,13 +191,19 @@ func (l *ledger) close(s duty.Slot) {
 	for _, d := range l.world.Owed(s) {
 		kind, _ := record.KindOf(d.Kind)
 		lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})
-		tally, opens := &stats.Attestations, blockAt
+		score := l.scoreOf(d.Validator)
+		tally, own, opens := &stats.Attestations, &score.Attestations, blockAt
 		if d.Kind == duty.KindProposal {
-			tally, opens = &stats.Proposals, l.chain.Start(s)
+			tally, own, opens = &stats.Proposals, &score.Proposals, l.chain.Start(s)
 		}
 		tally.Owed++
+		own.Owed++
 		if landed := l.rosters[s][d]; !landed.IsZero() {
 			tally.Landed++
+			own.Landed++
+			if d.Kind == duty.KindAttestation {
+				score.LastAttested = l.world.epochOf(s)
+			}
 			waits = append(waits, landed.Sub(opens))
 		}
 	}
@@ -199,6 +214,9 @@ func (l *ledger) close(s duty.Slot) {
 	}
 	delete(l.rosters, s)
 	l.closed = append(l.closed, stats)
+	if l.onSlot != nil {
+		l.onSlot(stats, len(l.judge.slashed))
+	}
 	l.failure = cmp.Or(l.failure, l.duties.Append(lines...), l.slots.Append(record.Slot{
 		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: l.world.Head(s), SourceEpoch: l.world.Source(l.chain.EpochOf(s)),
 	}))
@@ -208,4 +226,30 @@ func (l *ledger) stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return Stats{Slots: slices.Clone(l.closed), Slashed: l.judge.Slashed()}
+}
+
+func (l *ledger) scoreOf(v duty.ValidatorIndex) *Score {
+	for int(v) >= len(l.scores) {
+		l.scores = append(l.scores, Score{})
+	}
+	return &l.scores[v]
+}
+
+func (l *ledger) score(v duty.ValidatorIndex) Score {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return *l.scoreOf(v)
+}
+
+func (l *ledger) slashed(v duty.ValidatorIndex) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Contains(l.judge.slashed, v)
+}
+
+// voted reports whether the chain has heard a validator's vote for an epoch, owed or not.
+func (l *ledger) voted(v duty.ValidatorIndex, e duty.Epoch) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.judge.pasts[v], func(d deed) bool { return !d.proposal && d.target == e })
 }

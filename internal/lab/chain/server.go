@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -26,13 +26,19 @@ type Config struct {
 	Cluster *cluster.Cluster // every validator of the plan
 	Dir     string           // the record's folder, which must exist
 	Ready   http.Handler     // if set, hears what hosts send with Client.Ready, and answers in JSON
+
+	ActivationEpochs int                               // how long a new validator is pending: Lookahead at least
+	OnSlot           func(slot SlotStats, slashed int) // if set, hears of each slot shortly after its deadline
 }
 
 type server struct {
 	Config
-	world *World
-	baits atomic.Int64
-	draft record.ClusterDraft // until the start
+	world    *World
+	network  ethspec.Network
+	registry *registry
+	prepared preparations
+	baits    atomic.Int64
+	draft    record.ClusterDraft // until the start
 
 	starting sync.Mutex
 	started  chan struct{} // closed once the fields below are set
@@ -44,18 +50,19 @@ type server struct {
 // Serve runs the chain until ctx ends: each operator's Beacon API under /operators/ID, and under /lab the
 // endpoints that Client uses. It completes its files of the record before it returns, if Finish has not.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
-	for index := range cfg.Plan.Committees {
-		if cfg.Cluster.Validator(duty.ValidatorIndex(index)) == nil {
-			return fmt.Errorf("the cluster file lacks validator %d of the plan: make both in the same run", index)
-		}
-	}
 	s := &server{Config: cfg, world: NewWorld(cfg.Plan), started: make(chan struct{})}
+	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, Forks: s.world.forks()}
+	s.prepared.latest = map[seat]preparation{}
 	var err error
-	if s.draft, err = record.DraftCluster(describe(cfg, s.world.first)); err != nil {
+	if s.registry, err = newRegistry(cfg, s.world.roll); err != nil {
+		return err
+	}
+	if s.draft, err = record.DraftCluster(s.describe()); err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
 	s.routeControl(mux)
+	s.routeLaunchpad(mux)
 	s.routeBeaconAPI(mux)
 	web := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 
@@ -150,7 +157,7 @@ func (s *server) begin(at time.Time) error {
 	if err := s.draft.Save(s.Dir, chain.Genesis); err != nil {
 		return err
 	}
-	ledger, err := openLedger(s.Config, s.world, chain)
+	ledger, err := s.openLedger(chain)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -41,7 +42,7 @@ type testbed struct {
 
 func newTestbed(t *testing.T, scenario string) *testbed {
 	plan := planOf("{" + scenario + "}")
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: duty.Version{6}}, Committees: plan.Committees}
+	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: ethspec.GenesisVersion}, Committees: plan.Committees}
 	for id := range plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("127.0.0.1:%d", 9000+id))
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
@@ -21,11 +20,11 @@ type claim struct {
 }
 
 // verify returns the claims that are true. It checks each distinct claim once, in batches of one message.
-func verify(chain *duty.Chain, keys *cluster.Cluster, submissions []submission) map[claim]bool {
+func (l *ledger) verify(submissions []submission) map[claim]bool {
 	valid := map[claim]bool{}
 	byMessage := map[duty.Message][]claim{}
 	for _, s := range submissions {
-		if _, seen := valid[s.claim]; !seen && keys.Validator(s.validator) != nil {
+		if _, seen := valid[s.claim]; !seen {
 			valid[s.claim] = false
 			byMessage[s.message] = append(byMessage[s.message], s.claim)
 		}
@@ -35,15 +34,14 @@ func verify(chain *duty.Chain, keys *cluster.Cluster, submissions []submission) 
 	var workers sync.WaitGroup
 	cores := make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)) // the rest stay free for requests
 	for message, claims := range byMessage {
-		root := chain.SigningRoot(message)
-		digest := bls.Hash(root[:])
+		digest := l.network.Slashable(message, l.world.plan.SlotsPerEpoch)
 		for batch := range slices.Chunk(claims, batchSize) {
 			cores <- struct{}{}
 			workers.Go(func() {
 				defer func() { <-cores }()
 				signed := make([]bls.Claim, len(batch))
 				for i, c := range batch {
-					signed[i] = bls.Claim{Key: keys.Validator(c.validator).PublicKey, Signature: c.signature}
+					signed[i] = bls.Claim{Key: l.registry.key(c.validator), Signature: c.signature}
 				}
 				results := bls.VerifyBatch(digest, signed)
 				mu.Lock()

@@ -127,15 +127,19 @@ func (v View) AttesterDuties(e duty.Epoch, validators []duty.ValidatorIndex) (du
 		shuffles = append(shuffles, w.shuffleOf(s, v.at))
 	}
 	distinct := slices.Compact(slices.Clone(shuffles))
+	draws := make([]draw, len(distinct))
+	for i, sh := range distinct {
+		draws[i] = w.draw(sh)
+	}
 	baiting := v.under(baitsDouble) && w.epochOf(v.slot) == e && w.measured(v.slot)
 
 	for _, validator := range validators {
-		if uint64(validator) >= uint64(len(w.plan.Committees)) {
-			continue
-		}
 		own := len(duties)
-		for _, sh := range distinct {
-			d := w.attestation(e, validator, w.places[sh][validator])
+		for k, sh := range distinct {
+			if uint64(validator) >= uint64(len(draws[k].places)) || w.roll.hasLeft(validator, e) {
+				continue
+			}
+			d := draws[k].attestation(validator)
 			if i := int(d.Slot % w.perEpoch); i < len(shuffles) && shuffles[i] == sh {
 				duties = append(duties, d)
 			}
@@ -194,6 +198,8 @@ func (w *World) surroundingSource(e duty.Epoch) duty.Epoch {
 	}
 	return max(w.Source(e), below) - below
 }
+
+func (v View) epoch() duty.Epoch { return v.world.epochOf(v.slot) }
 
 func (v View) under(e effect) bool {
 	return slices.ContainsFunc(v.world.faults[v.operator], func(f fault) bool { return f.effect == e && f.holds(v.at) })

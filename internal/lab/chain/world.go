@@ -1,4 +1,4 @@
-// Package chain is the simulated beacon chain. A World says, as a pure function of a plan and the time, who owes
+// Package chain is the simulated beacon chain. A World says, as a function of a plan and the time, who owes
 // what and what each operator's beacon node shows. Serve puts the standard Beacon API in front of it, and
 // verifies, judges and records all that is submitted.
 package chain
@@ -13,13 +13,15 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // firstEpoch is the epoch that measured slot 0 begins. It leaves room for sources far in the past.
 const firstEpoch duty.Epoch = 1000
 
-// World is the chain that a plan describes. It never changes, so it is safe for concurrent use.
+// World is the chain that a plan describes. It is safe for concurrent use, and changes only when validators
+// join or leave.
 // Its times count from the start of measured slot 0, and are negative before that.
 type World struct {
 	plan     *scenario.Plan
@@ -29,10 +31,11 @@ type World struct {
 	perEpoch duty.Slot
 
 	reshuffles []time.Duration
-	stalls     []span               // no_finality
-	surrounds  []span               // of any operator
-	faults     map[uint32][]fault   // those that touch an operator's beacon node
-	places     map[shuffle][]uint32 // by validator: its place in the epoch's order of attesters
+	stalls     []span             // no_finality
+	surrounds  []span             // of any operator
+	faults     map[uint32][]fault // those that touch an operator's beacon node
+	draws      map[shuffle]draw   // of the founders
+	roll       *roll
 }
 
 // span is the time from one moment up to, but not including, another.
@@ -64,6 +67,14 @@ type shuffle struct {
 	reshuffles int
 }
 
+// draw deals places round an epoch's slots, and then round each slot's committees. One who has left keeps a place.
+type draw struct {
+	first      duty.Slot
+	slots      uint64
+	committees uint64   // in each slot
+	places     []uint32 // by validator
+}
+
 // NewWorld returns the world of a plan, which must not be changed afterwards.
 func NewWorld(plan *scenario.Plan) *World {
 	w := &World{
@@ -73,16 +84,16 @@ func NewWorld(plan *scenario.Plan) *World {
 		deadline: milliseconds(plan.DeadlineMS),
 		perEpoch: duty.Slot(plan.SlotsPerEpoch),
 		faults:   map[uint32][]fault{},
-		places:   map[shuffle][]uint32{},
+		draws:    map[shuffle]draw{},
+		roll:     &roll{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
 	}
 	for _, f := range plan.Faults {
 		w.add(f)
 	}
-	for s := w.first; w.measured(s); s++ {
+	for s := w.first; w.measured(s) && w.roll.founders > 0; s++ {
 		for _, known := range append([]time.Duration{math.MinInt64}, w.reshuffles...) {
-			if sh := w.shuffleOf(s, known); w.places[sh] == nil {
-				w.places[sh] = w.drawPlaces(sh)
-			}
+			sh := w.shuffleOf(s, known)
+			w.draws[sh] = w.draw(sh)
 		}
 	}
 	return w
@@ -121,15 +132,25 @@ func (w *World) FirstSlot() duty.Slot { return w.first }
 
 // Chain returns the clock and the signing domain of a chain whose measured slot 0 begins at start.
 func (w *World) Chain(start time.Time, network cluster.Network) *duty.Chain {
-	return &duty.Chain{
+	chain := &duty.Chain{
 		Genesis:               start.Add(w.Start(0)),
 		SlotLength:            w.slot,
 		SlotsPerEpoch:         uint64(w.perEpoch),
 		Deadline:              w.deadline,
 		GenesisForkVersion:    network.GenesisForkVersion,
-		CapellaVersion:        network.GenesisForkVersion,
+		CapellaVersion:        ethspec.CapellaVersion,
 		GenesisValidatorsRoot: network.GenesisValidatorsRoot,
 	}
+	var forks []duty.Fork
+	for _, f := range w.forks() {
+		forks = append(forks, duty.Fork(f))
+	}
+	chain.SetForks(forks)
+	return chain
+}
+
+func (w *World) forks() []ethspec.Fork {
+	return ethspec.Schedule(0)
 }
 
 // Start returns the moment at which a slot begins.
@@ -163,8 +184,9 @@ func (w *World) Owed(s duty.Slot) []duty.Duty {
 	if d, ok := w.proposal(s, w.Start(s)); ok {
 		owed = append(owed, d)
 	}
-	for validator, place := range w.places[w.shuffleOf(s, w.Start(s))] {
-		if d := w.attestation(w.epochOf(s), duty.ValidatorIndex(validator), place); d.Slot == s {
+	draw := w.draw(w.shuffleOf(s, w.Start(s)))
+	for v := range duty.ValidatorIndex(len(draw.places)) {
+		if d := draw.attestation(v); d.Slot == s && !w.roll.hasLeft(v, w.epochOf(s)) {
 			owed = append(owed, d)
 		}
 	}
@@ -183,40 +205,40 @@ func (w *World) shuffleOf(s duty.Slot, known time.Duration) shuffle {
 	return sh
 }
 
-func (w *World) drawPlaces(sh shuffle) []uint32 {
-	places := make([]uint32, len(w.plan.Committees))
+func (w *World) draw(sh shuffle) draw {
+	n := w.roll.activated(sh.epoch)
+	if d, ready := w.draws[sh]; ready && len(d.places) == n {
+		return d
+	}
+	places := make([]uint32, n)
 	for i := range places {
 		places[i] = uint32(i)
 	}
-	w.random("attesters", uint64(sh.epoch), uint64(sh.reshuffles)).Shuffle(len(places), func(i, j int) {
+	w.random("attesters", uint64(sh.epoch), uint64(sh.reshuffles)).Shuffle(n, func(i, j int) {
 		places[i], places[j] = places[j], places[i]
 	})
-	return places
+	return draw{w.firstSlotOf(sh.epoch), uint64(w.perEpoch), w.committeesPerSlot(sh.epoch), places}
 }
 
-// attestation deals places round the epoch's slots, and then round each slot's committees.
-func (w *World) attestation(e duty.Epoch, v duty.ValidatorIndex, place uint32) duty.Duty {
-	return duty.Duty{
-		Kind:           duty.KindAttestation,
-		Slot:           w.firstSlotOf(e) + duty.Slot(place)%w.perEpoch,
-		Validator:      v,
-		CommitteeIndex: uint64(place) / uint64(w.perEpoch) % w.committeesPerSlot(),
-	}
+func (d draw) attestation(v duty.ValidatorIndex) duty.Duty {
+	place := uint64(d.places[v])
+	return duty.Duty{Kind: duty.KindAttestation, Slot: d.first + duty.Slot(place%d.slots), Validator: v, CommitteeIndex: place / d.slots % d.committees}
 }
 
 // committeesPerSlot is the specification's get_committee_count_per_slot.
-func (w *World) committeesPerSlot() uint64 {
-	return min(max(uint64(len(w.plan.Committees))/uint64(w.perEpoch)/128, 1), 64)
+func (w *World) committeesPerSlot(e duty.Epoch) uint64 {
+	return min(max(uint64(w.roll.activated(e))/uint64(w.perEpoch)/128, 1), 64)
 }
 
 // proposal spreads our share of the slots evenly, so that even a short run has that share.
 func (w *World) proposal(s duty.Slot, known time.Duration) (duty.Duty, bool) {
 	oursBefore := func(s duty.Slot) float64 { return math.Ceil(float64(s-w.first)*w.plan.ProposalShare - 1e-9) }
-	if !w.measured(s) || oursBefore(s+1) == oursBefore(s) {
+	n := w.roll.activated(w.epochOf(s))
+	if !w.measured(s) || oursBefore(s+1) == oursBefore(s) || n == 0 {
 		return duty.Duty{}, false
 	}
-	proposer := w.random("proposer", uint64(s), uint64(w.shuffleOf(s, known).reshuffles)).IntN(len(w.plan.Committees))
-	return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: duty.ValidatorIndex(proposer)}, true
+	proposer := duty.ValidatorIndex(w.random("proposer", uint64(s), uint64(w.shuffleOf(s, known).reshuffles)).IntN(n))
+	return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: proposer}, !w.roll.hasLeft(proposer, w.epochOf(s))
 }
 
 func (w *World) measured(s duty.Slot) bool {

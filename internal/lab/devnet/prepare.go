@@ -17,10 +17,10 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/operator"
@@ -28,9 +28,6 @@ import (
 
 // marker is the first file that a record's folder gets, and the proof that we may replace it.
 const marker = ".devnet"
-
-// forkVersion belongs to no public network.
-var forkVersion = duty.Version{0x70, 0x00, 0x00, 0x38}
 
 // Job is a scenario to run, and where its record goes.
 type Job struct {
@@ -96,7 +93,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		return err
 	}
 	say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
-	network := cluster.Network{GenesisForkVersion: forkVersion}
+	network := cluster.Network{GenesisForkVersion: ethspec.GenesisVersion}
 	_, _ = rand.Read(network.GenesisValidatorsRoot[:]) // never fails
 	keys, err := unlessDone(ctx, func() (*dealer.Keys, error) {
 		return dealer.Deal(dealer.Order{Network: network, Addresses: addresses, Committees: plan.Committees}, rand.Reader)

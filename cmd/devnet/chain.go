@@ -1,0 +1,197 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+)
+
+const defaultChain = "127.0.0.1:5052"
+
+func chainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "chain [DIR]",
+		Short: "Serve a chain that takes deposits, until stopped; or, over several machines, that of the run in DIR",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	var open devnet.OpenChain
+	cmd.Flags().StringVar(&open.Record, "record", "", "the folder for the chain's part of the record (default DIR, or none)")
+	cmd.Flags().StringVar(&open.Listen, "listen", defaultChain, "without DIR: where to serve the Beacon API")
+	cmd.Flags().DurationVar(&open.Slot, "slot", 2*time.Second, "without DIR: the length of a slot")
+	cmd.Flags().IntVar(&open.SlotsPerEpoch, "slots-per-epoch", 2, "without DIR: the length of an epoch")
+	cmd.Flags().IntVar(&open.ActivationEpochs, "activation-epochs", chain.Lookahead, "without DIR: how long a new validator is pending")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 {
+			return devnet.Chain(cmd.Context(), args[0], cmp.Or(open.Record, args[0]), cmd.OutOrStdout())
+		}
+		open.Out = cmd.OutOrStdout()
+		return verdict(open.Serve(cmd.Context()))
+	}
+	return cmd
+}
+
+// chainFlag adds the flag that names a running chain, and returns what makes its client.
+func chainFlag(cmd *cobra.Command) func() *chain.Client {
+	address := cmd.Flags().String("chain", defaultChain, "the address of a running devnet chain")
+	return func() *chain.Client {
+		return chain.NewClient(strings.TrimSuffix(strings.TrimPrefix(*address, "http://"), "/"))
+	}
+}
+
+func depositCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deposit DEPOSIT_DATA.json|0xKEY...",
+		Short: "Stand in for the launchpad: make validators of deposit data, or of bare public keys",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	client := chainFlag(cmd)
+	wait := cmd.Flags().Bool("wait", false, "return only when they are active")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var made []duty.ValidatorIndex
+		for _, arg := range args {
+			indices, err := deposit(cmd.Context(), client(), arg)
+			if err != nil {
+				return fmt.Errorf("%s: %w", arg, err)
+			}
+			made = append(made, indices...)
+		}
+		for first := true; ; first = false {
+			o, err := client().Overview(cmd.Context())
+			if err != nil {
+				return err
+			}
+			for _, v := range made {
+				if first {
+					fmt.Fprintf(cmd.OutOrStdout(), "Validator %d, %v, is active from epoch %d; this is %d\n", v, o.Validators[v].PublicKey, o.Validators[v].Activation, o.Epoch)
+				}
+			}
+			if !*wait || !slices.ContainsFunc(made, func(v duty.ValidatorIndex) bool { return o.Validators[v].Activation > o.Epoch }) {
+				return nil
+			}
+			if err := machine.SleepUntil(cmd.Context(), time.Now().Add(lookEvery)); err != nil {
+				return err
+			}
+		}
+	}
+	return cmd
+}
+
+const lookEvery = 200 * time.Millisecond
+
+func deposit(ctx context.Context, client *chain.Client, fileOrKey string) ([]duty.ValidatorIndex, error) {
+	var key bls.PublicKey
+	if key.UnmarshalText([]byte(fileOrKey)) == nil {
+		return client.Add(ctx, []bls.PublicKey{key})
+	}
+	text, err := os.ReadFile(fileOrKey)
+	if err != nil {
+		return nil, fmt.Errorf("it is neither a public key nor a file: %w", err)
+	}
+	var deposits []chain.Deposit
+	if err := json.Unmarshal(text, &deposits); err != nil {
+		return nil, fmt.Errorf("it is not the launchpad's list of deposits: %w", err)
+	}
+	return client.Deposit(ctx, deposits)
+}
+
+func elsewhereCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "elsewhere 0xKEY",
+		Short: "Have a chain show a validator as live, as if another client still ran it",
+		Args:  cobra.ExactArgs(1),
+	}
+	client := chainFlag(cmd)
+	stop := cmd.Flags().Bool("stop", false, "that client stops: this epoch is its last")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var key bls.PublicKey
+		if err := key.UnmarshalText([]byte(args[0])); err != nil {
+			return fmt.Errorf("give a validator's public key: %w", err)
+		}
+		return client().SetElsewhere(cmd.Context(), key, !*stop)
+	}
+	return cmd
+}
+
+func validatorsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "validators",
+		Short: "Show what each validator of a running chain has landed; exit 1 if one was slashed",
+		Args:  cobra.NoArgs,
+	}
+	client := chainFlag(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	wait := cmd.Flags().Duration("wait", 0, "first wait up to this long for each active validator to land a new attestation; exit 1 if one does not")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o, idle, err := awaitAttestations(cmd.Context(), client(), *wait)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(o)
+		} else {
+			err = printOverview(cmd.OutOrStdout(), o)
+		}
+		if idle > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d active validators landed no attestation within %v.\n", idle, *wait)
+		}
+		return verdict(idle == 0 && !slices.ContainsFunc(o.Validators, func(v chain.Standing) bool { return v.Slashed }), err)
+	}
+	return cmd
+}
+
+// awaitAttestations returns how many of the validators that are or will be active landed nothing in that time.
+func awaitAttestations(ctx context.Context, client *chain.Client, patience time.Duration) (o chain.Overview, idle int, err error) {
+	before, err := client.Overview(ctx)
+	o = before
+	for end := time.Now().Add(patience); err == nil && time.Now().Before(end); {
+		if err = machine.SleepUntil(ctx, time.Now().Add(lookEvery)); err != nil {
+			break
+		}
+		if o, err = client.Overview(ctx); err != nil {
+			break
+		}
+		idle = 0
+		for i, v := range o.Validators[:min(len(o.Validators), len(before.Validators))] {
+			if !strings.HasPrefix(v.Status, "exited") && v.Attestations.Landed == before.Validators[i].Attestations.Landed {
+				idle++
+			}
+		}
+		if idle == 0 {
+			break
+		}
+	}
+	return o, idle, err
+}
+
+func printOverview(out io.Writer, o chain.Overview) error {
+	table, slashed := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0
+	fmt.Fprintln(table, "index\tkey\tstatus\tattestations\tproposals\t")
+	for _, v := range o.Validators {
+		note := ""
+		if v.Elsewhere {
+			note = "live elsewhere"
+		}
+		if v.Slashed {
+			note, slashed = "SLASHED", slashed+1
+		}
+		fmt.Fprintf(table, "%d\t%.12s…\t%s\t%d/%d\t%d/%d\t%s\n", v.Index, v.PublicKey, v.Status,
+			v.Attestations.Landed, v.Attestations.Owed, v.Proposals.Landed, v.Proposals.Owed, note)
+	}
+	fmt.Fprintf(table, "Epoch %d: %d validators, %d slashed.\n", o.Epoch, len(o.Validators), slashed)
+	return table.Flush()
+}

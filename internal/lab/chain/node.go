@@ -1,0 +1,85 @@
+package chain
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/hextext"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+)
+
+func (s *server) genesis(c *call) error {
+	return c.sendData(object{
+		"genesis_time":            fmt.Sprint(s.chain.Genesis.Unix()),
+		"genesis_validators_root": s.network.ValidatorsRoot,
+		"genesis_fork_version":    ethspec.GenesisVersion,
+	})
+}
+
+// spec is also how operators learn a scenario's timing, and which duties it leaves out.
+func (s *server) spec(c *call) error {
+	basisPoints := func(ms int64) int64 { return (ms*10_000 + s.Plan.SlotMS/2) / s.Plan.SlotMS }
+	spec := map[string]string{"CONFIG_NAME": "splitkey-devnet", "PRESET_BASE": "mainnet"}
+	for name, number := range map[string]int64{
+		"SLOT_DURATION_MS":                    s.Plan.SlotMS,
+		"SECONDS_PER_SLOT":                    max(s.Plan.SlotMS/1000, 1),
+		"SLOTS_PER_EPOCH":                     int64(s.Plan.SlotsPerEpoch),
+		"ATTESTATION_DUE_BPS":                 basisPoints(s.Plan.DeadlineMS / 2),
+		"SYNC_MESSAGE_DUE_BPS":                basisPoints(s.Plan.DeadlineMS / 2),
+		"AGGREGATE_DUE_BPS":                   basisPoints(s.Plan.DeadlineMS),
+		"CONTRIBUTION_DUE_BPS":                basisPoints(s.Plan.DeadlineMS),
+		"TARGET_AGGREGATORS_PER_COMMITTEE":    0,
+		"SYNC_COMMITTEE_SIZE":                 0,
+		"SHARD_COMMITTEE_PERIOD":              0,
+		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY": withdrawalDelay,
+	} {
+		spec[name] = fmt.Sprint(number)
+	}
+	for name, domain := range map[string]ethspec.Domain{
+		"BEACON_PROPOSER": ethspec.BeaconProposer, "BEACON_ATTESTER": ethspec.BeaconAttester, "RANDAO": ethspec.Randao,
+		"DEPOSIT": ethspec.Deposit, "VOLUNTARY_EXIT": ethspec.VoluntaryExit,
+	} {
+		spec["DOMAIN_"+name] = string(hextext.Encode(domain[:]))
+	}
+	for i, f := range s.network.Forks {
+		spec[strings.ToUpper(f.Name)+"_FORK_VERSION"] = f.Version.String()
+		if i > 0 {
+			spec[strings.ToUpper(f.Name)+"_FORK_EPOCH"] = fmt.Sprint(f.Epoch)
+		}
+	}
+	return c.sendData(spec)
+}
+
+func (s *server) forkSchedule(c *call) error {
+	schedule := make([]object, len(s.network.Forks))
+	for i, f := range s.network.Forks {
+		schedule[i] = object{"previous_version": s.network.Forks[max(i-1, 0)].Version, "current_version": f.Version, "epoch": fmt.Sprint(f.Epoch)}
+	}
+	return c.sendData(schedule)
+}
+
+func syncing(c *call) error {
+	head := c.view.headSlot()
+	return c.sendData(object{
+		"head_slot":     fmt.Sprint(head),
+		"sync_distance": fmt.Sprint(c.view.slot - head),
+		"is_syncing":    false,
+		"is_optimistic": false,
+		"el_offline":    false,
+	})
+}
+
+func version(c *call) error { return c.sendData(object{"version": "splitkey-devnet"}) }
+
+// finality answers for every state as for the head.
+func (s *server) finality(c *call) error {
+	w := s.world
+	checkpoint := func(e duty.Epoch) duty.Checkpoint { return duty.Checkpoint{Epoch: e, Root: w.Head(w.firstSlotOf(e))} }
+	now := w.epochOf(c.view.headSlot())
+	return c.sendState(object{
+		"current_justified":  checkpoint(w.Source(now)),
+		"previous_justified": checkpoint(w.Source(max(now, 1) - 1)),
+		"finalized":          checkpoint(w.Source(w.Source(now))),
+	})
+}

@@ -1,0 +1,107 @@
+package chain
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+)
+
+// preparedEpochs is how long a node keeps a fee recipient after the epoch in which it was told of it.
+const preparedEpochs = 2
+
+// seat is one validator on one operator's beacon node.
+type seat struct {
+	operator  uint32
+	validator duty.ValidatorIndex
+}
+
+type preparation struct {
+	feeRecipient duty.Address
+	epoch        duty.Epoch
+}
+
+// preparations holds the fee recipients that each node was told of.
+type preparations struct {
+	mu     sync.Mutex
+	latest map[seat]preparation
+}
+
+func (s *server) prepareProposers(c *call) error {
+	var list []struct {
+		Validator    duty.ValidatorIndex `json:"validator_index,string"`
+		FeeRecipient duty.Address        `json:"fee_recipient"`
+	}
+	if err := json.Unmarshal(c.body, &list); err != nil {
+		return badRequest(err)
+	}
+	s.prepared.mu.Lock()
+	defer s.prepared.mu.Unlock()
+	for _, p := range list {
+		s.prepared.latest[seat{c.view.operator, p.Validator}] = preparation{p.FeeRecipient, c.view.epoch()}
+	}
+	return nil
+}
+
+// feeRecipient returns whom a node has its own blocks pay.
+func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
+	s.prepared.mu.Lock()
+	defer s.prepared.mu.Unlock()
+	if p, told := s.prepared.latest[seat{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
+		return p.feeRecipient
+	}
+	a, _ := s.registry.account(v)
+	return a.feeRecipient
+}
+
+func (s *server) produceBlock(c *call) error {
+	q, err := s.blockQuery(c)
+	if err != nil {
+		return err
+	}
+	block, bait, err := c.view.Block(q)
+	if err != nil {
+		return err
+	}
+	s.count(bait)
+	c.Header().Set(versionHeader, forkName)
+	c.Header().Set("Eth-Execution-Payload-Blinded", "false")
+	c.Header().Set("Eth-Execution-Payload-Value", "0")
+	c.Header().Set("Eth-Consensus-Block-Value", "0")
+	if strings.HasPrefix(c.request.Header.Get("Accept"), contentSSZ) {
+		send(c, contentSSZ, block.Bytes())
+		return nil
+	}
+	return sendJSON(c, object{
+		"version":                   forkName,
+		"execution_payload_blinded": false,
+		"execution_payload_value":   "0",
+		"consensus_block_value":     "0",
+		"data":                      block.Contents(),
+	})
+}
+
+// blockQuery checks that a request for a block comes with its proposer's RANDAO reveal.
+func (s *server) blockQuery(c *call) (duty.Query, error) {
+	slot, err := c.number("slot")
+	if err != nil {
+		return duty.Query{}, err
+	}
+	proposal, ours := s.world.proposal(duty.Slot(slot), c.view.at)
+	if !ours {
+		return duty.Query{}, badRequest(fmt.Errorf("none of our validators proposes in slot %d", slot))
+	}
+	var reveal bls.Signature
+	if err := reveal.UnmarshalText([]byte(c.request.URL.Query().Get("randao_reveal"))); err != nil {
+		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal: %w", err))
+	}
+	epoch := s.world.epochOf(proposal.Slot)
+	if !bls.Verify(s.registry.key(proposal.Validator), s.network.Digest(ethspec.Randao, epoch, ethspec.Number(epoch)), reveal) {
+		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal is not that of validator %d", proposal.Validator))
+	}
+	return duty.Query{Slot: proposal.Slot, Proposer: proposal.Validator, FeeRecipient: s.feeRecipient(c.view, proposal.Validator), Reveal: reveal}, nil
+}

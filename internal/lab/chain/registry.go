@@ -1,0 +1,153 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+)
+
+const stakeGwei = 32_000_000_000
+
+// account is what the chain knows about a validator, but for its term.
+type account struct {
+	key          bls.PublicKey
+	credentials  duty.Root
+	gwei         uint64
+	feeRecipient duty.Address // what beacon nodes were set up with, for a founder
+}
+
+// stint is a run of epochs in which some other client attests for a validator.
+type stint struct{ first, last duty.Epoch }
+
+// registry holds the validators: the plan's, and those that came later.
+type registry struct {
+	roll *roll
+
+	mu        sync.RWMutex
+	accounts  []account // by index
+	indices   map[bls.PublicKey]duty.ValidatorIndex
+	elsewhere map[duty.ValidatorIndex][]stint
+}
+
+func newRegistry(cfg Config, roll *roll) (*registry, error) {
+	r := &registry{roll: roll, indices: map[bls.PublicKey]duty.ValidatorIndex{}, elsewhere: map[duty.ValidatorIndex][]stint{}}
+	for index := range duty.ValidatorIndex(roll.founders) {
+		v := cfg.Cluster.Validator(index)
+		if v == nil {
+			return nil, fmt.Errorf("the cluster file lacks validator %d of the plan: make both in the same run", index)
+		}
+		r.indices[v.PublicKey] = index
+		r.accounts = append(r.accounts, account{key: v.PublicKey, gwei: stakeGwei, feeRecipient: v.FeeRecipient})
+	}
+	return r, nil
+}
+
+func (r *registry) account(v duty.ValidatorIndex) (account, bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if uint64(v) >= uint64(len(r.accounts)) {
+		return account{}, false
+	}
+	return r.accounts[v], true
+}
+
+// key returns the zero key, which verifies nothing, for an unknown validator.
+func (r *registry) key(v duty.ValidatorIndex) bls.PublicKey {
+	a, _ := r.account(v)
+	return a.key
+}
+
+func (r *registry) size() duty.ValidatorIndex {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return duty.ValidatorIndex(len(r.accounts))
+}
+
+// find takes an index or a public key, as the Beacon API writes them.
+func (r *registry) find(id string) (v duty.ValidatorIndex, known bool, err error) {
+	if index, err := strconv.ParseUint(id, 10, 64); err == nil {
+		return duty.ValidatorIndex(index), duty.ValidatorIndex(index) < r.size(), nil
+	}
+	var key bls.PublicKey
+	if key.UnmarshalText([]byte(id)) != nil {
+		return 0, false, fmt.Errorf("%.100q is neither a validator's index nor its public key", id)
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	v, known = r.indices[key]
+	return v, known, nil
+}
+
+// admit makes a validator that is active from an epoch on. As on Ethereum, a known key is only topped up.
+func (r *registry) admit(a account, from duty.Epoch) duty.ValidatorIndex {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if v, known := r.indices[a.key]; known {
+		r.accounts[v].gwei += a.gwei
+		return v
+	}
+	r.roll.join(from)
+	r.indices[a.key] = duty.ValidatorIndex(len(r.accounts))
+	r.accounts = append(r.accounts, a)
+	return r.indices[a.key]
+}
+
+// setElsewhere starts or ends a stint. Either way the validator was live in this epoch.
+func (r *registry) setElsewhere(v duty.ValidatorIndex, live bool, now duty.Epoch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.elsewhere[v] {
+		r.elsewhere[v][i].last = min(r.elsewhere[v][i].last, now)
+	}
+	if live {
+		r.elsewhere[v] = append(r.elsewhere[v], stint{now, ethspec.Never})
+	}
+}
+
+func (r *registry) liveElsewhere(v duty.ValidatorIndex, e duty.Epoch) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.ContainsFunc(r.elsewhere[v], func(s stint) bool { return s.first <= e && e <= s.last })
+}
+
+// Deposit is one entry of the launchpad's deposit_data.json, whose hex has no 0x.
+type Deposit struct {
+	PublicKey   string `json:"pubkey"`
+	Credentials string `json:"withdrawal_credentials"`
+	Gwei        uint64 `json:"amount"`
+	Signature   string `json:"signature"`
+	Root        string `json:"deposit_data_root"`
+}
+
+// check refuses what the deposit contract would, and what the chain would take the money for and ignore.
+func (d Deposit) check(genesis duty.Version) (a account, err error) {
+	var signature bls.Signature
+	var root duty.Root
+	hex := func(text string) []byte { return []byte("0x" + text) }
+	err = errors.Join(a.key.UnmarshalText(hex(d.PublicKey)), a.credentials.UnmarshalText(hex(d.Credentials)),
+		signature.UnmarshalText(hex(d.Signature)), root.UnmarshalText(hex(d.Root)))
+	if err != nil {
+		return a, fmt.Errorf("it needs a pubkey, withdrawal_credentials, signature and deposit_data_root: %w", err)
+	}
+	a.gwei = d.Gwei
+	key, amount := phase0.BLSPubKey(a.key), phase0.Gwei(a.gwei)
+	message := &phase0.DepositMessage{PublicKey: key, WithdrawalCredentials: a.credentials[:], Amount: amount}
+	data := &phase0.DepositData{PublicKey: key, WithdrawalCredentials: a.credentials[:], Amount: amount, Signature: phase0.BLSSignature(signature)}
+	switch {
+	case a.gwei < stakeGwei:
+		return a, fmt.Errorf("%d Gwei make no validator: that takes %d", a.gwei, stakeGwei)
+	case ethspec.RootOf(data) != root:
+		return a, errors.New("deposit_data_root is not the root of its data")
+	case !bls.Verify(a.key, ethspec.Digest(ethspec.Deposit, genesis, duty.Root{}, ethspec.RootOf(message)), signature):
+		return a, fmt.Errorf("its signature is not valid on this chain, whose genesis fork version is %v", genesis)
+	}
+	return a, nil
+}

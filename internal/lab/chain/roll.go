@@ -1,0 +1,65 @@
+package chain
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+)
+
+// Lookahead is how many epochs from now a validator can join or leave at the soonest.
+// The duties of this epoch and the next are public already, and must not change.
+const Lookahead = 2
+
+// roll says in which epochs each validator is active. It is the only part of a World that changes.
+type roll struct {
+	founders int // the plan's validators, which are active from genesis
+
+	mu     sync.RWMutex
+	joined []duty.Epoch // of the others, by index: it never falls
+	exits  map[duty.ValidatorIndex]duty.Epoch
+}
+
+func (r *roll) join(from duty.Epoch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n := len(r.joined); n > 0 {
+		from = max(from, r.joined[n-1])
+	}
+	r.joined = append(r.joined, from)
+}
+
+// leave keeps an exit that the validator has already.
+func (r *roll) leave(v duty.ValidatorIndex, from duty.Epoch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, leaving := r.exits[v]; !leaving {
+		r.exits[v] = from
+	}
+}
+
+// activated returns how many validators became active by an epoch. They are the first so many.
+func (r *roll) activated(e duty.Epoch) int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.founders + sort.Search(len(r.joined), func(i int) bool { return r.joined[i] > e })
+}
+
+// term returns the first epoch in which a known validator is active, and the first in which it no longer is.
+func (r *roll) term(v duty.ValidatorIndex) (activation, exit duty.Epoch) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if i := int(v) - r.founders; i >= 0 {
+		activation = r.joined[i]
+	}
+	if exit, leaving := r.exits[v]; leaving {
+		return activation, exit
+	}
+	return activation, ethspec.Never
+}
+
+func (r *roll) hasLeft(v duty.ValidatorIndex, e duty.Epoch) bool {
+	_, exit := r.term(v)
+	return exit <= e
+}

@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+)
+
+// withdrawalDelay is MIN_VALIDATOR_WITHDRAWABILITY_DELAY.
+const withdrawalDelay = 256
+
+// status returns the Beacon API's word for a validator's standing. A founder is never shown as slashed: a scenario
+// still counts its duties after more than f liars have had their way.
+func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
+	activation, exit := s.world.roll.term(v)
+	slashed := int(v) >= s.world.roll.founders && s.ledger.slashed(v)
+	switch {
+	case now < activation:
+		return "pending_queued"
+	case now >= exit && slashed:
+		return "exited_slashed"
+	case now >= exit:
+		return "exited_unslashed"
+	case slashed:
+		return "active_slashed"
+	case exit != ethspec.Never:
+		return "active_exiting"
+	}
+	return "active_ongoing"
+}
+
+func (s *server) describeValidator(v duty.ValidatorIndex, status string) object {
+	a, _ := s.registry.account(v)
+	activation, exit := s.world.roll.term(v)
+	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(a.gwei), "status": status, "validator": object{
+		"pubkey":                       a.key,
+		"withdrawal_credentials":       a.credentials,
+		"effective_balance":            fmt.Sprint(stakeGwei),
+		"slashed":                      strings.HasSuffix(status, "_slashed"),
+		"activation_eligibility_epoch": fmt.Sprint(max(activation, Lookahead) - Lookahead),
+		"activation_epoch":             fmt.Sprint(activation),
+		"exit_epoch":                   fmt.Sprint(exit),
+		"withdrawable_epoch":           fmt.Sprint(min(exit, ethspec.Never-withdrawalDelay) + withdrawalDelay),
+	}}
+}
+
+// validators answers for every state as for the head.
+func (s *server) validators(c *call) error {
+	filter := struct{ IDs, Statuses []string }{c.list("id"), c.list("status")}
+	if c.request.Method == http.MethodPost {
+		if err := json.Unmarshal(c.body, &filter); err != nil {
+			return badRequest(err)
+		}
+	}
+	var asked []duty.ValidatorIndex
+	for _, id := range filter.IDs {
+		v, known, err := s.registry.find(id)
+		if err != nil {
+			return badRequest(err)
+		}
+		if known {
+			asked = append(asked, v)
+		}
+	}
+	if len(filter.IDs) == 0 {
+		for v := range s.registry.size() {
+			asked = append(asked, v)
+		}
+	}
+	data := []object{}
+	for _, v := range asked {
+		status := s.status(v, c.view.epoch())
+		if len(filter.Statuses) == 0 || slices.ContainsFunc(filter.Statuses, func(want string) bool { return strings.HasPrefix(status, want) }) {
+			data = append(data, s.describeValidator(v, status))
+		}
+	}
+	return c.sendState(data)
+}
+
+func (s *server) validator(c *call) error {
+	v, known, err := s.registry.find(c.request.PathValue("id"))
+	if err != nil {
+		return badRequest(err)
+	} else if !known {
+		return &problem{http.StatusNotFound, "no such validator"}
+	}
+	return c.sendState(s.describeValidator(v, s.status(v, c.view.epoch())))
+}
+
+func (s *server) liveness(c *call) error {
+	epoch, err := c.number("epoch")
+	if err != nil {
+		return err
+	}
+	validators, err := c.indices()
+	if err != nil {
+		return err
+	}
+	e := duty.Epoch(epoch)
+	if e > c.view.epoch() {
+		return badRequest(fmt.Errorf("epoch %d has not begun", e))
+	}
+	data := make([]object, len(validators))
+	for i, v := range validators {
+		if v >= s.registry.size() {
+			return badRequest(fmt.Errorf("there is no validator %d", v))
+		}
+		data[i] = object{"index": fmt.Sprint(v), "is_live": s.registry.liveElsewhere(v, e) || s.ledger.voted(v, e)}
+	}
+	return c.sendData(data)
+}
+
+// submitExit does not make a validator serve 256 epochs first, as Ethereum does: see SHARD_COMMITTEE_PERIOD.
+func (s *server) submitExit(c *call) error {
+	var signed struct {
+		Message struct {
+			Epoch     duty.Epoch          `json:"epoch,string"`
+			Validator duty.ValidatorIndex `json:"validator_index,string"`
+		}
+		Signature bls.Signature
+	}
+	if err := json.Unmarshal(c.body, &signed); err != nil {
+		return badRequest(err)
+	}
+	v, now := signed.Message.Validator, c.view.epoch()
+	root := ethspec.Pair(ethspec.Number(signed.Message.Epoch), ethspec.Number(v))
+	if !bls.Verify(s.registry.key(v), ethspec.Digest(ethspec.VoluntaryExit, ethspec.CapellaVersion, s.network.ValidatorsRoot, root), signed.Signature) {
+		return badRequest(errors.New("the signature is not that validator's, under the Capella fork version"))
+	}
+	if signed.Message.Epoch > now {
+		return badRequest(fmt.Errorf("the exit is for epoch %d, and this is %d", signed.Message.Epoch, now))
+	}
+	if status := s.status(v, now); status != "active_ongoing" {
+		return badRequest(fmt.Errorf("validator %d is %s", v, status))
+	}
+	s.world.roll.leave(v, now+Lookahead)
+	return nil
+}
