@@ -57,7 +57,9 @@ func TestAValidatorComesAndGoes(t *testing.T) {
 	b := newTestbed(t, "validators: 1, operators: 4, committee_sizes: {4: 1}, slots: 100000, slots_per_epoch: 1, slot_ms: 200, deadline_ms: 200").startNow(t)
 	ctx, node, key := t.Context(), b.node(0), ok(bls.GenerateKey(rand.Reader))
 	chain := ok(node.Chain(ctx))
-	exit := func(epoch duty.Epoch, root duty.Root) error { return node.SubmitExit(ctx, epoch, 1, key.Sign(bls.Hash(root[:]))) }
+	exit := func(epoch duty.Epoch, root duty.Root) error {
+		return node.SubmitExit(ctx, epoch, 1, key.Sign(bls.Hash(root[:])))
+	}
 	await := func(want beacon.Status) {
 		for end := time.Now().Add(time.Minute); ok(node.Validators(ctx, []bls.PublicKey{key.PublicKey()}))[key.PublicKey()].Status != want; {
 			if time.Sleep(10 * time.Millisecond); time.Now().After(end) {

@@ -54,8 +54,7 @@ func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
 	if p, told := s.prepared.latest[seat{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
 		return p.feeRecipient
 	}
-	a, _ := s.registry.account(v)
-	return a.feeRecipient
+	return s.registry.account(v).feeRecipient
 }
 
 func (s *server) produceBlock(c *call) error {

@@ -50,20 +50,17 @@ func newRegistry(cfg Config, roll *roll) (*registry, error) {
 	return r, nil
 }
 
-func (r *registry) account(v duty.ValidatorIndex) (account, bool) {
+// account returns the zero account, whose key verifies nothing, for an unknown validator.
+func (r *registry) account(v duty.ValidatorIndex) account {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if uint64(v) >= uint64(len(r.accounts)) {
-		return account{}, false
+		return account{}
 	}
-	return r.accounts[v], true
+	return r.accounts[v]
 }
 
-// key returns the zero key, which verifies nothing, for an unknown validator.
-func (r *registry) key(v duty.ValidatorIndex) bls.PublicKey {
-	a, _ := r.account(v)
-	return a.key
-}
+func (r *registry) key(v duty.ValidatorIndex) bls.PublicKey { return r.account(v).key }
 
 func (r *registry) size() duty.ValidatorIndex {
 	r.mu.RLock()

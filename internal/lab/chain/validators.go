@@ -37,7 +37,7 @@ func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
 }
 
 func (s *server) describeValidator(v duty.ValidatorIndex, status string) object {
-	a, _ := s.registry.account(v)
+	a := s.registry.account(v)
 	activation, exit := s.world.roll.term(v)
 	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(a.gwei), "status": status, "validator": object{
 		"pubkey":                       a.key,
