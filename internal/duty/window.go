@@ -15,6 +15,9 @@ const (
 	idling                   // its second half, when the aggregates are out of the way
 )
 
+// Unhurried reports whether nobody waits for the signature within its slot.
+func (k Kind) Unhurried() bool { return kinds[k].phase == idling }
+
 // Window returns from when and until just before when a slot's duties of one kind are done.
 func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 	start, end := c.Start(s), c.Start(s+1)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/slashing"
@@ -40,8 +41,9 @@ type Engine struct {
 	actions []Action
 
 	duties       map[duty.Slot][]duty.Duty
-	head         duty.Slot // the latest slot whose block the beacon node has
-	slot         *slot     // nil before genesis
+	proofs       map[turn]bls.Signature // from early selections
+	head         duty.Slot              // the latest slot whose block the beacon node has
+	slot         *slot                  // nil before genesis
 	held         map[wire.Instance][]heldFrame
 	blockSenders []cluster.OperatorID
 
@@ -72,6 +74,7 @@ func New(cfg Config, startup *Startup) *Engine {
 		now:      now,
 		wake:     now.Wall,
 		duties:   map[duty.Slot][]duty.Duty{},
+		proofs:   map[turn]bls.Signature{},
 		held:     map[wire.Instance][]heldFrame{},
 	}
 	for _, v := range cfg.Cluster.Validators() {
@@ -156,7 +159,7 @@ func (e *Engine) onFrame(r Received) {
 func (e *Engine) onHead(s duty.Slot) {
 	e.checkClockAgainstBeacon(s)
 	e.head, e.clock.begun = max(e.head, s), max(e.clock.begun, s)
-	if e.working() {
+	if e.slot != nil {
 		e.slot.headSeen = e.slot.headSeen || e.head >= e.slot.number
 		e.advanceAll()
 	}

@@ -10,6 +10,7 @@ import (
 
 // fetch is the beacon node's answer to one query, which all the slot's attestations share.
 type fetch struct {
+	duty      duty.Duty // the first that asked
 	value     duty.Value
 	fresh     bool // the value was asked for after the duty opened, so it is one to propose
 	pending   bool
@@ -27,8 +28,11 @@ const retriesPerDeadline = 20
 func (e *Engine) fetchFor(t *task) *fetch {
 	f := e.slot.fetches[t.view.Query]
 	if f == nil {
-		f = new(fetch)
+		f = &fetch{duty: t.duties[0]}
 		e.slot.fetches[t.view.Query] = f
+	}
+	if _, sums := t.id.Kind.SumsUp(); sums && t.view.About == (duty.Root{}) {
+		return f // we have no vote to ask about, but can still judge what the others found
 	}
 	opened := e.opened(t)
 	wanted := opened && !f.fresh
@@ -58,8 +62,7 @@ func (e *Engine) onFetched(answer Fetched) {
 	f.pending = false
 	err := answer.Err
 	if err == nil {
-		q := answer.Query
-		err = e.checkValue(answer.Value, duty.View{Query: q, Own: answer.Value}, duty.Duty{Kind: q.Kind, Slot: q.Slot, Validator: q.Proposer})
+		err = e.checkValue(answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
 	}
 	if err != nil {
 		e.counters.BeaconErrors++

@@ -31,7 +31,7 @@ func (e *Engine) route(id wire.Instance, h heldFrame) {
 	}
 	var t *task
 	switch {
-	case e.working() && id.Slot == e.slot.number:
+	case e.slot != nil && id.Slot == e.slot.number && !e.past(id.Kind, id.Slot):
 		t = e.slot.taskByID[id]
 	case e.slot == nil || id.Slot != e.slot.number+1:
 		e.counters.Untimely++
@@ -65,6 +65,7 @@ func (e *Engine) deliver(t *task, h heldFrame) bool {
 
 func (e *Engine) hold(id wire.Instance, h heldFrame) {
 	allowance := wire.SmallFrame + heldPerDuty*len(h.from.shared)/int(e.Chain.SlotsPerEpoch)
+	allowance += heldPerDuty * min(e.slot.syncDuties, len(h.from.shared))
 	if slices.Contains(e.blockSenders, h.from.id) {
 		// Room for one block, of whatever size, and not for as many as would fill the largest.
 		h.from.blockRoom = max(h.from.blockRoom, h.cost())

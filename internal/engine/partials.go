@@ -44,7 +44,7 @@ func (t *task) done(v duty.ValidatorIndex) bool {
 }
 
 // Collectors returns who combines the partials of an instance. Of any f+1 members one is sound, and that is enough
-// to submit. A signature that is not submitted goes into another duty, so every member needs it.
+// to submit. Every member needs a signature that was not agreed on: for another duty, or for its own beacon node.
 func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
 	if !id.Kind.Agreed() {
 		return c.Members
@@ -111,7 +111,7 @@ func (e *Engine) onSigned(results []signer.Result) {
 			continue
 		}
 		// Even a step of the clock that is too small to count as a jump can have left the slot behind, or ahead.
-		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.Chain.Due(t.id.Slot).Sub(e.now.Wall) < e.Chain.Deadline/tooLateShare {
+		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.timeLeft(t) < e.Chain.Deadline/tooLateShare {
 			continue
 		}
 		if shares[t] == nil {
@@ -202,8 +202,11 @@ func (e *Engine) worthWaiting(t *task, s *seat, trusted int) time.Duration {
 	switch {
 	case bits.OnesCount16(s.heard) == members:
 	case trusted < t.committee.Threshold():
-		return min(e.Chain.Deadline/patienceShare, e.Chain.Due(t.id.Slot).Sub(e.now.Wall)/2)
-	case bits.OnesCount16(t.heard) == members-1 && !slices.ContainsFunc(t.committee.Members, e.suspects):
+		return min(e.Chain.Deadline/patienceShare, e.timeLeft(t)/2)
+	case slices.ContainsFunc(t.committee.Members, e.suspects):
+	case t.id.Kind.Unhurried():
+		return e.timeLeft(t) / 2
+	case bits.OnesCount16(t.heard) == members-1, t.id.Kind == duty.KindSelection, t.id.Kind == duty.KindSyncSelection:
 		return e.grace()
 	}
 	return 0
@@ -248,9 +251,12 @@ func (e *Engine) onCombined(c Combined) {
 
 func (e *Engine) finish(t *task, s *seat, signature bls.Signature) {
 	s.signature, s.partials = &signature, nil
-	if t.value != nil {
+	switch {
+	case t.id.Kind.Submitted():
 		e.do(Submit{duty.Signed{Duty: s.duty, Message: t.message, Value: t.value, Signature: signature}})
-	} else {
+	case t.id.Kind == duty.KindEarlySelection:
+		e.onEarlySelection(s.duty, signature)
+	default:
 		e.slot.alarm = e.now.Wall // another duty needs this signature
 	}
 }

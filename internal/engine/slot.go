@@ -1,31 +1,41 @@
 package engine
 
 import (
-	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
-// slot is the work of the current slot. There is no other work: at the deadline it is dropped whole.
+// slot is the work of the current slot. There is no other work: at each deadline, all that was due is dropped whole.
 type slot struct {
 	number   duty.Slot
-	over     bool // the deadline has passed
+	over     bool // the deadline of all that is slashable has passed
 	headSeen bool // the block is here, or we wait for it no longer
 	alarm    time.Time
 	trouble  error // the last thing that went wrong, to explain a miss
 
+	reached    time.Time // when the last milestone was dealt with; unlike the clock, it never goes back
+	milestone  time.Time // when a duty next opens or is due
+	syncDuties int
+
 	tasks    []*task
 	taskByID map[wire.Instance]*task
 	fetches  map[duty.Query]*fetch
+	voted    map[wire.Instance]duty.Message // of the tasks that are past, for those that aggregate the same votes
 }
 
-// working reports whether the current slot's duties can still be done.
-func (e *Engine) working() bool { return e.slot != nil && !e.slot.over }
+// working reports whether there is a task that can still be done.
+func (e *Engine) working() bool { return e.slot != nil && len(e.slot.tasks) > 0 }
+
+// past reports whether the work on a kind of duty has been dropped.
+func (e *Engine) past(k duty.Kind, s duty.Slot) bool {
+	_, due := e.Chain.Window(k, s)
+	return !due.After(e.slot.reached)
+}
 
 // keepTime does all that the passing of time calls for.
 func (e *Engine) keepTime() {
@@ -33,14 +43,14 @@ func (e *Engine) keepTime() {
 	if !started {
 		return
 	}
-	if e.working() && !e.now.Wall.Before(e.Chain.Due(e.slot.number)) {
-		e.endSlot()
+	if e.slot != nil && !e.now.Wall.Before(e.slot.milestone) {
+		e.passMilestone()
 	}
 	if e.slot == nil || number > e.slot.number {
 		e.beginSlot(number)
 	}
-	if s := e.slot; !s.over && !e.now.Wall.Before(s.alarm) {
-		s.alarm = e.Chain.Due(s.number)
+	if s := e.slot; !e.now.Wall.Before(s.alarm) {
+		s.alarm = s.milestone
 		s.headSeen = s.headSeen || e.due(e.Chain.Start(s.number).Add(e.AttestationWait))
 		e.advanceAll()
 	}
@@ -59,11 +69,8 @@ func (e *Engine) due(t time.Time) bool {
 
 func (e *Engine) nextWake() time.Time {
 	wake := e.Chain.Genesis
-	switch {
-	case e.working():
+	if e.slot != nil {
 		wake = e.slot.alarm
-	case e.slot != nil:
-		wake = e.Chain.Start(e.slot.number + 1)
 	}
 	if glance := e.now.Wall.Add(glanceEvery); e.clock.unsteady && glance.Before(wake) {
 		return glance
@@ -75,26 +82,56 @@ func (e *Engine) beginSlot(number duty.Slot) {
 	e.slot = &slot{
 		number:   number,
 		headSeen: e.head >= number,
+		reached:  e.Chain.Start(number),
 		taskByID: map[wire.Instance]*task{},
 		fetches:  map[duty.Query]*fetch{},
+		voted:    map[wire.Instance]duty.Message{},
 	}
 	e.dropHeld(func(id wire.Instance) bool { return id.Slot != number })
-	if e.now.Wall.Before(e.Chain.Due(number)) {
-		e.plan()
-	} else {
-		e.endSlot()
+	e.passMilestone()
+}
+
+// passMilestone drops what is due and undone, and takes up what has opened.
+func (e *Engine) passMilestone() {
+	s := e.slot
+	since := s.reached
+	s.reached = e.now.Wall
+	e.countOutcomes(since)
+	s.tasks = slices.DeleteFunc(s.tasks, e.dropIfPast)
+	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool { return e.past(q.Kind, q.Slot) })
+	e.dropHeld(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
+	closing := !s.over && e.past(duty.KindAttestation, s.number)
+	s.over = s.over || closing
+	e.plan()
+	if closing {
+		e.doChores()
 	}
 }
 
-// endSlot drops what is undone, and turns to the chores that wait for the quiet part of the slot.
-func (e *Engine) endSlot() {
-	s := e.slot
-	e.countOutcomes()
-	*s = slot{number: s.number, over: true}
-	e.dropHeld(func(id wire.Instance) bool { return id.Slot <= s.number })
+func (e *Engine) dropIfPast(t *task) bool {
+	if !e.past(t.id.Kind, t.id.Slot) {
+		return false
+	}
+	delete(e.slot.taskByID, t.id)
+	if t.id.Kind == duty.KindAttestation && t.consensus != nil && t.consensus.Phase().Round > 1 {
+		e.counters.RoundChanges++
+	}
+	switch {
+	case !t.id.Kind.WaitsForHead():
+	case t.message != nil:
+		e.slot.voted[t.id] = t.message
+	case t.view.Own != nil:
+		e.slot.voted[t.id] = t.view.Own.Message()
+	}
+	return true
+}
+
+// doChores does what waits until nothing slashable can be signed in the slot. It does not wait for the aggregates.
+func (e *Engine) doChores() {
+	number := e.slot.number
 	// Our clock alone does not make a duty past: it may be ahead, and come back.
-	maps.DeleteFunc(e.duties, func(other duty.Slot, _ []duty.Duty) bool { return other <= min(s.number, e.head) })
-	e.expectBlocks()
+	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head })
+	maps.DeleteFunc(e.proofs, func(t turn, _ bls.Signature) bool { return t.slot < number || t.slot > number+duty.SelectionLead })
 	if e.fenceCostsMoreThan(e.catchUp.byClock) {
 		e.do(AskSlot{e.now.Mono}) // its answer may let the fence give way
 	}
@@ -103,93 +140,10 @@ func (e *Engine) endSlot() {
 	e.answerAll()
 }
 
-func (e *Engine) countOutcomes() {
-	var owed, missed uint64
-	for _, d := range e.duties[e.slot.number] {
-		owed++
-		if t := e.slot.taskByID[e.instanceOf(d)]; t == nil || !t.done(d.Validator) {
-			missed++
-		}
-	}
-	for _, t := range e.slot.tasks {
-		if t.id.Kind == duty.KindAttestation && t.consensus != nil && t.consensus.Phase().Round > 1 {
-			e.counters.RoundChanges++
-		}
-	}
-	e.counters.Done += owed - missed
-	e.counters.Missed += missed
-	if missed > 0 {
-		e.notice(slog.LevelWarn, "slot %d: we could not do our part in %d of our %d duties: %s", e.slot.number, missed, owed, e.whyMissed())
-	}
-}
-
-func (e *Engine) whyMissed() string {
-	switch {
-	case e.clock.wrong:
-		return "our clock is wrong"
-	case !e.Guard.Open(e.slot.number):
-		return "the slot lies behind the fence"
-	case e.slot.trouble != nil:
-		return e.slot.trouble.Error()
-	case e.clock.begun < e.slot.number:
-		return "the beacon node has not reached this slot: it is down, or one of our two clocks is wrong"
-	}
-	return "too few members took part in time"
-}
-
-// plan brings the slot's tasks into line with its duties, which a reorg can change at any moment.
-func (e *Engine) plan() {
-	e.expectBlocks()
-	if !e.working() || !e.Guard.Open(e.slot.number) {
-		return
-	}
-	for _, t := range e.slot.tasks {
-		t.duties = nil
-	}
-	for _, d := range e.duties[e.slot.number] {
-		if needed, ok := d.Kind.Needs(); ok {
-			e.assign(duty.Duty{Kind: needed, Slot: d.Slot, Validator: d.Validator})
-		}
-		e.assign(d)
-	}
-	e.advanceAll()
-}
-
-func (e *Engine) assign(d duty.Duty) {
-	id := e.instanceOf(d)
-	t := e.slot.taskByID[id]
-	if t == nil {
-		t = &task{id: id, committee: e.Cluster.Committee(id.Committee), seats: map[duty.ValidatorIndex]*seat{}}
-		t.collecting = slices.Contains(Collectors(t.committee, id), e.Self)
-		e.slot.tasks, e.slot.taskByID[id] = append(e.slot.tasks, t), t
-	}
-	t.duties = append(t.duties, d)
-}
-
-func (e *Engine) instanceOf(d duty.Duty) wire.Instance {
-	return wire.Instance{Committee: e.Cluster.Validator(d.Validator).Committee().ID, Slot: d.Slot, Kind: d.Kind}
-}
-
 func (e *Engine) advanceAll() {
 	if e.working() {
 		for _, t := range e.slot.tasks {
 			e.advance(t)
 		}
-	}
-}
-
-// expectBlocks tells the driver which peers share a proposal with us in this slot or the next.
-func (e *Engine) expectBlocks() {
-	var from []cluster.OperatorID
-	for _, s := range []duty.Slot{e.slot.number, e.slot.number + 1} {
-		for _, d := range e.duties[s] {
-			if d.Kind == duty.KindProposal {
-				from = append(from, e.Cluster.Validator(d.Validator).Operators...)
-			}
-		}
-	}
-	if !slices.Equal(from, e.blockSenders) {
-		e.blockSenders = from
-		e.do(ExpectBlocks{from})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/qbft"
@@ -42,7 +41,7 @@ func (e *Engine) advance(t *task) {
 		return
 	}
 	if t.message == nil {
-		t.message = t.duties[0].OnlyMessage(e.Chain, duty.Wishes{})
+		t.message = t.duties[0].OnlyMessage(e.Chain, e.wishesOf(t.duties[0]))
 	}
 	if t.message == nil && e.pose(t) {
 		e.agree(t)
@@ -60,17 +59,23 @@ func (e *Engine) pose(t *task) bool {
 		return true
 	}
 	d := t.duties[0]
-	var needed bls.Signature
-	if kind, ok := d.Kind.Needs(); ok {
-		before := e.slot.taskByID[wire.Instance{Committee: t.id.Committee, Slot: d.Slot, Kind: kind}]
-		if !before.done(d.Validator) {
-			return false
-		}
-		needed = *before.seats[d.Validator].signature
-		t.before = before
+	needed, ok := e.needed(d)
+	if !ok {
+		return false
 	}
-	t.view.Query = duty.NewQuery(d, duty.Wishes{FeeRecipient: e.Cluster.Validator(d.Validator).FeeRecipient}, needed, duty.Root{})
+	var about duty.Root
+	if kind, sums := d.Kind.SumsUp(); sums {
+		if vote := e.slot.voted[e.instanceOf(d.As(kind))]; vote != nil {
+			about = vote.Root()
+		}
+	}
+	t.before, t.view.Query = e.taskBefore(d), duty.NewQuery(d, e.wishesOf(d), needed, about)
 	return true
+}
+
+func (e *Engine) wishesOf(d duty.Duty) duty.Wishes {
+	v := e.Cluster.Validator(d.Validator)
+	return e.Preferences.For(v.PublicKey, v.FeeRecipient)
 }
 
 func (e *Engine) agree(t *task) {
@@ -96,7 +101,7 @@ func (e *Engine) agree(t *task) {
 // If not, our votes could only help others to a signature that we think unsafe.
 func (e *Engine) maySignAny(t *task) bool {
 	if t.view.Own == nil {
-		return true // a proposal, which an open slot always allows once
+		return true // a proposal, which an open slot always allows once, or an aggregate
 	}
 	var err error
 	for _, d := range t.duties {
@@ -139,7 +144,7 @@ func Voters(c *cluster.Cluster, id wire.Instance) qbft.Committee {
 }
 
 func firstPlace(id wire.Instance, members int) int {
-	return int((uint64(id.Slot) + uint64(id.Committee[0])) % uint64(members))
+	return int((uint64(id.Slot) + uint64(id.Committee[0]) + id.Part) % uint64(members))
 }
 
 func (e *Engine) onConsensus(t *task, from *peer, m qbft.Message) {

@@ -81,7 +81,7 @@ func (d *driver) startWorkers(ctx context.Context, s *signer.Signer) {
 		d.workers.Go(func() {
 			var combiner engine.Combiner
 			d.combines.serve(ctx, combineBatch, func(jobs []engine.Combine) {
-				if d.seams.Now().Before(d.chain.Due(jobs[len(jobs)-1].Duty.Slot)) {
+				if d.seams.Now().Before(d.chain.DueAt(jobs[len(jobs)-1].Duty)) {
 					for _, result := range combiner.Run(jobs) {
 						d.post(result)
 					}

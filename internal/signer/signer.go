@@ -89,5 +89,5 @@ func (s *Signer) record(r Request) error {
 }
 
 func (s *Signer) inTime(d duty.Duty) bool {
-	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot)
+	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot, d.Kind)
 }

@@ -24,7 +24,7 @@ type Guard struct {
 
 	mu       sync.Mutex
 	fence    fence
-	promised duty.Slot // peers were told that we sign nothing below this slot
+	promised duty.Slot // peers were told that we sign nothing slashable below this slot
 }
 
 // NewGuard returns a guard with no fence yet. Only before genesis may it stay so.
@@ -58,21 +58,24 @@ func (g *Guard) Vouch() {
 	g.fence.vouch()
 }
 
-// CloseThrough refuses every slot up to s from now on, so that Floor is the last word on them.
+// CloseThrough refuses all that is slashable up to slot s from now on, so that Floor is the last word on it.
 func (g *Guard) CloseThrough(s duty.Slot) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.promised = max(g.promised, s+1)
 }
 
-// Open reports whether anything at all may be signed in a slot.
-func (g *Guard) Open(s duty.Slot) bool {
+// Open reports whether anything of a kind may be signed in a slot.
+func (g *Guard) Open(s duty.Slot, k duty.Kind) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.open(s)
+	return g.open(s, k)
 }
 
-func (g *Guard) open(s duty.Slot) bool { return s >= max(g.promised, g.fence.worst.Slot) }
+// A floor says nothing of what cannot be slashed, so a promise does not close the slot to that.
+func (g *Guard) open(s duty.Slot, k duty.Kind) bool {
+	return s >= g.fence.worst.Slot && (s >= g.promised || !k.Slashable())
+}
 
 // Floor returns what we obey and answer for a validator.
 func (g *Guard) Floor(key bls.PublicKey) Floor {
@@ -90,7 +93,7 @@ func (g *Guard) Allows(key bls.PublicKey, s duty.Slot, m duty.Message) error {
 
 func (g *Guard) allows(key bls.PublicKey, s duty.Slot, m duty.Message) error {
 	switch {
-	case !g.open(s):
+	case !g.open(s, m.Kind()):
 		return ErrClosed
 	case !g.store.Floor(key).admits(m):
 		return ErrConflict
@@ -145,10 +148,8 @@ func (f Floor) admits(m duty.Message) bool {
 		return m.Source.Epoch >= f.Source && m.Target.Epoch >= f.Target
 	case duty.Header:
 		return m.Slot >= f.Slot
-	case duty.Reveal:
-		return true
 	}
-	return false
+	return !m.Kind().Slashable()
 }
 
 func floorAfter(m duty.Message) Floor {

@@ -124,7 +124,7 @@ func TestCloseThroughHoldsForGood(t *testing.T) {
 		undo()
 		s.votes(53, 4, slashing.ErrClosed)
 		s.proposes(52, slashing.ErrClosed)
-		if s.Open(53) || !s.Open(54) {
+		if s.Open(53, duty.KindAttestation) || s.Open(53, duty.KindProposal) || !s.Open(54, duty.KindAttestation) {
 			t.Fatal("want slot 53 closed and slot 54 open")
 		}
 	}

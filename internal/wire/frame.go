@@ -35,12 +35,19 @@ type Instance struct {
 	Committee cluster.CommitteeID
 	Slot      duty.Slot
 	Kind      duty.Kind
+	Part      uint64 // see duty.Duty.Part
+}
+
+// InstanceOf returns the instance in which a committee does a duty.
+func InstanceOf(c *cluster.Committee, d duty.Duty) Instance {
+	return Instance{c.ID, d.Slot, d.Kind, d.Part()}
 }
 
 // Name is what the instance's reports are signed for.
 func (id Instance) Name(network cluster.Network) []byte {
 	name := append(network.GenesisValidatorsRoot[:], id.Committee[:]...)
-	return append(binary.BigEndian.AppendUint64(name, uint64(id.Slot)), byte(id.Kind))
+	name = append(binary.BigEndian.AppendUint64(name, uint64(id.Slot)), byte(id.Kind))
+	return binary.BigEndian.AppendUint64(name, id.Part)
 }
 
 // Consensus is a QBFT message.
@@ -65,7 +72,7 @@ type Share struct {
 // Ask comes from an operator whose fence stands at Slot, and wants the floors of the validators that we share.
 type Ask struct{ Slot duty.Slot }
 
-// Answer gives floors, and promises that the sender will sign nothing more for Slot or before.
+// Answer gives floors, and promises that the sender will sign nothing slashable for Slot or before.
 type Answer struct {
 	Slot   duty.Slot
 	Final  bool // the sender is not catching up itself, so a high floor means that it really signed
@@ -127,6 +134,9 @@ func (id *Instance) code(c *coder) {
 	c.fixed(id.Committee[:])
 	number(c, &id.Slot)
 	number(c, &id.Kind)
+	if id.Kind.Parted() {
+		number(c, &id.Part)
+	}
 }
 
 func codeReport(c *coder, r *qbft.Report) {

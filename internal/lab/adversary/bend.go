@@ -177,7 +177,7 @@ func (p *plot) among(to, favoured []qbft.Member) []qbft.Member {
 }
 
 func (a *adversary) roundEnd(p *plot, r qbft.Round, began time.Time) time.Time {
-	return engine.RoundEnd(a.Config, &p.voters, r, a.Chain.Start(p.id.Slot), began)
+	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began)
 }
 
 // lastMoment returns when to send what must arrive by end. The links' delays are not

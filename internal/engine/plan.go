@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/wire"
+)
+
+// turn names one validator's attestation.
+type turn struct {
+	slot      duty.Slot
+	validator duty.ValidatorIndex
+}
+
+// plan brings the slot's tasks into line with its duties, which a reorg can change at any moment.
+// A duty gets its task only once it opens, so later duties cost the earlier ones nothing.
+func (e *Engine) plan() {
+	s := e.slot
+	e.expectBlocks()
+	s.milestone, s.syncDuties = e.Chain.Start(s.number+1), 0
+	e.await(e.Chain.Due(s.number))
+	for _, t := range s.tasks {
+		t.duties = nil
+	}
+	for _, d := range e.agenda() {
+		if d.Kind == duty.KindSyncMessage {
+			s.syncDuties++
+		}
+		opens, due := e.Chain.Window(d.Kind, d.Slot)
+		if !e.await(opens) && e.await(due) && e.Guard.Open(d.Slot, d.Kind) && !e.passedOver(d) {
+			e.assign(d)
+		}
+	}
+	if s.milestone.Before(s.alarm) {
+		s.alarm = s.milestone
+	}
+	e.advanceAll()
+}
+
+func (e *Engine) agenda() []duty.Duty {
+	return e.Chain.Agenda(e.duties[e.slot.number], e.duties[e.slot.number+duty.SelectionLead], e.Preferences.Builder)
+}
+
+// await reports whether a moment lies ahead of the slot's plan, and if so has it made afresh then.
+func (e *Engine) await(t time.Time) bool {
+	ahead := t.After(e.slot.reached)
+	if ahead && t.Before(e.slot.milestone) {
+		e.slot.milestone = t
+	}
+	return ahead
+}
+
+// passedOver reports whether an early selection has shown that a validator will not aggregate. One that will
+// signs its selection again in the slot itself, for the sake of members that missed the early one.
+func (e *Engine) passedOver(d duty.Duty) bool {
+	if d.Kind != duty.KindSelection && d.Kind != duty.KindAggregate {
+		return false
+	}
+	proof, known := e.proofs[turn{d.Slot, d.Validator}]
+	return known && !e.Chain.Selects(d.As(duty.KindAggregate), proof)
+}
+
+// onEarlySelection keeps the proof, and has the beacon node gather the votes that an aggregator will need.
+func (e *Engine) onEarlySelection(d duty.Duty, proof bls.Signature) {
+	d.Kind, d.Slot = duty.KindAggregate, d.Slot+duty.SelectionLead
+	e.proofs[turn{d.Slot, d.Validator}] = proof
+	if e.Chain.Selects(d, proof) {
+		e.do(Subscribe{d})
+	}
+}
+
+// needed returns the signature that a duty needs, if it needs one, and whether the duty can go ahead with it.
+func (e *Engine) needed(d duty.Duty) (signature bls.Signature, ok bool) {
+	if _, needs := d.Kind.Needs(); !needs {
+		return signature, true
+	}
+	if before := e.taskBefore(d); before != nil && before.done(d.Validator) {
+		signature, ok = *before.seats[d.Validator].signature, true
+	} else if d.Kind == duty.KindAggregate {
+		signature, ok = e.proofs[turn{d.Slot, d.Validator}]
+	}
+	return signature, ok && e.Chain.Selects(d, signature)
+}
+
+// taskBefore returns the task whose signature a duty needs, or nil.
+func (e *Engine) taskBefore(d duty.Duty) *task {
+	if kind, needs := d.Kind.Needs(); needs {
+		return e.slot.taskByID[e.instanceOf(d.As(kind))]
+	}
+	return nil
+}
+
+func (e *Engine) assign(d duty.Duty) {
+	id := e.instanceOf(d)
+	t := e.slot.taskByID[id]
+	if t == nil {
+		t = &task{id: id, committee: e.Cluster.Committee(id.Committee), seats: map[duty.ValidatorIndex]*seat{}}
+		t.collecting = slices.Contains(Collectors(t.committee, id), e.Self)
+		e.slot.tasks, e.slot.taskByID[id] = append(e.slot.tasks, t), t
+	}
+	t.duties = append(t.duties, d)
+}
+
+func (e *Engine) instanceOf(d duty.Duty) wire.Instance {
+	return wire.InstanceOf(e.Cluster.Validator(d.Validator).Committee(), d)
+}
+
+// expectBlocks tells the driver which peers share a proposal with us in this slot or the next.
+func (e *Engine) expectBlocks() {
+	var from []cluster.OperatorID
+	for _, s := range []duty.Slot{e.slot.number, e.slot.number + 1} {
+		for _, d := range e.duties[s] {
+			if d.Kind == duty.KindProposal && !e.past(d.Kind, s) {
+				from = append(from, e.Cluster.Validator(d.Validator).Operators...)
+			}
+		}
+	}
+	if !slices.Equal(from, e.blockSenders) {
+		e.blockSenders = from
+		e.do(ExpectBlocks{from})
+	}
+}
+
+// countOutcomes counts the duties whose deadline has passed since a moment. An aggregate is owed once we know it to be selected.
+func (e *Engine) countOutcomes(since time.Time) {
+	var owed, missed uint64
+	var example duty.Duty
+	for _, d := range e.agenda() {
+		if !d.Kind.Submitted() || !e.Chain.DueAt(d).After(since) || !e.past(d.Kind, d.Slot) {
+			continue
+		}
+		if _, sums := d.Kind.SumsUp(); sums {
+			if _, selected := e.needed(d); !selected {
+				continue
+			}
+		}
+		owed++
+		if t := e.slot.taskByID[e.instanceOf(d)]; t == nil || !t.done(d.Validator) {
+			missed, example = missed+1, d
+		}
+	}
+	e.counters.Done += owed - missed
+	e.counters.Missed += missed
+	if missed > 0 {
+		e.notice(slog.LevelWarn, "slot %d: we could not do our part in %d of our %d duties, such as validator %d's %v: %s",
+			e.slot.number, missed, owed, example.Validator, example.Kind, e.whyMissed(example))
+	}
+}
+
+func (e *Engine) whyMissed(d duty.Duty) string {
+	switch {
+	case e.clock.wrong:
+		return "our clock is wrong"
+	case !e.Guard.Open(d.Slot, d.Kind):
+		return "the slot lies behind the fence"
+	case e.slot.trouble != nil:
+		return e.slot.trouble.Error()
+	case e.clock.begun < d.Slot:
+		return "the beacon node has not reached this slot: it is down, or one of our two clocks is wrong"
+	}
+	return "too few members took part in time"
+}
