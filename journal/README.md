@@ -9,6 +9,9 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [fence.md](fence.md) | when to catch up, and all that we got wrong about clocks |
 | [slashing-store.md](slashing-store.md) | our own log, against bbolt and Pebble |
 | [rounds.md](rounds.md) | round timers that fit a deadline |
+| **Keys** | |
+| [vault.md](vault.md) | secrets at rest, with one password derivation |
+| [placement.md](placement.md) | seating validators within capacities and labels |
 | **Checks** | |
 | [simulation.md](simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review.md](review.md) | independent reviews of the promises, and their findings |
