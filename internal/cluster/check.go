@@ -46,13 +46,13 @@ func (c *Cluster) checkOperators() error {
 func (c *Cluster) checkValidators() error {
 	keys := make(map[bls.PublicKey]duty.ValidatorIndex, len(c.validators))
 	for i, v := range c.validators {
-		if i > 0 && c.validators[i-1].Index == v.Index {
+		if before := c.validators[max(i, 1)-1]; i > 0 && before.Index == v.Index && (before.Generation == v.Generation || before.PublicKey != v.PublicKey) {
 			return fmt.Errorf("validator %d is listed twice", v.Index)
 		}
 		if err := c.checkValidator(v); err != nil {
 			return fmt.Errorf("validator %d: %w", v.Index, err)
 		}
-		if other, shared := keys[v.PublicKey]; shared {
+		if other, shared := keys[v.PublicKey]; shared && other != v.Index {
 			return fmt.Errorf("validators %d and %d have the same public key", other, v.Index)
 		}
 		keys[v.PublicKey] = v.Index

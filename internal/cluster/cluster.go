@@ -32,7 +32,10 @@ type Operator struct {
 }
 
 // Validator is one key and its holders. Operators[k] holds the share whose public key is Shares[k].
+// Around a handover a cluster has a validator once for each term.
 type Validator struct {
+	Term `json:"-"`
+
 	Index        duty.ValidatorIndex `json:"index"`
 	PublicKey    bls.PublicKey       `json:"pubkey"`
 	FeeRecipient duty.Address        `json:"fee_recipient"`
@@ -102,7 +105,7 @@ func New(network Network, operators []Operator, validators []Validator) (*Cluste
 // assemble takes over both slices, sorts them, and forms the committees.
 func assemble(network Network, operators []Operator, validators []Validator) *Cluster {
 	slices.SortFunc(operators, func(a, b Operator) int { return cmp.Compare(a.ID, b.ID) })
-	slices.SortFunc(validators, func(a, b Validator) int { return cmp.Compare(a.Index, b.Index) })
+	slices.SortFunc(validators, byIndexAndGeneration)
 	c := &Cluster{
 		Network:   network,
 		operators: operators,
@@ -145,18 +148,27 @@ func (c *Cluster) Operator(id OperatorID) *Operator {
 	return &c.operators[i]
 }
 
-// Validators returns all validators, by index.
+// Validators returns all validators, by index and generation.
 func (c *Cluster) Validators() []*Validator { return c.validators }
 
-// Validator returns nil for an unknown index.
-func (c *Cluster) Validator(index duty.ValidatorIndex) *Validator {
-	i, found := slices.BinarySearchFunc(c.validators, index, func(v *Validator, index duty.ValidatorIndex) int {
+// Terms returns a validator once for each of its terms, oldest first.
+func (c *Cluster) Terms(index duty.ValidatorIndex) []*Validator {
+	first, _ := slices.BinarySearchFunc(c.validators, index, func(v *Validator, index duty.ValidatorIndex) int {
 		return cmp.Compare(v.Index, index)
 	})
-	if !found {
-		return nil
+	end := first
+	for end < len(c.validators) && c.validators[end].Index == index {
+		end++
 	}
-	return c.validators[i]
+	return c.validators[first:end]
+}
+
+// Validator returns a validator's newest term, or nil for an unknown index. For a duty, see During.
+func (c *Cluster) Validator(index duty.ValidatorIndex) *Validator {
+	if terms := c.Terms(index); len(terms) > 0 {
+		return terms[len(terms)-1]
+	}
+	return nil
 }
 
 // Committees returns all committees, by the index of their first validator.

@@ -100,16 +100,19 @@ func (e *Engine) askAround() {
 	if !c.fenced || !e.over(c.slot) {
 		return
 	}
-	next := duty.Attestation{
-		Source: duty.Checkpoint{Epoch: c.source},
-		Target: duty.Checkpoint{Epoch: e.Chain.EpochOf(e.slot.number + 1)},
-	}
+	target := e.Chain.EpochOf(e.slot.number + 1)
 	asked := map[cluster.OperatorID]bool{}
 	c.blocked = 0
 	for _, v := range e.Cluster.Validators() {
-		holders := e.Guard.Holders(v, e.Self, next)
+		if v.Over(target) {
+			continue
+		}
+		holders, answered := e.Guard.Holders(v, e.Self, duty.Attestation{
+			Source: duty.Checkpoint{Epoch: max(c.source, v.Floor.Source)},
+			Target: duty.Checkpoint{Epoch: max(target, v.Floor.Target)},
+		})
 		firm := 0
-		for _, id := range holders {
+		for _, id := range holders[:answered] {
 			if e.peerByID[id].catchUp.final {
 				firm++
 			}
@@ -125,7 +128,7 @@ func (e *Engine) askAround() {
 			}
 		}
 	}
-	e.warnOfFence(next.Target.Epoch)
+	e.warnOfFence(target)
 }
 
 func (e *Engine) warnOfFence(target duty.Epoch) {
@@ -146,8 +149,10 @@ func (e *Engine) onAnswer(from *peer, answer *wire.Answer) {
 		return
 	}
 	for _, f := range answer.Floors {
-		if v := e.Cluster.Validator(f.Validator); v != nil {
-			e.Guard.Hear(answer.Slot, v, e.Self, from.id, f.Floor)
+		for _, v := range e.Cluster.Terms(f.Validator) {
+			if v.Generation == f.Generation {
+				e.Guard.Hear(answer.Slot, v, e.Self, from.id, f.Floor)
+			}
 		}
 	}
 	from.catchUp.final = answer.Final
@@ -188,7 +193,7 @@ func (e *Engine) answer(p *peer) {
 		left -= len(validators)
 		answer := &wire.Answer{Slot: ask.askedFor, Final: left == 0 && e.catchUp.blocked == 0}
 		for _, v := range validators {
-			answer.Floors = append(answer.Floors, wire.Floor{Validator: v.Index, Floor: e.Guard.Floor(v.PublicKey)})
+			answer.Floors = append(answer.Floors, wire.Floor{Validator: v.Index, Generation: v.Generation, Floor: e.Guard.Floor(v)})
 		}
 		e.send(p.id, answer)
 	}

@@ -161,7 +161,11 @@ func (e *Engine) setOpinion(p *peer, o opinion) {
 	c.votes[p.clock.opinion] -= len(p.shared)
 	c.votes[o] += len(p.shared)
 	p.clock.opinion = o
+	e.judgeClock()
+}
 
+func (e *Engine) judgeClock() {
+	c := &e.clock
 	switch wrong := c.most(disagrees); {
 	case wrong && !c.wrong:
 		c.wrong, c.unsteady = true, true

@@ -33,8 +33,9 @@ type Config struct {
 // Engine is the honest Machine.
 type Engine struct {
 	Config
-	peers    []*peer
-	peerByID map[cluster.OperatorID]*peer
+	nextCluster *cluster.Cluster // takes the place of Cluster once there is no task
+	peers       []*peer
+	peerByID    map[cluster.OperatorID]*peer
 
 	now     Instant
 	wake    time.Time
@@ -56,7 +57,7 @@ type Engine struct {
 // peer is all that is kept about another operator.
 type peer struct {
 	id     cluster.OperatorID
-	shared []*cluster.Validator
+	shared []*cluster.Validator // a validator counts once for each term
 
 	blockRoom    int // the largest frame that it sent before we were ready
 	heldBytes    int
@@ -69,21 +70,14 @@ type peer struct {
 func New(cfg Config, startup *Startup) *Engine {
 	now, beaconSlot := startup.last, startup.beaconSlot
 	e := &Engine{
-		Config:   cfg,
-		peerByID: map[cluster.OperatorID]*peer{},
-		now:      now,
-		wake:     now.Wall,
-		duties:   map[duty.Slot][]duty.Duty{},
-		proofs:   map[turn]bls.Signature{},
-		held:     map[wire.Instance][]heldFrame{},
+		Config: cfg,
+		now:    now,
+		wake:   now.Wall,
+		duties: map[duty.Slot][]duty.Duty{},
+		proofs: map[turn]bls.Signature{},
+		held:   map[wire.Instance][]heldFrame{},
 	}
-	for _, v := range cfg.Cluster.Validators() {
-		for _, id := range v.Operators {
-			if id != cfg.Self {
-				e.meet(id, v)
-			}
-		}
-	}
+	e.meetPeers()
 	e.clock.begun = beaconSlot
 	e.probeAll(false)
 	e.raiseFenceAsOf(startup.fenceAt(cfg.Chain))
@@ -91,16 +85,6 @@ func New(cfg Config, startup *Startup) *Engine {
 		e.clock.borneOut = beaconSlot
 	}
 	return e
-}
-
-func (e *Engine) meet(id cluster.OperatorID, v *cluster.Validator) {
-	p := e.peerByID[id]
-	if p == nil {
-		p = &peer{id: id}
-		e.peers, e.peerByID[id] = append(e.peers, p), p
-	}
-	p.shared = append(p.shared, v)
-	e.clock.seats++
 }
 
 // Step implements Machine. Time is dealt with first, so no event is handled by a stale clock.
@@ -122,6 +106,9 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.onSigned(event.Results)
 	case Combined:
 		e.onCombined(event)
+	case Reseat:
+		e.nextCluster = event.Cluster
+		e.reseat()
 	case Vouch:
 		e.onVouch()
 	}
@@ -137,8 +124,12 @@ func (e *Engine) Wake() time.Time { return e.wake }
 func (e *Engine) onFrame(r Received) {
 	from := e.peerByID[r.From]
 	frame, sent, err := wire.Decode(r.Frame)
-	if from == nil || err != nil {
+	switch {
+	case err != nil:
 		e.counters.Malformed++
+		return
+	case from == nil:
+		e.counters.Untimely++ // it has taken a seat sooner than we, or left one later
 		return
 	}
 	e.compareClock(from, frame, sent)
@@ -171,7 +162,7 @@ func (e *Engine) onDuties(update Duties) {
 		e.duties[s] = slices.DeleteFunc(e.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
 	}
 	for _, d := range update.Duties {
-		if d.Kind == update.Kind && d.Slot >= first && d.Slot < end && e.Cluster.Validator(d.Validator) != nil {
+		if d.Kind == update.Kind && d.Slot >= first && d.Slot < end {
 			e.duties[d.Slot] = append(e.duties[d.Slot], d)
 		}
 	}

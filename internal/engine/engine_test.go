@@ -129,7 +129,7 @@ func TestCatchUpRefusesWhatWasForgotten(t *testing.T) {
 	n.runTo(firstSlot+1, 6*time.Second)
 	for v, want := range []bool{false, false, true, true} {
 		vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 9}, Target: duty.Checkpoint{Epoch: 10}}
-		err := m.Guard.Allows(n.keys.Cluster.Validator(duty.ValidatorIndex(v)).PublicKey, firstSlot+2, vote)
+		err := m.Guard.Allows(n.keys.Cluster.Validator(duty.ValidatorIndex(v)), firstSlot+2, vote)
 		if (err == nil) != want {
 			t.Errorf("validator %d: allowed is %v, want %v", v, err == nil, want)
 		}

@@ -55,6 +55,8 @@ type (
 	}
 	// Signed answers one or more Signs, in their order.
 	Signed struct{ Results []signer.Result }
+	// Reseat replaces the Config's Cluster: seats have come, gone, or been given an end.
+	Reseat struct{ Cluster *cluster.Cluster }
 	// Vouch says that a person vouches for the disk.
 	Vouch struct{}
 )
@@ -67,6 +69,7 @@ func (Duties) isEvent()     {}
 func (Fetched) isEvent()    {}
 func (Signed) isEvent()     {}
 func (Combined) isEvent()   {}
+func (Reseat) isEvent()     {}
 func (Vouch) isEvent()      {}
 
 // Action is something for the driver to do, without making the machine wait.

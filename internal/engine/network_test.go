@@ -3,6 +3,7 @@ package engine_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,14 +65,15 @@ type member struct {
 	notices   string
 }
 
-func newNetwork(t testing.TB, size int) *network {
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}}
+// newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
+func newNetwork(t testing.TB, size int, heirs ...uint32) *network {
+	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Heirs: map[int][]uint32{}}
 	var ids []uint32
-	for id := 1; id <= size; id++ {
-		ids, order.Addresses = append(ids, uint32(id)), append(order.Addresses, fmt.Sprint("127.0.0.1:", id))
+	for id := range slices.Max(append([]uint32{uint32(size)}, heirs...)) {
+		ids, order.Addresses = append(ids, id+1), append(order.Addresses, fmt.Sprint("127.0.0.1:", id+1))
 	}
-	for range slotsPerEpoch {
-		order.Committees = append(order.Committees, ids)
+	for v := range slotsPerEpoch {
+		order.Committees, order.Heirs[v] = append(order.Committees, ids[:size]), heirs
 	}
 	keys, err := dealer.Deal(order, rand.Reader)
 	if err != nil {
@@ -99,7 +101,7 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 		n.t.Fatal(err)
 	}
 	cfg := engine.Config{
-		Self: id, Identity: n.keys.Secrets[id].Identity, Cluster: n.keys.Cluster, Chain: chain,
+		Self: id, Identity: n.keys.Secrets[id].Identity, Cluster: n.keys.Cluster.For(id), Chain: chain,
 		Guard: slashing.NewGuard(store, chain), AttestationWait: 2 * time.Second, MaxSkew: 500 * time.Millisecond,
 	}
 	m := &member{disk: disk, released: map[duty.Slot]bool{}}

@@ -74,7 +74,7 @@ func (e *Engine) requestPartials(t *task) {
 	var requests []signer.Request
 	for _, d := range t.duties {
 		if t.seats[d.Validator] == nil {
-			t.seats[d.Validator] = &seat{duty: d, validator: e.Cluster.Validator(d.Validator)}
+			t.seats[d.Validator] = &seat{duty: d, validator: e.validatorOf(d)}
 			requests = append(requests, signer.Request{Duty: d, Message: t.message})
 		}
 	}
@@ -85,7 +85,7 @@ func (e *Engine) requestPartials(t *task) {
 
 // seatOf returns a duty's task and seat, unless the slot's work was dropped meanwhile.
 func (e *Engine) seatOf(d duty.Duty) (*task, *seat) {
-	if !e.working() || e.clock.wrong {
+	if !e.working() || e.clock.wrong || e.validatorOf(d) == nil {
 		return nil, nil
 	}
 	t := e.slot.taskByID[e.instanceOf(d)]

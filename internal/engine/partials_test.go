@@ -70,7 +70,7 @@ func TestMemberThatVotesAndGivesNoPartialCostsOnlyTheGrace(t *testing.T) {
 func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 	for name, spoil := range map[string]func(*network, *bls.Point){
 		"for another message": func(n *network, p *bls.Point) {
-			*p = n.keys.Secrets[1].Shares[n.keys.Cluster.Validator(0).PublicKey].SignPartial(bls.Hash([]byte("something else")))
+			*p = n.keys.Secrets[1].Shares[n.keys.Cluster.Validator(0).TermID()].SignPartial(bls.Hash([]byte("something else")))
 		},
 		"off the curve": func(_ *network, p *bls.Point) { p[len(p)-1] ^= 1 },
 		"infinity":      func(_ *network, p *bls.Point) { *p = bls.Point{0x40} },
@@ -132,7 +132,7 @@ func TestJobsQueuedBehindALiarsFirstBadPartialAreHandedBackOnce(t *testing.T) {
 	v, root := n.keys.Cluster.Validator(0), duty.Root{7}
 	job := engine.Combine{Validator: v, Root: root, Trusted: []bls.Partial{{X: 1, Point: bls.Point{0x40}}}}
 	for x := 2; x <= 4; x++ {
-		share := n.keys.Secrets[v.Operators[x-1]].Shares[v.PublicKey]
+		share := n.keys.Secrets[v.Operators[x-1]].Shares[v.TermID()]
 		job.Trusted = append(job.Trusted, bls.Partial{X: x, Point: share.SignPartial(bls.Hash(root[:]))})
 	}
 	again := job

@@ -42,8 +42,10 @@ func (e *Engine) plan() {
 	e.advanceAll()
 }
 
+// agenda leaves out what the beacon node names for seats that are yet to come, or have just gone.
 func (e *Engine) agenda() []duty.Duty {
-	return e.Chain.Agenda(e.duties[e.slot.number], e.duties[e.slot.number+duty.SelectionLead], e.Preferences.Builder)
+	all := e.Chain.Agenda(e.duties[e.slot.number], e.duties[e.slot.number+duty.SelectionLead], e.Preferences.Builder)
+	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 
 // await reports whether a moment lies ahead of the slot's plan, and if so has it made afresh then.
@@ -107,7 +109,7 @@ func (e *Engine) assign(d duty.Duty) {
 }
 
 func (e *Engine) instanceOf(d duty.Duty) wire.Instance {
-	return wire.InstanceOf(e.Cluster.Validator(d.Validator).Committee(), d)
+	return wire.InstanceOf(e.validatorOf(d).Committee(), d)
 }
 
 // expectBlocks tells the driver which peers share a proposal with us in this slot or the next.
@@ -115,8 +117,8 @@ func (e *Engine) expectBlocks() {
 	var from []cluster.OperatorID
 	for _, s := range []duty.Slot{e.slot.number, e.slot.number + 1} {
 		for _, d := range e.duties[s] {
-			if d.Kind == duty.KindProposal && !e.past(d.Kind, s) {
-				from = append(from, e.Cluster.Validator(d.Validator).Operators...)
+			if d.Kind == duty.KindProposal && !e.past(d.Kind, s) && e.validatorOf(d) != nil {
+				from = append(from, e.validatorOf(d).Operators...)
 			}
 		}
 	}

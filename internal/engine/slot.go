@@ -46,6 +46,7 @@ func (e *Engine) keepTime() {
 	if e.slot != nil && !e.now.Wall.Before(e.slot.milestone) {
 		e.passMilestone()
 	}
+	e.reseat()
 	if e.slot == nil || number > e.slot.number {
 		e.beginSlot(number)
 	}

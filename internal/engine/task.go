@@ -74,7 +74,7 @@ func (e *Engine) pose(t *task) bool {
 }
 
 func (e *Engine) wishesOf(d duty.Duty) duty.Wishes {
-	v := e.Cluster.Validator(d.Validator)
+	v := e.validatorOf(d)
 	return e.Preferences.For(v.PublicKey, v.FeeRecipient)
 }
 
@@ -105,7 +105,7 @@ func (e *Engine) maySignAny(t *task) bool {
 	}
 	var err error
 	for _, d := range t.duties {
-		if err = e.Guard.Allows(e.Cluster.Validator(d.Validator).PublicKey, d.Slot, t.view.Own.Message()); err == nil {
+		if err = e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message()); err == nil {
 			return true
 		}
 	}

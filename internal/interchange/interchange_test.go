@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
@@ -68,7 +69,7 @@ func TestVectors(t *testing.T) {
 				must(t, err)
 				guard := slashing.NewGuard(store, &duty.Chain{SlotsPerEpoch: 32})
 				try := func(a attempt, m duty.Message) {
-					if err := guard.Record(a.Pubkey, a.Slot, m); (err == nil) != a.Succeed {
+					if err := guard.Record(&cluster.Validator{PublicKey: a.Pubkey}, a.Slot, m); (err == nil) != a.Succeed {
 						t.Errorf("step %d: %+v gave %v", i, a, err)
 					}
 				}

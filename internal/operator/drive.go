@@ -43,7 +43,7 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 		MaxSkew:         o.config.MaxClockSkew,
 	}
 	honest := engine.New(cfg, startup)
-	machine := o.seams.Machine(honest, cfg, o.shares)
+	machine := o.seams.Machine(honest, cfg)
 	d.startWorkers(ctx, signer.New(o.cluster, o.shares, cfg.Guard, chain, o.seams.Now))
 	o.running.Store(true)
 

@@ -7,13 +7,14 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/signer"
 )
 
 // folder is what an operator reads at its start, checked against each other.
 type folder struct {
 	cluster  *cluster.Cluster
 	identity ed25519.PrivateKey
-	shares   keystore.Shares
+	shares   signer.Shares
 }
 
 func loadFolder(dir string, id cluster.OperatorID) (f folder, err error) {
@@ -24,7 +25,8 @@ func loadFolder(dir string, id cluster.OperatorID) (f folder, err error) {
 	if f.identity, err = keystore.LoadIdentity(filepath.Join(dir, IdentityFile)); err != nil {
 		return f, err
 	}
-	if f.shares, err = keystore.LoadShares(filepath.Join(dir, SharesFile)); err != nil {
+	shares, err := keystore.LoadShares(filepath.Join(dir, SharesFile))
+	if err != nil {
 		return f, err
 	}
 
@@ -35,9 +37,9 @@ func loadFolder(dir string, id cluster.OperatorID) (f folder, err error) {
 	if !self.Identity.Equal(f.identity.Public()) {
 		return f, fmt.Errorf("%s is not the key that %s gives for operator %d; check id in %s", IdentityFile, ClusterFile, id, ConfigFile)
 	}
-	f.cluster = whole.For(id)
+	f.cluster, f.shares = whole.For(id), signer.Shares{}
 	for _, v := range f.cluster.Validators() {
-		if f.shares[v.PublicKey] == nil {
+		if f.shares[v.TermID()] = shares[v.PublicKey]; shares[v.PublicKey] == nil {
 			return f, fmt.Errorf("%s has no share of validator %d; restore the file that belongs with %s", SharesFile, v.Index, ClusterFile)
 		}
 	}

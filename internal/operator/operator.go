@@ -17,7 +17,6 @@ import (
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/slashing"
 	"github.com/splitkey/splitkey/internal/status"
@@ -28,7 +27,7 @@ type Seams struct {
 	Now     func() time.Time // the wall clock
 	FS      func(dir string) (disk.FS, error)
 	Links   func(mesh.Config, mesh.Handler) (mesh.Links, error)
-	Machine func(honest *engine.Engine, cfg engine.Config, shares keystore.Shares) engine.Machine
+	Machine func(honest *engine.Engine, cfg engine.Config) engine.Machine
 }
 
 func (s *Seams) fill() {
@@ -42,7 +41,7 @@ func (s *Seams) fill() {
 		s.Links = mesh.Open
 	}
 	if s.Machine == nil {
-		s.Machine = func(honest *engine.Engine, _ engine.Config, _ keystore.Shares) engine.Machine { return honest }
+		s.Machine = func(honest *engine.Engine, _ engine.Config) engine.Machine { return honest }
 	}
 }
 

@@ -5,12 +5,12 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
@@ -33,10 +33,17 @@ type Result struct {
 	Err     error
 }
 
-// Signer signs for one operator. It serves one caller at a time.
-type Signer struct {
+// Shares holds an operator's share in each of its terms.
+type Shares map[cluster.TermID]*bls.SecretKey
+
+type seats struct {
 	cluster *cluster.Cluster
-	shares  keystore.Shares
+	shares  Shares
+}
+
+// Signer signs for one operator. Sign serves one caller at a time.
+type Signer struct {
+	seats   atomic.Pointer[seats]
 	guard   *slashing.Guard
 	chain   *duty.Chain
 	now     func() time.Time
@@ -44,15 +51,29 @@ type Signer struct {
 }
 
 // New returns a signer for the validators of a cluster.
-func New(c *cluster.Cluster, shares keystore.Shares, guard *slashing.Guard, chain *duty.Chain, now func() time.Time) *Signer {
-	return &Signer{cluster: c, shares: shares, guard: guard, chain: chain, now: now, digests: map[duty.Kind]lastDigest{}}
+func New(c *cluster.Cluster, shares Shares, guard *slashing.Guard, chain *duty.Chain, now func() time.Time) *Signer {
+	s := &Signer{guard: guard, chain: chain, now: now, digests: map[duty.Kind]lastDigest{}}
+	s.Reseat(c, shares)
+	return s
+}
+
+// Reseat replaces the validators and shares, from the next Sign on. It may be called at any time.
+func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) { s.seats.Store(&seats{c, shares}) }
+
+// find returns the term that a duty falls in, and our share in it, or nil.
+func (s *seats) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *bls.SecretKey) {
+	v := s.cluster.During(d.Validator, c.EpochOf(d.Slot))
+	if v == nil {
+		return nil, nil
+	}
+	return v, s.shares[v.TermID()]
 }
 
 // Sign answers each request, in order, with one fsync for all of them.
 func (s *Signer) Sign(requests []Request) []Result {
-	results := make([]Result, len(requests))
+	results, seats := make([]Result, len(requests)), s.seats.Load()
 	for i, r := range requests {
-		results[i] = Result{Request: r, Err: s.record(r)}
+		results[i] = Result{Request: r, Err: s.record(seats, r)}
 	}
 	stored := s.guard.Commit()
 
@@ -65,16 +86,17 @@ func (s *Signer) Sign(requests []Request) []Result {
 		case !s.inTime(r.Duty): // the fsync may have taken any time
 			r.Err = ErrLate
 		default:
-			r.Partial = s.shares[s.cluster.Validator(r.Duty.Validator).PublicKey].SignPartial(s.digest(r.Request))
+			_, share := seats.find(s.chain, r.Duty)
+			r.Partial = share.SignPartial(s.digest(r.Request))
 		}
 	}
 	return results
 }
 
-func (s *Signer) record(r Request) error {
-	v := s.cluster.Validator(r.Duty.Validator)
-	if v == nil || s.shares[v.PublicKey] == nil {
-		return fmt.Errorf("no share of validator %d", r.Duty.Validator)
+func (s *Signer) record(seats *seats, r Request) error {
+	v, share := seats.find(s.chain, r.Duty)
+	if share == nil {
+		return fmt.Errorf("no share of validator %d for slot %d", r.Duty.Validator, r.Duty.Slot)
 	}
 	if err := r.Message.Check(s.chain, r.Duty); err != nil {
 		return err
@@ -85,7 +107,7 @@ func (s *Signer) record(r Request) error {
 	if !s.inTime(r.Duty) {
 		return ErrLate
 	}
-	return s.guard.Record(v.PublicKey, r.Duty.Slot, r.Message)
+	return s.guard.Record(v, r.Duty.Slot, r.Message)
 }
 
 func (s *Signer) inTime(d duty.Duty) bool {

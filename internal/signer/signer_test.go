@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/signer"
@@ -26,7 +25,7 @@ var chain = &duty.Chain{Genesis: time.Unix(1_800_000_000, 0), SlotLength: 12 * t
 type rig struct {
 	*testing.T
 	cluster *cluster.Cluster
-	shares  keystore.Shares
+	shares  signer.Shares
 	disk    *memdisk.Disk
 	guard   *slashing.Guard
 	signer  *signer.Signer

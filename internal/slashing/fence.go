@@ -3,7 +3,6 @@ package slashing
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 )
@@ -14,23 +13,24 @@ import (
 type fence struct {
 	slot    duty.Slot
 	worst   Floor
-	tallies map[bls.PublicKey]*tally
+	tallies map[cluster.TermID]*tally
 }
 
-// tally is one validator's catch-up.
+// tally is the catch-up of one term of a validator. Its members can speak only for what was signed in it.
 type tally struct {
 	answers []Floor // from the 3f others. A missing answer counts as the worst.
+	heard   uint16  // bit i: answers[i] is not missing
 	floor   Floor
 }
 
 func newFence(c *duty.Chain, s duty.Slot) fence {
 	epoch := c.EpochOf(s)
 	worst := Floor{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
-	return fence{slot: s, worst: worst, tallies: map[bls.PublicKey]*tally{}}
+	return fence{slot: s, worst: worst, tallies: map[cluster.TermID]*tally{}}
 }
 
-func (f *fence) floor(key bls.PublicKey) Floor {
-	if t := f.tallies[key]; t != nil {
+func (f *fence) floor(v *cluster.Validator) Floor {
+	if t := f.tallies[v.TermID()]; t != nil {
 		return t.floor
 	}
 	return f.worst
@@ -41,12 +41,13 @@ func (f *fence) floor(key bls.PublicKey) Floor {
 // A signature that exists or could be completed has at least f honest signers among the others,
 // and each answers at least that high. So the f-th highest answer covers it, whatever liars say.
 func (f *fence) hear(v *cluster.Validator, other int, answer Floor) {
-	t := f.tallies[v.PublicKey]
+	t := f.tallies[v.TermID()]
 	if t == nil {
 		t = &tally{answers: slices.Repeat([]Floor{f.worst}, len(v.Operators)-1), floor: f.worst}
-		f.tallies[v.PublicKey] = t
+		f.tallies[v.TermID()] = t
 	}
 	// Every honest answer covers all that its sender signed up to our slot, so the lowest will do.
+	t.heard |= 1 << other
 	heard := &t.answers[other]
 	heard.Source, heard.Target = min(heard.Source, answer.Source), min(heard.Target, answer.Target)
 

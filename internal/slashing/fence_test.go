@@ -118,7 +118,7 @@ func TestAnswerCountsForOneSlotAndOneValidator(t *testing.T) {
 	s.hasFloor(4, 6, 54)
 	s.hears(53, 0, 0, 3)
 	for i, want := range [][]cluster.OperatorID{{2, 4}, nil} {
-		holders := s.Holders(validators[i], 1, voteIn(54, 4))
+		holders, _ := s.Holders(validators[i], 1, voteIn(54, 4))
 		if slices.Sort(holders); !slices.Equal(holders, want) {
 			t.Errorf("the fence of validator %d is held up by %v, want %v", i, holders, want)
 		}

@@ -2,15 +2,12 @@ package slashing
 
 import (
 	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/cluster"
 )
 
 // Floor is the lowest source, target and proposal slot that a validator may still sign. Zero allows all.
 // After a vote from s to t it is Source s and Target t+1; after a proposal in slot p it is Slot p+1.
-type Floor struct {
-	Source, Target duty.Epoch
-	Slot           duty.Slot
-}
+type Floor cluster.Floor
 
 // Max returns the higher of each field: the floor that forbids all that either does.
 func (f Floor) Max(g Floor) Floor {

@@ -2,9 +2,9 @@ package slashing
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 )
@@ -14,9 +14,10 @@ var (
 	ErrConflict = errors.New("it conflicts with what was signed before")
 	ErrFenced   = errors.New("it may conflict with what was signed and forgotten")
 	ErrClosed   = errors.New("its slot is closed")
+	ErrTerm     = errors.New("it lies outside what this committee may sign")
 )
 
-// Guard decides what may be signed. It obeys the higher of the store and the fence.
+// Guard decides what may be signed. It obeys the higher of the store and the fence, and keeps each term within its bounds.
 // The signer and the engine use it at once, and neither waits for the other's disk.
 type Guard struct {
 	store *Store
@@ -24,11 +25,14 @@ type Guard struct {
 
 	mu       sync.Mutex
 	fence    fence
-	promised duty.Slot // peers were told that we sign nothing slashable below this slot
+	promised duty.Slot                        // peers were told that we sign nothing slashable below this slot
+	ceilings map[cluster.TermID]cluster.Floor // from Cap
 }
 
 // NewGuard returns a guard with no fence yet. Only before genesis may it stay so.
-func NewGuard(store *Store, chain *duty.Chain) *Guard { return &Guard{store: store, chain: chain} }
+func NewGuard(store *Store, chain *duty.Chain) *Guard {
+	return &Guard{store: store, chain: chain, ceilings: map[cluster.TermID]cluster.Floor{}}
+}
 
 // Fence assumes that anything may have been signed up to and including a slot. It replaces the last fence.
 func (g *Guard) Fence(s duty.Slot) {
@@ -78,61 +82,69 @@ func (g *Guard) open(s duty.Slot, k duty.Kind) bool {
 }
 
 // Floor returns what we obey and answer for a validator.
-func (g *Guard) Floor(key bls.PublicKey) Floor {
+func (g *Guard) Floor(v *cluster.Validator) Floor {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.store.Floor(key).Max(g.fence.floor(key))
+	return g.floor(v)
+}
+
+func (g *Guard) floor(v *cluster.Validator) Floor {
+	return g.store.Floor(v.PublicKey).Max(g.fence.floor(v)).Max(Floor(v.Floor))
 }
 
 // Allows returns why a validator may not sign a message in slot s.
-func (g *Guard) Allows(key bls.PublicKey, s duty.Slot, m duty.Message) error {
+func (g *Guard) Allows(v *cluster.Validator, s duty.Slot, m duty.Message) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.allows(key, s, m)
+	return g.allows(v, s, m)
 }
 
-func (g *Guard) allows(key bls.PublicKey, s duty.Slot, m duty.Message) error {
+func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error {
 	switch {
 	case !g.open(s, m.Kind()):
 		return ErrClosed
-	case !g.store.Floor(key).admits(m):
+	case !g.inTerm(v, s, m):
+		return ErrTerm
+	case !g.store.Floor(v.PublicKey).admits(m):
 		return ErrConflict
-	case !g.fence.floor(key).admits(m):
+	case !g.fence.floor(v).admits(m):
 		return ErrFenced
 	}
 	return nil
 }
 
 // Holders returns the members whose answers, or silence, keep the fence too high for a message.
-// There are none if the fence admits it.
-func (g *Guard) Holders(v *cluster.Validator, self cluster.OperatorID, m duty.Message) (holders []cluster.OperatorID) {
+// There are none if the fence admits it. Those that have answered come first, and are counted.
+func (g *Guard) Holders(v *cluster.Validator, self cluster.OperatorID, m duty.Message) (holders []cluster.OperatorID, answered int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.fence.worst.admits(m) || g.fence.floor(v.PublicKey).admits(m) {
-		return nil
+	if g.fence.worst.admits(m) || g.fence.floor(v).admits(m) {
+		return nil, 0
 	}
-	t, other := g.fence.tallies[v.PublicKey], 0
+	t, other := g.fence.tallies[v.TermID()], 0
 	for _, id := range v.Operators {
 		if id != self {
-			if t == nil || !t.answers[other].admits(m) {
+			if t == nil || t.heard&(1<<other) == 0 {
 				holders = append(holders, id)
+			} else if !t.answers[other].admits(m) {
+				holders, answered = slices.Insert(holders, answered, id), answered+1
 			}
 			other++
 		}
 	}
-	return holders
+	return holders, answered
 }
 
 // Record checks a message and, if it is allowed, rules out all that conflicts with it.
 // It may be signed once Commit has succeeded.
-func (g *Guard) Record(key bls.PublicKey, s duty.Slot, m duty.Message) error {
+func (g *Guard) Record(v *cluster.Validator, s duty.Slot, m duty.Message) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.allows(key, s, m); err != nil {
+	if err := g.allows(v, s, m); err != nil {
 		return err
 	}
 	if after := floorAfter(m); after != (Floor{}) {
-		g.store.Raise(key, after)
+		g.store.Raise(v.PublicKey, after)
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
@@ -52,8 +51,7 @@ func voteIn(s duty.Slot, source duty.Epoch) duty.Attestation {
 // records expects Allows and Record to give the same verdict.
 func (s seat) records(slot duty.Slot, m duty.Message, want error) {
 	s.t.Helper()
-	key := s.validator.PublicKey
-	if allowed, recorded := s.Allows(key, slot, m), s.Record(key, slot, m); !errors.Is(allowed, want) || !errors.Is(recorded, want) {
+	if allowed, recorded := s.Allows(s.validator, slot, m), s.Record(s.validator, slot, m); !errors.Is(allowed, want) || !errors.Is(recorded, want) {
 		s.t.Fatalf("%v in slot %d: Allows says %v and Record says %v, want %v", m.Kind(), slot, allowed, recorded, want)
 	}
 }
@@ -70,7 +68,7 @@ func (s seat) proposes(slot duty.Slot, want error) {
 
 func (s seat) hasFloor(source, target duty.Epoch, slot duty.Slot) {
 	s.t.Helper()
-	if got, want := s.Floor(s.validator.PublicKey), (slashing.Floor{Source: source, Target: target, Slot: slot}); got != want {
+	if got, want := s.Floor(s.validator), (slashing.Floor{Source: source, Target: target, Slot: slot}); got != want {
 		s.t.Fatalf("floor %+v, want %+v", got, want)
 	}
 }
@@ -82,7 +80,7 @@ func TestGuardNeverRecordsTwoVotesThatConflict(t *testing.T) {
 		for range 10 {
 			target := rapid.IntRange(1, 9).Draw(random, "target")
 			vote := voteIn(duty.Slot(10*target), duty.Epoch(rapid.IntRange(0, target-1).Draw(random, "source")))
-			if guard.Record(bls.PublicKey{}, vote.Slot, vote) != nil {
+			if guard.Record(new(cluster.Validator), vote.Slot, vote) != nil {
 				continue
 			}
 			for _, earlier := range signed {

@@ -87,7 +87,7 @@ func (c *coder) moment(field *time.Time) {
 	}
 }
 
-func number[T ~uint8 | ~uint64](c *coder, field *T) {
+func number[T ~uint8 | ~uint32 | ~uint64](c *coder, field *T) {
 	if !c.reading {
 		c.bytes = binary.AppendUvarint(c.bytes, uint64(*field))
 		return

@@ -81,7 +81,8 @@ type Answer struct {
 
 // Floor is one validator's entry in an Answer.
 type Floor struct {
-	Validator duty.ValidatorIndex
+	Validator  duty.ValidatorIndex
+	Generation uint32 // of the term that the sender speaks for
 	slashing.Floor
 }
 
@@ -182,6 +183,7 @@ func (f *Answer) code(c *coder) {
 	c.flag(&f.Final)
 	list(c, &f.Floors, MaxItems, func(c *coder, f *Floor) {
 		number(c, &f.Validator)
+		number(c, &f.Generation)
 		number(c, &f.Source)
 		number(c, &f.Target)
 		number(c, &f.Slot)

@@ -9,6 +9,7 @@
 package adversary
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/signer"
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type Config struct {
 // Accomplice is what one Byzantine operator brings to the gang.
 type Accomplice struct {
 	Identity ed25519.PrivateKey
-	Shares   keystore.Shares
+	Shares   signer.Shares
 }
 
 // glancesPerDeadline is how often an idle liar looks whether a lie has begun or ended.
@@ -117,6 +118,9 @@ func (a *adversary) Step(now engine.Instant, event engine.Event) []engine.Action
 		a.head = max(a.head, event.Slot)
 	case engine.Duties:
 		a.rosters[roster{event.Kind, event.Epoch}], a.planned = event.Duties, false
+	case engine.Reseat:
+		a.Cluster, a.planned = event.Cluster, false
+		a.dropPlots(func(p *plot) bool { return a.Cluster.Committee(p.id.Committee) == nil })
 	case engine.Fetched:
 		a.onFetched(event)
 	}
@@ -224,6 +228,11 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.tape = keepLast(a.tape, frame, tapeLength)
 	}
 	return frame
+}
+
+// validator returns the term that is in office, or else the newest: a liar does not stop at a ceiling.
+func (a *adversary) validator(index duty.ValidatorIndex) *cluster.Validator {
+	return cmp.Or(a.Cluster.During(index, a.Chain.EpochOf(a.slot)), a.Cluster.Validator(index))
 }
 
 func (a *adversary) inGang(id cluster.OperatorID) bool {

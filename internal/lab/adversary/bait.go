@@ -81,7 +81,7 @@ func (a *adversary) onDecision(p *plot, m duty.Message) {
 		validators = append(validators, a.endangered(p, p.bait, p.id.Slot+1)...)
 	}
 	caught := slices.DeleteFunc(validators, func(v duty.ValidatorIndex) bool {
-		return !a.slash(a.Cluster.Validator(v), a.memory.note(v, p.id.Slot, m))
+		return !a.slash(a.validator(v), a.memory.note(v, p.id.Slot, m))
 	})
 	a.sendShares(bait, a.now, p, p.marks, m, a.ownShares(caught, m))
 }
@@ -93,7 +93,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	}
 	var caught []duty.ValidatorIndex
 	for _, share := range frame.Shares {
-		v := a.Cluster.Validator(share.Validator)
+		v := a.validator(share.Validator)
 		if v == nil || v.X(from) == 0 {
 			continue
 		}
@@ -131,6 +131,9 @@ func (a *adversary) onReveal(reveal *plot, m duty.Message) {
 
 // slash submits each side of a deed's conflicts that can be completed. It reports whether they are news.
 func (a *adversary) slash(v *cluster.Validator, d *deed) bool {
+	if v == nil {
+		return false // it has left us
+	}
 	conflicts := a.memory.conflicts(v.Index, d.message)
 	if len(conflicts) == 0 {
 		return false

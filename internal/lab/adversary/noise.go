@@ -130,7 +130,7 @@ func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
 	high := a.dice(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
 	for _, v := range a.Cluster.Validators() {
 		if v.X(asker) != 0 {
-			f := wire.Floor{Validator: v.Index}
+			f := wire.Floor{Validator: v.Index, Generation: v.Generation}
 			if high {
 				f.Source, f.Target, f.Slot = math.MaxUint64, math.MaxUint64, math.MaxUint64
 			}

@@ -141,7 +141,7 @@ func (a *adversary) plan() {
 	}
 	for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindProposal} {
 		for _, d := range a.rosters[roster{kind, a.Chain.EpochOf(a.slot)}] {
-			if v := a.Cluster.Validator(d.Validator); v != nil && d.Slot == a.slot {
+			if v := a.validator(d.Validator); v != nil && d.Slot == a.slot {
 				if needed, ok := kind.Needs(); ok {
 					a.assign(v, duty.Duty{Kind: needed, Slot: d.Slot, Validator: d.Validator})
 				}
@@ -223,7 +223,10 @@ func (a *adversary) pose(p *plot) bool {
 		p.query = duty.Query{Kind: p.id.Kind, Slot: p.id.Slot}
 	case p.id.Kind == duty.KindProposal && len(p.duties) > 0:
 		d := p.duties[0]
-		v := a.Cluster.Validator(d.Validator)
+		v := a.validator(d.Validator)
+		if v == nil {
+			return false
+		}
 		reveal, ok := a.complete(v, a.memory.deed(v.Index, d.As(duty.KindReveal).OnlyMessage(a.Chain, duty.Wishes{})))
 		if !ok {
 			return false

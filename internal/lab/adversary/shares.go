@@ -21,8 +21,8 @@ func (a *adversary) digest(m duty.Message) *bls.Digest {
 // ownShares signs anything at all: there is no store to ask.
 func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) (shares []wire.Share) {
 	for _, index := range validators {
-		if key := a.gang[a.Self].Shares[a.Cluster.Validator(index).PublicKey]; key != nil {
-			shares = append(shares, wire.Share{Validator: index, Point: key.SignPartial(a.digest(m))})
+		if v := a.validator(index); v != nil && a.gang[a.Self].Shares[v.TermID()] != nil {
+			shares = append(shares, wire.Share{Validator: index, Point: a.gang[a.Self].Shares[v.TermID()].SignPartial(a.digest(m))})
 		}
 	}
 	return shares
@@ -30,13 +30,13 @@ func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) 
 
 // complete returns the validator's signature on a deed, if the gang's shares fill the gap to the threshold.
 func (a *adversary) complete(v *cluster.Validator, d *deed) (signature bls.Signature, ok bool) {
-	if d == nil {
+	if v == nil || d == nil {
 		return signature, false
 	}
 	threshold := v.Committee().Threshold()
 	var holders []cluster.OperatorID
 	for _, id := range v.Operators {
-		if len(d.partials)+len(holders) < threshold && a.gang[id].Shares[v.PublicKey] != nil {
+		if len(d.partials)+len(holders) < threshold && a.gang[id].Shares[v.TermID()] != nil {
 			holders = append(holders, id)
 		}
 	}
@@ -45,7 +45,7 @@ func (a *adversary) complete(v *cluster.Validator, d *deed) (signature bls.Signa
 	}
 	partials := slices.Clone(d.partials)
 	for _, id := range holders {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: a.gang[id].Shares[v.PublicKey].SignPartial(a.digest(d.message))})
+		partials = append(partials, bls.Partial{X: v.X(id), Point: a.gang[id].Shares[v.TermID()].SignPartial(a.digest(d.message))})
 	}
 	signature, err := bls.Combine(partials[:threshold])
 	return signature, err == nil

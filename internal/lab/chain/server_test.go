@@ -72,7 +72,7 @@ func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) bls.Signature 
 	v, root := b.Cluster.Validator(index), b.chain.SigningRoot(m)
 	var partials []bls.Partial
 	for _, id := range v.Operators[:v.Committee().Threshold()] {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.PublicKey].SignPartial(bls.Hash(root[:]))})
+		partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.TermID()].SignPartial(bls.Hash(root[:]))})
 	}
 	return ok(bls.Combine(partials))
 }

@@ -9,30 +9,33 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/signer"
 )
 
 // Order says which keys to make.
 type Order struct {
 	Network    cluster.Network
-	Addresses  []string   // of operators 1, 2, ...
-	Committees [][]uint32 // the operators of validators 0, 1, ...
+	Addresses  []string         // of operators 1, 2, ...
+	Committees [][]uint32       // the operators of validators 0, 1, ...
+	Heirs      map[int][]uint32 // for those that are to be handed over, the operators of the next generation
 }
 
 // Secrets are what one operator alone holds.
 type Secrets struct {
 	Identity ed25519.PrivateKey
-	Shares   keystore.Shares
+	Shares   signer.Shares
 }
 
 // Keys are a network's public file and every operator's secrets.
 type Keys struct {
 	Cluster *cluster.Cluster
+	Heirs   map[duty.ValidatorIndex]cluster.Validator // with neither floor nor ceiling yet
 	Secrets map[cluster.OperatorID]Secrets
 }
 
@@ -44,23 +47,22 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 			return nil, fmt.Errorf("drawing keys: %w", err)
 		}
 	}
-	keys := &Keys{Secrets: map[cluster.OperatorID]Secrets{}}
+	keys := &Keys{Secrets: map[cluster.OperatorID]Secrets{}, Heirs: map[duty.ValidatorIndex]cluster.Validator{}}
 	operators := make([]cluster.Operator, len(order.Addresses))
 	for i, address := range order.Addresses {
 		id, identity := cluster.OperatorID(i+1), ed25519.NewKeyFromSeed(seeds[i][:])
 		operators[i] = cluster.Operator{ID: id, Address: address, Identity: identity.Public().(ed25519.PublicKey)}
-		keys.Secrets[id] = Secrets{Identity: identity, Shares: keystore.Shares{}}
+		keys.Secrets[id] = Secrets{Identity: identity, Shares: signer.Shares{}}
 	}
 	seeds = seeds[len(operators):]
 
-	validators := make([]cluster.Validator, len(order.Committees))
-	shares := make([][]*bls.SecretKey, len(validators))
-	errs := make([]error, min(runtime.GOMAXPROCS(0), len(validators)))
+	sharings := make([][]sharing, len(order.Committees))
+	errs := make([]error, min(runtime.GOMAXPROCS(0), len(sharings)))
 	var workers sync.WaitGroup
 	for w := range errs {
 		workers.Go(func() {
-			for i := w; i < len(validators) && errs[w] == nil; i += len(errs) {
-				validators[i], shares[i], errs[w] = dealValidator(i, order.Committees[i], rand.NewChaCha8(seeds[i]))
+			for i := w; i < len(sharings) && errs[w] == nil; i += len(errs) {
+				sharings[i], errs[w] = order.dealValidator(i, rand.NewChaCha8(seeds[i]))
 			}
 		})
 	}
@@ -69,33 +71,52 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
+	validators := make([]cluster.Validator, len(sharings))
+	for i, generations := range sharings {
+		validators[i] = generations[0].Validator
+		for _, heir := range generations[1:] {
+			keys.Heirs[heir.Index] = heir.Validator
+		}
+	}
 	if keys.Cluster, err = cluster.New(order.Network, operators, validators); err != nil {
 		return nil, err
 	}
-	for i, v := range validators {
-		for k, id := range v.Operators {
-			keys.Secrets[id].Shares[v.PublicKey] = shares[i][k]
+	for _, s := range slices.Concat(sharings...) {
+		for k, id := range s.Operators {
+			keys.Secrets[id].Shares[s.TermID()] = s.secrets[k]
 		}
 	}
 	return keys, nil
 }
 
-func dealValidator(index int, members []uint32, random io.Reader) (cluster.Validator, []*bls.SecretKey, error) {
-	v := cluster.Validator{Index: duty.ValidatorIndex(index)}
+// sharing is one generation of a validator.
+type sharing struct {
+	cluster.Validator
+	secrets []*bls.SecretKey
+}
+
+func (o Order) dealValidator(index int, random io.Reader) (generations []sharing, err error) {
 	key, err := bls.GenerateKey(random)
 	if err != nil {
-		return v, nil, err
+		return nil, err
 	}
-	f := (len(members) - 1) / 3
-	shares, err := bls.Split(key, len(members), 2*f+1, random)
-	if err != nil {
-		return v, nil, fmt.Errorf("validator %d: %w", index, err)
+	committees := [][]uint32{o.Committees[index]}
+	if heirs := o.Heirs[index]; heirs != nil {
+		committees = append(committees, heirs)
 	}
-	v.PublicKey = key.PublicKey()
-	copy(v.FeeRecipient[:], v.PublicKey[1:]) // any address will do, if each validator has its own
-	for k, id := range members {
-		v.Operators = append(v.Operators, cluster.OperatorID(id))
-		v.Shares = append(v.Shares, shares[k].PublicKey())
+	for generation, members := range committees {
+		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}
+		s.Generation = uint32(generation)
+		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
+		f := (len(members) - 1) / 3
+		if s.secrets, err = bls.Split(key, len(members), 2*f+1, random); err != nil {
+			return nil, fmt.Errorf("validator %d: %w", index, err)
+		}
+		for k, id := range members {
+			s.Operators = append(s.Operators, cluster.OperatorID(id))
+			s.Shares = append(s.Shares, s.secrets[k].PublicKey())
+		}
+		generations = append(generations, s)
 	}
-	return v, shares, nil
+	return generations, nil
 }

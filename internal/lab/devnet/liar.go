@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/keystore"
@@ -52,7 +53,7 @@ func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable) error
 		}
 		return ways
 	}
-	seams.Machine = func(honest *engine.Engine, cfg engine.Config, _ keystore.Shares) engine.Machine {
+	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
 		return adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: p.Seed, How: how, Lie: func(string) { tally.Add(1) }})
 	}
 	return nil
@@ -62,6 +63,10 @@ func loadAccomplice(dir string) (a adversary.Accomplice, err error) {
 	if a.Identity, err = keystore.LoadIdentity(filepath.Join(dir, operator.IdentityFile)); err != nil {
 		return a, err
 	}
-	a.Shares, err = keystore.LoadShares(filepath.Join(dir, operator.SharesFile))
+	shares, err := keystore.LoadShares(filepath.Join(dir, operator.SharesFile))
+	a.Shares = map[cluster.TermID]*bls.SecretKey{}
+	for key, share := range shares {
+		a.Shares[cluster.TermID{PublicKey: key}] = share
+	}
 	return a, err
 }

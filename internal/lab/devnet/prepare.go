@@ -139,9 +139,13 @@ func (s *setup) writeOperator(dir string, id uint32, keys *dealer.Keys) error {
 		AttestationWait: deadline / 2,
 		MaxClockSkew:    maxClockSkew(s.Plan),
 	}
+	shares := keystore.Shares{}
+	for term, share := range keys.Secrets[self].Shares {
+		shares[term.PublicKey] = share
+	}
 	return errors.Join(
 		keystore.SaveIdentity(filepath.Join(dir, operator.IdentityFile), keys.Secrets[self].Identity),
-		keystore.SaveShares(filepath.Join(dir, operator.SharesFile), keys.Secrets[self].Shares),
+		keystore.SaveShares(filepath.Join(dir, operator.SharesFile), shares),
 		keys.Cluster.For(self).Save(filepath.Join(dir, operator.ClusterFile)),
 		config.Save(filepath.Join(dir, operator.ConfigFile)),
 	)

@@ -1,0 +1,121 @@
+package engine_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/wire"
+)
+
+// handover is at the start of the second epoch.
+var handover = cluster.Floor{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
+
+// handedOver returns the cluster with both terms of every validator.
+func (n *network) handedOver() *cluster.Cluster {
+	var terms []cluster.Validator
+	for _, v := range n.keys.Cluster.Validators() {
+		old, heir := *v, n.keys.Heirs[v.Index]
+		old.Ceiling, heir.Floor = handover, handover
+		terms = append(terms, old, heir)
+	}
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), terms)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return c
+}
+
+func (n *network) reseat(c *cluster.Cluster) {
+	for id, m := range n.members {
+		m.signer.Reseat(c.For(id), n.keys.Secrets[id].Shares)
+		n.post(id, engine.Reseat{Cluster: c.For(id)})
+	}
+}
+
+func TestHandoverCostsNoDuty(t *testing.T) {
+	for name, heirs := range map[string][]uint32{
+		"refresh": {1, 2, 3, 4}, "replace": {5, 2, 3, 4}, "grow": {2, 3, 4, 5, 6, 7, 8}, "all new": {5, 6, 7, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, heirs...)
+			for _, m := range n.members {
+				m.lag = 100 * time.Millisecond
+			}
+			n.runTo(firstSlot+slotsPerEpoch-1, 150*time.Millisecond) // in the middle of the last old vote
+			n.reseat(n.handedOver())
+			n.expectLanded("xxxxxxxxxxxx")
+			for id, m := range n.members {
+				before, after := "........", "...."
+				if id <= 4 {
+					before = "xxxxxxxx"
+				}
+				if n.handedOver().Validator(0).X(id) != 0 {
+					after = "xxxx"
+				}
+				n.expectReleased(m, before+after)
+				if missed := m.Status().Counters.Missed; missed != 0 {
+					t.Errorf("operator %d counts %d duties as missed", id, missed)
+				}
+			}
+		})
+	}
+}
+
+func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
+	n := newNetwork(t, 4, 1, 5, 6, 7)
+	for _, id := range []cluster.OperatorID{1, 5, 6, 7} {
+		n.members[id].offset = 2 * time.Second
+	}
+	if n.runTo(firstSlot+1, 0); !n.members[1].Status().ClockWrong {
+		t.Fatal("three peers of three did not outvote our clock")
+	}
+	var heirs []cluster.Validator
+	for _, v := range n.keys.Heirs {
+		v.Floor = handover
+		heirs = append(heirs, v)
+	}
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), heirs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.reseat(c)
+	n.expectReleased(n.members[1], "........xx")
+}
+
+// A member that is back with an old vault speaks of the old shares, and knows nothing of what the new ones signed.
+func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
+	n := newNetwork(t, 4, 1, 2, 3, 4)
+	c, at := n.handedOver(), duty.Slot(firstSlot+slotsPerEpoch+2)
+	n.runTo(at, 5*time.Second)
+	m := n.start(1, memdisk.New())
+	n.reseat(c)
+	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
+	vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
+	for generation, want := range []error{slashing.ErrFenced, nil} {
+		for from := range cluster.OperatorID(3) {
+			answer := &wire.Answer{Slot: at, Floors: []wire.Floor{{Validator: 5, Generation: uint32(generation)}}}
+			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
+		}
+		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), at+1, vote), want) {
+			t.Errorf("after answers for generation %d: want %v", generation, want)
+		}
+	}
+}
+
+func TestHeirCatchesUpEvenIfTheOthersAnsweredBeforeTheyWereSeated(t *testing.T) {
+	n := newNetwork(t, 4, 1, 2, 3, 4)
+	c := n.handedOver()
+	n.runTo(firstSlot+slotsPerEpoch, 5*time.Second)
+	m := n.start(1, memdisk.New())
+	m.signer.Reseat(c, n.keys.Secrets[1].Shares)
+	n.post(1, engine.Reseat{Cluster: c})
+	n.runTo(firstSlot+slotsPerEpoch+1, 5*time.Second)
+	n.reseat(c)
+	n.expectReleased(m, "...........xxx")
+}
