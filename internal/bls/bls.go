@@ -135,6 +135,18 @@ func SecretKeyFromBytes(b []byte) (*SecretKey, error) {
 // Bytes returns the secret, big-endian.
 func (k *SecretKey) Bytes() []byte { return k.scalar.Serialize() }
 
+// GobEncode lets a vault hold the key. No other encoding shows it.
+func (k *SecretKey) GobEncode() ([]byte, error) { return k.Bytes(), nil }
+
+// GobDecode reads what GobEncode wrote.
+func (k *SecretKey) GobDecode(b []byte) error {
+	read, err := SecretKeyFromBytes(b)
+	if err == nil {
+		*k = *read
+	}
+	return err
+}
+
 // PublicKey returns the key that verifies k's signatures.
 func (k *SecretKey) PublicKey() PublicKey {
 	return PublicKey(new(blst.P1Affine).From(k.scalar).Compress())

@@ -1,7 +1,6 @@
 package bls
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +30,7 @@ func Split(key *SecretKey, n, threshold int, random io.Reader) ([]*SecretKey, er
 	}
 	shares := make([]*SecretKey, n)
 	for k := range shares {
-		x, y := scalarOf(k+1), new(blst.Scalar)
+		x, y := magnitude(big.NewInt(int64(k+1))), new(blst.Scalar)
 		for _, coefficient := range slices.Backward(polynomial) {
 			y.MulAssign(x)
 			y.AddAssign(coefficient)
@@ -116,13 +115,9 @@ func CombineKeys(xs []int, keys []PublicKey) (PublicKey, error) {
 	if len(xs) != len(keys) {
 		return PublicKey{}, fmt.Errorf("%d positions for %d share keys", len(xs), len(keys))
 	}
-	points := make([]blst.P1, len(keys))
-	for i, key := range keys {
-		p := key.point()
-		if p == nil {
-			return PublicKey{}, fmt.Errorf("the share key at x = %d is not a valid public key", xs[i])
-		}
-		points[i].FromAffine(p)
+	points, err := readKeys(keys)
+	if err != nil {
+		return PublicKey{}, err
 	}
 	sum, err := interpolate(xs, points)
 	if err != nil {
@@ -157,7 +152,7 @@ func interpolate[P any, G group[P]](xs []int, points []P) (G, error) {
 		}
 	}
 	if denominator.BitLen() > 1 {
-		sum.MultAssign(new(blst.Scalar).Deserialize(denominator.FillBytes(make([]byte, SecretKeySize))).Inverse())
+		sum.MultAssign(magnitude(denominator).Inverse())
 	}
 	return sum, nil
 }
@@ -189,7 +184,7 @@ func lagrange(xs []int) (weights []*big.Int, denominator *big.Int, err error) {
 	return weights, denominator, nil
 }
 
-// scalarOf converts a positive number.
-func scalarOf(x int) *blst.Scalar {
-	return new(blst.Scalar).Deserialize(binary.BigEndian.AppendUint64(make([]byte, SecretKeySize-8, SecretKeySize), uint64(x)))
+// magnitude converts a number other than zero, less its sign.
+func magnitude(n *big.Int) *blst.Scalar {
+	return new(blst.Scalar).Deserialize(n.FillBytes(make([]byte, SecretKeySize)))
 }

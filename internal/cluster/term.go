@@ -10,8 +10,9 @@ import (
 // Floor parts what a validator signs in two. Votes under it have a source of at most Source and a target below Target,
 // and blocks a slot below Slot; those over it have at least each. So nothing under it conflicts with anything over it.
 type Floor struct {
-	Source, Target duty.Epoch
-	Slot           duty.Slot
+	Source duty.Epoch `json:"source"`
+	Target duty.Epoch `json:"target"`
+	Slot   duty.Slot  `json:"slot"`
 }
 
 // Term is the time for which one sharing of a key is in office. Its zero value is for ever.

@@ -1,0 +1,89 @@
+package deed
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+)
+
+const (
+	cardKind  = "operator's card"
+	maxLabels = 16
+)
+
+// Names and labels come from strangers, and end up in terminals and file names.
+var (
+	plainName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	plainAddress = regexp.MustCompile(`^[!-~]{1,260}$`)
+)
+
+func checkName(what, name string) error {
+	if !plainName.MatchString(name) {
+		return fmt.Errorf("%s %.70q must be 1 to 64 letters, digits, dots, dashes or underscores", what, name)
+	}
+	return nil
+}
+
+// Card is what an operator hands to pools.
+type Card struct {
+	Heading
+	ID        cluster.OperatorID `json:"id"`
+	Name      string             `json:"name"`
+	Identity  Key                `json:"identity"`
+	Network   cluster.Network    `json:"network"`
+	Address   string             `json:"address"`  // host:port, as peers and pools reach it
+	Capacity  int                `json:"capacity"` // the most validators that it will serve, for all pools together
+	Labels    map[string]string  `json:"labels,omitempty"`
+	Edition   int                `json:"edition"` // a higher one replaces a lower
+	Signature Signature          `json:"signature"`
+}
+
+// Sign returns the card with its heading, identity and signature. With no id it gets one from the identity.
+func (c Card) Sign(identity ed25519.PrivateKey) (Card, error) {
+	c.Heading, c.Identity = NewHeading(cardKind), KeyOf(identity)
+	if c.ID == 0 {
+		c.ID = cluster.OperatorID(max(1, binary.BigEndian.Uint32(c.Identity[:])))
+	}
+	c.Signature = Sign(identity, c.digest())
+	return c, c.Verify()
+}
+
+func (c Card) digest() Digest {
+	c.Signature = Signature{}
+	return Hash("card", c)
+}
+
+// Verify returns why a card is malformed, or not as its operator signed it.
+func (c Card) Verify() error {
+	err := checkName("the name", c.Name)
+	for key, value := range c.Labels {
+		err = errors.Join(err, checkName("the label", key), checkName("the label's value", value))
+	}
+	host, port, _ := net.SplitHostPort(c.Address)
+	switch {
+	case err != nil:
+		return err
+	case c.ID == 0:
+		return errors.New("the card has no id")
+	case host == "" || port == "" || !plainAddress.MatchString(c.Address):
+		return fmt.Errorf("the address %.70q is not host:port", c.Address)
+	case c.Capacity < 0:
+		return fmt.Errorf("a capacity of %d is below zero", c.Capacity)
+	case len(c.Labels) > maxLabels:
+		return fmt.Errorf("a card has at most %d labels", maxLabels)
+	case !c.Identity.Signed(c.digest(), c.Signature):
+		return fmt.Errorf("the card of %s is not as its operator signed it: ask for a new copy", c.Name)
+	}
+	return nil
+}
+
+// Member returns the card's holder as a committee names it.
+func (c Card) Member() Member { return Member{c.ID, c.Identity} }
+
+// LoadCard reads and verifies a card.
+func LoadCard(path string) (Card, error) { return loadVerified[Card](path, cardKind) }

@@ -1,0 +1,162 @@
+package deed
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// Member is an operator in a committee.
+type Member struct {
+	ID       cluster.OperatorID `json:"id"`
+	Identity Key                `json:"identity"`
+}
+
+// Committee lists members. The one at place k holds the share at x = k+1.
+type Committee []Member
+
+// F returns how many faulty members the committee tolerates.
+func (c Committee) F() int { return (len(c) - 1) / 3 }
+
+// Threshold returns how many shares make a signature.
+func (c Committee) Threshold() int { return 2*c.F() + 1 }
+
+// Place returns an operator's place, or -1.
+func (c Committee) Place(id cluster.OperatorID) int {
+	return slices.IndexFunc(c, func(m Member) bool { return m.ID == id })
+}
+
+// IDs returns the members' ids, in their order.
+func (c Committee) IDs() []cluster.OperatorID {
+	ids := make([]cluster.OperatorID, len(c))
+	for i, m := range c {
+		ids[i] = m.ID
+	}
+	return ids
+}
+
+// Check returns why these members cannot be a committee.
+func (c Committee) Check() error {
+	if !slices.Contains(cluster.CommitteeSizes, len(c)) {
+		return fmt.Errorf("a committee's size is one of %v, not %d", cluster.CommitteeSizes, len(c))
+	}
+	for i, m := range c {
+		if slices.ContainsFunc(c[:i], func(other Member) bool { return other.ID == m.ID || other.Identity == m.Identity }) {
+			return fmt.Errorf("operator %d has two seats", m.ID)
+		}
+	}
+	return nil
+}
+
+// Record is the outcome of one ceremony for one validator. A member signs it only once its share is on disk.
+type Record struct {
+	Terms
+	Ticket     Digest          `json:"ticket"` // the same in every attempt to make this validator, so that only one counts
+	PublicKey  bls.PublicKey   `json:"pubkey"`
+	Generation uint32          `json:"generation"` // how often it has been reshared
+	Members    Committee       `json:"members"`
+	Shares     []bls.PublicKey `json:"shares"`
+	Former     Committee       `json:"former_members,omitempty"` // of the generation before
+	Transcript Digest          `json:"transcript"`               // of all that the dealers broadcast
+}
+
+// Digest is what a member's receipt signs.
+func (r *Record) Digest() Digest { return Hash("record", r) }
+
+// CheckReceipts returns why too few members vouch for the record: all must for a new key, and a threshold for a resharing.
+func (r *Record) CheckReceipts(receipts []Signature) error {
+	if err := r.Members.Check(); err != nil {
+		return err
+	}
+	if len(r.Shares) != len(r.Members) || len(receipts) != len(r.Members) {
+		return fmt.Errorf("it has %d share keys and %d receipts for %d members", len(r.Shares), len(receipts), len(r.Members))
+	}
+	digest, missing := r.Digest(), 0
+	for i, m := range r.Members {
+		if receipts[i] == (Signature{}) {
+			missing++
+		} else if !m.Identity.Signed(digest, receipts[i]) {
+			return fmt.Errorf("operator %d did not sign this record", m.ID)
+		}
+	}
+	if missing > r.Members.F() || missing > 0 && r.Generation == 0 {
+		return fmt.Errorf("%d members have not signed that they hold a share", missing)
+	}
+	return nil
+}
+
+// Release is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
+type Release struct {
+	From      cluster.OperatorID `json:"from"`
+	Ceiling   slashing.Floor     `json:"ceiling"`
+	Signature Signature          `json:"signature"`
+}
+
+// Digest is what a release to the record with this digest signs.
+func (r Release) Digest(heir Digest) Digest { return Hash("release", heir, r.From, r.Ceiling) }
+
+// Certificate puts a record in force.
+type Certificate struct {
+	Record
+	Receipts []Signature `json:"receipts"` // by place
+	Releases []Release   `json:"releases,omitempty"`
+	// Floor lies above all that the key signed before. Its Target is the first epoch of these members.
+	Floor             slashing.Floor `json:"floor"`
+	Signature         Signature      `json:"signature"`
+	GuardianSignature Signature      `json:"guardian_signature,omitzero"` // for a resharing
+}
+
+func (c *Certificate) sealed() Digest {
+	return Hash("certificate", c.Digest(), c.Receipts, c.Releases, c.Floor)
+}
+
+// Seal signs for the pool. Only a resharing needs the guardian.
+func (c *Certificate) Seal(key, guardian ed25519.PrivateKey) {
+	c.Signature = Sign(key, c.sealed())
+	if c.Generation > 0 {
+		c.GuardianSignature = Sign(guardian, c.sealed())
+	}
+}
+
+// Verify checks every signature against the keys that the certificate itself names. It does no curve arithmetic.
+func (c *Certificate) Verify() error {
+	sealed := c.sealed()
+	if !c.Pool.Signed(sealed, c.Signature) {
+		return errors.New("the pool did not sign its certificate")
+	}
+	if err := c.CheckReceipts(c.Receipts); err != nil || c.Generation == 0 {
+		return err
+	}
+	if !c.Guardian.Signed(sealed, c.GuardianSignature) {
+		return errors.New("the pool's guardian did not sign its resharing")
+	}
+	return c.checkReleases()
+}
+
+// checkReleases makes sure that every signature of the former members lies under the floor:
+// its signers and those who released are both a threshold, so they have an honest member in common.
+func (c *Certificate) checkReleases() error {
+	if err := c.Former.Check(); err != nil {
+		return err
+	}
+	digest, released := c.Digest(), map[cluster.OperatorID]bool{}
+	for _, r := range c.Releases {
+		place := c.Former.Place(r.From)
+		if place < 0 || !c.Former[place].Identity.Signed(r.Digest(digest), r.Signature) {
+			return fmt.Errorf("operator %d did not release it to these members", r.From)
+		}
+		if c.Floor.Max(r.Ceiling) != c.Floor {
+			return fmt.Errorf("its floor lies under what operator %d may still sign", r.From)
+		}
+		released[r.From] = true
+	}
+	if len(released) < c.Former.Threshold() {
+		return fmt.Errorf("only %d of its %d former members released it", len(released), len(c.Former))
+	}
+	return nil
+}

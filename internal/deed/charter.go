@@ -1,0 +1,100 @@
+package deed
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+const (
+	charterKind = "pool's charter"
+	maxGraffiti = 32
+)
+
+// Charter is what a pool hands to operators, and what an operator agrees to when it serves the pool.
+type Charter struct {
+	Heading
+	Name       string          `json:"name"`
+	Network    cluster.Network `json:"network"`
+	Key        Key             `json:"key"`      // asks for everything
+	Guardian   Key             `json:"guardian"` // is kept apart, and must join in whatever moves a share
+	Withdrawal duty.Address    `json:"withdrawal_address"`
+
+	// What a validator gets unless its plan says otherwise.
+	FeeRecipient duty.Address `json:"fee_recipient"`
+	Graffiti     string       `json:"graffiti,omitempty"`
+
+	Signature         Signature `json:"signature"`
+	GuardianSignature Signature `json:"guardian_signature"`
+}
+
+// Sign returns the charter with its heading, keys and signatures.
+func (c Charter) Sign(key, guardian ed25519.PrivateKey) (Charter, error) {
+	c.Heading, c.Key, c.Guardian = NewHeading(charterKind), KeyOf(key), KeyOf(guardian)
+	c.Signature, c.GuardianSignature = Sign(key, c.digest()), Sign(guardian, c.digest())
+	return c, c.Verify()
+}
+
+func (c Charter) digest() Digest {
+	c.Signature, c.GuardianSignature = Signature{}, Signature{}
+	return Hash("charter", c)
+}
+
+// Verify returns why a charter is malformed, or not as its pool signed it.
+func (c Charter) Verify() error {
+	switch {
+	case c.Withdrawal == duty.Address{}:
+		return errors.New("the withdrawal address is zero, which would burn the stake")
+	case c.Key == c.Guardian:
+		return errors.New("the guardian key must differ from the pool key")
+	case !c.Key.Signed(c.digest(), c.Signature) || !c.Guardian.Signed(c.digest(), c.GuardianSignature):
+		return errors.New("the charter is not as its pool signed it: ask for a new copy")
+	}
+	return errors.Join(checkName("the name", c.Name), c.Allows(c.Terms()))
+}
+
+// LoadCharter reads and verifies a charter.
+func LoadCharter(path string) (Charter, error) { return loadVerified[Charter](path, charterKind) }
+
+// Terms are what stays the same through a validator's life, whoever holds its shares.
+type Terms struct {
+	Network      duty.Root    `json:"network"` // the genesis validators root
+	Pool         Key          `json:"pool"`
+	Guardian     Key          `json:"guardian"`
+	FeeRecipient duty.Address `json:"fee_recipient"`
+	Graffiti     string       `json:"graffiti,omitempty"`
+
+	// The deposit. An imported validator has none.
+	Credentials duty.Root `json:"withdrawal_credentials,omitzero"`
+	Gwei        uint64    `json:"gwei,omitzero"`
+}
+
+// Imported reports whether the key was whole once.
+func (t Terms) Imported() bool { return t.Gwei == 0 }
+
+// Terms returns the usual terms of the pool's validators, with no deposit.
+func (c Charter) Terms() Terms {
+	return Terms{Network: c.Network.GenesisValidatorsRoot, Pool: c.Key, Guardian: c.Guardian, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti}
+}
+
+// Allows returns why a validator with these terms cannot be the pool's.
+func (c Charter) Allows(t Terms) error {
+	credentials := duty.Root{t.Credentials[0]}
+	copy(credentials[len(credentials)-len(c.Withdrawal):], c.Withdrawal[:])
+	switch {
+	case t.Network != c.Network.GenesisValidatorsRoot || t.Pool != c.Key || t.Guardian != c.Guardian:
+		return errors.New("it belongs to another pool or network")
+	case t.FeeRecipient == duty.Address{}:
+		return errors.New("the fee recipient is zero, which would burn the fees")
+	case len(t.Graffiti) > maxGraffiti:
+		return fmt.Errorf("graffiti has at most %d bytes", maxGraffiti)
+	case t.Imported() && t.Credentials != duty.Root{}:
+		return errors.New("it has withdrawal credentials but no deposit")
+	case !t.Imported() && (t.Credentials != credentials || credentials[0] != 1 && credentials[0] != 2):
+		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's charter", t.Credentials, c.Withdrawal)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package deed
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/fanout"
+)
+
+const clusterKind = "cluster file"
+
+// Cluster is a pool's public file: who holds each of its validators, as the members and the pool have signed it.
+type Cluster struct {
+	Heading
+	Charter    Charter        `json:"charter"`
+	Operators  []Card         `json:"operators"`
+	Validators []*Certificate `json:"validators"`
+	Signature  Signature      `json:"signature"`
+}
+
+// Sign gives the file its heading and the pool's signature.
+func (c *Cluster) Sign(key ed25519.PrivateKey) {
+	c.Heading = NewHeading(clusterKind)
+	c.Signature = Sign(key, c.digest())
+}
+
+func (c *Cluster) digest() Digest { return Hash("cluster", c.Charter, c.Operators, c.Validators) }
+
+// LoadCluster reads a cluster file, and does not verify it.
+func LoadCluster(path string) (*Cluster, error) { return Load[Cluster](path, clusterKind) }
+
+// Verify checks every signature, and that each validator's share keys are a sharing of its key.
+// It calls checked, from any goroutine, after each validator.
+func (c *Cluster) Verify(checked func()) error {
+	if err := c.Charter.Verify(); err != nil {
+		return err
+	}
+	if !c.Charter.Key.Signed(c.digest(), c.Signature) {
+		return errors.New("the file is not as its pool signed it: ask for a new copy")
+	}
+	identities := map[cluster.OperatorID]Key{}
+	for _, card := range c.Operators {
+		if err := card.Verify(); err != nil {
+			return err
+		}
+		if _, twice := identities[card.ID]; twice || card.Network != c.Charter.Network {
+			return fmt.Errorf("operator %d is listed twice, or is of another network", card.ID)
+		}
+		identities[card.ID] = card.Identity
+	}
+	listed := map[bls.PublicKey]bool{}
+	for _, v := range c.Validators {
+		if v == nil || listed[v.PublicKey] {
+			return errors.New("a validator is blank, or listed twice")
+		}
+		listed[v.PublicKey] = true
+	}
+	faults := make([]error, len(c.Validators))
+	fanout.Cores(len(faults), func(i int) {
+		if err := c.verifyValidator(c.Validators[i], identities); err != nil {
+			faults[i] = fmt.Errorf("validator %v: %w", c.Validators[i].PublicKey, err)
+		}
+		checked()
+	})
+	return cmp.Or(faults...)
+}
+
+func (c *Cluster) verifyValidator(v *Certificate, identities map[cluster.OperatorID]Key) error {
+	for _, m := range v.Members {
+		if identity, listed := identities[m.ID]; !listed || identity != m.Identity {
+			return fmt.Errorf("the file has no card of operator %d", m.ID)
+		}
+	}
+	return cmp.Or(c.Charter.Allows(v.Terms), v.Verify(), bls.CheckSharing(v.PublicKey, v.Shares, v.Members.Threshold()))
+}

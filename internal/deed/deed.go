@@ -1,0 +1,130 @@
+// Package deed holds the public statements that operators and pools sign: who an operator is, what a pool
+// is, and who holds a validator's shares. Each can be checked offline, with nothing but its own contents.
+package deed
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/hextext"
+)
+
+// version is that of every file of this package.
+const version = 1
+
+type (
+	// Key is an Ed25519 public key.
+	Key [ed25519.PublicKeySize]byte
+	// Signature is an Ed25519 signature. Zero stands for none.
+	Signature [ed25519.SignatureSize]byte
+	// Digest names a statement, and is what gets signed.
+	Digest [sha256.Size]byte
+)
+
+// KeyOf returns a private key's public half.
+func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed25519.PublicKey)) }
+
+// Hash returns the digest of a statement's JSON. The label keeps one kind of statement from passing for another.
+func Hash(label string, statement ...any) Digest {
+	h := sha256.New()
+	fmt.Fprintf(h, "splitkey %s v%d\n", label, version)
+	if err := json.NewEncoder(h).Encode(statement); err != nil {
+		panic(err) // statements hold no type that JSON cannot
+	}
+	return Digest(h.Sum(nil))
+}
+
+// Sign signs a digest.
+func Sign(private ed25519.PrivateKey, d Digest) Signature { return Signature(ed25519.Sign(private, d[:])) }
+
+// Signed reports whether s is k's signature on d.
+func (k Key) Signed(d Digest, s Signature) bool {
+	return s != Signature{} && ed25519.Verify(k[:], d[:], s[:])
+}
+
+// MarshalText writes 0x hex.
+func (k Key) MarshalText() ([]byte, error) { return hextext.Encode(k[:]), nil }
+
+// UnmarshalText reads 0x hex.
+func (k *Key) UnmarshalText(text []byte) error { return hextext.Decode(k[:], text) }
+
+func (k Key) String() string { return string(hextext.Encode(k[:])) }
+
+// MarshalText writes 0x hex.
+func (s Signature) MarshalText() ([]byte, error) { return hextext.Encode(s[:]), nil }
+
+// UnmarshalText reads 0x hex.
+func (s *Signature) UnmarshalText(text []byte) error { return hextext.Decode(s[:], text) }
+
+// MarshalText writes 0x hex.
+func (d Digest) MarshalText() ([]byte, error) { return hextext.Encode(d[:]), nil }
+
+// UnmarshalText reads 0x hex.
+func (d *Digest) UnmarshalText(text []byte) error { return hextext.Decode(d[:], text) }
+
+// Heading opens every file, and says what it is.
+type Heading struct {
+	Kind    string `json:"splitkey"`
+	Version int    `json:"version"`
+}
+
+// NewHeading returns this release's heading for a kind of file.
+func NewHeading(kind string) Heading { return Heading{kind, version} }
+
+// Load reads a file of one kind, and leaves the checking of its signatures to the caller.
+func Load[T any](path, kind string) (*T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the %s: %w", kind, err)
+	}
+	read, err := parse[T](data, kind)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return read, nil
+}
+
+func parse[T any](data []byte, kind string) (*T, error) {
+	// The heading comes first: a later version may have keys that this one does not know.
+	var h Heading
+	switch err := json.Unmarshal(data, &h); {
+	case err != nil || h.Kind == "":
+		return nil, fmt.Errorf("this is no %s, or it is damaged: get a new copy", kind)
+	case h.Kind != kind:
+		return nil, fmt.Errorf("this is a %.40q, and a %q is needed here", h.Kind, kind)
+	case h.Version != version:
+		return nil, fmt.Errorf("this %s has version %d, and this release reads only version %d", kind, h.Version, version)
+	}
+	read, decoder := new(T), json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(read); err != nil {
+		return nil, fmt.Errorf("this %s is damaged, so get a new copy: %w", kind, err)
+	}
+	return read, nil
+}
+
+// Save writes a file as JSON, atomically and durably.
+func Save(path string, contents any) error {
+	data, err := json.MarshalIndent(contents, "", "\t")
+	if err != nil {
+		return err
+	}
+	return disk.Save(path, append(data, '\n'))
+}
+
+func loadVerified[T interface{ Verify() error }](path, kind string) (T, error) {
+	var none T
+	read, err := Load[T](path, kind)
+	if err != nil {
+		return none, err
+	}
+	if err := (*read).Verify(); err != nil {
+		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	return *read, nil
+}

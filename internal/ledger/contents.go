@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// Contents is one state of the ledger. Only an Update may change it, and only by
+// setting or deleting a map's entry: the slices inside are shared with earlier states.
+type Contents struct {
+	Identity   ed25519.PrivateKey
+	Card       deed.Card
+	Peers      map[cluster.OperatorID]deed.Card // all that sit, or sat, with us
+	Validators map[bls.PublicKey]Validator
+	Pending    map[deed.Digest]Pending // by the record's digest
+}
+
+// Pending is a share that we have signed for, and whose certificate has not come. It
+// may exist all the same, so the share is kept until a certificate shows that it is of no use.
+type Pending struct {
+	deed.Record
+	Share *bls.SecretKey
+}
+
+// Validator is a validator that we serve, or have served.
+type Validator struct {
+	// Seats are by generation. The last is the newest that we know of; the others stay only until their share is erased.
+	Seats   []Seat
+	Former  []cluster.OperatorID // all who have left: one may come back from a backup, and must be told
+	Index   duty.ValidatorIndex
+	Indexed bool // the chain has given it that index
+	Watch   Watch
+}
+
+// Newest returns the newest generation that we know of.
+func (v Validator) Newest() *Seat { return &v.Seats[len(v.Seats)-1] }
+
+// Held reports whether we have, or are about to have, a part in it.
+func (v Validator) Held() bool { return len(v.Seats) > 0 && v.Newest().Share != nil }
+
+// Seat is one generation of a validator. Its share may sign from Floor up to, but not including, Ceiling.
+type Seat struct {
+	deed.Certificate
+	Share   *bls.SecretKey  // nil if we have none
+	Ceiling *slashing.Floor // nil until we release it, or hear of its heir's certificate
+	Heir    deed.Digest     // the one record that we released it to
+}
+
+// Watch keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
+type Watch struct {
+	State WatchState
+	// Epoch is, while Watching, the first epoch that counts; and for LiveElsewhere, the one in which it was seen.
+	Epoch duty.Epoch
+}
+
+// WatchState is how far the watch on a key has come.
+type WatchState uint8
+
+const (
+	// Clear may sign: two whole epochs in a row were quiet, or f+1 members say so, or it came before genesis.
+	Clear WatchState = iota
+	// Watching waits for those two epochs.
+	Watching
+	// LiveElsewhere is refused until the pool imports it again. Only if it was seen at or after
+	// the seat's first epoch can that have been our own committee, so that f+1 members may still clear it.
+	LiveElsewhere
+)
+
+// Held counts the validators that take up our capacity.
+func (c *Contents) Held() (count int) {
+	for _, v := range c.Validators {
+		if v.Held() {
+			count++
+		}
+	}
+	return count
+}
+
+// Change replaces a validator by what change makes of a copy of it.
+func (c *Contents) Change(key bls.PublicKey, change func(*Validator)) {
+	v := c.Validators[key]
+	v.Seats, v.Former = slices.Clone(v.Seats), slices.Clone(v.Former)
+	change(&v)
+	c.Validators[key] = v
+}
+
+// Outlived reports whether it has a share whose heir has taken over by this epoch.
+func (v Validator) Outlived(epoch duty.Epoch) bool {
+	return len(v.Seats) > 1 && v.Seats[1].Floor.Target <= epoch
+}
+
+// Erase drops every share whose heir has taken over by this epoch.
+func (c *Contents) Erase(epoch duty.Epoch) {
+	for key, v := range c.Validators {
+		for ; v.Outlived(epoch); v = c.Validators[key] {
+			c.Change(key, func(v *Validator) { v.Seats = slices.Delete(v.Seats, 0, 1) })
+		}
+	}
+}
