@@ -40,7 +40,9 @@ func Hash(label string, statement ...any) Digest {
 }
 
 // Sign signs a digest.
-func Sign(private ed25519.PrivateKey, d Digest) Signature { return Signature(ed25519.Sign(private, d[:])) }
+func Sign(private ed25519.PrivateKey, d Digest) Signature {
+	return Signature(ed25519.Sign(private, d[:]))
+}
 
 // Signed reports whether s is k's signature on d.
 func (k Key) Signed(d Digest, s Signature) bool {

@@ -21,8 +21,7 @@ type Contents struct {
 	Pending    map[deed.Digest]Pending // by the record's digest
 }
 
-// Pending is a share that we have signed for, and whose certificate has not come. It
-// may exist all the same, so the share is kept until a certificate shows that it is of no use.
+// Pending is a share that we have signed for, and whose certificate has not come, though it may exist.
 type Pending struct {
 	deed.Record
 	Share *bls.SecretKey
@@ -41,15 +40,20 @@ type Validator struct {
 // Newest returns the newest generation that we know of.
 func (v Validator) Newest() *Seat { return &v.Seats[len(v.Seats)-1] }
 
-// Held reports whether we have, or are about to have, a part in it.
-func (v Validator) Held() bool { return len(v.Seats) > 0 && v.Newest().Share != nil }
-
-// Seat is one generation of a validator. Its share may sign from Floor up to, but not including, Ceiling.
+// Seat is one generation of a validator. Its share may sign what Floor admits, if the floor that this leaves is not above Ceiling.
 type Seat struct {
 	deed.Certificate
 	Share   *bls.SecretKey  // nil if we have none
 	Ceiling *slashing.Floor // nil until we release it, or hear of its heir's certificate
 	Heir    deed.Digest     // the one record that we released it to
+}
+
+// Lower brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.
+func (s *Seat) Lower(ceiling slashing.Floor) {
+	if old := s.Ceiling; old != nil {
+		ceiling = slashing.Floor{Source: min(old.Source, ceiling.Source), Target: min(old.Target, ceiling.Target), Slot: min(old.Slot, ceiling.Slot)}
+	}
+	s.Ceiling = &ceiling
 }
 
 // Watch keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
@@ -71,16 +75,6 @@ const (
 	// the seat's first epoch can that have been our own committee, so that f+1 members may still clear it.
 	LiveElsewhere
 )
-
-// Held counts the validators that take up our capacity.
-func (c *Contents) Held() (count int) {
-	for _, v := range c.Validators {
-		if v.Held() {
-			count++
-		}
-	}
-	return count
-}
 
 // Change replaces a validator by what change makes of a copy of it.
 func (c *Contents) Change(key bls.PublicKey, change func(*Validator)) {

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// WatchEpochs is how many quiet epochs in a row clear an imported key.
+const WatchEpochs = 2
+
+// Ticket names a validator from its plan onwards, before it has a key.
+type Ticket struct {
+	Pool   deed.Key
+	Number deed.Digest
+}
+
+// TicketOf returns a record's ticket.
+func TicketOf(r *deed.Record) Ticket { return Ticket{r.Pool, r.Ticket} }
+
+// Certified returns the newest seat of every validator, by its ticket.
+func (c *Contents) Certified() map[Ticket]*Seat {
+	seats := make(map[Ticket]*Seat, len(c.Validators))
+	for _, v := range c.Validators {
+		seats[TicketOf(&v.Newest().Record)] = v.Newest()
+	}
+	return seats
+}
+
+// Taken returns the validators that take up our capacity: those of which we hold a share, or have signed for one.
+func (c *Contents) Taken() map[Ticket]bool {
+	taken := map[Ticket]bool{}
+	for _, v := range c.Validators {
+		if v.Newest().Share != nil {
+			taken[TicketOf(&v.Newest().Record)] = true
+		}
+	}
+	for _, p := range c.Pending {
+		taken[TicketOf(&p.Record)] = true
+	}
+	return taken
+}
+
+// Weigh reports whether a certificate is news to us, or why it is none of ours. It does not check the signatures.
+func (c *Contents) Weigh(cert *deed.Certificate) (news bool, err error) {
+	v, known := c.Validators[cert.PublicKey]
+	if !known {
+		if _, signed := c.Pending[cert.Digest()]; !signed {
+			return false, errors.New("we have no share of it")
+		}
+		return true, nil
+	}
+	switch ours := v.Newest(); {
+	case cert.Terms != ours.Terms:
+		return false, errors.New("we serve this key on other terms")
+	case cert.Generation != ours.Generation:
+		return cert.Generation > ours.Generation, nil
+	case cert.Digest() != ours.Digest():
+		return false, errors.New("we have another certificate for this generation")
+	default: // an import may be tried again with a later floor, as long as nothing was signed
+		return v.Watch.State != Clear && cert.Floor != ours.Floor && cert.Floor.Max(ours.Floor) == cert.Floor, nil
+	}
+}
+
+// Learn takes in verified certificates, and reports whether any was news.
+func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (changed bool) {
+	for _, cert := range certificates {
+		if news, _ := c.Weigh(cert); news {
+			changed = true
+			c.Change(cert.PublicKey, func(v *Validator) {
+				v.succeed(Seat{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
+				if cert.Imported() && cert.Generation == 0 && (!beforeGenesis || cert.Floor.Target > 0) {
+					v.Watch = Watch{Watching, max(cert.Floor.Target, WatchEpochs) - WatchEpochs}
+				}
+			})
+		}
+	}
+	certified := c.Certified()
+	maps.DeleteFunc(c.Pending, func(_ deed.Digest, p Pending) bool {
+		seat := certified[TicketOf(&p.Record)]
+		return seat != nil && seat.Generation >= p.Generation
+	})
+	return changed
+}
+
+func (v *Validator) succeed(heir Seat) {
+	if len(v.Seats) > 0 && v.Newest().Generation == heir.Generation {
+		v.Newest().Certificate = heir.Certificate
+		return
+	}
+	for i := range v.Seats {
+		v.Former = append(v.Former, v.Seats[i].Members.IDs()...)
+		v.Seats[i].Lower(heir.Floor)
+	}
+	v.Seats = append(slices.DeleteFunc(v.Seats, func(s Seat) bool { return s.Share == nil }), heir)
+	v.Former = slices.DeleteFunc(append(v.Former, heir.Former.IDs()...), func(id cluster.OperatorID) bool { return heir.Members.Place(id) >= 0 })
+	slices.Sort(v.Former)
+	v.Former = slices.Compact(v.Former)
+}

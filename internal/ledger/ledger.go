@@ -1,0 +1,116 @@
+// Package ledger is all that an operator must not lose: its identity, its shares, and the certificates that
+// say when each may sign. It lives in one encrypted file, so that every change is atomic and one backup is whole.
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/gob"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/keystore"
+)
+
+const (
+	// File is the vault's name in an operator's folder.
+	File = "keys.vault"
+	kind = "operator"
+)
+
+// Ledger is an unlocked vault. It is safe for concurrent use, by the one process that holds the folder.
+type Ledger struct {
+	contents atomic.Pointer[Contents]
+	changed  chan struct{}
+
+	updating sync.Mutex
+	vault    *keystore.Vault
+}
+
+// NewContents returns the contents of an operator that has no seat yet.
+func NewContents(identity ed25519.PrivateKey, card deed.Card) *Contents {
+	return &Contents{
+		Identity:   identity,
+		Card:       card,
+		Peers:      map[cluster.OperatorID]deed.Card{},
+		Validators: map[bls.PublicKey]Validator{},
+		Pending:    map[deed.Digest]Pending{},
+	}
+}
+
+// Create writes a new ledger, and never overwrites one.
+func Create(fs disk.FS, password keystore.Password, cost keystore.Cost, c *Contents) (*Ledger, error) {
+	data, err := encode(c)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(data)
+	vault, err := keystore.Create(fs, File, kind, password, cost, data)
+	if err != nil {
+		return nil, err
+	}
+	return newLedger(vault, c), nil
+}
+
+// Open unlocks a ledger.
+func Open(fs disk.FS, password keystore.Password) (*Ledger, error) {
+	vault, data, err := keystore.Open(fs, File, kind, password)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(data)
+	c := NewContents(nil, deed.Card{})
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(c); err != nil {
+		return nil, fmt.Errorf("%s: %w", File, keystore.ErrVersion)
+	}
+	return newLedger(vault, c), nil
+}
+
+func newLedger(vault *keystore.Vault, c *Contents) *Ledger {
+	l := &Ledger{vault: vault, changed: make(chan struct{}, 1)}
+	l.contents.Store(c)
+	return l
+}
+
+func encode(c *Contents) ([]byte, error) {
+	var b bytes.Buffer
+	err := gob.NewEncoder(&b).Encode(c)
+	return b.Bytes(), err
+}
+
+// Contents returns the latest state that is on disk. It never waits, and the state never changes.
+func (l *Ledger) Contents() *Contents { return l.contents.Load() }
+
+// Changed yields, to one listener, after one or more updates.
+func (l *Ledger) Changed() <-chan struct{} { return l.changed }
+
+// Update has change work on a copy of the contents. If it reports that it changed anything,
+// the copy is made durable, and only then becomes the ledger's state.
+func (l *Ledger) Update(change func(*Contents) bool) error {
+	l.updating.Lock()
+	defer l.updating.Unlock()
+	c := *l.Contents()
+	c.Peers, c.Validators, c.Pending = maps.Clone(c.Peers), maps.Clone(c.Validators), maps.Clone(c.Pending)
+	if !change(&c) {
+		return nil
+	}
+	data, err := encode(&c)
+	if err == nil {
+		err = l.vault.Save(data)
+	}
+	if clear(data); err != nil {
+		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
+	}
+	l.contents.Store(&c)
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
+	return nil
+}
