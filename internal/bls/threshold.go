@@ -30,7 +30,7 @@ func Split(key *SecretKey, n, threshold int, random io.Reader) ([]*SecretKey, er
 	}
 	shares := make([]*SecretKey, n)
 	for k := range shares {
-		x, y := magnitude(big.NewInt(int64(k+1))), new(blst.Scalar)
+		x, y := scalarOf(k+1), new(blst.Scalar)
 		for _, coefficient := range slices.Backward(polynomial) {
 			y.MulAssign(x)
 			y.AddAssign(coefficient)
@@ -183,6 +183,9 @@ func lagrange(xs []int) (weights []*big.Int, denominator *big.Int, err error) {
 	}
 	return weights, denominator, nil
 }
+
+// scalarOf converts a positive number.
+func scalarOf(x int) *blst.Scalar { return magnitude(big.NewInt(int64(x))) }
 
 // magnitude converts a number other than zero, less its sign.
 func magnitude(n *big.Int) *blst.Scalar {

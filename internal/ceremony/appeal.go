@@ -1,0 +1,51 @@
+package ceremony
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// Appeal says that a member has no good deal from a dealer. That alone could be either one's fault, and to guess would
+// let a liar strip an honest member of its share. So the dealer sends the deal again through the pool, sealed to a key
+// made for this one appeal. If it is still bad, the member discloses that key, and the pool sees who lied.
+type Appeal struct {
+	Item         deed.Digest
+	From, Dealer cluster.OperatorID
+	Key          []byte
+	Signature    deed.Signature
+}
+
+func (a *Appeal) statement() deed.Digest { return deed.Hash("appeal", a.Item, a.From, a.Dealer, a.Key) }
+
+// Sealed is a dealer's answer to an appeal.
+type Sealed struct {
+	Appeal    Appeal
+	Dealing   Dealing
+	Box       []byte
+	Signature deed.Signature
+}
+
+func (s *Sealed) statement() deed.Digest {
+	return deed.Hash("sealed", s.Appeal.statement(), s.Dealing, s.Box)
+}
+
+var kem = hpke.DHKEM(ecdh.X25519())
+
+func (a *Appeal) seal(share []byte) ([]byte, error) {
+	key, err := kem.NewPublicKey(a.Key)
+	if err != nil {
+		return nil, err
+	}
+	context := a.statement()
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), context[:], share)
+}
+
+// open returns nothing if the box does not open.
+func (s *Sealed) open(key hpke.PrivateKey) []byte {
+	context := s.Appeal.statement()
+	share, _ := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), context[:], s.Box)
+	return share
+}

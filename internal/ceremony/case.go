@@ -1,0 +1,217 @@
+package ceremony
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// Fault is what one operator did wrong in one item.
+type Fault struct {
+	Operator cluster.OperatorID
+	Err      error
+	// Evidence is what it signed, where that proves it a cheat. Otherwise it may only have been absent.
+	Evidence any
+}
+
+// Case is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share
+// that an honest member was dealt. An honest party that keeps answering is never struck off, whatever the others do.
+type Case struct {
+	Item
+	Name   deed.Digest
+	Faults []Fault
+
+	dealers []dealerState // by place
+	holding []bool        // by member: it has, or still may get, a good deal from every dealer that counts
+	records []*deed.Record
+	signed  []deed.Signature
+}
+
+type dealerState struct {
+	dealing bool     // it counts so far
+	seen    Sighting // the first that anyone showed us
+}
+
+// NewCase opens a case in which every party counts.
+func NewCase(it Item) *Case {
+	n := len(it.Members)
+	return &Case{
+		Item: it, Name: it.Digest(),
+		dealers: slices.Repeat([]dealerState{{dealing: true}}, len(it.Dealers())),
+		holding: slices.Repeat([]bool{true}, n), records: make([]*deed.Record, n), signed: make([]deed.Signature, n),
+	}
+}
+
+// Excuse lets a member that has no share to deal still receive one.
+func (c *Case) Excuse(id cluster.OperatorID) {
+	if place := c.Dealers().Place(id); place >= 0 {
+		c.dealers[place].dealing = false
+	}
+}
+
+// Strike takes an operator out of the case, as a dealer and as a member.
+func (c *Case) Strike(id cluster.OperatorID, why error) { c.convict(id, why, nil) }
+
+func (c *Case) convict(id cluster.OperatorID, why error, evidence any) {
+	c.Excuse(id)
+	if place := c.Members.Place(id); place >= 0 {
+		c.holding[place] = false
+	}
+	if evidence != nil || !slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Operator == id }) {
+		c.Faults = append(c.Faults, Fault{id, why, evidence})
+	}
+}
+
+// Dealing returns the dealers that count so far.
+func (c *Case) Dealing() (ids []cluster.OperatorID) {
+	for place, m := range c.Dealers() {
+		if c.dealers[place].dealing {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// Holding returns the members that count so far.
+func (c *Case) Holding() (ids []cluster.OperatorID) {
+	for place, m := range c.Members {
+		if c.holding[place] {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// Lost returns why the case can no longer succeed.
+func (c *Case) Lost() error {
+	holders := len(c.Members)
+	if c.Previous != nil {
+		holders = c.Members.Threshold()
+	}
+	if have := len(c.Holding()); have < holders {
+		return fmt.Errorf("it takes %d of the %d members, and %d are left", holders, len(c.Members), have)
+	}
+	if have := len(c.Dealing()); have < c.needed() {
+		return fmt.Errorf("it takes %d of the %d that deal, and %d are left", c.needed(), len(c.dealers), have)
+	}
+	return nil
+}
+
+// Hear takes a member's report, and returns its appeals against dealers that count.
+func (c *Case) Hear(from cluster.OperatorID, r Report) (appeals []Appeal) {
+	if len(r.Sightings) != len(c.dealers) {
+		c.Strike(from, errors.New("its report is malformed"))
+		return nil
+	}
+	for place, dealer := range c.Dealers() {
+		appeal := slices.IndexFunc(r.Appeals, func(a Appeal) bool { return a.Dealer == dealer.ID })
+		switch seen := r.Sightings[place]; {
+		case !c.dealers[place].dealing:
+		case seen != Sighting{} && c.note(place, seen):
+		case appeal >= 0 && dealer.ID != Staker && c.answerable(from, r.Appeals[appeal]):
+			appeals = append(appeals, r.Appeals[appeal])
+		default:
+			c.Strike(from, fmt.Errorf("it shows neither a dealing of operator %d nor an appeal against it", dealer.ID))
+			return nil
+		}
+	}
+	return appeals
+}
+
+// note reports whether a sighting is genuine. Two that differ convict the dealer.
+func (c *Case) note(place int, seen Sighting) bool {
+	dealer, first := c.Dealers()[place], &c.dealers[place].seen
+	switch {
+	case seen == *first && seen != Sighting{}:
+	case !seen.signedBy(dealer, c.Name):
+		return false
+	case *first == Sighting{}:
+		*first = seen
+	case first.Dealing != seen.Dealing:
+		c.convict(dealer.ID, errors.New("it signed two different dealings"), []Sighting{*first, seen})
+	}
+	return true
+}
+
+// answerable reports whether an honest dealer would answer an appeal, so that silence can be held against it.
+func (c *Case) answerable(from cluster.OperatorID, a Appeal) bool {
+	_, err := a.seal(nil)
+	return err == nil && a.Item == c.Name && a.From == from && c.Members[c.Members.Place(from)].Identity.Signed(a.statement(), a.Signature)
+}
+
+// HearAnswer takes a dealer's answer to an appeal, and reports whether to pass it on.
+func (c *Case) HearAnswer(a Appeal, s Sealed) bool {
+	place := c.Dealers().Place(a.Dealer)
+	if s.Appeal.statement() != a.statement() || !c.Dealers()[place].Identity.Signed(s.statement(), s.Signature) {
+		c.Strike(a.Dealer, errors.New("it did not sign its answer to an appeal"))
+	} else if err := c.checkDealing(c.Name, place, &s.Dealing); err != nil {
+		c.convict(a.Dealer, err, s)
+	} else {
+		c.note(place, s.Dealing.sighting())
+	}
+	return c.dealers[place].dealing
+}
+
+// HearDisclosure takes the key with which a member says that an answer, which HearAnswer passed, is bad.
+func (c *Case) HearDisclosure(s Sealed, disclosed []byte) {
+	key, err := kem.NewPrivateKey(disclosed)
+	if err != nil || !bytes.Equal(key.PublicKey().Bytes(), s.Appeal.Key) || s.Dealing.share(c.Members.Place(s.Appeal.From), s.open(key)) != nil {
+		c.Strike(s.Appeal.From, fmt.Errorf("it accused operator %d falsely", s.Appeal.Dealer))
+		return
+	}
+	c.convict(s.Appeal.Dealer, errBadShare, struct {
+		Sealed
+		Disclosed []byte
+	}{s, disclosed})
+}
+
+// Choose returns the places of the dealers whose deals make the shares. The case must not be lost.
+func (c *Case) Choose() (dealers []int) {
+	for place, d := range c.dealers {
+		if d.dealing && len(dealers) < c.needed() {
+			dealers = append(dealers, place)
+		}
+	}
+	return dealers
+}
+
+// HearReceipt takes a member's word that its share of a record is on disk.
+func (c *Case) HearReceipt(from cluster.OperatorID, r deed.Record, receipt deed.Signature) {
+	place := c.Members.Place(from)
+	if !c.Members[place].Identity.Signed(r.Digest(), receipt) {
+		c.Strike(from, errors.New("it did not sign its record"))
+		return
+	}
+	c.records[place], c.signed[place] = &r, receipt
+}
+
+// Close returns the record that enough members signed, and their receipts. Honest members all sign the same
+// one, and a threshold has some of them in it, so the pool need not redo their arithmetic.
+func (c *Case) Close() (*deed.Record, []deed.Signature, error) {
+	digests, votes := make([]deed.Digest, len(c.records)), map[deed.Digest]int{}
+	for place, r := range c.records {
+		if r != nil {
+			digests[place] = r.Digest()
+			votes[digests[place]]++
+		}
+	}
+	agreed := slices.IndexFunc(digests, func(d deed.Digest) bool { return votes[d] >= c.Members.Threshold() })
+	if agreed < 0 {
+		return nil, nil, errors.New("too few members signed the same record")
+	}
+	receipts := slices.Clone(c.signed)
+	for place, r := range c.records {
+		if r != nil && digests[place] != digests[agreed] {
+			receipts[place] = deed.Signature{}
+			c.Strike(c.Members[place].ID, errors.New("it signed another record than the rest"))
+		}
+	}
+	if c.Previous == nil && slices.Contains(receipts, deed.Signature{}) {
+		return nil, nil, errors.New("not every member has stored its share")
+	}
+	return c.records[agreed], receipts, nil
+}

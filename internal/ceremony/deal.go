@@ -1,0 +1,94 @@
+package ceremony
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// Dealing is what a dealer broadcasts. It commits to its polynomial by the public keys
+// of the values at 0, 1, ..., n, which says what Feldman's commitment to the coefficients does.
+type Dealing struct {
+	Keys      []bls.PublicKey
+	Proof     bls.Proof // that the dealer knows the value at 0, so that it cannot cancel the others' out
+	Signature deed.Signature
+}
+
+// Deal is a dealing with one member's share of it. It travels only over the link between the two.
+type Deal struct {
+	Item deed.Digest
+	Dealing
+	Share []byte
+}
+
+// Sighting is a short proof that a dealer broadcast a dealing. Zero stands for none.
+type Sighting struct {
+	Dealing   deed.Digest
+	Signature deed.Signature
+}
+
+func (d *Dealing) sighting() Sighting {
+	return Sighting{deed.Hash("dealing", d.Keys, d.Proof), d.Signature}
+}
+
+func (s Sighting) statement(item deed.Digest) deed.Digest {
+	return deed.Hash("sighting", item, s.Dealing)
+}
+
+func (s Sighting) signedBy(dealer deed.Member, item deed.Digest) bool {
+	return dealer.Identity.Signed(s.statement(item), s.Signature)
+}
+
+func proofContext(item deed.Digest, dealer deed.Key) []byte { return append(item[:], dealer[:]...) }
+
+// Split deals a secret to an item's members, by place.
+func (it *Item) Split(secret *bls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
+	item := it.Digest()
+	shares, err := bls.Split(secret, len(it.Members), it.Members.Threshold(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	d := Dealing{Keys: []bls.PublicKey{secret.PublicKey()}}
+	for _, share := range shares {
+		d.Keys = append(d.Keys, share.PublicKey())
+	}
+	if d.Proof, err = secret.Prove(proofContext(item, deed.KeyOf(dealer)), rand.Reader); err != nil {
+		return nil, err
+	}
+	d.Signature = deed.Sign(dealer, d.sighting().statement(item))
+	deals := make([]Deal, len(shares))
+	for place, share := range shares {
+		deals[place] = Deal{item, d, share.Bytes()}
+	}
+	return deals, nil
+}
+
+var errUnsigned = errors.New("it sent a dealing that it had not signed")
+
+// checkDealing returns what is wrong with the dealing of the dealer at a place.
+func (it *Item) checkDealing(item deed.Digest, place int, d *Dealing) error {
+	dealer := it.Dealers()[place]
+	switch {
+	case !d.sighting().signedBy(dealer, item):
+		return errUnsigned
+	case len(d.Keys) != len(it.Members)+1:
+		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(it.Members)+1)
+	case it.Previous != nil && d.Keys[0] != it.Previous.Shares[place]:
+		return errors.New("it dealt something else than its share")
+	case !d.Proof.Holds(d.Keys[0], proofContext(item, dealer.Identity)):
+		return errors.New("its proof of knowledge is false")
+	}
+	return bls.CheckSharing(d.Keys[0], d.Keys[1:], it.Members.Threshold())
+}
+
+// share reads what a checked dealing owes the member at a place. It returns nil for anything else.
+func (d *Dealing) share(place int, b []byte) *bls.SecretKey {
+	if share, err := bls.SecretKeyFromBytes(b); err == nil && share.PublicKey() == d.Keys[place+1] {
+		return share
+	}
+	return nil
+}

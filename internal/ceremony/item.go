@@ -1,0 +1,84 @@
+// Package ceremony makes and remakes the shares of a key, with no goroutine, clock, socket or file.
+//
+// A new key comes from Pedersen's distributed key generation with proofs of knowledge (Komlo and Goldberg, 2020):
+// each member deals a secret of its own, and the shares are the sums. A resharing is the verifiable redistribution of
+// Wong, Wang and Wing (2002): each old member deals its share, and the new shares are interpolated from a threshold of
+// those deals. An import is one deal, by the staker. A Part is one operator's side of this, and a Case is the pool's.
+package ceremony
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// Staker is the id of an import's one dealer. No operator has it.
+const Staker cluster.OperatorID = 0
+
+// Item is one attempt at one validator's shares.
+type Item struct {
+	deed.Terms
+	Ticket   deed.Digest
+	Attempt  deed.Digest // random, so that nothing said in one attempt counts in another
+	Members  deed.Committee
+	Previous *deed.Certificate `json:",omitempty"` // for a resharing
+}
+
+// Digest names the item in all that is said about it. Parties that were given different items thus cannot talk.
+func (it *Item) Digest() deed.Digest { return deed.Hash("item", it) }
+
+// Dealers returns who deals.
+func (it *Item) Dealers() deed.Committee {
+	switch {
+	case it.Previous != nil:
+		return it.Previous.Members
+	case it.Imported():
+		return deed.Committee{{ID: Staker, Identity: it.Pool}}
+	}
+	return it.Members
+}
+
+// Parties returns the members, then the former members that leave.
+func (it *Item) Parties() []deed.Member {
+	parties := slices.Clone(it.Members)
+	if it.Previous != nil {
+		for _, m := range it.Previous.Members {
+			if !slices.Contains(it.Members, m) {
+				parties = append(parties, m)
+			}
+		}
+	}
+	return parties
+}
+
+// needed returns how many dealers' deals go into the shares.
+func (it *Item) needed() int {
+	if it.Previous != nil {
+		return it.Previous.Members.Threshold()
+	}
+	return len(it.Dealers())
+}
+
+// Check returns why an item is malformed, or not one for this pool to ask.
+func (it *Item) Check(charter deed.Charter) error {
+	if err := cmp.Or(charter.Allows(it.Terms), it.Members.Check()); err != nil || it.Previous == nil {
+		return err
+	}
+	if it.Previous.Terms != it.Terms || it.Previous.Ticket != it.Ticket {
+		return errors.New("a resharing cannot change a validator's terms")
+	}
+	return it.Previous.Verify()
+}
+
+// record returns the item's outcome, given the key and then the share keys.
+func (it *Item) record(keys []bls.PublicKey, transcript deed.Digest) deed.Record {
+	r := deed.Record{Terms: it.Terms, Ticket: it.Ticket, PublicKey: keys[0], Members: it.Members, Shares: keys[1:], Transcript: transcript}
+	if it.Previous != nil {
+		r.Generation, r.Former = it.Previous.Generation+1, it.Previous.Members
+	}
+	return r
+}

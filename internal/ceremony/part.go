@@ -1,0 +1,184 @@
+package ceremony
+
+import (
+	"crypto/ed25519"
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// Part is one operator's side of one item. It is never stored: after a crash, the pool starts a new attempt.
+type Part struct {
+	Item
+	digest   deed.Digest
+	self     cluster.OperatorID
+	identity ed25519.PrivateKey
+	place    int      // among the members; -1 if we only deal
+	dealt    []Deal   // by member; none if we only receive
+	received []intake // by dealer
+}
+
+// intake is what we have from one dealer.
+type intake struct {
+	dealing Dealing
+	share   *bls.SecretKey // nil until we have a good one
+	appeal  deed.Digest
+	key     hpke.PrivateKey
+}
+
+// Report is what a member has from each dealer, and its appeals against the rest.
+type Report struct {
+	Sightings []Sighting // by dealer
+	Appeals   []Appeal   `json:",omitempty"`
+}
+
+// NewPart joins a checked item. To deal in a resharing it needs our share, and without one we only receive.
+func NewPart(it Item, self cluster.OperatorID, identity ed25519.PrivateKey, secret *bls.SecretKey) (p *Part, err error) {
+	if !slices.Contains(it.Parties(), deed.Member{ID: self, Identity: deed.KeyOf(identity)}) {
+		return nil, errors.New("we have no part in it")
+	}
+	p = &Part{Item: it, digest: it.Digest(), self: self, identity: identity, place: it.Members.Place(self)}
+	p.received = make([]intake, len(it.Dealers()))
+	own := it.Dealers().Place(self)
+	if own >= 0 && it.Previous == nil {
+		if secret, err = bls.GenerateKey(rand.Reader); err != nil {
+			return nil, err
+		}
+	}
+	if own < 0 || secret == nil {
+		return p, nil
+	}
+	if p.dealt, err = it.Split(secret, identity); err != nil {
+		return nil, err
+	}
+	if p.place >= 0 {
+		deal := p.dealt[p.place]
+		p.received[own] = intake{dealing: deal.Dealing, share: deal.share(p.place, deal.Share)}
+	}
+	return p, nil
+}
+
+// Deals reports whether we have dealt.
+func (p *Part) Deals() bool { return p.dealt != nil }
+
+// DealFor returns what we owe a member. It alone may be called while other methods run.
+func (p *Part) DealFor(member cluster.OperatorID) (Deal, bool) {
+	if place := p.Members.Place(member); place >= 0 && p.Deals() {
+		return p.dealt[place], true
+	}
+	return Deal{}, false
+}
+
+// Receive checks a deal that came from an authenticated dealer, and keeps it if it is good.
+func (p *Part) Receive(from cluster.OperatorID, d Deal) error {
+	dealer := p.Dealers().Place(from)
+	if dealer < 0 || p.place < 0 || p.received[dealer].share != nil {
+		return errors.New("we expect no deal from it")
+	}
+	if err := p.checkDealing(p.digest, dealer, &d.Dealing); err != nil {
+		return err
+	}
+	share := d.share(p.place, d.Share)
+	if share == nil {
+		return errBadShare
+	}
+	p.received[dealer] = intake{dealing: d.Dealing, share: share}
+	return nil
+}
+
+var errBadShare = errors.New("it dealt a share that does not fit its commitment")
+
+// Report appeals against each of these dealers from which we have no good deal.
+func (p *Part) Report(dealers []cluster.OperatorID) (r Report, err error) {
+	for i, dealer := range p.Dealers() {
+		var seen Sighting
+		if in := &p.received[i]; in.share != nil {
+			seen = in.dealing.sighting()
+		} else if slices.Contains(dealers, dealer.ID) {
+			if in.key, err = kem.GenerateKey(); err != nil {
+				return r, err
+			}
+			a := Appeal{Item: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
+			in.appeal = a.statement()
+			a.Signature = deed.Sign(p.identity, in.appeal)
+			r.Appeals = append(r.Appeals, a)
+		}
+		r.Sightings = append(r.Sightings, seen)
+	}
+	return r, nil
+}
+
+// Answer seals a member's share to the key in its appeal. The member's signature keeps the pool from naming a key of its own.
+func (p *Part) Answer(a Appeal) (Sealed, error) {
+	deal, owed := p.DealFor(a.From)
+	if !owed || a.Item != p.digest || a.Dealer != p.self || !p.Members[p.Members.Place(a.From)].Identity.Signed(a.statement(), a.Signature) {
+		return Sealed{}, errors.New("this is no member's appeal against us")
+	}
+	box, err := a.seal(deal.Share)
+	s := Sealed{Appeal: a, Dealing: deal.Dealing, Box: box}
+	s.Signature = deed.Sign(p.identity, s.statement())
+	return s, err
+}
+
+// Unseal takes the answer to one of our appeals. If the dealer has signed a bad one, it returns the key that shows this.
+// An honest dealer never does, so that no good share is ever disclosed.
+func (p *Part) Unseal(s Sealed) (disclosed []byte, err error) {
+	dealer := p.Dealers().Place(s.Appeal.Dealer)
+	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].appeal != s.Appeal.statement() ||
+		!p.Dealers()[dealer].Identity.Signed(s.statement(), s.Signature) {
+		return nil, errors.New("this is no dealer's answer to an appeal of ours")
+	}
+	key := p.received[dealer].key
+	p.received[dealer].key = nil
+	if p.Receive(s.Appeal.Dealer, Deal{Dealing: s.Dealing, Share: s.open(key)}) == nil {
+		return nil, nil
+	}
+	return key.Bytes()
+}
+
+// Finish makes our share, and the record of it, from the deals of the dealers at these places.
+// The record's transcript covers their dealings, so members that sign the same record saw the same broadcast.
+func (p *Part) Finish(dealers []int) (deed.Record, *bls.SecretKey, error) {
+	if len(dealers) != p.needed() {
+		return deed.Record{}, nil, fmt.Errorf("it takes %d dealers, not %d", p.needed(), len(dealers))
+	}
+	var (
+		xs     []int
+		shares []*bls.SecretKey
+		seen   []deed.Digest
+	)
+	for i, dealer := range dealers {
+		if dealer < 0 || dealer >= len(p.received) || i > 0 && dealer <= dealers[i-1] || p.received[dealer].share == nil {
+			return deed.Record{}, nil, errors.New("we have no good deal from each of these dealers")
+		}
+		in := &p.received[dealer]
+		xs, shares, seen = append(xs, dealer+1), append(shares, in.share), append(seen, in.dealing.sighting().Dealing)
+	}
+	mixSecrets, mixKeys := bls.SumSecrets, bls.SumKeys
+	if p.Previous != nil {
+		mixSecrets = func(s []*bls.SecretKey) (*bls.SecretKey, error) { return bls.CombineSecrets(xs, s) }
+		mixKeys = func(k []bls.PublicKey) (bls.PublicKey, error) { return bls.CombineKeys(xs, k) }
+	}
+	share, err := mixSecrets(shares)
+	keys := make([]bls.PublicKey, len(p.Members)+1)
+	for x := 0; x < len(keys) && err == nil; x++ {
+		var column []bls.PublicKey
+		for _, dealer := range dealers {
+			column = append(column, p.received[dealer].dealing.Keys[x])
+		}
+		keys[x], err = mixKeys(column)
+	}
+	if err == nil && p.Previous != nil && keys[0] != p.Previous.PublicKey {
+		err = errors.New("the former members' shares do not make the validator's key")
+	}
+	if err != nil {
+		return deed.Record{}, nil, err
+	}
+	return p.record(keys, deed.Hash("transcript", p.digest, dealers, seen)), share, nil
+}
