@@ -42,8 +42,8 @@ func (c Committee) IDs() []cluster.OperatorID {
 
 // Check returns why these members cannot be a committee.
 func (c Committee) Check() error {
-	if !slices.Contains(cluster.CommitteeSizes, len(c)) {
-		return fmt.Errorf("a committee's size is one of %v, not %d", cluster.CommitteeSizes, len(c))
+	if err := cluster.CheckSize(len(c)); err != nil {
+		return err
 	}
 	for i, m := range c {
 		if slices.ContainsFunc(c[:i], func(other Member) bool { return other.ID == m.ID || other.Identity == m.Identity }) {

@@ -44,12 +44,28 @@ func (c *Contents) Taken() map[Ticket]bool {
 	return taken
 }
 
+// ErrUnknown says that we have nothing to do with a validator.
+var ErrUnknown = errors.New("we have no share of it")
+
+// awaits reports whether a certificate settles a pending share, for it or against it.
+func (c *Contents) awaits(cert *deed.Certificate) bool {
+	if _, signed := c.Pending[cert.Digest()]; signed {
+		return true
+	}
+	for _, p := range c.Pending {
+		if p.PublicKey == cert.PublicKey && p.Terms == cert.Terms && p.Generation <= cert.Generation {
+			return true
+		}
+	}
+	return false
+}
+
 // Weigh reports whether a certificate is news to us, or why it is none of ours. It does not check the signatures.
 func (c *Contents) Weigh(cert *deed.Certificate) (news bool, err error) {
 	v, known := c.Validators[cert.PublicKey]
 	if !known {
-		if _, signed := c.Pending[cert.Digest()]; !signed {
-			return false, errors.New("we have no share of it")
+		if !c.awaits(cert) {
+			return false, ErrUnknown
 		}
 		return true, nil
 	}
