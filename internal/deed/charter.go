@@ -59,6 +59,9 @@ func (c Charter) Verify() error {
 // LoadCharter reads and verifies a charter.
 func LoadCharter(path string) (Charter, error) { return loadVerified[Charter](path, charterKind) }
 
+// PeekCharter reads a charter, and does not verify it.
+func PeekCharter(path string) (*Charter, error) { return Load[Charter](path, charterKind) }
+
 // Terms are what stays the same through a validator's life, whoever holds its shares.
 type Terms struct {
 	Network      duty.Root    `json:"network"` // the genesis validators root

@@ -1,0 +1,174 @@
+// Package desk is an operator's side of a validator's life outside its duties: it answers the pools that the
+// operator serves, trades deals with the other members, and hears from them of certificates that it has missed.
+// It signs deposits and exits, and nothing that could be slashed.
+package desk
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// Host is the running operator.
+type Host interface {
+	Send(to cluster.OperatorID, frame []byte)
+	// Meet links to these operators too, until leave is called.
+	Meet(cards []deed.Card) (leave func())
+	// Chain is nil until the beacon node has named it.
+	Chain() *duty.Chain
+	Now() time.Time
+	// Cap forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
+	Cap(key bls.PublicKey, generation uint32, asked slashing.Floor) (slashing.Floor, error)
+}
+
+// Config is who a desk is.
+type Config struct {
+	Ledger *ledger.Ledger
+	Pools  string // the folder with the charters of the pools that we serve. It may change at any time.
+	Host   Host
+	Log    *slog.Logger
+}
+
+// Desk is safe for concurrent use.
+type Desk struct {
+	Config
+	self     deed.Card
+	identity ed25519.PrivateKey
+
+	inbox   inbox
+	clearBy map[bls.PublicKey]map[cluster.OperatorID]bool // who says that a watched key is clear; Run's alone
+
+	mu     sync.Mutex
+	parts  map[deed.Digest]*part
+	guests map[*visit]bool
+}
+
+// New returns a desk, which needs Run to hear its peers.
+func New(cfg Config) *Desk {
+	c := cfg.Ledger.Contents()
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	return &Desk{
+		Config: cfg, self: c.Card, identity: c.Identity, inbox: newInbox(),
+		clearBy: map[bls.PublicKey]map[cluster.OperatorID]bool{},
+		parts:   map[deed.Digest]*part{},
+		guests:  map[*visit]bool{},
+	}
+}
+
+// charter returns the charter of a pool that we serve.
+func (d *Desk) charter(key deed.Key) (deed.Charter, bool) {
+	paths, _ := filepath.Glob(filepath.Join(d.Pools, "*.json"))
+	for _, path := range paths {
+		// Strangers get this far, so only a charter with their key is worth two signature checks.
+		if c, err := deed.PeekCharter(path); err == nil && c.Key == key && c.Network == d.self.Network && c.Verify() == nil {
+			return *c, true
+		}
+	}
+	return deed.Charter{}, false
+}
+
+// Admits implements mesh.Guests.
+func (d *Desk) Admits(key ed25519.PublicKey) bool {
+	_, served := d.charter(deed.Key(key))
+	return served
+}
+
+// Serve implements mesh.Guests.
+func (d *Desk) Serve(conn *tls.Conn, key ed25519.PublicKey) {
+	c, err := parley.Over(conn)
+	if err == nil {
+		err = d.Attend(c, deed.Key(key))
+	}
+	if !errors.Is(err, io.EOF) {
+		d.Log.Info("a pool's connection ended early", "pool", deed.Key(key), "error", err)
+	}
+}
+
+// Run hears the peers until ctx ends.
+func (d *Desk) Run(ctx context.Context) {
+	again := time.NewTimer(time.Second)
+	defer again.Stop()
+	for {
+		select {
+		case <-d.inbox.filled:
+			d.hear(d.inbox.drain())
+		case <-again.C:
+			d.askAround()
+			again.Reset(d.askEvery())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// epoch returns the current epoch, which before genesis is the first.
+func (d *Desk) epoch() (_ duty.Epoch, begun bool, _ error) {
+	chain := d.Host.Chain()
+	if chain == nil {
+		return 0, false, errNoChain
+	}
+	slot, begun := chain.SlotAt(d.Host.Now())
+	return chain.EpochOf(slot), begun, nil
+}
+
+var errNoChain = errors.New("we have not reached our beacon node yet")
+
+// learn makes verified certificates durable, and passes word of a resharing on to all whom it concerns.
+func (d *Desk) learn(certificates []*deed.Certificate) error {
+	if len(certificates) == 0 {
+		return nil
+	}
+	_, begun, noChain := d.epoch()
+	var news []bls.PublicKey
+	err := d.Ledger.Update(func(c *ledger.Contents) bool {
+		for _, cert := range certificates {
+			if fresh, _ := c.Weigh(cert); fresh && cert.Generation > 0 {
+				news = append(news, cert.PublicKey)
+			}
+		}
+		return c.Learn(certificates, noChain == nil && !begun)
+	})
+	if err == nil && len(news) > 0 {
+		d.Log.Info("validators were reshared", "count", len(news))
+		d.announce(news)
+	}
+	return err
+}
+
+// each answers questions one by one, for work that takes curve arithmetic. It leaves
+// the processors to the duties: one always, and all of them while attestations are being made.
+func each[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
+	answers, refusals := make([]A, len(questions)), make([]error, len(questions))
+	fanout.Over(runtime.GOMAXPROCS(0)-1, len(questions), func(i int) {
+		d.giveWay()
+		answers[i], refusals[i] = answer(questions[i])
+	})
+	return answers, refusals
+}
+
+func (d *Desk) giveWay() {
+	chain, now := d.Host.Chain(), d.Host.Now()
+	if chain == nil || len(d.Ledger.Contents().Validators) == 0 {
+		return
+	}
+	if slot, begun := chain.SlotAt(now); begun {
+		time.Sleep(chain.Start(slot).Add(min(chain.Deadline, chain.SlotLength/2)).Sub(now))
+	}
+}

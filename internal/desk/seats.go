@@ -1,0 +1,147 @@
+package desk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
+)
+
+// validator returns one of this pool's validators. Another pool's is as good as unknown.
+func (v *visit) validator(c *ledger.Contents, key bls.PublicKey) (ledger.Validator, error) {
+	validator, known := c.Validators[key]
+	if !known || v.pool.Allows(validator.Newest().Terms) != nil {
+		return ledger.Validator{}, ledger.ErrUnknown
+	}
+	return validator, nil
+}
+
+// release promises, once that is on disk, to stop signing in favour of one heir and no other.
+func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
+	releases, refusals := each(v.Desk, handovers, func(h parley.Handover) (deed.Release, error) {
+		if !v.guardian {
+			return deed.Release{}, errNoGuardian
+		}
+		return deed.Release{From: v.self.ID}, h.Record.CheckReceipts(h.Receipts)
+	})
+	v.durably(refusals, func(c *ledger.Contents, i int) error {
+		heir, ceiling := &handovers[i].Record, handovers[i].Ceiling
+		validator, err := v.validator(c, heir.PublicKey)
+		if err != nil {
+			return err
+		}
+		seat, digest := validator.Newest(), heir.Digest()
+		switch {
+		case heir.Generation != seat.Generation+1 || heir.Terms != seat.Terms || heir.Ticket != seat.Ticket || !slices.Equal(heir.Former, seat.Members):
+			return errors.New("this record does not follow the one that we have")
+		case seat.Heir != deed.Digest{} && seat.Heir != digest:
+			return errors.New("we have released it to other members")
+		case validator.Watch.State != ledger.Clear:
+			return errWatched
+		}
+		if ceiling = ceiling.Max(seat.Floor); seat.Share != nil {
+			if ceiling, err = v.Host.Cap(heir.PublicKey, seat.Generation, ceiling); err != nil {
+				return err
+			}
+		}
+		c.Change(heir.PublicKey, func(validator *ledger.Validator) {
+			seat := validator.Newest()
+			seat.Lower(ceiling)
+			seat.Heir, releases[i].Ceiling = digest, *seat.Ceiling
+		})
+		return nil
+	})
+	for i := range releases {
+		if refusals[i] == nil {
+			releases[i].Signature = deed.Sign(v.identity, releases[i].Digest(handovers[i].Record.Digest()))
+		}
+	}
+	return releases, refusals
+}
+
+var errWatched = errors.New("the key is still watched for running elsewhere")
+
+// commit puts certificates in force. Only then, and only if every member has signed for its share, do we sign the deposit.
+func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []error) {
+	verified, refusals := each(v.Desk, certificates, func(cert deed.Certificate) (*deed.Certificate, error) {
+		if err := v.pool.Allows(cert.Terms); err != nil {
+			return nil, err
+		}
+		if err := cert.Verify(); err != nil {
+			return nil, err
+		}
+		return &cert, nil
+	})
+	refuseAll(refusals, v.learn(slices.DeleteFunc(slices.Clone(verified), func(c *deed.Certificate) bool { return c == nil })))
+
+	c := v.Ledger.Contents()
+	answers, more := each(v.Desk, verified, func(cert *deed.Certificate) (a parley.Committed, _ error) {
+		if cert == nil {
+			return a, nil
+		}
+		if news, err := c.Weigh(cert); err != nil || news {
+			return a, err
+		}
+		seat := c.Validators[cert.PublicKey].Newest()
+		if seat.Generation != cert.Generation {
+			return a, errors.New("it has been reshared since")
+		}
+		if a.Holds = seat.Share != nil; a.Holds && !cert.Imported() && !slices.Contains(cert.Receipts, deed.Signature{}) {
+			a.Deposit = signPartial(seat.Share, depositOf(cert.Terms, cert.PublicKey).SigningRoot(v.self.Network.GenesisForkVersion))
+		}
+		return a, nil
+	})
+	for i := range refusals {
+		refusals[i] = errors.Join(refusals[i], more[i])
+	}
+	return answers, refusals
+}
+
+func signPartial(share *bls.SecretKey, root duty.Root) []byte {
+	partial := share.SignPartial(bls.Hash(root[:]))
+	return partial[:]
+}
+
+func (v *visit) survey(keys []bls.PublicKey) ([]parley.Holding, []error) {
+	c := v.Ledger.Contents()
+	pending := map[bls.PublicKey][]uint32{}
+	for _, p := range c.Pending {
+		if p.Pool == v.pool.Key {
+			pending[p.PublicKey] = append(pending[p.PublicKey], p.Generation)
+		}
+	}
+	return inTurn(func(key bls.PublicKey) (parley.Holding, error) {
+		validator, _ := v.validator(c, key)
+		h := parley.Holding{Pending: pending[key], Watching: validator.Watch.State == ledger.Watching, SeenLive: validator.Watch.State == ledger.LiveElsewhere}
+		for _, seat := range validator.Seats {
+			if seat.Share != nil {
+				h.Generations = append(h.Generations, seat.Generation)
+			}
+		}
+		return h, nil
+	})(keys)
+}
+
+// exit signs for whatever index the pool names: under this key, one for another index is worth nothing.
+func (v *visit) exit(orders []parley.ExitOrder) ([]parley.ExitPartial, []error) {
+	c, chain := v.Ledger.Contents(), v.Host.Chain()
+	v.Log.Warn("a pool asks for voluntary exits", "pool", v.pool.Name, "validators", len(orders))
+	return each(v.Desk, orders, func(o parley.ExitOrder) (parley.ExitPartial, error) {
+		if chain == nil {
+			return nil, errNoChain
+		}
+		validator, err := v.validator(c, o.PublicKey)
+		if err != nil {
+			return nil, err
+		}
+		if seat := validator.Newest(); seat.Generation == o.Generation && seat.Share != nil {
+			return signPartial(seat.Share, chain.ExitRoot(o.Epoch, o.Index)), nil
+		}
+		return nil, fmt.Errorf("we have no share of generation %d", o.Generation)
+	})
+}
