@@ -55,11 +55,14 @@ func capturedMessages(t *testing.T, c *Chain, file string) map[string]Message {
 			Body struct{ Attestations []struct{ Data Attestation } }
 		}
 	}](t, file).Message.Body
-	return map[string]Message{"block": header, "randao": Reveal{c.EpochOf(header.Slot)}, "attestation": body.Attestations[0].Data}
+	return map[string]Message{
+		"block": header, "randao": Reveal{c.EpochOf(header.Slot)}, "attestation": body.Attestations[0].Data,
+		"sync_aggregate": SyncMessage{header.Slot - 1, header.ParentRoot},
+	}
 }
 
-func TestRootsAndSignaturesOfARealChain(t *testing.T) {
-	c := &Chain{
+func capturedChain(t *testing.T) (c *Chain, keys []bls.PublicKey) {
+	c = &Chain{
 		SlotsPerEpoch: 32,
 		GenesisForkVersion: answer[struct {
 			Version Version `json:"current_version"`
@@ -71,6 +74,14 @@ func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 	registry := answer[[]struct {
 		Validator struct{ Pubkey bls.PublicKey }
 	}](t, "validators.json")
+	for _, v := range registry {
+		keys = append(keys, v.Validator.Pubkey)
+	}
+	return c, keys
+}
+
+func TestRootsAndSignaturesOfARealChain(t *testing.T) {
+	c, keys := capturedChain(t)
 	var expected []struct {
 		File, Kind  string
 		Domain      Root
@@ -87,9 +98,6 @@ func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 			continue
 		}
 		m := capturedMessages(t, c, want.File)[want.Kind]
-		if m == nil {
-			continue // a duty that we do not perform
-		}
 		checked[m.Kind()] = true
 		root := c.SigningRoot(m)
 		if c.Domain(m.Kind(), m.SignedIn(c)) != want.Domain || m.Root() != want.ObjectRoot || root != want.SigningRoot {
@@ -98,13 +106,13 @@ func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 		// A block holds the sum of its attesters' signatures, which the sum of their keys verifies.
 		var signers blst.P1
 		for _, index := range want.Validators {
-			signers.AddAssign(new(blst.P1Affine).Uncompress(registry[index].Validator.Pubkey[:]))
+			signers.AddAssign(new(blst.P1Affine).Uncompress(keys[index][:]))
 		}
 		if !bls.Verify(bls.PublicKey(signers.Compress()), bls.Hash(root[:]), want.Signature) {
 			t.Errorf("%s of %s: the real signature does not verify", want.Kind, want.File)
 		}
 	}
-	if len(checked) != 3 {
+	if len(checked) != 4 {
 		t.Errorf("only %v were checked", checked)
 	}
 }

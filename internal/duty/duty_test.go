@@ -148,13 +148,16 @@ func FuzzParseMessage(f *testing.F) {
 	for _, m := range []Message{vote, Reveal{3}, block(f).Message()} {
 		f.Add(uint8(m.Kind()), m.Bytes())
 	}
+	for m, d := range laterMessages() {
+		f.Add(uint8(d.Kind), m.Bytes())
+	}
 	f.Add(uint8(0), []byte{})
 	f.Fuzz(func(t *testing.T, kind uint8, b []byte) {
 		m, err := ParseMessage(Kind(kind), b)
 		if err != nil {
 			return
 		}
-		if m.Kind() != Kind(kind) || !bytes.Equal(m.Bytes(), b) {
+		if m.Kind() != Kind(kind) && Kind(kind) != KindEarlySelection || !bytes.Equal(m.Bytes(), b) {
 			t.Errorf("%x was read as %+v", b, m)
 		}
 		_, _ = chain.SigningRoot(m), m.Check(chain, Duty{Kind: m.Kind(), Slot: 100})
@@ -166,6 +169,10 @@ func FuzzParseValue(f *testing.F) {
 	f.Add(uint8(KindReveal), Reveal{3}.Bytes())
 	f.Add(uint8(KindProposal), block(f, []byte("pay"), []byte("swap")).Bytes())
 	f.Add(uint8(KindProposal), block(f, make([]bellatrix.Transaction, 1000)...).Bytes())
+	f.Add(uint8(KindProposal), blindedBlock().Bytes())
+	for m, d := range laterMessages() {
+		f.Add(uint8(d.Kind), m.Bytes())
+	}
 	attested := contents()
 	attested.Block.Body.Attestations = []*electra.Attestation{{AggregationBits: []byte{7}, Data: vote.spec()}}
 	f.Add(uint8(KindProposal), must(attested.MarshalSSZ()))
@@ -181,8 +188,15 @@ func FuzzParseValue(f *testing.F) {
 			return
 		}
 		again := v.Bytes()
-		if block, ok := v.(*Block); ok {
-			again = must(block.Contents().MarshalSSZ())
+		switch v := v.(type) {
+		case *Block:
+			again = must(v.Contents().MarshalSSZ())
+		case *BlindedBlock:
+			again = must(v.Spec().MarshalSSZTo([]byte(blindedMark)))
+		case Aggregate:
+			again = must(v.Spec().MarshalSSZ())
+		case Contribution:
+			again = must(v.Spec().MarshalSSZ())
 		}
 		if !bytes.Equal(again, b) {
 			t.Errorf("%x is a second encoding of %x", b, again)
