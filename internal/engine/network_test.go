@@ -41,6 +41,9 @@ type network struct {
 	queue   []func()
 	delayed map[time.Time][]func()
 
+	configure func(*engine.Config)
+	intercept func(*member, engine.Action) (handled bool)
+
 	waited time.Duration // for its beacon node, by the next operator to start
 	source func(duty.Epoch) duty.Epoch
 	tamper func(from, to cluster.OperatorID, f wire.Frame) wire.Frame // nil drops the frame
@@ -104,6 +107,9 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 		Self: id, Identity: n.keys.Secrets[id].Identity, Cluster: n.keys.Cluster.For(id), Chain: chain,
 		Guard: slashing.NewGuard(store, chain), AttestationWait: 2 * time.Second, MaxSkew: 500 * time.Millisecond,
 	}
+	if n.configure != nil {
+		n.configure(&cfg)
+	}
 	m := &member{disk: disk, released: map[duty.Slot]bool{}}
 	slot, _ := chain.SlotAt(n.now)
 	now := n.instant(m)
@@ -111,7 +117,7 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 	startup.Hear(now, slot)
 	startup.Look(now, n.waited, cfg.MaxSkew)
 	m.Engine = engine.New(cfg, startup)
-	m.signer = signer.New(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, chain, func() time.Time { return n.instant(m).Wall })
+	m.signer = signer.New(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, cfg.Chain, func() time.Time { return n.instant(m).Wall })
 	n.members[id] = m
 	for epoch := chain.EpochOf(firstSlot); epoch < chain.EpochOf(firstSlot)+4; epoch++ {
 		update := engine.Duties{Kind: duty.KindAttestation, Epoch: epoch}
@@ -175,7 +181,9 @@ func (n *network) post(id cluster.OperatorID, event engine.Event) {
 	n.queue = append(n.queue, func() {
 		if m := n.members[id]; m != nil && !m.paused {
 			for _, action := range m.Step(n.instant(m), event) {
-				n.perform(m, action)
+				if n.intercept == nil || !n.intercept(m, action) {
+					n.perform(m, action)
+				}
 			}
 		}
 	})
