@@ -47,7 +47,10 @@ func InstanceOf(c *cluster.Committee, d duty.Duty) Instance {
 func (id Instance) Name(network cluster.Network) []byte {
 	name := append(network.GenesisValidatorsRoot[:], id.Committee[:]...)
 	name = append(binary.BigEndian.AppendUint64(name, uint64(id.Slot)), byte(id.Kind))
-	return binary.BigEndian.AppendUint64(name, id.Part)
+	if id.Kind.Parted() {
+		name = binary.BigEndian.AppendUint64(name, id.Part)
+	}
+	return name
 }
 
 // Consensus is a QBFT message.

@@ -81,6 +81,8 @@ type roster struct {
 	epoch duty.Epoch
 }
 
+var issuedKinds = []duty.Kind{duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage}
+
 // letter is a frame that waits for its moment.
 type letter struct {
 	engine.Send
@@ -202,8 +204,9 @@ func (a *adversary) keepTime(now time.Time) {
 	a.dropPlots(func(p *plot) bool { return p.id.Slot != slot && p.born+1 != slot })
 	clear(a.digests)
 	if epoch := a.Chain.EpochOf(slot); epoch >= 2 {
-		delete(a.rosters, roster{duty.KindAttestation, epoch - 2})
-		delete(a.rosters, roster{duty.KindProposal, epoch - 2})
+		for _, kind := range issuedKinds {
+			delete(a.rosters, roster{kind, epoch - 2})
+		}
 	}
 }
 

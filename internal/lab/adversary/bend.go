@@ -11,7 +11,7 @@ import (
 
 // takePart plays an honest member's part, bent by each of the plot's lies in turn.
 func (a *adversary) takePart(p *plot) {
-	if p.id.Kind != duty.KindReveal {
+	if p.id.Kind.Agreed() {
 		if p.lies.has(stall) && p.once(move{what: "sign of life"}) {
 			// A vote that can never count. It earns a leader its whole round, and makes the collectors wait.
 			a.say(stall, p, p.marks, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
@@ -161,7 +161,7 @@ func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
 	}
 	at := a.now
 	if p.lies.has(stall) {
-		at = a.lastMoment(p, a.Chain.Due(p.id.Slot))
+		at = a.lastMoment(p, a.due(p))
 	}
 	if m == nil || len(to) == 0 || slices.Equal(to, p.friends) {
 		return
@@ -180,10 +180,14 @@ func (a *adversary) roundEnd(p *plot, r qbft.Round, began time.Time) time.Time {
 	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began)
 }
 
+func (a *adversary) due(p *plot) time.Time {
+	return a.Chain.DueAt(duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot})
+}
+
 // lastMoment returns when to send what must arrive by end. The links' delays are not
 // known, so the margin varies: at times a message is just in time for some members only.
 func (a *adversary) lastMoment(p *plot, end time.Time) time.Time {
 	margin := a.roundEnd(p, qbft.MaxRound, end).Sub(end) / time.Duration(4<<a.dice(p.id, "margin").IntN(4))
-	due := a.Chain.Due(p.id.Slot)
+	due := a.due(p)
 	return a.now.Add(max(0, min(end.Sub(a.now), due.Sub(a.now))-margin))
 }

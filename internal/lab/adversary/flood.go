@@ -37,7 +37,7 @@ func (a *adversary) floodIfDue() {
 		vote := p.roundChange(qbft.Round(2+a.random.IntN(int(qbft.MaxRound)-1)), nil)
 		frames := []wire.Frame{&wire.Ask{Slot: []duty.Slot{now, early, late, far}[a.random.IntN(4)]}, &wire.Probe{}}
 		for _, s := range []duty.Slot{now, early, late, far} {
-			frames = append(frames, &wire.Consensus{Instance: wire.Instance{Committee: p.id.Committee, Slot: s, Kind: p.id.Kind}, Message: vote})
+			frames = append(frames, &wire.Consensus{Instance: wire.Instance{Committee: p.id.Committee, Slot: s, Kind: p.id.Kind, Part: p.id.Part}, Message: vote})
 		}
 		unknown := p.id
 		unknown.Committee[7]++
@@ -55,8 +55,12 @@ func (a *adversary) floodIfDue() {
 // decoy is a plot for any instance of a slot, which most likely has no duty.
 func (a *adversary) decoy(s duty.Slot) *plot {
 	committees := a.Cluster.Committees()
-	kind := []duty.Kind{duty.KindAttestation, duty.KindProposal}[a.random.IntN(2)]
-	return a.newPlot(wire.Instance{Committee: committees[a.random.IntN(len(committees))].ID, Slot: s, Kind: kind})
+	id := wire.Instance{Slot: s, Kind: []duty.Kind{duty.KindAttestation, duty.KindProposal}[a.random.IntN(2)]}
+	id.Committee = committees[a.random.IntN(len(committees))].ID
+	if a.Chain.AggregatorsPerCommittee > 0 && a.random.IntN(2) == 0 {
+		id.Kind, id.Part = duty.KindAggregate, a.random.Uint64() // there is no end to these
+	}
+	return a.newPlot(id)
 }
 
 // newBulk returns a frame for the next slot, which its receivers may be tempted to keep.
@@ -72,7 +76,7 @@ func (a *adversary) newBulk() bulkFrame {
 		frame = &wire.Answer{Slot: a.slot, Floors: make([]wire.Floor, wire.MaxItems)}
 	default: // reveals, since a run's record would keep any other partials
 		p.id.Kind = duty.KindReveal
-		frame = &wire.Partials{Instance: p.id, Message: (duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}).OnlyMessage(a.Chain, duty.Wishes{}), Shares: make([]wire.Share, wire.MaxItems)}
+		frame = &wire.Partials{Instance: p.id, Message: a.onlyMessage(p), Shares: make([]wire.Share, wire.MaxItems)}
 	}
 	return bulkFrame{p, wire.Encode(a.now, frame)}
 }

@@ -41,7 +41,9 @@ func (m *memory) note(v duty.ValidatorIndex, slot duty.Slot, message duty.Messag
 	d := m.deed(v, message)
 	if d == nil {
 		d = &deed{slot: slot, message: message}
-		m.deeds[v] = keepLast(m.deeds[v], d, deedsKept)
+		if kind := message.Kind(); kind.Slashable() || kind == duty.KindReveal { // the rest would only crowd these out
+			m.deeds[v] = keepLast(m.deeds[v], d, deedsKept)
+		}
 	}
 	return d
 }

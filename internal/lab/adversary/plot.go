@@ -139,22 +139,25 @@ func (a *adversary) plan() {
 			p.duties = nil
 		}
 	}
-	for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindProposal} {
-		for _, d := range a.rosters[roster{kind, a.Chain.EpochOf(a.slot)}] {
-			if v := a.validator(d.Validator); v != nil && d.Slot == a.slot {
-				if needed, ok := kind.Needs(); ok {
-					a.assign(v, duty.Duty{Kind: needed, Slot: d.Slot, Validator: d.Validator})
-				}
-				a.assign(v, d)
-			}
+	for _, d := range a.Chain.Agenda(a.issued(a.slot), a.issued(a.slot+duty.SelectionLead), a.Preferences.Builder) {
+		if v := a.validator(d.Validator); v != nil {
+			p := a.plot(wire.InstanceOf(v.Committee(), d))
+			p.duties = append(p.duties, d)
 		}
 	}
 	a.advanceAll()
 }
 
-func (a *adversary) assign(v *cluster.Validator, d duty.Duty) {
-	p := a.plot(wire.Instance{Committee: v.Committee().ID, Slot: d.Slot, Kind: d.Kind})
-	p.duties = append(p.duties, d)
+// issued returns the duties that our beacon node names for a slot.
+func (a *adversary) issued(s duty.Slot) (duties []duty.Duty) {
+	for _, kind := range issuedKinds {
+		for _, d := range a.rosters[roster{kind, a.Chain.EpochOf(s)}] {
+			if d.Slot == s {
+				duties = append(duties, d)
+			}
+		}
+	}
+	return duties
 }
 
 func (a *adversary) advanceAll() {
@@ -165,7 +168,7 @@ func (a *adversary) advanceAll() {
 
 // advance makes every move that a plot is ready for. It is safe to call at any time.
 func (a *adversary) advance(p *plot) {
-	if len(p.marks) == 0 || len(p.duties) == 0 && !p.heard {
+	if len(p.marks) == 0 || !p.heard && (len(p.duties) == 0 || a.opensLater(p)) {
 		return
 	}
 	p.lies = a.liesFor(p.id)
@@ -187,10 +190,28 @@ func (a *adversary) advance(p *plot) {
 	if p.lies.has(voting) {
 		a.takePart(p)
 	}
-	if p.lies.has(roundSpam) && p.own != nil && p.id.Kind != duty.KindReveal {
+	if p.lies.has(roundSpam) && p.own != nil && p.id.Kind.Agreed() {
 		a.spamRounds(p)
 	}
 	a.makeNoise(p)
+}
+
+// opensLater reports whether a plot is for the part of the slot after the attestations. There the liar follows the honest, who know who is selected.
+func (a *adversary) opensLater(p *plot) bool {
+	opens, _ := a.Chain.Window(p.id.Kind, p.id.Slot)
+	return opens.After(a.Chain.Start(p.id.Slot))
+}
+
+// onlyMessage returns nil where a committee must agree on one.
+func (a *adversary) onlyMessage(p *plot) duty.Message {
+	d, wishes := duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}, duty.Wishes{}
+	if len(p.duties) > 0 {
+		d = p.duties[0]
+		if v := a.validator(d.Validator); v != nil {
+			wishes = a.Preferences.For(v.PublicKey, v.FeeRecipient)
+		}
+	}
+	return d.OnlyMessage(a.Chain, wishes)
 }
 
 // findOwnValue asks our beacon node for a value once the duty is open, and takes it when it is there.
@@ -198,9 +219,13 @@ func (a *adversary) findOwnValue(p *plot) {
 	if p.own != nil {
 		return
 	}
-	if only := (duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}).OnlyMessage(a.Chain, duty.Wishes{}); only != nil {
+	if only := a.onlyMessage(p); only != nil {
 		p.own, p.decided = &value{message: only}, only
 		p.proposals = []proposal{{value: p.own}}
+		return
+	}
+	if _, sums := p.id.Kind.SumsUp(); sums && len(p.proposals) > 0 {
+		p.own, p.began[1] = p.proposals[0].value, a.now // an honest member's is as good as any
 		return
 	}
 	if p.query.Kind == 0 && !a.pose(p) {
@@ -219,7 +244,7 @@ func (a *adversary) findOwnValue(p *plot) {
 // pose works out a plot's query, and reports whether the time for it has come.
 func (a *adversary) pose(p *plot) bool {
 	switch {
-	case p.id.Kind == duty.KindAttestation && (len(p.duties) == 0 || a.opened):
+	case p.id.Kind.WaitsForHead() && (len(p.duties) == 0 || a.opened):
 		p.query = duty.Query{Kind: p.id.Kind, Slot: p.id.Slot}
 	case p.id.Kind == duty.KindProposal && len(p.duties) > 0:
 		d := p.duties[0]
@@ -231,7 +256,7 @@ func (a *adversary) pose(p *plot) bool {
 		if !ok {
 			return false
 		}
-		p.query = duty.NewQuery(d, duty.Wishes{FeeRecipient: v.FeeRecipient}, reveal, duty.Root{})
+		p.query = duty.NewQuery(d, a.Preferences.For(v.PublicKey, v.FeeRecipient), reveal, duty.Root{})
 	default:
 		return false
 	}

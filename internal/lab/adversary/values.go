@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/qbft"
@@ -67,9 +68,28 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 		edited = valueOf(m)
 	case duty.Reveal:
 		edited = &value{message: duty.Reveal{Epoch: m.Epoch + duty.Epoch(name)}}
+	case duty.Selection:
+		edited = &value{message: duty.Selection{Slot: m.Slot + duty.Slot(name)}}
+	case duty.SyncSelection:
+		edited = &value{message: duty.SyncSelection{Slot: m.Slot, Subnet: m.Subnet + uint64(name)}}
+	case duty.Registration:
+		m.FeeRecipient[0] ^= byte(name)
+		edited = &value{message: m}
+	case duty.SyncMessage, duty.Aggregate, duty.Contribution:
+		edited = valueOf(editSum(m, name))
 	case duty.Header:
 		copied, _ := duty.ParseValue(duty.KindProposal, v.bytes)
-		if b, ok := copied.(*duty.Block); ok {
+		switch b := copied.(type) {
+		case *duty.BlindedBlock:
+			if name > 0 {
+				b.Spec().StateRoot[0] ^= byte(name)
+			} else {
+				b.Spec().Body.RANDAOReveal[95] ^= byte(name)
+			}
+			if b, err := duty.NewBlindedBlock(b.Spec()); err == nil {
+				edited = valueOf(b)
+			}
+		case *duty.Block:
 			block(b.Contents().Block)
 			if b, err := duty.NewBlock(b.Contents()); err == nil {
 				edited = valueOf(b)
@@ -81,4 +101,37 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 	}
 	v.edits[name] = edited
 	return edited
+}
+
+// editSum gives a vote that cannot be slashed, or a sum of votes, another head. Below zero it gives it a flaw.
+func editSum(m duty.Message, name int) duty.Value {
+	var head, proof, slot, aggregator byte
+	if name > 0 {
+		head = byte(name)
+	} else {
+		*[]*byte{&proof, &slot, &aggregator}[-name%3] = 1
+	}
+	// None of these edits makes a value that cannot be encoded.
+	switch m := m.(type) {
+	case duty.Aggregate:
+		a := m.Spec()
+		a.Aggregate.Data.BeaconBlockRoot[0] ^= head
+		a.SelectionProof[95] ^= proof
+		a.Aggregate.Data.Slot += phase0.Slot(slot)
+		a.AggregatorIndex += phase0.ValidatorIndex(aggregator)
+		edited, _ := duty.NewAggregate(a)
+		return edited
+	case duty.Contribution:
+		c := m.Spec()
+		c.Contribution.BeaconBlockRoot[0] ^= head
+		c.SelectionProof[95] ^= proof
+		c.Contribution.Slot += phase0.Slot(slot)
+		c.AggregatorIndex += phase0.ValidatorIndex(aggregator)
+		edited, _ := duty.NewContribution(c)
+		return edited
+	}
+	vote, _ := m.(duty.SyncMessage)
+	vote.Head[0] ^= head
+	vote.Slot += duty.Slot(proof | slot | aggregator)
+	return vote
 }
