@@ -47,3 +47,6 @@ def proposals:
 def size($seconds):
   [(figures | del(.[3])) + [1000 * .chain_cpu_s / .duties, .chain_cpu_s / $seconds, .setup_s], [2, 0, 0, 2, 2, 0, 3, 2, 2, 0]]
   | transpose | map(.[1] as $places | .[0] | fixed($places) | tostring) | join(",");
+
+# The distribution of latency as lines of CSV: of the stressed duties, if there were any.
+def curve($run): (if .stressed > 0 then .stressed_latency_curve else .latency_curve end)[] | "\($run),\(.per_mille),\(.ms // "")";
