@@ -35,6 +35,7 @@ func chainCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&open.Slot, "slot", 2*time.Second, "without DIR: the length of a slot")
 	cmd.Flags().IntVar(&open.SlotsPerEpoch, "slots-per-epoch", 2, "without DIR: the length of an epoch")
 	cmd.Flags().IntVar(&open.ActivationEpochs, "activation-epochs", chain.Lookahead, "without DIR: how long a new validator is pending")
+	cmd.Flags().BoolVar(&open.AllDuties, "all-duties", false, "without DIR: also aggregation, a sync committee, a builder and blobs")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 {
 			return devnet.Chain(cmd.Context(), args[0], cmp.Or(open.Record, args[0]), cmd.OutOrStdout())

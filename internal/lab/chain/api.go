@@ -13,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
 const maxRequest = 64 << 20
@@ -45,6 +46,17 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 		"GET /eth/v1/validator/attestation_data":                 s.attestationData,
 		"GET /eth/v3/validator/blocks/{slot}":                    s.produceBlock,
 		"POST /eth/v2/beacon/pool/attestations":                  s.submitAttestations,
+		"POST /eth/v2/beacon/blinded_blocks":                     s.submitBlindedBlock,
+		"POST /eth/v1/validator/register_validator":              s.submitExtras(ethspec.Registration),
+		"POST /eth/v1/validator/beacon_committee_subscriptions":  s.subscribeAttesters,
+		"GET /eth/v2/validator/aggregate_attestation":            s.aggregate,
+		"POST /eth/v2/validator/aggregate_and_proofs":            s.submitExtras(ethspec.Aggregate),
+		"POST /eth/v1/validator/duties/sync/{epoch}":             s.syncDuties,
+		"POST /eth/v1/validator/sync_committee_subscriptions":    s.subscribeSyncMembers,
+		"GET /eth/v1/beacon/blocks/head/root":                    headRoot,
+		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
+		"GET /eth/v1/validator/sync_committee_contribution":      s.contribution,
+		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
 		"POST /eth/v2/beacon/blocks":                             s.submitBlock,
 	} {
 		mux.Handle(route, s.node(serve))
@@ -82,7 +94,7 @@ func (s *server) node(serve func(*call) error) handler {
 func (c *call) sendData(data any) error { return sendJSON(c, object{"data": data}) }
 
 func (c *call) sendState(data any) error {
-	return sendJSON(c, object{"execution_optimistic": false, "finalized": false, "data": data})
+	return sendJSON(c, object{"execution_optimistic": c.view.optimistic(), "finalized": false, "data": data})
 }
 
 // list reads a query parameter that may be repeated, or hold several values between commas.
@@ -154,7 +166,6 @@ type proposerDuty struct {
 	Slot      duty.Slot           `json:"slot,string"`
 }
 
-// attesterDuty's length and position only serve aggregation, which is not simulated: they are merely in range.
 type attesterDuty struct {
 	proposerDuty
 	Committee  uint64 `json:"committee_index,string"`
@@ -174,11 +185,10 @@ func (s *server) attesterDuties(c *call) error {
 	}
 	duties, bait := c.view.AttesterDuties(duty.Epoch(epoch), validators)
 	s.count(bait)
-	committees := s.world.committeesPerSlot(duty.Epoch(epoch))
-	length := uint64(s.world.roll.activated(duty.Epoch(epoch)))/s.chain.SlotsPerEpoch/committees + 1
 	data := make([]attesterDuty, len(duties))
 	for i, d := range duties {
-		data[i] = attesterDuty{s.proposerDuty(d), d.CommitteeIndex, committees, length, uint64(d.Validator) % length}
+		position := s.world.draw(s.world.shuffleOf(d.Slot, c.view.at)).position(d.Validator)
+		data[i] = attesterDuty{s.proposerDuty(d), d.CommitteeIndex, d.CommitteesAtSlot, d.CommitteeLength, uint64(position) % d.CommitteeLength} // a bait mixes two draws
 	}
 	return c.sendDuties(duty.KindAttestation, duty.Epoch(epoch), data)
 }
@@ -202,7 +212,7 @@ func (s *server) proposerDuty(d duty.Duty) proposerDuty {
 }
 
 func (c *call) sendDuties(kind duty.Kind, e duty.Epoch, data any) error {
-	return sendJSON(c, object{"dependent_root": c.view.DependentRoot(kind, e), "execution_optimistic": false, "data": data})
+	return sendJSON(c, object{"dependent_root": c.view.DependentRoot(kind, e), "execution_optimistic": c.view.optimistic(), "data": data})
 }
 
 func (s *server) attestationData(c *call) error {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/OffchainLabs/go-bitfield"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
@@ -14,11 +15,13 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
 const (
 	transactionBytes = 1 << 10
-	offsetBytes      = 4 // what SSZ spends on each item of a list
+	cellsPerBlob     = 128 // since Fulu, each has a proof
+	offsetBytes      = 4   // what SSZ spends on each item of a list
 )
 
 // Block returns the block that the node builds for a query, which it does not check. Each node builds its own.
@@ -32,8 +35,42 @@ func (v View) Block(q duty.Query) (block *duty.Block, bait bool, err error) {
 		parent = w.Head(max(q.Slot, 1) - 1)
 		seed = w.root("bait block", uint64(q.Slot), uint64(v.slot), uint64(offer))
 	}
-	block, err = duty.NewBlock(buildBlock(q, parent, seed, w.plan.BlockKB<<10))
+	contents := buildBlock(q, parent, seed, w.plan.BlockKB<<10)
+	for i := range uint64(w.plan.Blobs) {
+		var commitment deneb.KZGCommitment
+		root := ethspec.Pair(seed, ethspec.Number(i))
+		copy(commitment[:], root[:])
+		contents.Block.Body.BlobKZGCommitments = append(contents.Block.Body.BlobKZGCommitments, commitment)
+	}
+	contents.Blobs, contents.KZGProofs = w.blobsOf(q.Slot, contents.Block.Body.BlobKZGCommitments)
+	block, err = duty.NewBlock(contents)
 	return block, bait, err
+}
+
+// blobsOf stands in for KZG: it makes a blob and its proofs from the commitment, so that no others fit.
+func (w *World) blobsOf(s duty.Slot, commitments []deneb.KZGCommitment) ([]deneb.Blob, []deneb.KZGProof) {
+	each := 1
+	if w.epochOf(s) >= w.fulu() {
+		each = cellsPerBlob
+	}
+	blobs, proofs := make([]deneb.Blob, len(commitments)), make([]deneb.KZGProof, each*len(commitments))
+	for i, commitment := range commitments {
+		random := rand.NewChaCha8([32]byte(commitment[:]))
+		_, _ = random.Read(blobs[i][:]) // never fails
+		for k := range each {
+			_, _ = random.Read(proofs[i*each+k][:])
+		}
+	}
+	return blobs, proofs
+}
+
+func (w *World) hasItsBlobs(s duty.Slot, signed *fulu.SignedBlockContents) bool {
+	commitments := signed.SignedBlock.Message.Body.BlobKZGCommitments
+	if len(commitments) != len(signed.Blobs) {
+		return false
+	}
+	blobs, proofs := w.blobsOf(s, commitments)
+	return slices.Equal(blobs, signed.Blobs) && slices.Equal(proofs, signed.KZGProofs)
 }
 
 // buildBlock fills a block with random transactions until it has about the size asked for.
@@ -62,6 +99,7 @@ func buildBlock(q duty.Query, parent, seed duty.Root, size int) *fulu.BlockConte
 			// Empty lists are spelt out, because a nil one would be null in JSON.
 			Body: &electra.BeaconBlockBody{
 				RANDAOReveal:          phase0.BLSSignature(q.Reveal),
+				Graffiti:              q.Graffiti,
 				ETH1Data:              &phase0.ETH1Data{BlockHash: make([]byte, 32)},
 				ProposerSlashings:     []*phase0.ProposerSlashing{},
 				AttesterSlashings:     []*electra.AttesterSlashing{},
@@ -79,8 +117,6 @@ func buildBlock(q duty.Query, parent, seed duty.Root, size int) *fulu.BlockConte
 				},
 			},
 		},
-		KZGProofs: []deneb.KZGProof{},
-		Blobs:     []deneb.Blob{},
 	}
 	for room := size - contents.SizeSSZ(); room > offsetBytes; room -= transactionBytes {
 		payload.Transactions = append(payload.Transactions, noise(min(room, transactionBytes)-offsetBytes))

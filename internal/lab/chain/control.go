@@ -24,6 +24,10 @@ type SlotStats struct {
 	Number       int   `json:"number"` // measured slots count from 0
 	Attestations Tally `json:"attestations"`
 	Proposals    Tally `json:"proposals"`
+	SyncMessages Tally `json:"sync_messages,omitzero"`
+
+	// Aggregates and contributions of the slot before. The chain cannot know how many were owed.
+	EarlierAggregates int `json:"earlier_aggregates,omitzero"`
 
 	// From opening to arrival, over the duties that landed.
 	P50 time.Duration `json:"p50_ns"`

@@ -10,7 +10,6 @@ const (
 	contentJSON   = "application/json"
 	contentSSZ    = "application/octet-stream"
 	versionHeader = "Eth-Consensus-Version"
-	forkName      = "fulu"
 )
 
 // object is a JSON object.

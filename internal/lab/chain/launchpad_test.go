@@ -49,7 +49,8 @@ func depositOf(key *bls.SecretKey, version duty.Version) Deposit {
 	public, credentials := key.PublicKey(), duty.Root{1}
 	data := &phase0.DepositData{PublicKey: phase0.BLSPubKey(public), WithdrawalCredentials: credentials[:], Amount: stakeGwei}
 	message := &phase0.DepositMessage{PublicKey: data.PublicKey, WithdrawalCredentials: credentials[:], Amount: stakeGwei}
-	data.Signature = phase0.BLSSignature(key.Sign(ethspec.Digest(ethspec.Deposit, version, duty.Root{}, ethspec.RootOf(message))))
+	root := ethspec.SigningRoot(ethspec.Deposit, version, duty.Root{}, ethspec.RootOf(message))
+	data.Signature = phase0.BLSSignature(key.Sign(bls.Hash(root[:])))
 	return Deposit{public.String()[2:], credentials.String()[2:], stakeGwei, fmt.Sprintf("%x", data.Signature[:]), ethspec.RootOf(data).String()[2:]}
 }
 

@@ -3,10 +3,12 @@ package chain
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -16,9 +18,18 @@ var errFinished = errors.New("the run is over")
 
 // submission is a signed message as it arrived.
 type submission struct {
-	claim
-	duty duty.Duty // the one that it would fulfil
-	at   time.Time
+	duty      duty.Duty // the one that it would fulfil
+	message   duty.Message
+	signature bls.Signature
+	at        time.Time
+	block     *record.Block
+}
+
+// inbox is what has arrived, and is not judged yet.
+type inbox struct {
+	submissions  []submission
+	syncMessages []extra
+	extras       []extra // the other kinds
 }
 
 // ledger judges and records submissions. It only queues them as they arrive, and does the dear work once their
@@ -31,17 +42,21 @@ type ledger struct {
 	chain    *duty.Chain
 
 	queueMu  sync.Mutex
-	queue    []submission
+	queue    inbox
 	finished bool
 
 	mu          sync.Mutex
 	judge       Judge
+	pool        *Pool
 	rosters     map[duty.Slot]map[duty.Duty]time.Time // what is owed, and when it first arrived in time
 	closed      []SlotStats
 	scores      []Score // by validator
 	slots       *record.Appender[record.Slot]
 	duties      *record.Appender[record.Duty]
 	submissions *record.Appender[record.Submission]
+	committees  *record.Appender[record.Committee]
+	extras      *record.Appender[record.Extra]
+	blocks      *record.Appender[record.Block]
 	failure     error // the first failed write
 
 	finish func() error // judges what is left and completes the files, once
@@ -50,61 +65,42 @@ type ledger struct {
 // openLedger starts the chain's files of the record, all but cluster.json.
 func (s *server) openLedger(chain *duty.Chain) (*ledger, error) {
 	l := &ledger{world: s.world, registry: s.registry, network: s.network, onSlot: s.OnSlot, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
-	l.finish = sync.OnceValue(l.complete)
-	var err error
-	l.slots, err = record.Slots.CreateUnbuffered(s.Dir)
-	if err == nil {
-		l.duties, err = record.Duties.CreateUnbuffered(s.Dir)
-	}
-	if err == nil {
-		l.submissions, err = record.Submissions.CreateUnbuffered(s.Dir)
-	}
-	return l, err
+	l.finish, l.pool = sync.OnceValue(l.complete), s.world.NewPool()
+	return l, errors.Join(
+		create(record.Slots, s.Dir, &l.slots), create(record.Duties, s.Dir, &l.duties), create(record.Submissions, s.Dir, &l.submissions),
+		create(record.Committees, s.Dir, &l.committees), create(record.Extras, s.Dir, &l.extras), create(record.Blocks, s.Dir, &l.blocks),
+	)
 }
 
-// describe returns all of cluster.json but the genesis.
-func (s *server) describe() record.Cluster {
-	cfg := s.Config
-	c := record.Cluster{
-		FirstSlot:             s.world.first,
-		Slots:                 cfg.Plan.Slots,
-		SlotMS:                cfg.Plan.SlotMS,
-		SlotsPerEpoch:         cfg.Plan.SlotsPerEpoch,
-		DeadlineMS:            cfg.Plan.DeadlineMS,
-		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
-		ForkVersion:           ethspec.FuluVersion,
-		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
-	}
-	for _, v := range cfg.Cluster.Validators() {
-		operators := make([]uint32, len(v.Operators))
-		for k, id := range v.Operators {
-			operators[k] = uint32(id)
-		}
-		c.Validators = append(c.Validators, record.Validator{Index: v.Index, PublicKey: v.PublicKey, Operators: operators, Shares: v.Shares})
-	}
-	return c
+func create[T any](file record.Lines[T], dir string, into **record.Appender[T]) (err error) {
+	*into, err = file.CreateUnbuffered(dir)
+	return err
 }
 
-func (l *ledger) receive(submissions ...submission) error {
+func (l *ledger) receive(add func(*inbox)) error {
 	l.queueMu.Lock()
 	defer l.queueMu.Unlock()
 	if l.finished {
 		return errFinished
 	}
-	l.queue = append(l.queue, submissions...)
+	add(&l.queue)
 	return nil
+}
+
+// collect empties the inbox.
+func (l *ledger) collect() (in inbox, open bool) {
+	l.queueMu.Lock()
+	defer l.queueMu.Unlock()
+	in, l.queue = l.queue, inbox{}
+	return in, !l.finished
 }
 
 // settle judges all that has arrived, and closes the slots up to and including last.
 func (l *ledger) settle(last duty.Slot) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queueMu.Lock()
-	queue, finished := l.queue, l.finished
-	l.queue = nil
-	l.queueMu.Unlock()
-	if !finished {
-		l.enter(queue, last)
+	if in, open := l.collect(); open {
+		l.enterAll(in, last)
 	}
 }
 
@@ -114,37 +110,56 @@ func (l *ledger) complete() error {
 	l.queueMu.Lock()
 	l.finished = true
 	l.queueMu.Unlock()
+	in, _ := l.collect()
 	current, _ := l.chain.SlotAt(time.Now())
-	l.enter(l.queue, current)
-	return errors.Join(l.failure, l.slots.Close(), l.duties.Close(), l.submissions.Close())
+	l.enterAll(in, current)
+	return errors.Join(l.failure, l.slots.Close(), l.duties.Close(), l.submissions.Close(), l.committees.Close(), l.extras.Close(), l.blocks.Close())
 }
 
-func (l *ledger) enter(queue []submission, last duty.Slot) {
+func (l *ledger) enterAll(in inbox, last duty.Slot) {
+	l.enter(in.submissions)
+	l.enterExtras(append(in.syncMessages, in.extras...))
+	for s := l.nextToClose(); s <= last && l.world.measured(s); s++ {
+		l.close(s)
+	}
+}
+
+// verifyingCores leaves half of them free for requests.
+func verifyingCores() int { return runtime.GOMAXPROCS(0) / 2 }
+
+func (l *ledger) enter(queue []submission) {
 	slices.SortStableFunc(queue, func(a, b submission) int { return a.at.Compare(b.at) })
-	valid := l.verify(queue)
-	verdicts := map[claim]Offence{}
+	claims, roots := make([]ethspec.Claim, len(queue)), map[duty.Message]duty.Root{}
+	for i, s := range queue {
+		if _, known := roots[s.message]; !known {
+			roots[s.message] = l.network.Slashable(s.message)
+		}
+		claims[i] = ethspec.Claim{Key: l.registry.key(s.duty.Validator), Root: roots[s.message], Signature: s.signature}
+	}
+	valid := ethspec.Verify(claims, verifyingCores())
+	verdicts := map[ethspec.Claim]Offence{}
 	lines := make([]record.Submission, len(queue))
 	for i, s := range queue {
 		verdict := "refused: the signature is not that validator's"
-		if valid[s.claim] {
-			offence, heard := verdicts[s.claim]
+		if valid[claims[i]] {
+			offence, heard := verdicts[claims[i]]
 			if !heard {
-				offence = l.judge.Hear(s.validator, s.message)
-				verdicts[s.claim] = offence
+				offence = l.judge.Hear(s.duty.Validator, s.message)
+				verdicts[claims[i]] = offence
 			}
 			if verdict = l.land(s); offence != "" {
 				verdict = "slashed: " + string(offence)
 			}
 		}
+		if s.block != nil && l.world.plan.HasExtras() {
+			l.failure = cmp.Or(l.failure, l.blocks.Append(*s.block))
+		}
 		kind, _ := record.KindOf(s.duty.Kind)
 		lines[i] = record.Submission{
-			AtMS: s.at.UnixMilli(), Kind: kind, Validator: s.validator, Message: s.message, Signature: s.signature[:], Verdict: verdict,
+			AtMS: s.at.UnixMilli(), Kind: kind, Validator: s.duty.Validator, Message: s.message, Signature: s.signature[:], Verdict: verdict,
 		}
 	}
 	l.failure = cmp.Or(l.failure, l.submissions.Append(lines...))
-	for s := l.nextToClose(); s <= last && l.world.measured(s); s++ {
-		l.close(s)
-	}
 }
 
 func (l *ledger) nextToClose() duty.Slot { return l.world.first + duty.Slot(len(l.closed)) }
@@ -161,10 +176,15 @@ func (l *ledger) land(s submission) string {
 		return "not owed"
 	case !l.wellFormed(s.message):
 		return "refused: malformed"
+	case s.block != nil && s.block.Flaw != "":
+		return "refused: " + s.block.Flaw
 	case !landed.IsZero():
 		return "repeat"
 	}
 	roster[s.duty] = s.at
+	if l.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation {
+		l.pool.Add(s.duty.Slot, s.duty.Validator, s.message, s.signature)
+	}
 	return "accepted"
 }
 
@@ -177,10 +197,15 @@ func (l *ledger) roster(s duty.Slot) map[duty.Duty]time.Time {
 	if l.rosters[s] == nil && l.world.measured(s) {
 		l.rosters[s] = map[duty.Duty]time.Time{}
 		for _, d := range l.world.Owed(s) {
-			l.rosters[s][d] = time.Time{}
+			l.rosters[s][asSubmitted(d)] = time.Time{}
 		}
 	}
 	return l.rosters[s]
+}
+
+// asSubmitted keeps of a duty what its submission tells.
+func asSubmitted(d duty.Duty) duty.Duty {
+	return duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: d.CommitteeIndex}
 }
 
 func (l *ledger) close(s duty.Slot) {
@@ -198,7 +223,7 @@ func (l *ledger) close(s duty.Slot) {
 		}
 		tally.Owed++
 		own.Owed++
-		if landed := l.rosters[s][d]; !landed.IsZero() {
+		if landed := l.rosters[s][asSubmitted(d)]; !landed.IsZero() {
 			tally.Landed++
 			own.Landed++
 			if d.Kind == duty.KindAttestation {
@@ -213,6 +238,7 @@ func (l *ledger) close(s duty.Slot) {
 		stats.P50, stats.P99 = percentile(50), percentile(99)
 	}
 	delete(l.rosters, s)
+	l.closeExtras(s, &stats)
 	l.closed = append(l.closed, stats)
 	if l.onSlot != nil {
 		l.onSlot(stats, len(l.judge.slashed))

@@ -22,23 +22,29 @@ func (s *server) spec(c *call) error {
 	basisPoints := func(ms int64) int64 { return (ms*10_000 + s.Plan.SlotMS/2) / s.Plan.SlotMS }
 	spec := map[string]string{"CONFIG_NAME": "splitkey-devnet", "PRESET_BASE": "mainnet"}
 	for name, number := range map[string]int64{
-		"SLOT_DURATION_MS":                    s.Plan.SlotMS,
-		"SECONDS_PER_SLOT":                    max(s.Plan.SlotMS/1000, 1),
-		"SLOTS_PER_EPOCH":                     int64(s.Plan.SlotsPerEpoch),
-		"ATTESTATION_DUE_BPS":                 basisPoints(s.Plan.DeadlineMS / 2),
-		"SYNC_MESSAGE_DUE_BPS":                basisPoints(s.Plan.DeadlineMS / 2),
-		"AGGREGATE_DUE_BPS":                   basisPoints(s.Plan.DeadlineMS),
-		"CONTRIBUTION_DUE_BPS":                basisPoints(s.Plan.DeadlineMS),
-		"TARGET_AGGREGATORS_PER_COMMITTEE":    0,
-		"SYNC_COMMITTEE_SIZE":                 0,
-		"SHARD_COMMITTEE_PERIOD":              0,
-		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY": withdrawalDelay,
+		"SLOT_DURATION_MS":                         s.Plan.SlotMS,
+		"SECONDS_PER_SLOT":                         max(s.Plan.SlotMS/1000, 1),
+		"SLOTS_PER_EPOCH":                          int64(s.Plan.SlotsPerEpoch),
+		"ATTESTATION_DUE_BPS":                      basisPoints(s.Plan.DeadlineMS / 2),
+		"SYNC_MESSAGE_DUE_BPS":                     basisPoints(s.Plan.DeadlineMS / 2),
+		"AGGREGATE_DUE_BPS":                        basisPoints(s.Plan.DeadlineMS),
+		"CONTRIBUTION_DUE_BPS":                     basisPoints(s.Plan.DeadlineMS),
+		"TARGET_AGGREGATORS_PER_COMMITTEE":         int64(s.chain.AggregatorsPerCommittee),
+		"TARGET_AGGREGATORS_PER_SYNC_SUBCOMMITTEE": int64(s.chain.AggregatorsPerSyncSubnet),
+		"SYNC_COMMITTEE_SUBNET_COUNT":              ethspec.SyncSubnets,
+		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD":         int64(s.world.syncPeriod()),
+		"SYNC_COMMITTEE_SIZE":                      int64(s.chain.SyncCommitteeSize),
+		"SHARD_COMMITTEE_PERIOD":                   0,
+		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY":      withdrawalDelay,
 	} {
 		spec[name] = fmt.Sprint(number)
 	}
 	for name, domain := range map[string]ethspec.Domain{
 		"BEACON_PROPOSER": ethspec.BeaconProposer, "BEACON_ATTESTER": ethspec.BeaconAttester, "RANDAO": ethspec.Randao,
-		"DEPOSIT": ethspec.Deposit, "VOLUNTARY_EXIT": ethspec.VoluntaryExit,
+		"DEPOSIT": ethspec.Deposit, "VOLUNTARY_EXIT": ethspec.VoluntaryExit, "SELECTION_PROOF": ethspec.SelectionProof,
+		"AGGREGATE_AND_PROOF": ethspec.AggregateAndProof, "SYNC_COMMITTEE": ethspec.SyncCommittee,
+		"SYNC_COMMITTEE_SELECTION_PROOF": ethspec.SyncSelectionProof, "CONTRIBUTION_AND_PROOF": ethspec.ContributionAndProof,
+		"APPLICATION_BUILDER": ethspec.ApplicationBuilder,
 	} {
 		spec["DOMAIN_"+name] = string(hextext.Encode(domain[:]))
 	}
@@ -59,13 +65,14 @@ func (s *server) forkSchedule(c *call) error {
 	return c.sendData(schedule)
 }
 
+// syncing is the only sign that a node is unfit. A careless one answers all else as usual.
 func syncing(c *call) error {
 	head := c.view.headSlot()
 	return c.sendData(object{
 		"head_slot":     fmt.Sprint(head),
 		"sync_distance": fmt.Sprint(c.view.slot - head),
-		"is_syncing":    false,
-		"is_optimistic": false,
+		"is_syncing":    c.view.under(syncs),
+		"is_optimistic": c.view.optimistic(),
 		"el_offline":    false,
 	})
 }

@@ -2,9 +2,11 @@ package chain
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -13,6 +15,9 @@ import (
 
 // preparedEpochs is how long a node keeps a fee recipient after the epoch in which it was told of it.
 const preparedEpochs = 2
+
+// nodeAddress is whom a node pays that has not been told better.
+var nodeAddress = duty.Address{0xde, 0xad}
 
 // seat is one validator on one operator's beacon node.
 type seat struct {
@@ -54,6 +59,9 @@ func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
 	if p, told := s.prepared.latest[seat{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
 		return p.feeRecipient
 	}
+	if s.Plan.Preparation {
+		return nodeAddress
+	}
 	return s.registry.account(v).feeRecipient
 }
 
@@ -67,20 +75,30 @@ func (s *server) produceBlock(c *call) error {
 		return err
 	}
 	s.count(bait)
-	c.Header().Set(versionHeader, forkName)
-	c.Header().Set("Eth-Execution-Payload-Blinded", "false")
+	var data interface{ MarshalSSZ() ([]byte, error) } = block.Contents()
+	blinded := false
+	if c.request.URL.Query().Get("builder_boost_factor") != "0" && s.world.builderBidsMost(q.Slot) {
+		if bid := s.builder.bid(s.registry.key(q.Proposer), block.Contents().Block, time.Now()); bid != nil {
+			data, blinded = bid, true
+		}
+	}
+	c.Header().Set(versionHeader, s.forkName(q.Slot))
+	c.Header().Set("Eth-Execution-Payload-Blinded", fmt.Sprint(blinded))
 	c.Header().Set("Eth-Execution-Payload-Value", "0")
 	c.Header().Set("Eth-Consensus-Block-Value", "0")
 	if strings.HasPrefix(c.request.Header.Get("Accept"), contentSSZ) {
-		send(c, contentSSZ, block.Bytes())
-		return nil
+		encoded, err := data.MarshalSSZ()
+		if err == nil {
+			send(c, contentSSZ, encoded)
+		}
+		return err
 	}
 	return sendJSON(c, object{
-		"version":                   forkName,
-		"execution_payload_blinded": false,
+		"version":                   s.forkName(q.Slot),
+		"execution_payload_blinded": blinded,
 		"execution_payload_value":   "0",
 		"consensus_block_value":     "0",
-		"data":                      block.Contents(),
+		"data":                      data,
 	})
 }
 
@@ -99,8 +117,16 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal: %w", err))
 	}
 	epoch := s.world.epochOf(proposal.Slot)
-	if !bls.Verify(s.registry.key(proposal.Validator), s.network.Digest(ethspec.Randao, epoch, ethspec.Number(epoch)), reveal) {
+	root := s.network.SigningRoot(ethspec.Randao, epoch, ethspec.Number(epoch))
+	if !(ethspec.Claim{Key: s.registry.key(proposal.Validator), Root: root, Signature: reveal}).True() {
 		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal is not that of validator %d", proposal.Validator))
 	}
-	return duty.Query{Slot: proposal.Slot, Proposer: proposal.Validator, FeeRecipient: s.feeRecipient(c.view, proposal.Validator), Reveal: reveal}, nil
+	var graffiti duty.Root
+	if text := c.request.URL.Query().Get("graffiti"); text != "" && graffiti.UnmarshalText([]byte(text)) != nil {
+		return duty.Query{}, badRequest(errors.New("graffiti: give 32 bytes in 0x hex"))
+	}
+	return duty.Query{
+		Slot: proposal.Slot, Proposer: proposal.Validator, Reveal: reveal,
+		FeeRecipient: s.feeRecipient(c.view, proposal.Validator), Graffiti: duty.Graffiti(graffiti),
+	}, nil
 }

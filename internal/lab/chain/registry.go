@@ -143,7 +143,7 @@ func (d Deposit) check(genesis duty.Version) (a account, err error) {
 		return a, fmt.Errorf("%d Gwei make no validator: that takes %d", a.gwei, stakeGwei)
 	case ethspec.RootOf(data) != root:
 		return a, errors.New("deposit_data_root is not the root of its data")
-	case !bls.Verify(a.key, ethspec.Digest(ethspec.Deposit, genesis, duty.Root{}, ethspec.RootOf(message)), signature):
+	case !ethspec.Claim{Key: a.key, Root: ethspec.SigningRoot(ethspec.Deposit, genesis, duty.Root{}, ethspec.RootOf(message)), Signature: signature}.True():
 		return a, fmt.Errorf("its signature is not valid on this chain, whose genesis fork version is %v", genesis)
 	}
 	return a, nil

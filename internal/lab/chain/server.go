@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
@@ -33,12 +34,14 @@ type Config struct {
 
 type server struct {
 	Config
-	world    *World
-	network  ethspec.Network
-	registry *registry
-	prepared preparations
-	baits    atomic.Int64
-	draft    record.ClusterDraft // until the start
+	world      *World
+	network    ethspec.Network
+	registry   *registry
+	prepared   preparations
+	subscribed subscriptions
+	builder    builder
+	baits      atomic.Int64
+	draft      record.ClusterDraft // until the start
 
 	starting sync.Mutex
 	started  chan struct{} // closed once the fields below are set
@@ -51,8 +54,10 @@ type server struct {
 // endpoints that Client uses. It completes its files of the record before it returns, if Finish has not.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, world: NewWorld(cfg.Plan), started: make(chan struct{})}
-	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, Forks: s.world.forks()}
+	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, SlotsPerEpoch: cfg.Plan.SlotsPerEpoch, Forks: s.world.forks()}
 	s.prepared.latest = map[seat]preparation{}
+	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
+	s.builder.registrations, s.builder.payloads = map[bls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	var err error
 	if s.registry, err = newRegistry(cfg, s.world.roll); err != nil {
 		return err
@@ -180,4 +185,30 @@ func (s *server) sendStats(w http.ResponseWriter) error {
 	}
 	stats.BaitsServed = s.baits.Load()
 	return sendJSON(w, stats)
+}
+
+// describe returns all of cluster.json but the genesis.
+func (s *server) describe() record.Cluster {
+	cfg := s.Config
+	c := record.Cluster{
+		FirstSlot:             s.world.first,
+		Slots:                 cfg.Plan.Slots,
+		SlotMS:                cfg.Plan.SlotMS,
+		SlotsPerEpoch:         cfg.Plan.SlotsPerEpoch,
+		DeadlineMS:            cfg.Plan.DeadlineMS,
+		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
+		ForkVersion:           ethspec.FuluVersion,
+		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
+	}
+	for _, v := range cfg.Cluster.Validators() {
+		operators := make([]uint32, len(v.Operators))
+		for k, id := range v.Operators {
+			operators[k] = uint32(id)
+		}
+		c.Validators = append(c.Validators, record.Validator{Index: v.Index, PublicKey: v.PublicKey, Operators: operators, Shares: v.Shares})
+		if cfg.Plan.HasExtras() {
+			c.Validators[len(c.Validators)-1].FeeRecipient, c.Forks = v.FeeRecipient, s.network.Forks
+		}
+	}
+	return c
 }

@@ -173,7 +173,7 @@ func TestJSON(t *testing.T) {
 			method = http.MethodPost
 		}
 		request := ok(http.NewRequest(method, b.BeaconURL(1)+path, bytes.NewReader(body)))
-		request.Header.Set(versionHeader, forkName)
+		request.Header.Set(versionHeader, "fulu")
 		response := ok(http.DefaultClient.Do(request)) //nolint:bodyclose // closed below
 		answer := ok(io.ReadAll(response.Body))
 		err := response.Body.Close()
@@ -231,7 +231,7 @@ func TestFollowerHearsOfAReshuffle(t *testing.T) {
 	ctx, heard := context.WithTimeout(t.Context(), 30*time.Second)
 	defer heard()
 	node.Follow(ctx, b.chain, time.Now, listener{func(duties []duty.Duty) {
-		if slices.Equal(duties, want) {
+		if slices.EqualFunc(duties, want, func(a, b duty.Duty) bool { return asSubmitted(a) == asSubmitted(b) }) {
 			heard()
 		}
 	}})
@@ -246,7 +246,6 @@ func FuzzSubmissions(f *testing.F) {
 	f.Add(ok(buildBlock(duty.Query{}, duty.Root{}, duty.Root{}, 0).MarshalSSZ()))
 	f.Fuzz(func(_ *testing.T, body []byte) {
 		_, _ = parseAttestations(body)
-		_, _ = parseSignedBlock(body, true)
-		_, _ = parseSignedBlock(body, false)
+		_, _ = parseSSZAttestations(body)
 	})
 }

@@ -4,20 +4,26 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
+	"slices"
 	"strings"
 
+	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 func (s *server) submitAttestations(c *call) error {
+	parse := parseAttestations
 	if c.hasSSZ() {
-		return &problem{http.StatusUnsupportedMediaType, "send attestations as JSON"}
+		parse = parseSSZAttestations
 	}
-	submissions, err := parseAttestations(c.body)
+	submissions, err := parse(c.body)
 	if err != nil {
 		return badRequest(err)
 	}
@@ -25,27 +31,71 @@ func (s *server) submitAttestations(c *call) error {
 }
 
 func (s *server) submitBlock(c *call) error {
-	block, err := parseSignedBlock(c.body, c.hasSSZ())
-	if err != nil {
+	var signed fulu.SignedBlockContents
+	if err := decode(c.body, c.hasSSZ(), &signed); err != nil {
 		return badRequest(err)
 	}
-	return s.take(c, block)
+	if signed.SignedBlock == nil || signed.SignedBlock.Message == nil {
+		return badRequest(errors.New("no signed_block"))
+	}
+	b := signed.SignedBlock.Message
+	header := duty.Header{Slot: duty.Slot(b.Slot), Proposer: duty.ValidatorIndex(b.ProposerIndex), ParentRoot: duty.Root(b.ParentRoot), StateRoot: duty.Root(b.StateRoot), BodyRoot: ethspec.RootOf(b.Body)}
+	details := record.Block{FeeRecipient: duty.Address(b.Body.ExecutionPayload.FeeRecipient), Graffiti: b.Body.Graffiti, Blobs: len(b.Body.BlobKZGCommitments)}
+	if !s.world.hasItsBlobs(header.Slot, &signed) {
+		details.Flaw = "its blobs and proofs are not those of its commitments"
+	}
+	return s.takeBlock(c, header, signed.SignedBlock.Signature, details)
+}
+
+func (s *server) submitBlindedBlock(c *call) error {
+	var signed apielectra.SignedBlindedBeaconBlock
+	if err := decode(c.body, c.hasSSZ(), &signed); err != nil {
+		return badRequest(err)
+	}
+	b := signed.Message
+	if b == nil {
+		return badRequest(errors.New("no message"))
+	}
+	header := duty.Header{Slot: duty.Slot(b.Slot), Proposer: duty.ValidatorIndex(b.ProposerIndex), ParentRoot: duty.Root(b.ParentRoot), StateRoot: duty.Root(b.StateRoot), BodyRoot: ethspec.RootOf(b.Body)}
+	paid, known := s.builder.pays(b.Body.ExecutionPayloadHeader)
+	details := record.Block{FeeRecipient: paid, Graffiti: b.Body.Graffiti, Blinded: true, Blobs: len(b.Body.BlobKZGCommitments)}
+	if !known {
+		details.Flaw = "no builder has its payload"
+	}
+	return s.takeBlock(c, header, signed.Signature, details)
+}
+
+func (s *server) takeBlock(c *call, header duty.Header, signature phase0.BLSSignature, details record.Block) error {
+	details.Root = header.Root()
+	return s.take(c, submission{
+		duty:    duty.Duty{Kind: duty.KindProposal, Slot: header.Slot, Validator: header.Proposer},
+		message: header, signature: bls.Signature(signature), block: &details,
+	})
 }
 
 func (c *call) hasSSZ() bool {
 	return strings.HasPrefix(c.request.Header.Get("Content-Type"), contentSSZ)
 }
 
+func (s *server) forkName(slot duty.Slot) string { return s.network.ForkAt(s.world.epochOf(slot)).Name }
+
+func (s *server) checkVersion(c *call, slot duty.Slot) error {
+	if !strings.EqualFold(c.request.Header.Get(versionHeader), s.forkName(slot)) {
+		return fmt.Errorf("%s must be %s for slot %d", versionHeader, s.forkName(slot), slot)
+	}
+	return nil
+}
+
 // take stamps submissions with the moment at which they arrived, before they were parsed.
 // They are verified later, so success says only that they are well formed.
 func (s *server) take(c *call, submissions ...submission) error {
-	if !strings.EqualFold(c.request.Header.Get(versionHeader), forkName) {
-		return badRequest(fmt.Errorf("%s must be %s", versionHeader, forkName))
-	}
 	for i := range submissions {
+		if err := s.checkVersion(c, submissions[i].duty.Slot); err != nil {
+			return badRequest(err)
+		}
 		submissions[i].at = s.start.Add(c.view.at)
 	}
-	return s.ledger.receive(submissions...)
+	return s.ledger.receive(func(q *inbox) { q.submissions = append(q.submissions, submissions...) })
 }
 
 func parseAttestations(body []byte) ([]submission, error) {
@@ -69,39 +119,39 @@ func parseAttestations(body []byte) ([]submission, error) {
 			parsed[string(a.Data)] = data
 		}
 		submissions[i] = submission{
-			claim: claim{a.Attester, data, a.Signature},
-			duty:  duty.Duty{Kind: duty.KindAttestation, Slot: data.Slot, Validator: a.Attester, CommitteeIndex: a.Committee},
+			duty:    duty.Duty{Kind: duty.KindAttestation, Slot: data.Slot, Validator: a.Attester, CommitteeIndex: a.Committee},
+			message: data, signature: a.Signature,
 		}
 	}
 	return submissions, nil
 }
 
-func parseSignedBlock(body []byte, ssz bool) (_ submission, err error) {
+// parseSSZAttestations goes by way of JSON, since no timed run sends these.
+func parseSSZAttestations(body []byte) ([]submission, error) {
+	const size = 240 // of a SingleAttestation
+	var list []*electra.SingleAttestation
+	for encoded := range slices.Chunk(body, size) {
+		list = append(list, new(electra.SingleAttestation))
+		if err := decode(encoded, true, list[len(list)-1]); err != nil {
+			return nil, err
+		}
+	}
+	text, err := json.Marshal(list)
+	if err != nil {
+		return nil, err
+	}
+	return parseAttestations(text)
+}
+
+func decode(body []byte, ssz bool, into interface{ UnmarshalSSZ([]byte) error }) (err error) {
 	// The library's JSON decoders were not written for hostile input.
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("malformed block: %v", r)
+			err = fmt.Errorf("malformed: %v", r)
 		}
 	}()
-	var signed fulu.SignedBlockContents
 	if ssz {
-		err = signed.UnmarshalSSZ(body)
-	} else {
-		err = json.Unmarshal(body, &signed)
+		return into.UnmarshalSSZ(body)
 	}
-	if err != nil {
-		return submission{}, err
-	}
-	if signed.SignedBlock == nil {
-		return submission{}, errors.New("no signed_block")
-	}
-	block, err := duty.NewBlock(&fulu.BlockContents{Block: signed.SignedBlock.Message})
-	if err != nil {
-		return submission{}, err
-	}
-	header := block.Message().(duty.Header)
-	return submission{
-		claim: claim{header.Proposer, header, bls.Signature(signed.SignedBlock.Signature)},
-		duty:  duty.Duty{Kind: duty.KindProposal, Slot: header.Slot, Validator: header.Proposer},
-	}, nil
+	return json.Unmarshal(body, into)
 }

@@ -130,8 +130,9 @@ func (s *server) submitExit(c *call) error {
 		return badRequest(err)
 	}
 	v, now := signed.Message.Validator, c.view.epoch()
-	root := ethspec.Pair(ethspec.Number(signed.Message.Epoch), ethspec.Number(v))
-	if !bls.Verify(s.registry.key(v), ethspec.Digest(ethspec.VoluntaryExit, ethspec.CapellaVersion, s.network.ValidatorsRoot, root), signed.Signature) {
+	exit := ethspec.Pair(ethspec.Number(signed.Message.Epoch), ethspec.Number(v))
+	root := ethspec.SigningRoot(ethspec.VoluntaryExit, ethspec.CapellaVersion, s.network.ValidatorsRoot, exit)
+	if !(ethspec.Claim{Key: s.registry.key(v), Root: root, Signature: signed.Signature}).True() {
 		return badRequest(errors.New("the signature is not that validator's, under the Capella fork version"))
 	}
 	if signed.Message.Epoch > now {

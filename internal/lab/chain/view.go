@@ -46,6 +46,8 @@ func (w *World) View(operator uint32, at time.Duration) View {
 // Down reports whether the node hangs: it then answers nothing and sends no event.
 func (v View) Down() bool { return v.under(hangs) }
 
+func (v View) optimistic() bool { return v.under(optimistic) }
+
 // Head returns the node's head, and the roots that its duties depend on.
 func (v View) Head() HeadEvent {
 	slot := v.headSlot()
@@ -57,6 +59,7 @@ func (v View) Head() HeadEvent {
 		EpochTransition: slot == v.world.firstSlotOf(epoch),
 		PreviousRoot:    v.DependentRoot(duty.KindAttestation, epoch),
 		CurrentRoot:     v.DependentRoot(duty.KindProposal, epoch),
+		Optimistic:      v.optimistic(),
 	}
 }
 
@@ -100,7 +103,7 @@ func (v View) eachReorg(yield func(time.Duration)) {
 		yield(at)
 	}
 	for _, f := range w.faults[v.operator] {
-		if f.effect != hangs && f.effect != lags {
+		if slices.Contains([]effect{forks, baitsDouble, baitsSurround, baitsProposal}, f.effect) {
 			yield(f.from)
 			yield(f.to)
 		}
@@ -219,6 +222,9 @@ func (v View) sees(s duty.Slot) time.Duration {
 	for _, f := range v.world.faults[v.operator] {
 		if f.effect == lags && f.holds(arrival) {
 			seen += f.lag
+		}
+		if f.effect == syncs && f.holds(arrival) {
+			seen = max(seen, f.to)
 		}
 	}
 	return seen

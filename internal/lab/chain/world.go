@@ -53,6 +53,8 @@ const (
 	baitsDouble
 	baitsSurround
 	baitsProposal
+	syncs
+	optimistic
 )
 
 type fault struct {
@@ -72,6 +74,7 @@ type draw struct {
 	first      duty.Slot
 	slots      uint64
 	committees uint64   // in each slot
+	least      uint64   // length of a committee, which others fill
 	places     []uint32 // by validator
 }
 
@@ -113,6 +116,10 @@ func (w *World) add(f scenario.Fault) {
 		touch(hangs)
 	case f.Do == scenario.LateBlock:
 		touch(lags)
+	case f.Do == scenario.Syncing:
+		touch(syncs)
+	case f.Do == scenario.Optimistic:
+		touch(optimistic)
 	case f.Do == scenario.Fork:
 		touch(forks)
 	case f.Do == scenario.Bait && f.With == scenario.BaitDouble:
@@ -141,8 +148,17 @@ func (w *World) Chain(start time.Time, network cluster.Network) *duty.Chain {
 		CapellaVersion:        ethspec.CapellaVersion,
 		GenesisValidatorsRoot: network.GenesisValidatorsRoot,
 	}
+	if w.plan.Aggregation {
+		chain.AggregatorsPerCommittee = ethspec.TargetAggregators
+	}
+	if w.plan.SyncCommittee > 0 {
+		chain.SyncCommitteeSize, chain.AggregatorsPerSyncSubnet = ethspec.SyncCommitteeSize, ethspec.TargetAggregators
+	}
 	var forks []duty.Fork
 	for _, f := range w.forks() {
+		if f == ethspec.Unknown(f.Epoch) {
+			f.Name = ""
+		}
 		forks = append(forks, duty.Fork(f))
 	}
 	chain.SetForks(forks)
@@ -150,7 +166,18 @@ func (w *World) Chain(start time.Time, network cluster.Network) *duty.Chain {
 }
 
 func (w *World) forks() []ethspec.Fork {
-	return ethspec.Schedule(0)
+	forks := ethspec.Schedule(w.fulu())
+	if w.plan.UnknownForkEpoch > 0 {
+		forks = append(forks, ethspec.Unknown(firstEpoch+duty.Epoch(w.plan.UnknownForkEpoch)))
+	}
+	return forks
+}
+
+func (w *World) fulu() duty.Epoch {
+	if w.plan.FuluEpoch == 0 {
+		return 0
+	}
+	return firstEpoch + duty.Epoch(w.plan.FuluEpoch)
 }
 
 // Start returns the moment at which a slot begins.
@@ -177,7 +204,7 @@ func (w *World) Source(e duty.Epoch) duty.Epoch {
 
 // Owed returns the duties that the canonical chain issued for a slot and did not withdraw before it.
 func (w *World) Owed(s duty.Slot) []duty.Duty {
-	if !w.measured(s) {
+	if !w.owes(s) {
 		return nil
 	}
 	var owed []duty.Duty
@@ -217,12 +244,21 @@ func (w *World) draw(sh shuffle) draw {
 	w.random("attesters", uint64(sh.epoch), uint64(sh.reshuffles)).Shuffle(n, func(i, j int) {
 		places[i], places[j] = places[j], places[i]
 	})
-	return draw{w.firstSlotOf(sh.epoch), uint64(w.perEpoch), w.committeesPerSlot(sh.epoch), places}
+	return draw{w.firstSlotOf(sh.epoch), uint64(w.perEpoch), w.committeesPerSlot(sh.epoch), uint64(w.plan.CommitteeLength), places}
 }
 
 func (d draw) attestation(v duty.ValidatorIndex) duty.Duty {
-	place := uint64(d.places[v])
-	return duty.Duty{Kind: duty.KindAttestation, Slot: d.first + duty.Slot(place%d.slots), Validator: v, CommitteeIndex: place / d.slots % d.committees}
+	place, all := uint64(d.places[v]), d.slots*d.committees
+	return duty.Duty{
+		Kind: duty.KindAttestation, Slot: d.first + duty.Slot(place%d.slots), Validator: v,
+		CommitteeIndex: place / d.slots % d.committees, CommitteesAtSlot: d.committees,
+		CommitteeLength: max((uint64(len(d.places))-place%all+all-1)/all, d.least),
+	}
+}
+
+// position returns a validator's place within its committee.
+func (d draw) position(v duty.ValidatorIndex) int {
+	return int(uint64(d.places[v]) / (d.slots * d.committees))
 }
 
 // committeesPerSlot is the specification's get_committee_count_per_slot.
@@ -230,15 +266,26 @@ func (w *World) committeesPerSlot(e duty.Epoch) uint64 {
 	return min(max(uint64(w.roll.activated(e))/uint64(w.perEpoch)/128, 1), 64)
 }
 
-// proposal spreads our share of the slots evenly, so that even a short run has that share.
+// hasShare spreads a share of the slots evenly, so that even a short run has that share.
+func (w *World) hasShare(s duty.Slot, share float64) bool {
+	before := func(s duty.Slot) float64 { return math.Ceil(float64(s-w.first)*share - 1e-9) }
+	return w.measured(s) && before(s+1) != before(s)
+}
+
+func (w *World) builderBidsMost(s duty.Slot) bool { return w.hasShare(s, w.plan.BuilderShare) }
+
 func (w *World) proposal(s duty.Slot, known time.Duration) (duty.Duty, bool) {
-	oursBefore := func(s duty.Slot) float64 { return math.Ceil(float64(s-w.first)*w.plan.ProposalShare - 1e-9) }
 	n := w.roll.activated(w.epochOf(s))
-	if !w.measured(s) || oursBefore(s+1) == oursBefore(s) || n == 0 {
+	if !w.hasShare(s, w.plan.ProposalShare) || n == 0 {
 		return duty.Duty{}, false
 	}
 	proposer := duty.ValidatorIndex(w.random("proposer", uint64(s), uint64(w.shuffleOf(s, known).reshuffles)).IntN(n))
 	return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: proposer}, !w.roll.hasLeft(proposer, w.epochOf(s))
+}
+
+// owes reports whether anything is owed in a slot. Nodes go on asking under an unknown fork, but must get nothing.
+func (w *World) owes(s duty.Slot) bool {
+	return w.measured(s) && (w.plan.UnknownForkEpoch == 0 || w.epochOf(s) < firstEpoch+duty.Epoch(w.plan.UnknownForkEpoch))
 }
 
 func (w *World) measured(s duty.Slot) bool {

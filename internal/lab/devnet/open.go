@@ -22,6 +22,7 @@ type OpenChain struct {
 	Slot             time.Duration
 	SlotsPerEpoch    int
 	ActivationEpochs int
+	AllDuties        bool   // not only attestations and plain blocks
 	Record           string // the folder for what it received; none if empty
 	Out              io.Writer
 }
@@ -79,5 +80,8 @@ func (o OpenChain) plan() *scenario.Plan {
 	s := scenario.Default()
 	s.Validators, s.Slots, s.BlockKB = 0, 1<<27, 16
 	s.SlotMS, s.DeadlineMS, s.SlotsPerEpoch = o.Slot.Milliseconds(), o.Slot.Milliseconds()*2/3, o.SlotsPerEpoch
+	if o.AllDuties {
+		s.Extras = scenario.Extras{Aggregation: true, SyncCommittee: 16, SyncPeriodEpochs: 2, BuilderShare: 0.5, Blobs: 1}
+	}
 	return &scenario.Plan{Scenario: *s}
 }

@@ -30,6 +30,12 @@ func Audit(ctx context.Context, dir string, out io.Writer) (held bool, err error
 func slotLine(plan *scenario.Plan, slot chain.SlotStats, slashed int) string {
 	line := fmt.Sprintf("slot %3d  attestations %4d/%-4d  proposals %d/%d  p50 %4d ms  p99 %4d ms", slot.Number,
 		slot.Attestations.Landed, slot.Attestations.Owed, slot.Proposals.Landed, slot.Proposals.Owed, slot.P50.Milliseconds(), slot.P99.Milliseconds())
+	if plan.SyncCommittee > 0 {
+		line += fmt.Sprintf("  sync %d/%d", slot.SyncMessages.Landed, slot.SyncMessages.Owed)
+	}
+	if plan.SyncCommittee > 0 || plan.Aggregation {
+		line += fmt.Sprintf("  last slot's aggregates %d", slot.EarlierAggregates)
+	}
 	startMS, touched := int64(slot.Number)*plan.SlotMS, map[scenario.Action]int{}
 	for _, f := range plan.Faults {
 		if f.Touches(startMS, startMS+plan.DeadlineMS-1) {

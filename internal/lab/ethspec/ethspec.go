@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
@@ -19,11 +18,17 @@ type Domain [4]byte
 
 // The domains.
 var (
-	BeaconProposer = Domain{0}
-	BeaconAttester = Domain{1}
-	Randao         = Domain{2}
-	Deposit        = Domain{3}
-	VoluntaryExit  = Domain{4}
+	BeaconProposer       = Domain{0}
+	BeaconAttester       = Domain{1}
+	Randao               = Domain{2}
+	Deposit              = Domain{3}
+	VoluntaryExit        = Domain{4}
+	SelectionProof       = Domain{5}
+	AggregateAndProof    = Domain{6}
+	SyncCommittee        = Domain{7}
+	SyncSelectionProof   = Domain{8}
+	ContributionAndProof = Domain{9}
+	ApplicationBuilder   = Domain{0, 0, 0, 1}
 )
 
 // The versions of every simulated chain. They belong to no public network.
@@ -53,9 +58,13 @@ func Schedule(fulu duty.Epoch) []Fork {
 	}
 }
 
+// Unknown returns a fork after Fulu, whose rules no operator knows.
+func Unknown(from duty.Epoch) Fork { return Fork{"unknown", duty.Version{0x80, 0, 0, 0x38}, from} }
+
 // Network is what separates one chain's signatures from any other's.
 type Network struct {
 	ValidatorsRoot duty.Root
+	SlotsPerEpoch  int
 	Forks          []Fork // in order, the first at epoch 0
 }
 
@@ -69,27 +78,28 @@ func (n Network) ForkAt(e duty.Epoch) (now Fork) {
 	return now
 }
 
-// Digest returns what is signed for an object of an epoch.
-func (n Network) Digest(d Domain, e duty.Epoch, object duty.Root) *bls.Digest {
-	return Digest(d, n.ForkAt(e).Version, n.ValidatorsRoot, object)
+func (n Network) epochOf(s duty.Slot) duty.Epoch { return duty.Epoch(s) / duty.Epoch(n.SlotsPerEpoch) }
+
+// SigningRoot returns what is signed for an object of an epoch.
+func (n Network) SigningRoot(d Domain, e duty.Epoch, object duty.Root) duty.Root {
+	return SigningRoot(d, n.ForkAt(e).Version, n.ValidatorsRoot, object)
 }
 
 // Slashable returns what is signed for an attestation or a block header.
-func (n Network) Slashable(m duty.Message, slotsPerEpoch int) *bls.Digest {
+func (n Network) Slashable(m duty.Message) duty.Root {
 	if header, ok := m.(duty.Header); ok {
-		return n.Digest(BeaconProposer, duty.Epoch(header.Slot)/duty.Epoch(slotsPerEpoch), m.Root())
+		return n.SigningRoot(BeaconProposer, n.epochOf(header.Slot), m.Root())
 	}
-	return n.Digest(BeaconAttester, m.(duty.Attestation).Target.Epoch, m.Root())
+	return n.SigningRoot(BeaconAttester, m.(duty.Attestation).Target.Epoch, m.Root())
 }
 
-// Digest is compute_domain and compute_signing_root, hashed to the curve.
-func Digest(d Domain, version duty.Version, validatorsRoot, object duty.Root) *bls.Digest {
+// SigningRoot is compute_domain and compute_signing_root.
+func SigningRoot(d Domain, version duty.Version, validatorsRoot, object duty.Root) duty.Root {
 	var padded, domain duty.Root
 	copy(padded[:], version[:])
 	forkData := Pair(padded, validatorsRoot)
 	copy(domain[copy(domain[:], d[:]):], forkData[:])
-	root := Pair(object, domain)
-	return bls.Hash(root[:])
+	return Pair(object, domain)
 }
 
 // Number returns the hash tree root of a uint64.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -40,16 +41,17 @@ func OperatorDir(dir string, operator uint32) string {
 
 // Cluster holds a run's clock and public keys.
 type Cluster struct {
-	GenesisMS             int64        `json:"genesis_ms"`
-	FirstSlot             duty.Slot    `json:"first_slot"`
-	Slots                 int          `json:"slots"`
-	SlotMS                int64        `json:"slot_ms"`
-	SlotsPerEpoch         int          `json:"slots_per_epoch"`
-	DeadlineMS            int64        `json:"deadline_ms"`
-	MaxRTTMS              int64        `json:"max_rtt_ms"`
-	ForkVersion           duty.Version `json:"fork_version"`
-	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
-	Validators            []Validator  `json:"validators"`
+	GenesisMS             int64          `json:"genesis_ms"`
+	FirstSlot             duty.Slot      `json:"first_slot"`
+	Slots                 int            `json:"slots"`
+	SlotMS                int64          `json:"slot_ms"`
+	SlotsPerEpoch         int            `json:"slots_per_epoch"`
+	DeadlineMS            int64          `json:"deadline_ms"`
+	MaxRTTMS              int64          `json:"max_rtt_ms"`
+	ForkVersion           duty.Version   `json:"fork_version"`
+	GenesisValidatorsRoot duty.Root      `json:"genesis_validators_root"`
+	Forks                 []ethspec.Fork `json:"forks,omitempty"` // in a run with extras
+	Validators            []Validator    `json:"validators"`
 }
 
 // ClusterDraft is a ClusterFile that lacks only its genesis. A large one takes longer to encode than there is from the
@@ -82,6 +84,15 @@ func (c *Cluster) Chain() *duty.Chain {
 	}
 }
 
+// Network returns what the run's signatures are for.
+func (c *Cluster) Network() ethspec.Network {
+	n := ethspec.Network{ValidatorsRoot: c.GenesisValidatorsRoot, SlotsPerEpoch: c.SlotsPerEpoch, Forks: c.Forks}
+	if len(n.Forks) == 0 {
+		n.Forks = []ethspec.Fork{{Version: c.ForkVersion}}
+	}
+	return n
+}
+
 // StartMS returns the moment at which a slot begins.
 func (c *Cluster) StartMS(s duty.Slot) int64 { return c.GenesisMS + int64(s)*c.SlotMS }
 
@@ -94,6 +105,8 @@ type Validator struct {
 	PublicKey bls.PublicKey       `json:"pubkey"`
 	Operators []uint32            `json:"operators"`
 	Shares    []bls.PublicKey     `json:"shares"`
+
+	FeeRecipient duty.Address `json:"fee_recipient,omitzero"` // in a run with extras
 }
 
 // Slot is a measured slot of the canonical chain.

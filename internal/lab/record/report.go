@@ -60,6 +60,8 @@ type Report struct {
 	StoreLooks    int `json:"store_looks"`
 	StorePartials int `json:"store_partials"` // held against those looks
 
+	Extras *ExtrasReport `json:"extras,omitempty"` // none of them counts among the duties above
+
 	CPUMSPerDuty float64 `json:"cpu_ms_per_duty"`
 	UnitsPerDuty float64 `json:"units_per_duty"`
 	Run

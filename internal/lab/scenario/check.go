@@ -39,6 +39,7 @@ func (s *Scenario) check() error {
 		within("proposal_share", s.ProposalShare, 0, 1),
 		within("block_kb", s.BlockKB, 0, maxBlockKB),
 		s.Network.check(),
+		s.checkExtras(),
 	)
 	if err != nil {
 		return err

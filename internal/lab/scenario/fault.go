@@ -24,6 +24,8 @@ const (
 	Bait       Action = "bait"
 	Reshuffle  Action = "reshuffle"
 	NoFinality Action = "no_finality"
+	Syncing    Action = "syncing"
+	Optimistic Action = "optimistic"
 )
 
 // Standing is what an action makes its operator count as.
@@ -58,6 +60,8 @@ var actions = map[Action]struct {
 	Bait:       {countsAs: Faulty, keys: []string{"with"}},
 	Reshuffle:  {wholeChain: true},
 	NoFinality: {wholeChain: true},
+	Syncing:    {countsAs: Faulty},
+	Optimistic: {countsAs: Faulty},
 }
 
 // Known reports whether a is an action at all.

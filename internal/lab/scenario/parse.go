@@ -68,15 +68,16 @@ func (s *Scenario) read(node *yaml.Node) error {
 	var sizes map[int]float64 // replaces the default, where decoding into that would merge
 	var network yaml.Node
 	var events []yaml.Node
-	_, err := fields{
+	keys := fields{
 		"name": &s.Name, "seed": &s.Seed, "validators": &s.Validators, "operators": &s.Operators,
 		"committee_sizes": &sizes, "operator_skew": &s.OperatorSkew,
 		"committees": &s.OperatorSets, "committee_skew": &s.CommitteeSkew,
 		"slots": &s.Slots, "slot_ms": &s.SlotMS, "slots_per_epoch": &s.SlotsPerEpoch,
 		"deadline_ms": &s.DeadlineMS, "block_ms": &s.BlockMS,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "network": &network, "events": &events,
-	}.read(node)
-	if err != nil {
+	}
+	maps.Copy(keys, s.fields())
+	if _, err := keys.read(node); err != nil {
 		return err
 	}
 	if sizes != nil {

@@ -26,7 +26,8 @@ type Scenario struct {
 	ProposalShare  float64         `yaml:"proposal_share"`
 	BlockKB        int             `yaml:"block_kb"`
 	Network        Network         `yaml:"network"`
-	Events         []Event         `yaml:"events"`
+	Extras         `yaml:",inline"`
+	Events         []Event `yaml:"events"`
 }
 
 // Network gives the delays between operators.

@@ -1,0 +1,62 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// Committees returns those of a slot in which the scenario has somebody aggregate.
+func (w *World) Committees(s duty.Slot) []record.Committee {
+	if !w.owes(s) {
+		return nil
+	}
+	var committees []record.Committee
+	if w.plan.Aggregation {
+		draw := w.draw(w.shuffleOf(s, w.Start(s)))
+		committees = make([]record.Committee, draw.committees)
+		for _, d := range w.Owed(s) {
+			if c := &committees[d.CommitteeIndex]; d.Kind == duty.KindAttestation {
+				*c = record.Committee{Kind: ethspec.Aggregate, Slot: s, Index: d.CommitteeIndex, Length: int(d.CommitteeLength), Members: c.Members}
+				c.Members = append(c.Members, record.Member{Position: draw.position(d.Validator), Validator: d.Validator})
+			}
+		}
+	}
+	subnets := make([]record.Committee, ethspec.SyncSubnets)
+	for _, m := range w.syncCommittee(w.epochOf(s + 1)) { // a slot's messages go into the next one's block
+		c := &subnets[m.Position/ethspec.SyncSubnetSize]
+		*c = record.Committee{Kind: ethspec.Contribution, Slot: s, Index: uint64(m.Position / ethspec.SyncSubnetSize), Length: ethspec.SyncSubnetSize, Members: c.Members}
+		c.Members = append(c.Members, record.Member{Position: m.Position % ethspec.SyncSubnetSize, Validator: m.Validator})
+	}
+	return slices.DeleteFunc(append(committees, subnets...), func(c record.Committee) bool { return len(c.Members) == 0 })
+}
+
+func (w *World) syncPeriod() duty.Epoch { return duty.Epoch(cmp.Or(w.plan.SyncPeriodEpochs, 256)) }
+
+// syncCommittee returns our seats in an epoch. Like Ethereum's they are drawn a period ahead, and with replacement.
+func (w *World) syncCommittee(e duty.Epoch) (members []record.Member) {
+	period := e / w.syncPeriod()
+	n := w.roll.activated((max(period, 1) - 1) * w.syncPeriod())
+	if n == 0 || w.plan.SyncCommittee == 0 {
+		return nil
+	}
+	random := w.random("sync committee", uint64(period))
+	for _, position := range random.Perm(ethspec.SyncCommitteeSize)[:w.plan.SyncCommittee] {
+		if v := duty.ValidatorIndex(random.IntN(n)); !w.roll.hasLeft(v, e) {
+			members = append(members, record.Member{Position: position, Validator: v})
+		}
+	}
+	return members
+}
+
+// SyncSeats returns the positions that our validators have in the sync committee of an epoch.
+func (w *World) SyncSeats(e duty.Epoch) map[duty.ValidatorIndex][]int {
+	seats := map[duty.ValidatorIndex][]int{}
+	for _, m := range w.syncCommittee(e) {
+		seats[m.Validator] = append(seats[m.Validator], m.Position)
+	}
+	return seats
+}

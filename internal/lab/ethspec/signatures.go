@@ -1,0 +1,82 @@
+package ethspec
+
+import (
+	"slices"
+	"sync"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+// batchSize is large enough that the pairing is a small part of a batch's cost.
+const batchSize = 512
+
+// Claim says that a key signed a signing root.
+type Claim struct {
+	Key       bls.PublicKey
+	Root      duty.Root
+	Signature bls.Signature
+}
+
+// True checks one claim.
+func (c Claim) True() bool { return bls.Verify(c.Key, bls.Hash(c.Root[:]), c.Signature) }
+
+// Verify returns the claims that are true. It checks each distinct one once, in batches of one root, on so many cores.
+func Verify(claims []Claim, cores int) map[Claim]bool {
+	valid := map[Claim]bool{}
+	byRoot := map[duty.Root][]bls.Claim{}
+	for _, c := range claims {
+		if _, seen := valid[c]; !seen {
+			valid[c] = false
+			byRoot[c.Root] = append(byRoot[c.Root], bls.Claim{Key: c.Key, Signature: c.Signature})
+		}
+	}
+
+	var mu sync.Mutex
+	var workers sync.WaitGroup
+	turns := make(chan struct{}, max(cores, 1))
+	for root, same := range byRoot {
+		for batch := range slices.Chunk(same, batchSize) {
+			turns <- struct{}{}
+			workers.Go(func() {
+				defer func() { <-turns }()
+				results := bls.VerifyBatch(bls.Hash(root[:]), batch)
+				mu.Lock()
+				defer mu.Unlock()
+				for i, c := range batch {
+					valid[Claim{c.Key, root, c.Signature}] = results[i]
+				}
+			})
+		}
+	}
+	workers.Wait()
+	return valid
+}
+
+// SumSignatures is bls.Aggregate, of signatures that were verified. If one is no point, the sum verifies nothing.
+func SumSignatures(signatures []bls.Signature) bls.Signature {
+	var sum blst.P2
+	for _, s := range signatures {
+		point := new(blst.P2Affine).Uncompress(s[:])
+		if point == nil {
+			return bls.Signature{}
+		}
+		sum.AddAssign(point)
+	}
+	return bls.Signature(sum.Compress())
+}
+
+// sumKeys returns the key that verifies the sum of these keys' signatures on one root.
+func sumKeys(keys []bls.PublicKey) bls.PublicKey {
+	var sum blst.P1
+	for _, k := range keys {
+		point := new(blst.P1Affine).Uncompress(k[:])
+		if point == nil {
+			return bls.PublicKey{}
+		}
+		sum.AddAssign(point)
+	}
+	return bls.PublicKey(sum.Compress())
+}

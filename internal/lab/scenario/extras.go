@@ -1,0 +1,51 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+)
+
+// Extras are the keys that ask for more than attestations and plain blocks. All are off by default.
+type Extras struct {
+	Aggregation      bool    `yaml:"aggregation,omitempty"`
+	CommitteeLength  int     `yaml:"committee_length,omitempty"`   // others' validators fill beacon committees up to this
+	SyncCommittee    int     `yaml:"sync_committee,omitempty"`     // our seats, of 512
+	SyncPeriodEpochs int     `yaml:"sync_period_epochs,omitempty"` // 0: 256
+	Preparation      bool    `yaml:"preparation,omitempty"`        // nodes know no fee recipient until they are told
+	Graffiti         string  `yaml:"graffiti,omitempty"`
+	BuilderShare     float64 `yaml:"builder_share,omitempty"`      // of the slots, in which a builder bids most
+	Blobs            int     `yaml:"blobs,omitempty"`              // in each block
+	FuluEpoch        int     `yaml:"fulu_epoch,omitempty"`         // measured epoch; Electra holds before it
+	UnknownForkEpoch int     `yaml:"unknown_fork_epoch,omitempty"` // measured epoch from which nothing may be signed
+}
+
+// HasExtras reports whether any of the keys is set.
+func (x Extras) HasExtras() bool { return x != Extras{} }
+
+func (x *Extras) fields() fields {
+	return fields{
+		"aggregation": &x.Aggregation, "committee_length": &x.CommitteeLength,
+		"sync_committee": &x.SyncCommittee, "sync_period_epochs": &x.SyncPeriodEpochs,
+		"preparation": &x.Preparation, "graffiti": &x.Graffiti, "builder_share": &x.BuilderShare, "blobs": &x.Blobs,
+		"fulu_epoch": &x.FuluEpoch, "unknown_fork_epoch": &x.UnknownForkEpoch,
+	}
+}
+
+func (s *Scenario) checkExtras() error {
+	if (s.Aggregation || s.SyncCommittee > 0 || s.BuilderShare > 0) && s.DeadlineMS == s.SlotMS {
+		return errors.New("aggregates and registrations are made between deadline_ms and the slot's end: lower deadline_ms")
+	}
+	if s.UnknownForkEpoch > 0 && s.UnknownForkEpoch <= s.FuluEpoch {
+		return errors.New("the unknown fork follows Fulu: raise unknown_fork_epoch")
+	}
+	return cmp.Or(
+		within("committee_length", s.CommitteeLength, 0, 2048),
+		within("sync_committee", s.SyncCommittee, 0, 512),
+		within("sync_period_epochs", s.SyncPeriodEpochs, 0, 256),
+		within("the length of graffiti", len(s.Graffiti), 0, 32),
+		within("builder_share", s.BuilderShare, 0, 1),
+		within("blobs", s.Blobs, 0, 21),
+		within("fulu_epoch", s.FuluEpoch, 0, maxSlots),
+		within("unknown_fork_epoch", s.UnknownForkEpoch, 0, maxSlots),
+	)
+}
