@@ -112,14 +112,15 @@ func (s *simulation) judgeDuties() {
 				repeat, nextEpoch[d.Validator] = epoch < nextEpoch[d.Validator], epoch+1
 			}
 			s.counts.Duties++
-			if s.landed[d] {
+			landed := s.landed[duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator}]
+			if landed {
 				s.counts.Landed++
 			}
 			members := s.plan.Committees[d.Validator]
 			if !s.weather.Timely || s.consensusOff || repeat || !able(members, slot) {
 				continue
 			}
-			if s.counts.Required++; !s.landed[d] {
+			if s.counts.Required++; !landed {
 				s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible",
 					d.Validator, d.Kind, slot, s.world.Start(slot), members)
 			}
