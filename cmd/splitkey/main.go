@@ -34,7 +34,8 @@ func newCommand() *cobra.Command {
 }
 
 func runCommand(dir *string) *cobra.Command {
-	return &cobra.Command{
+	var beacons []string
+	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Do the duties of all of this operator's committees, until stopped",
 		Args:  cobra.NoArgs,
@@ -42,7 +43,9 @@ func runCommand(dir *string) *cobra.Command {
 			operator.RelaxTimers()
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
-			return operator.Run(ctx, *dir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{})
+			return operator.Run(ctx, *dir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{}, beacons...)
 		},
 	}
+	cmd.Flags().StringArrayVar(&beacons, "beacon", nil, "a beacon node's `URL`, in place of those in "+operator.ConfigFile+"; repeat it to have spares")
+	return cmd
 }

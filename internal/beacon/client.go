@@ -1,190 +1,179 @@
-// Package beacon is a thin client of the standard Beacon API, and an operator's only door to the chain.
-// It does not trust the node: every answer is bounded in size and time, and held against what was asked.
+// Package beacon is a client of the standard Beacon API, and an operator's only door to the chain. It does not
+// trust its nodes: each must prove its network, and every answer is bounded in size and time, and held against what was asked.
 package beacon
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
-	"net/url"
-	"strings"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
 )
 
-const (
-	contentJSON   = "application/json"
-	contentSSZ    = "application/octet-stream"
-	versionHeader = "Eth-Consensus-Version"
-	forkName      = "fulu"
-
-	maxAnswer      = 1 << 20
-	maxErrorAnswer = 1 << 10
-	requestTimeout = 30 * time.Second // a backstop: callers with a deadline bring their own
-)
-
-var errSilent = errors.New("no answer in time")
-
-// Client talks to one beacon node. It is safe for concurrent use.
+// Client talks to one or more beacon nodes of one network. It is safe for concurrent use.
 type Client struct {
-	base string
-	http *http.Client
-
+	nodes      []*node // in the order of preference
 	validators atomic.Pointer[validatorSet]
 	changed    chan struct{} // tells Follow of new validators
+
+	chain     atomic.Pointer[duty.Chain]
+	mu        sync.Mutex
+	required  *cluster.Network
+	schedules map[*node][]duty.Fork
 }
 
-// New returns a client of the node at an http or https URL. It sends nothing yet.
-func New(address string) (*Client, error) {
-	u, err := url.Parse(address)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
-		return nil, errors.New("the beacon node's address must be a URL such as http://localhost:5052")
+// New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
+func New(addresses ...string) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no beacon node is named")
 	}
-	c := &Client{
-		changed: make(chan struct{}, 1),
-		base:    strings.TrimRight(address, "/"),
-		http: &http.Client{
-			Transport: &http.Transport{
-				MaxIdleConnsPerHost:    4,
-				IdleConnTimeout:        time.Minute,
-				MaxResponseHeaderBytes: 64 << 10,
-				DisableCompression:     true,
-			},
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+	c := &Client{changed: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
+	for _, address := range addresses {
+		n, err := newNode(address)
+		if err != nil {
+			return nil, err
+		}
+		c.nodes = append(c.nodes, n)
 	}
 	c.validators.Store(newValidatorSet(nil))
 	return c, nil
 }
 
-// request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.
-type request struct {
-	path        string
-	body        []byte
-	contentType string
-	accept      string
-	limit       int64         // of the answer's size
-	patience    time.Duration // the longest silence before or within the answer
-}
+// Several reports whether there is more than one node. The word of one of them then does not show that a slot has begun.
+func (c *Client) Several() bool { return len(c.nodes) > 1 }
 
-// failed says which call an error belongs to.
-func (r request) failed(err error) error {
-	endpoint, _, _ := strings.Cut(r.path, "?")
-	return fmt.Errorf("beacon node: %s: %w", endpoint, err)
-}
-
-// refusal is an answer with a status other than success.
-type refusal struct {
-	status int
-	text   []byte
-}
-
-func (r *refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.status, r.text) }
-
-func refusedWith(err error, status int) bool {
-	r, ok := errors.AsType[*refusal](err)
-	return ok && r.status == status
-}
-
-// answer is a response's body that gives up when the node falls silent.
-type answer struct {
-	*http.Response
-	patience time.Duration
-	watchdog *time.Timer
-	cancel   context.CancelCauseFunc
-}
-
-func (a *answer) Read(p []byte) (int, error) {
-	a.watchdog.Reset(a.patience)
-	return a.Body.Read(p)
-}
-
-func (a *answer) close() {
-	if a.Response != nil {
-		_ = a.Body.Close()
+// hedge is how long one node's silence may hold us up: 250 ms on Ethereum.
+func (c *Client) hedge() time.Duration {
+	if chain := c.chain.Load(); chain != nil {
+		return max(chain.SlotLength/48, 50*time.Millisecond)
 	}
-	a.watchdog.Stop()
-	a.cancel(nil)
+	return 250 * time.Millisecond
 }
 
-// open sends a request and returns its successful answer, which the caller closes.
-func (c *Client) open(ctx context.Context, r request) (*answer, error) {
-	method := http.MethodGet
-	if r.body != nil {
-		method = http.MethodPost
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	a := &answer{patience: cmp.Or(r.patience, requestTimeout), cancel: cancel}
-	a.watchdog = time.AfterFunc(a.patience, func() { cancel(errSilent) })
-
-	out, err := http.NewRequestWithContext(ctx, method, c.base+r.path, bytes.NewReader(r.body))
-	if err == nil {
-		out.Header.Set("Accept", cmp.Or(r.accept, contentJSON))
-		if r.body != nil {
-			out.Header.Set("Content-Type", cmp.Or(r.contentType, contentJSON))
-			out.Header.Set(versionHeader, forkName)
-			out.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a kept connection that has died
+// ranked returns the nodes that answer before those that do not, and then by their heads:
+// one node's head opens a slot's duties, and another may not have that block yet.
+func (c *Client) ranked() []*node {
+	seen := make(map[*node]health, len(c.nodes))
+	var answering, failing []*node
+	for _, n := range c.nodes {
+		if seen[n] = n.snapshot(); seen[n].problem == nil {
+			answering = append(answering, n)
+		} else {
+			failing = append(failing, n)
 		}
-		a.Response, err = c.http.Do(out) //nolint:bodyclose // closed with the answer
 	}
-	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		err = withURL.Err // the URL may hold an access token
-	}
-	if err == nil && a.StatusCode != http.StatusOK && a.StatusCode != http.StatusAccepted {
-		text, _ := io.ReadAll(io.LimitReader(a.Body, maxErrorAnswer))
-		err = &refusal{a.StatusCode, text}
-	}
-	if err != nil {
-		a.close()
-		return nil, r.failed(err)
-	}
-	return a, nil
+	slices.SortStableFunc(answering, func(a, b *node) int { return cmp.Compare(seen[b].head, seen[a].head) })
+	return append(answering, failing...)
 }
 
-// call sends a request and returns its whole answer.
-func (c *Client) call(ctx context.Context, r request) ([]byte, http.Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// ask returns the first good answer. It begins with the best node, and
+// brings in the next whenever one fails, or all so far have been silent for a moment.
+func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (none T, _ error) {
+	put := func(ctx context.Context, n *node) (T, error) {
+		if err := c.admit(ctx, n); err != nil {
+			return none, err
+		}
+		return question(ctx, n)
+	}
+	if !c.Several() {
+		return put(ctx, c.nodes[0])
+	}
+
+	type reply struct {
+		rank  int
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	a, err := c.open(ctx, r)
-	if err != nil {
-		return nil, nil, err
+	nodes := c.ranked()
+	replies, errs := make(chan reply, len(nodes)), make([]error, len(nodes))
+	for asked := 0; slices.Contains(errs, nil); {
+		var impatient <-chan time.Time
+		if rank := asked; rank < len(nodes) {
+			asked, impatient = asked+1, time.After(c.hedge())
+			go func() {
+				value, err := put(ctx, nodes[rank])
+				replies <- reply{rank, value, err}
+			}()
+		}
+		select {
+		case <-impatient:
+		case r := <-replies:
+			if errs[r.rank] = r.err; r.err != nil {
+				continue
+			}
+			for rank, n := range nodes[:r.rank] {
+				if errs[rank] == nil {
+					n.overtake()
+				}
+			}
+			return r.value, nil
+		}
 	}
-	defer a.close()
-	limit := cmp.Or(r.limit, maxAnswer)
-	body, err := io.ReadAll(io.LimitReader(a, limit+1))
-	if int64(len(body)) > limit {
-		err = fmt.Errorf("the answer is longer than %d bytes", limit)
-	}
-	if err != nil {
-		return nil, nil, r.failed(err)
-	}
-	return body, a.Header, nil
+	return none, errors.Join(errs...)
 }
 
-// get returns the data of a JSON answer.
-func get[T any](ctx context.Context, c *Client, r request) (data T, err error) {
-	body, _, err := c.call(ctx, r)
-	if err != nil {
-		return data, err
-	}
-	if data, err = parseData[T](body); err != nil {
-		return data, r.failed(err)
-	}
-	return data, nil
+// tell sends something to every node that is on our network.
+func (c *Client) tell(ctx context.Context, send func(context.Context, *node) error) error {
+	return c.each(ctx, func(ctx context.Context, n *node) error {
+		if err := c.admit(ctx, n); err != nil {
+			return err
+		}
+		return send(ctx, n)
+	})
 }
 
-func parseData[T any](body []byte) (data T, err error) {
-	var envelope struct{ Data *T }
-	if err := json.Unmarshal(body, &envelope); err != nil {
-		return data, err
+// each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
+func (c *Client) each(ctx context.Context, put func(context.Context, *node) error) error {
+	if !c.Several() {
+		return put(ctx, c.nodes[0])
 	}
-	if envelope.Data == nil {
-		return data, errors.New("the answer has no data")
+	replies := make(chan error, len(c.nodes))
+	for _, n := range c.nodes {
+		go func() {
+			ctx, cancel := outliving(ctx)
+			defer cancel()
+			replies <- put(ctx, n)
+		}()
 	}
-	return *envelope.Data, nil
+	var errs []error
+	for range c.nodes {
+		select {
+		case err := <-replies:
+			if err == nil {
+				return nil
+			}
+			errs = append(errs, err)
+		case <-ctx.Done():
+			return errors.Join(append(errs, ctx.Err())...)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// post tells every node the same.
+func (c *Client) post(ctx context.Context, r request) error {
+	return c.tell(ctx, func(ctx context.Context, n *node) error { return n.post(ctx, r) })
+}
+
+// outliving returns a context with ctx's deadline, which goes on when the caller has heard enough.
+func outliving(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		deadline = time.Now().Add(requestTimeout)
+	}
+	return context.WithDeadline(context.WithoutCancel(ctx), deadline)
+}
+
+func nudge(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }

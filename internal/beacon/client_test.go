@@ -22,36 +22,16 @@ func TestBadAddress(t *testing.T) {
 	}
 }
 
-func TestNoGenesis(t *testing.T) {
-	if _, err := serve(t, http.NotFound).Chain(t.Context()); !errors.Is(err, ErrNoGenesis) {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestOnlyFulu(t *testing.T) {
-	electra, fulu, next := duty.Version{5}, duty.Version{6}, duty.Version{7}
-	s := spec{SlotSeconds: 12, SlotsPerEpoch: 32, FuluVersion: &fulu}
-	forks := []fork{{electra, 0}, {fulu, 10}, {next, 20}}
-	for slot, want := range map[duty.Slot]bool{319: false, 320: true, 639: true, 640: false} {
-		if err := ok(newChain(genesis{Time: 1}, s, forks)).CheckFork(duty.Epoch(slot / 32)); (err == nil) != want {
-			t.Errorf("slot %d: %v", slot, err)
-		}
-	}
-	s.SlotSeconds = 0
-	if _, err := newChain(genesis{Time: 1}, s, forks); err == nil {
-		t.Error("took slots of no length")
-	}
-}
-
 func TestBadAttestationData(t *testing.T) {
 	data := func(slot, index int) string {
 		return fmt.Sprintf(`{"data":{"slot":"%d","index":"%d","beacon_block_root":"%v"}}`, slot, index, duty.Root{1})
 	}
 	for answer, good := range map[string]bool{
 		data(7, 0): true, data(8, 0): false, data(7, 1): false, `{"data":null}`: false, `{"data":{"slot":"7"}}`: false,
+		strings.Replace(data(7, 0), "{", `{"execution_optimistic":true,`, 1): false,
 		"<html>": false, data(7, 0) + strings.Repeat(" ", maxAnswer): false,
 	} {
-		c := serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, answer) })
+		c := replay(t, exchange{Method: "GET", URI: "/eth/v1/validator/attestation_data?slot=7&committee_index=0", Resp: []byte(answer)})
 		if _, err := c.Fetch(t.Context(), duty.Query{Kind: duty.KindAttestation, Slot: 7}); (err == nil) != good {
 			t.Errorf("%.100s: %v", answer, err)
 		}
@@ -79,7 +59,7 @@ func TestDutiesAreChecked(t *testing.T) {
 		"a repeat":           {duty.KindAttestation, []string{dutyJSON(1, 1, 5), dutyJSON(1, 1, 5)}, 1},
 		"asked twice":        {duty.KindAttestation, []string{dutyJSON(1, 1, 5), dutyJSON(1, 1, 6)}, 2},
 	} {
-		list, err := source.parse(topic{test.kind, 1}, []byte(`{"data":[`+strings.Join(test.data, ",")+`]}`))
+		list, err := source.parse(topic{test.kind, 1}, 4, 7, []byte(`{"data":[`+strings.Join(test.data, ",")+`]}`))
 		got := len(list.duties)
 		if err != nil {
 			got = refused
@@ -107,23 +87,31 @@ func TestReadHeads(t *testing.T) {
 func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(someEvents))
 	f.Add([]byte(`{"data":[` + dutyJSON(1, 1, 5) + `]}`))
+	f.Add([]byte(`{"data":[{"pubkey":"` + bls.PublicKey{1}.String() + `","validator_index":"1","validator_sync_committee_indices":["511"]}]}`))
 	f.Add([]byte(`{"data":{"block":{"slot":"1","body":null},"kzg_proofs":[],"blobs":[]}}`))
+	f.Add([]byte(`{"data":{"aggregation_bits":"0x07","data":null,"signature":"0x","committee_bits":"0x01"}}`))
 	f.Add([]byte(`{"data":{"SLOT_DURATION_MS":"1","SLOTS_PER_EPOCH":"1","FULU_FORK_VERSION":"0x00000000"}}`))
-	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4}, newValidatorSet(testValidators)}
+	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4, SyncCommitteeSize: 512, SyncPeriod: 2}, newValidatorSet(testValidators)}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = readHeads(bytes.NewReader(body), func(head) {})
-		_, _ = parseData[duty.Attestation](body)
+		for _, parse := range []parser{parseAttestation, parseHead, parseAggregate, parseContribution} {
+			_, _ = parse.run(offer{body: body})
+		}
 		for _, content := range []string{contentJSON, contentSSZ} {
-			_, _ = parseBlock(body, http.Header{versionHeader: {forkName}, "Content-Type": {content}})
+			for _, blinded := range []string{"false", "true"} {
+				_, _ = parser(parseBlock).run(offer{body: body, header: http.Header{"Content-Type": {content}, blindedHeader: {blinded}}})
+			}
 		}
 		s, _ := parseData[spec](body)
-		if chain, err := newChain(genesis{Time: 1}, s, nil); err == nil && chain.SlotLength <= 0 {
+		if chain, err := newChain(genesis{Time: 1}, s, []fork{{}}); err == nil && (chain.Deadline <= 0 || chain.Deadline > chain.SlotLength) {
 			t.Errorf("took %+v", chain)
 		}
-		list, _ := source.parse(topic{duty.KindAttestation, 1}, body)
-		for _, d := range list.duties {
-			if d.Validator != 1 || d.Slot/4 != 1 {
-				t.Errorf("took %+v", d)
+		for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindSyncMessage} {
+			list, _ := source.parse(topic{kind, 1}, 4, 7, body)
+			for _, d := range list.duties {
+				if d.Validator != 1 || d.Slot/4 != 1 || d.Subnets >= 1<<duty.SyncSubnets {
+					t.Errorf("took %+v", d)
+				}
 			}
 		}
 	})

@@ -3,8 +3,9 @@ package beacon
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
@@ -24,6 +25,7 @@ type topic struct {
 type roster struct {
 	dependentRoot duty.Root
 	duties        []duty.Duty
+	syncSubnets   []object // subscriptions to them
 }
 
 // dutySource fetches the duties of one set of validators.
@@ -33,59 +35,125 @@ type dutySource struct {
 	*validatorSet
 }
 
+// assignment is an entry in any list of duties.
+type assignment struct {
+	PublicKey  bls.PublicKey       `json:"pubkey"`
+	Validator  duty.ValidatorIndex `json:"validator_index,string"`
+	Slot       duty.Slot           `json:"slot,string"`
+	Committee  uint64              `json:"committee_index,string"`
+	Length     uint64              `json:"committee_length,string"`
+	Committees uint64              `json:"committees_at_slot,string"`
+	SyncPlaces []string            `json:"validator_sync_committee_indices"`
+}
+
 func (s dutySource) fetch(ctx context.Context, t topic, patience time.Duration) (roster, error) {
-	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/proposer/%d", t.epoch), patience: patience}
-	if t.kind == duty.KindAttestation {
-		r.path = fmt.Sprintf("/eth/v1/validator/duties/attester/%d", t.epoch)
-		r.body = s.indices
-		r.limit = maxAnswer + maxDutyBytes*int64(len(s.validators))
+	first, last := s.chain.FirstSlot(t.epoch), s.chain.FirstSlot(t.epoch+1)-1
+	if t.kind != duty.KindSyncMessage || (t.epoch+1)%s.chain.SyncPeriod != 0 {
+		return s.fetchSlots(ctx, t, first, last, patience)
 	}
-	body, _, err := s.client.call(ctx, r)
+	// A sync message goes into the next slot's block, so a period's last one is the next committee's.
+	list, err := s.fetchSlots(ctx, t, first, last-1, patience)
 	if err != nil {
 		return roster{}, err
 	}
-	list, err := s.parse(t, body)
-	if err != nil {
-		return roster{}, r.failed(err)
-	}
-	return list, nil
+	next, err := s.fetchSlots(ctx, topic{t.kind, t.epoch + 1}, last, last, patience)
+	return roster{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...)}, err
 }
 
-// parse returns our validators' duties, each once. A validator may have several: a reorg can ask it twice,
-// and only the signer knows whether that is safe.
-func (s dutySource) parse(t topic, body []byte) (roster, error) {
+func (s dutySource) fetchSlots(ctx context.Context, t topic, first, last duty.Slot, patience time.Duration) (roster, error) {
+	role := map[duty.Kind]string{duty.KindAttestation: "attester", duty.KindProposal: "proposer", duty.KindSyncMessage: "sync"}[t.kind]
+	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/%s/%d", role, t.epoch), patience: patience}
+	if t.kind != duty.KindProposal {
+		r.body, r.limit = s.indices, maxAnswer+maxDutyBytes*int64(len(s.validators))
+	}
+	return ask(ctx, s.client, func(ctx context.Context, n *node) (roster, error) {
+		body, _, err := n.call(ctx, r)
+		if err != nil {
+			return roster{}, err
+		}
+		list, err := s.parse(t, first, last, body)
+		if err != nil {
+			return roster{}, n.failed(r, err)
+		}
+		return list, nil
+	})
+}
+
+// parse returns our validators' duties in some slots, each once. A validator may have
+// several: a reorg can ask it twice, and only the signer knows whether that is safe.
+func (s dutySource) parse(t topic, first, last duty.Slot, body []byte) (roster, error) {
 	var answer struct {
 		DependentRoot duty.Root `json:"dependent_root"`
-		Data          []struct {
-			PublicKey bls.PublicKey       `json:"pubkey"`
-			Validator duty.ValidatorIndex `json:"validator_index,string"`
-			Committee uint64              `json:"committee_index,string"`
-			Slot      duty.Slot           `json:"slot,string"`
-		}
+		Data          []assignment
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
 		return roster{}, err
 	}
 	if answer.Data == nil {
-		return roster{}, errors.New("the answer has no data")
+		return roster{}, errNoData
 	}
 	list := roster{dependentRoot: answer.DependentRoot}
 	seen := map[duty.Duty]bool{}
-	for _, d := range answer.Data {
-		v, ours := s.validators[d.Validator]
-		owed := duty.Duty{Kind: t.kind, Slot: d.Slot, Validator: d.Validator}
+	for _, a := range answer.Data {
+		v, ours := s.validators[a.Validator]
+		owed := duty.Duty{Kind: t.kind, Slot: a.Slot, Validator: a.Validator}
+		if t.kind == duty.KindSyncMessage {
+			owed.Slot = first
+		}
 		switch {
-		case s.chain.EpochOf(d.Slot) != t.epoch:
-			return roster{}, fmt.Errorf("slot %d is not in epoch %d", d.Slot, t.epoch)
-		case !ours && t.kind == duty.KindAttestation:
-			return roster{}, fmt.Errorf("validator %d was not asked for", d.Validator)
-		case ours && v.PublicKey != d.PublicKey:
-			return roster{}, fmt.Errorf("validator %d has key %v, but %v in the cluster file: check both for the right network", d.Validator, d.PublicKey, v.PublicKey)
-		case ours && !seen[owed]:
-			seen[owed] = true
-			owed.CommitteeIndex = d.Committee
+		case t.kind != duty.KindSyncMessage && (a.Slot < first || a.Slot > last):
+			return roster{}, fmt.Errorf("slot %d is not in epoch %d", a.Slot, t.epoch)
+		case !ours && t.kind != duty.KindProposal:
+			return roster{}, fmt.Errorf("validator %d was not asked for", a.Validator)
+		case ours && v.PublicKey != a.PublicKey:
+			return roster{}, fmt.Errorf("validator %d has key %v, but we know it as %v: check that the node is on the right network", a.Validator, a.PublicKey, v.PublicKey)
+		case !ours || seen[owed]:
+			continue
+		}
+		seen[owed] = true
+		if t.kind != duty.KindSyncMessage {
+			owed.CommitteeIndex, owed.CommitteeLength, owed.CommitteesAtSlot = a.Committee, a.Length, a.Committees
 			list.duties = append(list.duties, owed)
+		} else if err := s.addSyncMember(&list, t.epoch, owed, last, a.SyncPlaces); err != nil {
+			return roster{}, err
 		}
 	}
 	return list, nil
+}
+
+// addSyncMember adds a duty for each slot from owed's to the last.
+func (s dutySource) addSyncMember(list *roster, epoch duty.Epoch, owed duty.Duty, last duty.Slot, places []string) error {
+	size, period := s.chain.SyncCommitteeSize, s.chain.SyncPeriod
+	for _, text := range places {
+		place, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || place >= size {
+			return fmt.Errorf("the sync committee has no place %.20q", text)
+		}
+		owed.Subnets |= 1 << (place * duty.SyncSubnets / size)
+	}
+	if owed.Subnets == 0 {
+		return nil
+	}
+	for ; owed.Slot <= last; owed.Slot++ {
+		list.duties = append(list.duties, owed)
+	}
+	list.syncSubnets = append(list.syncSubnets, object{
+		"validator_index": number(owed.Validator), "sync_committee_indices": places, "until_epoch": number((epoch/period + 1) * period),
+	})
+	return nil
+}
+
+// announce has every node find peers on the subnets where a list's duties will be published.
+func (s dutySource) announce(ctx context.Context, list roster, now duty.Slot) error {
+	if len(list.syncSubnets) > 0 {
+		return s.client.post(ctx, request{path: "/eth/v1/validator/sync_committee_subscriptions", body: encode(list.syncSubnets)})
+	}
+	if s.chain.AggregatorsPerCommittee == 0 {
+		return nil
+	}
+	ahead := slices.DeleteFunc(slices.Clone(list.duties), func(d duty.Duty) bool { return d.Kind != duty.KindAttestation || d.Slot < now })
+	if len(ahead) == 0 {
+		return nil
+	}
+	return s.client.post(ctx, subscription(ahead, false))
 }

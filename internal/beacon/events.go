@@ -20,20 +20,21 @@ type head struct {
 	Slot         duty.Slot `json:"slot,string"`
 	PreviousRoot duty.Root `json:"previous_duty_dependent_root"`
 	CurrentRoot  duty.Root `json:"current_duty_dependent_root"`
+	Optimistic   bool      `json:"execution_optimistic"`
 }
 
 // streamHeads reports head events until the stream fails, and returns why it did.
 // It waits patience for the stream to open, and silence for each sign of life after that.
-func (c *Client) streamHeads(ctx context.Context, patience, silence time.Duration, opened func(), report func(head)) error {
+func (n *node) streamHeads(ctx context.Context, patience, silence time.Duration, opened func(), report func(head)) error {
 	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", patience: patience}
-	stream, err := c.open(ctx, r)
+	stream, err := n.open(ctx, r)
 	if err != nil {
 		return err
 	}
 	defer stream.close()
 	stream.patience = silence
 	opened()
-	return r.failed(readHeads(stream, report))
+	return n.failed(r, readHeads(stream, report))
 }
 
 // readHeads parses server-sent events.

@@ -2,12 +2,15 @@ package beacon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
+	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
+	"github.com/attestantio/go-eth2-client/spec/altair"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/duty"
 )
@@ -15,67 +18,144 @@ import (
 // maxBlock leaves room for the largest payload that gossip carries and a full load of blobs, as hex.
 const maxBlock = 48 << 20
 
-// Fetch returns the node's value for a query: attestation data, or a new block.
+// Fetch returns the value for a query, from a node that is neither syncing nor optimistic.
 func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
-	switch q.Kind {
-	case duty.KindAttestation:
-		return c.attestation(ctx, q)
-	case duty.KindProposal:
-		return c.block(ctx, q)
+	r, parse := questionFor(q)
+	if parse == nil {
+		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
 	}
-	return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
+	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
+		chain := c.chain.Load()
+		epoch := chain.EpochOf(q.Slot)
+		if err := chain.CheckFork(epoch); err != nil {
+			return nil, err
+		}
+		if err := n.checkIn(ctx, q.Slot); err != nil {
+			return nil, err
+		}
+		body, header, err := n.call(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		value, err := parse.run(offer{q, chain.ForkAt(epoch).Name, body, header})
+		if err != nil {
+			return nil, n.failed(r, err)
+		}
+		return value, nil
+	})
 }
 
-func (c *Client) attestation(ctx context.Context, q duty.Query) (duty.Value, error) {
-	r := request{path: fmt.Sprintf("/eth/v1/validator/attestation_data?slot=%d&committee_index=0", q.Slot)}
-	data, err := get[duty.Attestation](ctx, c, r)
-	if err != nil {
-		return nil, err
-	}
-	if data.Slot != q.Slot || data.Index != 0 || data.Head == (duty.Root{}) {
-		return nil, r.failed(fmt.Errorf("asked for slot %d, got %+v", q.Slot, data))
-	}
-	return data, nil
+// offer is a node's answer to a query.
+type offer struct {
+	duty.Query
+	fork   string
+	body   []byte
+	header http.Header
 }
 
-func (c *Client) block(ctx context.Context, q duty.Query) (duty.Value, error) {
-	r := request{
-		// A boost of 0 asks for the node's own payload: we cannot use a builder's blinded block.
-		path:   fmt.Sprintf("/eth/v3/validator/blocks/%d?randao_reveal=%v&builder_boost_factor=0", q.Slot, q.Reveal),
-		accept: contentSSZ + ";q=1.0," + contentJSON + ";q=0.9",
-		limit:  maxBlock,
-	}
-	body, header, err := c.call(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	block, err := parseBlock(body, header)
-	if err == nil {
-		err = block.Fits(duty.View{Query: q})
-	}
-	if err != nil {
-		return nil, r.failed(err)
-	}
-	return block, nil
-}
+type parser func(offer) (duty.Value, error)
 
-func parseBlock(body []byte, header http.Header) (_ duty.Value, err error) {
-	if version := header.Get(versionHeader); !strings.EqualFold(version, forkName) {
-		return nil, fmt.Errorf("the block is of fork %.20q, not %s", version, forkName)
-	}
-	if header.Get("Eth-Execution-Payload-Blinded") == "true" {
-		return nil, errors.New("the block is blinded: run the node without an external builder")
-	}
-	if strings.HasPrefix(header.Get("Content-Type"), contentSSZ) {
-		return duty.ParseValue(duty.KindProposal, body)
-	}
+func (parse parser) run(o offer) (value duty.Value, err error) {
 	// The library's JSON decoders were not written for hostile input.
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("malformed block: %v", r)
+			err = fmt.Errorf("malformed %v: %v", o.Kind, r)
 		}
 	}()
-	contents, err := parseData[fulu.BlockContents](body)
+	if value, err = parse(o); err != nil {
+		return nil, err
+	}
+	return value, value.Fits(duty.View{Query: o.Query, Own: value})
+}
+
+func questionFor(q duty.Query) (request, parser) {
+	at := func(format string, args ...any) request { return request{path: fmt.Sprintf(format, args...)} }
+	switch q.Kind {
+	case duty.KindAttestation:
+		return at("/eth/v1/validator/attestation_data?slot=%d&committee_index=0", q.Slot), parseAttestation
+	case duty.KindSyncMessage:
+		return at("/eth/v1/beacon/blocks/head/root"), parseHead
+	case duty.KindAggregate:
+		return at("/eth/v2/validator/aggregate_attestation?slot=%d&committee_index=%d&attestation_data_root=%v", q.Slot, q.CommitteeIndex, q.About), parseAggregate
+	case duty.KindContribution:
+		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v", q.Slot, q.CommitteeIndex, q.About), parseContribution
+	case duty.KindProposal:
+		r := at("/eth/v3/validator/blocks/%d?randao_reveal=%v", q.Slot, q.Reveal)
+		if q.Graffiti != (duty.Graffiti{}) {
+			r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
+		}
+		if !q.Builder {
+			r.path += "&builder_boost_factor=0" // the node's own payload, whatever a builder bids
+		}
+		r.accept, r.limit = contentSSZ+";q=1.0,"+contentJSON+";q=0.9", maxBlock
+		return r, parseBlock
+	}
+	return request{}, nil
+}
+
+func parseAttestation(o offer) (duty.Value, error) {
+	data, err := parseData[duty.Attestation](o.body)
+	if err == nil && (data.Index != 0 || data.Head == duty.Root{}) {
+		err = fmt.Errorf("%+v is not attestation data", data)
+	}
+	return data, err
+}
+
+func parseHead(o offer) (duty.Value, error) {
+	block, err := parseData[struct{ Root duty.Root }](o.body)
+	if err == nil && block.Root == (duty.Root{}) {
+		err = errNoData
+	}
+	return duty.SyncMessage{Slot: o.Slot, Head: block.Root}, err
+}
+
+func parseAggregate(o offer) (duty.Value, error) {
+	sum, err := parseData[electra.Attestation](o.body)
+	if err != nil {
+		return nil, err
+	}
+	a, err := duty.NewAggregate(&electra.AggregateAndProof{
+		AggregatorIndex: phase0.ValidatorIndex(o.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(o.Proof),
+	})
+	if err == nil && a.Data.Root() != o.About {
+		err = fmt.Errorf("the aggregate is of other votes: %+v", a.Data)
+	}
+	return a, err
+}
+
+func parseContribution(o offer) (duty.Value, error) {
+	sum, err := parseData[altair.SyncCommitteeContribution](o.body)
+	if err != nil {
+		return nil, err
+	}
+	c, err := duty.NewContribution(&altair.ContributionAndProof{
+		AggregatorIndex: phase0.ValidatorIndex(o.Aggregator), Contribution: &sum, SelectionProof: phase0.BLSSignature(o.Proof),
+	})
+	if err == nil && (c.Data != duty.SyncMessage{Slot: o.Slot, Head: o.About} || c.Subnet != o.CommitteeIndex) {
+		err = fmt.Errorf("the contribution is of other messages: %+v in subnet %d", c.Data, c.Subnet)
+	}
+	return c, err
+}
+
+// parseBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
+func parseBlock(o offer) (duty.Value, error) {
+	if version := o.header.Get(versionHeader); !strings.EqualFold(version, o.fork) {
+		return nil, fmt.Errorf("the block is of fork %.20q, not %s", version, o.fork)
+	}
+	blinded, ssz := o.header.Get(blindedHeader) == "true", strings.HasPrefix(o.header.Get("Content-Type"), contentSSZ)
+	switch {
+	case blinded && ssz:
+		return duty.ParseBlindedBlock(o.body)
+	case ssz:
+		return duty.ParseValue(duty.KindProposal, o.body)
+	case blinded:
+		block, err := parseData[apielectra.BlindedBeaconBlock](o.body)
+		if err != nil {
+			return nil, err
+		}
+		return duty.NewBlindedBlock(&block)
+	}
+	contents, err := parseData[fulu.BlockContents](o.body)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,8 @@ package beacon
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -16,24 +18,31 @@ type Listener interface {
 	Duties(duty.Kind, duty.Epoch, []duty.Duty)
 	// Trouble reports a failure. Follow tries again by itself.
 	Trouble(error)
+	// Notice is for a person: a fork that we do not know lies ahead, or a validator's status has changed.
+	Notice(slog.Level, string)
 }
 
 // Follow reports heads, and the duties of SetValidators' validators in this epoch and the next, until ctx ends.
-// While nothing goes wrong it makes two requests an epoch.
+// It also keeps the nodes told of fee recipients and subnets. chain is what Chain returned.
 func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.Time, l Listener) {
 	f := &follower{
 		dutySource: dutySource{c, chain, c.validators.Load()},
 		now:        now,
 		listener:   l,
 		// Together under a slot, so that a node that hung is asked again within a slot of its return.
-		patience: chain.SlotLength * 3 / 4,
-		pause:    chain.SlotLength / 16,
-		inbox:    make(chan func()),
-		watches:  map[topic]*watch{},
-		began:    time.Now(),
+		patience:   chain.SlotLength * 3 / 4,
+		pause:      chain.SlotLength / 16,
+		inbox:      make(chan func()),
+		unprepared: make(chan struct{}, 1),
+		watches:    map[topic]*watch{},
+		began:      time.Now(),
 	}
 	defer f.workers.Wait()
-	f.workers.Go(func() { f.stream(ctx) })
+	for _, n := range c.nodes {
+		f.workers.Go(func() { f.stream(ctx, n) })
+	}
+	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.unprepared, f.prepare) })
+	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
 	alarm := time.NewTimer(f.patience)
 	defer alarm.Stop()
 	for {
@@ -49,6 +58,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			}
 			f.validatorSet = set
 			clear(f.watches) // the listener keeps its lists until the new ones come
+			nudge(f.unprepared)
 		case <-alarm.C:
 		}
 		alarm.Reset(f.refresh(ctx))
@@ -63,11 +73,14 @@ type follower struct {
 	patience time.Duration // with a request that gets no answer
 	pause    time.Duration // before trying again
 
-	workers sync.WaitGroup
-	inbox   chan func()
-	watches map[topic]*watch
-	began   time.Time
-	offset  time.Duration // of now from the monotonic clock
+	workers    sync.WaitGroup
+	inbox      chan func()
+	unprepared chan struct{}
+	watches    map[topic]*watch
+	newest     duty.Slot // of the heads so far
+	leader     *node     // the first to have it
+	began      time.Time
+	offset     time.Duration // of now from the monotonic clock
 }
 
 // watch is what we know about one list of duties.
@@ -86,8 +99,14 @@ func (f *follower) post(ctx context.Context, handle func()) {
 	}
 }
 
-// stream keeps the event stream open.
-func (f *follower) stream(ctx context.Context) {
+func (f *follower) trouble(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		f.post(ctx, func() { f.listener.Trouble(err) })
+	}
+}
+
+// stream keeps a node's event stream open, which is also its health check.
+func (f *follower) stream(ctx context.Context, n *node) {
 	silence := f.chain.SlotLength * 7 / 4 // heads come a slot apart, give or take how late their blocks are
 	var lastOpened time.Time
 	for {
@@ -97,13 +116,23 @@ func (f *follower) stream(ctx context.Context) {
 				pause = f.patience // each opening restarts all fetches, so a flapping stream must leave them time
 			}
 			lastOpened = time.Now()
-			f.post(ctx, func() { f.onConnect(ctx) })
+			f.post(ctx, func() { f.onConnect(ctx, n) })
 		}
-		err := f.client.streamHeads(ctx, f.patience, silence, opened, func(h head) { f.post(ctx, func() { f.onHead(h) }) })
+		bounded, cancel := context.WithTimeout(ctx, f.patience)
+		err := f.client.admit(bounded, n)
+		if cancel(); err == nil {
+			err = n.streamHeads(ctx, f.patience, silence, opened, func(h head) { f.hear(ctx, n, h) })
+		}
 		if ctx.Err() != nil {
 			return
 		}
-		f.post(ctx, func() { f.listener.Trouble(err) })
+		n.lose(err)
+		f.post(ctx, func() {
+			if f.leader == n {
+				f.leader = nil
+			}
+			f.listener.Trouble(err)
+		})
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
@@ -111,19 +140,42 @@ func (f *follower) stream(ctx context.Context) {
 	}
 }
 
-// onConnect makes up for the events that were missed while there was no stream.
-func (f *follower) onConnect(ctx context.Context) {
+// hear passes a head on, unless the node has not checked it or has lost our trust since the stream opened.
+func (f *follower) hear(ctx context.Context, n *node, h head) {
+	bounded, cancel := context.WithTimeout(ctx, f.patience)
+	defer cancel()
+	err := f.client.admit(bounded, n)
+	if err == nil && h.Optimistic {
+		err = fmt.Errorf("beacon node %s: %w", n.name, errOptimistic)
+	}
+	n.update(func(seen *health) { seen.see(h.Slot, h.Slot, err) })
+	if err != nil {
+		f.trouble(ctx, err)
+		return
+	}
+	f.post(ctx, func() { f.onHead(n, h) })
+}
+
+// onConnect makes up for the events that were missed while there was no stream, and for what a restarted node has forgotten.
+func (f *follower) onConnect(ctx context.Context, n *node) {
 	clear(f.watches)
+	nudge(f.unprepared)
 	f.workers.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, f.patience)
 		defer cancel()
-		if s, err := f.client.syncing(bounded); err == nil { // otherwise the next event will do
-			f.post(ctx, func() { f.listener.Head(s.Head) })
+		if err := n.check(bounded); err != nil {
+			f.trouble(ctx, err) // the next event will do
+		} else {
+			f.post(ctx, func() { f.listener.Head(n.snapshot().head) })
 		}
 	})
 }
 
-func (f *follower) onHead(h head) {
+func (f *follower) onHead(n *node, h head) {
+	if f.leader != nil && n != f.leader && h.Slot <= f.newest {
+		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
+	}
+	f.leader, f.newest = n, h.Slot
 	defer f.listener.Head(h.Slot) // which opens the slot's attestations, so stale duties must be gone first
 	for t, w := range f.watches {
 		if w.fetching {
@@ -176,10 +228,7 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 		}
 	}
 	wait := min(f.chain.Start(slot+1).Sub(now), f.chain.SlotLength)
-	for _, t := range []topic{
-		{duty.KindProposal, epoch}, {duty.KindAttestation, epoch},
-		{duty.KindProposal, epoch + 1}, {duty.KindAttestation, epoch + 1},
-	} {
+	for _, t := range f.topics(epoch) {
 		if f.watches[t] == nil {
 			f.watches[t] = &watch{}
 		}
@@ -200,13 +249,32 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 	return wait
 }
 
+// topics returns the lists to have in an epoch.
+func (f *follower) topics(epoch duty.Epoch) []topic {
+	topics := []topic{{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindAttestation, epoch + 1}}
+	if f.chain.ForkAt(epoch).Name != duty.Electra { // before Fulu, proposers are drawn as their epoch begins
+		topics = append(topics, topic{duty.KindProposal, epoch + 1})
+	}
+	if f.chain.SyncCommitteeSize > 0 {
+		topics = append(topics, topic{duty.KindSyncMessage, epoch}, topic{duty.KindSyncMessage, epoch + 1})
+	}
+	return topics
+}
+
 func (f *follower) begin(ctx context.Context, t topic, w *watch) {
 	w.fetching, w.overtaken = true, nil
 	source := f.dutySource
 	f.workers.Go(func() {
 		list, err := source.fetch(ctx, t, f.patience)
-		if ctx.Err() == nil {
-			f.post(ctx, func() { f.onFetched(t, w, list, err) })
+		if ctx.Err() != nil {
+			return
+		}
+		f.post(ctx, func() { f.onFetched(t, w, list, err) })
+		bounded, cancel := context.WithTimeout(ctx, f.patience)
+		defer cancel()
+		slot, _ := f.chain.SlotAt(f.now())
+		if err := source.announce(bounded, list, slot); err != nil {
+			f.trouble(ctx, err)
 		}
 	})
 }

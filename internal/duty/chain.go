@@ -40,6 +40,7 @@ type Chain struct {
 	AggregatorsPerCommittee  uint64
 	AggregatorsPerSyncSubnet uint64
 	SyncCommitteeSize        uint64
+	SyncPeriod               Epoch // how long a sync committee serves
 
 	forks atomic.Pointer[[]Fork] // all that changes while we run
 }

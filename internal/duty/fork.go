@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// Fulu is the Beacon API's name of the latest fork that we sign for.
-const Fulu = "fulu"
+// The forks that we sign for, by the Beacon API's names.
+const (
+	Electra = "electra"
+	Fulu    = "fulu"
+)
 
 const exitDomain = 4
 

@@ -138,10 +138,14 @@ func (b *Block) Bytes() []byte { return b.encoded }
 // Fits implements Value.
 func (b *Block) Fits(v View) error {
 	body := b.contents.Block.Body
+	proofs := len(body.BlobKZGCommitments) // as in Electra
+	if len(b.contents.KZGProofs) != proofs {
+		proofs *= proofsPerBlob
+	}
 	return cmp.Or(
 		b.header.fits(v),
 		differs("number of blobs", len(b.contents.Blobs), len(body.BlobKZGCommitments)),
-		differs("number of KZG proofs", len(b.contents.KZGProofs), proofsPerBlob*len(body.BlobKZGCommitments)),
+		differs("number of KZG proofs", len(b.contents.KZGProofs), proofs),
 		differs("RANDAO reveal", bls.Signature(body.RANDAOReveal), v.Reveal),
 		differs("fee recipient", Address(body.ExecutionPayload.FeeRecipient), v.FeeRecipient),
 	)

@@ -108,7 +108,7 @@ func (e *Engine) checkClockAgainstBeacon(begun duty.Slot) bool {
 
 // onBeaconSlot is the only way for the beacon node to bear out a clock that went back. Its head would not do: that can lag.
 func (e *Engine) onBeaconSlot(answer BeaconSlot) {
-	e.clock.begun = answer.Slot
+	e.clock.begun = answer.Slot - answer.Spread
 	if c := &e.catchUp; e.checkClockAgainstBeacon(answer.Slot) && answer.Ask.At >= c.raisedAt {
 		// That our clock is in the right slot now does not show that it was when the fence went up.
 		c.trueSlot = min(c.trueSlot, max(c.byClock, latestSlotBefore(e.Chain, answer.Slot, answer.Ask.At-c.raisedAt)))

@@ -95,7 +95,7 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case Received:
 		e.onFrame(event)
 	case Head:
-		e.onHead(event.Slot)
+		e.onHead(event)
 	case BeaconSlot:
 		e.onBeaconSlot(event)
 	case Duties:
@@ -147,9 +147,12 @@ func (e *Engine) onFrame(r Received) {
 	}
 }
 
-func (e *Engine) onHead(s duty.Slot) {
-	e.checkClockAgainstBeacon(s)
-	e.head, e.clock.begun = max(e.head, s), max(e.clock.begun, s)
+func (e *Engine) onHead(h Head) {
+	e.checkClockAgainstBeacon(h.Slot)
+	e.head = max(e.head, h.Slot)
+	if !h.OneOfSeveral {
+		e.clock.begun = max(e.clock.begun, h.Slot)
+	}
 	if e.slot != nil {
 		e.slot.headSeen = e.slot.headSeen || e.head >= e.slot.number
 		e.advanceAll()

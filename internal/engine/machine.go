@@ -35,11 +35,15 @@ type (
 		Frame []byte
 	}
 	// Head says that the beacon node has a slot's block.
-	Head struct{ Slot duty.Slot }
+	Head struct {
+		Slot         duty.Slot
+		OneOfSeveral bool // other nodes have a say in whether the slot has begun
+	}
 	// BeaconSlot answers an AskSlot, if the beacon node did.
 	BeaconSlot struct {
-		Slot duty.Slot
-		Ask  AskSlot
+		Slot   duty.Slot // of several nodes, the latest
+		Spread duty.Slot // and how far the earliest is behind it
+		Ask    AskSlot
 	}
 	// Duties replaces an epoch's duties of one kind.
 	Duties struct {

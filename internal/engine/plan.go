@@ -163,7 +163,7 @@ func (e *Engine) whyMissed(d duty.Duty) string {
 	case e.slot.trouble != nil:
 		return e.slot.trouble.Error()
 	case e.clock.begun < d.Slot:
-		return "the beacon node has not reached this slot: it is down, or one of our two clocks is wrong"
+		return "the beacon node has not reached this slot: it is down or not in sync, or one of our two clocks is wrong"
 	}
 	return "too few members took part in time"
 }

@@ -41,7 +41,11 @@ func (e *Engine) advance(t *task) {
 		return
 	}
 	if t.message == nil {
-		t.message = t.duties[0].OnlyMessage(e.Chain, e.wishesOf(t.duties[0]))
+		only := t.duties[0].OnlyMessage(e.Chain, e.wishesOf(t.duties[0]))
+		if only != nil && !e.hasBegun(t.id.Slot) { // which a node that is not in sync never says
+			return
+		}
+		t.message = only
 	}
 	if t.message == nil && e.pose(t) {
 		e.agree(t)

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
 )
 
 // What an operator's folder holds.
@@ -29,11 +30,50 @@ const (
 type Config struct {
 	ID              cluster.OperatorID `yaml:"id"`
 	Listen          string             `yaml:"listen"`
-	Beacon          string             `yaml:"beacon"`
+	Beacon          URLs               `yaml:"beacon"`
 	StatusListen    string             `yaml:"status_listen,omitempty"`
 	Deadline        time.Duration      `yaml:"deadline,omitempty"`
 	AttestationWait time.Duration      `yaml:"attestation_wait,omitempty"`
 	MaxClockSkew    time.Duration      `yaml:"max_clock_skew,omitempty"`
+
+	duty.Preferences `yaml:",inline"`
+}
+
+// URLs is a list, or a single URL.
+type URLs []string
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (u *URLs) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.ScalarNode {
+		*u = URLs{node.Value}
+		return nil
+	}
+	return node.Decode((*[]string)(u))
+}
+
+// MarshalYAML implements yaml.Marshaler.
+func (u URLs) MarshalYAML() (any, error) {
+	if len(u) == 1 {
+		return u[0], nil
+	}
+	return []string(u), nil
+}
+
+// pace is what links and first requests are timed by, since they begin before the chain is known.
+func (c Config) pace() time.Duration { return cmp.Or(c.Deadline, 4*time.Second) }
+
+// setDeadlines gives a chain the configured deadline, if there is one, in place of its specification's.
+func (c Config) setDeadlines(chain *duty.Chain) error {
+	if c.Deadline != 0 {
+		chain.Deadline, chain.ProposalDeadline = c.Deadline, 0
+	}
+	switch {
+	case chain.Deadline > chain.SlotLength:
+		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s", c.Deadline, chain.SlotLength, ConfigFile)
+	case c.AttestationWait >= chain.Deadline:
+		return fmt.Errorf("attestation_wait is %v, but this chain's attestations are due after %v; lower it in %s", c.AttestationWait, chain.Deadline, ConfigFile)
+	}
+	return nil
 }
 
 // LoadConfig reads and checks a configuration file.
@@ -57,7 +97,6 @@ func parseConfig(data []byte) (Config, error) {
 		return c, err
 	}
 	c.StatusListen = cmp.Or(c.StatusListen, "127.0.0.1:0")
-	c.Deadline = cmp.Or(c.Deadline, 4*time.Second)
 	c.AttestationWait = cmp.Or(c.AttestationWait, c.Deadline/2)
 	c.MaxClockSkew = cmp.Or(c.MaxClockSkew, 500*time.Millisecond)
 	return c, c.check()
@@ -69,12 +108,10 @@ func (c Config) check() error {
 		return errors.New("set id to this operator's number in the cluster file")
 	case c.Listen == "":
 		return errors.New("set listen to the host:port on which peers reach this operator")
-	case c.Beacon == "":
-		return errors.New("set beacon to the URL of a beacon node")
-	case c.Deadline < 100*time.Millisecond:
+	case c.pace() < 100*time.Millisecond:
 		return fmt.Errorf("deadline is %v; make it 100ms or more, such as 4s", c.Deadline)
-	case c.AttestationWait < 0 || c.AttestationWait >= c.Deadline:
-		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline of %v", c.AttestationWait, c.Deadline)
+	case c.AttestationWait < 0 || c.Deadline != 0 && c.AttestationWait >= c.Deadline:
+		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline", c.AttestationWait)
 	case c.MaxClockSkew < 10*time.Millisecond:
 		return fmt.Errorf("max_clock_skew is %v; make it 10ms or more, such as 500ms", c.MaxClockSkew)
 	}

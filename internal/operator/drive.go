@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -19,11 +20,13 @@ import (
 // driver runs the engine on one goroutine, and all that could keep it waiting on others.
 type driver struct {
 	*operator
-	chain    *duty.Chain
-	workers  sync.WaitGroup
-	signs    *queue[signer.Request]
-	combines *queue[engine.Combine]
-	submits  *queue[duty.Signed]
+	chain         *duty.Chain
+	workers       sync.WaitGroup
+	signs         *queue[signer.Request]
+	combines      *queue[engine.Combine]
+	submits       *queue[duty.Signed]
+	registrations *queue[duty.Signed] // apart, since a node passes them on to builders before it answers
+	subscriptions *queue[duty.Duty]
 }
 
 // combineBatch is where a larger batch stops making each check cheaper, and only makes the first one later.
@@ -31,7 +34,10 @@ const combineBatch = 64
 
 // drive returns once ctx has ended and the workers with it.
 func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine.Startup) {
-	d := &driver{operator: o, chain: chain, signs: newQueue[signer.Request](), combines: newQueue[engine.Combine](), submits: newQueue[duty.Signed]()}
+	d := &driver{
+		operator: o, chain: chain, signs: newQueue[signer.Request](), combines: newQueue[engine.Combine](),
+		submits: newQueue[duty.Signed](), registrations: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](),
+	}
 	defer d.workers.Wait()
 	cfg := engine.Config{
 		Self:            o.config.ID,
@@ -39,7 +45,8 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 		Cluster:         o.cluster,
 		Chain:           chain,
 		Guard:           slashing.NewGuard(o.store, chain),
-		AttestationWait: o.config.AttestationWait,
+		AttestationWait: cmp.Or(o.config.AttestationWait, chain.ProposalDeadline), // a third of the slot
+		Preferences:     o.config.Preferences,
 		MaxSkew:         o.config.MaxClockSkew,
 	}
 	honest := engine.New(cfg, startup)
@@ -73,8 +80,11 @@ func (d *driver) startWorkers(ctx context.Context, s *signer.Signer) {
 	d.workers.Go(func() {
 		d.signs.serve(ctx, math.MaxInt, func(requests []signer.Request) { d.post(engine.Signed{Results: s.Sign(requests)}) })
 	})
+	for _, q := range []*queue[duty.Signed]{d.submits, d.registrations} {
+		d.workers.Go(func() { q.serve(ctx, math.MaxInt, func(done []duty.Signed) { d.submit(ctx, done) }) })
+	}
 	d.workers.Go(func() {
-		d.submits.serve(ctx, math.MaxInt, func(done []duty.Signed) { d.submit(ctx, d.chain, done) })
+		d.subscriptions.serve(ctx, math.MaxInt, func(aggregators []duty.Duty) { d.subscribe(ctx, aggregators) })
 	})
 	// One thread is left to the votes, on which the other members wait.
 	for range max(1, runtime.GOMAXPROCS(0)-1) {
@@ -96,7 +106,7 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 	case engine.Send:
 		d.links.Send(mesh.ID(a.To), a.Frame)
 	case engine.Fetch:
-		d.workers.Go(func() { d.fetch(ctx, d.chain, a.Query) })
+		d.workers.Go(func() { d.fetch(ctx, a.Query) })
 	case engine.AskSlot:
 		d.workers.Go(func() { d.askSlot(ctx, a) })
 	case engine.Sign:
@@ -104,7 +114,13 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 	case engine.Combine:
 		d.combines.push(a)
 	case engine.Submit:
-		d.submits.push(a.Signed)
+		if a.Duty.Kind == duty.KindRegistration {
+			d.registrations.push(a.Signed)
+		} else {
+			d.submits.push(a.Signed)
+		}
+	case engine.Subscribe:
+		d.subscriptions.push(a.Duty)
 	case engine.ExpectBlocks:
 		d.blockSenders.Store(&a)
 	case engine.Notice:

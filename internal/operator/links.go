@@ -22,7 +22,7 @@ func (o *operator) openLinks(string) (_ io.Closer, err error) {
 		Identity: o.identity,
 		Network:  o.cluster.Network.GenesisValidatorsRoot,
 		Listen:   o.config.Listen,
-		Patience: o.config.Deadline / 2,
+		Patience: o.config.pace() / 2,
 		Log:      o.log,
 	}
 	for _, p := range o.cluster.Operators() {
@@ -39,7 +39,7 @@ func (o *operator) openLinks(string) (_ io.Closer, err error) {
 func (o *operator) budget(seats int) mesh.Budget {
 	frames := 64 + 16*seats
 	bytes := 2*wire.BlockFrame + 4096*seats
-	window := o.config.Deadline.Seconds()
+	window := o.config.pace().Seconds()
 	return mesh.Budget{
 		FrameBurst: frames, FramesPerSecond: float64(frames) / window,
 		ByteBurst: bytes, BytesPerSecond: float64(bytes) / window / 4,

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -20,7 +22,7 @@ func (o *operator) follow(ctx context.Context, chain *duty.Chain) {
 }
 
 // Head implements beacon.Listener.
-func (o *operator) Head(s duty.Slot) { o.post(engine.Head{Slot: s}) }
+func (o *operator) Head(s duty.Slot) { o.post(engine.Head{Slot: s, OneOfSeveral: o.node.Several()}) }
 
 // Duties implements beacon.Listener.
 func (o *operator) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
@@ -30,37 +32,76 @@ func (o *operator) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 // Trouble implements beacon.Listener.
 func (o *operator) Trouble(err error) {
 	if o.complaints.allow() {
-		o.log.Warn("trouble with the beacon node; we keep trying", "error", err)
+		o.log.Warn("trouble with a beacon node; we keep trying", "error", err)
 	}
 }
 
-func (o *operator) fetch(ctx context.Context, chain *duty.Chain, q duty.Query) {
-	ctx, cancel := context.WithTimeout(ctx, chain.Due(q.Slot).Sub(o.seams.Now()))
-	defer cancel()
-	value, err := o.node.Fetch(ctx, q)
-	o.post(engine.Fetched{Query: q, Value: value, Err: err})
+// Notice implements beacon.Listener.
+func (o *operator) Notice(level slog.Level, text string) {
+	o.log.Log(context.Background(), level, text)
 }
 
-func (o *operator) askSlot(ctx context.Context, ask engine.AskSlot) {
-	ctx, cancel := context.WithTimeout(ctx, o.config.Deadline)
+func (d *driver) fetch(ctx context.Context, q duty.Query) {
+	_, due := d.chain.Window(q.Kind, q.Slot)
+	ctx, cancel := context.WithTimeout(ctx, due.Sub(d.seams.Now()))
 	defer cancel()
-	if s, err := o.node.CurrentSlot(ctx); err == nil { // else the engine asks again
-		o.post(engine.BeaconSlot{Slot: s, Ask: ask})
+	value, err := d.node.Fetch(ctx, q)
+	d.post(engine.Fetched{Query: q, Value: value, Err: err})
+}
+
+func (d *driver) askSlot(ctx context.Context, ask engine.AskSlot) {
+	ctx, cancel := context.WithTimeout(ctx, d.chain.Deadline)
+	defer cancel()
+	slots, err := d.node.CurrentSlot(ctx)
+	if err != nil {
+		d.complain(ctx, err) // the engine asks again
+		return
+	}
+	if slots.Latest != slots.Earliest && d.seams.Now().Sub(d.chain.Start(slots.Latest)).Abs() > d.config.MaxClockSkew || slots.Latest > slots.Earliest+1 {
+		d.Trouble(clocksDiffer(slots))
+	}
+	d.post(engine.BeaconSlot{Slot: slots.Latest, Spread: slots.Latest - slots.Earliest, Ask: ask})
+}
+
+func (d *driver) submit(ctx context.Context, done []duty.Signed) {
+	var due time.Time
+	for _, s := range done {
+		if at := d.chain.DueAt(s.Duty); at.After(due) {
+			due = at
+		}
+	}
+	d.insist(ctx, due, func(ctx context.Context) error { return d.node.Submit(ctx, done) })
+}
+
+func (d *driver) subscribe(ctx context.Context, aggregators []duty.Duty) {
+	d.insist(ctx, d.chain.Start(aggregators[0].Slot), func(ctx context.Context) error { return d.node.Subscribe(ctx, aggregators) })
+}
+
+// insist sends at least once, and again until it is due: we may be the committee's only sound collector.
+// It waits only for the first try, so that what a node refuses does not hold up what comes after.
+func (d *driver) insist(ctx context.Context, due time.Time, send func(context.Context) error) {
+	sent := func() bool {
+		limited, cancel := context.WithTimeout(ctx, d.chain.Deadline)
+		defer cancel()
+		err := send(limited)
+		d.complain(ctx, err)
+		return err == nil
+	}
+	if !sent() {
+		d.workers.Go(func() {
+			for pause := d.chain.Deadline / 10; d.seams.Now().Add(pause).Before(due) && sleep(ctx, pause); {
+				if sent() {
+					return
+				}
+			}
+		})
 	}
 }
 
-// submit tries at least once, and again until the deadline: we may be the committee's only sound collector.
-func (o *operator) submit(ctx context.Context, chain *duty.Chain, done []duty.Signed) {
-	due, pause := chain.Due(done[len(done)-1].Duty.Slot), chain.Deadline/10
-	for {
-		limited, cancel := context.WithTimeout(ctx, chain.Deadline)
-		err := o.node.Submit(limited, done)
-		if cancel(); err == nil || ctx.Err() != nil {
-			return
-		}
-		if o.Trouble(err); !o.seams.Now().Add(pause).Before(due) || !sleep(ctx, pause) {
-			return
-		}
+// complain reports an error, unless we are stopping.
+func (o *operator) complain(ctx context.Context, err error) {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		o.Trouble(err)
 	}
 }
 

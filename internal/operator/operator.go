@@ -63,8 +63,8 @@ type operator struct {
 	complaints   throttle
 }
 
-// Run runs the operator whose folder is dir, until ctx ends.
-func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams) (err error) {
+// Run runs the operator whose folder is dir, until ctx ends. Beacon nodes given here replace the configured ones.
+func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams, beacons ...string) (err error) {
 	collectOnlyWhenFull()
 	seams.fill()
 	ctx, stop := context.WithCancel(ctx)
@@ -81,7 +81,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams) (err er
 	if o.config, err = LoadConfig(filepath.Join(dir, ConfigFile)); err != nil {
 		return err
 	}
-	if o.node, err = beacon.New(o.config.Beacon); err != nil {
+	if err := o.connect(beacons); err != nil {
 		return err
 	}
 	lock, err := lockFolder(dir)
@@ -89,12 +89,18 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams) (err er
 		return err
 	}
 	opened = append(opened, lock)
-	startup, isOpen, found := engine.NewStartup(o.instant()), make(chan struct{}), make(chan *duty.Chain, 1)
-	go func() { found <- o.awaitChain(ctx, startup, isOpen) }()
-
+	startup, isOpen, found := engine.NewStartup(o.instant()), make(chan struct{}), make(chan error, 1)
 	if o.folder, err = loadFolder(dir, o.config.ID); err != nil {
 		return err
 	}
+	o.node.Require(o.cluster.Network)
+	var chain *duty.Chain
+	go func() {
+		var err error
+		chain, err = o.awaitChain(ctx, startup, isOpen)
+		found <- err
+	}()
+
 	for _, open := range []func(dir string) (io.Closer, error){o.openStore, o.openLinks, o.serveStatus} {
 		closer, err := open(dir)
 		if err != nil {
@@ -105,10 +111,10 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams) (err er
 	close(isOpen)
 	log.Info("started", "operator", o.config.ID, "validators", len(o.cluster.Validators()), "listen", o.config.Listen)
 
-	if chain := <-found; chain != nil {
-		if err := o.checkChain(chain); err != nil {
-			return err
-		}
+	if err := <-found; err != nil {
+		return err
+	}
+	if chain != nil {
 		o.drive(ctx, chain, startup)
 	}
 	log.Info("stopped")
@@ -152,6 +158,7 @@ func (o *operator) Report() status.Report {
 		Validators: len(o.cluster.Validators()),
 		Ready:      o.running.Load(),
 		Links:      status.Links(links),
+		Beacons:    o.node.Health(),
 		SetAside:   o.store.SetAside(),
 		Status:     o.status,
 	}

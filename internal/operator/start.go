@@ -11,57 +11,66 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 )
 
-// awaitChain waits until the beacon node has named its chain and the folder is open. It runs beside the opening,
+// connect makes the client of the given beacon nodes, or else of the configured ones.
+func (o *operator) connect(beacons []string) (err error) {
+	if len(beacons) == 0 {
+		beacons = o.config.Beacon
+	}
+	if o.node, err = beacon.New(beacons...); err != nil {
+		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
+	}
+	return nil
+}
+
+// awaitChain waits until a beacon node has named its chain and the folder is open. It runs beside the opening,
 // since the fence can be no earlier than the node's first answer allows. It returns no chain if ctx ends first.
-func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, opened <-chan struct{}) (chain *duty.Chain) {
+func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, opened <-chan struct{}) (chain *duty.Chain, err error) {
 	const pause = 250 * time.Millisecond
 	for isOpen := false; ; {
 		if !startup.Heard() {
-			var err error
-			if chain, err = o.askChain(ctx, startup); err != nil && !errors.Is(err, beacon.ErrNoGenesis) && ctx.Err() == nil {
+			switch chain, err = o.askChain(ctx, startup); {
+			case errors.Is(err, beacon.ErrWrongNetwork):
+				return nil, fmt.Errorf("%w; point beacon at a node of this operator's network", err)
+			case err != nil && !errors.Is(err, beacon.ErrNoGenesis) && ctx.Err() == nil:
 				o.Trouble(err)
 			}
 		}
-		startup.Look(o.instant(), pause+o.config.Deadline, o.config.MaxClockSkew)
+		startup.Look(o.instant(), pause+o.config.pace(), o.config.MaxClockSkew)
 		if isOpen && len(o.links.Status().SelfTwinReporters) > 0 {
 			startup.NoteTwin()
 		}
 		if isOpen && startup.Heard() {
-			return chain
+			return chain, o.config.setDeadlines(chain)
 		}
 		select {
 		case <-opened:
 			isOpen, opened = true, nil
 		case <-time.After(pause):
 		case <-ctx.Done():
-			return nil
+			return nil, nil
 		}
 	}
 }
 
 func (o *operator) askChain(ctx context.Context, startup *engine.Startup) (*duty.Chain, error) {
-	ctx, cancel := context.WithTimeout(ctx, o.config.Deadline)
+	ctx, cancel := context.WithTimeout(ctx, o.config.pace())
 	defer cancel()
 	chain, err := o.node.Chain(ctx)
 	if err != nil {
 		return nil, err
 	}
-	chain.Deadline = o.config.Deadline
 	asked := o.instant()
-	slot, err := o.node.CurrentSlot(ctx)
-	if err == nil {
-		startup.Hear(asked, slot)
+	slots, err := o.node.CurrentSlot(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return chain, err
+	if slots.Earliest != slots.Latest { // the first answer both places the fence and says what has begun
+		return nil, clocksDiffer(slots)
+	}
+	startup.Hear(asked, slots.Latest)
+	return chain, nil
 }
 
-func (o *operator) checkChain(c *duty.Chain) error {
-	if want := o.cluster.Network; c.GenesisValidatorsRoot != want.GenesisValidatorsRoot || c.GenesisForkVersion != want.GenesisForkVersion {
-		return fmt.Errorf("the beacon node is on network %v, genesis fork %v, but %s is for %v, genesis fork %v; point beacon at a node of that network",
-			c.GenesisValidatorsRoot, c.GenesisForkVersion, ClusterFile, want.GenesisValidatorsRoot, want.GenesisForkVersion)
-	}
-	if c.Deadline > c.SlotLength {
-		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s", c.Deadline, c.SlotLength, ConfigFile)
-	}
-	return nil
+func clocksDiffer(s beacon.Slots) error {
+	return fmt.Errorf("one beacon node's clock is in slot %d and another's in %d. If that lasts, nothing is signed: set their clocks, or remove the wrong one", s.Earliest, s.Latest)
 }

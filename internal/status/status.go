@@ -3,6 +3,7 @@
 package status
 
 import (
+	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/mesh"
@@ -14,6 +15,7 @@ type Report struct {
 	Validators int                `json:"validators"`
 	Ready      bool               `json:"ready"` // it knows its chain, and the engine runs
 	Links      Links              `json:"links"`
+	Beacons    []beacon.Health    `json:"beacon_nodes"`
 	SetAside   string             `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	engine.Status
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -216,6 +217,8 @@ type listener struct{ duties func([]duty.Duty) }
 func (listener) Head(duty.Slot) {}
 
 func (listener) Trouble(error) {}
+
+func (listener) Notice(slog.Level, string) {}
 
 func (l listener) Duties(_ duty.Kind, _ duty.Epoch, duties []duty.Duty) { l.duties(duties) }
 

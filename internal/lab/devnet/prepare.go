@@ -133,7 +133,7 @@ func (s *setup) writeOperator(dir string, id uint32, keys *dealer.Keys) error {
 	config := operator.Config{
 		ID:              self,
 		Listen:          listenAddress(keys.Cluster.Operator(self).Address),
-		Beacon:          chain.NewClient(s.Chain).BeaconURL(id),
+		Beacon:          operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
 		StatusListen:    anyLoopbackPort,
 		Deadline:        deadline,
 		AttestationWait: deadline / 2,

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -30,9 +31,9 @@ func TestPrepareReplacesOnlyARecordThatIsNotInUse(t *testing.T) {
 		t.Error("kept part of the earlier record")
 	}
 	got := ok(operator.LoadConfig(filepath.Join(record.OperatorDir(job.Dir, 7), operator.ConfigFile)))
-	want := operator.Config{ID: 7, Listen: ":9007", Beacon: "http://gamma:5052/operators/7", StatusListen: anyLoopbackPort,
+	want := operator.Config{ID: 7, Listen: ":9007", Beacon: operator.URLs{"http://gamma:5052/operators/7"}, StatusListen: anyLoopbackPort,
 		Deadline: time.Second, AttestationWait: 500 * time.Millisecond, MaxClockSkew: 250 * time.Millisecond}
-	if got != want {
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }

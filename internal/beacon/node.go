@@ -1,0 +1,207 @@
+package beacon
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	contentJSON   = "application/json"
+	contentSSZ    = "application/octet-stream"
+	blindedHeader = "Eth-Execution-Payload-Blinded"
+	versionHeader = "Eth-Consensus-Version"
+
+	maxAnswer      = 1 << 20
+	maxErrorAnswer = 1 << 10
+	requestTimeout = 30 * time.Second // a backstop: callers with a deadline bring their own
+)
+
+var (
+	errSilent = errors.New("no answer in time")
+	errNoData = errors.New("the answer has no data")
+)
+
+// node is one beacon node, and what we have seen of it.
+type node struct {
+	name string // for errors; it leaves out the parts of the URL that may hold a secret
+	base string
+	http *http.Client
+
+	mu sync.Mutex
+	health
+}
+
+func newNode(address string) (*node, error) {
+	u, err := url.Parse(address)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
+		return nil, errors.New("a beacon node's address must be a URL such as http://localhost:5052")
+	}
+	return &node{
+		name: u.Host,
+		base: strings.TrimRight(address, "/"),
+		http: &http.Client{
+			Transport: &http.Transport{
+				MaxIdleConnsPerHost:    4,
+				IdleConnTimeout:        time.Minute,
+				MaxResponseHeaderBytes: 64 << 10,
+				DisableCompression:     true,
+			},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}, nil
+}
+
+// request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.
+type request struct {
+	path        string
+	body        []byte
+	contentType string
+	accept      string
+	fork        string        // whose types the body has
+	limit       int64         // of the answer's size
+	patience    time.Duration // the longest silence before or within the answer
+}
+
+// failed says which call an error belongs to.
+func (n *node) failed(r request, err error) error {
+	endpoint, _, _ := strings.Cut(r.path, "?")
+	return fmt.Errorf("beacon node %s: %s: %w", n.name, endpoint, err)
+}
+
+// refusal is an answer with a status other than success.
+type refusal struct {
+	status int
+	text   []byte
+}
+
+func (r *refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.status, r.text) }
+
+func refusedWith(err error, status int) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.status == status
+}
+
+// answer is a response's body that gives up when the node falls silent.
+type answer struct {
+	*http.Response
+	patience time.Duration
+	watchdog *time.Timer
+	cancel   context.CancelCauseFunc
+}
+
+func (a *answer) Read(p []byte) (int, error) {
+	a.watchdog.Reset(a.patience)
+	return a.Body.Read(p)
+}
+
+func (a *answer) close() {
+	if a.Response != nil {
+		_ = a.Body.Close()
+	}
+	a.watchdog.Stop()
+	a.cancel(nil)
+}
+
+// open sends a request and returns its successful answer, which the caller closes.
+func (n *node) open(ctx context.Context, r request) (*answer, error) {
+	method := http.MethodGet
+	if r.body != nil {
+		method = http.MethodPost
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	a := &answer{patience: cmp.Or(r.patience, requestTimeout), cancel: cancel}
+	a.watchdog = time.AfterFunc(a.patience, func() { cancel(errSilent) })
+
+	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))
+	if err == nil {
+		out.Header.Set("Accept", cmp.Or(r.accept, contentJSON))
+		if r.body != nil {
+			out.Header.Set("Content-Type", cmp.Or(r.contentType, contentJSON))
+			out.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a kept connection that has died
+		}
+		if r.fork != "" {
+			out.Header.Set(versionHeader, r.fork)
+		}
+		a.Response, err = n.http.Do(out) //nolint:bodyclose // closed with the answer
+	}
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		err = withURL.Err // the URL may hold an access token
+		if !errors.Is(context.Cause(ctx), context.Canceled) {
+			n.lose(n.failed(r, err))
+		}
+	}
+	if err == nil && a.StatusCode != http.StatusOK && a.StatusCode != http.StatusAccepted {
+		text, _ := io.ReadAll(io.LimitReader(a.Body, maxErrorAnswer))
+		err = &refusal{a.StatusCode, text}
+	}
+	if err != nil {
+		a.close()
+		return nil, n.failed(r, err)
+	}
+	return a, nil
+}
+
+// call sends a request and returns its whole answer.
+func (n *node) call(ctx context.Context, r request) ([]byte, http.Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	a, err := n.open(ctx, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer a.close()
+	limit := cmp.Or(r.limit, maxAnswer)
+	body, err := io.ReadAll(io.LimitReader(a, limit+1))
+	if int64(len(body)) > limit {
+		err = fmt.Errorf("the answer is longer than %d bytes", limit)
+	}
+	if err != nil {
+		return nil, nil, n.failed(r, err)
+	}
+	return body, a.Header, nil
+}
+
+// post sends a request whose answer says nothing.
+func (n *node) post(ctx context.Context, r request) error {
+	_, _, err := n.call(ctx, r)
+	return err
+}
+
+// get returns the data of a JSON answer.
+func get[T any](ctx context.Context, n *node, r request) (data T, err error) {
+	body, _, err := n.call(ctx, r)
+	if err != nil {
+		return data, err
+	}
+	if data, err = parseData[T](body); err != nil {
+		return data, n.failed(r, err)
+	}
+	return data, nil
+}
+
+func parseData[T any](body []byte) (data T, err error) {
+	var envelope struct {
+		Data       *T
+		Optimistic bool `json:"execution_optimistic"`
+	}
+	if err := json.Unmarshal(body, &envelope); err != nil {
+		return data, err
+	}
+	if envelope.Optimistic {
+		return data, errOptimistic
+	}
+	if envelope.Data == nil {
+		return data, errNoData
+	}
+	return *envelope.Data, nil
+}
