@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/operator"
 )
 
@@ -58,10 +59,14 @@ func TestOperatorsCommands(t *testing.T) {
 	r.must(os.RemoveAll(filepath.Join(dir, operator.DataDir)))
 	r.must(os.Rename(filepath.Join(other, operator.DataDir), filepath.Join(dir, operator.DataDir)))
 	expect("", "run", 1, "of another operator")
-	r.must(os.Rename(filepath.Join(other, operator.IdentityFile), filepath.Join(dir, operator.IdentityFile)))
-	expect("", "run", 1, "is not the key")
-	r.must(os.WriteFile(filepath.Join(dir, operator.ClusterFile), []byte("{"), 0o600))
-	expect("", "run", 1, operator.ClusterFile)
+	r.must(os.Rename(filepath.Join(other, operator.CardFile), filepath.Join(dir, operator.CardFile)))
+	expect("", "run", 1, "is not the card")
+	r.must(os.Rename(filepath.Join(other, ledger.File), filepath.Join(dir, ledger.File)))
+	expect("", "run", 1, "wrong password")
+	r.must(os.Remove(filepath.Join(dir, ledger.File)))
+	expect("", "run", 1, "restore it from a backup")
+	r.must(os.WriteFile(filepath.Join(dir, operator.CardFile), []byte("{"), 0o600))
+	expect("", "run", 1, operator.CardFile)
 	r.must(os.WriteFile(filepath.Join(dir, operator.ConfigFile), []byte("dedline: 4s"), 0o600))
 	expect("", "run", 1, "dedline")
 }

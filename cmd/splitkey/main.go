@@ -43,7 +43,7 @@ func runCommand(dir *string) *cobra.Command {
 			operator.RelaxTimers()
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
-			return operator.Run(ctx, *dir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{}, beacons...)
+			return operator.Run(ctx, *dir, operator.ReadPassword, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{}, beacons...)
 		},
 	}
 	cmd.Flags().StringArrayVar(&beacons, "beacon", nil, "a beacon node's `URL`, in place of those in "+operator.ConfigFile+"; repeat it to have spares")

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -43,21 +44,26 @@ func (c *Cluster) checkOperators() error {
 	return nil
 }
 
-func (c *Cluster) checkValidators() error {
-	keys := make(map[bls.PublicKey]duty.ValidatorIndex, len(c.validators))
+// checkValidators returns the malformed validators, and what is wrong with the first.
+func (c *Cluster) checkValidators() (malformed map[duty.ValidatorIndex]bool, first error) {
+	malformed, keys := map[duty.ValidatorIndex]bool{}, make(map[bls.PublicKey]duty.ValidatorIndex, len(c.validators))
 	for i, v := range c.validators {
-		if before := c.validators[max(i, 1)-1]; i > 0 && before.Index == v.Index && (before.Generation == v.Generation || before.PublicKey != v.PublicKey) {
-			return fmt.Errorf("validator %d is listed twice", v.Index)
+		err := c.checkValidator(v)
+		before := c.validators[max(i, 1)-1]
+		switch other, shared := keys[v.PublicKey]; {
+		case i > 0 && before.Index == v.Index && (before.Generation == v.Generation || before.PublicKey != v.PublicKey):
+			err = fmt.Errorf("validator %d is listed twice", v.Index)
+		case err != nil:
+			err = fmt.Errorf("validator %d: %w", v.Index, err)
+		case shared && other != v.Index:
+			err = fmt.Errorf("validators %d and %d have the same public key", other, v.Index)
+		default:
+			keys[v.PublicKey] = v.Index
+			continue
 		}
-		if err := c.checkValidator(v); err != nil {
-			return fmt.Errorf("validator %d: %w", v.Index, err)
-		}
-		if other, shared := keys[v.PublicKey]; shared && other != v.Index {
-			return fmt.Errorf("validators %d and %d have the same public key", other, v.Index)
-		}
-		keys[v.PublicKey] = v.Index
+		malformed[v.Index], first = true, cmp.Or(first, err)
 	}
-	return nil
+	return malformed, first
 }
 
 func (c *Cluster) checkValidator(v *Validator) error {

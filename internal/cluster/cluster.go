@@ -95,11 +95,22 @@ type Cluster struct {
 // New checks a cluster's shape. It does no curve arithmetic: whether the shares fit the keys is not its concern.
 // It keeps the slices inside each operator and validator.
 func New(network Network, operators []Operator, validators []Validator) (*Cluster, error) {
-	c := assemble(network, slices.Clone(operators), slices.Clone(validators))
-	if err := cmp.Or(c.checkOperators(), c.checkValidators()); err != nil {
+	c, malformed := Sift(network, slices.Clone(operators), slices.Clone(validators))
+	if err := cmp.Or(c.checkOperators(), malformed); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// Sift always returns a cluster. It leaves out the malformed validators, so that they cannot stop the
+// others, and says what is wrong with the first. It takes over both slices, and the operators on trust.
+func Sift(network Network, operators []Operator, validators []Validator) (*Cluster, error) {
+	c := assemble(network, operators, validators)
+	malformed, err := c.checkValidators()
+	if err != nil {
+		c = assemble(network, operators, slices.DeleteFunc(validators, func(v Validator) bool { return malformed[v.Index] }))
+	}
+	return c, err
 }
 
 // assemble takes over both slices, sorts them, and forms the committees.

@@ -113,7 +113,7 @@ func TestBadClustersAreRefused(t *testing.T) {
 func TestCollidingCommitteesAreRefused(t *testing.T) {
 	c, _ := example(t)
 	c.Validator(30).committee = c.Validator(20).committee // as a collision would leave it
-	if err := c.checkValidators(); err == nil || !strings.Contains(err.Error(), "same committee id") {
+	if _, err := c.checkValidators(); err == nil || !strings.Contains(err.Error(), "same committee id") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -142,7 +142,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		for _, o := range c.Operators() {
-			if err := c.For(o.ID).checkValidators(); err != nil {
+			if _, err := c.For(o.ID).checkValidators(); err != nil {
 				t.Errorf("the part of operator %d is invalid: %v", o.ID, err)
 			}
 		}

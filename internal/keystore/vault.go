@@ -1,3 +1,4 @@
+// Package keystore keeps secrets at rest, in vaults that a password unlocks.
 package keystore
 
 import (

@@ -195,3 +195,10 @@ func BenchmarkSave(b *testing.B) {
 		})
 	}
 }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -11,30 +11,28 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// What an operator's folder holds.
+// What an operator's folder holds, besides its ledger.
 const (
-	ConfigFile   = "config.yaml"
-	ClusterFile  = "cluster.json"
-	IdentityFile = "identity.key"
-	SharesFile   = "shares.key"
-	DataDir      = "data" // the slashing store
-	RunDir       = "run"  // what means nothing once the process has ended
-	StatusFile   = RunDir + "/status.json"
+	ConfigFile = "config.yaml"
+	CardFile   = "card.json"
+	PoolsDir   = "pools" // the charters of the pools that it serves
+	DataDir    = "data"  // the slashing store
+	RunDir     = "run"   // what means nothing once the process has ended
+	StatusFile = RunDir + "/status.json"
 )
 
 // Config is the configuration file. A zero field takes its default.
 type Config struct {
-	ID              cluster.OperatorID `yaml:"id"`
-	Listen          string             `yaml:"listen"`
-	Beacon          URLs               `yaml:"beacon"`
-	StatusListen    string             `yaml:"status_listen,omitempty"`
-	Deadline        time.Duration      `yaml:"deadline,omitempty"`
-	AttestationWait time.Duration      `yaml:"attestation_wait,omitempty"`
-	MaxClockSkew    time.Duration      `yaml:"max_clock_skew,omitempty"`
+	Listen          string        `yaml:"listen"`
+	Beacon          URLs          `yaml:"beacon"`
+	PasswordFile    string        `yaml:"password_file,omitempty"` // from the folder, unless it is absolute
+	StatusListen    string        `yaml:"status_listen,omitempty"`
+	Deadline        time.Duration `yaml:"deadline,omitempty"`
+	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
+	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
 
 	duty.Preferences `yaml:",inline"`
 }
@@ -104,8 +102,6 @@ func parseConfig(data []byte) (Config, error) {
 
 func (c Config) check() error {
 	switch {
-	case c.ID == 0:
-		return errors.New("set id to this operator's number in the cluster file")
 	case c.Listen == "":
 		return errors.New("set listen to the host:port on which peers reach this operator")
 	case c.pace() < 100*time.Millisecond:

@@ -21,6 +21,7 @@ import (
 type driver struct {
 	*operator
 	chain         *duty.Chain
+	guard         *slashing.Guard
 	workers       sync.WaitGroup
 	signs         *queue[signer.Request]
 	combines      *queue[engine.Combine]
@@ -39,20 +40,22 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 		submits: newQueue[duty.Signed](), registrations: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](),
 	}
 	defer d.workers.Wait()
+	d.guard = slashing.NewGuard(o.store, chain)
+	seats, shares := o.takeSeats()
 	cfg := engine.Config{
-		Self:            o.config.ID,
-		Identity:        o.identity,
-		Cluster:         o.cluster,
+		Self:            o.card.ID,
+		Identity:        o.ledger.Contents().Identity,
+		Cluster:         seats,
 		Chain:           chain,
-		Guard:           slashing.NewGuard(o.store, chain),
+		Guard:           d.guard,
 		AttestationWait: cmp.Or(o.config.AttestationWait, chain.ProposalDeadline), // a third of the slot
 		Preferences:     o.config.Preferences,
 		MaxSkew:         o.config.MaxClockSkew,
 	}
 	honest := engine.New(cfg, startup)
 	machine := o.seams.Machine(honest, cfg)
-	d.startWorkers(ctx, signer.New(o.cluster, o.shares, cfg.Guard, chain, o.seams.Now))
-	o.running.Store(true)
+	d.startWorkers(ctx, signer.New(seats, shares, cfg.Guard, chain, o.seams.Now))
+	o.driver.Store(d)
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -76,7 +79,8 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 }
 
 func (d *driver) startWorkers(ctx context.Context, s *signer.Signer) {
-	d.workers.Go(func() { d.follow(ctx, d.chain) })
+	d.workers.Go(func() { d.node.Follow(ctx, d.chain, d.seams.Now, d.operator) })
+	d.workers.Go(func() { d.keepSeats(ctx, s) })
 	d.workers.Go(func() {
 		d.signs.serve(ctx, math.MaxInt, func(requests []signer.Request) { d.post(engine.Signed{Results: s.Sign(requests)}) })
 	})

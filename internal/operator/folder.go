@@ -1,47 +1,56 @@
 package operator
 
 import (
-	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"path/filepath"
 
-	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/signer"
+	"github.com/splitkey/splitkey/internal/ledger"
 )
 
-// folder is what an operator reads at its start, checked against each other.
-type folder struct {
-	cluster  *cluster.Cluster
-	identity ed25519.PrivateKey
-	shares   signer.Shares
+// Unlock returns the password of an operator's vault, given the file that its configuration names, if any.
+type Unlock func(configured string) (keystore.Password, error)
+
+// ReadPassword is the Unlock that goes by the configuration alone.
+func ReadPassword(configured string) (keystore.Password, error) {
+	return keystore.ReadPassword(configured, "operator's password")
 }
 
-func loadFolder(dir string, id cluster.OperatorID) (f folder, err error) {
-	whole, err := cluster.Load(filepath.Join(dir, ClusterFile))
-	if err != nil {
-		return f, err
+// PasswordPath returns the path of the configured password file, or "".
+func (c Config) PasswordPath(dir string) string {
+	if c.PasswordFile == "" || filepath.IsAbs(c.PasswordFile) {
+		return c.PasswordFile
 	}
-	if f.identity, err = keystore.LoadIdentity(filepath.Join(dir, IdentityFile)); err != nil {
-		return f, err
-	}
-	shares, err := keystore.LoadShares(filepath.Join(dir, SharesFile))
-	if err != nil {
-		return f, err
-	}
+	return filepath.Join(dir, c.PasswordFile)
+}
 
-	self := whole.Operator(id)
-	if self == nil {
-		return f, fmt.Errorf("%s does not list operator %d; check id in %s", ClusterFile, id, ConfigFile)
+// OpenLedger unlocks the ledger in an operator's folder. Only the holder of the folder's lock may update it.
+func OpenLedger(dir string, password keystore.Password) (*ledger.Ledger, error) {
+	folder, err := disk.OS(dir)
+	if err != nil {
+		return nil, err
 	}
-	if !self.Identity.Equal(f.identity.Public()) {
-		return f, fmt.Errorf("%s is not the key that %s gives for operator %d; check id in %s", IdentityFile, ClusterFile, id, ConfigFile)
+	l, err := ledger.Open(folder, password)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: restore it from a backup, or make a new operator with `splitkey init`", dir, ledger.File)
 	}
-	f.cluster, f.shares = whole.For(id), signer.Shares{}
-	for _, v := range f.cluster.Validators() {
-		if f.shares[v.TermID()] = shares[v.PublicKey]; shares[v.PublicKey] == nil {
-			return f, fmt.Errorf("%s has no share of validator %d; restore the file that belongs with %s", SharesFile, v.Index, ClusterFile)
-		}
+	return l, err
+}
+
+// Lock claims an operator's folder, so that no operator runs from it until the result is closed.
+func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, RunDir)) }
+
+// openLedger holds the ledger against the card, which was read first so that the beacon node could be asked meanwhile.
+func (o *operator) openLedger(dir string, password keystore.Password) (err error) {
+	if o.ledger, err = OpenLedger(dir, password); err != nil {
+		return err
 	}
-	return f, nil
+	if own := o.ledger.Contents().Card; own.Member() != o.card.Member() || own.Network != o.card.Network {
+		return fmt.Errorf("%s is not the card of the operator in %s, whose name is %s: put its own card back", CardFile, ledger.File, own.Name)
+	}
+	return nil
 }

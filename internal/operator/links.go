@@ -2,35 +2,33 @@ package operator
 
 import (
 	"io"
+	"path/filepath"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/desk"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
-func (o *operator) openLinks(string) (_ io.Closer, err error) {
-	seats := map[cluster.OperatorID]int{}
-	for _, v := range o.cluster.Validators() {
-		for _, id := range v.Operators {
-			seats[id]++
-		}
-	}
-	cfg := mesh.Config{
-		Self:     mesh.ID(o.config.ID),
-		Identity: o.identity,
-		Network:  o.cluster.Network.GenesisValidatorsRoot,
+// openLinks holds the company's lock, so that a guest who calls at once waits until there are links.
+func (o *operator) openLinks(dir string) (_ io.Closer, err error) {
+	o.company.mu.Lock()
+	defer o.company.mu.Unlock()
+	contents := o.ledger.Contents()
+	o.company.keep(contents)
+	o.desk = desk.New(desk.Config{Ledger: o.ledger, Pools: filepath.Join(dir, PoolsDir), Host: o, Log: o.log})
+	o.links, err = o.seams.Links(mesh.Config{
+		Self:     mesh.ID(o.card.ID),
+		Identity: contents.Identity,
+		Network:  o.card.Network.GenesisValidatorsRoot,
 		Listen:   o.config.Listen,
+		Peers:    o.peers(),
+		Guests:   o.desk,
 		Patience: o.config.pace() / 2,
 		Log:      o.log,
-	}
-	for _, p := range o.cluster.Operators() {
-		if p.ID != o.config.ID {
-			cfg.Peers = append(cfg.Peers, mesh.Peer{ID: mesh.ID(p.ID), Address: p.Address, Identity: p.Identity, Budget: o.budget(seats[p.ID])})
-		}
-	}
-	o.links, err = o.seams.Links(cfg, o)
+	}, o)
 	return o.links, err
 }
 
@@ -48,7 +46,9 @@ func (o *operator) budget(seats int) mesh.Budget {
 
 // Frame implements mesh.Handler.
 func (o *operator) Frame(from mesh.ID, frame []byte) {
-	if o.running.Load() {
+	if len(frame) > 0 && frame[0] == desk.Tag {
+		o.desk.Frame(cluster.OperatorID(from), frame)
+	} else if o.running() {
 		o.post(engine.Received{From: cluster.OperatorID(from), Frame: frame})
 	}
 }
@@ -62,4 +62,7 @@ func (o *operator) MaxFrame(from mesh.ID) int {
 }
 
 // Linked implements mesh.Handler.
-func (o *operator) Linked(peer mesh.ID) { o.log.Debug("linked", "peer", peer) }
+func (o *operator) Linked(peer mesh.ID) {
+	o.log.Debug("linked", "peer", peer)
+	o.desk.Linked(cluster.OperatorID(peer))
+}

@@ -7,19 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
 )
-
-func (o *operator) follow(ctx context.Context, chain *duty.Chain) {
-	var validators []beacon.Validator
-	for _, v := range o.cluster.Validators() {
-		validators = append(validators, beacon.Validator{Index: v.Index, PublicKey: v.PublicKey, FeeRecipient: v.FeeRecipient})
-	}
-	o.node.SetValidators(validators)
-	o.node.Follow(ctx, chain, o.seams.Now, o)
-}
 
 // Head implements beacon.Listener.
 func (o *operator) Head(s duty.Slot) { o.post(engine.Head{Slot: s, OneOfSeveral: o.node.Several()}) }

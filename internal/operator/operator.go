@@ -3,20 +3,21 @@ package operator
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/desk"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/slashing"
 	"github.com/splitkey/splitkey/internal/status"
@@ -46,17 +47,21 @@ func (s *Seams) fill() {
 }
 
 type operator struct {
-	config Config
-	folder
-	seams  Seams
-	log    *slog.Logger
-	node   *beacon.Client
-	store  *slashing.Store
-	links  mesh.Links
-	done   <-chan struct{}
-	events chan engine.Event
+	config  Config
+	card    deed.Card
+	ledger  *ledger.Ledger
+	desk    *desk.Desk
+	company company
+	seams   Seams
+	log     *slog.Logger
+	node    *beacon.Client
+	store   *slashing.Store
+	links   mesh.Links
+	done    <-chan struct{}
+	events  chan engine.Event
+	reseat  chan struct{} // the ledger has changed
 
-	running      atomic.Bool // until the engine runs, frames are dropped
+	driver       atomic.Pointer[driver] // nil until the engine runs, and its frames are dropped until then
 	blockSenders atomic.Pointer[engine.ExpectBlocks]
 	statusMu     sync.Mutex
 	status       engine.Status
@@ -64,19 +69,21 @@ type operator struct {
 }
 
 // Run runs the operator whose folder is dir, until ctx ends. Beacon nodes given here replace the configured ones.
-func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams, beacons ...string) (err error) {
+func Run(ctx context.Context, dir string, unlock Unlock, log *slog.Logger, seams Seams, beacons ...string) (err error) {
 	collectOnlyWhenFull()
 	seams.fill()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
+	var chores sync.WaitGroup
 	defer func() {
 		stop()
+		chores.Wait()
 		for i := len(opened) - 1; i >= 0; i-- {
 			err = errors.Join(err, opened[i].Close())
 		}
 	}()
 	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
-	o := &operator{seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event)}
+	o := &operator{seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
 
 	if o.config, err = LoadConfig(filepath.Join(dir, ConfigFile)); err != nil {
 		return err
@@ -84,16 +91,21 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams, beacons
 	if err := o.connect(beacons); err != nil {
 		return err
 	}
-	lock, err := lockFolder(dir)
+	lock, err := Lock(dir)
 	if err != nil {
 		return err
 	}
 	opened = append(opened, lock)
-	startup, isOpen, found := engine.NewStartup(o.instant()), make(chan struct{}), make(chan error, 1)
-	if o.folder, err = loadFolder(dir, o.config.ID); err != nil {
+	if o.card, err = deed.LoadCard(filepath.Join(dir, CardFile)); err != nil {
 		return err
 	}
-	o.node.Require(o.cluster.Network)
+	// A person may take any time over the password, so the fence is placed after that.
+	password, err := unlock(o.config.PasswordPath(dir))
+	if err != nil {
+		return err
+	}
+	startup, isOpen, found := engine.NewStartup(o.instant()), make(chan struct{}), make(chan error, 1)
+	o.node.Require(o.card.Network)
 	var chain *duty.Chain
 	go func() {
 		var err error
@@ -101,6 +113,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams, beacons
 		found <- err
 	}()
 
+	if err := o.openLedger(dir, password); err != nil {
+		return err
+	}
 	for _, open := range []func(dir string) (io.Closer, error){o.openStore, o.openLinks, o.serveStatus} {
 		closer, err := open(dir)
 		if err != nil {
@@ -109,7 +124,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams, beacons
 		opened = append(opened, closer)
 	}
 	close(isOpen)
-	log.Info("started", "operator", o.config.ID, "validators", len(o.cluster.Validators()), "listen", o.config.Listen)
+	chores.Go(func() { o.desk.Run(ctx) })
+	chores.Go(func() { o.followLedger(ctx) })
+	log.Info("started", "operator", o.card.ID, "validators", o.ledger.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-found; err != nil {
 		return err
@@ -121,20 +138,14 @@ func Run(ctx context.Context, dir string, log *slog.Logger, seams Seams, beacons
 	return nil
 }
 
-func lockFolder(dir string) (io.Closer, error) {
-	run := filepath.Join(dir, RunDir)
-	if err := os.MkdirAll(run, 0o700); err != nil {
-		return nil, err
-	}
-	return disk.Lock(run)
-}
+func (o *operator) running() bool { return o.driver.Load() != nil }
 
 func (o *operator) openStore(dir string) (io.Closer, error) {
 	fs, err := o.seams.FS(filepath.Join(dir, DataDir))
 	if err != nil {
 		return nil, err
 	}
-	owner := slashing.Owner{Network: o.cluster.Network.GenesisValidatorsRoot, Identity: [32]byte(o.identity.Public().(ed25519.PublicKey))}
+	owner := slashing.Owner{Network: o.card.Network.GenesisValidatorsRoot, Identity: o.card.Identity}
 	if o.store, err = slashing.Open(fs, owner); err != nil {
 		return nil, err
 	}
@@ -150,23 +161,23 @@ func (o *operator) serveStatus(dir string) (io.Closer, error) {
 
 // Report implements status.Operator.
 func (o *operator) Report() status.Report {
-	links := o.links.Status()
+	links, count := o.links.Status(), o.ledger.Contents().Count()
 	o.statusMu.Lock()
 	defer o.statusMu.Unlock()
 	return status.Report{
-		Operator:   o.config.ID,
-		Validators: len(o.cluster.Validators()),
-		Ready:      o.running.Load(),
-		Links:      status.Links(links),
-		Beacons:    o.node.Health(),
-		SetAside:   o.store.SetAside(),
-		Status:     o.status,
+		Operator: o.card.ID,
+		Count:    count,
+		Ready:    o.running(),
+		Links:    status.Links(links),
+		Beacons:  o.node.Health(),
+		SetAside: o.store.SetAside(),
+		Status:   o.status,
 	}
 }
 
 // Vouch implements status.Operator.
 func (o *operator) Vouch(context.Context) error {
-	if !o.running.Load() {
+	if !o.running() {
 		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
 	}
 	o.post(engine.Vouch{})

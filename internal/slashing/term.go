@@ -11,8 +11,11 @@ import (
 func (g *Guard) Cap(v *cluster.Validator, asked Floor) Floor {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if term := g.termOf(v); term.Capped() {
-		return Floor(term.Ceiling)
+	if promised, capped := g.ceilings[v.TermID()]; capped {
+		return Floor(promised)
+	}
+	if v.Capped() {
+		return Floor(v.Ceiling)
 	}
 	ceiling := asked.Max(g.floor(v))
 	// It is put at an epoch's start, so that each epoch's duties of every kind have one committee.
@@ -22,20 +25,11 @@ func (g *Guard) Cap(v *cluster.Validator, asked Floor) Floor {
 	return ceiling
 }
 
-// termOf holds a term to the ceiling that we promised, even if it has been given another since.
-func (g *Guard) termOf(v *cluster.Validator) cluster.Term {
-	term := v.Term
-	if promised, capped := g.ceilings[v.TermID()]; capped {
-		term.Ceiling = promised
-	}
-	return term
-}
-
+// inTerm holds a message to the term's bounds, and to the ceiling from Cap, which the term may not show yet.
 func (g *Guard) inTerm(v *cluster.Validator, s duty.Slot, m duty.Message) bool {
-	term, epoch := g.termOf(v), g.chain.EpochOf(s)
-	if epoch < term.Floor.Target || !Floor(term.Floor).admits(m) {
-		return false
+	epoch := g.chain.EpochOf(s)
+	under := func(t cluster.Term) bool {
+		return !t.Capped() || !t.Over(epoch) && Floor(t.Ceiling).Max(floorAfter(m)) == Floor(t.Ceiling)
 	}
-	ceiling := Floor(term.Ceiling)
-	return !term.Capped() || epoch < ceiling.Target && ceiling.Max(floorAfter(m)) == ceiling
+	return epoch >= v.Floor.Target && Floor(v.Floor).admits(m) && under(v.Term) && under(cluster.Term{Ceiling: g.ceilings[v.TermID()]})
 }

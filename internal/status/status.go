@@ -6,17 +6,18 @@ import (
 	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/mesh"
 )
 
 // Report is how an operator is doing.
 type Report struct {
-	Operator   cluster.OperatorID `json:"operator"`
-	Validators int                `json:"validators"`
-	Ready      bool               `json:"ready"` // it knows its chain, and the engine runs
-	Links      Links              `json:"links"`
-	Beacons    []beacon.Health    `json:"beacon_nodes"`
-	SetAside   string             `json:"store_set_aside,omitempty"` // the corrupt store found at this start
+	Operator cluster.OperatorID `json:"operator"`
+	ledger.Count
+	Ready    bool            `json:"ready"` // it knows its chain, and the engine runs
+	Links    Links           `json:"links"`
+	Beacons  []beacon.Health `json:"beacon_nodes"`
+	SetAside string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	engine.Status
 }
 

@@ -24,7 +24,7 @@ func TestADepotHandsOutPartsAndTakesInRecords(t *testing.T) {
 		must(t, cfg.fetch(t.Context()))
 		var got []uint32
 		for id := range everyone(p).each {
-			if _, err := loadAccomplice(record.OperatorDir(cfg.Dir, id)); err == nil {
+			if _, err := readVault(record.OperatorDir(cfg.Dir, id)); err == nil {
 				got = append(got, id)
 			}
 		}

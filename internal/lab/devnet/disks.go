@@ -1,15 +1,16 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
@@ -77,22 +78,23 @@ func (m *member) lookAtStore() error {
 		return err
 	}
 	look := record.Store{AtMS: time.Now().UnixMilli(), Operator: m.id, Floors: []record.Floor{}}
-	seats, err := cluster.Load(filepath.Join(record.OperatorDir(m.host.Dir, m.id), operator.ClusterFile))
+	keys, err := readVault(m.dir())
 	if err != nil {
 		return err
 	}
-	for _, v := range seats.Validators() {
-		if floor, held := floors[v.PublicKey]; held {
+	for key, v := range keys.Validators {
+		if floor, held := floors[key]; held {
 			look.Floors = append(look.Floors, record.Floor{Validator: v.Index, Source: floor.Source, Target: floor.Target, Slot: floor.Slot})
 		}
 	}
+	slices.SortFunc(look.Floors, func(a, b record.Floor) int { return cmp.Compare(a.Validator, b.Validator) })
 	return m.host.journal.write(entry{Store: &look})
 }
 
 // awaitFolder waits for the operator of a host that was killed, since it dies a moment after its host.
 func (m *member) awaitFolder(ctx context.Context) error {
 	for began := time.Now(); ; {
-		lock, err := disk.Lock(filepath.Join(m.dir(), operator.RunDir))
+		lock, err := operator.Lock(m.dir())
 		if err == nil {
 			return lock.Close()
 		}

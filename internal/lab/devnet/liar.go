@@ -2,19 +2,18 @@ package devnet
 
 import (
 	"fmt"
-	"path/filepath"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/signer"
 )
 
 // plot is what a liar knows beyond its own folder.
@@ -39,10 +38,8 @@ func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable) error
 		return err
 	}
 	gang := map[cluster.OperatorID]adversary.Accomplice{}
-	for id, dir := range p.Gang {
-		if gang[id], err = loadAccomplice(dir); err != nil {
-			return fmt.Errorf("accomplice %d: %w", id, err)
-		}
+	if err := p.gather(gang); err != nil {
+		return err
 	}
 	// The timetable keeps the devnet's time, which a liar's own clock may not.
 	how := func(time.Time) (ways []string) {
@@ -54,19 +51,45 @@ func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable) error
 		return ways
 	}
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
-		return adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: p.Seed, How: how, Lie: func(string) { tally.Add(1) }})
+		l := liar{gatherShares: func() { _ = p.gather(gang) }} // they were readable a moment ago, and the old shares stay
+		l.gatherShares()
+		l.Machine = adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: p.Seed, How: how, Lie: func(string) { tally.Add(1) }})
+		return l
 	}
 	return nil
 }
 
-func loadAccomplice(dir string) (a adversary.Accomplice, err error) {
-	if a.Identity, err = keystore.LoadIdentity(filepath.Join(dir, operator.IdentityFile)); err != nil {
-		return a, err
+// liar fetches the gang's shares anew whenever its seats change.
+type liar struct {
+	engine.Machine
+	gatherShares func()
+}
+
+func (l liar) Step(now engine.Instant, event engine.Event) []engine.Action {
+	if _, changed := event.(engine.Reseat); changed {
+		l.gatherShares()
 	}
-	shares, err := keystore.LoadShares(filepath.Join(dir, operator.SharesFile))
-	a.Shares = map[cluster.TermID]*bls.SecretKey{}
-	for key, share := range shares {
-		a.Shares[cluster.TermID{PublicKey: key}] = share
+	return l.Machine.Step(now, event)
+}
+
+// gather adds what the gang's vaults hold now. A liar erases nothing.
+func (p *plot) gather(gang map[cluster.OperatorID]adversary.Accomplice) error {
+	for id, dir := range p.Gang {
+		keys, err := readVault(dir)
+		if err != nil {
+			return fmt.Errorf("accomplice %d: %w", id, err)
+		}
+		shares := signer.Shares{}
+		maps.Copy(shares, gang[id].Shares)
+		for _, pending := range keys.Pending {
+			shares[cluster.TermID{PublicKey: pending.PublicKey, Generation: pending.Generation}] = pending.Share
+		}
+		for key, v := range keys.Validators {
+			for _, seat := range v.Seats {
+				shares[cluster.TermID{PublicKey: key, Generation: seat.Generation}] = seat.Share
+			}
+		}
+		gang[id] = adversary.Accomplice{Identity: keys.Identity, Shares: shares}
 	}
-	return a, err
+	return nil
 }

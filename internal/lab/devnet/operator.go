@@ -89,7 +89,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log *slog.Logger
 			return err
 		}
 	}
-	if err := operator.Run(ctx, dir, log, seams); err != nil || stopped.Err() != nil {
+	if err := operator.Run(ctx, dir, operator.ReadPassword, log, seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)

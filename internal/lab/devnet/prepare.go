@@ -17,12 +17,12 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/operator"
 )
 
@@ -102,7 +102,13 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		return err
 	}
 	s := setup{ID: network.GenesisValidatorsRoot, Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
-	err = inParallel(ctx, everyone(plan), func(id uint32) error { return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys) })
+	cards, err := keys.Cards(plan.Validators)
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, everyone(plan), func(id uint32) error {
+		return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys.Ledger(cluster.OperatorID(id), cards))
+	})
 	if err != nil {
 		return err
 	}
@@ -127,28 +133,18 @@ func wipe(dir string) error {
 	return err
 }
 
-func (s *setup) writeOperator(dir string, id uint32, keys *dealer.Keys) error {
-	self := cluster.OperatorID(id)
+func (s *setup) writeOperator(dir string, id uint32, contents *ledger.Contents) error {
 	deadline := millis(s.Plan.DeadlineMS)
 	config := operator.Config{
-		ID:              self,
-		Listen:          listenAddress(keys.Cluster.Operator(self).Address),
+		Listen:          listenAddress(contents.Card.Address),
 		Beacon:          operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
+		PasswordFile:    passwordFile,
 		StatusListen:    anyLoopbackPort,
 		Deadline:        deadline,
 		AttestationWait: deadline / 2,
 		MaxClockSkew:    maxClockSkew(s.Plan),
 	}
-	shares := keystore.Shares{}
-	for term, share := range keys.Secrets[self].Shares {
-		shares[term.PublicKey] = share
-	}
-	return errors.Join(
-		keystore.SaveIdentity(filepath.Join(dir, operator.IdentityFile), keys.Secrets[self].Identity),
-		keystore.SaveShares(filepath.Join(dir, operator.SharesFile), shares),
-		keys.Cluster.For(self).Save(filepath.Join(dir, operator.ClusterFile)),
-		config.Save(filepath.Join(dir, operator.ConfigFile)),
-	)
+	return errors.Join(writeVault(dir, contents), config.Save(filepath.Join(dir, operator.ConfigFile)))
 }
 
 const anyLoopbackPort = "127.0.0.1:0"

@@ -31,7 +31,7 @@ func TestPrepareReplacesOnlyARecordThatIsNotInUse(t *testing.T) {
 		t.Error("kept part of the earlier record")
 	}
 	got := ok(operator.LoadConfig(filepath.Join(record.OperatorDir(job.Dir, 7), operator.ConfigFile)))
-	want := operator.Config{ID: 7, Listen: ":9007", Beacon: operator.URLs{"http://gamma:5052/operators/7"}, StatusListen: anyLoopbackPort,
+	want := operator.Config{PasswordFile: passwordFile, Listen: ":9007", Beacon: operator.URLs{"http://gamma:5052/operators/7"}, StatusListen: anyLoopbackPort,
 		Deadline: time.Second, AttestationWait: 500 * time.Millisecond, MaxClockSkew: 250 * time.Millisecond}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)

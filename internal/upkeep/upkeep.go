@@ -1,0 +1,170 @@
+// Package upkeep keeps an operator's ledger in step with the chain. It finds the indices of new
+// validators, erases shares whose heirs have taken over, and watches imported keys before they sign.
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/ledger"
+)
+
+// Node is what upkeep asks of a beacon node. A *beacon.Client is one.
+type Node interface {
+	CurrentSlot(context.Context) (beacon.Slots, error)
+	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error)
+	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
+}
+
+// Keeper does the upkeep of one ledger. Its exported fields must be set.
+type Keeper struct {
+	Ledger  *ledger.Ledger
+	Node    Node
+	Chain   *duty.Chain
+	Now     func() time.Time
+	Log     *slog.Logger
+	Trouble func(error) // hears of a failure, which is tried again
+
+	epoch  duty.Epoch             // of the last round
+	asked  map[bls.PublicKey]bool // looked up in that epoch
+	vigils map[bls.PublicKey]vigil
+}
+
+// Run does a round after each change of the ledger, and one in each slot while anything is left to wait for.
+func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
+	for {
+		var again <-chan time.Time
+		switch waiting, err := k.Round(ctx); {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			k.Trouble(err)
+			again = time.After(k.Chain.SlotLength / 4)
+		case waiting:
+			again = time.After(k.untilLull())
+		}
+		select {
+		case <-again:
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// untilLull returns the time until the next attestations are out of the way: to save a large ledger takes a while.
+func (k *Keeper) untilLull() time.Duration {
+	now := k.Now()
+	slot, _ := k.Chain.SlotAt(now)
+	if !now.Before(k.Chain.Due(slot)) {
+		slot++
+	}
+	return min(k.Chain.Due(slot).Sub(now), k.Chain.SlotLength)
+}
+
+// Round does all that can be done now, and reports whether anything is left to wait for.
+func (k *Keeper) Round(ctx context.Context) (waiting bool, err error) {
+	slot, _ := k.Chain.SlotAt(k.Now())
+	if epoch := k.Chain.EpochOf(slot); k.asked == nil || epoch != k.epoch {
+		k.epoch, k.asked = epoch, map[bls.PublicKey]bool{}
+	}
+	var unknown []bls.PublicKey
+	var outlived bool
+	vigils := map[bls.PublicKey]vigil{}
+	for key, v := range k.Ledger.Contents().Validators {
+		watched := v.Held() && v.Watch.State == ledger.Watching
+		if watched {
+			vigils[key] = k.vigils[key].keptOn(v.Watch)
+		}
+		unindexed := v.Held() && !v.Indexed
+		if !k.asked[key] && (unindexed || watched && !vigils[key].active) {
+			unknown = append(unknown, key)
+		}
+		outlived = outlived || v.Outlived(k.epoch)
+		waiting = waiting || watched || unindexed || len(v.Seats) > 1
+	}
+	k.vigils = vigils
+
+	ctx, cancel := context.WithTimeout(ctx, 4*k.Chain.SlotLength)
+	defer cancel()
+	if outlived || len(vigils) > 0 {
+		// Our clock alone may be ahead. A share erased too soon is lost, and an epoch yet to come looks quiet.
+		reached, err := k.Node.CurrentSlot(ctx)
+		if err != nil || k.Chain.EpochOf(reached.Earliest) < k.epoch {
+			return true, errors.Join(err, k.lookUp(ctx, unknown, false))
+		}
+	}
+	if outlived {
+		err = k.erase()
+	}
+	return waiting, errors.Join(err, k.lookUp(ctx, unknown, true), k.watch(ctx))
+}
+
+func (k *Keeper) erase() error {
+	err := k.Ledger.Update(func(c *ledger.Contents) bool {
+		c.Erase(k.epoch)
+		return true
+	})
+	if err == nil {
+		k.Log.Info("erased the shares whose heirs have taken over; destroy older backups of "+ledger.File, "epoch", k.epoch)
+	}
+	return err
+}
+
+// lookUp stores the indices of keys. Only if the node is known to be in our epoch does it begin any vigil.
+func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	found, err := k.Node.Validators(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var clash error
+	var added int
+	err = k.Ledger.Update(func(c *ledger.Contents) bool {
+		added, clash = index(c, found)
+		return added > 0
+	})
+	if err != nil {
+		return err
+	}
+	if added > 0 {
+		k.Log.Info("the chain knows more of our validators", "count", added)
+	}
+	for _, key := range keys {
+		vigil, watched := k.vigils[key]
+		k.asked[key] = inStep || !watched
+		if watched && inStep && found[key].Status.Active() {
+			k.vigils[key] = vigil.begun(k.epoch)
+		}
+	}
+	return clash
+}
+
+// index gives validators their indices, but never one that is taken: an index is stored for good.
+func index(c *ledger.Contents, found map[bls.PublicKey]beacon.Standing) (added int, clash error) {
+	taken := map[duty.ValidatorIndex]bool{}
+	for _, v := range c.Validators {
+		if v.Indexed {
+			taken[v.Index] = true
+		}
+	}
+	for key, standing := range found {
+		switch v, ours := c.Validators[key]; {
+		case !ours || v.Indexed:
+		case taken[standing.Index]:
+			clash = fmt.Errorf("the beacon node gives index %d to two of our validators", standing.Index)
+		default:
+			v.Index, v.Indexed = standing.Index, true
+			c.Validators[key], taken[v.Index], added = v, true, added+1
+		}
+	}
+	return added, clash
+}

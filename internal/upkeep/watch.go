@@ -1,0 +1,97 @@
+package upkeep
+
+import (
+	"context"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/ledger"
+)
+
+// vigil is what this process has seen of a watched key. It is not saved: a restart begins it anew.
+type vigil struct {
+	of     ledger.Watch
+	active bool       // a validator with no duties is quiet wherever its key runs, so until then no epoch counts
+	from   duty.Epoch // the epochs from this one
+	until  duty.Epoch // up to, but not including, this one were quiet
+}
+
+// keptOn starts afresh if the key was imported again.
+func (v vigil) keptOn(w ledger.Watch) vigil {
+	if v.of != w {
+		return vigil{of: w}
+	}
+	return v
+}
+
+func (v vigil) begun(now duty.Epoch) vigil {
+	first := max(now, v.of.Epoch)
+	return vigil{v.of, true, first, first}
+}
+
+// quietIn takes one more quiet epoch. After one that we missed, the count starts again.
+func (v vigil) quietIn(epoch duty.Epoch) vigil {
+	if epoch > v.until {
+		v.from = epoch
+	}
+	v.until = max(v.until, epoch+1)
+	return v
+}
+
+// watch asks about the epoch before this one, which is the last that is whole. It is asked
+// in every slot, since votes reach the chain late.
+func (k *Keeper) watch(ctx context.Context) error {
+	keys, last := map[duty.ValidatorIndex]bls.PublicKey{}, max(k.epoch, 1)-1
+	var indices []duty.ValidatorIndex
+	validators := k.Ledger.Contents().Validators
+	for key, vigil := range k.vigils {
+		if v := validators[key]; v.Indexed && vigil.active && vigil.from < k.epoch {
+			keys[v.Index], indices = key, append(indices, v.Index)
+		}
+	}
+	if len(indices) == 0 {
+		return nil
+	}
+	live, err := k.Node.Liveness(ctx, last, indices)
+	if err != nil {
+		return err
+	}
+	verdicts := map[bls.PublicKey]ledger.Watch{}
+	for index, key := range keys {
+		if live[index] {
+			verdicts[key] = ledger.Watch{State: ledger.LiveElsewhere, Epoch: last}
+			continue
+		}
+		vigil := k.vigils[key].quietIn(last)
+		if k.vigils[key] = vigil; vigil.until-vigil.from >= ledger.WatchEpochs {
+			verdicts[key] = ledger.Watch{State: ledger.Clear}
+		}
+	}
+	return k.pronounce(verdicts)
+}
+
+func (k *Keeper) pronounce(verdicts map[bls.PublicKey]ledger.Watch) error {
+	if len(verdicts) == 0 {
+		return nil
+	}
+	err := k.Ledger.Update(func(c *ledger.Contents) bool {
+		for key, verdict := range verdicts {
+			if c.Validators[key].Watch == k.vigils[key].of { // else it was cleared or imported again meanwhile
+				c.Change(key, func(v *ledger.Validator) { v.Watch = verdict })
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for key, verdict := range verdicts {
+		if verdict.State == ledger.Clear {
+			k.Log.Info("an imported key has been quiet on the chain, and may sign", "key", key)
+		} else {
+			k.Log.Error("AN IMPORTED KEY IS LIVE ELSEWHERE, so we will not sign with it: stop its old client, and have the pool import it again",
+				"key", key, "epoch", verdict.Epoch)
+		}
+	}
+	return nil
+}
