@@ -15,7 +15,15 @@ type Fault struct {
 	Operator cluster.OperatorID
 	Err      error
 	// Evidence is what it signed, where that proves it a cheat. Otherwise it may only have been absent.
-	Evidence any
+	Evidence *Evidence
+}
+
+// Evidence is what a dealer signed in an item: two dealings, or an answer to an appeal that is bad.
+type Evidence struct {
+	Item      Item
+	Sightings []Sighting `json:",omitempty"`
+	Answer    *Sealed    `json:",omitempty"`
+	Disclosed []byte     `json:",omitempty"` // opens the answer
 }
 
 // Case is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share
@@ -56,7 +64,7 @@ func (c *Case) Excuse(id cluster.OperatorID) {
 // Strike takes an operator out of the case, as a dealer and as a member.
 func (c *Case) Strike(id cluster.OperatorID, why error) { c.convict(id, why, nil) }
 
-func (c *Case) convict(id cluster.OperatorID, why error, evidence any) {
+func (c *Case) convict(id cluster.OperatorID, why error, evidence *Evidence) {
 	c.Excuse(id)
 	if place := c.Members.Place(id); place >= 0 {
 		c.holding[place] = false
@@ -132,7 +140,7 @@ func (c *Case) note(place int, seen Sighting) bool {
 	case *first == Sighting{}:
 		*first = seen
 	case first.Dealing != seen.Dealing:
-		c.convict(dealer.ID, errors.New("it signed two different dealings"), []Sighting{*first, seen})
+		c.convict(dealer.ID, errors.New("it signed two different dealings"), &Evidence{Item: c.Item, Sightings: []Sighting{*first, seen}})
 	}
 	return true
 }
@@ -149,7 +157,7 @@ func (c *Case) HearAnswer(a Appeal, s Sealed) bool {
 	if s.Appeal.statement() != a.statement() || !c.Dealers()[place].Identity.Signed(s.statement(), s.Signature) {
 		c.Strike(a.Dealer, errors.New("it did not sign its answer to an appeal"))
 	} else if err := c.checkDealing(c.Name, place, &s.Dealing); err != nil {
-		c.convict(a.Dealer, err, s)
+		c.convict(a.Dealer, err, &Evidence{Item: c.Item, Answer: &s})
 	} else {
 		c.note(place, s.Dealing.sighting())
 	}
@@ -163,10 +171,7 @@ func (c *Case) HearDisclosure(s Sealed, disclosed []byte) {
 		c.Strike(s.Appeal.From, fmt.Errorf("it accused operator %d falsely", s.Appeal.Dealer))
 		return
 	}
-	c.convict(s.Appeal.Dealer, errBadShare, struct {
-		Sealed
-		Disclosed []byte
-	}{s, disclosed})
+	c.convict(s.Appeal.Dealer, errBadShare, &Evidence{Item: c.Item, Answer: &s, Disclosed: disclosed})
 }
 
 // Choose returns the places of the dealers whose deals make the shares. The case must not be lost.

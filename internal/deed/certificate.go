@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
@@ -67,6 +68,11 @@ type Record struct {
 
 // Digest is what a member's receipt signs.
 func (r *Record) Digest() Digest { return Hash("record", r) }
+
+// Deposit returns what the validator signs to be let in, unless it was imported.
+func (r *Record) Deposit() deposit.Message {
+	return deposit.Message{PublicKey: r.PublicKey, Credentials: r.Credentials, Gwei: r.Gwei}
+}
 
 // CheckReceipts returns why too few members vouch for the record: all must for a new key, and a threshold for a resharing.
 func (r *Record) CheckReceipts(receipts []Signature) error {

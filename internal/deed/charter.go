@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
@@ -71,8 +72,8 @@ type Terms struct {
 	Graffiti     string       `json:"graffiti,omitempty"`
 
 	// The deposit. An imported validator has none.
-	Credentials duty.Root `json:"withdrawal_credentials,omitzero"`
-	Gwei        uint64    `json:"gwei,omitzero"`
+	Credentials deposit.Credentials `json:"withdrawal_credentials,omitzero"`
+	Gwei        uint64              `json:"gwei,omitzero"`
 }
 
 // Imported reports whether the key was whole once.
@@ -85,8 +86,6 @@ func (c Charter) Terms() Terms {
 
 // Allows returns why a validator with these terms cannot be the pool's.
 func (c Charter) Allows(t Terms) error {
-	credentials := duty.Root{t.Credentials[0]}
-	copy(credentials[len(credentials)-len(c.Withdrawal):], c.Withdrawal[:])
 	switch {
 	case t.Network != c.Network.GenesisValidatorsRoot || t.Pool != c.Key || t.Guardian != c.Guardian:
 		return errors.New("it belongs to another pool or network")
@@ -94,10 +93,12 @@ func (c Charter) Allows(t Terms) error {
 		return errors.New("the fee recipient is zero, which would burn the fees")
 	case len(t.Graffiti) > maxGraffiti:
 		return fmt.Errorf("graffiti has at most %d bytes", maxGraffiti)
-	case t.Imported() && t.Credentials != duty.Root{}:
+	case t.Imported() && t.Credentials != deposit.Credentials{}:
 		return errors.New("it has withdrawal credentials but no deposit")
-	case !t.Imported() && (t.Credentials != credentials || credentials[0] != 1 && credentials[0] != 2):
+	case t.Imported():
+		return nil
+	case t.Credentials.Address() != c.Withdrawal:
 		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's charter", t.Credentials, c.Withdrawal)
 	}
-	return nil
+	return deposit.Message{Credentials: t.Credentials, Gwei: t.Gwei}.Check()
 }

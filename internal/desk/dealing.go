@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/parley"
 )
@@ -78,14 +77,7 @@ func (v *visit) checkItem(it *ceremony.Item) error {
 			return fmt.Errorf("we have no card of operator %d, or one with another identity", m.ID)
 		}
 	}
-	if it.Imported() {
-		return nil
-	}
-	return depositOf(it.Terms, bls.PublicKey{}).Check()
-}
-
-func depositOf(t deed.Terms, key bls.PublicKey) deposit.Message {
-	return deposit.Message{PublicKey: key, Credentials: deposit.Credentials(t.Credentials), Gwei: t.Gwei}
+	return nil
 }
 
 // shareToDeal returns our share of the generation that is to be reshared, if we have one.

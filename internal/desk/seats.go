@@ -92,7 +92,7 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 			return a, errors.New("it has been reshared since")
 		}
 		if a.Holds = seat.Share != nil; a.Holds && !cert.Imported() && !slices.Contains(cert.Receipts, deed.Signature{}) {
-			a.Deposit = signPartial(seat.Share, depositOf(cert.Terms, cert.PublicKey).SigningRoot(v.self.Network.GenesisForkVersion))
+			a.Deposit = signPartial(seat.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
 		}
 		return a, nil
 	})

@@ -1,0 +1,218 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+)
+
+const bookKind = "pool's book"
+
+// book is all that a pool knows. It is saved before anything in it is told to an operator.
+type book struct {
+	deed.Heading
+	Pool       deed.Key                         `json:"pool"`
+	Operators  map[cluster.OperatorID]deed.Card `json:"operators"`
+	Validators []*entry                         `json:"validators"`
+	Lots       int                              `json:"lots"` // of deposits
+}
+
+// entry is one validator, from its plan onwards.
+type entry struct {
+	Plan        *planned          `json:"plan,omitempty"` // until it has a certificate
+	Certificate *deed.Certificate `json:"certificate,omitempty"`
+	Heir        *heir             `json:"heir,omitempty"`
+	InForce     bool              `json:"in_force,omitempty"` // enough members have confirmed the certificate
+
+	Deposit  bls.Signature        `json:"deposit_signature,omitzero"`
+	Lot      int                  `json:"lot,omitempty"`
+	Unerased []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
+}
+
+type planned struct {
+	deed.Terms
+	Ticket  deed.Digest          `json:"ticket"`
+	Members []cluster.OperatorID `json:"members"`
+}
+
+// heir is a resharing whose members hold their shares. Former members may have released to it, so it can only go forward.
+type heir struct {
+	Record   deed.Record      `json:"record"`
+	Receipts []deed.Signature `json:"receipts"`
+}
+
+func (e *entry) seated() []cluster.OperatorID {
+	if e.Plan != nil {
+		return e.Plan.Members
+	}
+	return e.Certificate.Members.IDs()
+}
+
+func (e *entry) terms() deed.Terms {
+	if e.Plan != nil {
+		return e.Plan.Terms
+	}
+	return e.Certificate.Terms
+}
+
+func (e *entry) ticket() deed.Digest {
+	if e.Plan != nil {
+		return e.Plan.Ticket
+	}
+	return e.Certificate.Ticket
+}
+
+func (e *entry) settled() bool { return e.InForce && e.Heir == nil }
+
+func (e *entry) lacksDeposit() bool { return !e.terms().Imported() && e.Deposit == bls.Signature{} }
+
+func (p *Pool) loadBook() (err error) {
+	p.book, err = deed.Load[book](p.path(BookFile), bookKind)
+	if _, noCluster := os.Stat(p.path(ClusterFile)); errors.Is(err, fs.ErrNotExist) && noCluster != nil {
+		p.book = &book{Heading: deed.NewHeading(bookKind), Pool: p.charter.Key, Operators: map[cluster.OperatorID]deed.Card{}}
+		return nil
+	}
+	if err == nil && p.book.Pool != p.charter.Key {
+		err = fmt.Errorf("%s belongs to another pool", p.path(BookFile))
+	}
+	if err == nil && (p.book.Operators == nil || slices.ContainsFunc(p.book.Validators, func(e *entry) bool { return e == nil || (e.Plan == nil) == (e.Certificate == nil) })) {
+		err = fmt.Errorf("%s is damaged", p.path(BookFile))
+	}
+	if err != nil {
+		return fmt.Errorf("%w; restore the newest backup of it", err)
+	}
+	return nil
+}
+
+func (p *Pool) save() error { return deed.Save(p.path(BookFile), p.book) }
+
+func (p *Pool) entries(keep func(*entry) bool) (entries []*entry) {
+	for _, e := range p.book.Validators {
+		if keep(e) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+func certified(e *entry) bool { return e.Certificate != nil }
+
+// Validators returns the certificate of each validator that has one, in the order in which they were planned.
+func (p *Pool) Validators() (certificates []*deed.Certificate) {
+	for _, e := range p.entries(certified) {
+		certificates = append(certificates, e.Certificate)
+	}
+	return certificates
+}
+
+// find returns the validators with these keys, each once, or all if there are none.
+func (p *Pool) find(keys []bls.PublicKey) ([]*entry, error) {
+	if len(keys) == 0 {
+		return p.entries(certified), nil
+	}
+	found := map[bls.PublicKey]bool{}
+	for _, key := range keys {
+		found[key] = false
+	}
+	entries := p.entries(func(e *entry) bool {
+		if e.Certificate == nil {
+			return false
+		}
+		_, wanted := found[e.Certificate.PublicKey]
+		if wanted {
+			found[e.Certificate.PublicKey] = true
+		}
+		return wanted
+	})
+	if i := slices.IndexFunc(keys, func(key bls.PublicKey) bool { return !found[key] }); i >= 0 {
+		return nil, fmt.Errorf("%v is no validator of this pool", keys[i])
+	}
+	return entries, nil
+}
+
+// Operators returns the pool's cards, by id.
+func (p *Pool) Operators() []deed.Card {
+	return slices.SortedFunc(maps.Values(p.book.Operators), func(a, b deed.Card) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Operator finds a card by its name or id.
+func (p *Pool) Operator(name string) (deed.Card, error) {
+	cards := p.Operators()
+	i := slices.IndexFunc(cards, func(c deed.Card) bool { return c.Name == name })
+	if i < 0 {
+		i = slices.IndexFunc(cards, func(c deed.Card) bool { return fmt.Sprint(c.ID) == name })
+	}
+	if i < 0 {
+		return deed.Card{}, fmt.Errorf("the pool has no operator %q; add its card with `splitkey pool add`", name)
+	}
+	return cards[i], nil
+}
+
+// Add takes in cards, all or none. A later edition of a card replaces the one that the pool has.
+func (p *Pool) Add(cards ...deed.Card) error {
+	operators := maps.Clone(p.book.Operators)
+	for _, card := range cards {
+		if err := card.Verify(); err != nil {
+			return err
+		}
+		if card.Network != p.charter.Network {
+			return fmt.Errorf("%s is on another network than the pool", card.Name)
+		}
+		for _, other := range operators {
+			if other.Member() != card.Member() && (other.ID == card.ID || other.Identity == card.Identity || other.Name == card.Name) {
+				return fmt.Errorf("%s (id %d) has the name, id or identity of the pool's operator %s (id %d); ask for a card with another",
+					card.Name, card.ID, other.Name, other.ID)
+			}
+		}
+		if card.Edition >= operators[card.ID].Edition {
+			operators[card.ID] = card
+		}
+	}
+	p.book.Operators = operators
+	return p.save()
+}
+
+// publish saves the book, and writes the public files from it. Deposits that are new go into a file of their own,
+// which never changes: a file that grew could be sent to the launchpad twice. It returns that file's path, if there is one.
+func (p *Pool) publish() (newLot string, err error) {
+	fresh := p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
+	if len(fresh) > 0 {
+		p.book.Lots++
+	}
+	for _, e := range fresh {
+		e.Lot = p.book.Lots
+	}
+	if err := p.save(); err != nil {
+		return "", err
+	}
+	for lot := 1; lot <= p.book.Lots; lot++ {
+		path := p.path(DepositsDir, strconv.Itoa(lot), "deposit_data.json")
+		if _, err := os.Stat(path); err == nil {
+			if len(fresh) > 0 && lot == p.book.Lots {
+				return "", fmt.Errorf("%s is there already, so %s is an old copy: restore the newest, or move that lot away and see that no validator is deposited twice", path, BookFile)
+			}
+			continue
+		}
+		var deposits []deposit.Data
+		for _, e := range p.entries(func(e *entry) bool { return e.Lot == lot }) {
+			deposits = append(deposits, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion))
+		}
+		if err := deed.Save(path, deposits); err != nil {
+			return "", err
+		}
+		newLot = path
+	}
+	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
+	file.Sign(p.key)
+	return newLot, deed.Save(p.path(ClusterFile), file)
+}

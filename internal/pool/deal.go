@@ -1,0 +1,237 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/parley"
+)
+
+// hearing is one attempt at a job's shares.
+type hearing struct {
+	*ceremony.Case
+	job      *job
+	imported []ceremony.Deal
+	joined   int // how many members took part from the start
+	appeals  []ceremony.Appeal
+	answers  []ceremony.Sealed
+	known    *deed.Certificate
+}
+
+// strikeOn returns a listener that strikes an operator off if it does not answer, and hears it otherwise.
+func strikeOn[A any](h *hearing, id cluster.OperatorID, hear func(A)) func(A, error) {
+	return func(answer A, err error) {
+		if err != nil {
+			h.Strike(id, err)
+		} else {
+			hear(answer)
+		}
+	}
+}
+
+// deal has the jobs' members make and store their shares. A new key then has its certificate, and a resharing its heir.
+func (t *talk) deal(jobs []*job, last bool, step func(string)) {
+	if len(jobs) == 0 {
+		return
+	}
+	all := make([]*hearing, len(jobs))
+	fanout.Cores(len(jobs), func(i int) { all[i] = t.newHearing(jobs[i]) })
+	live := slices.Clone(all)
+	prune := func() []*hearing {
+		live = slices.DeleteFunc(live, func(h *hearing) bool {
+			h.job.err = cmp.Or(h.job.err, t.whyLost(h, last))
+			return h.job.err != nil || h.known != nil
+		})
+		return live
+	}
+
+	step("connecting")
+	t.introduce(prune())
+	step("dealing")
+	canvass(t, parley.Open, prune(), t.open)
+	step("exchanging")
+	canvass(t, parley.Exchange, prune(), (*hearing).exchange)
+	canvass(t, parley.Answer, prune(), (*hearing).answer)
+	canvass(t, parley.Unseal, prune(), (*hearing).unseal)
+	step("storing")
+	canvass(t, parley.Store, prune(), (*hearing).store)
+	prune()
+	fanout.Cores(len(all), func(i int) { t.close(all[i]) })
+}
+
+func (t *talk) newHearing(j *job) *hearing {
+	members, err := t.committee(j.members)
+	item := ceremony.Item{Terms: j.terms(), Ticket: j.ticket(), Attempt: randomDigest(), Members: members, Previous: j.Certificate}
+	h := &hearing{Case: ceremony.NewCase(item), job: j}
+	if err == nil && j.secret != nil {
+		h.imported, err = item.Split(j.secret, t.key)
+	}
+	j.err = err
+	return h
+}
+
+func (t *talk) whyLost(h *hearing, last bool) error {
+	if h.known != nil {
+		return nil
+	}
+	if err := h.Lost(); err != nil || h.Previous == nil {
+		return err
+	}
+	if !last && len(h.Holding()) < h.joined {
+		return errors.New("a member dropped out")
+	}
+	// Former members that release stop for good, so none is asked unless enough of them can be.
+	present := slices.DeleteFunc(h.Previous.Members.IDs(), func(id cluster.OperatorID) bool { return !t.reachable(id) })
+	if len(present) < h.Previous.Members.Threshold() {
+		return errors.New("too few of its present members answer")
+	}
+	return nil
+}
+
+// introduce gives each operator the cards of those that it will meet. One that it refuses shows when the item is opened.
+func (t *talk) introduce(hearings []*hearing) {
+	meets := map[cluster.OperatorID]map[cluster.OperatorID]bool{}
+	for _, h := range hearings {
+		parties := h.Parties()
+		for _, m := range parties {
+			if meets[m.ID] == nil {
+				meets[m.ID] = map[cluster.OperatorID]bool{}
+			}
+			for _, other := range parties {
+				meets[m.ID][other.ID] = true
+			}
+		}
+	}
+	canvass(t, parley.Meet, slices.Collect(maps.Keys(meets)), func(id cluster.OperatorID, ask asker[deed.Card, parley.None]) {
+		for other := range meets[id] {
+			ask(id, t.book.Operators[other], func(parley.None, error) {})
+		}
+	})
+	for _, h := range hearings {
+		for _, m := range h.Parties() {
+			if !t.reachable(m.ID) {
+				h.absent(m, t.lines[m.ID].err)
+			}
+		}
+	}
+}
+
+// absent strikes off a party that does not even begin. If it was to be a new member, there is no point in going on.
+func (h *hearing) absent(m deed.Member, err error) {
+	h.Strike(m.ID, err)
+	if h.Previous != nil && !slices.Contains(h.Previous.Members, m) {
+		h.job.err = errors.New("a new member does not take part")
+	}
+}
+
+func (t *talk) open(h *hearing, ask asker[parley.Opening, parley.Admission]) {
+	for place, m := range h.Parties() {
+		opening := parley.Opening{Item: h.Item}
+		if h.imported != nil {
+			opening.Import = &h.imported[place]
+		}
+		ask(m.ID, opening, func(a parley.Admission, err error) {
+			switch {
+			case err != nil:
+				h.absent(m, err)
+			case a.Known != nil && h.settles(a.Known):
+				h.known = a.Known
+			case a.Known != nil:
+				h.absent(m, errors.New("it shows a certificate that is not ours"))
+			case !a.Deals && h.Previous == nil && h.imported == nil:
+				h.Strike(m.ID, errors.New("it does not deal"))
+			case !a.Deals:
+				h.Excuse(m.ID)
+			}
+			h.joined = len(h.Holding())
+		})
+	}
+}
+
+// settles reports whether we have made this item already, and forgotten it: our book came from a backup.
+func (h *hearing) settles(c *deed.Certificate) bool {
+	if c.Terms != h.Terms || c.Ticket != h.Ticket || c.Verify() != nil {
+		return false
+	}
+	if h.Previous != nil {
+		return c.PublicKey == h.Previous.PublicKey && c.Generation > h.Previous.Generation
+	}
+	return c.Generation > 0 || slices.Equal(c.Members, h.Members) // a thief of the pool key could have sealed one with other members
+}
+
+func (h *hearing) exchange(ask asker[parley.Awaited, ceremony.Report]) {
+	awaited := parley.Awaited{Item: h.Name, Dealers: h.Dealing()}
+	for _, id := range h.Holding() {
+		ask(id, awaited, strikeOn(h, id, func(r ceremony.Report) { h.appeals = append(h.appeals, h.Hear(id, r)...) }))
+	}
+}
+
+func (h *hearing) answer(ask asker[ceremony.Appeal, ceremony.Sealed]) {
+	for _, a := range h.appeals {
+		if slices.Contains(h.Dealing(), a.Dealer) && slices.Contains(h.Holding(), a.From) {
+			ask(a.Dealer, a, strikeOn(h, a.Dealer, func(s ceremony.Sealed) {
+				if h.HearAnswer(a, s) {
+					h.answers = append(h.answers, s)
+				}
+			}))
+		}
+	}
+}
+
+func (h *hearing) unseal(ask asker[ceremony.Sealed, []byte]) {
+	for _, s := range h.answers {
+		ask(s.Appeal.From, s, strikeOn(h, s.Appeal.From, func(disclosed []byte) {
+			if disclosed != nil {
+				h.HearDisclosure(s, disclosed)
+			}
+		}))
+	}
+}
+
+func (h *hearing) store(ask asker[parley.Choice, parley.Receipt]) {
+	choice := parley.Choice{Item: h.Name, Dealers: h.Choose()}
+	for _, id := range h.Holding() {
+		ask(id, choice, strikeOn(h, id, func(r parley.Receipt) { h.HearReceipt(id, r.Record, r.Signature) }))
+	}
+}
+
+func (t *talk) close(h *hearing) {
+	j := h.job
+	defer func() { j.faults = append(j.faults, h.Faults...) }()
+	if h.known != nil {
+		j.certify(h.known)
+		if j.members, j.err = nil, nil; h.Previous != nil && !slices.Equal(h.known.Members, h.Members) {
+			j.members, j.err = h.Members.IDs(), errors.New("the book was out of date, and has been brought up to it")
+		}
+	}
+	if j.err != nil || h.known != nil {
+		return
+	}
+	record, receipts, err := h.Close()
+	switch j.err = err; {
+	case err != nil:
+	case h.Previous != nil:
+		j.Heir, j.members = &heir{*record, receipts}, nil
+	default:
+		c := &deed.Certificate{Record: *record, Receipts: receipts, Floor: j.floor}
+		c.Seal(t.key, nil)
+		j.certify(c)
+		j.members = nil
+	}
+}
+
+// certify moves a validator on to a certificate. Whoever held an earlier share now owes its erasure.
+func (e *entry) certify(c *deed.Certificate) {
+	if e.Certificate != nil && c.Generation > e.Certificate.Generation {
+		e.Unerased = slices.Concat(e.Unerased, e.Certificate.Members.IDs(), c.Former.IDs())
+		slices.Sort(e.Unerased)
+		e.Unerased = slices.Compact(e.Unerased)
+	}
+	e.Plan, e.Heir, e.Certificate, e.InForce = nil, nil, c, false
+}

@@ -1,0 +1,115 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// Whole is a validator key that the staker holds, and all that it has signed.
+type Whole struct {
+	Secret  *bls.SecretKey
+	History slashing.Floor
+}
+
+// Import splits keys on this machine, and seats them on committees of a size. They sign from the first epoch on, or if that
+// is zero, as soon as the operators can have watched the chain for them. For a key that an operator has seen
+// running elsewhere, to import it again starts the watch afresh.
+func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Epoch, w Wish) (*Outcome, error) {
+	now, err := p.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	known := map[deed.Digest]*entry{}
+	for _, e := range p.book.Validators {
+		known[e.ticket()] = e
+	}
+	var jobs, unplanned []*job
+	var sizes []int
+	listed := map[bls.PublicKey]bool{}
+	for _, key := range keys {
+		public := key.Secret.PublicKey()
+		if listed[public] {
+			return nil, fmt.Errorf("the key %v is given twice", public)
+		}
+		listed[public] = true
+		j := &job{entry: known[importTicket(public)], secret: key.Secret}
+		if j.floor, err = importFloor(now, key.History, first); err != nil {
+			return nil, fmt.Errorf("validator %v: %w", public, err)
+		}
+		if jobs = append(jobs, j); j.entry == nil {
+			unplanned, sizes = append(unplanned, j), append(sizes, size)
+		}
+	}
+	if err := p.planImports(unplanned, sizes, w); err != nil {
+		return nil, err
+	}
+	var again []*job
+	for _, j := range jobs {
+		if j.Plan != nil {
+			j.members = j.Plan.Members
+		} else if j.secret = nil; j.Certificate.Generation == 0 {
+			again = append(again, j)
+		}
+	}
+	p.renew(ctx, again)
+	return p.run(ctx, jobs)
+}
+
+// importTicket comes from the key, so that to import a key twice is to import it once.
+func importTicket(key bls.PublicKey) deed.Digest { return deed.Hash("import", key) }
+
+func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {
+	var committees [][]cluster.OperatorID
+	if len(jobs) > 0 {
+		committees, err = p.Seat(sizes)
+	}
+	entries := make([]*entry, len(committees))
+	for i := 0; i < len(committees) && err == nil; i++ {
+		entries[i], err = p.plan(p.termsFor(w), importTicket(jobs[i].secret.PublicKey()), committees[i])
+		jobs[i].entry = entries[i]
+	}
+	if err != nil {
+		return err
+	}
+	p.book.Validators = append(p.book.Validators, entries...)
+	return p.save()
+}
+
+// importFloor leaves the watch its epochs, after the present one and after all of the history.
+func importFloor(now moment, history slashing.Floor, first duty.Epoch) (slashing.Floor, error) {
+	var earliest duty.Epoch
+	if now.begun || history != (slashing.Floor{}) {
+		earliest = max(now.epoch()+1, history.Target, now.EpochOf(history.Slot)) + ledger.WatchEpochs
+	}
+	if first == 0 {
+		first = earliest
+	}
+	if first < earliest {
+		return history, fmt.Errorf("its first epoch can be %d at the earliest: the operators must see it quiet for %d epochs", earliest, ledger.WatchEpochs)
+	}
+	// The history may be older than the key's last vote, whose source was at most the one that is justified now.
+	return history.Max(slashing.Floor{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
+}
+
+// renew gives a later floor to imported keys that no member signs with yet, if one has seen them live.
+func (p *Pool) renew(ctx context.Context, jobs []*job) {
+	entries := make([]*entry, len(jobs))
+	for i, j := range jobs {
+		entries[i] = j.entry
+	}
+	for i, s := range p.survey(ctx, entries) {
+		if j := jobs[i]; len(s.SeenLive) > 0 && s.Signing <= j.Certificate.Members.F() {
+			renewed := *j.Certificate
+			renewed.Floor = renewed.Floor.Max(j.floor)
+			renewed.Seal(p.key, nil)
+			j.certify(&renewed)
+		}
+	}
+}

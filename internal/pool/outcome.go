@@ -1,0 +1,91 @@
+package pool
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+// Outcome is what came of a command for many validators. Those that failed are left for the same command to try again.
+type Outcome struct {
+	Done     int
+	Failed   map[string]int // by reason
+	Blamed   []Blame        // by operator. A resharing can succeed in spite of them.
+	Deposits string         // the path of the new deposit data, if there is any
+	Epoch    duty.Epoch     // from which the last of the changes holds
+}
+
+// Blame is what one operator did to one or more validators' ceremonies.
+type Blame struct {
+	Operator   deed.Card
+	Validators int
+	Reason     string // the first, or the one that is proved
+	Evidence   string // the path of what it signed, if that proves it a cheat
+}
+
+// Err says how many validators failed, if any did.
+func (o *Outcome) Err() error {
+	var failed int
+	for _, count := range o.Failed {
+		failed += count
+	}
+	if failed == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d validators are not done; nothing is lost, and the same command tries them again", failed, failed+o.Done)
+}
+
+// String lists the failures and who is to blame.
+func (o *Outcome) String() string {
+	var b strings.Builder
+	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
+		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
+	}
+	for _, blame := range o.Blamed {
+		fmt.Fprintf(&b, "operator %s, in %d validators: %s\n", blame.Operator.Name, blame.Validators, blame.Reason)
+		if blame.Evidence != "" {
+			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that\n", blame.Evidence)
+		}
+	}
+	return b.String()
+}
+
+// sum returns the outcome of jobs, and saves one piece of evidence against each cheat.
+func (p *Pool) sum(jobs []*job) (*Outcome, error) {
+	o, blamed := &Outcome{Failed: map[string]int{}}, map[cluster.OperatorID]*Blame{}
+	for _, j := range jobs {
+		if j.err != nil {
+			o.Failed[j.err.Error()]++
+		} else {
+			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.Floor.Target)
+		}
+		counted := map[cluster.OperatorID]bool{}
+		for _, f := range j.faults {
+			b := blamed[f.Operator]
+			if b == nil {
+				b = &Blame{Operator: p.book.Operators[f.Operator], Reason: f.Err.Error()}
+				blamed[f.Operator] = b
+			}
+			if !counted[f.Operator] {
+				b.Validators, counted[f.Operator] = b.Validators+1, true
+			}
+			if f.Evidence != nil && b.Evidence == "" {
+				b.Reason, b.Evidence = f.Err.Error(), p.path(EvidenceDir, fmt.Sprintf("%s-%.4x.json", b.Operator.Name, [32]byte(deed.Hash("evidence", f.Evidence))))
+				if err := deed.Save(b.Evidence, map[string]any{"operator": b.Operator, "fault": b.Reason, "evidence": f.Evidence}); err != nil {
+					return o, err
+				}
+			}
+		}
+	}
+	for _, b := range blamed {
+		o.Blamed = append(o.Blamed, *b)
+	}
+	slices.SortFunc(o.Blamed, func(a, b Blame) int { return cmp.Compare(a.Operator.ID, b.Operator.ID) })
+	return o, nil
+}

@@ -1,0 +1,128 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/placement"
+)
+
+// Wish is what a plan's validators are to be like. A zero field takes its default, or the charter's.
+type Wish struct {
+	Compounding  bool   // credentials of type 0x02, not 0x01
+	Gwei         uint64 // 32 ETH
+	FeeRecipient duty.Address
+	Graffiti     string
+}
+
+func (p *Pool) termsFor(w Wish) deed.Terms {
+	t := p.charter.Terms()
+	t.FeeRecipient, t.Graffiti = cmp.Or(w.FeeRecipient, t.FeeRecipient), cmp.Or(w.Graffiti, t.Graffiti)
+	return t
+}
+
+// candidates returns the operators as placement knows them, with the seats that they have of this pool.
+func (p *Pool) candidates() []placement.Operator {
+	seats := map[cluster.OperatorID]int{}
+	for _, e := range p.book.Validators {
+		for _, id := range e.seated() {
+			seats[id]++
+		}
+	}
+	var operators []placement.Operator
+	for _, card := range p.Operators() {
+		operators = append(operators, placement.Operator{ID: card.ID, Capacity: card.Capacity, Seats: seats[card.ID], Labels: card.Labels})
+	}
+	return operators
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewChaCha8(randomDigest())) }
+
+func randomDigest() (d deed.Digest) {
+	_, _ = cryptorand.Read(d[:]) // it never fails
+	return d
+}
+
+// Seat chooses a committee for each of the sizes, and changes nothing.
+func (p *Pool) Seat(sizes []int) ([][]cluster.OperatorID, error) {
+	return placement.Seat(p.candidates(), sizes, newRand())
+}
+
+// Assess reports on all of the pool's committees, planned ones too.
+func (p *Pool) Assess() placement.Report {
+	operators := p.candidates()
+	for i := range operators {
+		operators[i].Seats = 0
+	}
+	var committees [][]cluster.OperatorID
+	for _, e := range p.book.Validators {
+		committees = append(committees, e.seated())
+	}
+	return placement.Assess(operators, committees)
+}
+
+func toCreate(e *entry) bool { return e.Plan != nil && !e.Plan.Imported() }
+
+// Plan notes a new validator for each committee, for Create to make.
+func (p *Pool) Plan(committees [][]cluster.OperatorID, w Wish) (err error) {
+	if waiting := len(p.entries(toCreate)); waiting > 0 {
+		return fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, or give them up with `splitkey pool discard`", waiting)
+	}
+	terms, prefix := p.termsFor(w), byte(deposit.Execution)
+	if w.Compounding {
+		prefix = deposit.Compounding
+	}
+	terms.Gwei = cmp.Or(w.Gwei, 32*deposit.GweiPerEther)
+	if terms.Credentials, err = deposit.NewCredentials(prefix, p.charter.Withdrawal); err != nil {
+		return err
+	}
+	entries := make([]*entry, len(committees))
+	for i, members := range committees {
+		if entries[i], err = p.plan(terms, randomDigest(), members); err != nil {
+			return err
+		}
+	}
+	p.book.Validators = append(p.book.Validators, entries...)
+	return p.save()
+}
+
+func (p *Pool) plan(terms deed.Terms, ticket deed.Digest, members []cluster.OperatorID) (*entry, error) {
+	_, err := p.committee(members)
+	return &entry{Plan: &planned{terms, ticket, members}}, cmp.Or(err, p.charter.Allows(terms))
+}
+
+func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
+	for _, id := range ids {
+		card, known := p.book.Operators[id]
+		if !known {
+			return nil, fmt.Errorf("the pool has no operator %d", id)
+		}
+		c = append(c, card.Member())
+	}
+	return c, c.Check()
+}
+
+// Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it reaches.
+func (p *Pool) Discard(ctx context.Context) (count int, err error) {
+	entries := p.entries(func(e *entry) bool { return e.Plan != nil })
+	t := p.newTalk(ctx)
+	defer t.end()
+	for batch := range slices.Chunk(entries, parley.MaxQuestions) {
+		canvass(t, parley.Discard, batch, func(e *entry, ask asker[deed.Digest, parley.None]) {
+			for _, id := range e.Plan.Members {
+				ask(id, e.Plan.Ticket, func(parley.None, error) {})
+			}
+		})
+	}
+	p.book.Validators = p.entries(certified)
+	return len(entries), p.save()
+}

@@ -1,0 +1,224 @@
+// Package pool is the staker's side: it seats validators on committees, and leads the operators through the
+// ceremonies that make, move and end them. It keeps one folder, and any command on it can be stopped and run again.
+package pool
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/mesh"
+	"github.com/splitkey/splitkey/internal/parley"
+)
+
+// What a pool's folder holds. Only the key is secret.
+const (
+	CharterFile = "charter.json"
+	ClusterFile = "cluster.json"
+	KeyFile     = "pool.vault"
+	BookFile    = "book.json"
+	DepositsDir = "deposits" // N/deposit_data.json, for each lot
+	EvidenceDir = "evidence" // what cheats have signed
+
+	keyKind, guardianKind = "pool", "guardian"
+)
+
+// DefaultPatience is how long an operator may take over a small request.
+const DefaultPatience = 15 * time.Second
+
+// Beacon is what a pool asks of a beacon node.
+type Beacon interface {
+	Chain(context.Context) (*duty.Chain, error)
+	CurrentSlot(context.Context) (duty.Slot, error)
+	Justified(context.Context) (duty.Epoch, error)
+	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error)
+}
+
+// Pool is an open folder. It serves one caller at a time.
+type Pool struct {
+	Beacon   Beacon // for all but plans, new keys and the status
+	Patience time.Duration
+	// Progress is told of each step of a ceremony, and how many validators were dealt with before it.
+	Progress func(step string, done, total int)
+	// Dial is the seam to the operators.
+	Dial func(context.Context, deed.Card) (*parley.Conn, error)
+
+	dir      string
+	lock     io.Closer
+	charter  deed.Charter
+	key      ed25519.PrivateKey
+	guardian ed25519.PrivateKey
+	book     *book
+}
+
+// Founding is what a new pool needs.
+type Founding struct {
+	Charter                    deed.Charter // with no keys yet
+	GuardianFile               string       // best on another disk
+	Password, GuardianPassword keystore.Password
+	Cost                       keystore.Cost
+}
+
+// Init makes a pool's two keys and its charter. After an interruption it goes on with the keys that are there.
+func Init(dir string, f Founding) (deed.Charter, error) {
+	lock, err := disk.Lock(dir)
+	if err != nil {
+		return deed.Charter{}, err
+	}
+	defer func() { _ = lock.Close() }()
+	if _, err := os.Stat(filepath.Join(dir, CharterFile)); err == nil {
+		return deed.Charter{}, fmt.Errorf("%s holds a pool already; it was left as it is", dir)
+	}
+	_, key, _ := ed25519.GenerateKey(nil)
+	_, guardian, _ := ed25519.GenerateKey(nil)
+	if _, err := f.Charter.Sign(key, guardian); err != nil {
+		return deed.Charter{}, err // before anything is written
+	}
+	if guardian, err = keepKey(f.GuardianFile, guardianKind, f.GuardianPassword, f.Cost, guardian); err != nil {
+		return deed.Charter{}, err
+	}
+	if key, err = keepKey(filepath.Join(dir, KeyFile), keyKind, f.Password, f.Cost, key); err != nil {
+		return deed.Charter{}, err
+	}
+	charter, err := f.Charter.Sign(key, guardian)
+	if _, statErr := os.Stat(filepath.Join(dir, BookFile)); err == nil && statErr == nil {
+		return charter, fmt.Errorf("%s has a %s but no %s: restore that from a backup, or from any operator's pools folder", dir, BookFile, CharterFile)
+	}
+	if err == nil {
+		err = deed.Save(filepath.Join(dir, CharterFile), charter)
+	}
+	return charter, err
+}
+
+// keepKey stores a new key, or returns the one that the file holds.
+func keepKey(path, kind string, password keystore.Password, cost keystore.Cost, key ed25519.PrivateKey) (ed25519.PrivateKey, error) {
+	folder, err := disk.OS(filepath.Dir(path))
+	if err == nil {
+		_, err = keystore.Create(folder, filepath.Base(path), kind, password, cost, key.Seed())
+	}
+	if errors.Is(err, keystore.ErrExists) {
+		return loadKey(path, kind, password)
+	}
+	return key, err
+}
+
+func loadKey(path, kind string, password keystore.Password) (ed25519.PrivateKey, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, fmt.Errorf("the %s key: %w", kind, err)
+	}
+	folder, err := disk.OS(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	_, seed, err := keystore.Open(folder, filepath.Base(path), kind, password)
+	if err == nil && len(seed) != ed25519.SeedSize {
+		err = keystore.ErrDamaged
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the %s key: %w", kind, err)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// Open unlocks a pool, and holds its folder until Close.
+func Open(dir string, password keystore.Password) (_ *Pool, err error) {
+	p := &Pool{dir: dir, Patience: DefaultPatience, Progress: func(string, int, int) {}}
+	p.Dial = p.dial
+	if p.charter, err = deed.LoadCharter(p.path(CharterFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no pool: name its folder, or make one with `splitkey pool init`", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	if p.key, err = loadKey(p.path(KeyFile), keyKind, password); err != nil {
+		return nil, err
+	}
+	if deed.KeyOf(p.key) != p.charter.Key {
+		return nil, fmt.Errorf("%s is the key of another pool than %s", KeyFile, p.charter.Name)
+	}
+	if p.lock, err = disk.Lock(dir); err != nil {
+		return nil, err
+	}
+	if err := p.loadBook(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Close lets go of the folder.
+func (p *Pool) Close() error { return p.lock.Close() }
+
+// Charter returns what the pool hands to its operators.
+func (p *Pool) Charter() deed.Charter { return p.charter }
+
+// UnlockGuardian brings in the second key, without which no operator lets a share move.
+func (p *Pool) UnlockGuardian(path string, password keystore.Password) error {
+	guardian, err := loadKey(path, guardianKind, password)
+	if err != nil {
+		return err
+	}
+	if deed.KeyOf(guardian) != p.charter.Guardian {
+		return fmt.Errorf("%s is the guardian of another pool than %s", path, p.charter.Name)
+	}
+	p.guardian = guardian
+	return nil
+}
+
+func (p *Pool) path(name ...string) string { return filepath.Join(p.dir, filepath.Join(name...)) }
+
+func (p *Pool) dial(ctx context.Context, card deed.Card) (*parley.Conn, error) {
+	conn, err := mesh.Call(ctx, card.Address, card.Identity[:], p.charter.Network.GenesisValidatorsRoot, p.key)
+	if err != nil {
+		return nil, err
+	}
+	return parley.Over(conn)
+}
+
+// moment is where the chain stands.
+type moment struct {
+	*duty.Chain
+	begun     bool
+	slot      duty.Slot
+	justified duty.Epoch
+}
+
+func (m moment) epoch() duty.Epoch { return m.EpochOf(m.slot) }
+
+func (p *Pool) now(ctx context.Context) (m moment, err error) {
+	if p.Beacon == nil {
+		return m, errors.New("this needs a beacon node: name one with --beacon")
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(p.Patience, DefaultPatience))
+	defer cancel()
+	if m.Chain, err = p.Beacon.Chain(ctx); err != nil {
+		return m, fmt.Errorf("the beacon node: %w", err)
+	}
+	if want := p.charter.Network.GenesisValidatorsRoot; m.GenesisValidatorsRoot != want {
+		return m, fmt.Errorf("the beacon node is on network %v, and the pool on %v", m.GenesisValidatorsRoot, want)
+	}
+	if m.slot, err = p.Beacon.CurrentSlot(ctx); err != nil {
+		return m, fmt.Errorf("the beacon node: %w", err)
+	}
+	byClock, started := m.SlotAt(time.Now())
+	if m.begun = started || m.slot > 0; !m.begun {
+		return m, nil
+	}
+	if byClock > m.slot+1 || m.slot > byClock+1 {
+		return m, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks", m.slot, byClock)
+	}
+	if m.justified, err = p.Beacon.Justified(ctx); err != nil {
+		return m, fmt.Errorf("the beacon node: %w", err)
+	}
+	return m, nil
+}

@@ -1,0 +1,111 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/placement"
+)
+
+var errNoGuardian = errors.New("moving shares takes the guardian key too: name it with --guardian")
+
+// Replace takes an operator out of all of its committees, and needs nothing of it. Its seats
+// go to the operators in with, or if there are none, to whichever fit best.
+func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...cluster.OperatorID) (*Outcome, error) {
+	if slices.Contains(with, old) {
+		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
+	}
+	operators, rng := p.candidates(), newRand()
+	for i, o := range operators {
+		if o.ID == old || len(with) > 0 && !slices.Contains(with, o.ID) {
+			operators[i].Capacity = 0
+		}
+	}
+	return p.reshare(ctx, p.entries(certified), func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+		members := e.seated()
+		if !slices.Contains(members, old) {
+			return nil, nil
+		}
+		return placement.Refit(operators, slices.DeleteFunc(slices.Clone(members), func(id cluster.OperatorID) bool { return id == old }), len(members), with, rng)
+	})
+}
+
+// Resize grows or shrinks the committees of these validators, or of all.
+func (p *Pool) Resize(ctx context.Context, keys []bls.PublicKey, size int) (*Outcome, error) {
+	entries, err := p.find(keys)
+	if err = errors.Join(err, cluster.CheckSize(size)); err != nil {
+		return nil, err
+	}
+	operators, rng := p.candidates(), newRand()
+	return p.reshare(ctx, entries, func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+		if len(e.seated()) == size {
+			return nil, nil
+		}
+		return placement.Refit(operators, e.seated(), size, nil, rng)
+	})
+}
+
+// Refresh gives the members of these validators, or of all, new shares, with which the old ones do not combine.
+// It passes over those that have a change under way and no member without a share, so that it can be run again.
+func (p *Pool) Refresh(ctx context.Context, keys []bls.PublicKey) (*Outcome, error) {
+	entries, err := p.find(keys)
+	if err != nil {
+		return nil, err
+	}
+	return p.reshare(ctx, entries, func(e *entry, now moment) ([]cluster.OperatorID, error) {
+		if c := e.Certificate; c.Generation > 0 && c.Floor.Target > now.epoch() && len(shareless(c)) == 0 {
+			return nil, nil
+		}
+		return e.seated(), nil
+	})
+}
+
+// reshare moves each validator to the members that choose returns, if any. First of all it finishes what an earlier command began.
+func (p *Pool) reshare(ctx context.Context, entries []*entry, choose func(*entry, moment) ([]cluster.OperatorID, error)) (*Outcome, error) {
+	if p.guardian == nil {
+		return nil, errNoGuardian
+	}
+	now, err := p.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var jobs []*job
+	begun := func(e *entry) bool {
+		return certified(e) && !e.settled() && (e.Heir != nil || e.Certificate.Generation > 0)
+	}
+	for _, e := range p.entries(begun) {
+		jobs = append(jobs, &job{entry: e})
+	}
+	resumed := len(jobs)
+	for _, e := range entries {
+		if begun(e) {
+			continue
+		}
+		j := &job{entry: e}
+		j.members, j.err = choose(e, now)
+		if from := e.Certificate.Floor.Target; j.members != nil && from > now.epoch() {
+			j.err = fmt.Errorf("its last change takes effect only in epoch %d", from)
+		}
+		if j.members != nil || j.err != nil {
+			jobs = append(jobs, j)
+		}
+	}
+	outcome, err := p.run(ctx, jobs)
+	if err != nil {
+		return outcome, err
+	}
+	// What was finished may have been another change than the one that is asked for now.
+	for _, j := range jobs[:resumed] {
+		if j.err == nil && slices.Contains(entries, j.entry) {
+			if members, err := choose(j.entry, now); err != nil || members != nil && !slices.Equal(members, j.seated()) {
+				outcome.Done--
+				outcome.Failed["an earlier change had to be finished first"]++
+			}
+		}
+	}
+	return outcome, nil
+}

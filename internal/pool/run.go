@@ -1,0 +1,124 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// job is what one command does for one validator.
+type job struct {
+	*entry
+	members []cluster.OperatorID // that are to be dealt shares; none once they hold them
+	secret  *bls.SecretKey       // of an import
+	floor   slashing.Floor       // of an import
+
+	err    error
+	faults []ceremony.Fault
+}
+
+func (j *job) blame(id cluster.OperatorID, err error) {
+	j.faults = append(j.faults, ceremony.Fault{Operator: id, Err: err})
+}
+
+// run takes jobs through their ceremonies, a batch at a time, and publishes what came of it even if it is interrupted.
+func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
+	todo := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.err != nil })
+	r := &runner{Pool: p, total: len(todo), lapses: map[cluster.OperatorID][]error{}}
+	for _, j := range todo {
+		j.err = errInterrupted
+	}
+	var err error
+	for batch := range slices.Chunk(todo, parley.MaxQuestions) {
+		// A member that drops out of the first attempt gets a second before a resharing goes on without it.
+		for _, last := range []bool{false, true} {
+			if open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil }); len(open) > 0 && err == nil && ctx.Err() == nil {
+				err = r.attempt(ctx, open, last)
+			}
+		}
+		r.done += len(batch)
+	}
+	if err != nil {
+		return nil, err // the book on disk is behind ours, and no operator has heard of the difference
+	}
+	p.Progress("saving", r.done, r.total)
+	lot, err := p.publish()
+	outcome, unsaved := p.sum(jobs)
+	outcome.Deposits = lot
+	return outcome, errors.Join(err, unsaved)
+}
+
+var errInterrupted = errors.New("the command was interrupted")
+
+type runner struct {
+	*Pool
+	done, total int
+	lapses      map[cluster.OperatorID][]error // how its connections have failed, in a row
+}
+
+func (r *runner) attempt(ctx context.Context, jobs []*job, last bool) error {
+	t := r.newTalk(ctx)
+	defer t.end()
+	for id, lapses := range r.lapses {
+		if len(lapses) >= 2 {
+			t.lines[id] = &line{err: lapses[len(lapses)-1]} // not to wait for it again in every batch
+		}
+	}
+	for _, j := range jobs {
+		j.err = nil
+		j.faults = slices.DeleteFunc(j.faults, func(f ceremony.Fault) bool { return f.Evidence == nil })
+	}
+	step := func(name string) { r.Progress(name, r.done, r.total) }
+	where := func(keep func(*job) bool) []*job {
+		return slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.err != nil || !keep(j) })
+	}
+
+	t.deal(where(func(j *job) bool { return j.members != nil && j.Heir == nil }), last, step)
+	if err := r.save(); err != nil {
+		return err
+	}
+	if heirs := where(func(j *job) bool { return j.Heir != nil }); len(heirs) > 0 {
+		step("handing over")
+		t.release(heirs)
+		if err := r.save(); err != nil {
+			return err
+		}
+	}
+	step("confirming")
+	t.commit(where(func(*job) bool { return true }))
+
+	for id, l := range t.lines {
+		if l.err == nil {
+			delete(r.lapses, id)
+		} else {
+			r.lapses[id] = append(r.lapses[id], l.err)
+		}
+	}
+	if ctx.Err() != nil {
+		for _, j := range jobs {
+			if j.err != nil {
+				j.err, j.faults = errInterrupted, nil
+			}
+		}
+	}
+	return nil
+}
+
+// Create makes the planned validators, and finishes any whose deposit is still missing.
+func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
+	var jobs []*job
+	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.Heir == nil }) {
+		j := &job{entry: e}
+		if e.Plan != nil {
+			j.members = e.Plan.Members
+		}
+		jobs = append(jobs, j)
+	}
+	return p.run(ctx, jobs)
+}

@@ -1,0 +1,163 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// mostDelay is how many epochs a release may put a handover off. A liar's could otherwise do so for ever.
+const mostDelay = 2
+
+// handover returns the floor to ask for: the first epoch that starts after the members can have heard of it.
+// Its source is the highest that the former members will need, which the chain has reached by then if it goes on as it is.
+func (t *talk) handover(now moment, validators int) slashing.Floor {
+	slots := duty.Slot(t.timeFor(validators)/now.SlotLength) + 2
+	epoch := now.EpochOf(now.slot+slots) + 1
+	floor := slashing.Floor{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
+	if now.justified+1 >= now.epoch() {
+		floor.Source = max(floor.Source, max(epoch, 2)-2)
+	}
+	return floor
+}
+
+// release has a threshold of former members promise to stop, and makes each heir's certificate from that.
+func (t *talk) release(jobs []*job) {
+	now, err := t.now(t.ctx)
+	if t.guardian == nil {
+		err = errNoGuardian
+	}
+	if err != nil {
+		for _, j := range jobs {
+			j.err = err
+		}
+		return
+	}
+	seats := map[cluster.OperatorID]int{}
+	releases, most := map[*job]*[]deed.Release{}, 0
+	for _, j := range jobs {
+		releases[j] = new([]deed.Release)
+		for _, m := range j.Heir.Record.Former {
+			seats[m.ID]++
+			most = max(most, seats[m.ID])
+		}
+	}
+	asked := t.handover(now, most)
+	delay := func(r deed.Release) uint64 {
+		c := r.Ceiling.Max(asked)
+		return max(uint64(c.Source-asked.Source), uint64(c.Target-asked.Target), uint64(now.EpochOf(c.Slot)-asked.Target))
+	}
+	canvass(t, parley.Release, jobs, func(j *job, ask asker[parley.Handover, deed.Release]) {
+		for _, m := range j.Heir.Record.Former {
+			ask(m.ID, parley.Handover{Record: j.Heir.Record, Receipts: j.Heir.Receipts, Ceiling: asked}, func(r deed.Release, err error) {
+				switch {
+				case err != nil:
+					j.blame(m.ID, err)
+				case r.From != m.ID || !m.Identity.Signed(r.Digest(j.Heir.Record.Digest()), r.Signature):
+					j.blame(m.ID, errors.New("it did not sign its release"))
+				case delay(r) > mostDelay:
+					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", r.Ceiling.Target, r.Ceiling.Source))
+				default:
+					*releases[j] = append(*releases[j], r)
+				}
+			})
+		}
+	})
+	fanout.Cores(len(jobs), func(i int) {
+		j := jobs[i]
+		got, needed := *releases[j], j.Heir.Record.Former.Threshold()
+		if len(got) < needed {
+			j.err = fmt.Errorf("too few of its present members released it, and those that did stop signing in epoch %d or before: run this again soon", asked.Target)
+			return
+		}
+		slices.SortStableFunc(got, func(a, b deed.Release) int { return cmp.Compare(delay(a), delay(b)) })
+		c := &deed.Certificate{Record: j.Heir.Record, Receipts: j.Heir.Receipts, Releases: got[:needed]}
+		for _, r := range c.Releases {
+			c.Floor = c.Floor.Max(r.Ceiling)
+		}
+		c.Seal(t.key, t.guardian)
+		j.certify(c)
+	})
+}
+
+// commit hands out the certificates, and puts together the deposits that are due.
+func (t *talk) commit(jobs []*job) {
+	answers := map[*job][]parley.Committed{}
+	canvass(t, parley.Commit, jobs, func(j *job, ask asker[deed.Certificate, parley.Committed]) {
+		c := j.Certificate
+		got := make([]parley.Committed, len(c.Members))
+		answers[j] = got
+		for place, m := range c.Members {
+			ask(m.ID, *c, func(a parley.Committed, err error) {
+				if err == nil && !a.Holds {
+					err = errors.New("it holds no share")
+				}
+				if got[place] = a; err != nil {
+					j.blame(m.ID, err)
+				}
+			})
+		}
+		for _, m := range c.Former {
+			if !slices.Contains(c.Members, m) {
+				ask(m.ID, *c, func(parley.Committed, error) {}) // the status shows whether it has erased its share
+			}
+		}
+	})
+	fanout.Cores(len(jobs), func(i int) { jobs[i].err = t.confirm(jobs[i], answers[jobs[i]]) })
+}
+
+func (t *talk) confirm(j *job, answers []parley.Committed) error {
+	c, holders, partials := j.Certificate, 0, make([][]byte, len(answers))
+	for place, a := range answers {
+		if partials[place] = a.Deposit; a.Holds {
+			holders++
+		}
+	}
+	if holders < c.Members.Threshold() || holders < len(c.Members) && (c.Generation == 0 || j.lacksDeposit()) {
+		return errors.New("not all of its members have confirmed that they hold a share")
+	}
+	j.InForce = true
+	if !j.lacksDeposit() {
+		return nil
+	}
+	signature, err := j.combine(c.Deposit().SigningRoot(t.charter.Network.GenesisForkVersion), partials)
+	j.Deposit = signature
+	return err
+}
+
+// combine returns the validator's checked signature from its members' partials, by place, and blames those that are false.
+func (j *job) combine(root duty.Root, encoded [][]byte) (bls.Signature, error) {
+	c, digest := j.Certificate, bls.Hash(root[:])
+	var partials []bls.Partial
+	for place, b := range encoded {
+		if len(b) == len(bls.Point{}) {
+			partials = append(partials, bls.Partial{X: place + 1, Point: bls.Point(b)})
+		}
+	}
+	for _, sifted := range []bool{false, true} {
+		if sifted {
+			partials = slices.DeleteFunc(partials, func(p bls.Partial) bool {
+				bad := !bls.Verify(c.Shares[p.X-1], digest, p.Point.Compress())
+				if bad {
+					j.blame(c.Members[p.X-1].ID, errors.New("its partial signature is false"))
+				}
+				return bad
+			})
+		}
+		if needed := c.Members.Threshold(); len(partials) >= needed {
+			if signature, err := bls.Combine(partials[:needed]); err == nil && bls.Verify(c.PublicKey, digest, signature) {
+				return signature, nil
+			}
+		}
+	}
+	return bls.Signature{}, errors.New("too few of its members signed")
+}

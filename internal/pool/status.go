@@ -1,0 +1,101 @@
+package pool
+
+import (
+	"context"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/parley"
+)
+
+// Status is how the pool's validators stand, by their members' word.
+type Status struct {
+	Planned    int        `json:"planned"` // and not made yet
+	Validators []Standing `json:"validators"`
+}
+
+// Standing is how one validator stands.
+type Standing struct {
+	PublicKey  bls.PublicKey        `json:"pubkey"`
+	Generation uint32               `json:"generation"`
+	FromEpoch  duty.Epoch           `json:"from_epoch"`
+	Members    []cluster.OperatorID `json:"members"`
+	Unfinished bool                 `json:"unfinished,omitempty"` // the command that last changed it must be run again
+	Signing    int                  `json:"signing"`              // members that hold a share, and may use it from that epoch
+
+	Silent    []cluster.OperatorID `json:"silent,omitempty"`
+	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // a refresh gives them one
+	Watching  []cluster.OperatorID `json:"watching,omitempty"`
+	SeenLive  []cluster.OperatorID `json:"seen_live,omitempty"` // they saw the key sign elsewhere, and refuse it
+	// Unerased have not confirmed that their older shares are gone. A threshold of one generation's could still sign.
+	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
+}
+
+// Status asks every member and former member, and notes who has confirmed an erasure.
+func (p *Pool) Status(ctx context.Context) (Status, error) {
+	entries := p.entries(certified)
+	status := Status{Planned: len(p.book.Validators) - len(entries), Validators: p.survey(ctx, entries)}
+	changed := false
+	for i, e := range entries {
+		changed = changed || !slices.Equal(e.Unerased, status.Validators[i].Unerased)
+		e.Unerased = status.Validators[i].Unerased
+	}
+	if changed {
+		return status, p.save()
+	}
+	return status, nil
+}
+
+func (p *Pool) survey(ctx context.Context, entries []*entry) []Standing {
+	t := p.newTalk(ctx)
+	defer t.end()
+	standings, at := make([]Standing, len(entries)), 0
+	canvass(t, parley.Survey, entries, func(e *entry, ask asker[bls.PublicKey, parley.Holding]) {
+		c, s := e.Certificate, &standings[at]
+		at++
+		*s = Standing{PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(), Unfinished: !e.settled() || e.lacksDeposit()}
+		// Those who have confirmed are asked again: one may have come back from a backup.
+		ids := slices.Concat(s.Members, c.Former.IDs(), e.Unerased)
+		slices.Sort(ids)
+		for _, id := range slices.Compact(ids) {
+			ask(id, c.PublicKey, func(h parley.Holding, err error) {
+				older := func(generation uint32) bool { return generation < c.Generation }
+				if err != nil && slices.Contains(e.Unerased, id) || slices.ContainsFunc(h.Generations, older) || slices.ContainsFunc(h.Pending, older) {
+					s.Unerased = append(s.Unerased, id)
+				}
+				if slices.Contains(s.Members, id) {
+					s.note(id, h, err)
+				}
+			})
+		}
+	})
+	return standings
+}
+
+func (s *Standing) note(member cluster.OperatorID, h parley.Holding, err error) {
+	switch {
+	case err != nil:
+		s.Silent = append(s.Silent, member)
+	case !slices.Contains(h.Generations, s.Generation):
+		s.Shareless = append(s.Shareless, member)
+	case h.SeenLive:
+		s.SeenLive = append(s.SeenLive, member)
+	case h.Watching:
+		s.Watching = append(s.Watching, member)
+	default:
+		s.Signing++
+	}
+}
+
+// shareless returns the members that never signed for a share.
+func shareless(c *deed.Certificate) (ids []cluster.OperatorID) {
+	for place, receipt := range c.Receipts {
+		if receipt == (deed.Signature{}) {
+			ids = append(ids, c.Members[place].ID)
+		}
+	}
+	return ids
+}

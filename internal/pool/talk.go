@@ -1,0 +1,137 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/parley"
+)
+
+// patienceEach is added to an operator's time for every question of a request.
+const patienceEach = 40 * time.Millisecond
+
+// talk is one connection to each operator that is asked anything. One that fails is not called again.
+type talk struct {
+	*Pool
+	ctx   context.Context
+	end   context.CancelFunc
+	lines map[cluster.OperatorID]*line
+}
+
+type line struct {
+	conn *parley.Conn
+	err  error
+}
+
+func (p *Pool) newTalk(ctx context.Context) *talk {
+	t := &talk{Pool: p, lines: map[cluster.OperatorID]*line{}}
+	t.ctx, t.end = context.WithCancel(ctx)
+	return t
+}
+
+func (t *talk) connect(l *line, card deed.Card) error {
+	ctx, cancel := context.WithTimeout(t.ctx, t.Patience)
+	defer cancel()
+	conn, err := t.Dial(ctx, card)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(t.ctx, func() { _ = conn.Close() })
+	l.conn = conn
+	greeting := parley.Greeting{Version: parley.Version}
+	if t.guardian != nil {
+		greeting.Guardian = deed.Sign(t.guardian, conn.Binding)
+	}
+	results, err := parley.Greet.Ask(conn, []parley.Greeting{greeting}, t.Patience, 0)
+	if err != nil {
+		return err
+	}
+	return results[0].Err()
+}
+
+func (t *talk) reachable(id cluster.OperatorID) bool {
+	return t.lines[id] == nil || t.lines[id].err == nil
+}
+
+// timeFor returns how long an operator may work on so many questions.
+func (p *Pool) timeFor(questions int) time.Duration {
+	return p.Patience + time.Duration(questions)*patienceEach
+}
+
+// asker notes a question for an operator, and who is to hear the answer.
+type asker[Q, A any] func(to cluster.OperatorID, question Q, hear func(A, error))
+
+// canvass asks every operator, in one request, all that the subjects have for it. When each has answered or run out
+// of time, the subjects hear their answers: each in the order of its questions, and side by side with the others.
+func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questions func(S, asker[Q, A])) {
+	type request struct {
+		questions []Q
+		results   []parley.Result[A]
+	}
+	requests, hearings := map[cluster.OperatorID]*request{}, make([][]func(), len(subjects))
+	for i, subject := range subjects {
+		questions(subject, func(to cluster.OperatorID, question Q, hear func(A, error)) {
+			if requests[to] == nil {
+				requests[to] = new(request)
+			}
+			if t.lines[to] == nil {
+				t.lines[to] = new(line)
+			}
+			r, l, at := requests[to], t.lines[to], len(requests[to].questions)
+			r.questions = append(r.questions, question)
+			hearings[i] = append(hearings[i], func() {
+				if l.err != nil {
+					hear(*new(A), l.err)
+				} else {
+					hear(r.results[at].Answer, r.results[at].Err())
+				}
+			})
+		})
+	}
+	ids, most := slices.Collect(maps.Keys(requests)), 0
+	for _, r := range requests {
+		most = max(most, len(r.questions))
+	}
+	var wait time.Duration
+	if step.Name == parley.Exchange.Name {
+		wait = t.timeFor(most) // the busiest dealer may need that long
+	}
+	fanout.Over(len(ids), len(ids), func(i int) {
+		r, l := requests[ids[i]], t.lines[ids[i]]
+		if l.conn == nil && l.err == nil {
+			l.err = explain(t.connect(l, t.book.Operators[ids[i]]))
+		}
+		for chunk := range slices.Chunk(r.questions, parley.MaxQuestions) {
+			if l.err == nil {
+				results, err := step.Ask(l.conn, chunk, t.timeFor(len(chunk)), wait)
+				r.results, l.err = append(r.results, results...), explain(err)
+			}
+		}
+	})
+	fanout.Cores(len(subjects), func(i int) {
+		for _, hear := range hearings[i] {
+			hear()
+		}
+	})
+}
+
+// errSilent is for an operator that took too long.
+var errSilent = errors.New("it did not answer in time; if it is only slow, raise --patience")
+
+func explain(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
+		return errSilent
+	}
+	return fmt.Errorf("we cannot talk to it: %w", err)
+}
