@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -182,37 +183,49 @@ func (p *Pool) Add(cards ...deed.Card) error {
 	return p.save()
 }
 
-// publish saves the book, and writes the public files from it. Deposits that are new go into a file of their own,
-// which never changes: a file that grew could be sent to the launchpad twice. It returns that file's path, if there is one.
-func (p *Pool) publish() (newLot string, err error) {
-	fresh := p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
-	if len(fresh) > 0 {
-		p.book.Lots++
+// publish saves the book, and writes the public files from it. It returns the path of any new deposit data.
+func (p *Pool) publish() (deposits string, err error) {
+	if deposits, err = p.writeLot(); err == nil {
+		err = p.save()
 	}
-	for _, e := range fresh {
-		e.Lot = p.book.Lots
-	}
-	if err := p.save(); err != nil {
+	if err != nil {
 		return "", err
-	}
-	for lot := 1; lot <= p.book.Lots; lot++ {
-		path := p.path(DepositsDir, strconv.Itoa(lot), "deposit_data.json")
-		if _, err := os.Stat(path); err == nil {
-			if len(fresh) > 0 && lot == p.book.Lots {
-				return "", fmt.Errorf("%s is there already, so %s is an old copy: restore the newest, or move that lot away and see that no validator is deposited twice", path, BookFile)
-			}
-			continue
-		}
-		var deposits []deposit.Data
-		for _, e := range p.entries(func(e *entry) bool { return e.Lot == lot }) {
-			deposits = append(deposits, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion))
-		}
-		if err := deed.Save(path, deposits); err != nil {
-			return "", err
-		}
-		newLot = path
 	}
 	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
 	file.Sign(p.key)
-	return newLot, deed.Save(p.path(ClusterFile), file)
+	return deposits, deed.Save(p.path(ClusterFile), file)
+}
+
+// writeLot puts the deposits that are in no file yet into one of their own. A file that grew,
+// or came back after it was moved away, could be sent to the launchpad twice.
+func (p *Pool) writeLot() (string, error) {
+	lot := p.book.Lots + 1
+	path := p.path(DepositsDir, strconv.Itoa(lot), "deposit_data.json")
+	entries := p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
+	if len(entries) == 0 {
+		return "", nil
+	}
+	// A file that is there is from an interrupted command, or the book is a backup. Either way it may have been sent.
+	if written, err := os.ReadFile(path); err == nil {
+		var deposits []deposit.Data
+		if err := json.Unmarshal(written, &deposits); err != nil {
+			return "", fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
+		}
+		listed := map[bls.PublicKey]bool{}
+		for _, d := range deposits {
+			listed[d.PublicKey] = true
+		}
+		for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.Lot == 0 && listed[e.Certificate.PublicKey] }) {
+			e.Lot = lot
+		}
+		p.book.Lots = lot
+		next, err := p.writeLot()
+		return cmp.Or(next, path), err
+	}
+	deposits := make([]deposit.Data, len(entries))
+	for i, e := range entries {
+		e.Lot, deposits[i] = lot, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion)
+	}
+	p.book.Lots = lot
+	return path, deed.Save(path, deposits)
 }
