@@ -172,3 +172,9 @@ func (SecretKey) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redacted
 
 // LogValue hides the key from slog.
 func (SecretKey) LogValue() slog.Value { return slog.StringValue(redacted) }
+
+// GobEncode writes the bytes as they are, which gob by itself would do one by one.
+func (k PublicKey) GobEncode() ([]byte, error) { return k[:], nil }
+
+// GobDecode reads what GobEncode wrote.
+func (k *PublicKey) GobDecode(b []byte) error { return hextext.Fill(k[:], b) }

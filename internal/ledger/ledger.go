@@ -3,9 +3,7 @@
 package ledger
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"encoding/gob"
 	"fmt"
 	"maps"
 	"sync"
@@ -65,8 +63,8 @@ func Open(fs disk.FS, password keystore.Password) (*Ledger, error) {
 		return nil, err
 	}
 	defer clear(data)
-	c := NewContents(nil, deed.Card{})
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(c); err != nil {
+	c, err := decode(data)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", File, keystore.ErrVersion)
 	}
 	return newLedger(vault, c), nil
@@ -76,12 +74,6 @@ func newLedger(vault *keystore.Vault, c *Contents) *Ledger {
 	l := &Ledger{vault: vault, changed: make(chan struct{}, 1)}
 	l.contents.Store(c)
 	return l
-}
-
-func encode(c *Contents) ([]byte, error) {
-	var b bytes.Buffer
-	err := gob.NewEncoder(&b).Encode(c)
-	return b.Bytes(), err
 }
 
 // Contents returns the latest state that is on disk. It never waits, and the state never changes.

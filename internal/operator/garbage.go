@@ -8,20 +8,25 @@ import (
 	"sync"
 )
 
-// spareHeap is room for garbage however small the heap is.
-const spareHeap = 10 << 20
+const (
+	// spareHeap is room for garbage however small the heap is.
+	spareHeap = 10 << 20
+	// ampleHeap is where a heap stops getting room to double. Half of a larger one is certificates, which make no garbage.
+	ampleHeap = 64 << 20
+)
 
 // collectOnlyWhenFull has the process collect garbage once its heap has doubled, as Go does, but not also every two
 // minutes. That collection finds little, scans every link's stack, and tends to start just when a slot does.
 // The only way to be rid of it is to switch the collector off and steer by the memory limit.
 var collectOnlyWhenFull = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.FreeOSMemory() // of the opening of the vault
 		moveMemoryLimit()
 		debug.SetGCPercent(-1)
 	}
 })
 
-// moveMemoryLimit leaves the live heap room to double, now and after every collection.
+// moveMemoryLimit leaves the live heap room to grow, now and after every collection.
 func moveMemoryLimit() {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"},
@@ -33,7 +38,7 @@ func moveMemoryLimit() {
 	metrics.Read(samples)
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
-	debug.SetMemoryLimit(besidesHeap + 2*live + spareHeap)
+	debug.SetMemoryLimit(besidesHeap + live + min(live, max(ampleHeap, live/2)) + spareHeap)
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
 }

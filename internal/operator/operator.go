@@ -70,7 +70,6 @@ type operator struct {
 
 // Run runs the operator whose folder is dir, until ctx ends. Beacon nodes given here replace the configured ones.
 func Run(ctx context.Context, dir string, unlock Unlock, log *slog.Logger, seams Seams, beacons ...string) (err error) {
-	collectOnlyWhenFull()
 	seams.fill()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
@@ -116,6 +115,7 @@ func Run(ctx context.Context, dir string, unlock Unlock, log *slog.Logger, seams
 	if err := o.openLedger(dir, password); err != nil {
 		return err
 	}
+	collectOnlyWhenFull()
 	for _, open := range []func(dir string) (io.Closer, error){o.openStore, o.openLinks, o.serveStatus} {
 		closer, err := open(dir)
 		if err != nil {

@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"io"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// The contents are a stream of gobs: all but the validators, and then an entry for each of those.
+// As one gob, a large ledger would be copied several times over at each save.
+type entry struct {
+	Key       bls.PublicKey
+	Validator Validator
+}
+
+func encode(c *Contents) ([]byte, error) {
+	const seatSize, memberSize = 512, 160 // enough, as a rule, that the buffer never grows
+	size := 4096 + seatSize*len(c.Peers)
+	for _, members := range c.SharedSeats() {
+		size += memberSize * members
+	}
+	b := bytes.NewBuffer(make([]byte, 0, size+seatSize*(len(c.Validators)+len(c.Pending))))
+	encoder, rest := gob.NewEncoder(b), *c
+	rest.Validators = nil
+	if err := encoder.Encode(&rest); err != nil {
+		return nil, err
+	}
+	var e entry
+	for e.Key, e.Validator = range c.Validators {
+		if err := encoder.Encode(&e); err != nil {
+			return nil, err
+		}
+	}
+	return b.Bytes(), nil
+}
+
+func decode(data []byte) (*Contents, error) {
+	c, decoder := NewContents(nil, deed.Card{}), gob.NewDecoder(bytes.NewReader(data))
+	if err := decoder.Decode(c); err != nil {
+		return nil, err
+	}
+	for {
+		var e entry
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			return c, nil
+		} else if err != nil {
+			return nil, err
+		}
+		c.Validators[e.Key] = e.Validator
+	}
+}
