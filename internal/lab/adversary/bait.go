@@ -153,8 +153,8 @@ func (a *adversary) slash(v *cluster.Validator, d *deed) bool {
 
 func (a *adversary) submit(v *cluster.Validator, d *deed, signature bls.Signature) {
 	signed := duty.Signed{
-		Duty:  duty.Duty{Kind: d.message.Kind(), Slot: d.slot, Validator: v.Index},
-		Value: a.memory.valueBehind(d.message), Signature: signature,
+		Duty:    duty.Duty{Kind: d.message.Kind(), Slot: d.slot, Validator: v.Index},
+		Message: d.message, Value: a.memory.valueBehind(d.message), Signature: signature,
 	}
 	for _, issued := range a.rosters[roster{signed.Duty.Kind, a.Chain.EpochOf(d.slot)}] {
 		if issued.Validator == v.Index {

@@ -48,15 +48,19 @@ func (a *arithmetic) combine(job engine.Combine) engine.Combined {
 	return result
 }
 
+func (a *arithmetic) digest(root duty.Root) *bls.Digest {
+	if a.digests[root] == nil {
+		a.digests[root] = bls.Hash(root[:])
+	}
+	return a.digests[root]
+}
+
 func (a *arithmetic) verify(v *cluster.Validator, m duty.Message, signature bls.Signature) bool {
 	about := a.subjectOf(v.Index, m)
 	if known, ok := a.signatures[about]; ok {
 		return signature == known
 	}
-	if a.digests[about.root] == nil {
-		a.digests[about.root] = bls.Hash(about.root[:])
-	}
-	valid := bls.Verify(v.PublicKey, a.digests[about.root], signature)
+	valid := bls.Verify(v.PublicKey, a.digest(about.root), signature)
 	if valid {
 		a.signatures[about] = signature
 	}

@@ -18,9 +18,10 @@ var errNoAnswer = errors.New("no answer")
 
 // following is what a process has heard from its beacon node, as package beacon keeps it.
 type following struct {
-	head   chain.HeadEvent
-	roots  map[dutyList]duty.Root
-	offset time.Duration // of the wall clock from the monotonic one
+	head     chain.HeadEvent
+	roots    map[dutyList]duty.Root
+	syncFrom duty.Epoch    // the first whose sync duties it has not been told
+	offset   time.Duration // of the wall clock from the monotonic one
 }
 
 type dutyList struct {
@@ -56,6 +57,10 @@ func (p *process) follow() {
 		}
 	}
 	p.roots = roots
+	for e := max(epoch, p.syncFrom); e <= epoch+1 && p.plan.SyncCommittee > 0; e++ {
+		p.syncFrom = e + 1
+		p.later(beaconDelay, func() { p.step(engine.Duties{Kind: duty.KindSyncMessage, Epoch: e, Duties: p.syncDuties(e)}) })
+	}
 }
 
 func (p *process) dutiesOn(list dutyList) []duty.Duty {
@@ -75,13 +80,17 @@ func (p *process) fetch(q duty.Query) {
 	node, answer := p.node(), engine.Fetched{Query: q}
 	var bait bool
 	switch {
-	case node.Down() && p.wall().Before(p.chain.Due(q.Slot)):
+	case node.Down() && p.wall().Before(p.dueAt(q.Kind, q.Slot)):
 		p.later(100*time.Millisecond, func() { p.fetch(q) }) // the request hangs
 		return
 	case node.Down():
 		answer.Err = errNoAnswer
 	case q.Kind == duty.KindProposal:
 		answer.Value, bait, answer.Err = node.Block(q)
+	case q.Kind == duty.KindSyncMessage:
+		answer.Value = duty.SyncMessage{Slot: q.Slot, Head: node.Head().Block}
+	case q.Kind != duty.KindAttestation:
+		answer.Value, answer.Err = p.fetchSum(q)
 	default:
 		answer.Value, bait = node.Attestation(q.Slot)
 	}

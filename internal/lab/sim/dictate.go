@@ -15,7 +15,8 @@ import (
 // member's own beacon node showed it, often with a head of its own. Only the signer and the fence are left.
 func (p *process) dictate(q duty.Query, shown duty.Value) {
 	for _, c := range p.cluster.Committees() {
-		if q.Kind == duty.KindProposal && p.committeeOf(q.Proposer).ID != c.ID {
+		d := duty.Duty{Kind: q.Kind, Slot: q.Slot, Validator: max(q.Proposer, q.Aggregator), CommitteeIndex: q.CommitteeIndex}
+		if !q.Kind.WaitsForHead() && p.committeeOf(d.Validator).ID != c.ID {
 			continue
 		}
 		value := shown
@@ -23,7 +24,7 @@ func (p *process) dictate(q duty.Query, shown duty.Value) {
 			vote.Head[0]++
 			value = vote
 		}
-		id := wire.Instance{Committee: c.ID, Slot: q.Slot, Kind: q.Kind}
+		id := wire.InstanceOf(c, d)
 		decision := &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Decided, Round: 1, Value: value.Bytes()}}
 		others := slices.DeleteFunc(slices.Clone(c.Members), func(id cluster.OperatorID) bool { return id == p.id || p.liar(uint32(id)) })
 		for _, from := range others[:min(len(others), c.F()+1)] {

@@ -54,6 +54,9 @@ func (s *simulation) judge() {
 		s.judgeAgreement(byzantine)
 	}
 	s.judgeDuties()
+	if s.plan.HasExtras() {
+		s.judgeLaterDuties()
+	}
 }
 
 // traitors are the operators that were Byzantine at any time. Losing a disk
@@ -102,36 +105,39 @@ func (s *simulation) judgeAgreement(byzantine traitors) {
 
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.
 func (s *simulation) judgeDuties() {
-	able := s.eligibility()
+	able := s.eligibility(s.plan.DeadlineMS)
 	nextEpoch := map[duty.ValidatorIndex]duty.Epoch{}
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
 		for _, d := range s.world.Owed(slot) {
-			d.CommitteeIndex = 0
 			repeat := false
 			if epoch := s.chain.EpochOf(slot); d.Kind == duty.KindAttestation {
 				repeat, nextEpoch[d.Validator] = epoch < nextEpoch[d.Validator], epoch+1
 			}
-			s.counts.Duties++
-			landed := s.landed[duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator}]
-			if landed {
+			if s.counts.Duties++; s.landed[taskOf(d)] {
 				s.counts.Landed++
 			}
-			members := s.plan.Committees[d.Validator]
-			if !s.weather.Timely || s.consensusOff || repeat || !able(members, slot) {
-				continue
-			}
-			if s.counts.Required++; !landed {
-				s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible",
-					d.Validator, d.Kind, slot, s.world.Start(slot), members)
+			if !repeat && s.require(d, able) {
+				s.counts.Required++
 			}
 		}
 	}
 }
 
-func (s *simulation) eligibility() func(members []uint32, slot duty.Slot) bool {
+// require reports whether a duty had to land, and wants it if so.
+func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.Slot) bool) bool {
+	members := s.plan.Committees[d.Validator]
+	required := s.weather.Timely && !s.consensusOff && able(members, d.Slot)
+	if required && !s.landed[taskOf(d)] {
+		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
+	}
+	return required
+}
+
+// eligibility looks at the faults in so much of each slot.
+func (s *simulation) eligibility(deadlineMS int64) func(members []uint32, slot duty.Slot) bool {
 	clock := &record.Cluster{
 		GenesisMS: s.world.Start(0).Milliseconds(), FirstSlot: s.world.FirstSlot(),
-		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: s.plan.DeadlineMS,
+		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: deadlineMS,
 	}
 	var slots []record.Slot
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {

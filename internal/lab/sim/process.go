@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -91,6 +92,7 @@ func (p *process) start() {
 		Guard:           slashing.NewGuard(p.store, p.chain),
 		AttestationWait: p.chain.Deadline / 2,
 		MaxSkew:         maxSkew,
+		Preferences:     duty.Preferences{Builder: p.plan.BuilderShare > 0},
 	}
 	p.engine = engine.New(cfg, p.startup)
 	p.signer = signer.New(p.cluster, secrets.Shares, cfg.Guard, p.chain, p.wall)

@@ -99,6 +99,9 @@ func (a *author) drawScenario(seed uint64) *scenario.Scenario {
 		length := float64(s.SlotsPerEpoch * (1 + a.IntN(3)))
 		s.Events = append(s.Events, scenario.Event{At: float64(a.IntN(s.Slots)), For: &length, Do: scenario.NoFinality})
 	}
+	if seed >= firstBusySeed && seed%2 == 0 {
+		addLaterDuties(s)
+	}
 	return s
 }
 

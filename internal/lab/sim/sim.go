@@ -55,6 +55,7 @@ type simulation struct {
 	*script
 	world    *chain.World
 	chain    *duty.Chain
+	pool     *chain.Pool
 	keys     *dealer.Keys
 	machines []*machine // operator id - 1
 
@@ -79,6 +80,7 @@ func (s *simulation) setUp(seed uint64) {
 	}
 	s.keys = must(dealer.Deal(order, stream(seed, "keys")))
 	s.chain = s.world.Chain(origin, order.Network)
+	s.pool = s.world.NewPool()
 	s.evidence, s.arithmetic = newEvidence(), newArithmetic(s.chain)
 
 	s.now = s.world.Start(s.world.FirstSlot() - 2)

@@ -22,9 +22,26 @@ func TestPromisesHold(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWithEveryDuty(t *testing.T) {
+	t.Parallel()
+	var total Counts
+	for seed := uint64(firstBusySeed); seed < firstBusySeed+12; seed += 2 {
+		result := Run(seed, nil)
+		total.Add(result.Counts)
+		for _, v := range result.Violations {
+			t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", seed, v)
+		}
+	}
+	for _, kind := range []string{"sync message", "aggregate", "contribution", "registration"} {
+		if total.Later[kind+" required"] == 0 {
+			t.Errorf("no %s had to land:\n%v", kind, total)
+		}
+	}
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for seed := range uint64(4) {
+	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)

@@ -50,6 +50,7 @@ type Counts struct {
 	Duties, Landed         int
 	Required               int // duties that had to land: eligible, on a timely network
 	Baits                  int
+	Later                  Tally // the duties that are not counted above
 	Faults, Lies, Refusals Tally // refusals are the signer's
 }
 
@@ -61,6 +62,7 @@ func (c *Counts) Add(other Counts) {
 	c.Landed += other.Landed
 	c.Required += other.Required
 	c.Baits += other.Baits
+	c.Later.merge(other.Later)
 	c.Faults.merge(other.Faults)
 	c.Lies.merge(other.Lies)
 	c.Refusals.merge(other.Refusals)
@@ -68,8 +70,8 @@ func (c *Counts) Add(other Counts) {
 
 func (c Counts) String() string {
 	return fmt.Sprintf("seeds     %d, of which %d with consensus off\nduties    %d, of which %d landed and %d had to\n"+
-		"baits     %d\nfaults    %v\nlies      %v\nrefusals  %v",
-		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Baits, c.Faults, c.Lies, c.Refusals)
+		"later     %v\nbaits     %d\nfaults    %v\nlies      %v\nrefusals  %v",
+		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Later, c.Baits, c.Faults, c.Lies, c.Refusals)
 }
 
 // Tally counts by kind.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
@@ -22,7 +23,7 @@ type evidence struct {
 	decisions []decision
 	ballots   []*ballot
 	ballotFor map[statement]*ballot
-	landed    map[duty.Duty]bool // with no CommitteeIndex
+	landed    map[duty.Duty]bool // by taskOf
 }
 
 // decision is what one member took to its signer.
@@ -61,7 +62,7 @@ func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 // witnessDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
 func (p *process) witnessDecision(requests []signer.Request) {
 	for _, r := range requests {
-		id := wire.Instance{Committee: p.committeeOf(r.Duty.Validator).ID, Slot: r.Duty.Slot, Kind: r.Duty.Kind}
+		id := wire.InstanceOf(p.committeeOf(r.Duty.Validator), r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
 		p.decisions = append(p.decisions, decision{id, p.id, r.Message})
 	}
@@ -76,7 +77,7 @@ func (p *process) witnessSigning(results []signer.Result) {
 		}
 		x := p.cluster.Validator(r.Duty.Validator).X(p.id)
 		p.genuine[bls.Partial{X: x, Point: r.Partial}] = p.subjectOf(r.Duty.Validator, r.Message)
-		p.checkWindow("made", r.Duty.Slot)
+		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
 }
 
@@ -92,16 +93,24 @@ func reasonOf(err error) string {
 	return "invalid"
 }
 
-func (p *process) checkWindow(deed string, s duty.Slot) {
-	if into := p.wall().Sub(origin) - p.world.Start(s); into < 0 || into >= milliseconds(p.plan.DeadlineMS) {
+// dueAt is the scenario's own rule, and does not ask the operators' code.
+func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
+	if slices.Contains([]duty.Kind{duty.KindAttestation, duty.KindReveal, duty.KindProposal, duty.KindSyncMessage}, k) {
+		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.DeadlineMS))
+	}
+	return origin.Add(s.world.Start(slot + 1))
+}
+
+func (p *process) checkWindow(deed string, k duty.Kind, s duty.Slot) {
+	if into := p.wall().Sub(origin) - p.world.Start(s); into < 0 || !p.wall().Before(p.dueAt(k, s)) {
 		p.violate(OutsideWindow, "operator %d %s a partial for slot %d when its own clock was %v into that slot", p.id, deed, s, into)
 	}
 }
 
 // witnessRelease sees the partials that leave an operator, whether or not they arrive.
 func (p *process) witnessRelease(f *wire.Partials) {
-	p.checkWindow("released", f.Instance.Slot)
-	if f.Instance.Kind == duty.KindReveal {
+	p.checkWindow("released", f.Instance.Kind, f.Instance.Slot)
+	if k := f.Instance.Kind; k != duty.KindAttestation && k != duty.KindProposal {
 		return
 	}
 	p.spring(afterRelease, p.weather.Delay)
@@ -131,8 +140,13 @@ func covers(floor slashing.Floor, m duty.Message) bool {
 }
 
 func (s *simulation) witnessSubmission(done duty.Signed) {
-	v, m := s.keys.Cluster.Validator(done.Duty.Validator), done.Value.Message()
+	v, m := s.keys.Cluster.Validator(done.Duty.Validator), done.Message
 	if !s.verify(v, m, done.Signature) {
+		return
+	}
+	if k := m.Kind(); k != duty.KindAttestation && k != duty.KindProposal {
+		s.log("chain: has validator %d's %v of slot %d", v.Index, k, done.Duty.Slot)
+		s.witnessLater(done)
 		return
 	}
 	if b := s.ballot(v.Index, m); !b.onChain {
@@ -141,6 +155,9 @@ func (s *simulation) witnessSubmission(done duty.Signed) {
 	}
 	if s.now <= s.world.Start(slotOf(m))+s.chain.Deadline {
 		s.landed[duty.Duty{Kind: m.Kind(), Slot: slotOf(m), Validator: v.Index}] = true
+		if m.Kind() == duty.KindAttestation {
+			s.pool.Add(slotOf(m), v.Index, m, done.Signature)
+		}
 	}
 }
 
@@ -160,6 +177,8 @@ func (d described) String() string {
 		return fmt.Sprintf("vote %.10s (slot %d, source %d, target %d)", m.Root(), m.Slot, m.Source.Epoch, m.Target.Epoch)
 	case duty.Header:
 		return fmt.Sprintf("block %.10s (slot %d)", m.Root(), m.Slot)
+	case duty.Aggregate, duty.Contribution:
+		return fmt.Sprintf("%v %.10s", m.Kind(), m.Root())
 	}
 	return fmt.Sprintf("%v %+v", d.Kind(), d.Message)
 }
