@@ -58,7 +58,7 @@ func newCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(runCommand(), auditCommand(), soakCommand(), chainCommand(), depositCommand(), elsewhereCommand(), validatorsCommand(),
+	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), elsewhereCommand(), validatorsCommand(),
 		prepareCommand(), depotCommand(), hostCommand(), gatherCommand(), operatorCommand())
 	return root
 }

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/lab/interop"
+)
+
+func interopCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "interop --out DIR",
+		Short: "Run operators on a private chain of Prysm and geth, which must be on PATH, and judge by a beacon node",
+		Args:  cobra.NoArgs,
+	}
+	var o interop.Options
+	cmd.Flags().StringVar(&o.Dir, "out", "", "a new folder for the chain, the operators and the logs")
+	cmd.Flags().IntVar(&o.Epochs, "epochs", 6, "how long to run; under 4 shows all but finality")
+	cmd.Flags().DurationVar(&o.Slot, "slot", 3*time.Second, "the length of a slot, in whole seconds")
+	cmd.Flags().BoolVar(&o.Control, "control", false, "give our keys to Prysm's client instead, to see what this machine allows at best")
+	require(cmd, "out")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		programs, err := findPrograms()
+		if err != nil {
+			return err
+		}
+		o.Splitkey, o.Out = programs.Splitkey, cmd.OutOrStdout()
+		passed, err := interop.Run(cmd.Context(), o)
+		if err == nil && !passed {
+			return errBroken
+		}
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,182 @@
+package interop
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+// evidence is what the judge's node says of a run.
+type evidence struct {
+	slots duty.Slot // the duties of the slots below this one count
+
+	finalised     duty.Epoch
+	validators    []validator
+	proposers     []proposer
+	committees    []committee
+	syncCommittee []index
+	blocks        map[duty.Slot]block // the canonical ones
+	slashings     int                 // waiting in the node's pools
+
+	home, judged, witnessed metrics // of the three nodes
+
+	// What came by gossip. The node announces an aggregate only if another node sent it, and then it is ours.
+	aggregated    map[duty.Slot]bool
+	contributions int
+}
+
+// An index is a validator's, in quotes.
+type index duty.ValidatorIndex
+
+func (i *index) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 10, 64)
+	*i = index(n)
+	return err
+}
+
+func (i index) ours() bool { return i < ourValidators }
+
+type validator struct {
+	Status    string
+	Validator struct{ Slashed bool }
+}
+
+type proposer struct {
+	Slot  duty.Slot `json:",string"`
+	Index index     `json:"validator_index"`
+}
+
+type committee struct {
+	Slot       duty.Slot `json:",string"`
+	Validators []index
+}
+
+type block struct {
+	Proposer index `json:"proposer_index"`
+	Body     struct {
+		Attestations []attestation
+		Sync         struct {
+			Bits hexBytes `json:"sync_committee_bits"`
+		} `json:"sync_aggregate"`
+		Payload struct {
+			FeeRecipient string `json:"fee_recipient"`
+			Transactions []hexBytes
+		} `json:"execution_payload"`
+		Blobs []hexBytes `json:"blob_kzg_commitments"`
+		Exits []exit     `json:"voluntary_exits"`
+	}
+}
+
+// An attestation's bits are those of its slot's committee: so few validators make only one.
+type attestation struct {
+	Bits hexBytes `json:"aggregation_bits"`
+	Data struct {
+		Slot duty.Slot `json:",string"`
+	}
+}
+
+type exit struct {
+	Message struct {
+		Index index `json:"validator_index"`
+	}
+}
+
+// listen notes aggregates and contributions, which no block names the maker of, until ctx ends.
+func (e *evidence) listen(ctx context.Context, at node) error {
+	e.aggregated = map[duty.Slot]bool{}
+	stream, err := open(ctx, http.MethodGet, at.api.url()+"/eth/v1/events?topics=attestation&topics=contribution_and_proof", nil)
+	if err == nil {
+		defer func() { _ = stream.Close() }()
+		err = e.hear(stream)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("the judge's events: %w", err)
+}
+
+func (e *evidence) hear(stream io.Reader) error {
+	lines := bufio.NewScanner(stream)
+	for lines.Scan() {
+		data, ok := strings.CutPrefix(lines.Text(), "data:")
+		if !ok {
+			continue
+		}
+		var event struct {
+			attestation
+			Message *struct {
+				Aggregator index `json:"aggregator_index"`
+			}
+		}
+		switch err := json.Unmarshal([]byte(data), &event); {
+		case err != nil:
+			return err
+		case event.Message == nil:
+			e.aggregated[event.Data.Slot] = true
+		case event.Message.Aggregator.ours():
+			e.contributions++
+		}
+	}
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+// gather reads the chain at the end of a run.
+func (e *evidence) gather(ctx context.Context, net *network) (err error) {
+	at := net.judge
+	if _, e.finalised, err = at.progress(ctx); err != nil {
+		return err
+	}
+	var sync struct{ Validators []index }
+	var doubleVotes, doubleBlocks []any
+	err = errors.Join(e.home.read(ctx, net.home), e.judged.read(ctx, at), e.witnessed.read(ctx, net.witness),
+		at.get(ctx, "/eth/v1/beacon/states/head/validators", &e.validators),
+		at.get(ctx, "/eth/v1/beacon/states/head/sync_committees", &sync),
+		at.get(ctx, "/eth/v2/beacon/pool/attester_slashings", &doubleVotes),
+		at.get(ctx, "/eth/v1/beacon/pool/proposer_slashings", &doubleBlocks))
+	if err != nil {
+		return err
+	}
+	e.syncCommittee, e.slashings = sync.Validators, len(doubleVotes)+len(doubleBlocks)
+
+	for epoch := range e.slots / slotsPerEpoch {
+		var proposers []proposer
+		var committees []committee
+		err := errors.Join(at.get(ctx, fmt.Sprintf("/eth/v1/validator/duties/proposer/%d", epoch), &proposers),
+			at.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/%d/committees", epoch*slotsPerEpoch), &committees))
+		if err != nil {
+			return err
+		}
+		if len(committees) != slotsPerEpoch {
+			return fmt.Errorf("epoch %d has %d committees, where one a slot was expected", epoch, len(committees))
+		}
+		e.proposers, e.committees = append(e.proposers, proposers...), append(e.committees, committees...)
+	}
+	return e.gatherBlocks(ctx, at)
+}
+
+// gatherBlocks walks from the head down to genesis, so that it meets no block but canonical ones.
+func (e *evidence) gatherBlocks(ctx context.Context, at node) error {
+	e.blocks = map[duty.Slot]block{}
+	for id := "head"; ; {
+		var signed struct {
+			Message struct {
+				block
+				Slot   duty.Slot `json:",string"`
+				Parent string    `json:"parent_root"`
+			}
+		}
+		if err := at.get(ctx, "/eth/v2/beacon/blocks/"+id, &signed); err != nil || signed.Message.Slot == 0 {
+			return err
+		}
+		e.blocks[signed.Message.Slot], id = signed.Message.block, signed.Message.Parent
+	}
+}

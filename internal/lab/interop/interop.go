@@ -1,0 +1,154 @@
+// Package interop runs real operators on a private chain of Prysm and geth, harms two of them, and judges
+// the run by what a beacon node reports. It finds those programs on PATH, and neither downloads nor builds them.
+//
+// A beacon node checks little of what its own API is given, and all that comes to it by gossip.
+// So the operators have one node, and the results are read from others.
+package interop
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+const (
+	validators    = 128
+	ourValidators = 56 // those below this index: 44% of the stake, and validator 0, who proposes all of epochs 0 and 1
+	slotsPerEpoch = 32
+	graceSlots    = 4 // after the last epoch, for its attestations to be included
+)
+
+// Options say what to run.
+type Options struct {
+	Dir      string // must not exist yet
+	Splitkey string // the program
+	Epochs   int
+	Slot     time.Duration
+	// Control gives our keys to a second Prysm client instead, to show what this machine allows at best.
+	Control bool
+	Out     io.Writer
+}
+
+// A holder is whatever runs our validators.
+type holder interface {
+	// start has the validators ready to sign.
+	start(ctx context.Context) error
+	// plan returns what befalls them in a run of so many slots, and who exits.
+	plan(slots duty.Slot) (steps []step, exits []index)
+	// finish stops them, and returns what else it has to report.
+	finish(ctx context.Context) []finding
+}
+
+// A step happens in the middle of its slot, when the attestations are on their way.
+type step struct {
+	slot duty.Slot
+	what string
+	do   func(ctx context.Context) error
+}
+
+// Run runs the chain, prints its findings, and reports whether all of them are good.
+func Run(ctx context.Context, o Options) (passed bool, err error) {
+	if o.Epochs < 1 || o.Slot < 2*time.Second || o.Slot%time.Second != 0 {
+		return false, errors.New("run one epoch or more, with slots of whole seconds and 2s at least")
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	s, err := newSite(o, fail)
+	if err != nil {
+		return false, err
+	}
+	defer s.close()
+
+	findings, err := run(ctx, o, s)
+	if err != nil {
+		return false, cmp.Or(context.Cause(ctx), err)
+	}
+	fmt.Fprintln(o.Out)
+	for _, f := range findings {
+		fmt.Fprintln(o.Out, f)
+	}
+	return !slices.ContainsFunc(findings, func(f finding) bool { return f.verdict == failed }), nil
+}
+
+func run(ctx context.Context, o Options, s *site) ([]finding, error) {
+	net, err := startNetwork(ctx, s, o.Slot)
+	if err != nil {
+		return nil, err
+	}
+	var keys holder = control{net}
+	if err := keys.start(ctx); err != nil {
+		return nil, err
+	}
+	if time.Now().After(net.genesis) {
+		return nil, errors.New("the validators were not ready by genesis: is the machine very busy?")
+	}
+	s.say("Ready %v before genesis: %d epochs of %v slots, with %d of %d validators ours",
+		time.Until(net.genesis).Round(time.Second), o.Epochs, o.Slot, ourValidators, validators)
+
+	e := &evidence{slots: duty.Slot(o.Epochs * slotsPerEpoch)}
+	steps, exits := keys.plan(e.slots)
+	if err := play(ctx, net, steps, e); err != nil {
+		return nil, err
+	}
+	if err := e.gather(ctx, net); err != nil {
+		return nil, err
+	}
+	return append(e.judge(exits), keys.finish(ctx)...), nil
+}
+
+// play takes the chain from genesis to the end of the grace slots.
+func play(ctx context.Context, net *network, steps []step, e *evidence) error {
+	end := e.slots + graceSlots
+	group, ctx := errgroup.WithContext(ctx)
+	listening, stopListening := context.WithCancel(ctx)
+	defer stopListening()
+	group.Go(func() error { return e.listen(listening, net.judge) })
+	group.Go(func() error { return sendTraffic(ctx, net, e.slots) })
+	group.Go(func() error {
+		for _, step := range steps {
+			if err := net.reach(ctx, step.slot); err != nil {
+				return err
+			}
+			net.site.say("slot %3d: %s", step.slot, step.what)
+			if err := step.do(ctx); err != nil {
+				return fmt.Errorf("%s: %w", step.what, err)
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopListening()
+		for slot := end % 8; slot <= end; slot += 8 {
+			if err := net.reach(ctx, slot); err != nil {
+				return err
+			}
+			head, finalised, err := net.judge.progress(ctx)
+			if err != nil {
+				return err
+			}
+			net.site.say("slot %3d: head %d, finalised epoch %d", slot, head, finalised)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// control is Prysm's client with our keys, on the operators' node.
+type control struct{ net *network }
+
+func (c control) start(context.Context) error {
+	_, err := c.net.startClient("control", c.net.home, 0, ourValidators, ourFeeRecipient)
+	return err
+}
+
+func (control) plan(duty.Slot) ([]step, []index) { return nil, nil }
+
+func (control) finish(context.Context) []finding { return nil }

@@ -1,0 +1,121 @@
+package interop
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+// The judge has a client of its own, so that it shares no mistake with the operator's.
+
+var errNotFound = errors.New("not found")
+
+func open(ctx context.Context, method, url string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s: %w", url, errNotFound)
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 500))
+	return nil, fmt.Errorf("%s: %s: %s", url, response.Status, reason)
+}
+
+func fetch(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	answer, err := open(ctx, method, url, body)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = answer.Close() }()
+	return io.ReadAll(answer)
+}
+
+// get reads the data of an answer of the Beacon API.
+func (n node) get(ctx context.Context, path string, data any) error {
+	answer, err := fetch(ctx, http.MethodGet, n.api.url()+path, nil)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(answer, &struct{ Data any }{data}); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// call makes a JSON-RPC call to geth.
+func (n node) call(ctx context.Context, result any, method string, params ...any) error {
+	request, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+	if err != nil {
+		return err
+	}
+	text, err := fetch(ctx, http.MethodPost, n.execution.url(), request)
+	if err != nil {
+		return err
+	}
+	answer := struct {
+		Result any
+		Error  struct{ Message string }
+	}{Result: result}
+	if err = json.Unmarshal(text, &answer); err == nil && answer.Error.Message != "" {
+		err = errors.New(answer.Error.Message)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", method, err)
+	}
+	return nil
+}
+
+func (n node) progress(ctx context.Context) (head duty.Slot, finalised duty.Epoch, err error) {
+	var syncing struct {
+		Head duty.Slot `json:"head_slot,string"`
+	}
+	var checkpoints struct {
+		Finalized struct {
+			Epoch duty.Epoch `json:",string"`
+		}
+	}
+	err = errors.Join(n.get(ctx, "/eth/v1/node/syncing", &syncing), n.get(ctx, "/eth/v1/beacon/states/head/finality_checkpoints", &checkpoints))
+	return syncing.Head, checkpoints.Finalized.Epoch, err
+}
+
+// metrics is a page in Prometheus's text format.
+type metrics string
+
+func (m *metrics) read(ctx context.Context, at node) error {
+	page, err := fetch(ctx, http.MethodGet, at.metrics.url()+"/metrics", nil)
+	*m = metrics(page)
+	return err
+}
+
+// sum adds up the series of that name whose labels contain label.
+func (m metrics) sum(name, label string) (total int) {
+	for line := range strings.Lines(string(m)) {
+		series, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if found, labels, _ := strings.Cut(series, "{"); found == name && strings.Contains(labels, label) {
+			count, _ := strconv.ParseFloat(value, 64)
+			total += int(count)
+		}
+	}
+	return total
+}

@@ -1,0 +1,143 @@
+package interop
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"golang.org/x/crypto/sha3"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/hextext"
+)
+
+// An account's key is a small number. geth keeps one sender's transactions in one pool, so blobs need their own.
+type account struct {
+	key     int64
+	address string
+}
+
+var (
+	payer     = account{1, "0x7e5f4552091a69125d5dfcb7b8c2659029395bdf"}
+	blobPayer = account{2, "0x2b5ad5c4795c026514f8317c7a215e218dccd6cf"}
+)
+
+const (
+	blobSize  = 128 << 10
+	blobEvery = 8 // slots
+
+	gasLimit = 21_000
+	tip      = 1e9
+	feeCap   = 1e11
+)
+
+// sendTraffic sends a transfer in each slot, and now and then two blobs. Only the operators' node hears of them.
+func sendTraffic(ctx context.Context, net *network, slots duty.Slot) error {
+	for slot := range slots {
+		err := net.reach(ctx, slot)
+		if err == nil {
+			err = payer.send(ctx, net.home, uint64(slot), nil)
+		}
+		if err == nil && slot%blobEvery == blobEvery/2 {
+			err = blobPayer.send(ctx, net.home, uint64(slot/blobEvery), []hexBytes{randomBlob(), randomBlob()})
+		}
+		if err != nil {
+			return fmt.Errorf("sending transactions in slot %d: %w", slot, err)
+		}
+	}
+	return nil
+}
+
+func randomBlob() hexBytes {
+	blob := make(hexBytes, blobSize)
+	_, _ = rand.Read(blob) // never fails
+	for i := 0; i < blobSize; i += 32 {
+		blob[i] = 0 // each word must be an element of the field
+	}
+	return blob
+}
+
+// send pays one wei to the account itself: in a transaction of EIP-1559, or with blobs, of EIP-4844 and EIP-7594.
+func (a account) send(ctx context.Context, at node, nonce uint64, blobs []hexBytes) error {
+	var to hexBytes
+	if err := to.UnmarshalText([]byte(a.address)); err != nil {
+		return err
+	}
+	fields := [][]byte{rlpUint(chainID), rlpUint(nonce), rlpUint(tip), rlpUint(feeCap), rlpUint(gasLimit), rlpBytes(to), rlpUint(1), rlpBytes(nil), rlpList()}
+	if blobs == nil {
+		return at.call(ctx, new(string), "eth_sendRawTransaction", append(hexBytes{2}, a.sign(2, fields)...))
+	}
+	// geth does the KZG arithmetic for a transaction that it is asked to complete.
+	var filled struct {
+		Tx struct{ BlobVersionedHashes, Commitments, Proofs []hexBytes }
+	}
+	if err := at.call(ctx, &filled, "eth_fillTransaction", map[string]any{"from": to, "to": to, "blobs": blobs}); err != nil {
+		return err
+	}
+	signed := a.sign(3, append(fields, rlpUint(feeCap), rlpStrings(filled.Tx.BlobVersionedHashes)))
+	wrapped := rlpList(signed, rlpUint(1), rlpStrings(blobs), rlpStrings(filled.Tx.Commitments), rlpStrings(filled.Tx.Proofs))
+	return at.call(ctx, new(string), "eth_sendRawTransaction", append(hexBytes{3}, wrapped...))
+}
+
+// The order of secp256k1, and the x of its generator, whose y is even.
+var (
+	curveOrder, _ = new(big.Int).SetString("fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141", 16)
+	generatorX, _ = new(big.Int).SetString("79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798", 16)
+)
+
+// sign returns the list of fields with their signature. Its ECDSA nonce is always 1, which needs no
+// arithmetic on the curve. That gives the key away, but the key is no secret.
+func (a account) sign(txType byte, fields [][]byte) []byte {
+	hash := sha3.NewLegacyKeccak256()
+	hash.Write(append([]byte{txType}, rlpList(fields...)...))
+	s := new(big.Int).Mul(generatorX, big.NewInt(a.key))
+	s.Add(s, new(big.Int).SetBytes(hash.Sum(nil))).Mod(s, curveOrder)
+	var parity uint64
+	if low := new(big.Int).Sub(curveOrder, s); low.Cmp(s) < 0 {
+		s, parity = low, 1
+	}
+	return rlpList(append(fields, rlpUint(parity), rlpBytes(generatorX.Bytes()), rlpBytes(s.Bytes()))...)
+}
+
+func rlpUint(n uint64) []byte { return rlpBytes(new(big.Int).SetUint64(n).Bytes()) }
+
+func rlpBytes(b []byte) []byte {
+	if len(b) == 1 && b[0] < 0x80 {
+		return b
+	}
+	return rlpFrame(0x80, b)
+}
+
+func rlpList(items ...[]byte) []byte { return rlpFrame(0xc0, slices.Concat(items...)) }
+
+func rlpStrings(all []hexBytes) []byte {
+	var items [][]byte
+	for _, b := range all {
+		items = append(items, rlpBytes(b))
+	}
+	return rlpList(items...)
+}
+
+func rlpFrame(base byte, body []byte) []byte {
+	if len(body) <= 55 {
+		return append([]byte{base + byte(len(body))}, body...)
+	}
+	length := big.NewInt(int64(len(body))).Bytes()
+	return slices.Concat([]byte{base + 55 + byte(len(length))}, length, body)
+}
+
+// hexBytes is 0x hex of any length.
+type hexBytes []byte
+
+func (b hexBytes) MarshalText() ([]byte, error) { return hextext.Encode(b), nil }
+
+func (b *hexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.AppendDecode(nil, bytes.TrimPrefix(text, []byte("0x")))
+	return err
+}
+
+func (b hexBytes) bit(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }
