@@ -6,7 +6,7 @@ FUZZ   ?= 50000x
 # Have blst pick its instructions at run time, so that one build runs on any x86-64.
 export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 
-.PHONY: build demo test lint bench soak model mutants fuzz clean
+.PHONY: build demo test lint bench interop soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -24,6 +24,10 @@ lint:
 
 bench: build ## the timed runs, three seeds each: about an hour of a quiet 32-core machine; needs jq
 	bench/run.sh $(SCENARIOS)
+
+interop: build ## real operators on a private chain, for 11 minutes; needs Prysm's programs and geth on PATH
+	rm -rf runs/interop
+	bin/devnet interop --out runs/interop $(INTEROP)
 
 soak: build ## the deterministic simulation, on new seeds, for SOAK
 	bin/devnet soak --for $(SOAK)

@@ -43,8 +43,8 @@ type holder interface {
 	start(ctx context.Context) error
 	// plan returns what befalls them in a run of so many slots, and who exits.
 	plan(slots duty.Slot) (steps []step, exits []index)
-	// finish stops them, and returns what else it has to report.
-	finish(ctx context.Context) []finding
+	// finish returns what else there is to report after that run.
+	finish(ctx context.Context, slots duty.Slot) []finding
 }
 
 // A step happens in the middle of its slot, when the attestations are on their way.
@@ -83,7 +83,10 @@ func run(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	var keys holder = control{net}
+	var keys holder = &operators{network: net, program: o.Splitkey}
+	if o.Control {
+		keys = control{net}
+	}
 	if err := keys.start(ctx); err != nil {
 		return nil, err
 	}
@@ -101,7 +104,7 @@ func run(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err := e.gather(ctx, net); err != nil {
 		return nil, err
 	}
-	return append(e.judge(exits), keys.finish(ctx)...), nil
+	return append(e.judge(exits), keys.finish(ctx, e.slots)...), nil
 }
 
 // play takes the chain from genesis to the end of the grace slots.
@@ -151,4 +154,4 @@ func (c control) start(context.Context) error {
 
 func (control) plan(duty.Slot) ([]step, []index) { return nil, nil }
 
-func (control) finish(context.Context) []finding { return nil }
+func (control) finish(context.Context, duty.Slot) []finding { return nil }

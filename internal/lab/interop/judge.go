@@ -45,6 +45,14 @@ func find(topic string, ok bool, format string, args ...any) finding {
 	return f
 }
 
+// outcome is the finding of something that either works or gives an error.
+func outcome(topic string, err error, success string) finding {
+	if err != nil {
+		return finding{failed, topic, err.Error()}
+	}
+	return finding{good, topic, success}
+}
+
 // A score counts duties, and keeps the slots of those missed.
 type score struct {
 	due    int

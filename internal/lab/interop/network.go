@@ -17,6 +17,8 @@ const (
 	chainID      = 1337
 	genesisDelay = 45 * time.Second // for the nodes to start, and the keys to be imported
 
+	clientName = "client" // of the folder and the log of Prysm's client
+
 	ourFeeRecipient   = "0x1111111111111111111111111111111111111111"
 	otherFeeRecipient = "0x2222222222222222222222222222222222222222"
 
@@ -85,7 +87,7 @@ func startNetwork(ctx context.Context, s *site, slot time.Duration) (n *network,
 	if n.witness, err = n.startNode(ctx, "witness", fmt.Sprintf(peer, n.home.gossip)); err != nil {
 		return nil, err
 	}
-	if n.client, err = n.startClient("client", n.judge, ourValidators, validators, otherFeeRecipient); err != nil {
+	if n.client, err = n.startClient(clientName, n.judge, ourValidators, validators, otherFeeRecipient); err != nil {
 		return nil, err
 	}
 	s.say("Three nodes of Prysm and geth are up; their logs are in %s", s.path("logs"))
@@ -103,7 +105,7 @@ func (n *network) writeGenesis(ctx context.Context) error {
 	generate := []string{"testnet", "generate-genesis", "--fork=fulu", "--num-validators=" + strconv.Itoa(validators),
 		"--genesis-time=" + strconv.FormatInt(n.genesis.Unix(), 10), "--chain-config-file=config.yml",
 		"--output-ssz=genesis.ssz", "--geth-genesis-json-out=genesis.json"}
-	if _, err := s.run(ctx, "genesis", "prysmctl", generate...); err != nil {
+	if err := s.run(ctx, "genesis", "prysmctl", generate...); err != nil {
 		return err
 	}
 	text, err := os.ReadFile(s.path("genesis.json"))
@@ -125,8 +127,7 @@ func (n *network) writeGenesis(ctx context.Context) error {
 	if err := s.writeJSON("genesis.json", genesis); err != nil {
 		return err
 	}
-	_, err = s.run(ctx, "genesis", "prysmctl", append(generate, "--geth-genesis-json-in=genesis.json")...)
-	return err
+	return s.run(ctx, "genesis", "prysmctl", append(generate, "--geth-genesis-json-in=genesis.json")...)
 }
 
 func (s *site) writeJSON(name string, value any) error {
@@ -143,7 +144,7 @@ func (n *network) startNode(ctx context.Context, name string, flags ...string) (
 	s, id := n.site, strconv.Itoa(chainID)
 	at := node{api: s.nextPort(), grpc: s.nextPort(), metrics: s.nextPort(), gossip: s.nextPort(), execution: s.nextPort()}
 	engine, data := s.nextPort(), "--datadir="+name
-	if _, err := s.run(ctx, name+"-geth", "geth", "init", data, "genesis.json"); err != nil {
+	if err := s.run(ctx, name+"-geth", "geth", "init", data, "genesis.json"); err != nil {
 		return at, err
 	}
 	_, err := s.start(name+"-geth", "geth", "--config=geth.toml", data, "--networkid="+id, "--nodiscover", "--nat=none", "--ipcdisable",

@@ -100,11 +100,11 @@ func (s *site) command(ctx context.Context, name, program string, args []string)
 	return cmd, log, nil
 }
 
-// run runs a program to its end, and returns what it printed.
-func (s *site) run(ctx context.Context, name, program string, args ...string) (string, error) {
+// run runs a program to its end.
+func (s *site) run(ctx context.Context, name, program string, args ...string) error {
 	cmd, log, err := s.command(ctx, name, program, args)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer func() { _ = log.Close() }()
 	var output bytes.Buffer
@@ -112,9 +112,9 @@ func (s *site) run(ctx context.Context, name, program string, args ...string) (s
 	cmd.Stdout, cmd.Stderr = both, both
 	if err := cmd.Run(); err != nil {
 		lines := strings.Split(strings.TrimSpace(output.String()), "\n")
-		return "", fmt.Errorf("%s: %w: %s (see %s)", filepath.Base(program), err, lines[len(lines)-1], log.Name())
+		return fmt.Errorf("%s: %w: %s (see %s)", filepath.Base(program), err, lines[len(lines)-1], log.Name())
 	}
-	return output.String(), nil
+	return nil
 }
 
 // A service is a program that must run until it is stopped.

@@ -1,0 +1,185 @@
+package interop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/faults"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/status"
+)
+
+const (
+	operatorCount = 7 // so each sits on every committee of 7, and the faults are sure to touch validator 0's blocks
+	password      = "nothing here is secret"
+	poolDir       = "pool"
+	leaver        = index(ourValidators - 1)
+)
+
+// operators runs our validators with the product's own commands, and nothing else.
+type operators struct {
+	*network
+	program string
+	running [operatorCount]*service
+}
+
+func operatorDir(i int) string { return "operator-" + strconv.Itoa(i+1) }
+
+func onFolder(dir string, args ...string) []string {
+	return append(args, "--dir="+dir, "--password-file=password")
+}
+
+// command runs one of splitkey's commands on a party's folder.
+func (o *operators) command(ctx context.Context, dir string, args ...string) error {
+	return o.site.run(ctx, dir, o.program, onFolder(dir, args...)...)
+}
+
+func (o *operators) start(ctx context.Context) error {
+	beacon := "--beacon=" + o.home.api.url()
+	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
+		return err
+	}
+	err := o.command(ctx, poolDir, "pool", "init", "--name=interop", beacon, "--withdrawal-address="+ourFeeRecipient,
+		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
+	if err != nil {
+		return err
+	}
+	add := []string{"pool", "add"}
+	var group errgroup.Group
+	for i := range o.running {
+		dir, address := operatorDir(i), o.site.nextPort().address()
+		add = append(add, filepath.Join(dir, operator.CardFile))
+		group.Go(func() error {
+			if err := o.command(ctx, dir, "init", "--name="+dir, "--address="+address, beacon, "--capacity="+strconv.Itoa(validators)); err != nil {
+				return err
+			}
+			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "charter.json")); err != nil {
+				return err
+			}
+			if err := o.launch(i); err != nil {
+				return err
+			}
+			return await(ctx, o.genesis, dir, func() error { _, err := o.report(ctx, i); return err })
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := o.command(ctx, poolDir, add...); err != nil {
+		return err
+	}
+	if err := o.importKeys(ctx, 0, ourValidators/2, "--size=7", "--no-history"); err != nil {
+		return err
+	}
+	if err := o.importKeys(ctx, ourValidators/2, ourValidators, "--size=4", "--no-history"); err != nil {
+		return err
+	}
+	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on committees of 4", operatorCount, ourValidators/2)
+	return nil
+}
+
+// importKeys moves the genesis validators from first up to end onto committees.
+func (o *operators) importKeys(ctx context.Context, first, end index, flags ...string) error {
+	args := append([]string{"pool", "import", "--keystore-password-file=password"}, flags...)
+	for i := first; i < end; i++ {
+		key, err := genesisKey(i)
+		if err != nil {
+			return err
+		}
+		keystore, err := keystoreOf(key, password)
+		if err != nil {
+			return err
+		}
+		name := fmt.Sprintf("keystores/%d.json", i)
+		if err := o.site.writeJSON(name, keystore); err != nil {
+			return err
+		}
+		args = append(args, name)
+	}
+	return o.command(ctx, poolDir, args...)
+}
+
+func (o *operators) launch(i int) (err error) {
+	o.running[i], err = o.site.start(operatorDir(i), o.program, onFolder(operatorDir(i), "run")...)
+	return err
+}
+
+// report returns the status of an operator that is ready.
+func (o *operators) report(ctx context.Context, i int) (r status.Report, err error) {
+	client, err := status.Find(o.site.path(operatorDir(i), operator.StatusFile))
+	if err != nil {
+		return r, err
+	}
+	if r, err = client.Report(ctx); err == nil && !r.Ready {
+		err = errors.New("it is not ready")
+	}
+	return r, err
+}
+
+func (o *operators) plan(slots duty.Slot) ([]step, []index) {
+	const crashed, restored = 0, 1
+	sixteenth := slots / 16
+	folder := o.site.path(operatorDir(restored))
+	var top, data faults.Folder
+	kill := func(i int) func(context.Context) error {
+		return func(context.Context) error {
+			o.running[i].stop(syscall.SIGKILL)
+			return nil
+		}
+	}
+	return []step{
+		{2 * sixteenth, "copy the disk of " + operatorDir(restored), func(context.Context) (err error) {
+			if top, err = faults.ReadFolder(folder); err == nil {
+				data, err = faults.ReadFolder(filepath.Join(folder, operator.DataDir))
+			}
+			return err
+		}},
+		{4 * sixteenth, "kill " + operatorDir(crashed), kill(crashed)},
+		{5 * sixteenth, "start " + operatorDir(crashed) + " again", func(context.Context) error { return o.launch(crashed) }},
+		{7 * sixteenth, fmt.Sprintf("exit validator %d", leaver), func(ctx context.Context) error {
+			key, err := genesisKey(leaver)
+			if err != nil {
+				return err
+			}
+			return o.command(ctx, poolDir, "pool", "exit", key.PublicKey().String(), "--yes")
+		}},
+		{11 * sixteenth, "kill " + operatorDir(restored), kill(restored)},
+		{12 * sixteenth, "start " + operatorDir(restored) + " from the copy", func(context.Context) error {
+			if err := errors.Join(top.Write(folder), data.Write(filepath.Join(folder, operator.DataDir))); err != nil {
+				return err
+			}
+			return o.launch(restored)
+		}},
+	}, []index{leaver}
+}
+
+func (o *operators) finish(ctx context.Context, slots duty.Slot) []finding {
+	back := o.allSign(ctx)
+	o.site.say("Exchanging signing histories with Prysm's client")
+	return []finding{
+		outcome("operators", back, "all sign at the end, and none has a validator behind its fence"),
+		outcome("EIP-3076", o.exchangeHistories(ctx, slots), "we imported Prysm's history and it imported ours; each one's export then covers the other's"),
+	}
+}
+
+// allSign sees that the harmed operators came back, which the chain cannot show: their committees do without them.
+func (o *operators) allSign(ctx context.Context) error {
+	for i := range o.running {
+		r, err := o.report(ctx, i)
+		if err == nil && (r.Fenced > 0 || r.Counters.Done == 0) {
+			err = fmt.Errorf("%d duties done since its start, %d validators behind its fence", r.Counters.Done, r.Fenced)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", operatorDir(i), err)
+		}
+		o.site.say("%s, since its last start: %d duties done, %d missed, %d beacon errors", operatorDir(i), r.Counters.Done, r.Counters.Missed, r.Counters.BeaconErrors)
+	}
+	return nil
+}
