@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
 const (
@@ -114,6 +115,7 @@ func play(ctx context.Context, net *network, steps []step, e *evidence) error {
 	listening, stopListening := context.WithCancel(ctx)
 	defer stopListening()
 	group.Go(func() error { return e.listen(listening, net.judge) })
+	go machine.WatchForStalls(listening, func(what string, _, _ time.Time) { net.site.say("This machine %s, which may cost duties", what) })
 	group.Go(func() error { return sendTraffic(ctx, net, e.slots) })
 	group.Go(func() error {
 		for _, step := range steps {

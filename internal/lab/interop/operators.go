@@ -55,7 +55,7 @@ func (o *operators) start(ctx context.Context) error {
 	var group errgroup.Group
 	for i := range o.running {
 		dir, address := operatorDir(i), o.site.nextPort().address()
-		add = append(add, filepath.Join(dir, "card.json"))
+		add = append(add, filepath.Join(dir, operator.CardFile))
 		group.Go(func() error {
 			if err := o.command(ctx, dir, "init", "--name="+dir, "--address="+address, beacon, "--capacity="+strconv.Itoa(validators)); err != nil {
 				return err
