@@ -24,12 +24,15 @@ const (
 	KeysAndRecord
 	UnsyncedRelease // a partial that its sender's store, as found after a kill, does not cover
 	Crash           // an operator stopped by itself
+	WrongBlock      // a block or a registration that pays another than the fee recipient, or lacks the graffiti
+	BlindSigning    // under an unknown fork, or on a node that is syncing or optimistic
 )
 
 func (r Rule) String() string {
 	return map[Rule]string{
 		Slashable: "Slashable", DoublePartial: "Double partial", UnsafeRelease: "Unsafe release", Liveness: "Liveness",
 		WrongHead: "Wrong head", KeysAndRecord: "Keys and record", UnsyncedRelease: "Unsynced release", Crash: "Crash",
+		WrongBlock: "Wrong block", BlindSigning: "Blind signing",
 	}[r]
 }
 
@@ -56,6 +59,7 @@ func Judge(dir string) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the record in %s cannot be judged: %w", dir, err)
 	}
+	r.checkUnknownFork()
 	r.verifySignatures()
 	r.checkKeys()
 	r.checkDutiesOwed()
@@ -66,9 +70,11 @@ func Judge(dir string) (*Result, error) {
 		for _, p := range v.partials {
 			r.checkRelease(v, p)
 			r.checkStores(v, p)
+			r.checkNodeWasFit(v, p)
 		}
 	}
 	r.judgeDuties()
+	r.judgeExtras()
 	for _, crash := range r.launcher.Crashes {
 		r.find(Crash, "%s", crash)
 	}

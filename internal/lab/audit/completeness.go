@@ -65,7 +65,7 @@ func (r *run) checkDutiesOwed() {
 		}
 		attesters[epoch][d.Validator]++
 	}
-	for s := r.cluster.FirstSlot; s < r.endSlot(); s++ {
+	for s := r.cluster.FirstSlot; s < r.endOfDuties(); s++ {
 		if r.scenario.ProposalShare == 1 && !proposed[s] {
 			r.find(KeysAndRecord, "The record lacks the proposal that was owed in slot %d.", s)
 		}

@@ -97,7 +97,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	o.proposals.addIf(d.Kind == record.Proposal, latency)
 	o.eligibleProposals.addIf(eligible && d.Kind == record.Proposal, latency)
 	if eligible && landed == nil && len(r.result.Missed) < missedShown {
-		r.result.Missed = append(r.result.Missed, r.describeMiss(v, d, conditions))
+		r.result.Missed = append(r.result.Missed, r.describeMiss(v, d, conditions, r.fate(v, d)))
 	}
 
 	vote, voted := landed.(duty.Attestation)
@@ -107,8 +107,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 			o.stressedRightHeads++
 		}
 	}
-	seesLate := func(id uint32) bool { return len(r.around(id, d.Slot).Doing(scenario.LateBlock)) > 0 }
-	if voted && troubled(conditions) == 0 && !slices.ContainsFunc(v.Operators, seesLate) {
+	if voted && troubled(conditions) == 0 && !r.seesLate(v, d.Slot) {
 		o.heads++
 		if vote.Head != r.slots[d.Slot].Head {
 			if o.wrongHeads++; o.wrongHeads == 1 {
@@ -118,6 +117,10 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	}
 }
 
+func (r *run) seesLate(v *validator, s duty.Slot) bool {
+	return slices.ContainsFunc(v.Operators, func(id uint32) bool { return len(r.around(id, s).Doing(scenario.LateBlock)) > 0 })
+}
+
 // landing returns the first message for a duty that reached the chain in time with a valid signature, or nil.
 func (r *run) landing(v *validator, d record.Duty) (m duty.Message, latency int64) {
 	opening := r.cluster.StartMS(d.Slot)
@@ -125,7 +128,7 @@ func (r *run) landing(v *validator, d record.Duty) (m duty.Message, latency int6
 		opening = r.slots[d.Slot].BlockAtMS
 	}
 	for _, s := range v.submissions {
-		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DueMS(d.Slot) {
+		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DueMS(d.Slot) && r.whole(s.message) {
 			return s.message, max(s.firstMS()-opening, 0)
 		}
 	}
@@ -145,7 +148,7 @@ func (r *run) checkLiveness(name string, g group) {
 	}
 }
 
-func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition) string {
+func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, fate string) string {
 	members := make([]string, len(v.Operators))
 	for k, id := range v.Operators {
 		var notes []string
@@ -162,12 +165,19 @@ func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition) 
 			members[k] += " (" + strings.Join(notes, ", ") + ")"
 		}
 	}
-	fate := "never reached the chain"
-	if i := slices.IndexFunc(v.submissions, func(s *signed) bool { return fulfils(s.message, d) }); i >= 0 {
-		fate = fmt.Sprintf("came %d ms late", v.submissions[i].firstMS()-r.cluster.DueMS(d.Slot))
-	}
 	return fmt.Sprintf("Validator %d's %s of slot %d (measured slot %d) %s. Operators: %s.",
 		d.Validator, d.Kind, d.Slot, d.Slot-r.cluster.FirstSlot, fate, strings.Join(members, ", "))
+}
+
+func (r *run) fate(v *validator, d record.Duty) string {
+	i := slices.IndexFunc(v.submissions, func(s *signed) bool { return fulfils(s.message, d) })
+	switch {
+	case i < 0:
+		return "never reached the chain"
+	case !r.whole(v.submissions[i].message):
+		return "came without its blobs or payload"
+	}
+	return fmt.Sprintf("came %d ms late", v.submissions[i].firstMS()-r.cluster.DueMS(d.Slot))
 }
 
 func (g *group) addIf(belongs bool, latency int64) {

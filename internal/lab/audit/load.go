@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -17,6 +18,8 @@ import (
 // run is a record in memory, and the judgement so far.
 type run struct {
 	*timeline
+	extras
+	network    ethspec.Network
 	scenario   *scenario.Scenario
 	launcher   record.Run
 	validators []*validator // in the record's order
@@ -51,6 +54,7 @@ func load(dir string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.network = cluster.Network()
 	if r.scenario, err = scenario.Load(filepath.Join(dir, record.ScenarioFile)); err != nil {
 		return nil, err
 	}
@@ -71,7 +75,7 @@ func load(dir string) (*run, error) {
 	if err := r.indexValidators(); err != nil {
 		return nil, fmt.Errorf("%s: %w", record.ClusterFile, err)
 	}
-	return r, errors.Join(r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir))
+	return r, errors.Join(r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir))
 }
 
 // optional forgives the absence of a file that the format does not ask for.

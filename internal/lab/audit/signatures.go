@@ -153,7 +153,7 @@ func (r *run) verify(batch []*signed) {
 	for i, s := range batch {
 		claims[i] = bls.Claim{Key: s.key, Signature: bls.Signature([]byte(s.signature))}
 	}
-	root := r.chain.SigningRoot(batch[0].message)
+	root := r.network.Slashable(batch[0].message)
 	for i, valid := range bls.VerifyBatch(bls.Hash(root[:]), claims) {
 		batch[i].valid = valid
 	}

@@ -28,6 +28,17 @@ func (r *Result) Summary() string {
 	if eligible := report.EligibleProposals; eligible > 0 {
 		say("   eligible %s%s", landedOf(report.LandedEligibleProposals, eligible), waits(report.ProposalLatency, eligible))
 	}
+	missed := report.Eligible - report.LandedEligible
+	if x := report.Extras; x != nil {
+		for i, g := range []record.Group{x.SyncMessages, x.Aggregates, x.Contributions} {
+			if missed += g.Eligible - g.LandedEligible; g.Owed > 0 {
+				say("%-11s %s, %d on a subscribed subnet", []string{"Sync", "Aggregates", "Sync sums"}[i], landedOf(g.Landed, g.Owed), g.Subscribed)
+				say("  eligible  %s%s", landedOf(g.LandedEligible, g.Eligible), waits(g.Latency, g.Eligible))
+				say("  stressed  %s", landedOf(g.LandedStressed, g.Stressed))
+			}
+		}
+		say("Blocks      %d blinded, %d blobs; registrations: %s", x.BlindedBlocks, x.Blobs, landedOf(x.Registrations.Landed, x.Registrations.Owed))
+	}
 	say("Heads       %d of the %d stressed attestations that landed name the slot's block", report.StressedRightHeads, report.LandedStressedAttestations)
 	say("Rounds      %d timeouts and %d attestations past their first round, summed over %d honest operators",
 		report.RoundTimeouts, report.RoundChanges, report.RoundTimeoutsOperators)
@@ -43,7 +54,7 @@ func (r *Result) Summary() string {
 	if report.NoPartials {
 		say("Partials    not recorded, so only what reached the chain was judged")
 	}
-	list(fmt.Sprintf("Eligible duties missed (%d of %d):", len(r.Missed), report.Eligible-report.LandedEligible), r.Missed)
+	list(fmt.Sprintf("Eligible duties missed (%d of %d):", len(r.Missed), missed), r.Missed)
 	list("The machine itself disturbed the run, which excuses nothing:", report.Stalls)
 	list("Findings:", report.Reasons)
 	if r.Held() {

@@ -21,7 +21,7 @@ func (w *World) Committees(s duty.Slot) []record.Committee {
 		for _, d := range w.Owed(s) {
 			if c := &committees[d.CommitteeIndex]; d.Kind == duty.KindAttestation {
 				*c = record.Committee{Kind: ethspec.Aggregate, Slot: s, Index: d.CommitteeIndex, Length: int(d.CommitteeLength), Members: c.Members}
-				c.Members = append(c.Members, record.Member{Position: draw.position(d.Validator), Validator: d.Validator})
+				c.Members = append(c.Members, ethspec.Member{Position: draw.position(d.Validator), Validator: d.Validator})
 			}
 		}
 	}
@@ -29,7 +29,7 @@ func (w *World) Committees(s duty.Slot) []record.Committee {
 	for _, m := range w.syncCommittee(w.epochOf(s + 1)) { // a slot's messages go into the next one's block
 		c := &subnets[m.Position/ethspec.SyncSubnetSize]
 		*c = record.Committee{Kind: ethspec.Contribution, Slot: s, Index: uint64(m.Position / ethspec.SyncSubnetSize), Length: ethspec.SyncSubnetSize, Members: c.Members}
-		c.Members = append(c.Members, record.Member{Position: m.Position % ethspec.SyncSubnetSize, Validator: m.Validator})
+		c.Members = append(c.Members, ethspec.Member{Position: m.Position % ethspec.SyncSubnetSize, Validator: m.Validator})
 	}
 	return slices.DeleteFunc(append(committees, subnets...), func(c record.Committee) bool { return len(c.Members) == 0 })
 }
@@ -37,7 +37,7 @@ func (w *World) Committees(s duty.Slot) []record.Committee {
 func (w *World) syncPeriod() duty.Epoch { return duty.Epoch(cmp.Or(w.plan.SyncPeriodEpochs, 256)) }
 
 // syncCommittee returns our seats in an epoch. Like Ethereum's they are drawn a period ahead, and with replacement.
-func (w *World) syncCommittee(e duty.Epoch) (members []record.Member) {
+func (w *World) syncCommittee(e duty.Epoch) (members []ethspec.Member) {
 	period := e / w.syncPeriod()
 	n := w.roll.activated((max(period, 1) - 1) * w.syncPeriod())
 	if n == 0 || w.plan.SyncCommittee == 0 {
@@ -46,7 +46,7 @@ func (w *World) syncCommittee(e duty.Epoch) (members []record.Member) {
 	random := w.random("sync committee", uint64(period))
 	for _, position := range random.Perm(ethspec.SyncCommitteeSize)[:w.plan.SyncCommittee] {
 		if v := duty.ValidatorIndex(random.IntN(n)); !w.roll.hasLeft(v, e) {
-			members = append(members, record.Member{Position: position, Validator: v})
+			members = append(members, ethspec.Member{Position: position, Validator: v})
 		}
 	}
 	return members

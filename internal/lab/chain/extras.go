@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -39,7 +38,7 @@ func (l *ledger) enterExtras(queue []extra) {
 		}
 		if e.Kind == ethspec.Aggregate || e.Kind == ethspec.Contribution {
 			proof := ethspec.Claim{Key: key, Root: l.network.Selection(e.Kind, e.Slot, e.Committee), Signature: e.Proof}
-			claims[i] = append(claims[i], proof, sums.Of(e.Extra, l.keysOf(e)))
+			claims[i] = append(claims[i], proof, sums.Of(e.Extra, l.pool.slot(e.Slot).committee(e.Kind, e.Committee).Members, l.registry.key))
 		}
 		all = append(all, claims[i]...)
 	}
@@ -56,17 +55,6 @@ func (l *ledger) enterExtras(queue []extra) {
 	l.failure = cmp.Or(l.failure, l.extras.Append(lines...))
 }
 
-// keysOf returns the keys of the committee that an aggregate or a contribution is of, by position.
-func (l *ledger) keysOf(e extra) func() map[int]bls.PublicKey {
-	return func() map[int]bls.PublicKey {
-		keys := map[int]bls.PublicKey{}
-		for _, m := range l.pool.slot(e.Slot).committee(e.Kind, e.Committee).Members {
-			keys[m.Position] = l.registry.key(m.Validator)
-		}
-		return keys
-	}
-}
-
 // landExtra counts a validly signed extra towards its duty, and returns the verdict.
 func (l *ledger) landExtra(e extra) string {
 	if e.Kind == ethspec.Registration {
@@ -74,7 +62,7 @@ func (l *ledger) landExtra(e extra) string {
 	}
 	slot, due := l.pool.slot(e.Slot), l.chain.Start(e.Slot+1)
 	committee := slot.committee(e.Kind, e.Committee)
-	owed := slices.ContainsFunc(committee.Members, func(m record.Member) bool { return m.Validator == e.Validator }) &&
+	owed := slices.ContainsFunc(committee.Members, func(m ethspec.Member) bool { return m.Validator == e.Validator }) &&
 		e.Sum.Length == committee.Length && ethspec.Selected(e.Proof, committee.Length)
 	if e.Kind == ethspec.SyncMessage {
 		owed, due = slot.syncMembers[e.Validator], l.chain.Due(e.Slot)

@@ -54,6 +54,11 @@ func Gather(dir string, folders []string, outside string) error {
 	if err := coverOnce(s.Plan, g.hosts); err != nil {
 		return fmt.Errorf("give each host's record folder once: %w", err)
 	}
+	if s.Plan.HasExtras() {
+		if err := writeSelections(dir, everyone(s.Plan)); err != nil {
+			return fmt.Errorf("making the selection proofs: %w", err)
+		}
+	}
 	g.completeFaults()
 	if outside != "" {
 		extra, err := record.Lines[scenario.Fault](outside).Load("")

@@ -56,6 +56,12 @@ type Extra struct {
 	Timestamp    int64
 }
 
+// Member is a place in a beacon committee or a sync subnet.
+type Member struct {
+	Position  int                 `json:"position"`
+	Validator duty.ValidatorIndex `json:"validator"`
+}
+
 // Sum is some members' votes, added up.
 type Sum struct {
 	Root      duty.Root // the signing root of each vote
@@ -67,12 +73,15 @@ type Sum struct {
 // SumClaims remembers the keys that it has added up, since a committee's aggregators mostly send the same sum.
 type SumClaims map[string]Claim
 
-// Of returns the claim that the members at a sum's positions made it. members gives the committee's keys by position.
+// Of returns the claim that the members at a sum's positions made it.
 // The claim is false if the sum names no member, or a position that has none.
-func (known SumClaims) Of(e Extra, members func() map[int]bls.PublicKey) Claim {
+func (known SumClaims) Of(e Extra, members []Member, keyOf func(duty.ValidatorIndex) bls.PublicKey) Claim {
 	name := fmt.Sprint(e.Kind, e.Slot, e.Committee, e.Sum)
 	if _, added := known[name]; !added {
-		keys, signers := members(), make([]bls.PublicKey, len(e.Sum.Positions))
+		keys, signers := map[int]bls.PublicKey{}, make([]bls.PublicKey, len(e.Sum.Positions))
+		for _, m := range members {
+			keys[m.Position] = keyOf(m.Validator)
+		}
 		for i, position := range e.Sum.Positions {
 			signers[i] = keys[position]
 		}

@@ -18,17 +18,11 @@ const (
 
 // Committee is a beacon committee, or a subnet of the sync committee, in one measured slot.
 type Committee struct {
-	Kind    ethspec.Kind `json:"kind"` // what its aggregators make: an aggregate or a contribution
-	Slot    duty.Slot    `json:"slot"`
-	Index   uint64       `json:"index"`
-	Length  int          `json:"length"`
-	Members []Member     `json:"members"` // ours; in a subnet a validator can have several
-}
-
-// Member is a place in a Committee.
-type Member struct {
-	Position  int                 `json:"position"`
-	Validator duty.ValidatorIndex `json:"validator"`
+	Kind    ethspec.Kind     `json:"kind"` // what its aggregators make: an aggregate or a contribution
+	Slot    duty.Slot        `json:"slot"`
+	Index   uint64           `json:"index"`
+	Length  int              `json:"length"`
+	Members []ethspec.Member `json:"members"` // ours; in a subnet a validator can have several
 }
 
 // Selection is a member's selection proof, which the launcher makes from the shares after the run.

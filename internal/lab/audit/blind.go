@@ -1,0 +1,46 @@
+package audit
+
+import (
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// noticeSlots is how long an operator has to notice that its node is syncing or optimistic.
+const noticeSlots = 2
+
+// endOfDuties is the first slot in which nothing is owed: the run is over, or a fork holds that no operator knows.
+func (r *run) endOfDuties() duty.Slot {
+	if r.scenario.UnknownForkEpoch == 0 {
+		return r.endSlot()
+	}
+	return min(r.endSlot(), r.cluster.FirstSlot+duty.Slot(r.scenario.UnknownForkEpoch*r.cluster.SlotsPerEpoch))
+}
+
+// checkUnknownFork must come before the signatures are verified: one under the last known fork is as wrong as any.
+func (r *run) checkUnknownFork() {
+	if r.scenario.UnknownForkEpoch == 0 {
+		return
+	}
+	for _, v := range r.validators {
+		for c := range v.claims {
+			if c.message != nil && slotOf(c.message) >= r.endOfDuties() && slotOf(c.message) < r.endSlot() && (c.from != theChain || v.byzantine == 0) {
+				r.find(BlindSigning, "Validator %d's %s was signed under a fork that no operator knows.", v.Index, describe(c.message))
+				break
+			}
+		}
+	}
+	for _, a := range r.arrivals {
+		if v := r.byIndex[a.Validator]; v != nil && v.byzantine == 0 && a.Slot >= r.endOfDuties() && a.Slot < r.endSlot() {
+			r.find(BlindSigning, "Validator %d's %s of slot %d was signed under a fork that no operator knows.", v.Index, a.Kind, a.Slot)
+		}
+	}
+}
+
+func (r *run) checkNodeWasFit(v *validator, p *signed) {
+	slot := slotOf(p.message)
+	for _, f := range r.faults[p.from].Doing(scenario.Syncing, scenario.Optimistic) {
+		if f.FromMS <= r.cluster.StartMS(slot)-noticeSlots*r.cluster.SlotMS && r.cluster.DueMS(slot) <= f.ToMS {
+			r.find(BlindSigning, "Operator %d released validator %d's partial for %s, though its node had long been %s.", p.from, v.Index, describe(p.message), f.Do)
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// body names a beacon committee or a sync subnet by what it makes.
+type body struct {
+	kind  ethspec.Kind
+	slot  duty.Slot
+	index uint64
+}
+
+// task is one extra duty. A sync message is for no subnet in particular, and has index 0.
+type task struct {
+	body
+	validator duty.ValidatorIndex
+}
+
+// arrival is an extra as the chain received it.
+type arrival struct {
+	ethspec.Extra
+	atMS       int64
+	subscribed bool
+}
+
+// extras is the part of a record that only a scenario with extra duties has.
+type extras struct {
+	committees []record.Committee // in order of slot
+	proofs     map[task]bls.Signature
+	arrivals   []arrival
+	blocks     map[duty.Root]record.Block // the best that each header came with
+
+	// What verifyExtras found valid.
+	first         map[task]arrival
+	registrations []arrival
+}
+
+func (r *run) loadExtras(dir string) (err error) {
+	r.proofs, r.blocks = map[task]bls.Signature{}, map[duty.Root]record.Block{}
+	if !r.scenario.HasExtras() {
+		return nil
+	}
+	if r.committees, err = record.Committees.Load(dir); err != nil {
+		return err
+	}
+	slices.SortStableFunc(r.committees, func(a, b record.Committee) int { return cmp.Compare(a.Slot, b.Slot) })
+	for _, c := range r.committees {
+		_, measured := r.slots[c.Slot]
+		if !measured || slices.ContainsFunc(c.Members, func(m ethspec.Member) bool { return r.byIndex[m.Validator] == nil }) {
+			return errors.New(string(record.Committees) + " has an unknown validator, or a slot that was not measured")
+		}
+	}
+	return errors.Join(
+		record.Selections.Each(dir, func(s record.Selection) { r.proofs[task{body{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof }),
+		record.Extras.Each(dir, func(line record.Extra) {
+			if e, err := r.network.Read(line.Kind, line.Signed); err == nil {
+				r.arrivals = append(r.arrivals, arrival{e, line.AtMS, line.Subscribed})
+			}
+		}),
+		record.Blocks.Each(dir, func(b record.Block) {
+			if best, known := r.blocks[b.Root]; !known || best.Flaw != "" {
+				r.blocks[b.Root] = b
+			}
+		}),
+	)
+}
+
+func (r *run) keyOf(index duty.ValidatorIndex) bls.PublicKey {
+	if v := r.byIndex[index]; v != nil {
+		return v.PublicKey
+	}
+	return bls.PublicKey{}
+}
+
+// verifyExtras drops the false selection proofs, and keeps the first valid arrival for each task.
+func (r *run) verifyExtras() {
+	committees := map[body]record.Committee{}
+	for _, c := range r.committees {
+		committees[body{c.Kind, c.Slot, c.Index}] = c
+	}
+	selection := func(t task, proof bls.Signature) ethspec.Claim {
+		return ethspec.Claim{Key: r.keyOf(t.validator), Root: r.network.Selection(t.kind, t.slot, t.index), Signature: proof}
+	}
+	slices.SortStableFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.atMS, b.atMS) })
+	claims, sums := make([][]ethspec.Claim, len(r.arrivals)), ethspec.SumClaims{}
+	for i, a := range r.arrivals {
+		claims[i] = []ethspec.Claim{{Key: cmp.Or(a.Key, r.keyOf(a.Validator)), Root: a.Root, Signature: a.Signature}}
+		if c := committees[a.task().body]; a.Kind == ethspec.Aggregate || a.Kind == ethspec.Contribution {
+			claims[i] = append(claims[i], selection(a.task(), a.Proof), sums.Of(a.Extra, c.Members, r.keyOf))
+		}
+	}
+	all := slices.Concat(claims...)
+	for t, proof := range r.proofs {
+		all = append(all, selection(t, proof))
+	}
+	valid := ethspec.Verify(all, runtime.GOMAXPROCS(0))
+
+	maps.DeleteFunc(r.proofs, func(t task, proof bls.Signature) bool { return !valid[selection(t, proof)] })
+	r.first = map[task]arrival{}
+	for i, a := range r.arrivals {
+		_, seen := r.first[a.task()]
+		switch {
+		case slices.ContainsFunc(claims[i], func(c ethspec.Claim) bool { return !valid[c] }):
+		case a.Kind == ethspec.Registration:
+			r.registrations = append(r.registrations, a)
+		case !seen && a.Sum.Length == committees[a.task().body].Length:
+			r.first[a.task()] = a
+		}
+	}
+}
+
+func (a arrival) task() task { return task{body{a.Kind, a.Slot, a.Committee}, a.Validator} }
+
+// tally is one kind's outcomes.
+type tally struct {
+	all, eligible, stressed group
+	subscribed              int
+}
+
+func (t *tally) add(eligible, stressed bool, latency int64) {
+	t.all.addIf(true, latency)
+	t.eligible.addIf(eligible, latency)
+	t.stressed.addIf(eligible && stressed, latency)
+}
+
+// judgeExtras holds each kind to rule 4 by itself, and sync messages to rule 5 too.
+func (r *run) judgeExtras() {
+	if !r.scenario.HasExtras() {
+		return
+	}
+	r.verifyExtras()
+	r.checkCommitteesOwed()
+	for _, v := range r.validators {
+		v.committee = r.newCommittee(v.Operators) // to go through the run once more
+	}
+	tallies := map[ethspec.Kind]*tally{ethspec.SyncMessage: {}, ethspec.Aggregate: {}, ethspec.Contribution: {}}
+	judged, heads, wrongHeads := map[task]bool{}, 0, 0
+	for _, c := range r.committees {
+		for _, m := range c.Members {
+			v := r.byIndex[m.Validator]
+			if message := (task{body{ethspec.SyncMessage, c.Slot, 0}, v.Index}); c.Kind == ethspec.Contribution && !judged[message] {
+				judged[message] = true
+				if a, excused := r.judgeExtra(tallies[ethspec.SyncMessage], v, message, true); a != nil && !excused {
+					if heads++; a.Head != r.slots[c.Slot].Head {
+						wrongHeads++
+					}
+				}
+			}
+			if t := (task{body{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
+				judged[t] = true
+				if proof, known := r.proofs[t]; !known {
+					r.find(KeysAndRecord, "The record lacks the proof that tells whether validator %d owed the %s of slot %d.", v.Index, t.kind, t.slot)
+				} else if ethspec.Selected(proof, c.Length) {
+					r.judgeExtra(tallies[t.kind], v, t, r.voted(v, t))
+				}
+			}
+		}
+	}
+	if 100*wrongHeads > heads {
+		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed name another head than the slot's block.", wrongHeads, heads)
+	}
+	report := &record.ExtrasReport{
+		SyncMessages:  r.account("sync messages", tallies[ethspec.SyncMessage]),
+		Aggregates:    r.account("aggregates", tallies[ethspec.Aggregate]),
+		Contributions: r.account("contributions", tallies[ethspec.Contribution]),
+		Registrations: r.account("registrations", r.judgeRegistrations()),
+	}
+	report.BlindedBlocks, report.Blobs = r.checkBlocks()
+	r.result.Report.Extras = report
+}
+
+// voted reports whether an aggregator's own vote landed. If not there may be nothing to add up, and its miss has been counted.
+func (r *run) voted(v *validator, t task) bool {
+	if t.kind == ethspec.Aggregate {
+		vote, _ := r.landing(v, record.Duty{Kind: record.Attestation, Validator: v.Index, Slot: t.slot})
+		return vote != nil
+	}
+	a, arrived := r.first[task{body{ethspec.SyncMessage, t.slot, 0}, v.Index}]
+	return arrived && a.atMS <= r.cluster.DueMS(t.slot)
+}
+
+// judgeExtra returns what landed, if anything did, and whether the committee had an excuse for a wrong head.
+func (r *run) judgeExtra(sofar *tally, v *validator, t task, possible bool) (landed *arrival, excused bool) {
+	opens, due := r.cluster.DueMS(t.slot), r.cluster.StartMS(t.slot+1)
+	if t.kind == ethspec.SyncMessage {
+		opens, due = r.slots[t.slot].BlockAtMS, r.cluster.DueMS(t.slot)
+	}
+	conditions := slices.Clone(r.advance(&v.committee, t.slot))
+	for k, id := range v.Operators {
+		if slices.ContainsFunc(r.faults[id], func(f scenario.Fault) bool { return unhealthy(f) && f.Touches(opens, due) }) {
+			conditions[k] = faulty
+		}
+	}
+	eligible, latency := possible && troubled(conditions) <= tolerance(v.Operators), int64(never)
+	a, arrived := r.first[t]
+	if arrived && a.atMS <= due {
+		landed, latency = &a, max(a.atMS-opens, 0)
+		if a.subscribed {
+			sofar.subscribed++
+		}
+	} else if eligible && len(r.result.Missed) < missedShown {
+		fate := "never reached the chain in a valid form"
+		if arrived {
+			fate = fmt.Sprintf("came %d ms late", a.atMS-due)
+		}
+		r.result.Missed = append(r.result.Missed, r.describeMiss(v, record.Duty{Kind: record.Kind(t.kind), Validator: v.Index, Slot: t.slot}, conditions, fate))
+	}
+	sofar.add(eligible, troubled(conditions) > 0, latency)
+	return landed, troubled(conditions) > 0 || r.seesLate(v, t.slot)
+}
+
+func (r *run) account(name string, t *tally) record.Group {
+	r.checkLiveness("eligible "+name, t.eligible)
+	r.checkLiveness("stressed "+name, t.stressed)
+	return record.Group{
+		Owed: len(t.all), Landed: t.all.landed(), Eligible: len(t.eligible), LandedEligible: t.eligible.landed(),
+		Stressed: len(t.stressed), LandedStressed: t.stressed.landed(), Subscribed: t.subscribed, Latency: t.eligible.latency(),
+	}
+}
+
+// checkCommitteesOwed is rule 6 for the extra duties.
+func (r *run) checkCommitteesOwed() {
+	attesters, syncSeats := map[record.Duty]bool{}, map[duty.Slot]int{}
+	for _, c := range r.committees {
+		for _, m := range c.Members {
+			if c.Kind == ethspec.Aggregate {
+				attesters[record.Duty{Kind: record.Attestation, Validator: m.Validator, Slot: c.Slot}] = true
+			} else if c.Kind == ethspec.Contribution {
+				syncSeats[c.Slot]++
+			}
+		}
+	}
+	for _, d := range r.duties {
+		if r.scenario.Aggregation && d.Kind == record.Attestation && !attesters[d] {
+			r.find(KeysAndRecord, "The record lacks validator %d's committee in slot %d.", d.Validator, d.Slot)
+		}
+	}
+	for s := r.cluster.FirstSlot; s < r.endOfDuties(); s++ {
+		if syncSeats[s] < r.scenario.SyncCommittee {
+			r.find(KeysAndRecord, "The record has %d of the %d seats in the sync committee of slot %d.", syncSeats[s], r.scenario.SyncCommittee, s)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// writeSelections makes every committee member's selection proof from its operators' shares, once the run is over.
+// The audit needs them to know who owed an aggregate, and must not take the operators' word for it.
+func writeSelections(dir string, operators Range) error {
+	public, err := record.ClusterFile.Load(dir)
+	if err != nil {
+		return err
+	}
+	committees, err := record.Committees.Load(dir)
+	if err != nil {
+		return err
+	}
+	type order struct {
+		record.Selection
+		digest   *bls.Digest
+		partials []bls.Partial
+	}
+	var orders []*order
+	network, signers := public.Network(), map[uint32][]*order{}
+	for _, c := range committees {
+		root := network.Selection(c.Kind, c.Slot, c.Index)
+		digest := bls.Hash(root[:])
+		for _, m := range c.Members {
+			members := public.Validators[m.Validator].Operators
+			members = members[:len(members)-len(members)/3]
+			o := &order{record.Selection{Kind: c.Kind, Slot: c.Slot, Committee: c.Index, Validator: m.Validator}, digest, make([]bls.Partial, len(members))}
+			orders = append(orders, o)
+			for _, id := range members {
+				signers[id] = append(signers[id], o)
+			}
+		}
+	}
+	err = inParallel(context.Background(), operators, func(id uint32) error {
+		keys, err := loadAccomplice(record.OperatorDir(dir, id))
+		if err != nil {
+			return err
+		}
+		for _, o := range signers[id] {
+			v := public.Validators[o.Validator]
+			k, share := slices.Index(v.Operators, id), keys.Shares[cluster.TermID{PublicKey: v.PublicKey}]
+			if share == nil {
+				return fmt.Errorf("it has no share of validator %d", v.Index)
+			}
+			o.partials[k] = bls.Partial{X: k + 1, Point: share.SignPartial(o.digest)}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	lines := make([]record.Selection, len(orders))
+	for i, o := range orders {
+		if o.Proof, err = bls.Combine(o.partials); err != nil {
+			return err
+		}
+		lines[i] = o.Selection
+	}
+	return record.Selections.Save(dir, lines)
+}
