@@ -15,12 +15,15 @@ const faults = "../scenarios/faults/"
 
 // beyondTheAudit holds what a scenario must show besides exit 0.
 var beyondTheAudit = map[string]func(*run, record.Report){
-	"one-of-four-dead":        everyDutyLanded,
-	"two-of-seven-dead":       everyDutyLanded,
-	"one-of-four-equivocates": everyDutyLanded,
-	"two-of-seven-equivocate": everyDutyLanded,
-	"large-committees":        everyDutyLanded,
-	"rolling-restart":         everyDutyLanded,
+	"one-of-four-dead":         everyDutyLanded,
+	"two-of-seven-dead":        everyDutyLanded,
+	"one-of-four-equivocates":  everyDutyLanded,
+	"two-of-seven-equivocate":  everyDutyLanded,
+	"large-committees":         everyDutyLanded,
+	"rolling-restart":          everyDutyLanded,
+	"all-duties-across-a-fork": everyKindLanded,
+	"all-duties-crashes":       everyKindLanded,
+	"all-duties-liars":         everyKindLanded,
 	"too-many-dead": func(r *run, report record.Report) {
 		for slot := range r.partialsFrom(3) {
 			if slot >= 4 {
@@ -55,6 +58,14 @@ var beyondTheAudit = map[string]func(*run, record.Report){
 func everyDutyLanded(r *run, report record.Report) {
 	if report.Landed != report.Duties {
 		r.Errorf("%d of %d duties landed\n%s", report.Landed, report.Duties, &r.output)
+	}
+}
+
+// everyKindLanded leaves out contributions, which a short run can lack by chance.
+func everyKindLanded(r *run, report record.Report) {
+	x := report.Extras
+	if min(x.SyncMessages.LandedStressed, x.Aggregates.LandedStressed, x.Aggregates.Subscribed, x.SyncMessages.Subscribed, x.Registrations.LandedEligible, x.BlindedBlocks, x.Blobs) == 0 {
+		r.Errorf("some kind of duty was not put to the test: %+v", x)
 	}
 }
 

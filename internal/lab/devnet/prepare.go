@@ -17,6 +17,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
@@ -143,6 +144,11 @@ func (s *setup) writeOperator(dir string, id uint32, contents *ledger.Contents) 
 		Deadline:        deadline,
 		AttestationWait: deadline / 2,
 		MaxClockSkew:    maxClockSkew(s.Plan),
+	}
+	config.Builder = s.Plan.BuilderShare > 0
+	if s.Plan.Graffiti != "" {
+		config.Graffiti = new(duty.Graffiti)
+		copy(config.Graffiti[:], s.Plan.Graffiti)
 	}
 	return errors.Join(writeVault(dir, contents), config.Save(filepath.Join(dir, operator.ConfigFile)))
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -42,17 +41,17 @@ func writeSelections(dir string, operators Range) error {
 		}
 	}
 	err = inParallel(context.Background(), operators, func(id uint32) error {
-		keys, err := loadAccomplice(record.OperatorDir(dir, id))
+		keys, err := readVault(record.OperatorDir(dir, id))
 		if err != nil {
 			return err
 		}
 		for _, o := range signers[id] {
 			v := public.Validators[o.Validator]
-			k, share := slices.Index(v.Operators, id), keys.Shares[cluster.TermID{PublicKey: v.PublicKey}]
-			if share == nil {
+			k, held := slices.Index(v.Operators, id), keys.Validators[v.PublicKey]
+			if len(held.Seats) == 0 {
 				return fmt.Errorf("it has no share of validator %d", v.Index)
 			}
-			o.partials[k] = bls.Partial{X: k + 1, Point: share.SignPartial(o.digest)}
+			o.partials[k] = bls.Partial{X: k + 1, Point: held.Seats[0].Share.SignPartial(o.digest)}
 		}
 		return nil
 	})
