@@ -1,4 +1,4 @@
-// Command splitkey runs one operator of a Splitkey network.
+// Command splitkey runs one operator of a Splitkey network, and is how a pool speaks to its operators.
 package main
 
 import (
@@ -28,12 +28,32 @@ func newCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	dir := root.PersistentFlags().String("dir", ".", "the operator's folder")
-	root.AddCommand(runCommand(dir), vouchCommand(dir))
+	o := new(options)
+	root.PersistentFlags().StringVar(&o.dir, "dir", ".", "the operator's or the pool's `FOLDER`")
+	root.PersistentFlags().StringVar(&o.passwordFile, "password-file", "", "a private `FILE` with that folder's password (default: $"+passwordVariable+", or ask)")
+	cobra.EnableCommandSorting = false
+	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), cardCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(o), verifyCommand())
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
 	return root
 }
 
-func runCommand(dir *string) *cobra.Command {
+// group returns a command that only holds others. It has an action so that a misspelt one is an error, and not a help text.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cmd.Flags().Lookup(name).Usage += " (required)"
+		_ = cmd.MarkFlagRequired(name) // fails only if there is no such flag
+	}
+}
+
+func runCommand(o *options) *cobra.Command {
 	var beacons []string
 	cmd := &cobra.Command{
 		Use:   "run",
@@ -43,7 +63,7 @@ func runCommand(dir *string) *cobra.Command {
 			operator.RelaxTimers()
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
-			return operator.Run(ctx, *dir, operator.ReadPassword, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{}, beacons...)
+			return operator.Run(ctx, o.dir, o.password, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{}, beacons...)
 		},
 	}
 	cmd.Flags().StringArrayVar(&beacons, "beacon", nil, "a beacon node's `URL`, in place of those in "+operator.ConfigFile+"; repeat it to have spares")

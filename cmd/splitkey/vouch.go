@@ -1,11 +1,6 @@
 package main
 
 import (
-	"bufio"
-	"errors"
-	"path/filepath"
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/operator"
@@ -24,14 +19,14 @@ costs stake. Your word holds until the next start or jump of the clock.
 	vouchPhrase = "my disk is current"
 )
 
-func vouchCommand(dir *string) *cobra.Command {
+func vouchCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "vouch",
 		Short: "Tell the running operator to trust its disk without catching up",
 		Long:  vouchWarning,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := status.Find(filepath.Join(*dir, operator.StatusFile))
+			client, err := status.Find(o.path(operator.StatusFile))
 			if err != nil {
 				return err
 			}
@@ -43,9 +38,9 @@ func vouchCommand(dir *string) *cobra.Command {
 			if report.SetAside != "" {
 				cmd.Printf("This operator's store was corrupt at its start (see %s). Its disk is NOT current.\n\n", report.SetAside)
 			}
-			cmd.Printf("Operator %d has %d of %d validators waiting. To vouch, type %q: ", report.Operator, report.Fenced, report.Validators, vouchPhrase)
-			if typed, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n'); strings.TrimSpace(typed) != vouchPhrase {
-				return errors.New("not confirmed; nothing was changed")
+			cmd.Printf("Operator %d has %d of %d validators waiting. ", report.Operator, report.Fenced, report.Validators)
+			if err := confirm(cmd, "vouch", vouchPhrase); err != nil {
+				return err
 			}
 			if err := client.Vouch(cmd.Context()); err != nil {
 				return err

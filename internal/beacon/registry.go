@@ -17,6 +17,11 @@ const idsAtOnce = 500
 // Status is the Beacon API's word for where a validator is in its life, such as pending_queued or active_ongoing.
 type Status string
 
+// Leaving reports whether the validator has begun its exit, or finished it.
+func (s Status) Leaving() bool {
+	return s != "" && s != "active_ongoing" && !strings.HasPrefix(string(s), "pending")
+}
+
 // Active reports whether the validator has duties. One that is exiting or slashed still does.
 func (s Status) Active() bool { return strings.HasPrefix(string(s), "active") }
 

@@ -24,6 +24,7 @@ type book struct {
 	deed.Heading
 	Pool       deed.Key                         `json:"pool"`
 	Operators  map[cluster.OperatorID]deed.Card `json:"operators"`
+	Retired    map[cluster.OperatorID]bool      `json:"retired,omitempty"` // replaced, and so given no new seat
 	Validators []*entry                         `json:"validators"`
 	Lots       int                              `json:"lots"` // of deposits
 }
@@ -160,6 +161,7 @@ func (p *Pool) Operator(name string) (deed.Card, error) {
 }
 
 // Add takes in cards, all or none. A later edition of a card replaces the one that the pool has.
+// An operator that was replaced may then be given seats again.
 func (p *Pool) Add(cards ...deed.Card) error {
 	operators := maps.Clone(p.book.Operators)
 	for _, card := range cards {
@@ -180,6 +182,9 @@ func (p *Pool) Add(cards ...deed.Card) error {
 		}
 	}
 	p.book.Operators = operators
+	for _, card := range cards {
+		delete(p.book.Retired, card.ID)
+	}
 	return p.save()
 }
 

@@ -40,6 +40,9 @@ func (p *Pool) candidates() []placement.Operator {
 	}
 	var operators []placement.Operator
 	for _, card := range p.Operators() {
+		if p.book.Retired[card.ID] {
+			card.Capacity = 0
+		}
 		operators = append(operators, placement.Operator{ID: card.ID, Capacity: card.Capacity, Seats: seats[card.ID], Labels: card.Labels})
 	}
 	return operators

@@ -41,7 +41,7 @@ const DefaultPatience = 15 * time.Second
 // Beacon is what a pool asks of a beacon node.
 type Beacon interface {
 	Chain(context.Context) (*duty.Chain, error)
-	CurrentSlot(context.Context) (duty.Slot, error)
+	CurrentSlot(context.Context) (beacon.Slots, error)
 	Justified(context.Context) (duty.Epoch, error)
 	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error)
 }
@@ -207,9 +207,11 @@ func (p *Pool) now(ctx context.Context) (m moment, err error) {
 	if want := p.charter.Network.GenesisValidatorsRoot; m.GenesisValidatorsRoot != want {
 		return m, fmt.Errorf("the beacon node is on network %v, and the pool on %v", m.GenesisValidatorsRoot, want)
 	}
-	if m.slot, err = p.Beacon.CurrentSlot(ctx); err != nil {
+	slots, err := p.Beacon.CurrentSlot(ctx)
+	if err != nil {
 		return m, fmt.Errorf("the beacon node: %w", err)
 	}
+	m.slot = slots.Latest
 	byClock, started := m.SlotAt(time.Now())
 	if m.begun = started || m.slot > 0; !m.begun {
 		return m, nil

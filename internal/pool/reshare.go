@@ -19,9 +19,13 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 	if slices.Contains(with, old) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
 	}
+	if p.book.Retired == nil {
+		p.book.Retired = map[cluster.OperatorID]bool{}
+	}
+	p.book.Retired[old] = true
 	operators, rng := p.candidates(), newRand()
 	for i, o := range operators {
-		if o.ID == old || len(with) > 0 && !slices.Contains(with, o.ID) {
+		if len(with) > 0 && !slices.Contains(with, o.ID) {
 			operators[i].Capacity = 0
 		}
 	}

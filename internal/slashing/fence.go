@@ -23,9 +23,14 @@ type tally struct {
 	floor   Floor
 }
 
-func newFence(c *duty.Chain, s duty.Slot) fence {
+// Worst returns the floor that lies above all that can have been signed up to and including a slot.
+func Worst(c *duty.Chain, s duty.Slot) Floor {
 	epoch := c.EpochOf(s)
-	worst := Floor{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
+	return Floor{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
+}
+
+func newFence(c *duty.Chain, s duty.Slot) fence {
+	worst := Worst(c, s)
 	return fence{slot: s, worst: worst, tallies: map[cluster.TermID]*tally{}}
 }
 

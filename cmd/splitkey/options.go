@@ -1,0 +1,77 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/keystore"
+)
+
+const passwordVariable = "SPLITKEY_PASSWORD_FILE"
+
+// options are the flags that every command has.
+type options struct {
+	dir          string
+	passwordFile string
+}
+
+func (o *options) path(name string) string { return filepath.Join(o.dir, name) }
+
+func (o *options) has(name string) bool {
+	_, err := os.Stat(o.path(name))
+	return err == nil
+}
+
+// password returns the folder's password, from the first file that is named or else from the terminal.
+func (o *options) password(configured string) (keystore.Password, error) {
+	return askPassword(keystore.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
+}
+
+func (o *options) newPassword() (keystore.Password, error) {
+	return askPassword(keystore.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
+}
+
+func (o *options) namedPasswordFile() string {
+	return cmp.Or(o.passwordFile, os.Getenv(passwordVariable))
+}
+
+// passwordReader is keystore.ReadPassword or keystore.ChoosePassword.
+type passwordReader func(path, what string) (keystore.Password, error)
+
+func askPassword(read passwordReader, path, what, flag string) (keystore.Password, error) {
+	password, err := read(path, what)
+	if errors.Is(err, keystore.ErrNoTerminal) {
+		err = fmt.Errorf("%w: name a file that holds it with --%s", err, flag)
+	}
+	return password, err
+}
+
+// findChain asks beacon nodes for their chain. If a network is given, they must be on it.
+func findChain(ctx context.Context, urls []string, network *cluster.Network) (*beacon.Client, *duty.Chain, error) {
+	node, err := beacon.New(urls...)
+	if err != nil {
+		return nil, nil, err
+	}
+	if network != nil {
+		node.Require(*network)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	chain, err := node.Chain(ctx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
+	}
+	return node, chain, nil
+}
+
+func networkOf(chain *duty.Chain) cluster.Network {
+	return cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot, GenesisForkVersion: chain.GenesisForkVersion}
+}

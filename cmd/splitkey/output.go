@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/fanout"
+)
+
+// say prints a line of a command's result.
+func say(cmd *cobra.Command, format string, args ...any) {
+	fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+}
+
+// counted returns "1 card" or "2 cards".
+func counted(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
+
+// confirm has a person type a phrase.
+func confirm(cmd *cobra.Command, action, phrase string) error {
+	cmd.PrintErrf("To %s, type %q: ", action, phrase)
+	if typed, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n'); strings.TrimSpace(typed) != phrase {
+		return errors.New("not confirmed; nothing was changed")
+	}
+	return nil
+}
+
+// progress says every few seconds how far long work has come. Quick work prints nothing.
+type progress struct {
+	latest atomic.Pointer[string]
+	end    func()
+}
+
+func startProgress(cmd *cobra.Command) *progress {
+	start, ended := time.Now(), make(chan struct{})
+	p := &progress{end: func() { ended <- struct{}{} }}
+	go func() {
+		for {
+			select {
+			case <-ended:
+				return
+			case <-time.After(3 * time.Second):
+				if line := p.latest.Load(); line != nil {
+					cmd.PrintErrf("[%v] %s\n", time.Since(start).Round(time.Second), *line)
+				}
+			}
+		}
+	}()
+	return p
+}
+
+func (p *progress) show(step string, done, total int) {
+	p.latest.Store(new(fmt.Sprintf("%s; %d of %d done", step, done, total)))
+}
+
+// counter returns what to call, from any goroutine, after each piece of the work.
+func (p *progress) counter(step string, total int) func() {
+	var done atomic.Int64
+	p.show(step, 0, total)
+	return func() { p.show(step, int(done.Add(1)), total) }
+}
+
+// inParallel does the pieces of some work so many at a time, with progress, until one fails.
+func inParallel(cmd *cobra.Command, step string, workers, count int, do func(i int) error) error {
+	p := startProgress(cmd)
+	defer p.end()
+	faults, finished := make([]error, count), p.counter(step, count)
+	var failed atomic.Bool
+	fanout.Over(min(workers, runtime.GOMAXPROCS(0)), count, func(i int) {
+		if !failed.Load() {
+			faults[i] = do(i)
+			failed.CompareAndSwap(false, faults[i] != nil)
+			finished()
+		}
+	})
+	return cmp.Or(faults...)
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+func exitCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "exit 0xKEY...|--all",
+		Short: "Have the members sign voluntary exits, and send them or save them",
+		Long: `End validators for good. A threshold of each committee signs. The operators must go on running until the chain has let them go.
+A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
+		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
+	}
+	keys := selection(cmd)
+	save := cmd.Flags().String("save", "", "send nothing, and write the exits to this new `FILE` for pool broadcast")
+	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if _, err := os.Stat(*save); err == nil {
+			return fmt.Errorf("%s exists already, and was left as it is: name another file", *save)
+		}
+		if *save == "" && !*yes {
+			which := "ALL of the pool's validators"
+			if len(*keys) > 0 {
+				which = counted(len(*keys), "validator")
+			}
+			if err := confirmExits(cmd, which); err != nil {
+				return err
+			}
+		}
+		return o.with(cmd, func(ctx context.Context, p openPool) error {
+			staying, err := p.staying(ctx, *keys)
+			if err != nil || len(staying) == 0 {
+				return err
+			}
+			exits, outcome, err := p.SignExits(ctx, staying)
+			if len(exits) > 0 && *save == "" {
+				err = errors.Join(err, broadcast(ctx, cmd, p.node, exits))
+			} else if len(exits) > 0 {
+				if err := deed.Save(*save, exits); err != nil {
+					return err
+				}
+				say(cmd, "Saved %s in %s. Keep it private: whoever has it can send them.", counted(len(exits), "exit"), *save)
+			}
+			return p.report(outcome, err, func(string) {}, "")
+		})
+	}
+	return cmd
+}
+
+func confirmExits(cmd *cobra.Command, which string) error {
+	return confirm(cmd, "end "+which+", which cannot be undone", "exit for good")
+}
+
+// staying returns those of these validators, or of all, that have not begun to leave.
+func (p openPool) staying(ctx context.Context, keys []bls.PublicKey) ([]bls.PublicKey, error) {
+	if len(keys) == 0 {
+		for _, v := range p.Validators() {
+			keys = append(keys, v.PublicKey)
+		}
+	}
+	if _, err := p.node.Chain(ctx); err != nil {
+		return nil, err
+	}
+	onChain, err := p.node.Validators(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	staying := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return onChain[key].Status.Leaving() })
+	if leaving := len(keys) - len(staying); leaving > 0 || len(keys) == 0 {
+		say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", counted(leaving, "validator"))
+	}
+	return staying, nil
+}
+
+func broadcastCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "broadcast EXITS.json",
+		Short: "Send saved exits; it needs a beacon node, and no key or operator",
+		Args:  cobra.ExactArgs(1),
+	}
+	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		data, err := os.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		var exits []pool.Exit
+		unsigned := func(e pool.Exit) bool { return e.Signature == bls.Signature{} }
+		if json.Unmarshal(data, &exits) != nil || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
+			return fmt.Errorf("%s is damaged, or no list of exits", args[0])
+		}
+		node, err := o.node()
+		if err == nil {
+			_, err = node.Chain(cmd.Context())
+		}
+		if err == nil && !*yes {
+			err = confirmExits(cmd, counted(len(exits), "validator"))
+		}
+		if err != nil {
+			return err
+		}
+		return broadcast(cmd.Context(), cmd, node, exits)
+	}
+	return cmd
+}
+
+// broadcast goes on after a refusal, since those that were sent before are refused the second time.
+func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []pool.Exit) error {
+	refused := 0
+	err := inParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
+		e := exits[i]
+		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
+			if refused++; refused <= mostListed {
+				cmd.PrintErrf("validator %d: %v\n", e.Message.Index, err)
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return fmt.Errorf("not all exits were sent; run this again: %w", err)
+	}
+	say(cmd, "The beacon node took %s.", counted(len(exits)-refused, "exit"))
+	if refused > 0 {
+		return fmt.Errorf("it did not take %d; a validator must have been active for some time, and not be leaving already", refused)
+	}
+	return nil
+}

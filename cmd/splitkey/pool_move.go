@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+const aboutResharing = `
+
+The public keys stay, and nothing stops: the new shares take over at the start of an epoch. It needs a threshold of each
+committee, and the guardian key. Until they are erased, a threshold of the old shares could still sign.`
+
+func (p openPool) reportResharing(outcome *pool.Outcome, err error, idle string) error {
+	return p.report(outcome, err, func(validators string) {
+		say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, `splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
+	}, idle)
+}
+
+func replaceCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "replace OPERATOR",
+		Short:   "Take an operator out of all of its committees",
+		Long:    "Give an operator's seats to others. It need not be there, and gets no new seats until its card is added again." + aboutResharing,
+		Example: "  splitkey pool replace dave --guardian /media/usb/guardian.vault",
+		Args:    cobra.ExactArgs(1),
+	}
+	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
+	o.guardianFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return o.with(cmd, func(ctx context.Context, p openPool) error {
+			var ids []cluster.OperatorID
+			for _, name := range append(args, *names...) {
+				card, err := p.Operator(name)
+				if err != nil {
+					return err
+				}
+				ids = append(ids, card.ID)
+			}
+			outcome, err := p.Replace(ctx, ids[0], ids[1:]...)
+			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
+		})
+	}
+	return cmd
+}
+
+func resizeCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "resize 0xKEY...|--all",
+		Short:   "Grow or shrink committees",
+		Long:    "Give validators a committee of another size, with as many of its members as the labels allow." + aboutResharing,
+		Example: "  splitkey pool resize --all --size 7 --guardian /media/usb/guardian.vault",
+	}
+	keys, size := selection(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
+	require(cmd, "size")
+	o.guardianFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.with(cmd, func(ctx context.Context, p openPool) error {
+			outcome, err := p.Resize(ctx, *keys, *size)
+			return p.reportResharing(outcome, err, fmt.Sprintf("Each has %d members already.", *size))
+		})
+	}
+	return cmd
+}
+
+func refreshCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "refresh 0xKEY...|--all",
+		Short: "Give the same members new shares",
+		Long:  "Make new shares, with which a leaked old one does not combine. A member that lost its share gets one again." + aboutResharing,
+	}
+	keys := selection(cmd)
+	o.guardianFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.with(cmd, func(ctx context.Context, p openPool) error {
+			outcome, err := p.Refresh(ctx, *keys)
+			return p.reportResharing(outcome, err, "None is without new shares that are yet to take over.")
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+// mostListed is how many validators get a line each without being asked for.
+const mostListed = 20
+
+func poolStatusCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Ask the operators how each validator stands, and who has not erased an old share",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print every validator, as JSON")
+	load := cmd.Flags().Bool("load", false, "ask nobody, and print the load on each operator and the worst correlated failure")
+	cmd.MarkFlagsMutuallyExclusive("json", "load")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.with(cmd, func(ctx context.Context, p openPool) error {
+			if *load {
+				_, err := fmt.Fprint(cmd.OutOrStdout(), p.Assess())
+				return err
+			}
+			p.Progress("asking the operators", 0, len(p.Validators()))
+			status, err := p.Status(ctx)
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+			if *asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+			}
+			p.printStatus(status)
+			return nil
+		})
+	}
+	return cmd
+}
+
+func (p openPool) printStatus(status pool.Status) {
+	names := map[cluster.OperatorID]string{}
+	for _, card := range p.Operators() {
+		names[card.ID] = card.Name
+	}
+	notes, ready := map[string]int{}, 0
+	for _, v := range status.Validators {
+		for note, ids := range map[string][]cluster.OperatorID{
+			"%s does not answer":                                 v.Silent,
+			"%s has no share, which a refresh would give it":     v.Shareless,
+			"%s is still watching the chain":                     v.Watching,
+			"%s SAW THE KEY LIVE ELSEWHERE, and refuses to sign": v.SeenLive,
+			"%s has not confirmed that its old share is erased":  v.Unerased,
+		} {
+			for _, id := range ids {
+				notes[fmt.Sprintf(note, names[id])]++
+			}
+		}
+		if v.Unfinished {
+			notes["the last command is unfinished, and must be run again"]++
+		}
+		if 3*v.Signing > 2*len(v.Members) {
+			ready++
+		}
+		if len(status.Validators) <= mostListed {
+			var members []string
+			for _, id := range v.Members {
+				members = append(members, names[id])
+			}
+			slices.Sort(members)
+			say(p.cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(members), strings.Join(members, ", "))
+		}
+	}
+	say(p.cmd, "%d of %s can sign, and %d more are planned.", ready, counted(len(status.Validators), "validator"), status.Planned)
+	for _, note := range slices.Sorted(maps.Keys(notes)) {
+		say(p.cmd, "%s: %s", counted(notes[note], "validator"), note)
+	}
+	if len(notes) == 0 {
+		say(p.cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
+	}
+}

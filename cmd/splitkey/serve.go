@@ -1,0 +1,112 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/operator"
+)
+
+func serveCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve [CHARTER.json]",
+		Short: "Choose to serve a pool, cease to, or list the pools served",
+		Long: `Let a pool seat validators on this operator, up to its capacity. It holds at once, even for a running operator.
+Anybody can make a charter with any name: check its keys and its withdrawal address with the pool, by another route.
+
+After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
+validators that it has, until the pool replaces it.`,
+		Example: "  splitkey serve --dir alice charter.json\n  splitkey serve --dir alice --stop tidewell",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	stop := cmd.Flags().String("stop", "", "cease to serve the pool with this `NAME`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		card, err := o.operatorsCard()
+		switch {
+		case err != nil:
+			return err
+		case *stop != "" && len(args) > 0:
+			return errors.New("give either a charter or --stop")
+		case *stop != "":
+			return o.ceaseToServe(cmd, *stop)
+		}
+		served, err := o.served()
+		if err != nil {
+			return err
+		}
+		if len(args) > 0 {
+			return o.serve(cmd, card, served, args[0])
+		}
+		say(cmd, "%s serves %s.", card.Name, counted(len(served), "pool"))
+		for _, charter := range served {
+			describeCharter(cmd, charter)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func (o *options) served() (charters []deed.Charter, _ error) {
+	paths, _ := filepath.Glob(filepath.Join(o.path(operator.PoolsDir), "*.json"))
+	for _, path := range paths {
+		charter, err := deed.LoadCharter(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w; that pool is not served until you remove the file and serve it again", err)
+		}
+		charters = append(charters, charter)
+	}
+	return charters, nil
+}
+
+func (o *options) serve(cmd *cobra.Command, card deed.Card, served []deed.Charter, path string) error {
+	charter, err := deed.LoadCharter(path)
+	if err != nil {
+		return err
+	}
+	if charter.Network != card.Network {
+		return fmt.Errorf("%s is on network %v, and this operator on %v", charter.Name, charter.Network.GenesisValidatorsRoot, card.Network.GenesisValidatorsRoot)
+	}
+	for _, other := range served {
+		if other == charter {
+			say(cmd, "%s serves %s already.", card.Name, charter.Name)
+			return nil
+		}
+		// A thief with the pool's key would ask for just this, with a guardian of its own.
+		if strings.EqualFold(other.Name, charter.Name) || other.Key == charter.Key {
+			return fmt.Errorf("this charter has the name or the key of %s, which is served already, but is not the same: "+
+				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
+		}
+	}
+	if err := deed.Save(filepath.Join(o.path(operator.PoolsDir), charter.Name+".json"), charter); err != nil {
+		return err
+	}
+	say(cmd, "%s now serves:", card.Name)
+	describeCharter(cmd, charter)
+	return nil
+}
+
+func (o *options) ceaseToServe(cmd *cobra.Command, name string) error {
+	file := filepath.Base(name + ".json")
+	if !o.has(filepath.Join(operator.PoolsDir, file)) {
+		return fmt.Errorf("no pool called %q is served; `splitkey serve` lists those that are", name)
+	}
+	fs, err := disk.OS(o.path(operator.PoolsDir))
+	if err == nil {
+		err = errors.Join(fs.Remove(file), fs.SyncDir())
+	}
+	if err == nil {
+		say(cmd, "Requests from %s are now refused. Its validators keep running here until it replaces this operator.", name)
+	}
+	return err
+}
+
+func describeCharter(cmd *cobra.Command, c deed.Charter) {
+	say(cmd, "pool %s\n  pool key            %v\n  guardian key        %v\n  withdrawal address  %v\n  fee recipient       %v\n  network             %v",
+		c.Name, c.Key, c.Guardian, c.Withdrawal, c.FeeRecipient, c.Network.GenesisValidatorsRoot)
+}

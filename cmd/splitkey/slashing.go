@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/interchange"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+type floors = map[bls.PublicKey]slashing.Floor
+
+func slashingCommand(o *options) *cobra.Command {
+	return group("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
+}
+
+func slashingImportCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "import HISTORY.json",
+		Short: "Refuse from now on all that could conflict with a history",
+		Long:  "Add a history to the slashing store, while the operator is stopped. It can only forbid more, and cannot be undone.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			card, err := o.operatorsCard()
+			if err != nil {
+				return err
+			}
+			history, err := readHistory(args[0], card.Network)
+			if err != nil {
+				return err
+			}
+			owner := slashing.Owner{Network: card.Network.GenesisValidatorsRoot, Identity: card.Identity}
+			return o.alone(func() error { return o.importHistory(cmd, owner, history) })
+		},
+	}
+}
+
+func readHistory(path string, network cluster.Network) (floors, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	history, err := interchange.Parse(data, network.GenesisValidatorsRoot)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return history, nil
+}
+
+func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, history floors) error {
+	fs, err := disk.OS(o.path(operator.DataDir))
+	if err != nil {
+		return err
+	}
+	store, err := slashing.Open(fs, owner)
+	if err != nil {
+		return err
+	}
+	if name := store.SetAside(); name != "" {
+		cmd.PrintErrf("The slashing store was corrupt, and was set aside as %s. Check the disk, and do not vouch for it.\n", name)
+	}
+	var highest slashing.Floor
+	for key, floor := range history {
+		store.Raise(key, floor)
+		highest = highest.Max(floor)
+	}
+	if err := errors.Join(store.Commit(), store.Close()); err != nil {
+		return err
+	}
+	say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.", counted(len(history), "validator"), highest.Target, highest.Slot)
+	return nil
+}
+
+func slashingExportCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export HISTORY.json",
+		Short: "Write a history that covers all that this operator's validators may have signed",
+		Long: `Write a history for another client. The disk may be old, and a committee can sign without one member, so each
+validator is taken to have signed all that it could up to this moment, or what the disk says if that is more.
+It covers nothing later: stop the committee, not only this operator, before another client takes over.`,
+		Args: cobra.ExactArgs(1),
+	}
+	diskOnly := cmd.Flags().Bool("disk-only", false, "write only what the disk says, with no beacon node; that can be too little")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config, err := operator.LoadConfig(o.path(operator.ConfigFile))
+		if err != nil {
+			return err
+		}
+		l, err := o.openLedger(config)
+		if err != nil {
+			return err
+		}
+		network := l.Contents().Card.Network
+		// The file may be an earlier export, which must not be lowered, or something else by a slip of the hand.
+		history := floors{}
+		if _, err := os.Stat(args[0]); err == nil {
+			if history, err = readHistory(args[0], network); err != nil {
+				return fmt.Errorf("%w; it was left as it is", err)
+			}
+		}
+		if err := o.addStore(history); errors.Is(err, slashing.ErrCorrupt) && !*diskOnly {
+			cmd.PrintErrln("The slashing store is corrupt, so the history goes by the clock alone.")
+		} else if err != nil {
+			return err
+		}
+		var fence slashing.Floor
+		if !*diskOnly {
+			if fence, err = fenceNow(cmd.Context(), config, network); err != nil {
+				return err
+			}
+		}
+		for key, v := range l.Contents().Validators {
+			history[key] = history[key].Max(v.Newest().Floor)
+		}
+		for key := range history {
+			history[key] = history[key].Max(fence)
+		}
+		data, err := interchange.Marshal(history, network.GenesisValidatorsRoot)
+		if err == nil {
+			err = disk.Save(args[0], data)
+		}
+		if err == nil {
+			say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.", counted(len(history), "validator"), args[0])
+		}
+		return err
+	}
+	return cmd
+}
+
+func (o *options) addStore(history floors) error {
+	fs, err := disk.OS(o.path(operator.DataDir))
+	if err != nil {
+		return err
+	}
+	stored, err := slashing.Read(fs)
+	for key, floor := range stored {
+		history[key] = history[key].Max(floor)
+	}
+	return err
+}
+
+// fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is later.
+func fenceNow(ctx context.Context, config operator.Config, network cluster.Network) (slashing.Floor, error) {
+	node, chain, err := findChain(ctx, config.Beacon, &network)
+	if err != nil {
+		return slashing.Floor{}, err
+	}
+	nodes, err := node.CurrentSlot(ctx)
+	ours, _ := chain.SlotAt(time.Now().Add(config.MaxClockSkew))
+	return slashing.Worst(chain, max(ours, nodes.Latest)), err
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+)
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify CLUSTER.json",
+		Short: "Check a pool's cluster file, and its deposits, offline",
+		Long: `Check that the pool and the members signed each validator, and that its share keys are a sharing of its key.
+The file proves only who signed it: compare the keys and the withdrawal address that are printed with those that you know.`,
+		Example: "  splitkey verify cluster.json --deposits deposit_data.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := deed.LoadCluster(args[0])
+		if err != nil {
+			return err
+		}
+		shown := startProgress(cmd)
+		err = file.Verify(shown.counter("checking validators", len(file.Validators)))
+		if shown.end(); err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		describeCharter(cmd, file.Charter)
+		say(cmd, "The cluster file is sound: %s, %s.", counted(len(file.Validators), "validator"), counted(len(file.Operators), "operator"))
+		if *deposits == "" {
+			return nil
+		}
+		if err := verifyDeposits(cmd, file, *deposits); err != nil {
+			return fmt.Errorf("%s: %w", *deposits, err)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func verifyDeposits(cmd *cobra.Command, file *deed.Cluster, path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var deposits []deposit.Data
+	if err := json.Unmarshal(text, &deposits); err != nil {
+		return fmt.Errorf("it is damaged, or no list of deposits: %w", err)
+	}
+	unused := map[bls.PublicKey]deed.Terms{}
+	for _, v := range file.Validators {
+		unused[v.PublicKey] = v.Terms
+	}
+	for _, d := range deposits {
+		terms, listed := unused[d.PublicKey]
+		if !listed {
+			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
+		}
+		if d.Credentials != terms.Credentials || d.Gwei != terms.Gwei || d.GenesisForkVersion != file.Charter.Network.GenesisForkVersion {
+			return fmt.Errorf("the deposit of %v has other credentials, another amount or another network than its members signed for", d.PublicKey)
+		}
+		delete(unused, d.PublicKey)
+	}
+	if err := inParallel(cmd, "checking deposits", len(deposits), len(deposits), func(i int) error { return deposits[i].Verify() }); err != nil {
+		return err
+	}
+	say(cmd, "The deposit data is sound: %s, with withdrawals to %v.", counted(len(deposits), "deposit"), file.Charter.Withdrawal)
+	return nil
+}
