@@ -228,6 +228,7 @@ func (e *Engine) stopWaiting(t *task) {
 }
 
 func (e *Engine) onCombined(c Combined) {
+	e.counters.Combines++
 	t, s := e.seatOf(c.Duty)
 	if s == nil {
 		return

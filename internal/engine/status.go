@@ -18,6 +18,7 @@ type Counters struct {
 	Missed   uint64 `json:"duties_missed"` // we did not, though the others may have done without us
 	Partials uint64 `json:"partials_released"`
 	Refused  uint64 `json:"partials_refused"`
+	Combines uint64 `json:"combines"` // times that the partials did not all come and fit, so a pairing was needed
 	Timeouts uint64 `json:"round_timeouts"`
 	// RoundChanges counts the instances of attestations that left their first round, by a timeout or on a split.
 	RoundChanges uint64 `json:"attestation_round_changes"`

@@ -118,6 +118,7 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 	case engine.Combine:
 		d.combines.push(a)
 	case engine.Submit:
+		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
 		if a.Duty.Kind == duty.KindRegistration {
 			d.registrations.push(a.Signed)
 		} else {

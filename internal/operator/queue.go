@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -20,6 +21,13 @@ func (q *queue[T]) push(items ...T) {
 	defer q.mu.Unlock()
 	q.items = append(q.items, items...)
 	q.signal()
+}
+
+// drop takes back items that no worker has begun.
+func (q *queue[T]) drop(needless func(T) bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.items = slices.DeleteFunc(q.items, needless)
 }
 
 func (q *queue[T]) signal() {
