@@ -1,0 +1,146 @@
+package pool_test
+
+import (
+	"crypto/ed25519"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+func ask[Q, A any](conn *parley.Conn, step parley.Step[Q, A], question Q) error {
+	results, err := step.Ask(conn, []Q{question}, time.Minute, 0)
+	if err != nil {
+		return err
+	}
+	return results[0].Err()
+}
+
+func (w *world) refused(want string, err error) {
+	w.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		w.Errorf("got %v, want %q", err, want)
+	}
+}
+
+func (w *world) secret(file, kind string) ed25519.PrivateKey {
+	path := filepath.Join(w.dir, file)
+	_, seed, err := keystore.Open(must(disk.OS(filepath.Dir(path))), filepath.Base(path), kind, password)
+	w.ok(err)
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// greet calls operator 1 with a pool's key, and shows it every card.
+func (w *world) greet(key deed.Key, consent func(*parley.Conn) deed.Signature) *parley.Conn {
+	conn := must(w.nodes[1].call(key))
+	w.ok(ask(conn, parley.Greet, parley.Greeting{Version: parley.Version, Guardian: consent(conn)}))
+	for _, n := range w.nodes {
+		w.ok(ask(conn, parley.Meet, n.card))
+	}
+	return conn
+}
+
+func noConsent(*parley.Conn) deed.Signature { return deed.Signature{} }
+
+func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	c, key := w.create(four)[0], w.pool.Charter().Key
+	stolen, guardian := w.secret("pool/"+pool.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
+	var thieves deed.Committee
+	for _, thief := range []id{5, 6, 7, 8} {
+		thieves = append(thieves, w.nodes[thief].card.Member())
+	}
+	move := parley.Opening{Item: ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: thieves, Previous: c}}
+
+	var overheard deed.Signature
+	honest := w.greet(key, func(conn *parley.Conn) deed.Signature {
+		overheard = deed.Sign(guardian, conn.Binding)
+		return overheard
+	})
+	w.ok(ask(honest, parley.Open, move))
+	move.Attempt[0]++
+
+	// The thieves sign for a made-up heir, which would stop the real members and have them erase their shares.
+	heir := deed.Certificate{Record: c.Record}
+	heir.Generation, heir.Members, heir.Former = 1, thieves, thieves
+	for _, m := range thieves {
+		identity := w.nodes[m.ID].stored().Identity
+		release := deed.Release{From: m.ID}
+		release.Signature = deed.Sign(identity, release.Digest(heir.Digest()))
+		heir.Receipts, heir.Releases = append(heir.Receipts, deed.Sign(identity, heir.Digest())), append(heir.Releases, release)
+	}
+	heir.Seal(stolen, stolen)
+
+	for _, consent := range []func(*parley.Conn) deed.Signature{
+		noConsent,
+		func(*parley.Conn) deed.Signature { return overheard },
+		func(conn *parley.Conn) deed.Signature { return deed.Sign(stolen, conn.Binding) },
+	} {
+		conn := w.greet(key, consent)
+		w.refused("guardian", ask(conn, parley.Open, move))
+		w.refused("guardian", ask(conn, parley.Release, parley.Handover{Record: heir.Record, Receipts: heir.Receipts}))
+		w.refused("guardian", ask(conn, parley.Commit, heir))
+	}
+	if seats := w.nodes[1].stored().Validators[c.PublicKey].Seats; len(seats) != 1 || seats[0].Ceiling != nil {
+		t.Errorf("operator 1 now has %+v", seats)
+	}
+}
+
+func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 2)
+	c := w.create(four)[0]
+	conn := w.greet(w.pool.Charter().Key, noConsent)
+
+	item := ceremony.Item{Terms: c.Terms, Ticket: deed.Digest{1}, Members: c.Members}
+	elsewhere := item
+	elsewhere.Credentials = must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))
+	w.refused("the address in the pool's charter", ask(conn, parley.Open, parley.Opening{Item: elsewhere}))
+
+	_, impostor, _ := ed25519.GenerateKey(nil)
+	w.refused("another operator's", ask(conn, parley.Meet, must(w.nodes[2].card.Sign(impostor))))
+
+	// A pool that it does not serve gets no hearing, and one that it does gets none about another's validators.
+	other := w.found("other")
+	_, err := w.nodes[1].call(other.Key)
+	w.refused("refused", err)
+	w.ok(deed.Save(filepath.Join(w.dir, "served", "other.json"), other))
+	theirs := w.greet(other.Key, noConsent)
+	w.refused("no share", ask(theirs, parley.Exit, parley.ExitOrder{PublicKey: c.PublicKey}))
+	w.refused("another pool", ask(theirs, parley.Open, parley.Opening{Item: item}))
+
+	w.ok(w.pool.Plan([][]id{four, four}, pool.Wish{}))
+	if o := must(w.pool.Create(t.Context())); o.Done != 1 || !strings.Contains(o.String(), "capacity of 2") {
+		t.Errorf("%d done\n%v", o.Done, o)
+	}
+}
+
+func TestAMemberReleasesToOneHeirOnly(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	c, guardian := w.create(four)[0], w.secret("pool.guardian", "guardian")
+	release := func(transcript byte) error {
+		h := parley.Handover{Record: c.Record}
+		h.Record.Generation, h.Record.Former, h.Record.Transcript = 1, c.Members, deed.Digest{transcript}
+		for _, m := range c.Members {
+			h.Receipts = append(h.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, h.Record.Digest()))
+		}
+		h.Ceiling.Target = 11
+		return ask(w.greet(c.Pool, func(conn *parley.Conn) deed.Signature { return deed.Sign(guardian, conn.Binding) }), parley.Release, h)
+	}
+	w.ok(release(1))
+	w.nodes[1].kill()
+	w.nodes[1].start()
+	w.refused("released it to other members", release(2))
+	w.ok(release(1))
+}

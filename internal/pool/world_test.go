@@ -1,0 +1,311 @@
+package pool_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/desk"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+type id = cluster.OperatorID
+
+var (
+	network  = cluster.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{1}}
+	password = keystore.PasswordOf("a password for tests")
+)
+
+// world is a pool and real desks, with links, disks and a chain that are in memory.
+type world struct {
+	*testing.T
+	dir   string
+	pool  *pool.Pool
+	nodes map[id]*node
+	epoch atomic.Uint64
+
+	mu      sync.Mutex
+	onFrame func(from, to id, frame []byte) []byte // nil drops it
+	onBytes func(of id, toPool bool, b []byte) error
+}
+
+// node is an operator's machine.
+type node struct {
+	w    *world
+	card deed.Card
+	disk *memdisk.Disk
+
+	mu      sync.Mutex
+	process *process // nil while it is down
+	ceiling slashing.Floor
+}
+
+type process struct {
+	*desk.Desk
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (w *world) ok(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) done(o *pool.Outcome, err error) *pool.Outcome {
+	w.Helper()
+	if w.ok(err); o.Err() != nil {
+		w.Fatalf("%v\n%v", o.Err(), o)
+	}
+	return o
+}
+
+func newWorld(t *testing.T, operators, capacity int) *world {
+	w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}}
+	w.epoch.Store(10)
+	charter := w.found("pool")
+	w.ok(deed.Save(filepath.Join(w.dir, "served", "tidewell.json"), charter))
+	w.pool = w.open("pool", true)
+	for i := range id(operators) {
+		_, identity, _ := ed25519.GenerateKey(nil)
+		card := must(deed.Card{ID: i + 1, Name: fmt.Sprint("op", i+1), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
+		w.nodes[card.ID] = &node{w: w, card: card, disk: memdisk.New()}
+		must(ledger.Create(w.nodes[card.ID].disk, password, keystore.Light, ledger.NewContents(identity, card)))
+		w.ok(w.pool.Add(card))
+	}
+	for _, n := range w.nodes {
+		n.start()
+		t.Cleanup(n.kill)
+	}
+	return w
+}
+
+func (w *world) found(name string) deed.Charter {
+	return must(pool.Init(filepath.Join(w.dir, name), pool.Founding{
+		Charter:      deed.Charter{Name: name, Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
+		GuardianFile: filepath.Join(w.dir, name+".guardian"), Password: password, GuardianPassword: password, Cost: keystore.Light,
+	}))
+}
+
+func (w *world) open(name string, guardian bool) *pool.Pool {
+	p := must(pool.Open(filepath.Join(w.dir, name), password))
+	w.Cleanup(func() { _ = p.Close() })
+	p.Beacon, p.Patience = w, time.Minute
+	p.Dial = func(_ context.Context, card deed.Card) (*parley.Conn, error) {
+		return w.nodes[card.ID].call(p.Charter().Key)
+	}
+	if guardian {
+		w.ok(p.UnlockGuardian(filepath.Join(w.dir, name+".guardian"), password))
+	}
+	return p
+}
+
+func (w *world) book() []byte { return must(os.ReadFile(filepath.Join(w.dir, "pool", pool.BookFile))) }
+
+// reopen starts the pool afresh from a copy of its book.
+func (w *world) reopen(book []byte) {
+	w.ok(w.pool.Close())
+	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), book, 0o600))
+	w.pool = w.open("pool", true)
+}
+
+func (w *world) create(committees ...[]id) []*deed.Certificate {
+	w.Helper()
+	w.ok(w.pool.Plan(committees, pool.Wish{}))
+	w.done(w.pool.Create(w.Context()))
+	return w.pool.Validators()
+}
+
+func (w *world) hooks(onFrame func(from, to id, frame []byte) []byte, onBytes func(id, bool, []byte) error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.onFrame, w.onBytes = onFrame, onBytes
+}
+
+func (w *world) eventually(what string, holds func() bool) {
+	w.Helper()
+	for limit := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(limit) {
+			w.Fatalf("never came true: %s", what)
+		}
+	}
+}
+
+// signers returns the members whose disks are sure to hold their share of a certificate.
+func (w *world) signers(c *deed.Certificate) (ids []id) {
+	for place, m := range c.Members {
+		for _, share := range w.nodes[m.ID].shares(c.PublicKey) {
+			if share.PublicKey() == c.Shares[place] {
+				ids = append(ids, m.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// The chain's slots last an hour, and it stands in the second half of an epoch's second one.
+func (w *world) chain() *duty.Chain {
+	const slot = time.Hour
+	age := time.Duration(w.epoch.Load()*8+1)*slot + slot*3/4
+	return &duty.Chain{Genesis: time.Now().Add(-age), SlotLength: slot, SlotsPerEpoch: 8, GenesisValidatorsRoot: network.GenesisValidatorsRoot}
+}
+
+func (w *world) Chain(context.Context) (*duty.Chain, error) { return w.chain(), nil }
+
+func (w *world) CurrentSlot(context.Context) (duty.Slot, error) {
+	return duty.Slot(w.epoch.Load()*8 + 1), nil
+}
+
+func (w *world) Justified(context.Context) (duty.Epoch, error) {
+	return duty.Epoch(w.epoch.Load() - 1), nil
+}
+
+func (w *world) Validators(_ context.Context, keys []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error) {
+	known := map[bls.PublicKey]beacon.Standing{}
+	for _, key := range keys {
+		known[key] = beacon.Standing{Index: duty.ValidatorIndex(key[9])}
+	}
+	return known, nil
+}
+
+func (n *node) current() *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process
+}
+
+func (n *node) start() {
+	p := &process{Desk: desk.New(desk.Config{Ledger: must(ledger.Open(n.disk, password)), Pools: filepath.Join(n.w.dir, "served"), Host: n})}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.running.Go(func() { p.Run(p.ctx) })
+	n.mu.Lock()
+	n.process = p
+	n.mu.Unlock()
+	for _, other := range n.w.nodes {
+		if peer := other.current(); peer != nil && other != n {
+			peer.Linked(n.card.ID)
+			p.Linked(other.card.ID)
+		}
+	}
+}
+
+// kill cuts the power. The old process keeps the old disk, so nothing that it goes on to do is seen.
+func (n *node) kill() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process != nil {
+		n.process.stop()
+		n.process, n.disk = nil, n.disk.Clone()
+		n.disk.PowerCut(mathrand.New(mathrand.NewPCG(uint64(n.card.ID), 1)))
+	}
+}
+
+func (n *node) stored() *ledger.Contents {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return must(ledger.Open(n.disk.Durable(), password)).Contents()
+}
+
+// shares returns all that the disk is sure to hold of a key.
+func (n *node) shares(key bls.PublicKey) (shares []*bls.SecretKey) {
+	c := n.stored()
+	for _, seat := range c.Validators[key].Seats {
+		if seat.Share != nil {
+			shares = append(shares, seat.Share)
+		}
+	}
+	for _, p := range c.Pending {
+		if p.PublicKey == key {
+			shares = append(shares, p.Share)
+		}
+	}
+	return shares
+}
+
+func (n *node) call(key deed.Key) (*parley.Conn, error) {
+	p := n.current()
+	if p == nil || !p.Admits(key[:]) {
+		return nil, errors.New("connection refused")
+	}
+	var binding deed.Digest
+	_, _ = rand.Read(binding[:])
+	ours, theirs := net.Pipe()
+	context.AfterFunc(p.ctx, func() { _ = theirs.Close() })
+	go func() {
+		_ = p.Attend(&parley.Conn{Conn: tapped{theirs, n, p, true}, Binding: binding}, key)
+		_ = theirs.Close()
+	}()
+	return &parley.Conn{Conn: tapped{ours, n, p, false}, Binding: binding}, nil
+}
+
+// tapped shows each whole message to the world's hook before it is sent.
+type tapped struct {
+	net.Conn
+	n      *node
+	p      *process
+	toPool bool
+}
+
+func (c tapped) Write(b []byte) (int, error) {
+	c.n.w.mu.Lock()
+	hook := c.n.w.onBytes
+	c.n.w.mu.Unlock()
+	if hook != nil {
+		if err := hook(c.n.card.ID, c.toPool, b); err != nil {
+			return 0, err
+		}
+	}
+	if c.n.current() != c.p {
+		return 0, errors.New("connection reset")
+	}
+	return c.Conn.Write(b)
+}
+
+func (n *node) Send(to id, frame []byte) {
+	n.w.mu.Lock()
+	hook := n.w.onFrame
+	n.w.mu.Unlock()
+	if hook != nil {
+		frame = hook(n.card.ID, to, frame)
+	}
+	if peer := n.w.nodes[to].current(); peer != nil && frame != nil && n.current() != nil {
+		peer.Frame(n.card.ID, frame)
+	}
+}
+
+func (n *node) Meet([]deed.Card) func() { return func() {} }
+func (n *node) Chain() *duty.Chain      { return n.w.chain() }
+func (n *node) Now() time.Time          { return time.Now() }
+
+func (n *node) Cap(_ bls.PublicKey, _ uint32, asked slashing.Floor) (slashing.Floor, error) {
+	return asked.Max(n.ceiling), nil
+}
