@@ -10,6 +10,8 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [slashing-store.md](slashing-store.md) | our own log, against bbolt and Pebble |
 | [rounds.md](rounds.md) | round timers that fit a deadline |
 | **Keys** | |
+| [ceremony.md](ceremony.md) | making and remaking shares, and settling who lied |
+| [authority.md](authority.md) | who may ask an operator for what |
 | [vault.md](vault.md) | secrets at rest, with one password derivation |
 | [placement.md](placement.md) | seating validators within capacities and labels |
 | **Checks** | |

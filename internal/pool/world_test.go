@@ -181,8 +181,9 @@ func (w *world) chain() *duty.Chain {
 
 func (w *world) Chain(context.Context) (*duty.Chain, error) { return w.chain(), nil }
 
-func (w *world) CurrentSlot(context.Context) (duty.Slot, error) {
-	return duty.Slot(w.epoch.Load()*8 + 1), nil
+func (w *world) CurrentSlot(context.Context) (beacon.Slots, error) {
+	slot := duty.Slot(w.epoch.Load()*8 + 1)
+	return beacon.Slots{Earliest: slot, Latest: slot}, nil
 }
 
 func (w *world) Justified(context.Context) (duty.Epoch, error) {

@@ -1,0 +1,57 @@
+# Making and remaking shares
+
+**The problem.** A dealer sees the whole key. We need keys that were never whole, 40,000 at a time with a different committee for nearly
+each, made by operators that go on signing meanwhile. Any party may crash, and up to f members of a committee may cheat.
+
+## The protocol
+
+A new key comes from Pedersen's key generation with proofs of knowledge, as in FROST (Komlo and Goldberg, 2020). A resharing is the verifiable
+redistribution of Wong, Wang and Wing (2002). An import is one deal by the staker. These differ only in who deals, what its secret must be, and
+how the deals are mixed, so they are one piece of code. A last dealer can bias a Pedersen key by aborting; Gurkan and others (2021) show that BLS
+stays secure all the same, so we did not pay for the extra round of Gennaro's protocol.
+
+A dealer commits by the public keys of its polynomial's *values*, not of its coefficients. That is n + 1 points instead of t, and says the same.
+In return a share is checked by one comparison, the share keys are sums of columns, and the degree check (finite differences) is the very one
+that `splitkey verify` needs. We did not build the other form, so we have no figure for it.
+
+## Who keeps the ceremony in step
+
+| Option | Why not, or why |
+|---|---|
+| The members agree among themselves (QBFT on the set of dealers) | One instance for each validator, with no slot to time it by, and each member must be able to resume it after a crash |
+| Everything through the pool, sealed | Simple, but a pool's traffic would hold every share, sealed, for ever |
+| **The pool asks and decides; shares go over the links** | Chosen. The pool can stall a ceremony, which it could anyway, and learns nothing |
+
+These were weighed on paper; only the last was built.
+
+An attempt lives in memory and ends with the pool's connection. Nothing is resumed halfway: after a crash the pool starts a new attempt, with a new
+random name and new polynomials, for the validators that lack a certificate. We first meant to derive the polynomials from a stored seed, so as to resume in place. That
+leaves a secret on disk from which an old share can be rebuilt, and makes an honest dealer that lost its disk look like one that signed two dealings.
+
+What must survive is written in this order, each fsynced before the next party hears of it:
+
+1. Each member stores its share as *pending*, then signs the record. The record covers a hash of every dealing, so members that sign the same record saw the same broadcast.
+2. For a resharing, the pool stores the record. Then each former member stores its ceiling and its one heir, and signs a release ([handover.md](handover.md)).
+3. The pool stores the certificate.
+4. Each member stores the certificate, and only then signs the deposit. The pool writes the deposit once *all* have answered.
+
+## A complaint that nobody can judge
+
+When h says "L sent me nothing", either may be lying. For a new key that is harmless, since the key fails either way. For a resharing it is not.
+
+- *Need every new member.* Then one liar blocks the replacement of a dead operator, which we must be able to do.
+- *Go on with the largest set that has no quarrel.* This was the first design. On paper it loses a validator to one liar: in a refresh of 4, L withholds
+  from h and accuses h. Dropping either looks the same. If h is dropped, two honest members and L hold the shares, and nothing is signed or reshared without L ever again.
+- *Have the dealer publish the disputed share*, as Pedersen does. Then a pool that can cut links collects every share.
+- **Send it again through the pool, sealed to a key made for that one appeal.** Chosen. A dealer that keeps silent is struck off. If the sealed deal is bad,
+  the member discloses the key, and the pool opens it and sees which of the two lied. An honest member discloses only what a cheat has signed, so no good share shows.
+
+So an honest party that keeps answering is never struck off. `TestEveryCheatIsStruckOffAndNobodyElse` tries 16 ways to cheat, on a new key and on a resharing.
+One of them we nearly missed: an appeal with a key that cannot be sealed to would have had the *honest dealer* struck off for not answering, so the pool tries the key first.
+
+A member that drops out of a resharing gets a second attempt before the rest go on without it. It is then listed as having no share, and a refresh gives it one.
+
+## Deposit files
+
+The first version kept one `deposit_data.json` up to date. After a ceremony that partly failed, a pool would send it, run the command again, and send the longer file: 32 ETH
+twice for each validator of the first. Now each run that finishes any writes a new file, and a validator is in exactly one.
