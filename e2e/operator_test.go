@@ -16,12 +16,16 @@ import (
 
 // plain runs one committee with no seam, so that each operator is the real `splitkey run`.
 func plain(t *testing.T, keys string) *run {
+	return committee(t, "proposal_share: 0\n"+keys, "--no-partials")
+}
+
+func committee(t *testing.T, keys string, flags ...string) *run {
 	path := filepath.Join(t.TempDir(), "plain.yaml")
-	text := "operators: 4\ncommittee_sizes: {4: 1}\nslot_ms: 2000\nslots_per_epoch: 4\ndeadline_ms: 1500\nproposal_share: 0\n" + keys
+	text := "operators: 4\ncommittee_sizes: {4: 1}\nslot_ms: 2000\nslots_per_epoch: 4\ndeadline_ms: 1500\n" + keys
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return start(t, path, "--no-partials")
+	return start(t, path, flags...)
 }
 
 func TestOperatorsCommands(t *testing.T) {

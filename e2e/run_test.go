@@ -22,6 +22,9 @@ import (
 var bin string // holds splitkey and devnet
 
 func TestMain(m *testing.M) {
+	if target := os.Getenv(relayVariable); target != "" {
+		check(relay(target))
+	}
 	// A small scenario mostly waits, so each processor can carry several.
 	check(flag.Set("test.parallel", strconv.Itoa(min(16, 3*runtime.NumCPU()))))
 	var err error

@@ -217,6 +217,7 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 	offset := now.Sub(f.began) - time.Since(f.began)
 	if (offset - f.offset).Abs() > f.chain.SlotLength {
 		clear(f.watches) // the clock jumped, and the listener may have dropped what it took for past
+		nudge(f.unprepared)
 	}
 	f.offset = offset
 

@@ -83,7 +83,7 @@ func TestNonsenseFromEveryBeaconNodeIsNotSigned(t *testing.T) {
 				m.answer = func(a duty.Attestation) duty.Attestation { spoil(&a); return a }
 			}
 			n.expectReleased(n.members[1], ".")
-			n.expectNotice(n.members[1], "beacon node: ")
+			n.expectNotice(n.members[1], "no value to offer: ")
 		})
 	}
 }

@@ -66,7 +66,7 @@ func (e *Engine) onFetched(answer Fetched) {
 	}
 	if err != nil {
 		e.counters.BeaconErrors++
-		e.slot.trouble = fmt.Errorf("beacon node: %w", err)
+		e.slot.trouble = fmt.Errorf("no value to offer: %w", err)
 		f.retryAt = e.now.Wall.Add(e.Chain.Deadline / retriesPerDeadline)
 	} else {
 		f.value, f.fresh = answer.Value, f.opened

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +23,7 @@ func (o *operator) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 
 // Trouble implements beacon.Listener.
 func (o *operator) Trouble(err error) {
-	if o.complaints.allow() {
+	if node, _, _ := strings.Cut(err.Error(), ": "); o.complaints.allow(node) {
 		o.log.Warn("trouble with a beacon node; we keep trying", "error", err)
 	}
 }
@@ -95,19 +97,23 @@ func (o *operator) complain(ctx context.Context, err error) {
 	}
 }
 
-// throttle keeps a lasting failure from filling the log.
+// throttle keeps a lasting failure from filling the log, or from hiding another.
 type throttle struct {
-	mu   sync.Mutex
-	next time.Time
+	mu    sync.Mutex
+	quiet map[string]time.Time // until when
 }
 
-func (t *throttle) allow() bool {
+func (t *throttle) allow(subject string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	if now.Before(t.next) {
+	maps.DeleteFunc(t.quiet, func(_ string, until time.Time) bool { return !now.Before(until) })
+	if _, quiet := t.quiet[subject]; quiet {
 		return false
 	}
-	t.next = now.Add(10 * time.Second)
+	if t.quiet == nil {
+		t.quiet = map[string]time.Time{}
+	}
+	t.quiet[subject] = now.Add(10 * time.Second)
 	return true
 }

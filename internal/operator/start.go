@@ -72,5 +72,5 @@ func (o *operator) askChain(ctx context.Context, startup *engine.Startup) (*duty
 }
 
 func clocksDiffer(s beacon.Slots) error {
-	return fmt.Errorf("one beacon node's clock is in slot %d and another's in %d. If that lasts, nothing is signed: set their clocks, or remove the wrong one", s.Earliest, s.Latest)
+	return fmt.Errorf("the nodes' clocks differ: one is in slot %d and another in %d. While that lasts nothing is signed; set them, or remove the wrong node", s.Earliest, s.Latest)
 }
