@@ -71,8 +71,7 @@ func (c *Client) ranked() []*node {
 	return append(answering, failing...)
 }
 
-// ask returns the first good answer. It begins with the best node, and
-// brings in the next whenever one fails, or all so far have been silent for a moment.
+// ask returns the first good answer, and troubles only the best node while that one answers promptly.
 func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (none T, _ error) {
 	put := func(ctx context.Context, n *node) (T, error) {
 		if err := c.admit(ctx, n); err != nil {
@@ -83,7 +82,12 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, *
 	if !c.Several() {
 		return put(ctx, c.nodes[0])
 	}
+	return hedged(ctx, c.ranked(), c.hedge(), put)
+}
 
+// hedged begins with the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
+// While a silent one keeps it waiting, it asks those that failed again.
+func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put func(context.Context, *node) (T, error)) (none T, _ error) {
 	type reply struct {
 		rank  int
 		value T
@@ -91,21 +95,28 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, *
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := c.ranked()
-	replies, errs := make(chan reply, len(nodes)), make([]error, len(nodes))
+	replies, errs, pending := make(chan reply, len(nodes)), make([]error, len(nodes)), make([]bool, len(nodes))
+	begin := func(rank int) {
+		pending[rank] = true
+		go func() {
+			value, err := put(ctx, nodes[rank])
+			replies <- reply{rank, value, err}
+		}()
+	}
 	for asked := 0; slices.Contains(errs, nil); {
-		var impatient <-chan time.Time
-		if rank := asked; rank < len(nodes) {
-			asked, impatient = asked+1, time.After(c.hedge())
-			go func() {
-				value, err := put(ctx, nodes[rank])
-				replies <- reply{rank, value, err}
-			}()
+		if asked < len(nodes) {
+			begin(asked)
+			asked++
 		}
 		select {
-		case <-impatient:
+		case <-time.After(moment):
+			for rank := range asked {
+				if !pending[rank] {
+					begin(rank)
+				}
+			}
 		case r := <-replies:
-			if errs[r.rank] = r.err; r.err != nil {
+			if errs[r.rank], pending[r.rank] = r.err, false; r.err != nil {
 				continue
 			}
 			for rank, n := range nodes[:r.rank] {
@@ -134,22 +145,37 @@ func (c *Client) each(ctx context.Context, put func(context.Context, *node) erro
 	if !c.Several() {
 		return put(ctx, c.nodes[0])
 	}
-	replies := make(chan error, len(c.nodes))
+	type reply struct {
+		err     error
+		awaited bool
+	}
+	replies, awaited := make(chan reply, len(c.nodes)), 0
 	for _, n := range c.nodes {
+		sound := n.snapshot().problem == nil
+		if sound {
+			awaited++
+		}
 		go func() {
 			ctx, cancel := outliving(ctx)
 			defer cancel()
-			replies <- put(ctx, n)
+			replies <- reply{put(ctx, n), sound}
 		}()
 	}
 	var errs []error
+	var impatient <-chan time.Time
 	for range c.nodes {
 		select {
-		case err := <-replies:
-			if err == nil {
+		case r := <-replies:
+			if errs = append(errs, r.err); r.err == nil {
 				return nil
 			}
-			errs = append(errs, err)
+			if r.awaited {
+				if awaited--; awaited == 0 {
+					impatient = time.After(c.hedge()) // the rest may hang, and the caller can try again
+				}
+			}
+		case <-impatient:
+			return errors.Join(errs...)
 		case <-ctx.Done():
 			return errors.Join(append(errs, ctx.Err())...)
 		}

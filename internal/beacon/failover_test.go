@@ -74,6 +74,19 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestHangingNodeDoesNotKeepUsFromTryingAnotherAgain(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.follow()
+		r.at(1.15, func() { r.hung, r.nodes[1].refusals = everything, 2 })
+		r.expectAttester(1.2, 1, 3*testHedge)
+		r.at(1.4, func() { r.nodes[1].refusals = 1 })
+		began := time.Now()
+		if err := r.client.Subscribe(r.t.Context(), nil); err == nil || time.Since(began) != testHedge {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestSpareIsOnlyToldAndNotAsked(t *testing.T) {
 	several(t, 2, func(r *rig) {
 		r.follow()

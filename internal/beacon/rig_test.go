@@ -60,6 +60,7 @@ type fakeNode struct {
 	syncing, optimistic bool
 	hung                func(path string) bool // such requests are never answered, and such streams never speak again
 	dead, failing       bool
+	refusals            int // of the next requests
 
 	requests []time.Duration // for duties, since genesis
 	calls    map[string]int  // by the path's last part
@@ -155,7 +156,12 @@ func (n *fakeNode) latestBlock() uint64 {
 func (n *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body io.ReadCloser
 	var err error
-	n.rig.locked(func() { body, err = n.answer(request) })
+	status := http.StatusOK
+	n.rig.locked(func() {
+		if body, err = n.answer(request); n.refusals > 0 {
+			status, n.refusals = http.StatusServiceUnavailable, n.refusals-1
+		}
+	})
 	if body == nil && err == nil {
 		<-request.Context().Done()
 		err = request.Context().Err()
@@ -163,7 +169,7 @@ func (n *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+	return &http.Response{StatusCode: status, Body: body}, nil
 }
 
 func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {

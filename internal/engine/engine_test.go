@@ -227,6 +227,20 @@ func TestClocksThatRunAheadTogetherSignNothingEarly(t *testing.T) {
 	n.expectLanded("x.......xx") // with every member fenced, nobody can catch up before the next epoch
 }
 
+func TestOneOfTwoBeaconNodesCannotBearOutClocksThatRunAhead(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.runTo(firstSlot, 5*time.Second)
+	for _, m := range n.members {
+		m.offset, m.spareAhead = slotsPerEpoch*chain.SlotLength, slotsPerEpoch
+	}
+	n.runTo(firstSlot+2*slotsPerEpoch, 5*time.Second)
+	for _, m := range n.members {
+		if len(m.released) > 1 {
+			t.Errorf("operator %d signed for slots that had not come: %v", m.Self, m.released)
+		}
+	}
+}
+
 func TestSlowLinksAreNotAWrongClock(t *testing.T) {
 	n := newNetwork(t, 4)
 	for id := cluster.OperatorID(2); id <= 4; id++ {

@@ -56,16 +56,17 @@ type network struct {
 
 type member struct {
 	*engine.Engine
-	disk      *memdisk.Disk
-	signer    *signer.Signer
-	offset    time.Duration
-	lag       time.Duration // of all that it sends
-	paused    bool
-	headless  bool // its beacon node announces no block
-	answer    func(duty.Attestation) duty.Attestation
-	released  map[duty.Slot]bool
-	announced duty.Slot
-	notices   string
+	disk       *memdisk.Disk
+	signer     *signer.Signer
+	offset     time.Duration
+	lag        time.Duration // of all that it sends
+	paused     bool
+	headless   bool      // its beacon node announces no block
+	spareAhead duty.Slot // the clock of a second beacon node, which has blocks as early
+	answer     func(duty.Attestation) duty.Attestation
+	released   map[duty.Slot]bool
+	announced  duty.Slot
+	notices    string
 }
 
 // newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
@@ -153,9 +154,9 @@ func (n *network) runTo(s duty.Slot, into time.Duration) {
 		for _, op := range n.keys.Cluster.Operators() {
 			switch m := n.members[op.ID]; {
 			case m == nil:
-			case m.announced < slot && !m.headless:
-				m.announced = slot
-				n.post(op.ID, engine.Head{Slot: slot})
+			case m.announced < slot+m.spareAhead && !m.headless:
+				m.announced = slot + m.spareAhead
+				n.post(op.ID, engine.Head{Slot: m.announced, OneOfSeveral: m.spareAhead > 0})
 			case !n.instant(m).Wall.Before(m.Wake()):
 				n.post(op.ID, engine.Tick{})
 			}
@@ -222,7 +223,7 @@ func (n *network) perform(m *member, action engine.Action) {
 		n.post(m.Self, engine.Fetched{Query: a.Query, Value: data})
 	case engine.AskSlot:
 		slot, _ := chain.SlotAt(n.now)
-		n.post(m.Self, engine.BeaconSlot{Slot: slot, Ask: a})
+		n.post(m.Self, engine.BeaconSlot{Slot: slot + m.spareAhead, Spread: m.spareAhead, Ask: a})
 	case engine.Sign:
 		n.post(m.Self, engine.Signed{Results: m.signer.Sign(a.Requests)})
 	case engine.Combine:

@@ -26,7 +26,6 @@ type driver struct {
 	signs         *queue[signer.Request]
 	combines      *queue[engine.Combine]
 	submits       *queue[duty.Signed]
-	registrations *queue[duty.Signed] // apart, since a node passes them on to builders before it answers
 	subscriptions *queue[duty.Duty]
 }
 
@@ -37,7 +36,7 @@ const combineBatch = 64
 func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine.Startup) {
 	d := &driver{
 		operator: o, chain: chain, signs: newQueue[signer.Request](), combines: newQueue[engine.Combine](),
-		submits: newQueue[duty.Signed](), registrations: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](),
+		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](),
 	}
 	defer d.workers.Wait()
 	d.guard = slashing.NewGuard(o.store, chain)
@@ -84,9 +83,7 @@ func (d *driver) startWorkers(ctx context.Context, s *signer.Signer) {
 	d.workers.Go(func() {
 		d.signs.serve(ctx, math.MaxInt, func(requests []signer.Request) { d.post(engine.Signed{Results: s.Sign(requests)}) })
 	})
-	for _, q := range []*queue[duty.Signed]{d.submits, d.registrations} {
-		d.workers.Go(func() { q.serve(ctx, math.MaxInt, func(done []duty.Signed) { d.submit(ctx, done) }) })
-	}
+	d.workers.Go(func() { d.submits.serve(ctx, math.MaxInt, func(done []duty.Signed) { d.submit(ctx, done) }) })
 	d.workers.Go(func() {
 		d.subscriptions.serve(ctx, math.MaxInt, func(aggregators []duty.Duty) { d.subscribe(ctx, aggregators) })
 	})
@@ -119,11 +116,7 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 		d.combines.push(a)
 	case engine.Submit:
 		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
-		if a.Duty.Kind == duty.KindRegistration {
-			d.registrations.push(a.Signed)
-		} else {
-			d.submits.push(a.Signed)
-		}
+		d.submits.push(a.Signed)
 	case engine.Subscribe:
 		d.subscriptions.push(a.Duty)
 	case engine.ExpectBlocks:

@@ -70,24 +70,21 @@ func (d *driver) subscribe(ctx context.Context, aggregators []duty.Duty) {
 }
 
 // insist sends at least once, and again until it is due: we may be the committee's only sound collector.
-// It waits only for the first try, so that what a node refuses does not hold up what comes after.
+// It waits a moment, so that what comes meanwhile makes one batch, and no longer: a node may hang, or be busy with a block or a builder.
 func (d *driver) insist(ctx context.Context, due time.Time, send func(context.Context) error) {
-	sent := func() bool {
-		limited, cancel := context.WithTimeout(ctx, d.chain.Deadline)
-		defer cancel()
-		err := send(limited)
-		d.complain(ctx, err)
-		return err == nil
-	}
-	if !sent() {
-		d.workers.Go(func() {
-			for pause := d.chain.Deadline / 10; d.seams.Now().Add(pause).Before(due) && sleep(ctx, pause); {
-				if sent() {
-					return
-				}
+	moment, done := context.WithTimeout(ctx, d.chain.Deadline/40)
+	d.workers.Go(func() {
+		for pause := d.chain.Deadline / 10; ; {
+			limited, cancel := context.WithTimeout(ctx, d.chain.Deadline)
+			err := send(limited)
+			cancel()
+			done()
+			if d.complain(ctx, err); err == nil || !d.seams.Now().Add(pause).Before(due) || !sleep(ctx, pause) {
+				return
 			}
-		})
-	}
+		}
+	})
+	<-moment.Done()
 }
 
 // complain reports an error, unless we are stopping.
