@@ -1,0 +1,289 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/interchange"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// These tests are of what goes wrong. The walk-throughs in docs/, which e2e runs, are of what goes right.
+
+const (
+	secret     = "hunter2-hunter2"
+	withdrawal = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed" // an example of EIP-55
+)
+
+// shell is an empty folder with password files, beside a chain.
+type shell struct {
+	*testing.T
+	beacon string
+}
+
+func newShell(t *testing.T) *shell {
+	t.Chdir(t.TempDir())
+	t.Setenv(passwordVariable, "password")
+	strong := keystore.Strong
+	keystore.Strong = keystore.Light
+	s := &shell{T: t}
+	for _, name := range []string{"password", "second"} {
+		s.write(name, name+secret)
+	}
+
+	said, out := io.Pipe()
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		_, err := devnet.OpenChain{Listen: "127.0.0.1:0", Slot: 10 * time.Second, SlotsPerEpoch: 2, ActivationEpochs: 2, Out: out}.Serve(ctx)
+		out.CloseWithError(err)
+	}()
+	t.Cleanup(func() {
+		stop()
+		_, _ = io.Copy(io.Discard, said)
+		keystore.Strong = strong
+	})
+	line, err := bufio.NewReader(said).ReadString('\n')
+	s.must(err)
+	s.beacon = strings.TrimSpace(strings.TrimPrefix(line, "Beacon API at"))
+	return s
+}
+
+func (s *shell) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *shell) write(path, text string) { s.must(os.WriteFile(path, []byte(text), 0o600)) }
+
+func (s *shell) read(path string) string {
+	data, err := os.ReadFile(path)
+	s.must(err)
+	return string(data)
+}
+
+func (s *shell) run(line, want string, fails bool) {
+	s.Helper()
+	var out bytes.Buffer
+	cmd := newCommand()
+	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
+	cmd.SetIn(strings.NewReader("yes\n"))
+	cmd.SetOut(&out)
+	cmd.SetErr(&out)
+	err := cmd.ExecuteContext(s.Context())
+	if fmt.Fprint(&out, err); (err != nil) != fails || !strings.Contains(out.String(), want) || strings.Contains(out.String(), secret) {
+		s.Errorf("splitkey %s\nwant %q, and failure %v; got:\n%s", line, want, fails, &out)
+	}
+}
+
+func (s *shell) ok(line, want string)    { s.Helper(); s.run(line, want, false) }
+func (s *shell) fails(line, want string) { s.Helper(); s.run(line, want, true) }
+
+func initOperator(name string) string {
+	return "init --address 127.0.0.1:1 --capacity 5 --beacon BEACON --dir " + name + " --name " + name
+}
+
+func initPool(dir string) string {
+	return "pool init --name tidewell --beacon BEACON --withdrawal-address " + withdrawal + " --fee-recipient " + withdrawal +
+		" --guardian-password-file second --dir " + dir + " --guardian " + dir + ".guardian"
+}
+
+func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
+	s := newShell(t)
+	s.write("short", "short")
+	s.fails(initOperator("a")+" --password-file short", "too short")
+	s.fails(initOperator("a")+" --password-file "+secret, "cannot be opened")
+	s.fails(initOperator("a")+" --address nowhere", "not host:port")
+	s.fails(strings.Replace(initOperator("a"), "BEACON", "http://127.0.0.1:1", 1), "cannot learn the network")
+	s.fails("serve --dir a", "no operator's folder")
+	s.ok(initOperator("a")+" --label region=eu", "Made operator a")
+	vault, card := s.read("a/keys.vault"), s.read("a/card.json")
+	s.fails(initOperator("a"), "exists already")
+	s.fails("run --dir a --password-file second", "wrong password")
+	s.fails("card --dir a --capacity 9 --password-file second", "wrong password")
+	s.fails("card --dir a --capacity -1", "below zero")
+	s.fails("slashing imprt", "unknown command")
+
+	s.write("a/card.json", "{")
+	s.fails("serve --dir a", "`splitkey card` writes it again")
+	s.ok("card --dir a --capacity 5", "edition 0")
+	if s.read("a/keys.vault") != vault || s.read("a/card.json") != card {
+		t.Error("the vault or the card has changed")
+	}
+	s.ok("card --dir a --label region= --label provider=acme", "edition 1")
+	if card := s.read("a/card.json"); strings.Contains(card, "region") || !strings.Contains(card, "acme") {
+		t.Error(card)
+	}
+
+	lock, err := operator.Lock("a")
+	s.must(err)
+	s.fails("card --dir a --capacity 9", "stop it first")
+	s.must(lock.Close())
+	s.write("a/keys.vault", vault[:len(vault)-9])
+	s.fails("run --dir a", "damaged")
+}
+
+func TestOnlyAChosenCharterIsServed(t *testing.T) {
+	s := newShell(t)
+	s.ok(initOperator("a"), "")
+	s.ok(initPool("p"), "")
+	s.ok(initPool("impostor"), "")
+	s.fails("serve --dir a a/card.json", "is needed here")
+	s.write("forged.json", strings.Replace(s.read("p/charter.json"), "0x5aae", "0x6aae", 1))
+	s.fails("serve --dir a forged.json", "not as its pool signed it")
+	s.ok("serve --dir a p/charter.json", "now serves")
+	s.ok("serve --dir a p/charter.json", "already")
+	s.fails("serve --dir a impostor/charter.json", "is not the same")
+
+	// A thief has the pool key, and brings a name and a guardian of its own.
+	charter, err := deed.LoadCharter("p/charter.json")
+	s.must(err)
+	key := newKey()
+	publish := func(name string, network cluster.Network) {
+		charter.Name, charter.Network = name, network
+		signed, err := charter.Sign(key, newKey())
+		s.must(err)
+		s.must(deed.Save(name+".json", signed))
+	}
+	publish("victim", charter.Network)
+	publish("thief", charter.Network)
+	publish("abroad", cluster.Network{})
+	s.ok("serve --dir a victim.json", "now serves")
+	s.fails("serve --dir a thief.json", "is not the same")
+	s.fails("serve --dir a abroad.json", "is on network")
+
+	s.fails("serve --dir a --stop ../card", "no pool called")
+	s.ok("serve --dir a --stop victim", "refused")
+	s.ok("serve --dir a", "serves 1 pool.")
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil)
+	return key
+}
+
+func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
+	s := newShell(t)
+	s.ok(initOperator("a"), "")
+	card, err := deed.LoadCard("a/card.json")
+	s.must(err)
+	old, ahead := bls.PublicKey{1}, bls.PublicKey{2}
+	history := floors{old: {Source: 1, Target: 3, Slot: 5}, ahead: {Source: 8000, Target: 9000, Slot: 7}}
+	for name, network := range map[string]duty.Root{"ours.json": card.Network.GenesisValidatorsRoot, "theirs.json": {}} {
+		data, _ := interchange.Marshal(history, network)
+		s.write(name, string(data))
+	}
+	s.fails("slashing import --dir a theirs.json", "another network")
+	s.ok("slashing import --dir a ours.json", "2 validators")
+	s.fails("slashing export --dir a a/keys.vault", "left as it is")
+
+	s.ok("slashing export --dir a disk.json --disk-only", "2 validators")
+	if s.read("disk.json") != s.read("ours.json") {
+		t.Error(s.read("disk.json"))
+	}
+	s.ok("slashing export --dir a all.json", "2 validators")
+	s.ok("slashing export --dir a all.json --disk-only", "2 validators")
+	got, err := readHistory("all.json", card.Network)
+	s.must(err)
+	// The chain began in epoch 1000.
+	present := slashing.Floor{Source: 999, Target: 1001, Slot: 2001}
+	if got[old].Max(present) != got[old] || got[ahead].Max(present).Max(history[ahead]) != got[ahead] {
+		t.Errorf("exported %v", got)
+	}
+}
+
+func TestAPoolsMistakesLoseNothing(t *testing.T) {
+	s := newShell(t)
+	s.fails("pool create --dir p", "no pool's folder")
+	s.fails(strings.Replace(initPool("p"), "0x5aAeb", "0x5aAec", 1), "typing error")
+	s.fails(initPool("p")+" --guardian-password-file password", "a password of its own")
+	s.ok(initPool("p"), strings.ToLower(withdrawal))
+	s.fails(initPool("p"), "exists already")
+	s.ok(initPool("q"), "")
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		s.ok(initOperator(name), "")
+	}
+	s.fails("pool add --dir p a/card.json --password-file second", "wrong password")
+	s.ok("pool add --dir p a/card.json b/card.json c/card.json", "3 of them new")
+	s.fails("pool plan --dir p --validators 2", "add operators")
+	s.ok("pool add --dir p a/card.json d/card.json", "4 operators, 1 of them new")
+	s.fails("pool plan --dir p --validators 2,2", "for each --size")
+	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
+	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
+	s.fails("pool plan --dir p --validators 2", "not made yet")
+	s.fails("pool create --dir p", "operator d, in 2 validators: we cannot talk to it")
+	if _, err := os.Stat("p/deposits"); err == nil {
+		t.Error("there are deposits")
+	}
+	s.ok("pool status --dir p", "2 more are planned")
+	s.ok("pool discard --dir p", "Gave up 2")
+
+	replace := "pool replace --dir p --guardian-password-file second "
+	s.fails(replace+"d", `"guardian" not set`)
+	s.fails(replace+"d --guardian q.guardian", "of another pool")
+	s.fails(replace+"d --guardian q/pool.vault", `of kind "pool"`)
+	s.fails(replace+"e --guardian p.guardian", "no operator \"e\"")
+	s.ok(replace+"d --guardian p.guardian", "no seat left")
+	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
+	s.ok("pool add --dir p d/card.json", "")
+	s.ok("pool plan --dir p --validators 1", "")
+
+	s.fails("pool exit --dir p --yes", "or --all")
+	s.fails("pool exit --dir p --all", "not confirmed")
+	s.fails("pool exit --dir p --all --save password", "exists already")
+	s.fails("pool exit --dir p --yes "+secret, "no validator's public key")
+	s.fails("pool exit --dir p --yes "+bls.PublicKey{}.String(), "no validator of this pool")
+	s.fails("pool broadcast --dir p p/charter.json", "no list of exits")
+	s.fails("pool import --dir p password", "history")
+	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
+}
+
+func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
+	s := newShell(t)
+	s.ok(initPool("p"), "")
+	s.ok("pool create --dir p", "No planned validator")
+	s.ok("verify p/cluster.json", "sound")
+	s.write("forged.json", strings.Replace(s.read("p/cluster.json"), "0x5aae", "0x6aae", 1))
+	s.fails("verify forged.json", "not as its pool signed it")
+	s.fails("verify p/cluster.json --deposits p/charter.json", "no list of deposits")
+
+	key, _ := bls.GenerateKey(rand.Reader)
+	sign := func(address byte, gwei uint64, fork duty.Version) deposit.Data {
+		credentials, _ := deposit.NewCredentials(deposit.Execution, duty.Address{address})
+		m := deposit.Message{PublicKey: key.PublicKey(), Credentials: credentials, Gwei: gwei}
+		root := m.SigningRoot(fork)
+		return deposit.NewData(m, key.Sign(bls.Hash(root[:])), fork)
+	}
+	good, unsigned := sign(1, 32e9, duty.Version{}), sign(1, 32e9, duty.Version{})
+	unsigned.Signature = sign(2, 32e9, duty.Version{}).Signature
+	record := deed.Record{PublicKey: good.PublicKey, Terms: deed.Terms{Credentials: good.Credentials, Gwei: good.Gwei}}
+	file := &deed.Cluster{Validators: []*deed.Certificate{{Record: record}}}
+	for i, deposits := range [][]deposit.Data{
+		{good}, {good, good}, {unsigned}, {sign(2, 32e9, duty.Version{})}, {sign(1, 31e9, duty.Version{})}, {sign(1, 32e9, duty.Version{1})},
+	} {
+		s.must(deed.Save("deposits.json", deposits))
+		cmd := verifyCommand()
+		cmd.SetOut(io.Discard)
+		if err := verifyDeposits(cmd, file, "deposits.json"); (err == nil) != (i == 0) {
+			t.Errorf("case %d gave %v", i, err)
+		}
+	}
+}

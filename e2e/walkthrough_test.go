@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+)
+
+var (
+	// A step is a block of commands, and right after it, if anything, some of the lines that they print.
+	stepPattern = regexp.MustCompile("(?s)```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?")
+	portPattern = regexp.MustCompile(`127\.0\.0\.1:[0-9]{4}\b`)
+)
+
+const stepMark = "=== step\n"
+
+func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, "operator.md") }
+
+func TestPoolsWalkThrough(t *testing.T) { walkThrough(t, "pool.md") }
+
+// walkThrough runs a document's commands in one shell, with nothing changed but the ports.
+func walkThrough(t *testing.T, document string) {
+	t.Parallel()
+	text, err := os.ReadFile(filepath.Join("../docs", document))
+	check(err)
+	steps := stepPattern.FindAllStringSubmatch(withFreePorts(t, string(text)), -1)
+	if len(steps) == 0 {
+		t.Fatal("it has no commands")
+	}
+	script := "set -eo pipefail\n"
+	for _, step := range steps {
+		script += "echo " + stepMark + step[1]
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+	defer cancel()
+	// Deriving keys from passwords must not take the processors from scenarios that keep time.
+	shell := exec.CommandContext(ctx, "nice", "bash", "-c", script)
+	shell.Dir, shell.SysProcAttr, shell.WaitDelay = t.TempDir(), &syscall.SysProcAttr{Setpgid: true}, time.Second
+	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	output, err := shell.CombinedOutput()
+	if shell.Process != nil {
+		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // whatever a failure left running
+	}
+
+	printed := strings.Split(string(output), stepMark)[1:]
+	for i, got := range printed {
+		t.Logf("\n%s--- printed:\n%s", steps[i][1], got)
+		for want := range strings.Lines(steps[i][2]) {
+			pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.Join(strings.Fields(want), " ")), "…", ".*")
+			if !regexp.MustCompile(strings.ReplaceAll(pattern, " ", " +")).MatchString(got) {
+				t.Errorf("it did not print: %s", want)
+			}
+		}
+	}
+	if err != nil || len(printed) != len(steps) {
+		t.Errorf("step %d of %d ended in %v", len(printed), len(steps), err)
+	}
+	checkLeavings(t, shell.Dir, string(output))
+}
+
+func withFreePorts(t *testing.T, text string) string {
+	addresses := portPattern.FindAllString(text, -1)
+	ports, err := machine.ReservePorts(len(addresses))
+	check(err)
+	t.Cleanup(ports.Close)
+	return portPattern.ReplaceAllStringFunc(text, func(address string) string { return ports.Addresses[slices.Index(addresses, address)] })
+}
+
+// checkLeavings makes sure that secrets are private, and that no password was printed or logged.
+func checkLeavings(t *testing.T, dir, output string) {
+	find := func(pattern string) []string {
+		top, _ := filepath.Glob(filepath.Join(dir, pattern))
+		below, _ := filepath.Glob(filepath.Join(dir, "*", pattern))
+		if len(top)+len(below) == 0 {
+			t.Errorf("it left no %s", pattern)
+		}
+		return append(top, below...)
+	}
+	for _, path := range find("*.log") {
+		log, _ := os.ReadFile(path)
+		if output += string(log); t.Failed() {
+			t.Logf("%s ends:\n%s", path, log[max(0, len(log)-3000):])
+		}
+	}
+	for _, path := range find("*.password") {
+		if password, _ := os.ReadFile(path); strings.Contains(output, strings.TrimSpace(string(password))) {
+			t.Errorf("%s was printed", path)
+		}
+	}
+	for _, path := range find("*.vault") {
+		if info, err := os.Stat(path); err != nil || info.Mode() != 0o600 {
+			t.Errorf("%s is not private", path)
+		}
+	}
+}
