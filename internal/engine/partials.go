@@ -246,7 +246,7 @@ func (e *Engine) onCombined(c Combined) {
 		e.combine(t, s)
 	default:
 		s.combining = true // for good: no other partial can help
-		e.slot.trouble = fmt.Errorf("the shares of validator %d do not add up to its key: check the cluster file", c.Duty.Validator)
+		e.slot.trouble = fmt.Errorf("the shares of validator %d do not add up to its key: tell its pool", c.Duty.Validator)
 	}
 }
 
@@ -266,7 +266,7 @@ func (e *Engine) blame(v *cluster.Validator, x int, s duty.Slot) {
 	e.counters.BadPartials++
 	p := e.peerByID[v.Operators[x-1]]
 	if p == nil {
-		e.notice(slog.LevelError, "our share of validator %d is not the one in the cluster file", v.Index)
+		e.notice(slog.LevelError, "our share of validator %d is not the one in its certificate", v.Index)
 		return
 	}
 	if s >= p.suspectUntil {

@@ -66,7 +66,7 @@ func (m *mesh) answer(s *socket) error {
 	}
 	p := m.peers()[claimed.id]
 	if p == nil {
-		return fmt.Errorf("%w: operator %d is not among our peers; compare the cluster files", errRefused, claimed.id)
+		return fmt.Errorf("%w: operator %d is not among our peers, though a ceremony may be about to make it one", errRefused, claimed.id)
 	}
 	p.mu.Lock()
 	serial := p.serial

@@ -142,7 +142,7 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 		return err
 	}
 	if claimed.id != p.ID {
-		return fmt.Errorf("%w: operator %d answers at this address; compare the cluster files", errRefused, claimed.id)
+		return fmt.Errorf("%w: operator %d answers at this address; the card that gave it may be old", errRefused, claimed.id)
 	}
 	if _, silent := p.state(); silent {
 		// A peer that has just woken is about to answer on the link that we have.

@@ -113,7 +113,7 @@ func (p *peer) authenticate(conn *tls.Conn, claimed hello) error {
 		return err
 	}
 	if !p.Identity.Equal(provenKey(conn)) {
-		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; compare the cluster files", errRefused, p.ID)
+		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; the card that we have of it may be old", errRefused, p.ID)
 	}
 	// The dialler thus learns that it was admitted before it counts on the link.
 	return repeatHellos(conn, p.mesh.self, claimed)

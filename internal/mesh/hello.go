@@ -61,7 +61,7 @@ func readHello(r io.Reader, network [32]byte) (hello, error) {
 		incarnation: binary.BigEndian.Uint64(body[36:]),
 	}
 	if h.network != network {
-		return hello{}, fmt.Errorf("%w: the other side is on network %#x and we are on %#x; compare the cluster files",
+		return hello{}, fmt.Errorf("%w: the other side is on network %#x and we are on %#x",
 			errRefused, h.network, network)
 	}
 	return h, nil

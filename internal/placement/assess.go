@@ -15,7 +15,7 @@ import (
 // Report is how well some committees are spread.
 type Report struct {
 	Validators int
-	Load       []Operator     // by id, with the committees' seats counted
+	Load       []Operator     // by name, with the committees' seats counted
 	Unlabelled map[string]int // for each label, how many operators do not give it
 	One, Two   Failure        // the worst of one cause, and of two at once
 }
@@ -50,7 +50,9 @@ func (f Failure) worseThan(g Failure) bool {
 
 // Assess reports on committees whose seats are not yet counted in ops. Members that are not in ops are passed over.
 func Assess(ops []Operator, committees [][]cluster.OperatorID) Report {
-	r := newRoster(slices.SortedFunc(slices.Values(ops), func(a, b Operator) int { return cmp.Compare(a.ID, b.ID) }))
+	r := newRoster(slices.SortedFunc(slices.Values(ops), func(a, b Operator) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
+	}))
 	report := Report{Validators: len(committees), Load: r.ops, Unlabelled: map[string]int{}}
 	var causes []string // the labels, then the operators
 	for _, l := range r.labels {
@@ -58,7 +60,7 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Report {
 	}
 	places, keys := map[cluster.OperatorID]int{}, r.keys()
 	for i, o := range r.ops {
-		places[o.ID], causes = i, append(causes, fmt.Sprint("operator ", o.ID))
+		places[o.ID], causes = i, append(causes, fmt.Sprint("operator ", o))
 		for _, key := range keys {
 			if _, ok := r.value(i, key); !ok {
 				report.Unlabelled[key]++
@@ -121,7 +123,7 @@ func (r Report) String() string {
 		for _, key := range slices.Sorted(maps.Keys(o.Labels)) {
 			labels = append(labels, label{key, o.Labels[key]}.String())
 		}
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", o.ID, o.Seats, o.Capacity, strings.Join(labels, " "))
+		fmt.Fprintf(table, "%v\t%d\t%d\t%s\n", o, o.Seats, o.Capacity, strings.Join(labels, " "))
 	}
 	_ = table.Flush() // a Builder never fails
 	if r.Validators > 0 {

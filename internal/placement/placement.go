@@ -17,10 +17,13 @@ import (
 // Operator is one that may be given seats. Labels are compared without regard to case. One that it lacks binds it to nobody.
 type Operator struct {
 	ID       cluster.OperatorID
+	Name     string // for reports
 	Capacity int
 	Seats    int // taken already
 	Labels   map[string]string
 }
+
+func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
 
 func (o Operator) room() int { return max(o.Capacity-o.Seats, 0) }
 

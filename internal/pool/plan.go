@@ -43,7 +43,7 @@ func (p *Pool) candidates() []placement.Operator {
 		if p.book.Retired[card.ID] {
 			card.Capacity = 0
 		}
-		operators = append(operators, placement.Operator{ID: card.ID, Capacity: card.Capacity, Seats: seats[card.ID], Labels: card.Labels})
+		operators = append(operators, placement.Operator{ID: card.ID, Name: card.Name, Capacity: card.Capacity, Seats: seats[card.ID], Labels: card.Labels})
 	}
 	return operators
 }
