@@ -70,10 +70,14 @@ func runCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	readJob := jobFlags(cmd)
+	keys := cmd.Flags().String("keys", "ceremony", "who makes the keys: the operators in a ceremony, or a dealer, which is quicker")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
 		if err != nil {
 			return err
+		}
+		if job.Ceremony = *keys == "ceremony"; !job.Ceremony && *keys != "dealer" {
+			return fmt.Errorf("--keys is ceremony or dealer, not %q", *keys)
 		}
 		programs, err := findPrograms()
 		if err != nil {

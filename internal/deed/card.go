@@ -85,5 +85,10 @@ func (c Card) Verify() error {
 // Member returns the card's holder as a committee names it.
 func (c Card) Member() Member { return Member{c.ID, c.Identity} }
 
+// Operator returns the card's holder as a cluster lists it.
+func (c Card) Operator() cluster.Operator {
+	return cluster.Operator{ID: c.ID, Address: c.Address, Identity: c.Identity[:]}
+}
+
 // LoadCard reads and verifies a card.
 func LoadCard(path string) (Card, error) { return loadVerified[Card](path, cardKind) }

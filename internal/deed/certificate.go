@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
@@ -115,6 +116,14 @@ type Certificate struct {
 	Floor             slashing.Floor `json:"floor"`
 	Signature         Signature      `json:"signature"`
 	GuardianSignature Signature      `json:"guardian_signature,omitzero"` // for a resharing
+}
+
+// Validator returns the certified term as a cluster lists it, with no ceiling.
+func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
+	return cluster.Validator{
+		Term:  cluster.Term{Generation: c.Generation, Floor: cluster.Floor(c.Floor)},
+		Index: index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Operators: c.Members.IDs(), Shares: c.Shares,
+	}
 }
 
 func (c *Certificate) sealed() Digest {

@@ -8,11 +8,12 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// Term returns the bounds on what the seat's share may sign.
-func (s *Seat) Term() cluster.Term {
-	term := cluster.Term{Generation: s.Generation, Floor: cluster.Floor(s.Floor)}
+// Term returns the seat as a cluster lists it, with the bounds on what its share may sign.
+func (s *Seat) Term(index duty.ValidatorIndex) cluster.Validator {
+	term := s.Validator(index)
 	if s.Ceiling != nil {
 		term.Ceiling = cluster.Floor(*s.Ceiling)
 		term.Ceiling.Target = max(term.Ceiling.Target, 1) // zero would stand for none
@@ -23,34 +24,28 @@ func (s *Seat) Term() cluster.Term {
 // InService returns the terms in which we sign, now or later, and our share in each. It leaves out validators
 // that the chain does not know or that are watched, and also, with an error, any that are malformed.
 func (c *Contents) InService() (*cluster.Cluster, map[cluster.TermID]*bls.SecretKey, error) {
-	operators := []cluster.Operator{operatorOf(c.Card)}
+	operators := []cluster.Operator{c.Card.Operator()}
 	for id, card := range c.Peers {
 		if id != c.Card.ID {
-			operators = append(operators, operatorOf(card))
+			operators = append(operators, card.Operator())
 		}
 	}
 	var strange error
 	terms, shares := make([]cluster.Validator, 0, len(c.Validators)), make(map[cluster.TermID]*bls.SecretKey, len(c.Validators))
-	for key, v := range c.Validators {
+	for _, v := range c.Validators {
 		for i := range v.Seats {
 			switch s := &v.Seats[i]; {
 			case s.Share == nil || !v.Indexed || v.Watch.State != Clear:
 			case s.Members.Place(c.Card.ID) < 0 || slices.ContainsFunc(s.Members, c.stranger):
 				strange = fmt.Errorf("validator %d: its members are not the operators whose cards we have", v.Index)
 			default:
-				term := cluster.Validator{
-					Term: s.Term(), Index: v.Index, PublicKey: key, FeeRecipient: s.FeeRecipient, Operators: s.Members.IDs(), Shares: s.Shares,
-				}
+				term := s.Term(v.Index)
 				terms, shares[term.TermID()] = append(terms, term), s.Share
 			}
 		}
 	}
 	seats, err := cluster.Sift(c.Card.Network, operators, terms)
 	return seats, shares, errors.Join(strange, err)
-}
-
-func operatorOf(card deed.Card) cluster.Operator {
-	return cluster.Operator{ID: card.ID, Address: card.Address, Identity: card.Identity[:]}
 }
 
 func (c *Contents) stranger(m deed.Member) bool {

@@ -85,8 +85,8 @@ func (o *operator) Cap(key bls.PublicKey, generation uint32, asked slashing.Floo
 	if d == nil {
 		return slashing.Floor{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
 	}
-	seats := o.ledger.Contents().Validators[key].Seats
-	i := slices.IndexFunc(seats, func(s ledger.Seat) bool { return s.Generation == generation && s.Share != nil })
+	v := o.ledger.Contents().Validators[key]
+	i := slices.IndexFunc(v.Seats, func(s ledger.Seat) bool { return s.Generation == generation && s.Share != nil })
 	if i < 0 {
 		return slashing.Floor{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
 	}
@@ -95,7 +95,8 @@ func (o *operator) Cap(key bls.PublicKey, generation uint32, asked slashing.Floo
 	o.post(engine.Tick{})
 	slot, _ := d.chain.SlotAt(o.Now())
 	asked.Target = max(asked.Target, d.chain.EpochOf(slot)+1)
-	return d.guard.Cap(&cluster.Validator{PublicKey: key, Term: seats[i].Term()}, asked), nil
+	term := v.Seats[i].Term(v.Index)
+	return d.guard.Cap(&term, asked), nil
 }
 
 // signal never waits: signals that come before the last was heard count as one.

@@ -38,6 +38,8 @@ type HostConfig struct {
 	Patience  time.Duration // how long to wait for slot 0 with nothing moving
 	Programs  Programs
 	Out       io.Writer
+
+	onceUp func(context.Context) error // if set, it runs when all operators do, and before their links are counted
 }
 
 // Programs are the paths of the two binaries.
@@ -231,6 +233,9 @@ func (h *host) run(ctx context.Context) error {
 		}
 		say(h.Out, "Starting %d operators", len(h.members))
 		if err := inParallel(ctx, h.Operators, func(id uint32) error { return h.members[id].release() }); err != nil {
+			return err
+		}
+		if err := h.runOnceUp(ctx); err != nil {
 			return err
 		}
 		zero, err := h.awaitStart(ctx)

@@ -20,7 +20,6 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
-	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/ledger"
@@ -35,6 +34,7 @@ type Job struct {
 	Plan       *scenario.Plan
 	Dir        string
 	NoPartials bool
+	Ceremony   bool      // the operators make the keys, which only Run can have them do; else a dealer does
 	Out        io.Writer // for progress
 }
 
@@ -93,16 +93,17 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err := wipe(job.Dir); err != nil {
 		return err
 	}
-	say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
-	network := cluster.Network{GenesisForkVersion: ethspec.GenesisVersion}
-	_, _ = rand.Read(network.GenesisValidatorsRoot[:]) // never fails
-	keys, err := unlessDone(ctx, func() (*dealer.Keys, error) {
-		return dealer.Deal(dealer.Order{Network: network, Addresses: addresses, Committees: plan.Committees}, rand.Reader)
-	})
+	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
+	_, _ = rand.Read(s.ID[:]) // never fails
+	order := dealer.Order{Network: s.network(), Addresses: addresses}
+	if !job.Ceremony {
+		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
+		order.Committees = plan.Committees
+	}
+	keys, err := unlessDone(ctx, func() (*dealer.Keys, error) { return dealer.Deal(order, rand.Reader) })
 	if err != nil {
 		return err
 	}
-	s := setup{ID: network.GenesisValidatorsRoot, Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
 	cards, err := keys.Cards(plan.Validators)
 	if err != nil {
 		return err

@@ -18,6 +18,22 @@ const (
 	progressInterval = 3 * time.Second
 )
 
+func (h *host) runOnceUp(ctx context.Context) error {
+	if h.onceUp == nil {
+		return nil
+	}
+	up := make([]bool, h.Operators.Last+1)
+	for began := time.Now(); h.countLinks(ctx, up).ready < len(h.members); {
+		if time.Since(began) > h.Patience {
+			return fmt.Errorf("not all operators have started after %v. See %s", h.Patience, h.path(logsDir))
+		}
+		if err := machine.SleepUntil(ctx, time.Now().Add(heartbeat)); err != nil {
+			return err
+		}
+	}
+	return h.onceUp(ctx)
+}
+
 // awaitStart tells the chain once every link of the host's operators is up, and returns when slot 0 begins.
 func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 	client := chain.NewClient(h.setup.Chain)

@@ -50,23 +50,37 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 		return err
 	}
 	defer group.Close()
-	cmd := exec.Command(programs.Devnet, "chain", "--", job.Dir)
-	cmd.Stdout, cmd.Stderr = job.Out, job.Out
-	chain, err := group.Start(cmd, machine.Nobody)
-	if err != nil {
-		return fmt.Errorf("starting the chain: %w", err)
-	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	finished := make(chan struct{})
-	go func() {
-		if <-chain.Exited(); chain.State().Success() {
-			close(finished)
-		} else {
-			stop(fmt.Errorf("the chain stopped: %v", chain.State()))
+	startChain := func() error {
+		cmd := exec.Command(programs.Devnet, "chain", "--", job.Dir)
+		cmd.Stdout, cmd.Stderr = job.Out, job.Out
+		chain, err := group.Start(cmd, machine.Nobody)
+		if err != nil {
+			return fmt.Errorf("starting the chain: %w", err)
 		}
-	}()
+		go func() {
+			if <-chain.Exited(); chain.State().Success() {
+				close(finished)
+			} else {
+				stop(fmt.Errorf("the chain stopped: %v", chain.State()))
+			}
+		}()
+		return nil
+	}
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Patience: runPatience, Programs: programs, Out: job.Out}
+	if job.Ceremony {
+		cfg.onceUp = func(ctx context.Context) error {
+			if err := createKeys(ctx, job, s.network()); err != nil {
+				return err
+			}
+			debug.FreeOSMemory()
+			return startChain()
+		}
+	} else if err := startChain(); err != nil {
+		return err
+	}
 	if err := runHost(ctx, cfg, s, group); err != nil {
 		return err
 	}

@@ -2,7 +2,8 @@
 //
 // A run has five parts. Prepare deals the keys and writes the folders. Chain serves the simulated
 // chain, and starts it once every operator is ready. Host runs a range of operators and their faults.
-// Gather merges what those two recorded, and Audit judges it. Run does all five on one machine.
+// Gather merges what those two recorded, and Audit judges it. Run does all five on one machine,
+// and can have the operators make the keys themselves before the chain starts.
 package devnet
 
 import (
@@ -12,7 +13,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -31,6 +34,10 @@ type setup struct {
 	Chain      string         `json:"chain"` // host:port
 	NoPartials bool           `json:"no_partials"`
 	BeganMS    int64          `json:"began_ms"` // when the preparation did
+}
+
+func (s *setup) network() cluster.Network {
+	return cluster.Network{GenesisValidatorsRoot: s.ID, GenesisForkVersion: ethspec.GenesisVersion}
 }
 
 func loadSetup(dir string) (*setup, error) {

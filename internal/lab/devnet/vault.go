@@ -23,7 +23,11 @@ func writeVault(dir string, contents *ledger.Contents) error {
 	}
 	password := rand.Text()
 	_, err = ledger.Create(folder, keystore.PasswordOf(password), keystore.Light, contents)
-	return errors.Join(err, disk.Replace(folder, passwordFile, []byte(password)), deed.Save(filepath.Join(dir, operator.CardFile), contents.Card))
+	return errors.Join(err, writePassword(dir, password), deed.Save(filepath.Join(dir, operator.CardFile), contents.Card))
+}
+
+func writePassword(dir, password string) error {
+	return disk.Save(filepath.Join(dir, passwordFile), []byte(password))
 }
 
 // readVault returns what an operator's vault holds now, whether or not it runs.

@@ -1,0 +1,119 @@
+package devnet
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+// The pool of a run lives in its record, with all that `splitkey pool` needs to carry on with it.
+const (
+	poolDir      = "pool"
+	guardianFile = "guardian.vault"
+	// poolPatience is long, since hundreds of operators may share a few processors.
+	poolPatience = time.Minute
+)
+
+// foundPool makes a pool, has every prepared operator serve it, and plans the scenario's committees.
+func foundPool(ctx context.Context, job Job, network cluster.Network) (_ *pool.Pool, err error) {
+	dir, password := filepath.Join(job.Dir, poolDir), rand.Text()
+	if err := writePassword(dir, password); err != nil {
+		return nil, err
+	}
+	charter, err := pool.Init(dir, pool.Founding{
+		Charter:      deed.Charter{Name: "devnet", Network: network, Withdrawal: duty.Address{0xde, 1}, FeeRecipient: duty.Address{0xde, 2}},
+		GuardianFile: filepath.Join(dir, guardianFile),
+		Password:     keystore.PasswordOf(password), GuardianPassword: keystore.PasswordOf(password), Cost: keystore.Light,
+	})
+	if err != nil {
+		return nil, err
+	}
+	cards := make([]deed.Card, job.Plan.Operators)
+	err = inParallel(ctx, everyone(job.Plan), func(id uint32) (err error) {
+		folder := record.OperatorDir(job.Dir, id)
+		cards[id-1], err = deed.LoadCard(filepath.Join(folder, operator.CardFile))
+		return errors.Join(err, deed.Save(filepath.Join(folder, operator.PoolsDir, charter.Name+".json"), charter))
+	})
+	if err != nil {
+		return nil, err
+	}
+	committees := make([][]cluster.OperatorID, len(job.Plan.Committees))
+	for i, members := range job.Plan.Committees {
+		for _, id := range members {
+			committees[i] = append(committees[i], cluster.OperatorID(id))
+		}
+	}
+	p, err := pool.Open(dir, keystore.PasswordOf(password))
+	if err != nil {
+		return nil, err
+	}
+	if err = p.Add(cards...); err == nil {
+		err = p.Plan(committees, pool.Wish{})
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
+func createKeys(ctx context.Context, job Job, network cluster.Network) (err error) {
+	began := time.Now()
+	p, err := foundPool(ctx, job, network)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.Close()) }()
+	say(job.Out, "The operators are making %d validators together", job.Plan.Validators)
+	p.Patience, p.Progress = poolPatience, showProgress(job.Out)
+	outcome, err := p.Create(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err != nil:
+		return err
+	case outcome.Err() != nil:
+		return fmt.Errorf("the key ceremony failed; see %s\n%v", filepath.Join(job.Dir, logsDir), outcome)
+	}
+	say(job.Out, "%d validators were made in %.1f s, and no key was ever whole", outcome.Done, time.Since(began).Seconds())
+	public, err := registry(p)
+	if err != nil {
+		return err
+	}
+	return public.Save(filepath.Join(job.Dir, clusterFile))
+}
+
+func showProgress(out io.Writer) func(step string, done, total int) {
+	shown := time.Now()
+	return func(step string, done, total int) {
+		if time.Since(shown) > progressInterval {
+			say(out, "Keys: %d of %d made; %s", done, total, step)
+			shown = time.Now()
+		}
+	}
+}
+
+// registry gives the pool's validators the indices that the scenario's plan has for them.
+func registry(p *pool.Pool) (*cluster.Cluster, error) {
+	var operators []cluster.Operator
+	for _, card := range p.Operators() {
+		operators = append(operators, card.Operator())
+	}
+	var validators []cluster.Validator
+	for i, c := range p.Validators() {
+		validators = append(validators, c.Validator(duty.ValidatorIndex(i)))
+	}
+	return cluster.New(p.Charter().Network, operators, validators)
+}
