@@ -11,7 +11,7 @@ mkdir -p "$out"
 failed=0
 for seed in ${SEEDS:-1 2 3}; do
 	dir=$out/whale-restart-$seed
-	"$root/bin/devnet" run "$root/scenarios/bench/whale-restart.yaml" --out "$dir" --seed "$seed" >"$dir.log" 2>&1 || failed=1
+	"$root/bin/devnet" run "$root/scenarios/bench/whale-restart.yaml" --out "$dir" --seed "$seed" --keys dealer >"$dir.log" 2>&1 || failed=1
 	jq -rn --arg seed "$seed" --slurpfile cluster "$dir/cluster.json" --slurpfile report "$dir/report.json" \
 		--slurpfile faults "$dir/faults.jsonl" --slurpfile duties "$dir/duties.jsonl" '
 		$cluster[0] as $c | ($faults[] | select(.do == "kill")) as $kill

@@ -37,7 +37,7 @@ for file in "${files[@]}"; do
 	for seed in ${SEEDS:-1 2 3}; do
 		dir=$out/$name-$seed
 		rm -f "$dir/report.json"
-		"$root/bin/devnet" run "$out/$name.as-run.yaml" --out "$dir" --seed "$seed" --no-partials >"$dir.log" 2>&1 || failed=1
+		"$root/bin/devnet" run "$out/$name.as-run.yaml" --out "$dir" --seed "$seed" --keys dealer --no-partials >"$dir.log" 2>&1 || failed=1
 		if [[ -f $dir/report.json ]]; then
 			reports+=("$dir/report.json")
 			table '.[0] | run($title)' --arg title "$name $seed" "$dir/report.json"

@@ -53,9 +53,10 @@ type run struct {
 	output bytes.Buffer
 }
 
+// start has a dealer make the keys, which spares the runs beside it, unless the flags say otherwise.
 func start(t *testing.T, scenario string, flags ...string) *run {
 	r := &run{T: t, dir: filepath.Join(t.TempDir(), "record")}
-	r.cmd = exec.CommandContext(t.Context(), filepath.Join(bin, "devnet"), append([]string{"run", scenario, "--out", r.dir}, flags...)...)
+	r.cmd = exec.CommandContext(t.Context(), filepath.Join(bin, "devnet"), append([]string{"run", scenario, "--out", r.dir, "--keys", "dealer"}, flags...)...)
 	r.cmd.Stdout, r.cmd.Stderr = &r.output, &r.output
 	r.must(r.cmd.Start())
 	return r

@@ -13,6 +13,9 @@ import (
 
 const faults = "../scenarios/faults/"
 
+// afterACeremony are the scenarios whose operators make their own keys.
+var afterACeremony = []string{"tiny", "twin", "kill-power-loss", "two-of-seven-equivocate"}
+
 // beyondTheAudit holds what a scenario must show besides exit 0.
 var beyondTheAudit = map[string]func(*run, record.Report){
 	"one-of-four-dead":         everyDutyLanded,
@@ -101,7 +104,11 @@ func TestScenarios(t *testing.T) {
 		if name := strings.TrimSuffix(filepath.Base(path), ".yaml"); !slices.Contains(floods, path) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				r := start(t, path)
+				var flags []string
+				if slices.Contains(afterACeremony, name) {
+					flags = []string{"--keys", "ceremony"}
+				}
+				r := start(t, path, flags...)
 				report := r.held()
 				hadTeeth(r, path, report)
 				if more := beyondTheAudit[name]; more != nil {

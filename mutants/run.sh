@@ -55,11 +55,11 @@ catch_in_simulation() {
 
 catch_in_devnet() {
 	local slashed
-	expect 1 "$name survived $scenario" "$work/mutant/devnet" run "$scenario" --out "$work/$name-mutant"
+	expect 1 "$name survived $scenario" "$work/mutant/devnet" run "$scenario" --keys dealer --out "$work/$name-mutant"
 	slashed=$(sed -n 's/.*"slashed_on_chain": *\([0-9]*\).*/\1/p' "$work/$name-mutant/report.json")
 	[ "${slashed:-0}" -gt 0 ] || fail "$name fails $scenario, but the chain slashed nobody"
 	echo "  caught: $scenario exits 1, with $slashed validators slashed on the chain"
-	expect 0 "the unmutated build fails $scenario" "$work/sound/devnet" run "$scenario" --out "$work/$name-sound"
+	expect 0 "the unmutated build fails $scenario" "$work/sound/devnet" run "$scenario" --keys dealer --out "$work/$name-sound"
 	echo "  the unmutated build passes it"
 }
 

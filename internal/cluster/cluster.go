@@ -39,6 +39,7 @@ type Validator struct {
 	Index        duty.ValidatorIndex `json:"index"`
 	PublicKey    bls.PublicKey       `json:"pubkey"`
 	FeeRecipient duty.Address        `json:"fee_recipient"`
+	Graffiti     string              `json:"graffiti,omitempty"` // its pool's, which goes before the operators' own
 	Operators    []OperatorID        `json:"operators"`
 	Shares       []bls.PublicKey     `json:"shares"`
 

@@ -122,7 +122,7 @@ type Certificate struct {
 func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	return cluster.Validator{
 		Term:  cluster.Term{Generation: c.Generation, Floor: cluster.Floor(c.Floor)},
-		Index: index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Operators: c.Members.IDs(), Shares: c.Shares,
+		Index: index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti, Operators: c.Members.IDs(), Shares: c.Shares,
 	}
 }
 

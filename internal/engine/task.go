@@ -79,7 +79,12 @@ func (e *Engine) pose(t *task) bool {
 
 func (e *Engine) wishesOf(d duty.Duty) duty.Wishes {
 	v := e.validatorOf(d)
-	return e.Preferences.For(v.PublicKey, v.FeeRecipient)
+	wishes := e.Preferences.For(v.PublicKey, v.FeeRecipient)
+	if v.Graffiti != "" {
+		wishes.Graffiti = duty.Graffiti{}
+		copy(wishes.Graffiti[:], v.Graffiti)
+	}
+	return wishes
 }
 
 func (e *Engine) agree(t *task) {
