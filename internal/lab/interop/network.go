@@ -15,7 +15,7 @@ import (
 
 const (
 	chainID      = 1337
-	genesisDelay = 45 * time.Second // for the nodes to start, and the keys to be imported
+	genesisDelay = 60 * time.Second // for the nodes to start, and the keys to be imported
 
 	clientName = "client" // of the folder and the log of Prysm's client
 

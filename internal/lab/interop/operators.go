@@ -126,8 +126,8 @@ func (o *operators) report(ctx context.Context, i int) (r status.Report, err err
 func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 	const crashed, restored = 0, 1
 	sixteenth := slots / 16
-	folder := o.site.path(operatorDir(restored))
-	var top, data faults.Folder
+	folders := []string{".", operator.PoolsDir, operator.DataDir} // the first holds the others
+	copies := make([]faults.Folder, len(folders))
 	kill := func(i int) func(context.Context) error {
 		return func(context.Context) error {
 			o.running[i].stop(syscall.SIGKILL)
@@ -136,10 +136,12 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 	}
 	return []step{
 		{2 * sixteenth, "copy the disk of " + operatorDir(restored), func(context.Context) (err error) {
-			if top, err = faults.ReadFolder(folder); err == nil {
-				data, err = faults.ReadFolder(filepath.Join(folder, operator.DataDir))
+			for i, name := range folders {
+				if copies[i], err = faults.ReadFolder(o.site.path(operatorDir(restored), name)); err != nil {
+					return err
+				}
 			}
-			return err
+			return nil
 		}},
 		{4 * sixteenth, "kill " + operatorDir(crashed), kill(crashed)},
 		{5 * sixteenth, "start " + operatorDir(crashed) + " again", func(context.Context) error { return o.launch(crashed) }},
@@ -152,8 +154,10 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 		}},
 		{11 * sixteenth, "kill " + operatorDir(restored), kill(restored)},
 		{12 * sixteenth, "start " + operatorDir(restored) + " from the copy", func(context.Context) error {
-			if err := errors.Join(top.Write(folder), data.Write(filepath.Join(folder, operator.DataDir))); err != nil {
-				return err
+			for i, name := range folders {
+				if err := copies[i].Write(o.site.path(operatorDir(restored), name)); err != nil {
+					return err
+				}
 			}
 			return o.launch(restored)
 		}},
