@@ -235,9 +235,10 @@ func (r *run) checkCommitteesOwed() {
 	attesters, syncSeats := map[record.Duty]bool{}, map[duty.Slot]int{}
 	for _, c := range r.committees {
 		for _, m := range c.Members {
-			if c.Kind == ethspec.Aggregate {
+			switch c.Kind {
+			case ethspec.Aggregate:
 				attesters[record.Duty{Kind: record.Attestation, Validator: m.Validator, Slot: c.Slot}] = true
-			} else if c.Kind == ethspec.Contribution {
+			case ethspec.Contribution:
 				syncSeats[c.Slot]++
 			}
 		}

@@ -32,6 +32,7 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 		"GET /eth/v1/config/spec":                                s.spec,
 		"GET /eth/v1/config/fork_schedule":                       s.forkSchedule,
 		"GET /eth/v1/node/syncing":                               syncing,
+		"GET /eth/v1/node/health":                                health,
 		"GET /eth/v1/node/version":                               version,
 		"GET /eth/v1/beacon/states/{state}/finality_checkpoints": s.finality,
 		"GET /eth/v1/beacon/states/{state}/validators":           s.validators,

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/duty"
@@ -65,7 +66,7 @@ func (s *server) forkSchedule(c *call) error {
 	return c.sendData(schedule)
 }
 
-// syncing is the only sign that a node is unfit. A careless one answers all else as usual.
+// syncing and health tell that a node is unfit. A careless one answers all else as usual.
 func syncing(c *call) error {
 	head := c.view.headSlot()
 	return c.sendData(object{
@@ -75,6 +76,13 @@ func syncing(c *call) error {
 		"is_optimistic": c.view.optimistic(),
 		"el_offline":    false,
 	})
+}
+
+func health(c *call) error {
+	if c.view.under(syncs) || c.view.optimistic() {
+		c.WriteHeader(http.StatusPartialContent)
+	}
+	return nil
 }
 
 func version(c *call) error { return c.sendData(object{"version": "splitkey-devnet"}) }
