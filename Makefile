@@ -25,8 +25,9 @@ lint:
 bench: build ## the timed runs, three seeds each: about an hour of a quiet 32-core machine; needs jq
 	bench/run.sh $(SCENARIOS)
 
-interop: build ## real operators on a private chain, for 11 minutes; needs Prysm's programs and geth on PATH
-	rm -rf runs/interop
+interop: build ## Prysm's client on our chain, then our operators on Prysm's, for 13 minutes; needs Prysm's programs and geth on PATH
+	rm -rf runs/interop runs/interop-simulated
+	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
 
 soak: build ## the deterministic simulation, on new seeds, for SOAK

@@ -19,6 +19,7 @@ func interopCommand() *cobra.Command {
 	cmd.Flags().IntVar(&o.Epochs, "epochs", 6, "how long to run; under 4 shows all but finality")
 	cmd.Flags().DurationVar(&o.Slot, "slot", 3*time.Second, "the length of a slot, in whole seconds")
 	cmd.Flags().BoolVar(&o.Control, "control", false, "give our keys to Prysm's client instead, to see what this machine allows at best")
+	cmd.Flags().BoolVar(&o.Simulated, "simulated", false, "run Prysm's client against the simulated chain instead, with epochs of 4 slots")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		programs, err := findPrograms()

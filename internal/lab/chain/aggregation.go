@@ -137,7 +137,7 @@ func (s *server) contribution(c *call) error {
 func (s *server) submitExtras(kind ethspec.Kind) func(*call) error {
 	return func(c *call) error {
 		if c.hasSSZ() {
-			return &problem{http.StatusUnsupportedMediaType, "send JSON"}
+			return errNotJSON
 		}
 		var list []json.RawMessage
 		if err := json.Unmarshal(c.body, &list); err != nil {

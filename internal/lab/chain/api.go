@@ -26,8 +26,8 @@ type call struct {
 	view    View
 }
 
-func (s *server) routeBeaconAPI(mux *http.ServeMux) {
-	for route, serve := range map[string]func(*call) error{
+func (s *server) beaconRoutes() map[string]func(*call) error {
+	return map[string]func(*call) error{
 		"GET /eth/v1/beacon/genesis":                             s.genesis,
 		"GET /eth/v1/config/spec":                                s.spec,
 		"GET /eth/v1/config/fork_schedule":                       s.forkSchedule,
@@ -47,7 +47,7 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 		"GET /eth/v1/validator/attestation_data":                 s.attestationData,
 		"GET /eth/v3/validator/blocks/{slot}":                    s.produceBlock,
 		"POST /eth/v2/beacon/pool/attestations":                  s.submitAttestations,
-		"POST /eth/v2/beacon/blinded_blocks":                     s.submitBlindedBlock,
+		"POST /eth/v2/beacon/blinded_blocks":                     s.submitBlock(s.readBlindedBlock),
 		"POST /eth/v1/validator/register_validator":              s.submitExtras(ethspec.Registration),
 		"POST /eth/v1/validator/beacon_committee_subscriptions":  s.subscribeAttesters,
 		"GET /eth/v2/validator/aggregate_attestation":            s.aggregate,
@@ -58,8 +58,12 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
 		"GET /eth/v1/validator/sync_committee_contribution":      s.contribution,
 		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
-		"POST /eth/v2/beacon/blocks":                             s.submitBlock,
-	} {
+		"POST /eth/v2/beacon/blocks":                             s.submitBlock(s.readBlock),
+	}
+}
+
+func (s *server) routeBeaconAPI(mux *http.ServeMux) {
+	for route, serve := range s.beaconRoutes() {
 		mux.Handle(route, s.node(serve))
 		mux.Handle(strings.Replace(route, " ", " /operators/{operator}", 1), s.node(serve))
 	}

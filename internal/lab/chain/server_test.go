@@ -247,8 +247,12 @@ func FuzzSubmissions(f *testing.F) {
 	f.Add([]byte(`[{"attester_index":"1","data":{"slot":"2"},"signature":"0x` + strings.Repeat("00", 96) + `"}]`))
 	f.Add([]byte(`{"signed_block":{"message":null},"kzg_proofs":[],"blobs":[]}`))
 	f.Add(ok(buildBlock(duty.Query{}, duty.Root{}, duty.Root{}, 0).MarshalSSZ()))
+	s := &server{world: worldOf("")}
 	f.Fuzz(func(_ *testing.T, body []byte) {
 		_, _ = parseAttestations(body)
-		_, _ = parseSSZAttestations(body)
+		for _, ssz := range []bool{false, true} {
+			_, _ = s.readBlock(body, ssz)
+			_, _ = s.readBlindedBlock(body, ssz)
+		}
 	})
 }

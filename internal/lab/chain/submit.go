@@ -4,12 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
+	"net/http"
 	"strings"
 
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
-	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/bls"
@@ -18,59 +17,74 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
+var errNotJSON = &problem{http.StatusUnsupportedMediaType, "send this as JSON"}
+
 func (s *server) submitAttestations(c *call) error {
-	parse := parseAttestations
 	if c.hasSSZ() {
-		parse = parseSSZAttestations
+		return errNotJSON
 	}
-	submissions, err := parse(c.body)
+	submissions, err := parseAttestations(c.body)
 	if err != nil {
 		return badRequest(err)
 	}
 	return s.take(c, submissions...)
 }
 
-func (s *server) submitBlock(c *call) error {
-	var signed fulu.SignedBlockContents
-	if err := decode(c.body, c.hasSSZ(), &signed); err != nil {
-		return badRequest(err)
+// submitBlock takes a full or a blinded block, whichever read reads.
+func (s *server) submitBlock(read func(body []byte, ssz bool) (submission, error)) func(*call) error {
+	return func(c *call) error {
+		block, err := read(c.body, c.hasSSZ())
+		if err != nil {
+			return badRequest(err)
+		}
+		return s.take(c, block)
 	}
-	if signed.SignedBlock == nil || signed.SignedBlock.Message == nil {
-		return badRequest(errors.New("no signed_block"))
-	}
-	b := signed.SignedBlock.Message
-	header := duty.Header{Slot: duty.Slot(b.Slot), Proposer: duty.ValidatorIndex(b.ProposerIndex), ParentRoot: duty.Root(b.ParentRoot), StateRoot: duty.Root(b.StateRoot), BodyRoot: ethspec.RootOf(b.Body)}
-	details := record.Block{FeeRecipient: duty.Address(b.Body.ExecutionPayload.FeeRecipient), Graffiti: b.Body.Graffiti, Blobs: len(b.Body.BlobKZGCommitments)}
-	if !s.world.hasItsBlobs(header.Slot, &signed) {
-		details.Flaw = "its blobs and proofs are not those of its commitments"
-	}
-	return s.takeBlock(c, header, signed.SignedBlock.Signature, details)
 }
 
-func (s *server) submitBlindedBlock(c *call) error {
+func (s *server) readBlock(body []byte, ssz bool) (submission, error) {
+	var signed fulu.SignedBlockContents
+	if err := decode(body, ssz, &signed); err != nil {
+		return submission{}, err
+	}
+	if signed.SignedBlock == nil || signed.SignedBlock.Message == nil {
+		return submission{}, errors.New("no signed_block")
+	}
+	b := signed.SignedBlock.Message
+	details := record.Block{FeeRecipient: duty.Address(b.Body.ExecutionPayload.FeeRecipient), Graffiti: b.Body.Graffiti, Blobs: len(b.Body.BlobKZGCommitments)}
+	if !s.world.hasItsBlobs(duty.Slot(b.Slot), &signed) {
+		details.Flaw = "its blobs and proofs are not those of its commitments"
+	}
+	header := phase0.BeaconBlockHeader{Slot: b.Slot, ProposerIndex: b.ProposerIndex, ParentRoot: b.ParentRoot, StateRoot: b.StateRoot}
+	return proposalOf(header, ethspec.RootOf(b.Body), signed.SignedBlock.Signature, details), nil
+}
+
+func (s *server) readBlindedBlock(body []byte, ssz bool) (submission, error) {
 	var signed apielectra.SignedBlindedBeaconBlock
-	if err := decode(c.body, c.hasSSZ(), &signed); err != nil {
-		return badRequest(err)
+	if err := decode(body, ssz, &signed); err != nil {
+		return submission{}, err
 	}
 	b := signed.Message
 	if b == nil {
-		return badRequest(errors.New("no message"))
+		return submission{}, errors.New("no message")
 	}
-	header := duty.Header{Slot: duty.Slot(b.Slot), Proposer: duty.ValidatorIndex(b.ProposerIndex), ParentRoot: duty.Root(b.ParentRoot), StateRoot: duty.Root(b.StateRoot), BodyRoot: ethspec.RootOf(b.Body)}
 	paid, known := s.builder.pays(b.Body.ExecutionPayloadHeader)
 	details := record.Block{FeeRecipient: paid, Graffiti: b.Body.Graffiti, Blinded: true, Blobs: len(b.Body.BlobKZGCommitments)}
 	if !known {
 		details.Flaw = "no builder has its payload"
 	}
-	return s.takeBlock(c, header, signed.Signature, details)
+	header := phase0.BeaconBlockHeader{Slot: b.Slot, ProposerIndex: b.ProposerIndex, ParentRoot: b.ParentRoot, StateRoot: b.StateRoot}
+	return proposalOf(header, ethspec.RootOf(b.Body), signed.Signature, details), nil
 }
 
-func (s *server) takeBlock(c *call, header duty.Header, signature phase0.BLSSignature, details record.Block) error {
+func proposalOf(h phase0.BeaconBlockHeader, body duty.Root, signature phase0.BLSSignature, details record.Block) submission {
+	header := duty.Header{
+		Slot: duty.Slot(h.Slot), Proposer: duty.ValidatorIndex(h.ProposerIndex), ParentRoot: duty.Root(h.ParentRoot), StateRoot: duty.Root(h.StateRoot), BodyRoot: body,
+	}
 	details.Root = header.Root()
-	return s.take(c, submission{
+	return submission{
 		duty:    duty.Duty{Kind: duty.KindProposal, Slot: header.Slot, Validator: header.Proposer},
 		message: header, signature: bls.Signature(signature), block: &details,
-	})
+	}
 }
 
 func (c *call) hasSSZ() bool {
@@ -124,23 +138,6 @@ func parseAttestations(body []byte) ([]submission, error) {
 		}
 	}
 	return submissions, nil
-}
-
-// parseSSZAttestations goes by way of JSON, since no timed run sends these.
-func parseSSZAttestations(body []byte) ([]submission, error) {
-	const size = 240 // of a SingleAttestation
-	var list []*electra.SingleAttestation
-	for encoded := range slices.Chunk(body, size) {
-		list = append(list, new(electra.SingleAttestation))
-		if err := decode(encoded, true, list[len(list)-1]); err != nil {
-			return nil, err
-		}
-	}
-	text, err := json.Marshal(list)
-	if err != nil {
-		return nil, err
-	}
-	return parseAttestations(text)
 }
 
 func decode(body []byte, ssz bool, into interface{ UnmarshalSSZ([]byte) error }) (err error) {

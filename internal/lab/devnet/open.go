@@ -16,6 +16,9 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
+// OpenSyncPeriod is how many epochs an open chain's sync committee serves: few, so that new validators soon get in.
+const OpenSyncPeriod = 2
+
 // OpenChain is a chain that belongs to no run. It starts with no validator, and takes deposits while it runs.
 type OpenChain struct {
 	Listen           string
@@ -81,7 +84,7 @@ func (o OpenChain) plan() *scenario.Plan {
 	s.Validators, s.Slots, s.BlockKB = 0, 1<<27, 16
 	s.SlotMS, s.DeadlineMS, s.SlotsPerEpoch = o.Slot.Milliseconds(), o.Slot.Milliseconds()*2/3, o.SlotsPerEpoch
 	if o.AllDuties {
-		s.Extras = scenario.Extras{Aggregation: true, SyncCommittee: 16, SyncPeriodEpochs: 2, BuilderShare: 0.5, Blobs: 1}
+		s.Extras = scenario.Extras{Aggregation: true, SyncCommittee: 16, SyncPeriodEpochs: OpenSyncPeriod, BuilderShare: 0.5, Blobs: 1}
 	}
 	return &scenario.Plan{Scenario: *s}
 }

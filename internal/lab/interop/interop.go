@@ -35,7 +35,9 @@ type Options struct {
 	Slot     time.Duration
 	// Control gives our keys to a second Prysm client instead, to show what this machine allows at best.
 	Control bool
-	Out     io.Writer
+	// Simulated runs Prysm's client against the simulated chain, and nothing else.
+	Simulated bool
+	Out       io.Writer
 }
 
 // A holder is whatever runs our validators.
@@ -68,7 +70,11 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 	}
 	defer s.close()
 
-	findings, err := run(ctx, o, s)
+	test := run
+	if o.Simulated {
+		test = runSimulated
+	}
+	findings, err := test(ctx, o, s)
 	if err != nil {
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
