@@ -61,6 +61,7 @@ so the operator does, and after each collection moves the memory limit to twice 
 
 The gain grows with the links: 1%, then 2.6%. We did not measure it at 510. Why 4 MiB lost, with half as many collections,
 we do not know; it was one run. Under `lie-flood.yaml` an honest operator now peaks at 37 MiB, against 25 when calm.
+The spare room has since gone down to 8 MiB, when the ledger and a larger program took 3 of the 4 MiB that calm had left below its 50.
 
 ## What did not pay
 

@@ -10,7 +10,7 @@ import (
 
 const (
 	// spareHeap is room for garbage however small the heap is.
-	spareHeap = 10 << 20
+	spareHeap = 8 << 20
 	// ampleHeap is where a heap stops getting room to double. Half of a larger one is certificates, which make no garbage.
 	ampleHeap = 64 << 20
 )
