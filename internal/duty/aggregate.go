@@ -14,6 +14,7 @@ var aggregateTraits = traits{
 	name:         "aggregate",
 	domain:       6,
 	phase:        aggregating,
+	leaderless:   true,
 	needs:        KindSelection,
 	sumsUp:       KindAttestation,
 	part:         func(d Duty) uint64 { return uint64(d.Validator) },

@@ -14,6 +14,7 @@ var contributionTraits = traits{
 	name:         "contribution",
 	domain:       9,
 	phase:        aggregating,
+	leaderless:   true,
 	needs:        KindSyncSelection,
 	sumsUp:       KindSyncMessage,
 	part:         func(d Duty) uint64 { return uint64(d.Validator)*SyncSubnets + d.CommitteeIndex },
