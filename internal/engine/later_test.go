@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/OffchainLabs/go-bitfield"
+	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/altair"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
@@ -212,6 +214,33 @@ func TestNothingIsSignedForAnUnknownForkNotEvenAhead(t *testing.T) {
 	for _, m := range b.members {
 		if c := m.Status().Counters; c.Partials != 0 || c.Refused == 0 {
 			t.Errorf("operator %d: %+v", m.Self, c)
+		}
+	}
+}
+
+func TestABlockIsDueWhileAttestationsGoOn(t *testing.T) {
+	for built, want := range map[time.Duration]bool{2 * time.Second: true, 4 * time.Second: false} {
+		b := newBusyNetwork(t, 0)
+		b.intercept = func(m *member, action engine.Action) bool {
+			fetch, ok := action.(engine.Fetch)
+			if !ok || fetch.Query.Kind != duty.KindProposal {
+				return b.serve(m, action)
+			}
+			block, err := duty.NewBlock(&fulu.BlockContents{Block: &electra.BeaconBlock{Slot: firstSlot, Body: &electra.BeaconBlockBody{
+				RANDAOReveal: phase0.BLSSignature(fetch.Query.Reveal), Graffiti: [32]byte{byte(m.Self)},
+				ExecutionPayload: &deneb.ExecutionPayload{FeeRecipient: [20]byte(fetch.Query.FeeRecipient)},
+			}}})
+			at := chain.Start(firstSlot).Add(built)
+			b.delayed[at] = append(b.delayed[at], func() { b.post(m.Self, engine.Fetched{Query: fetch.Query, Value: block, Err: err}) })
+			return true
+		}
+		for id, m := range b.members {
+			m.headless = true
+			b.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
+		}
+		b.expectDone(duty.KindAttestation, firstSlot, 2, 4, 8)
+		if proposal := (deed{duty.KindProposal, firstSlot}); (b.signed[proposal] > 0) != want || (b.done[proposal] != nil) != want {
+			t.Errorf("a block built after %v was signed by %d, and submitted at %v", built, b.signed[proposal], b.done[proposal])
 		}
 	}
 }

@@ -102,7 +102,9 @@ func (e *Engine) passMilestone() {
 	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool { return e.past(q.Kind, q.Slot) })
 	e.dropHeld(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
 	closing := !s.over && e.past(duty.KindAttestation, s.number)
-	s.over = s.over || closing
+	if closing {
+		s.over, s.trouble = true, nil
+	}
 	e.plan()
 	if closing {
 		e.doChores()

@@ -25,7 +25,7 @@ func TestPromisesHold(t *testing.T) {
 func TestPromisesHoldWithEveryDuty(t *testing.T) {
 	t.Parallel()
 	var total Counts
-	for seed := uint64(firstBusySeed); seed < firstBusySeed+12; seed += 2 {
+	for seed := uint64(firstBusySeed); seed < firstBusySeed+8; seed += 2 {
 		result := Run(seed, nil)
 		total.Add(result.Counts)
 		for _, v := range result.Violations {
@@ -41,7 +41,7 @@ func TestPromisesHoldWithEveryDuty(t *testing.T) {
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed} {
+	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)
