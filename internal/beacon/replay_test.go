@@ -122,7 +122,7 @@ func TestPrysmProposal(t *testing.T) {
 	c := replay(t, capturedExchange(t, "GET_eth_v3_validator_blocks"), submission)
 	signed := decode[fulu.SignedBlockContents](submission.Req).SignedBlock
 	d := duty.Duty{Kind: duty.KindProposal, Slot: 65, Validator: 58}
-	q := duty.NewQuery(d, duty.Wishes{FeeRecipient: duty.Address{1}}, bls.Signature(signed.Message.Body.RANDAOReveal), duty.Root{})
+	q := (&duty.Chain{SlotsPerEpoch: 32}).NewQuery(d, duty.Wishes{FeeRecipient: duty.Address{1}}, bls.Signature(signed.Message.Body.RANDAOReveal), duty.Root{})
 	value := ok(c.Fetch(t.Context(), q))
 	if err := c.Submit(t.Context(), []duty.Signed{{Duty: d, Value: value, Signature: bls.Signature(signed.Signature)}}); err != nil {
 		t.Fatal(err)
@@ -213,7 +213,7 @@ func TestPrysmAggregatesAndContributions(t *testing.T) {
 			Signature bls.Signature
 		}](submission.Req)[0]
 		about := ok(url.Parse(offered.URI)).Query().Get(test.about)
-		c, q := replay(t, offered, submission), duty.NewQuery(test.Duty, duty.Wishes{}, sent.Message.Proof, decode[duty.Root](encode(about)))
+		c, q := replay(t, offered, submission), (&duty.Chain{SlotsPerEpoch: 32}).NewQuery(test.Duty, duty.Wishes{}, sent.Message.Proof, decode[duty.Root](encode(about)))
 		if err := c.Submit(t.Context(), []duty.Signed{{Duty: test.Duty, Value: ok(c.Fetch(t.Context(), q)), Signature: sent.Signature}}); err != nil {
 			t.Error(err)
 		}

@@ -155,6 +155,7 @@ type Query struct {
 	Reveal       bls.Signature
 	Graffiti     Graffiti
 	Builder      bool // a blinded block will do
+	Fork         string
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex
@@ -165,11 +166,12 @@ type Query struct {
 
 // NewQuery returns the query for a duty. needed is the signature that Kind.Needs asks for,
 // and about the root of the message that Kind.SumsUp does.
-func NewQuery(d Duty, w Wishes, needed bls.Signature, about Root) Query {
+func (c *Chain) NewQuery(d Duty, w Wishes, needed bls.Signature, about Root) Query {
 	q := Query{Kind: d.Kind, Slot: d.Slot}
 	switch d.Kind {
 	case KindProposal:
 		q.Proposer, q.FeeRecipient, q.Reveal, q.Graffiti, q.Builder = d.Validator, w.FeeRecipient, needed, w.Graffiti, w.Builder
+		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindAggregate, KindContribution:
 		q.Aggregator, q.Proof, q.CommitteeIndex, q.About = d.Validator, needed, d.CommitteeIndex, about
 	}

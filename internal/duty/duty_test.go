@@ -94,7 +94,7 @@ func TestCheck(t *testing.T) {
 }
 
 func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
-	view := View{Query: NewQuery(Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{})}
+	view := View{Query: chain.NewQuery(Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{})}
 	if view.Complete() || vote.Fits(view) == nil || view.Query != (Query{Kind: KindAttestation, Slot: 100}) {
 		t.Errorf("%+v must be the same for all validators, and judge nothing yet", view)
 	}
@@ -113,11 +113,11 @@ func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
 
 func TestABlockMustFitTheQuery(t *testing.T) {
 	for want, q := range map[string]Query{
-		"":              NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
-		"slot":          NewQuery(Duty{Kind: KindProposal, Slot: 101, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
-		"proposer":      NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 6}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
-		"fee recipient": NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{1}}, bls.Signature{8}, Root{}),
-		"RANDAO":        NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{1}, Root{}),
+		"":              chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"slot":          chain.NewQuery(Duty{Kind: KindProposal, Slot: 101, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"proposer":      chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 6}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"fee recipient": chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{1}}, bls.Signature{8}, Root{}),
+		"RANDAO":        chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{1}, Root{}),
 	} {
 		checkVerdict(t, q, block(t).Fits(View{Query: q}), want)
 	}

@@ -90,8 +90,8 @@ func TestASumMustHoldVotesAndOurProof(t *testing.T) {
 	_, err = contributionWith(0)
 	checkVerdict(t, "no messages", err, "no message")
 	for v, d := range map[Value]Duty{must(aggregateWith(0b10, 0b1101)): aggregator, must(contributionWith(1)): contributor} {
-		checkVerdict(t, v, v.Fits(View{Query: NewQuery(d, Wishes{}, bls.Signature{8}, Root{5})}), "")
-		checkVerdict(t, v, v.Fits(View{Query: NewQuery(d, Wishes{}, bls.Signature{9}, Root{5})}), "selection proof")
+		checkVerdict(t, v, v.Fits(View{Query: chain.NewQuery(d, Wishes{}, bls.Signature{8}, Root{5})}), "")
+		checkVerdict(t, v, v.Fits(View{Query: chain.NewQuery(d, Wishes{}, bls.Signature{9}, Root{5})}), "selection proof")
 	}
 }
 
@@ -169,7 +169,7 @@ func TestGraffiti(t *testing.T) {
 	noError(t, g.UnmarshalText([]byte("all")))
 	p := Preferences{Graffiti: &g, GraffitiOf: map[bls.PublicKey]Graffiti{{1}: {'1'}}}
 	for key, want := range map[bls.PublicKey]string{{1}: "1", {2}: "all"} {
-		if got := must(NewQuery(Duty{Kind: KindProposal}, p.For(key, Address{}), bls.Signature{}, Root{}).Graffiti.MarshalText()); string(got) != want {
+		if got := must(chain.NewQuery(Duty{Kind: KindProposal}, p.For(key, Address{}), bls.Signature{}, Root{}).Graffiti.MarshalText()); string(got) != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
@@ -194,19 +194,21 @@ func TestBlobsMustMatchTheirCommitmentsAndFitTheLinks(t *testing.T) {
 	view := View{Query: Query{Slot: 100, Proposer: 7, FeeRecipient: Address{9}, Reveal: bls.Signature{8}}}
 	for _, c := range []struct {
 		payload, commitments, blobs, proofs int
-		want                                string
+		fork, want                          string
 	}{
-		{10<<20 - 2000, 44, 44, 44 * 128, ""},
-		{10<<20 - 2000, 46, 46, 46 * 128, "links"},
-		{1, 2, 1, 256, "blobs"},
-		{1, 2, 3, 256, "blobs"},
-		{1, 2, 2, 2, "proofs"},
+		{10<<20 - 2000, 44, 44, 44 * 128, Fulu, ""},
+		{10<<20 - 2000, 46, 46, 46 * 128, Fulu, "links"},
+		{1, 2, 1, 256, Fulu, "blobs"},
+		{1, 2, 3, 256, Fulu, "blobs"},
+		{1, 2, 2, 2, Fulu, "proofs"},
+		{1, 2, 2, 2, Electra, ""},
+		{1, 2, 2, 256, Electra, "proofs"},
 	} {
 		full := contents(make(bellatrix.Transaction, c.payload))
 		full.Block.Body.BlobKZGCommitments = make([]deneb.KZGCommitment, c.commitments)
 		full.Blobs, full.KZGProofs = make([]deneb.Blob, c.blobs), make([]deneb.KZGProof, c.proofs)
 		v, err := ParseValue(KindProposal, must(full.MarshalSSZ()))
-		if err == nil {
+		if view.Fork = c.fork; err == nil {
 			err = v.Fits(view)
 		}
 		checkVerdict(t, c, err, c.want)

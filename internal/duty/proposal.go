@@ -138,8 +138,8 @@ func (b *Block) Bytes() []byte { return b.encoded }
 // Fits implements Value.
 func (b *Block) Fits(v View) error {
 	body := b.contents.Block.Body
-	proofs := len(body.BlobKZGCommitments) // as in Electra
-	if len(b.contents.KZGProofs) != proofs {
+	proofs := len(body.BlobKZGCommitments)
+	if v.Fork != Electra {
 		proofs *= proofsPerBlob
 	}
 	return cmp.Or(

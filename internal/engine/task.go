@@ -73,7 +73,7 @@ func (e *Engine) pose(t *task) bool {
 			about = vote.Root()
 		}
 	}
-	t.before, t.view.Query = e.taskBefore(d), duty.NewQuery(d, e.wishesOf(d), needed, about)
+	t.before, t.view.Query = e.taskBefore(d), e.Chain.NewQuery(d, e.wishesOf(d), needed, about)
 	return true
 }
 

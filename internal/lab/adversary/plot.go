@@ -256,7 +256,7 @@ func (a *adversary) pose(p *plot) bool {
 		if !ok {
 			return false
 		}
-		p.query = duty.NewQuery(d, a.Preferences.For(v.PublicKey, v.FeeRecipient), reveal, duty.Root{})
+		p.query = a.Chain.NewQuery(d, a.Preferences.For(v.PublicKey, v.FeeRecipient), reveal, duty.Root{})
 	default:
 		return false
 	}

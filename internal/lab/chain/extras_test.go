@@ -46,7 +46,7 @@ func TestVerdictsOnExtras(t *testing.T) {
 	sum := func(operator uint32, d duty.Duty, about duty.Root) duty.Message {
 		needed, _ := d.Kind.Needs()
 		proof := b.sign(d.Validator, d.As(needed).OnlyMessage(b.chain, duty.Wishes{}))
-		return ok(b.node(operator).Fetch(t.Context(), duty.NewQuery(d, duty.Wishes{}, proof, about))).Message()
+		return ok(b.node(operator).Fetch(t.Context(), b.chain.NewQuery(d, duty.Wishes{}, proof, about))).Message()
 	}
 	d := attesters[0].As(duty.KindAggregate)
 	whole, partial := sum(1, d, data.Root()).(duty.Aggregate), sum(4, d, data.Root()).(duty.Aggregate)

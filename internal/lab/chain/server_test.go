@@ -80,7 +80,7 @@ func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) bls.Signature 
 
 func (b *testbed) query(d duty.Duty) duty.Query {
 	reveal := b.sign(d.Validator, d.As(duty.KindReveal).OnlyMessage(b.chain, duty.Wishes{}))
-	return duty.NewQuery(d, duty.Wishes{FeeRecipient: b.Cluster.Validator(d.Validator).FeeRecipient}, reveal, duty.Root{})
+	return b.chain.NewQuery(d, duty.Wishes{FeeRecipient: b.Cluster.Validator(d.Validator).FeeRecipient}, reveal, duty.Root{})
 }
 
 // perform does a duty with what an operator's node offers.
