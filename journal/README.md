@@ -29,3 +29,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | **Plumbing** | |
 | [links.md](links.md) | 510 links a process |
 | [beacon-client.md](beacon-client.md) | a thin client, and the simulated chain |
+| [failover.md](failover.md) | several beacon nodes: when to ask the next, and whose clock counts |

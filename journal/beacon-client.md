@@ -15,7 +15,7 @@ genesis, spec and fork schedule from a replay of Prysm's answers, and prints its
 | requests at start | 5 | 4 |
 
 We had guessed that start-up requests would matter. They do not. Memory matters a little: 2 MiB a process is 1.2 GiB
-for a devnet. The 20 more modules in a program that holds keys decided it. The price is about 800 lines of ours, tested
+for a devnet. The 20 more modules in a program that holds keys decided it. The price was about 800 lines of ours, tested
 against Prysm's captured exchanges. We keep the library's block types and SSZ.
 
 ## Following
@@ -23,7 +23,7 @@ against Prysm's captured exchanges. We keep the library's block types and SSZ.
 - Timeouts are fractions of a slot, since a devnet's slots can last a second. A request that is silent for 3/4 of a slot
   is dropped and asked again 1/16 later, so a node that hung is current within a slot of its return. The event stream is
   reopened after 7/4 of a slot of silence, and each opening refetches all duties and asks for the head.
-- A calm chain costs two requests an epoch. The next epoch's duties are fetched after a slot's deadline, unless that
+- A calm chain costs two requests an epoch for duties ([failover.md](failover.md) has the rest). The next epoch's duties are fetched after a slot's deadline, unless that
   epoch starts with the next slot.
 - A head event gives the next epoch's proposers no lasting dependent root: the API says to compare with the head block,
   which would mean a request every slot. Since Fulu they are drawn with that epoch's attesters, so we refetch the two together.
