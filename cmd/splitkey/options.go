@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -74,4 +76,14 @@ func findChain(ctx context.Context, urls []string, network *cluster.Network) (*b
 
 func networkOf(chain *duty.Chain) cluster.Network {
 	return cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot, GenesisForkVersion: chain.GenesisForkVersion}
+}
+
+// withUsage says which arguments are wanted, and not only how many.
+func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if check(cmd, args) != nil {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
 }

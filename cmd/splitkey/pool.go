@@ -243,7 +243,7 @@ func addCommand(o *poolOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "add CARD.json...",
 		Short: "Take in operators' cards, or newer editions of them",
-		Args:  cobra.MinimumNArgs(1),
+		Args:  withUsage(cobra.MinimumNArgs(1)),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			cards := make([]deed.Card, len(paths))
 			for i, path := range paths {

@@ -105,7 +105,7 @@ func importCommand(o *poolOptions) *cobra.Command {
 The operators watch the chain before they sign, and refuse a key that they see live. That is a last defence, not a sure one.
 If they have refused, stop the other client and import the key again.`,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    withUsage(cobra.MinimumNArgs(1)),
 	}
 	var wish pool.Wish
 	passwordFile := cmd.Flags().String("keystore-password-file", "", "a private `FILE` with the keystores' password (default: ask)")

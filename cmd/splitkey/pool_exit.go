@@ -89,7 +89,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "broadcast EXITS.json",
 		Short: "Send saved exits; it needs a beacon node, and no key or operator",
-		Args:  cobra.ExactArgs(1),
+		Args:  withUsage(cobra.ExactArgs(1)),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -27,7 +27,7 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 		Short:   "Take an operator out of all of its committees",
 		Long:    "Give an operator's seats to others. It need not be there, and gets no new seats until its card is added again." + aboutResharing,
 		Example: "  splitkey pool replace dave --guardian /media/usb/guardian.vault",
-		Args:    cobra.ExactArgs(1),
+		Args:    withUsage(cobra.ExactArgs(1)),
 	}
 	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
 	o.guardianFlags(cmd)

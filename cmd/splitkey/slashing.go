@@ -28,7 +28,7 @@ func slashingImportCommand(o *options) *cobra.Command {
 		Use:   "import HISTORY.json",
 		Short: "Refuse from now on all that could conflict with a history",
 		Long:  "Add a history to the slashing store, while the operator is stopped. It can only forbid more, and cannot be undone.",
-		Args:  cobra.ExactArgs(1),
+		Args:  withUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			card, err := o.operatorsCard()
 			if err != nil {
@@ -87,7 +87,7 @@ func slashingExportCommand(o *options) *cobra.Command {
 		Long: `Write a history for another client. The disk may be old, and a committee can sign without one member, so each
 validator is taken to have signed all that it could up to this moment, or what the disk says if that is more.
 It covers nothing later: stop the committee, not only this operator, before another client takes over.`,
-		Args: cobra.ExactArgs(1),
+		Args: withUsage(cobra.ExactArgs(1)),
 	}
 	diskOnly := cmd.Flags().Bool("disk-only", false, "write only what the disk says, with no beacon node; that can be too little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -19,7 +19,7 @@ func verifyCommand() *cobra.Command {
 		Long: `Check that the pool and the members signed each validator, and that its share keys are a sharing of its key.
 The file proves only who signed it: compare the keys and the withdrawal address that are printed with those that you know.`,
 		Example: "  splitkey verify cluster.json --deposits deposit_data.json",
-		Args:    cobra.ExactArgs(1),
+		Args:    withUsage(cobra.ExactArgs(1)),
 	}
 	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
