@@ -14,6 +14,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [authority.md](authority.md) | who may ask an operator for what |
 | [vault.md](vault.md) | secrets at rest, with one password derivation |
 | [placement.md](placement.md) | seating validators within capacities and labels |
+| [exporting-history.md](exporting-history.md) | why an export goes by the clock, and not by the disk |
 | **Checks** | |
 | [simulation.md](simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review.md](review.md) | independent reviews of the promises, and their findings |

@@ -1,0 +1,16 @@
+# Exporting a history
+
+**Problem.** An EIP-3076 export tells the next client what it must not sign. An ordinary client writes out its disk. Ours is not enough: it may be an old one, and even a
+current one lacks whatever the committee signed while this member was away.
+
+**The options.** None needed measuring.
+
+1. *The disk.* Too little, for both reasons. It is there as `--disk-only`, for when no beacon node answers.
+2. *The running operator's fence or its disk, whichever is higher.* This was the first design. But once the catch-up is over, the fence no longer rises, so what a
+   committee signs without us after that is still missing. It also needs one path for a running operator and another for a stopped one.
+3. **The fence of an operator that starts at this moment**, or the disk if that is higher: source E − 1, target E and the current slot, by our clock or the beacon node's,
+   whichever is later. It covers all that any threshold can have signed, and needs nothing of the process.
+
+**What it costs.** The next client misses the rest of this epoch. On a chain that is not justifying epochs, it cannot attest until one from E − 1 on is justified.
+
+An export onto an earlier one takes the higher of the two, and any other file of that name is left alone.
