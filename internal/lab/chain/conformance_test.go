@@ -57,8 +57,8 @@ type trial struct {
 }
 
 // tryEverything has each endpoint succeed, with something to say, and some fail.
-func tryEverything(t *testing.T) (b *testbed, trials []trial) {
-	b = newTestbed(t, allDuties).startNow(t)
+func tryEverything(t *testing.T) (trials []trial) {
+	b := newTestbed(t, allDuties).startNow(t)
 	attesters, data := b.vote(t)
 	try := func(status int, body any, format string, args ...any) any {
 		request := fmt.Sprintf(format, args...)
@@ -104,7 +104,7 @@ func tryEverything(t *testing.T) (b *testbed, trials []trial) {
 			try(c.Status, c.Req, "POST %s", c.URI) // what a real node took from another client
 		}
 	}
-	return b, trials
+	return trials
 }
 
 type capture struct {
@@ -219,7 +219,7 @@ func TestAnswersFitTheOpenAPIDescription(t *testing.T) {
 	compiler := jsonschema.NewCompiler()
 	compiler.UseLoader(yamlFiles{})
 	compiler.UseRegexpEngine(compilePattern)
-	_, trials := tryEverything(t)
+	trials := tryEverything(t)
 
 	for route := range new(server).beaconRoutes() {
 		if route != "GET /eth/v1/events" && !slices.ContainsFunc(trials, func(tr trial) bool { return matches(route, tr.request) }) {
@@ -279,7 +279,7 @@ func shape(into map[string]string, path string, value any) map[string]string {
 
 func TestAnswersHaveTheShapeOfARealNodes(t *testing.T) {
 	t.Parallel()
-	_, trials := tryEverything(t)
+	trials := tryEverything(t)
 	routes, compared := slices.Collect(maps.Keys(new(server).beaconRoutes())), 0
 	for _, c := range captures(t) {
 		i := slices.IndexFunc(routes, func(route string) bool { return matches(route, c.Method+" "+c.URI) })
