@@ -17,6 +17,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [exporting-history.md](exporting-history.md) | why an export goes by the clock, and not by the disk |
 | **Checks** | |
 | [simulation.md](simulation.md) | the deterministic simulation, what it found, and the planted bugs |
+| [judging-every-duty.md](judging-every-duty.md) | the simulated chain's extra duties, and Prysm's client as its witness |
 | [review.md](review.md) | independent reviews of the promises, and their findings |
 | [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
 | [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,5 +32,50 @@ func TestWhatCannotRunExitsTwoAndSaysWhy(t *testing.T) {
 		if err := cmd.ExecuteContext(t.Context()); exitCode(err) != exitCouldNotRun || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v: got %v, want word of %s", args, err, want)
 		}
+	}
+}
+
+func TestAChainByItself(t *testing.T) {
+	const key = "0xa99a76ed7796f7be22d5b7e85deeb7c5677e88e511e0b337618f8c4eb61349b4bf2d153f649f7b53359fe8b94a38e44c"
+	run := func(ctx context.Context, out io.Writer, args ...string) int {
+		cmd := newCommand()
+		cmd.SetArgs(args)
+		cmd.SetOut(out)
+		cmd.SetErr(out)
+		return exitCode(cmd.ExecuteContext(ctx))
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	printed, printer := io.Pipe()
+	code := make(chan int, 1)
+	go func() {
+		code <- run(ctx, printer, "chain", "--listen", "127.0.0.1:0", "--slot", "100ms")
+		_ = printer.Close()
+	}()
+	var address string
+	if _, err := fmt.Fscanf(printed, "Beacon API at %s", &address); err != nil {
+		t.Fatal(err)
+	}
+	go func() { _, _ = io.Copy(io.Discard, printed) }()
+
+	for _, step := range []struct {
+		args string
+		code int
+		says string
+	}{
+		{"elsewhere " + key, exitCouldNotRun, ""},
+		{"deposit main_test.go", exitCouldNotRun, ""},
+		{"deposit --wait " + key, exitHeld, "Validator 0"},
+		{"elsewhere " + key, exitHeld, ""},
+		{"validators", exitHeld, "live elsewhere"},
+		{"validators --json --wait 1ms", exitBroken, "active_ongoing"},
+	} {
+		var out strings.Builder
+		if got := run(ctx, &out, append(strings.Fields(step.args), "--chain", address)...); got != step.code || !strings.Contains(out.String(), step.says) {
+			t.Errorf("%s: exit %d: %s", step.args, got, &out)
+		}
+	}
+	if stop(); <-code != exitHeld {
+		t.Error("the chain did not end well")
 	}
 }

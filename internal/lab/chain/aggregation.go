@@ -73,15 +73,11 @@ func (s *server) subscribeSyncMembers(c *call) error {
 }
 
 func (s *server) syncDuties(c *call) error {
-	epoch, err := c.number("epoch")
+	epoch, validators, err := c.epochAndValidators()
 	if err != nil {
 		return err
 	}
-	validators, err := c.indices()
-	if err != nil {
-		return err
-	}
-	seats, data := s.world.SyncSeats(duty.Epoch(epoch)), []object{}
+	seats, data := s.world.SyncSeats(epoch), []object{}
 	for _, v := range validators {
 		var positions []string
 		for _, position := range slices.Sorted(slices.Values(seats[v])) {

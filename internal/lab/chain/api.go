@@ -107,21 +107,25 @@ func (c *call) list(name string) []string {
 	return strings.FieldsFunc(strings.Join(c.request.URL.Query()[name], ","), func(r rune) bool { return r == ',' })
 }
 
-// indices reads a body that lists validators.
-func (c *call) indices() ([]duty.ValidatorIndex, error) {
+// epochAndValidators reads a request with an epoch in its path, and a list of indices as its body.
+func (c *call) epochAndValidators() (duty.Epoch, []duty.ValidatorIndex, error) {
+	epoch, err := c.number("epoch")
+	if err != nil {
+		return 0, nil, err
+	}
 	var texts []string
 	if err := json.Unmarshal(c.body, &texts); err != nil {
-		return nil, badRequest(err)
+		return 0, nil, badRequest(err)
 	}
 	validators := make([]duty.ValidatorIndex, len(texts))
 	for i, text := range texts {
 		index, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return nil, badRequest(err)
+			return 0, nil, badRequest(err)
 		}
 		validators[i] = duty.ValidatorIndex(index)
 	}
-	return validators, nil
+	return duty.Epoch(epoch), validators, nil
 }
 
 // number reads a slot or an epoch from the path or the query.
@@ -180,22 +184,18 @@ type attesterDuty struct {
 }
 
 func (s *server) attesterDuties(c *call) error {
-	epoch, err := c.number("epoch")
+	epoch, validators, err := c.epochAndValidators()
 	if err != nil {
 		return err
 	}
-	validators, err := c.indices()
-	if err != nil {
-		return err
-	}
-	duties, bait := c.view.AttesterDuties(duty.Epoch(epoch), validators)
+	duties, bait := c.view.AttesterDuties(epoch, validators)
 	s.count(bait)
 	data := make([]attesterDuty, len(duties))
 	for i, d := range duties {
 		position := s.world.draw(s.world.shuffleOf(d.Slot, c.view.at)).position(d.Validator)
 		data[i] = attesterDuty{s.proposerDuty(d), d.CommitteeIndex, d.CommitteesAtSlot, d.CommitteeLength, uint64(position) % d.CommitteeLength} // a bait mixes two draws
 	}
-	return c.sendDuties(duty.KindAttestation, duty.Epoch(epoch), data)
+	return c.sendDuties(duty.KindAttestation, epoch, data)
 }
 
 func (s *server) proposerDuties(c *call) error {

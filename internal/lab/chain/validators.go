@@ -95,24 +95,19 @@ func (s *server) validator(c *call) error {
 }
 
 func (s *server) liveness(c *call) error {
-	epoch, err := c.number("epoch")
+	epoch, validators, err := c.epochAndValidators()
 	if err != nil {
 		return err
 	}
-	validators, err := c.indices()
-	if err != nil {
-		return err
-	}
-	e := duty.Epoch(epoch)
-	if e > c.view.epoch() {
-		return badRequest(fmt.Errorf("epoch %d has not begun", e))
+	if epoch > c.view.epoch() {
+		return badRequest(fmt.Errorf("epoch %d has not begun", epoch))
 	}
 	data := make([]object, len(validators))
 	for i, v := range validators {
 		if v >= s.registry.size() {
 			return badRequest(fmt.Errorf("there is no validator %d", v))
 		}
-		data[i] = object{"index": fmt.Sprint(v), "is_live": s.registry.liveElsewhere(v, e) || s.ledger.voted(v, e)}
+		data[i] = object{"index": fmt.Sprint(v), "is_live": s.registry.liveElsewhere(v, epoch) || s.ledger.voted(v, epoch)}
 	}
 	return c.sendData(data)
 }
