@@ -3,8 +3,8 @@
 #
 #   mutants/run.sh [NAME...]     all of mutants/*.mutant, or those named
 #
-# A mutant says which text (old) of which file to replace (new), and which check must then fail. One that
-# names a scenario must also get a validator slashed in it. The source tree is never changed: the
+# A mutant says which text (old) of which file to replace (new), and which check must then fail. It may
+# name the first seed to try (from). One that names a scenario must also get a validator slashed in it. The source tree is never changed: the
 # mutated file reaches the compiler through `go build -overlay`.
 # SEEDS is how many seeds a mutant may survive, and CORES how many cores to use.
 set -euo pipefail
@@ -44,13 +44,13 @@ build_mutant() {
 
 catch_in_simulation() {
 	local finding seed
-	expect 1 "$name survived $seeds seeds" "$work/mutant/devnet" soak --seeds "$seeds" --cores "$cores" --check "$check"
+	expect 1 "$name survived $seeds seeds" "$work/mutant/devnet" soak --from "$from" --seeds "$seeds" --cores "$cores" --check "$check"
 	finding=$(grep -m 1 "^seed [0-9]*: $check:" "$work/log") || fail "$name ended the simulation, but not by the check $check"
 	echo "  caught: $finding"
 	seed=${finding#seed }
 	seed=${seed%%:*}
-	expect 0 "the unmutated build fails one of seeds 1 to $seed" "$work/sound/devnet" soak --seeds "$seed" --cores "$cores"
-	echo "  the unmutated build passes seeds 1 to $seed"
+	expect 0 "the unmutated build fails one of seeds $from to $seed" "$work/sound/devnet" soak --from "$from" --seeds $((seed - from + 1)) --cores "$cores"
+	echo "  the unmutated build passes seeds $from to $seed"
 }
 
 catch_in_devnet() {
@@ -70,6 +70,7 @@ for name in "$@"; do
 	description=mutants/$name.mutant
 	[ -f "$description" ] || fail "there is no $description"
 	unset file old new check scenario
+	from=1
 	# shellcheck source=/dev/null
 	. "$description"
 	echo "$name: $(sed -n '1s/^# //p' "$description")"

@@ -26,16 +26,25 @@ func (k *Keys) Ledger(id cluster.OperatorID, cards map[cluster.OperatorID]deed.C
 	c := ledger.NewContents(k.Secrets[id].Identity, cards[id])
 	for _, v := range k.Cluster.For(id).Validators() {
 		seat := ledger.Seat{Share: k.Secrets[id].Shares[v.TermID()]}
-		seat.Record = deed.Record{
-			Terms:  deed.Terms{Network: k.Cluster.Network.GenesisValidatorsRoot, FeeRecipient: v.FeeRecipient},
-			Ticket: deed.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Shares: v.Shares,
-		}
+		seat.Record = k.Record(v, cards)
 		for _, member := range v.Operators {
-			if seat.Members = append(seat.Members, cards[member].Member()); member != id {
+			if member != id {
 				c.Peers[member] = cards[member]
 			}
 		}
 		c.Validators[v.PublicKey] = ledger.Validator{Seats: []ledger.Seat{seat}, Index: v.Index, Indexed: true}
 	}
 	return c
+}
+
+// Record describes one generation of a validator.
+func (k *Keys) Record(v *cluster.Validator, cards map[cluster.OperatorID]deed.Card) deed.Record {
+	r := deed.Record{
+		Terms:  deed.Terms{Network: k.Cluster.Network.GenesisValidatorsRoot, FeeRecipient: v.FeeRecipient},
+		Ticket: deed.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
+	}
+	for _, member := range v.Operators {
+		r.Members = append(r.Members, cards[member].Member())
+	}
+	return r
 }

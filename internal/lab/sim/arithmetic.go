@@ -14,7 +14,7 @@ type arithmetic struct {
 	domains    *duty.Chain
 	digests    map[duty.Root]*bls.Digest
 	combiner   *engine.Combiner
-	genuine    map[bls.Partial]subject   // made by a signer
+	genuine    map[bls.Partial]pedigree  // made by a signer
 	signatures map[subject]bls.Signature // verified
 }
 
@@ -24,8 +24,14 @@ type subject struct {
 	root      duty.Root
 }
 
+// pedigree is what a partial signs, and with a share of which generation.
+type pedigree struct {
+	subject
+	generation uint32
+}
+
 func newArithmetic(c *duty.Chain) arithmetic {
-	return arithmetic{c, map[duty.Root]*bls.Digest{}, new(engine.Combiner), map[bls.Partial]subject{}, map[subject]bls.Signature{}}
+	return arithmetic{c, map[duty.Root]*bls.Digest{}, new(engine.Combiner), map[bls.Partial]pedigree{}, map[subject]bls.Signature{}}
 }
 
 func (a *arithmetic) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
@@ -36,7 +42,7 @@ func (a *arithmetic) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
 func (a *arithmetic) combine(job engine.Combine) engine.Combined {
 	about := subject{job.Validator.Index, job.Root}
 	partials := slices.Concat(job.Trusted, job.Suspect)
-	doubtful := func(p bls.Partial) bool { return a.genuine[p] != about }
+	doubtful := func(p bls.Partial) bool { return a.genuine[p] != pedigree{about, job.Validator.Generation} }
 	signature, known := a.signatures[about]
 	if known && len(partials) >= job.Validator.Committee().Threshold() && !slices.ContainsFunc(partials, doubtful) {
 		return engine.Combined{Duty: job.Duty, Signature: &signature}

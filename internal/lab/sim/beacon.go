@@ -36,6 +36,14 @@ func (p *process) follow() {
 	node, now := p.node(), p.instant()
 	slot, _ := p.chain.SlotAt(now.Wall)
 	p.later(min(node.NextChange()-p.now, p.chain.Start(slot+1).Sub(now.Wall)), p.follow)
+	if p.listen(); !node.Down() {
+		p.erase()
+	}
+}
+
+func (p *process) listen() {
+	node, now := p.node(), p.instant()
+	slot, _ := p.chain.SlotAt(now.Wall)
 	offset := now.Wall.Sub(origin) - now.Mono
 	if node.Down() || (offset-p.offset).Abs() > p.chain.SlotLength {
 		p.following = following{}
@@ -72,7 +80,7 @@ func (p *process) dutiesOn(list dutyList) []duty.Duty {
 	for _, v := range p.cluster.Validators() {
 		validators = append(validators, v.Index)
 	}
-	duties, _ := p.node().AttesterDuties(list.epoch, validators)
+	duties, _ := p.node().AttesterDuties(list.epoch, slices.Compact(validators))
 	return duties
 }
 
@@ -117,7 +125,10 @@ func (p *process) submit(done duty.Signed) {
 	}
 }
 
-// committeeOf returns the committee of a validator.
-func (s *simulation) committeeOf(v duty.ValidatorIndex) *cluster.Committee {
-	return s.keys.Cluster.Validator(v).Committee()
+// committeeOf returns the committee in which the engine does a duty, or nil.
+func (p *process) committeeOf(d duty.Duty) *cluster.Committee {
+	if v := p.honest.Cluster.During(d.Validator, p.chain.EpochOf(d.Slot)); v != nil {
+		return v.Committee()
+	}
+	return nil
 }

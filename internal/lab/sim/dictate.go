@@ -14,9 +14,9 @@ import (
 // and the simulation, which is every link, has f+1 others tell each member that they decided whatever that
 // member's own beacon node showed it, often with a head of its own. Only the signer and the fence are left.
 func (p *process) dictate(q duty.Query, shown duty.Value) {
-	for _, c := range p.cluster.Committees() {
+	for _, c := range p.honest.Cluster.Committees() {
 		d := duty.Duty{Kind: q.Kind, Slot: q.Slot, Validator: max(q.Proposer, q.Aggregator), CommitteeIndex: q.CommitteeIndex}
-		if !q.Kind.WaitsForHead() && p.committeeOf(d.Validator).ID != c.ID {
+		if !q.Kind.WaitsForHead() && p.committeeOf(d) != c {
 			continue
 		}
 		value := shown

@@ -8,15 +8,17 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/ledger"
 )
 
 // volume is a disk for as long as it loses nothing that was synced, with all that was signed from it.
 type volume struct {
 	*memdisk.Disk
+	vault  *ledger.Contents // saved at once, and never changed in place
 	signed chain.Judge
 }
 
-func (v *volume) fork() *volume { return &volume{Disk: v.Clone()} }
+func (v *volume) fork() *volume { return &volume{Disk: v.Clone(), vault: v.vault} }
 
 // backup is a disk as it was up to some moment.
 type backup struct {

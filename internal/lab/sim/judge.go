@@ -18,6 +18,7 @@ type Check string
 // The checks. Their slashing rules are the simulated chain's, which shares none with the operators.
 const (
 	Slashable     Check = "slashable"      // conflicting messages reached the chain, or could with the Byzantine shares
+	Overlap       Check = "overlap"        // former members signed, or could with the Byzantine shares, what was their heirs' to sign
 	DoublePartial Check = "double-partial" // an operator released conflicting partials from one disk
 	NotDurable    Check = "not-durable"    // a partial left before the disk would remember it
 	OutsideWindow Check = "outside-window" // a partial was made or released early or late, by the operator's own clock
@@ -27,7 +28,7 @@ const (
 )
 
 // Checks lists them all.
-var Checks = []Check{Slashable, DoublePartial, NotDurable, OutsideWindow, Disagreement, Missed, Crash}
+var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, Disagreement, Missed, Crash}
 
 // Violation is a failed check.
 type Violation struct {
@@ -75,22 +76,45 @@ func (t traitors) among(ids []cluster.OperatorID) (n int) {
 func (s *simulation) judgeSlashable(byzantine traitors) {
 	var judge chain.Judge
 	for _, b := range s.ballots {
-		c := s.committeeOf(b.validator)
-		shares := len(b.signers) - byzantine.among(b.signers) + byzantine.among(c.Members)
-		if byzantine.among(c.Members) > c.F() || !b.onChain && shares < c.Threshold() {
+		terms, c := []*cluster.Validator{s.keys.Cluster.Validator(b.validator)}, s.successions[b.validator]
+		if c != nil && c.floor != nil {
+			terms = c.terms[:]
+		}
+		var complete [2]bool // by generation
+		overrun := false
+		for i, v := range terms {
+			liars := byzantine.among(v.Operators)
+			complete[i] = len(b.signers[i])-byzantine.among(b.signers[i])+liars >= v.Committee().Threshold()
+			overrun = overrun || liars > v.Committee().F()
+		}
+		if overrun || !b.onChain && !complete[0] && !complete[1] {
 			continue
 		}
+		if len(terms) > 1 && complete[0] && !covers(*c.floor, b.message) {
+			if c.excuses(b, byzantine) {
+				continue
+			}
+			s.violate(Overlap, "validator %d's %v is above the heirs' floor of %+v, and former members %v signed it", b.validator, described{b.message}, *c.floor, b.signers[0])
+		}
 		if offence := judge.Hear(b.validator, b.message); offence != "" {
-			s.violate(Slashable, "validator %d's %v is a %s; operators %v of %v signed it, and %d are Byzantine (on the chain: %v)",
-				b.validator, described{b.message}, offence, b.signers, c.Members, byzantine.among(c.Members), b.onChain)
+			s.violate(Slashable, "validator %d's %v is a %s; operators %v signed it, by generation, and %d of %v are Byzantine (on the chain: %v)",
+				b.validator, described{b.message}, offence, b.signers, byzantine.among(terms[0].Operators), terms[0].Operators, b.onChain)
 		}
 	}
+}
+
+// excuses reports whether a threshold of old shares was free of any promise, because an old vault came back. That is not promised against.
+func (c *succession) excuses(b *ballot, byzantine traitors) bool {
+	return !slices.ContainsFunc(b.signers[0], func(id cluster.OperatorID) bool {
+		_, released := c.releases[id]
+		return released && !byzantine[uint32(id)] && !slices.Contains(b.forgetful, id)
+	})
 }
 
 func (s *simulation) judgeAgreement(byzantine traitors) {
 	firsts := map[wire.Instance]decision{}
 	for _, d := range s.decisions {
-		c := s.keys.Cluster.Committee(d.instance.Committee)
+		c := d.committee
 		first, known := firsts[d.instance]
 		switch {
 		case byzantine[uint32(d.by)] || byzantine.among(c.Members) > c.F():
@@ -118,6 +142,9 @@ func (s *simulation) judgeDuties() {
 			}
 			if !repeat && s.require(d, able) {
 				s.counts.Required++
+				if c := s.successions[d.Validator]; c != nil && c.floor != nil && slot >= c.floor.Slot {
+					s.counts.RequiredOfHeirs++
+				}
 			}
 		}
 	}
@@ -125,8 +152,8 @@ func (s *simulation) judgeDuties() {
 
 // require reports whether a duty had to land, and wants it if so.
 func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.Slot) bool) bool {
-	members := s.plan.Committees[d.Validator]
-	required := s.weather.Timely && !s.consensusOff && able(members, d.Slot)
+	members := s.membersFor(d)
+	required := s.weather.Timely && !s.consensusOff && members != nil && able(members, d.Slot)
 	if required && !s.landed[taskOf(d)] {
 		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
 	}

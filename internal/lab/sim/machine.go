@@ -7,13 +7,15 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/ledger"
 )
 
 // machine is one operator's computer, which outlives its processes. Faults happen to it.
 type machine struct {
 	*simulation
-	id      cluster.OperatorID
-	cluster *cluster.Cluster
+	id         cluster.OperatorID
+	firstVault *ledger.Contents
+	promised   bool // it has released its shares to their heirs
 
 	volume     *volume
 	backups    []backup // one from before each write
@@ -80,6 +82,7 @@ func (m *machine) end(f *fault) {
 	case f.snapshot:
 		m.main.kill()
 		m.main, m.volume, m.shelved = m.shelved, m.shelved.volume, nil
+		m.rollBack()
 		if m.main.unshelve(); m.dead() {
 			m.main.kill()
 			m.main = nil
@@ -117,6 +120,10 @@ func (m *machine) shutDown() {
 }
 
 func (m *machine) damageDisk(d scenario.Details) {
+	vault := m.volume.vault
+	if d.Disk == scenario.DiskStale || d.Disk == scenario.DiskEmpty {
+		vault = m.vaultAfterLoss()
+	}
 	switch d.Disk {
 	case scenario.DiskPowerLoss:
 		m.volume.PowerCut(m.random)
@@ -130,6 +137,7 @@ func (m *machine) damageDisk(d scenario.Details) {
 			m.volume.Corrupt(name, m.random)
 		}
 	}
+	m.volume.vault = vault
 }
 
 func (m *machine) dead() bool {

@@ -29,6 +29,8 @@ type process struct {
 	startup *engine.Startup
 	store   *slashing.Store
 	engine  engine.Machine // nil until it has opened its store and reached its beacon node
+	honest  *engine.Engine
+	cluster *cluster.Cluster // the signer's, which the engine may not have taken yet
 	signer  *signer.Signer
 	lies    bool
 
@@ -83,19 +85,20 @@ func (p *process) lookAround() {
 
 func (p *process) start() {
 	p.log("operator %d: starts", p.id)
-	secrets := p.keys.Secrets[p.id]
+	seats, shares := p.takeSeats()
 	cfg := engine.Config{
 		Self:            p.id,
-		Identity:        secrets.Identity,
-		Cluster:         p.cluster,
+		Identity:        p.keys.Secrets[p.id].Identity,
+		Cluster:         seats,
 		Chain:           p.chain,
 		Guard:           slashing.NewGuard(p.store, p.chain),
 		AttestationWait: p.chain.Deadline / 2,
 		MaxSkew:         maxSkew,
 		Preferences:     duty.Preferences{Builder: p.plan.BuilderShare > 0},
 	}
-	p.engine = engine.New(cfg, p.startup)
-	p.signer = signer.New(p.cluster, secrets.Shares, cfg.Guard, p.chain, p.wall)
+	p.honest = engine.New(cfg, p.startup)
+	p.engine = p.honest
+	p.signer = signer.New(seats, shares, cfg.Guard, p.chain, p.wall)
 	if p.lies {
 		p.engine = adversary.New(p.engine, adversary.Config{
 			Engine: cfg, Gang: p.gang(), Seed: p.plan.Seed, How: p.lyingHow, FloodPause: floodPause,
@@ -104,6 +107,12 @@ func (p *process) start() {
 	}
 	p.step(engine.Tick{})
 	p.follow()
+}
+
+func (p *process) takeSeats() (*cluster.Cluster, signer.Shares) {
+	seats, shares, err := p.volume.vault.InService()
+	p.cluster = must(seats, err)
+	return seats, shares
 }
 
 func (s *simulation) gang() map[cluster.OperatorID]adversary.Accomplice {
@@ -169,8 +178,9 @@ func (p *process) sign() {
 	}
 	p.signQueue = nil
 	var results []signer.Result
+	seats, promised := p.cluster, p.promised
 	p.onDisk(func() { results = p.signer.Sign(requests) }, func() {
-		p.witnessSigning(results)
+		p.witnessSigning(seats, promised, results)
 		// The engine is another goroutine, so time passes before it hears, and now and then a fault strikes.
 		p.later(p.upTo(2*time.Millisecond), func() { p.step(engine.Signed{Results: results}) })
 		p.sign()

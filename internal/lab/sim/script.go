@@ -14,8 +14,9 @@ type script struct {
 	plan         *scenario.Plan // with the faults as they are intended
 	faults       []fault
 	weather      weather
-	consensusOff bool    // members sign whatever they are shown
-	diskFailures float64 // share of the operations that fail on a full disk
+	handover     *handover // nil if there is none
+	consensusOff bool      // members sign whatever they are shown
+	diskFailures float64   // share of the operations that fail on a full disk
 }
 
 // fault is a scenario's fault, with the tricks that only a simulation can play.
@@ -35,8 +36,8 @@ const (
 )
 
 func (s *script) String() string {
-	return fmt.Sprintf("%d validators on %v, %d slots, %d an epoch, consensus off: %v, network: %+v",
-		len(s.plan.Committees), operatorSets(s.plan), s.plan.Slots, s.plan.SlotsPerEpoch, s.consensusOff, s.weather)
+	return fmt.Sprintf("%d validators on %v, %d slots, %d an epoch, consensus off: %v, network: %+v, handover: %+v",
+		len(s.plan.Committees), operatorSets(s.plan), s.plan.Slots, s.plan.SlotsPerEpoch, s.consensusOff, s.weather, s.handover)
 }
 
 // author draws a script.
@@ -69,6 +70,9 @@ func drawScript(seed uint64) *script {
 	}
 	a.scatterLies()
 	a.scatterTrouble()
+	if seed >= firstHandoverSeed && seed%4 < 2 {
+		a.handover = a.drawHandover(target)
+	}
 
 	a.plan.Faults = nil
 	for _, f := range a.faults {

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/slashing"
 )
 
 // origin is the true time at which measured slot 0 begins. All other times count from it.
@@ -59,6 +60,9 @@ type simulation struct {
 	keys     *dealer.Keys
 	machines []*machine // operator id - 1
 
+	successions map[duty.ValidatorIndex]*succession
+	asked       slashing.Floor // of the former members, by the pool
+
 	random *rand.Rand
 	now    time.Duration
 	agenda agenda
@@ -78,6 +82,12 @@ func (s *simulation) setUp(seed uint64) {
 	for i := range s.plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
 	}
+	if h := s.handover; h != nil {
+		order.Heirs = map[int][]uint32{}
+		for _, v := range h.Validators {
+			order.Heirs[v] = h.Heirs
+		}
+	}
 	s.keys = must(dealer.Deal(order, stream(seed, "keys")))
 	s.chain = s.world.Chain(origin, order.Network)
 	s.pool = s.world.NewPool()
@@ -86,11 +96,16 @@ func (s *simulation) setUp(seed uint64) {
 	s.now = s.world.Start(s.world.FirstSlot() - 2)
 	s.log("seed %d: %v", seed, s.script)
 	s.at(s.world.Start(s.endSlot()), nil) // the agenda is never empty
+	cards := must(s.keys.Cards(s.plan.Validators))
 	for i := range s.plan.Operators {
 		id := cluster.OperatorID(i + 1)
-		m := &machine{simulation: s, id: id, cluster: s.keys.Cluster.For(id), volume: &volume{Disk: memdisk.New()}}
+		vault := s.keys.Ledger(id, cards)
+		m := &machine{simulation: s, id: id, firstVault: vault, volume: &volume{Disk: memdisk.New(), vault: vault}}
 		s.machines = append(s.machines, m)
 		s.after(s.upTo(s.chain.SlotLength/2), m.revive)
+	}
+	if s.handover != nil {
+		s.prepareHandover(cards)
 	}
 	for _, f := range s.faults {
 		s.at(milliseconds(f.FromMS), func() { s.strike(f) })

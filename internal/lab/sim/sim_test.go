@@ -39,9 +39,24 @@ func TestPromisesHoldWithEveryDuty(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldThroughHandovers(t *testing.T) {
+	t.Parallel()
+	var total Counts
+	for seed := uint64(firstHandoverSeed + 1); seed < firstHandoverSeed+64; seed += 4 {
+		result := Run(seed, nil)
+		total.Add(result.Counts)
+		for _, v := range result.Violations {
+			t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", seed, v)
+		}
+	}
+	if total.RequiredOfHeirs == 0 || total.Faults["old vault"] == 0 || len(total.Lies) == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2} {
+	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)

@@ -49,6 +49,8 @@ type Counts struct {
 	Seeds, ConsensusOff    int
 	Duties, Landed         int
 	Required               int // duties that had to land: eligible, on a timely network
+	Handovers              int // of validators
+	RequiredOfHeirs        int
 	Baits                  int
 	Later                  Tally // the duties that are not counted above
 	Faults, Lies, Refusals Tally // refusals are the signer's
@@ -62,6 +64,8 @@ func (c *Counts) Add(other Counts) {
 	c.Landed += other.Landed
 	c.Required += other.Required
 	c.Baits += other.Baits
+	c.RequiredOfHeirs += other.RequiredOfHeirs
+	c.Handovers += other.Handovers
 	c.Later.merge(other.Later)
 	c.Faults.merge(other.Faults)
 	c.Lies.merge(other.Lies)
@@ -70,8 +74,8 @@ func (c *Counts) Add(other Counts) {
 
 func (c Counts) String() string {
 	return fmt.Sprintf("seeds     %d, of which %d with consensus off\nduties    %d, of which %d landed and %d had to\n"+
-		"later     %v\nbaits     %d\nfaults    %v\nlies      %v\nrefusals  %v",
-		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Later, c.Baits, c.Faults, c.Lies, c.Refusals)
+		"later     %v\nbaits     %d\nhandovers %d, after which %d duties had to land\nfaults    %v\nlies      %v\nrefusals  %v",
+		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Later, c.Baits, c.Handovers, c.RequiredOfHeirs, c.Faults, c.Lies, c.Refusals)
 }
 
 // Tally counts by kind.

@@ -23,14 +23,16 @@ type evidence struct {
 	decisions []decision
 	ballots   []*ballot
 	ballotFor map[statement]*ballot
+	partials  map[bls.Point]provenance
 	landed    map[duty.Duty]bool // by taskOf
 }
 
 // decision is what one member took to its signer.
 type decision struct {
-	instance wire.Instance
-	by       cluster.OperatorID
-	message  duty.Message
+	instance  wire.Instance
+	committee *cluster.Committee
+	by        cluster.OperatorID
+	message   duty.Message
 }
 
 // statement is a message in a validator's name.
@@ -42,12 +44,19 @@ type statement struct {
 // ballot is how far a statement got.
 type ballot struct {
 	statement
-	signers []cluster.OperatorID // who released a partial, liars aside
-	onChain bool
+	signers   [2][]cluster.OperatorID // by generation: who released a partial, liars aside
+	forgetful []cluster.OperatorID    // those that had promised a ceiling, and had an older vault since
+	onChain   bool
+}
+
+// provenance is how an honest signer stood when it made a partial.
+type provenance struct {
+	term      *cluster.Validator
+	forgetful bool
 }
 
 func newEvidence() evidence {
-	return evidence{ballotFor: map[statement]*ballot{}, landed: map[duty.Duty]bool{}}
+	return evidence{ballotFor: map[statement]*ballot{}, partials: map[bls.Point]provenance{}, landed: map[duty.Duty]bool{}}
 }
 
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
@@ -62,28 +71,29 @@ func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 // witnessDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
 func (p *process) witnessDecision(requests []signer.Request) {
 	for _, r := range requests {
-		id := wire.InstanceOf(p.committeeOf(r.Duty.Validator), r.Duty)
+		c := p.committeeOf(r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
-		p.decisions = append(p.decisions, decision{id, p.id, r.Message})
+		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, r.Message})
 	}
 }
 
-func (p *process) witnessSigning(results []signer.Result) {
+func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results []signer.Result) {
 	for _, r := range results {
 		if r.Err != nil {
 			p.log("operator %d: refuses for validator %d %v: %v", p.id, r.Duty.Validator, described{r.Message}, r.Err)
 			p.counts.Refusals.add(reasonOf(r.Err), 1)
 			continue
 		}
-		x := p.cluster.Validator(r.Duty.Validator).X(p.id)
-		p.genuine[bls.Partial{X: x, Point: r.Partial}] = p.subjectOf(r.Duty.Validator, r.Message)
+		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
+		p.genuine[bls.Partial{X: v.X(p.id), Point: r.Partial}] = pedigree{p.subjectOf(v.Index, r.Message), v.Generation}
+		p.partials[r.Partial] = provenance{v, v.Generation == 0 && v.Ceiling == cluster.Floor{} && promised}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
 }
 
 func reasonOf(err error) string {
 	for reason, cause := range map[string]error{
-		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "slot closed": slashing.ErrClosed,
+		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrTerm,
 		"late": signer.ErrLate, "store failed": signer.ErrStore,
 	} {
 		if errors.Is(err, cause) {
@@ -116,7 +126,8 @@ func (p *process) witnessRelease(f *wire.Partials) {
 	p.spring(afterRelease, p.weather.Delay)
 	durable, err := slashing.Read(p.volume.Durable())
 	for _, share := range f.Shares {
-		v := p.cluster.Validator(share.Validator)
+		made := p.partials[share.Point]
+		v := made.term
 		if floor := durable[v.PublicKey]; !covers(floor, f.Message) {
 			p.violate(NotDurable, "operator %d released validator %d's %v while a power cut would leave it %+v (error: %v)",
 				p.id, v.Index, described{f.Message}, floor, err)
@@ -124,9 +135,11 @@ func (p *process) witnessRelease(f *wire.Partials) {
 		if offence := p.volume.signed.Hear(v.Index, f.Message); offence != "" {
 			p.violate(DoublePartial, "operator %d lost no disk, yet released a %s: validator %d's %v", p.id, offence, v.Index, described{f.Message})
 		}
-		if b := p.ballot(v.Index, f.Message); !slices.Contains(b.signers, p.id) {
+		if b := p.ballot(v.Index, f.Message); !slices.Contains(b.signers[v.Generation], p.id) {
 			p.log("operator %d: releases for validator %d %v", p.id, v.Index, described{f.Message})
-			b.signers = append(b.signers, p.id)
+			if b.signers[v.Generation] = append(b.signers[v.Generation], p.id); made.forgetful {
+				b.forgetful = append(b.forgetful, p.id)
+			}
 		}
 	}
 }

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// From firstHandoverSeed on, two seeds in four have a handover.
+const firstHandoverSeed = 2_000_000_000
+
+// callPause is how long a pool or a peer waits before it tries an operator again.
+const callPause = 700 * time.Millisecond
+
+// handover moves validators of one committee to heirs that already hold their shares. The simulation
+// plays the pool and the desks, on real ledgers; it signs nothing, since a vault is trusted.
+type handover struct {
+	Former, Heirs []uint32
+	Validators    []int
+	At            time.Duration
+	Careless      bool          // the pool asks for no ceiling at all, so each member's own must do
+	Lag           time.Duration // how late a member may hear of the certificate
+	Rollbacks     float64       // share of the lost disks that bring back the vault from before the handover
+}
+
+// drawHandover has its own dice, so that it shifts no other draw.
+func (a *author) drawHandover(former []uint32) *handover {
+	random := rand.New(stream(a.plan.Seed, "handover"))
+	epoch := milliseconds(a.plan.SlotMS * int64(a.plan.SlotsPerEpoch))
+	h := &handover{
+		Former: former, At: milliseconds(random.Int64N(a.plan.EndMS() * 2 / 3)),
+		Careless: random.IntN(3) == 0, Lag: pick(random, 0, 0, epoch/2, 4*epoch), Rollbacks: pick(random, 0, 0, 0.5, 1),
+	}
+	others := slices.DeleteFunc(shuffled(random, a.everyone()), func(id uint32) bool { return slices.Contains(former, id) })
+	fresh := pick(random, 0, 1, len(others), len(others))
+	candidates := slices.Concat(others[:min(fresh, len(others))], shuffled(random, former), others[min(fresh, len(others)):])
+	size := pick(random, len(former), len(former), 4, 7)
+	if size > len(candidates) {
+		size = len(former)
+	}
+	h.Heirs = slices.Sorted(slices.Values(candidates[:size]))
+	for v, members := range a.plan.Committees {
+		if slices.Equal(members, former) && (len(h.Validators) == 0 || random.IntN(4) > 0) {
+			h.Validators = append(h.Validators, v)
+		}
+	}
+	return h
+}
+
+// succession is how far one validator's handover has come.
+type succession struct {
+	terms    [2]*cluster.Validator
+	record   deed.Record // of the heirs
+	releases map[cluster.OperatorID]slashing.Floor
+	floor    *slashing.Floor                      // of the certificate, once there is one
+	heard    map[cluster.OperatorID]time.Duration // when each operator last took that in
+}
+
+// prepareHandover gives the heirs their shares as pending, and books the pool's call.
+func (s *simulation) prepareHandover(cards map[cluster.OperatorID]deed.Card) {
+	s.successions = map[duty.ValidatorIndex]*succession{}
+	for _, index := range s.handover.Validators {
+		old, heir := s.keys.Cluster.Validator(duty.ValidatorIndex(index)), s.keys.Heirs[duty.ValidatorIndex(index)]
+		c := &succession{
+			record:   s.keys.Record(&heir, cards),
+			releases: map[cluster.OperatorID]slashing.Floor{}, heard: map[cluster.OperatorID]time.Duration{},
+		}
+		c.terms = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{heir})).Validators()[0]}
+		s.successions[old.Index] = c
+		for _, id := range heir.Operators {
+			vault := s.machineOf(id).volume.vault
+			vault.Peers, vault.Pending[c.record.Digest()] = cards, ledger.Pending{Record: c.record, Share: s.keys.Secrets[id].Shares[heir.TermID()]}
+		}
+	}
+	s.at(s.handover.At, func() {
+		slot, _ := s.chain.SlotAt(origin.Add(s.now))
+		if epoch := s.chain.EpochOf(slot+2) + 1; !s.handover.Careless {
+			s.asked = slashing.Floor{Source: s.world.Source(epoch - 1), Target: epoch, Slot: s.chain.FirstSlot(epoch)}
+		}
+		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
+		for _, id := range s.handover.Former {
+			s.machineOf(cluster.OperatorID(id)).call(s.upTo(callPause), (*process).release)
+		}
+	})
+}
+
+// call has a desk do something, as soon as its operator can be reached.
+func (m *machine) call(after time.Duration, do func(*process)) {
+	m.after(after, func() {
+		if p := m.main; p != nil && p.engine != nil && !p.frozen() && !m.under(scenario.Isolate) {
+			do(p)
+		} else {
+			m.call(callPause, do)
+		}
+	})
+}
+
+// release is what an operator's Cap and its desk do. A liar promises to have signed nothing, and carries on.
+func (p *process) release() {
+	p.step(engine.Tick{})
+	slot, _ := p.chain.SlotAt(p.wall())
+	asked := p.asked.Max(slashing.Floor{Target: p.chain.EpochOf(slot) + 1})
+	var certified []*succession
+	p.promised = true
+	p.update(func(vault *ledger.Contents) {
+		for _, index := range p.handover.Validators {
+			c := p.successions[duty.ValidatorIndex(index)]
+			if c.floor != nil {
+				continue
+			}
+			c.releases[p.id] = slashing.Floor{}
+			vault.Change(c.record.PublicKey, func(v *ledger.Validator) {
+				if term := v.Newest().Term(v.Index); !p.lies {
+					c.releases[p.id] = p.honest.Guard.Cap(&term, asked)
+					v.Newest().Lower(c.releases[p.id])
+				}
+			})
+			if len(c.releases) == c.terms[0].Committee().Threshold() {
+				certified = append(certified, c)
+			}
+		}
+	})
+	for _, c := range certified {
+		c.floor = new(slashing.Floor)
+		for _, ceiling := range c.releases {
+			*c.floor = c.floor.Max(ceiling)
+		}
+		p.log("pool: validator %d goes to %v from %+v", c.terms[0].Index, p.handover.Heirs, *c.floor)
+		p.counts.Handovers++
+	}
+	for _, m := range p.machines {
+		if len(certified) > 0 {
+			m.awaitNews()
+		}
+	}
+}
+
+func (m *machine) awaitNews() {
+	lag := callPause
+	if m.chance(0.5) {
+		lag += m.handover.Lag
+	}
+	m.call(m.upTo(lag), (*process).learn)
+}
+
+// learn takes in the certificates that there are, and finds the indices at once.
+func (p *process) learn() {
+	p.update(func(vault *ledger.Contents) {
+		for _, index := range p.handover.Validators {
+			c := p.successions[duty.ValidatorIndex(index)]
+			if c.floor != nil && vault.Learn([]*deed.Certificate{{Record: c.record, Floor: *c.floor}}, false) {
+				vault.Change(c.record.PublicKey, func(v *ledger.Validator) { v.Index, v.Indexed = duty.ValidatorIndex(index), true })
+				c.heard[p.id] = p.now
+			}
+		}
+	})
+}
+
+// erase is the upkeep's, by our clock and the beacon node's.
+func (p *process) erase() {
+	byClock, _ := p.chain.SlotAt(p.wall())
+	byNode, _ := p.chain.SlotAt(origin.Add(p.now))
+	epoch := p.chain.EpochOf(min(byClock, byNode))
+	for _, v := range p.volume.vault.Validators {
+		if v.Outlived(epoch) {
+			p.update(func(vault *ledger.Contents) { vault.Erase(epoch) })
+			return
+		}
+	}
+}
+
+// update changes a copy of the vault, and has the running operator follow.
+func (p *process) update(change func(*ledger.Contents)) {
+	vault := *p.volume.vault
+	vault.Validators, vault.Pending = maps.Clone(vault.Validators), maps.Clone(vault.Pending)
+	change(&vault)
+	p.volume.vault = &vault
+	p.signer.Reseat(p.takeSeats())
+	p.step(engine.Reseat{Cluster: p.cluster})
+	p.roots = nil
+	p.listen()
+}
+
+// vaultAfterLoss returns the vault that an operator has when it is back with an old or empty disk.
+func (m *machine) vaultAfterLoss() *ledger.Contents {
+	if m.handover == nil || !m.chance(m.handover.Rollbacks) {
+		return m.volume.vault
+	}
+	m.counts.Faults.add("old vault", 1)
+	m.rollBack()
+	return m.firstVault
+}
+
+// rollBack notes that the operator may have forgotten the certificates, which its peers then tell it again.
+func (m *machine) rollBack() {
+	for _, c := range m.successions {
+		delete(c.heard, m.id)
+	}
+	if m.handover != nil {
+		m.awaitNews()
+	}
+}
+
+// membersFor returns whose duty it is, or nil if it falls where a handover may cost it.
+func (s *simulation) membersFor(d duty.Duty) []uint32 {
+	c, epoch := s.successions[d.Validator], s.chain.EpochOf(d.Slot)
+	source := s.world.Source(epoch)
+	if c == nil || s.world.Start(d.Slot+1) <= s.handover.At || epoch < s.asked.Target && source <= s.asked.Source {
+		return s.plan.Committees[d.Validator]
+	}
+	if c.floor == nil || epoch < c.floor.Target || source < c.floor.Source {
+		return nil
+	}
+	for _, id := range c.terms[1].Operators {
+		if at, has := c.heard[id]; !has || at > s.world.Start(d.Slot-2) {
+			return nil
+		}
+	}
+	return s.handover.Heirs
+}
