@@ -94,9 +94,9 @@ func (k *Keeper) Round(ctx context.Context) (waiting bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 4*k.Chain.SlotLength)
 	defer cancel()
 	if outlived || len(vigils) > 0 {
-		// Our clock alone may be ahead. A share erased too soon is lost, and an epoch yet to come looks quiet.
+		// Our clock alone may be wrong. A share erased too soon is lost, and an epoch yet to come looks quiet.
 		reached, err := k.Node.CurrentSlot(ctx)
-		if err != nil || k.Chain.EpochOf(reached.Earliest) < k.epoch {
+		if err != nil || k.Chain.EpochOf(reached.Earliest) != k.epoch {
 			return true, errors.Join(err, k.lookUp(ctx, unknown, false))
 		}
 	}
