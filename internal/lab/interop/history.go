@@ -2,6 +2,7 @@ package interop
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,10 +14,12 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
+type floors = map[bls.PublicKey]slashing.Floor
+
 // A history is an EIP-3076 file.
 type history struct {
 	name   string
-	floors map[bls.PublicKey]slashing.Floor
+	floors floors
 }
 
 // exchangeHistories moves a validator from Prysm's client to us, as a staker would, and then all of ours to that client.
@@ -31,48 +34,51 @@ func (o *operators) exchangeHistories(ctx context.Context, slots duty.Slot) erro
 		return err
 	}
 	o.running[member].stop(syscall.SIGTERM)
-	const exported = "splitkey-history.json"
-	for _, args := range [][]string{{"slashing", "import", theirs.name}, {"slashing", "export", exported}} {
-		if err := o.command(ctx, operatorDir(member), args...); err != nil {
-			return err
-		}
+	if err := o.command(ctx, operatorDir(member), "slashing", "import", theirs.name); err != nil {
+		return err
 	}
-	ours, err := o.readHistory(ctx, exported)
+	// A full export covers all that could have been signed by now, so only the disk's shows what was taken in.
+	stored, err := o.export(ctx, member, "splitkey-disk.json", "--disk-only")
 	if err != nil {
 		return err
 	}
-	if err := o.prysmHistory(ctx, "import", "--slashing-protection-json-file="+exported); err != nil {
+	full, err := o.export(ctx, member, "splitkey-history.json")
+	if err != nil {
+		return err
+	}
+	if err := o.prysmHistory(ctx, "import", "--slashing-protection-json-file="+full.name); err != nil {
 		return err
 	}
 	merged, err := o.prysmExport(ctx, "prysm-after")
 	if err != nil {
 		return err
 	}
-
-	// Every validator has attested in the last epoch, and validator 0 has proposed in the first.
-	attested := slashing.Floor{Target: duty.Epoch(slots / slotsPerEpoch)}
-	for i, least := range map[index]slashing.Floor{0: attested.Max(slashing.Floor{Slot: slotsPerEpoch}), mover: attested} {
-		key, err := genesisKey(i)
-		if err != nil {
-			return err
-		}
-		if err := ours.covers(key.PublicKey(), least.Max(theirs.floors[key.PublicKey()])); err != nil {
-			return err
-		}
+	first, err := genesisKey(0)
+	if err != nil {
+		return err
 	}
-	for key, floor := range ours.floors {
-		if err := merged.covers(key, floor); err != nil {
-			return err
+	// Validator 0 has attested in the last epoch, and proposed all of the first.
+	onChain := history{"the chain", floors{first.PublicKey(): {Target: duty.Epoch(slots / slotsPerEpoch), Slot: slotsPerEpoch}}}
+	return errors.Join(stored.covers(theirs), stored.covers(onChain), full.covers(stored), merged.covers(full))
+}
+
+func (h history) covers(other history) error {
+	if len(other.floors) == 0 {
+		return fmt.Errorf("%s is empty", other.name)
+	}
+	for key, least := range other.floors {
+		if floor := h.floors[key]; floor.Max(least) != floor {
+			return fmt.Errorf("for %v, %s has %+v, which does not cover the %+v of %s", key, h.name, floor, least, other.name)
 		}
 	}
 	return nil
 }
 
-func (h history) covers(key bls.PublicKey, least slashing.Floor) error {
-	if floor := h.floors[key]; floor.Max(least) != floor {
-		return fmt.Errorf("%s has %+v for %v, which does not cover %+v", h.name, floor, key, least)
+func (o *operators) export(ctx context.Context, i int, name string, flags ...string) (history, error) {
+	if err := o.command(ctx, operatorDir(i), append([]string{"slashing", "export", name}, flags...)...); err != nil {
+		return history{}, err
 	}
-	return nil
+	return o.readHistory(ctx, name)
 }
 
 func (n *network) prysmHistory(ctx context.Context, verb, flag string) error {
