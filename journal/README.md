@@ -30,5 +30,6 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
 | **Plumbing** | |
 | [links.md](links.md) | 510 links a process |
+| [duties.md](duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [beacon-client.md](beacon-client.md) | a thin client, and the simulated chain |
 | [failover.md](failover.md) | several beacon nodes: when to ask the next, and whose clock counts |

@@ -1,0 +1,71 @@
+# Every duty in one pipeline
+
+**Problem.** The engine knew attestations and blocks, with one deadline for both. A real validator also aggregates, serves in the sync committee and registers with
+builders, each at its own time. None of that can be slashed, and aggregating earns nothing. So it must not slow the attestation, loosen the fence, or grow a second pipeline.
+
+**What it took.** Seven more kinds, and three ideas in the engine.
+
+- *A window for each kind.* A duty gets its task when it opens and loses it when it is due. With the new kinds off, a slot has the same one deadline as before.
+- *A part in an instance's name.* An aggregate names its aggregator, so validators cannot share one. Only such kinds carry the part, and the old frames are the same bytes.
+- *A promise closes a slot only to what is slashable.* Catch-up answers go out when attestations are due, 4 s before the slot ends, and the aggregates go on.
+
+## When to sign the selection proof
+
+A node must hear ahead that it has an aggregator, or it has no votes to add up. But only the whole signature says who aggregates, and the engine works on one slot at a time.
+
+| | |
+|---|---|
+| In the slot itself, like the RANDAO reveal | too late to subscribe |
+| The same, but subscribe for every attester | an operator with 300 seats would have its node join about ten more subnets a slot, to aggregate in one slot of three |
+| A whole epoch ahead, as a plain client does | a member that restarts has lost an epoch of proofs, and the others have no reason to send theirs again |
+| **Two slots ahead, and again in the slot unless it is known to be negative** | chosen |
+
+These were reasoned, not built. The second signing costs a thirtieth more on Ethereum, and needs no new frame: a member that has just started signs for all its attesters,
+and gets answers for just those that matter. Early selections open halfway between the attestations' deadline and the slot's end.
+
+## What it costs
+
+4,000 validators on 60 operators (Tidewell's seats an operator), committees of 500, 10 slots, two seeds, on a busy machine. CPU in ms for each attestation or block:
+
+| | |
+|---|---|
+| attestations and blocks only | 4.5, 3.7 |
+| with aggregation and the sync committee, combining a selection as soon as it has 2f + 1 partials | 10.9, 9.9 |
+| **the same, but waiting for all partials** | 8.0, 6.8 |
+| and with builders | 10.3, 9.9 |
+
+Every member needs a selection's result, so each would pay a pairing for it. Nobody is waiting for an early one, though, so a member waits up to half of the time left for all n
+partials, which [check each other](checking-partials.md). That halves what aggregation adds. It is still three quarters on top: one more partial from each member, sent to all.
+
+A registration is signed afresh every epoch, which adds 2 to 3 ms. Keeping the signature would save nearly all of that, but a restarted member could not get it back. Its timestamp is the
+start of a span of 16 epochs, so members agree on it with no consensus and relays see it change rarely. A validator is first registered in the slot of its first attestation.
+
+## A leader for aggregates, or none at first
+
+Nodes often hold different votes, so we expected the round without a leader to be wasted. We built both (30ecf32 has the leader). 14 operators, a 60 ms round trip, one node in
+four lacking a vote, 288 aggregates a run; p50 and p99 in ms from the opening, one run each, side by side:
+
+| | sound | f dead | f lying (`mixed`) |
+|---|---|---|---|
+| leader | 245, 879 | 228, 637 | 245, 551 |
+| **none at first** | 254, 714 | 262, 858 | 259, 864 |
+
+All landed, and the leader is a little faster under faults. We kept the other for a reason that this table does not show. A member cannot check an aggregate's summed
+signature without the keys of 500 strangers, so a liar that leads can have a false one signed. With a leader from the start that is every turn of a liar's, a quarter of them or more.
+Without, it needs a split first. We changed the liar to forge whenever it led, and lost 8 of 288 aggregates. **That is 97%, under the 99% of promise 3**, and
+[safety.md](../docs/safety.md) lists it as not promised. The liars in the tests do not forge like this. Signing the sums of f + 1 members, with no agreement at all, would close the hole at f + 1 times the signatures. It was not built.
+
+## The largest block
+
+Gossip carries 10 MiB. A Fulu blob takes 134 KiB with its 128 proofs, and Ethereum allows 21, which makes 12.8 MiB. Our frames ended at 12 MiB, and now end at 16, with room for 45.
+`scenarios/bench/largest-blocks.yaml`, with such a block in every slot and one operator dead, landed 8 of 8 in 0.6 to 1.0 s on loopback. An operator peaked at 186 MiB. It was not run on a narrow link.
+
+## What went wrong
+
+- For Electra, a block passed with one proof a blob or with 128, under either fork. The query now names the fork.
+- Adding the part to every instance's name changed the liars' dice, and so the history of every old seed. Only kinds with parts have it now. For the same reason the simulation
+  has the new duties on even seeds from 1,000,000,000 only.
+- Of 3,400 seeds from there, in which 63,000 of the new duties had to land, one failed. On 1000002392 a block was missed: two peers' clocks jumped, and their catch-up questions overtook the probes that said so.
+  A sound member doubted its own clock for 16 ms, and so fenced the slot. No new kind is involved, and a real link keeps frames in order. It is not fixed.
+
+**Checked against** the signatures of a real validator client for five of the new messages, the captured sync aggregates, and Ethereum's builder domain. No real builder was run.
