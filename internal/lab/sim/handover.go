@@ -53,6 +53,11 @@ func (a *author) drawHandover(former []uint32) *handover {
 			h.Validators = append(h.Validators, v)
 		}
 	}
+	if random.IntN(3) == 0 { // the heirs' first vote would surround the last of the former members
+		bait := a.during(scenario.Bait, ((h.At + 2*milliseconds(a.plan.SlotMS)).Truncate(epoch) + epoch).Milliseconds(), epoch.Milliseconds())
+		bait.With = scenario.BaitSurround
+		a.add(bait, h.Heirs...)
+	}
 	return h
 }
 
