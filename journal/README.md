@@ -12,6 +12,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | **Keys** | |
 | [ceremony.md](ceremony.md) | making and remaking shares, and settling who lied |
 | [authority.md](authority.md) | who may ask an operator for what |
+| [handover.md](handover.md) | changing a running validator's committee, so that old and new never both sign |
 | [vault.md](vault.md) | secrets at rest, with one password derivation |
 | [placement.md](placement.md) | seating validators within capacities and labels |
 | [exporting-history.md](exporting-history.md) | why an export goes by the clock, and not by the disk |
