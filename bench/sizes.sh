@@ -3,13 +3,13 @@
 #
 #   bench/sizes.sh [VALIDATORS...]
 #
-# SLOTS (default 4) is the length of a run. SEEDS (default 1) and OUT are as for run.sh. A size that is too much for the
+# SLOTS (default 3) is the length of a run. SEEDS (default 1) and OUT are as for run.sh. A size that is too much for the
 # machine shows in its line, and is no error. Only the reports are kept, since a large record takes gigabytes.
 set -euo pipefail
 root=$(dirname "$0")/..
 export OUT=${OUT:-$root/runs/bench}
-slots=${SLOTS:-4}
-(($#)) || set -- 40000 160000 320000 480000 640000
+slots=${SLOTS:-3}
+(($#)) || set -- 40000 200000 560000 680000 740000
 
 mkdir -p "$OUT"
 echo validators,seed,landed_percent,p50_ms,p99_ms,cpu_ms_per_duty,units_per_duty,rss_mb_max,unit_ms,chain_cpu_ms_per_duty,chain_cores,setup_s

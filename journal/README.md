@@ -29,6 +29,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [collectors.md](collectors.md) | all members against f + 1 |
 | [checking-partials.md](checking-partials.md) | pairings against consistency checks |
 | [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
+| [million.md](million.md) | from 40,000 validators to a million |
 | **Plumbing** | |
 | [links.md](links.md) | 510 links a process |
 | [duties.md](duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
