@@ -22,9 +22,13 @@ test: ## unit tests, the simulation, and the small scenarios as real processes
 lint:
 	go run $(LINTER) run
 
-bench: build ## the timed runs, three seeds each, then ever more validators: over an hour of a quiet 32-core machine; needs jq
-	bench/run.sh $(SCENARIOS)
-	$(if $(SCENARIOS),,bench/sizes.sh)
+bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
+	bench/busiest.sh
+	bench/restart.sh
+	bench/proposals.sh
+	bench/sizes.sh >runs/bench/sizes.csv
+	bench/run.sh
+	bench/plots.sh runs/bench
 
 interop: build ## Prysm's client on our chain, then our operators on Prysm's, for 13 minutes; needs Prysm's programs and geth on PATH
 	rm -rf runs/interop runs/interop-simulated

@@ -28,6 +28,8 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [votes.md](votes.md) | signed votes against unsigned |
 | [collectors.md](collectors.md) | all members against f + 1 |
 | [checking-partials.md](checking-partials.md) | pairings against consistency checks |
+| [signing-from-a-table.md](signing-from-a-table.md) | many shares on one message, in constant time |
+| [wasted-pairings.md](wasted-pairings.md) | what really slowed the whale |
 | [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
 | [million.md](million.md) | from 40,000 validators to a million |
 | **Plumbing** | |

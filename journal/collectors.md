@@ -22,6 +22,7 @@ machine, the CPU that it frees counts for more.
 **It loses on whale**, on every seed: a stressed p99 of 769 ms against 523, which is the difference between missing and meeting that scenario's target of 600. Our guess, not yet
 tested: the whale and the liar are neighbours, so in a quarter of their shared duties they are the two collectors, and the duty waits in the whale's queue for a pairing. With all
 collecting, a small operator finishes first. We keep f + 1 because storm and CPU rank higher. The next thing to try is to pass over the busiest member when choosing collectors.
+We did not: most of the wait was [wasted pairings](wasted-pairings.md).
 
 **What else it costs.** The others never see the signature, so their status can say only that they did their part. With f collectors down, one beacon node has the duty's only submission, so a submission is now repeated until the deadline.
 
