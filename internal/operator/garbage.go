@@ -38,7 +38,7 @@ func moveMemoryLimit() {
 	metrics.Read(samples)
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
-	debug.SetMemoryLimit(besidesHeap + live + min(live, max(ampleHeap, live/2)) + spareHeap)
+	debug.SetMemoryLimit(besidesHeap + live + min(live, max(ampleHeap, live/4)) + spareHeap)
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
 }
