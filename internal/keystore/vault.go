@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"regexp"
 	"runtime/debug"
@@ -141,7 +142,7 @@ func (v *Vault) open(kind string, password Password) ([]byte, error) {
 	if v.aead, err = d.cipher(password); err != nil {
 		return nil, err
 	}
-	contents, err := v.aead.Open(nil, nil, sealed, header)
+	contents, err := v.aead.Open(sealed[:0], nil, sealed, header)
 	if err != nil {
 		return nil, ErrPassword
 	}
@@ -171,8 +172,23 @@ func parse(data []byte, kind string) (header []byte, d derivation, sealed []byte
 
 // Save replaces the contents, atomically and durably. Once it has returned nil, no file holds the earlier ones.
 func (v *Vault) Save(contents []byte) error {
-	data := make([]byte, 0, len(v.header)+len(contents)+v.aead.Overhead()+sha256.Size)
-	data = v.aead.Seal(append(data, v.header...), nil, contents, v.header)
+	return v.SaveFrom(len(contents), func(w io.Writer) error {
+		_, err := w.Write(contents)
+		return err
+	})
+}
+
+// SaveFrom is Save for what write writes, about size bytes. They are sealed where they lie, so large contents are in memory once.
+func (v *Vault) SaveFrom(size int, write func(io.Writer) error) error {
+	trailer := v.aead.Overhead() + sha256.Size
+	b := bytes.NewBuffer(append(make([]byte, 0, len(v.header)+size+trailer), v.header...))
+	if err := write(b); err != nil {
+		clear(b.Bytes())
+		return err
+	}
+	b.Grow(trailer)
+	data := b.Bytes()
+	data = v.aead.Seal(data[:len(v.header)], nil, data[len(v.header):], v.header)
 	sum := sha256.Sum256(data)
 	if err := disk.Replace(v.fs, v.name, append(data, sum[:]...)); err != nil {
 		return fmt.Errorf("saving %s: %w", v.name, err)

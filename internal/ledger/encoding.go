@@ -17,25 +17,29 @@ type entry struct {
 	Validator Validator
 }
 
-func encode(c *Contents) ([]byte, error) {
-	const seatSize, memberSize = 512, 160 // enough, as a rule, that the buffer never grows
-	size := 4096 + seatSize*len(c.Peers)
+// size is, as a rule, a little more than encode writes.
+func (c *Contents) size() int {
+	const seatSize, memberSize = 512, 160
+	size := 4096 + seatSize*(len(c.Peers)+len(c.Validators)+len(c.Pending))
 	for _, members := range c.SharedSeats() {
 		size += memberSize * members
 	}
-	b := bytes.NewBuffer(make([]byte, 0, size+seatSize*(len(c.Validators)+len(c.Pending))))
-	encoder, rest := gob.NewEncoder(b), *c
+	return size
+}
+
+func (c *Contents) encode(w io.Writer) error {
+	encoder, rest := gob.NewEncoder(w), *c
 	rest.Validators = nil
 	if err := encoder.Encode(&rest); err != nil {
-		return nil, err
+		return err
 	}
 	var e entry
 	for e.Key, e.Validator = range c.Validators {
 		if err := encoder.Encode(&e); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return b.Bytes(), nil
+	return nil
 }
 
 func decode(data []byte) (*Contents, error) {

@@ -3,6 +3,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -44,12 +45,12 @@ func NewContents(identity ed25519.PrivateKey, card deed.Card) *Contents {
 
 // Create writes a new ledger, and never overwrites one.
 func Create(fs disk.FS, password keystore.Password, cost keystore.Cost, c *Contents) (*Ledger, error) {
-	data, err := encode(c)
-	if err != nil {
+	b := bytes.NewBuffer(make([]byte, 0, c.size()))
+	if err := c.encode(b); err != nil {
 		return nil, err
 	}
-	defer clear(data)
-	vault, err := keystore.Create(fs, File, kind, password, cost, data)
+	defer clear(b.Bytes())
+	vault, err := keystore.Create(fs, File, kind, password, cost, b.Bytes())
 	if err != nil {
 		return nil, err
 	}
@@ -92,11 +93,7 @@ func (l *Ledger) Update(change func(*Contents) bool) error {
 	if !change(&c) {
 		return nil
 	}
-	data, err := encode(&c)
-	if err == nil {
-		err = l.vault.Save(data)
-	}
-	if clear(data); err != nil {
+	if err := l.vault.SaveFrom(c.size(), c.encode); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
 	l.contents.Store(&c)
