@@ -49,7 +49,9 @@ So the pool asks for the handover's epoch less two while the chain finalises, an
   An early selection for the heirs' first two slots is made by the former members, so only their nodes subscribe. That can cost an aggregate.
 - **A share is erased** in the first lull of its heir's first epoch, once our clock and every beacon node's are in it. Erasing rewrites the vault.
   It does not reach backups, freed disk blocks, or memory that Go has not yet reused.
-- **One malformed seat stops no other.** It is left out, with an error in the log.
+- **A malformed seat stops no other validator.** Its own is left out, in all of its terms, with an error in the log.
+- **Each pool's members judge our clock apart.** We first counted all seats together, and a review showed that one pool could then seat us with members of its own making,
+  outvote our clock, and stop us for every pool. Signing now stops if one pool's members are against our clock and no pool's are for it. A fence gives way only if all are for it.
 - **An index is stored for good** once a beacon node names it, unless another of our validators has it. A node that lies about one costs duties, and there is no command yet to forget it.
 
 ## The watch on an imported key
@@ -94,4 +96,5 @@ Gob writes a byte array element by element, in one and a half times its size. A 
 
 In four slots of whale.yaml with a dealer, whose certificates have no signatures, the busiest operator's peak went from 129 to 155 MiB (one run each).
 It listens 0.3 s after its start, against 0.7 s with the JSON file (three starts each), and then takes some 0.1 s over its seats. That is with the lab's light password cost.
-The whale after a ceremony was not run. Every change rewrites the whole vault, which at that size takes about half a second.
+After a ceremony the whale peaked at 317 MiB (d2f931e, one run), over its target of 300. A save then held the contents twice, plain and sealed; they are now sealed in place.
+That run has not been repeated since. Every change rewrites the whole vault, which at that size takes about half a second.

@@ -34,6 +34,7 @@ type Operator struct {
 // Validator is one key and its holders. Operators[k] holds the share whose public key is Shares[k].
 // Around a handover a cluster has a validator once for each term.
 type Validator struct {
+	Pool [32]byte `json:"-"` // the key of whoever chose its members
 	Term `json:"-"`
 
 	Index        duty.ValidatorIndex `json:"index"`

@@ -121,6 +121,7 @@ type Certificate struct {
 // Validator returns the certified term as a cluster lists it, with no ceiling.
 func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	return cluster.Validator{
+		Pool:  c.Pool,
 		Term:  cluster.Term{Generation: c.Generation, Floor: cluster.Floor(c.Floor)},
 		Index: index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti, Operators: c.Members.IDs(), Shares: c.Shares,
 	}

@@ -65,7 +65,7 @@ func (e *Engine) fenceCostsMoreThan(earlier duty.Slot) bool {
 // beacon node and most peers agree with the clock that we have now.
 func (e *Engine) lowerFenceToTrueSlot() {
 	c := &e.catchUp
-	if e.slot != nil && e.fenceCostsMoreThan(c.trueSlot) && e.clock.most(agrees) && c.trueSlot >= c.neverBelow {
+	if e.slot != nil && e.fenceCostsMoreThan(c.trueSlot) && e.clock.agreed() && c.trueSlot >= c.neverBelow {
 		e.head = min(e.head, e.slot.number)
 		e.placeFence(c.trueSlot)
 		e.plan()

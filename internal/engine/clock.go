@@ -15,18 +15,22 @@ const (
 	glanceEvery = 400 * time.Millisecond
 )
 
-// clock is what we know of our own clock. Peers count by the seats that they share
-// with us: liars can be most of our peers by head, but never more than a third by seats.
+// clock is what we know of our own clock.
 type clock struct {
-	seats    int
-	votes    [opinions]int // seats, by their peer's opinion
-	wrong    bool          // most peers disagree with it
-	unsteady bool          // it has been set or been wrong before
+	polls    map[[32]byte]*poll // by pool
+	wrong    bool               // one pool's poll is against it, and none for it
+	unsteady bool               // it has been set or been wrong before
 
 	begun    duty.Slot     // the latest slot that the beacon node says has begun
 	borneOut duty.Slot     // the latest one that our clock was in at the time
 	askAfter time.Duration // on the monotonic clock, before which the beacon node is not asked again
 }
+
+// poll is what one pool's peers think of our clock, by the seats that they share with us: liars can be most of our peers by head,
+// but never more than a third by seats. That holds only of a pool that chooses its members well, so it must not speak for another.
+type poll [opinions]int
+
+func (p *poll) most(o opinion) bool { return 2*p[o] > p[unheard]+p[agrees]+p[disagrees] }
 
 type opinion uint8
 
@@ -148,7 +152,6 @@ func (e *Engine) compareClock(p *peer, frame wire.Frame, stamp time.Time) {
 }
 
 func (e *Engine) setOpinion(p *peer, o opinion) {
-	c := &e.clock
 	p.clock.doubted = false
 	if o == agrees {
 		p.clock.wasSet = false
@@ -158,15 +161,18 @@ func (e *Engine) setOpinion(p *peer, o opinion) {
 	if p.clock.opinion == o {
 		return
 	}
-	c.votes[p.clock.opinion] -= len(p.shared)
-	c.votes[o] += len(p.shared)
+	for _, v := range p.shared {
+		poll := e.clock.polls[v.Pool]
+		poll[p.clock.opinion]--
+		poll[o]++
+	}
 	p.clock.opinion = o
 	e.judgeClock()
 }
 
 func (e *Engine) judgeClock() {
 	c := &e.clock
-	switch wrong := c.most(disagrees); {
+	switch wrong := c.pollsFor(disagrees) > 0 && c.pollsFor(agrees) == 0; {
 	case wrong && !c.wrong:
 		c.wrong, c.unsteady = true, true
 		e.notice(slog.LevelError, "signing has stopped: our clock is more than %v from most peers'. Check the time service; signing resumes by itself", e.MaxSkew)
@@ -178,20 +184,44 @@ func (e *Engine) judgeClock() {
 	e.lowerFenceToTrueSlot()
 }
 
-func (c *clock) most(o opinion) bool { return 2*c.votes[o] > c.seats }
+func (c *clock) pollsFor(o opinion) (n int) {
+	for _, p := range c.polls {
+		if p.most(o) {
+			n++
+		}
+	}
+	return n
+}
+
+// agreed reports whether most peers of every pool agree with our clock.
+func (c *clock) agreed() bool { return len(c.polls) > 0 && c.pollsFor(agrees) == len(c.polls) }
+
+// recount takes the polls afresh.
+func (e *Engine) recount() {
+	e.clock.polls = map[[32]byte]*poll{}
+	for _, p := range e.peers {
+		for _, v := range p.shared {
+			if e.clock.polls[v.Pool] == nil {
+				e.clock.polls[v.Pool] = new(poll)
+			}
+			e.clock.polls[v.Pool][p.clock.opinion]++
+		}
+	}
+}
 
 // probeAll forgets what peers thought of the clock that we had, and asks them all.
 func (e *Engine) probeAll(clockWasSet bool) {
-	e.clock.votes, e.clock.wrong = [opinions]int{unheard: e.clock.seats}, false
+	e.clock.wrong = false
 	for _, p := range e.peers {
 		p.clock = peerClock{}
 		e.probe(p, clockWasSet)
 	}
+	e.recount()
 }
 
 // probeDoubted asks again where the answer is open or could change our mind.
 func (e *Engine) probeDoubted() {
-	undecided := !e.clock.most(agrees)
+	undecided := !e.clock.agreed()
 	for _, p := range e.peers {
 		if p.clock.doubted || undecided && p.clock.opinion != agrees {
 			e.probe(p, false)

@@ -25,10 +25,7 @@ func (e *Engine) reseat() {
 	for id, frames := range e.held {
 		e.held[id] = slices.DeleteFunc(frames, func(h heldFrame) bool { return e.peerByID[h.from.id] != h.from })
 	}
-	e.clock.votes = [opinions]int{}
-	for _, p := range e.peers {
-		e.clock.votes[p.clock.opinion] += len(p.shared)
-	}
+	e.recount()
 	if e.judgeClock(); e.slot != nil {
 		e.plan()
 		e.askAround()
@@ -38,7 +35,7 @@ func (e *Engine) reseat() {
 // meetPeers brings the peers into line with the cluster, and returns the new ones.
 func (e *Engine) meetPeers() (strangers []*peer) {
 	known := e.peerByID
-	e.peers, e.peerByID, e.clock.seats = nil, map[cluster.OperatorID]*peer{}, 0
+	e.peers, e.peerByID = nil, map[cluster.OperatorID]*peer{}
 	for _, v := range e.Cluster.Validators() {
 		for _, id := range v.Operators {
 			if id == e.Self {
@@ -53,7 +50,6 @@ func (e *Engine) meetPeers() (strangers []*peer) {
 				p.shared, e.peers, e.peerByID[id] = nil, append(e.peers, p), p
 			}
 			p.shared = append(p.shared, v)
-			e.clock.seats++
 		}
 	}
 	return strangers

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
@@ -86,6 +87,29 @@ func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 	}
 	n.reseat(c)
 	n.expectReleased(n.members[1], "........xx")
+}
+
+// Operators 1 to 4 serve one pool, and all are honest. Another pool seats operator 1 more often, with three of its own making.
+func TestAnotherPoolsMembersDoNotOutvoteOurClock(t *testing.T) {
+	n := newNetwork(t, 4, 1, 5, 6, 7)
+	var terms []cluster.Validator
+	for _, v := range n.keys.Cluster.Validators() {
+		terms = append(terms, *v)
+	}
+	for i := range 9 {
+		v := n.keys.Heirs[0]
+		v.Pool, v.Term, v.Index, v.PublicKey = [32]byte{1}, cluster.Term{}, duty.ValidatorIndex(100+i), bls.PublicKey{byte(i + 1)}
+		terms = append(terms, v)
+	}
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), terms)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range []cluster.OperatorID{5, 6, 7} {
+		n.members[id].offset = 2 * time.Second
+	}
+	n.reseat(c)
+	n.expectReleased(n.members[1], "xxxx")
 }
 
 // A member that is back with an old vault speaks of the old shares, and knows nothing of what the new ones signed.
