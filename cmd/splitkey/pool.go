@@ -40,6 +40,7 @@ type poolOptions struct {
 	*options
 	beacons              []string
 	patience             time.Duration
+	without              []string
 	guardian             string
 	guardianPasswordFile string
 }
@@ -111,6 +112,13 @@ func (o *poolOptions) with(cmd *cobra.Command, work func(context.Context, openPo
 		if err := p.UnlockGuardian(o.guardian, password); err != nil {
 			return err
 		}
+	}
+	for _, name := range o.without {
+		card, err := p.Operator(name)
+		if err != nil {
+			return err
+		}
+		p.Without = append(p.Without, card.ID)
 	}
 	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()

@@ -15,6 +15,11 @@ const aboutResharing = `
 The public keys stay, and nothing stops: the new shares take over at the start of an epoch. It needs a threshold of each
 committee, and the guardian key. Until they are erased, a threshold of the old shares could still sign.`
 
+func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
+	o.guardianFlags(cmd)
+	cmd.Flags().StringSliceVar(&o.without, "without", nil, "`OPERATORS` that may be left with no share, even if a committee then has none to spare")
+}
+
 func (p openPool) reportResharing(outcome *pool.Outcome, err error, idle string) error {
 	return p.report(outcome, err, func(validators string) {
 		say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, `splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
@@ -30,7 +35,7 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 		Args:    withUsage(cobra.ExactArgs(1)),
 	}
 	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
-	o.guardianFlags(cmd)
+	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return o.with(cmd, func(ctx context.Context, p openPool) error {
 			var ids []cluster.OperatorID
@@ -57,7 +62,7 @@ func resizeCommand(o *poolOptions) *cobra.Command {
 	}
 	keys, size := selection(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
 	require(cmd, "size")
-	o.guardianFlags(cmd)
+	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.with(cmd, func(ctx context.Context, p openPool) error {
 			outcome, err := p.Resize(ctx, *keys, *size)
@@ -74,7 +79,7 @@ func refreshCommand(o *poolOptions) *cobra.Command {
 		Long:  "Make new shares, with which a leaked old one does not combine. A member that lost its share gets one again." + aboutResharing,
 	}
 	keys := selection(cmd)
-	o.guardianFlags(cmd)
+	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.with(cmd, func(ctx context.Context, p openPool) error {
 			outcome, err := p.Refresh(ctx, *keys)

@@ -13,15 +13,23 @@ import (
 
 const proofDomain = "splitkey proof of knowledge v1"
 
+// Zero is the public key of a secret that is zero. A liar can give itself such a share, and it harms nobody.
+var Zero = PublicKey{0xc0}
+
 // CheckSharing returns why the share keys, at x = 1, 2, ..., are not a sharing of key
 // that takes exactly threshold shares: no more would do harm to liveness, and no fewer to secrecy.
 func CheckSharing(key PublicKey, shares []PublicKey, threshold int) error {
 	if threshold < 1 || threshold > len(shares) {
 		return fmt.Errorf("a threshold of %d is not between 1 and the %d shares", threshold, len(shares))
 	}
-	row, err := readKeys(append([]PublicKey{key}, shares...))
-	if err != nil {
-		return err
+	keys := append([]PublicKey{key}, shares...)
+	row := make([]blst.P1, len(keys))
+	for x, k := range keys {
+		if p := k.point(); p != nil {
+			row[x].FromAffine(p)
+		} else if x == 0 || k != Zero {
+			return fmt.Errorf("%v is not a valid public key", k)
+		}
 	}
 	// The differences of this order are constant, and not zero, for just the polynomials of the right degree.
 	for range threshold - 1 {

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 )
@@ -31,6 +32,9 @@ type Sealed struct {
 func (s *Sealed) statement() deed.Digest {
 	return deed.Hash("sealed", s.Appeal.statement(), s.Dealing, s.Box)
 }
+
+// boxSize is that of a sealed share: a public key, the share, and a tag.
+const boxSize = 32 + bls.SecretKeySize + 16
 
 var kem = hpke.DHKEM(ecdh.X25519())
 

@@ -27,7 +27,7 @@ type Evidence struct {
 }
 
 // Case is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share
-// that an honest member was dealt. An honest party that keeps answering is never struck off, whatever the others do.
+// that an honest member was dealt. Nothing that the other parties say gets an honest one struck off.
 type Case struct {
 	Item
 	Name   deed.Digest
@@ -156,6 +156,8 @@ func (c *Case) HearAnswer(a Appeal, s Sealed) bool {
 	place := c.Dealers().Place(a.Dealer)
 	if s.Appeal.statement() != a.statement() || !c.Dealers()[place].Identity.Signed(s.statement(), s.Signature) {
 		c.Strike(a.Dealer, errors.New("it did not sign its answer to an appeal"))
+	} else if len(s.Box) != boxSize {
+		c.convict(a.Dealer, errBadShare, &Evidence{Item: c.Item, Answer: &s})
 	} else if err := c.checkDealing(c.Name, place, &s.Dealing); err != nil {
 		c.convict(a.Dealer, err, &Evidence{Item: c.Item, Answer: &s})
 	} else {

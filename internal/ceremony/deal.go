@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/deed"
@@ -77,6 +78,8 @@ func (it *Item) checkDealing(item deed.Digest, place int, d *Dealing) error {
 		return errUnsigned
 	case len(d.Keys) != len(it.Members)+1:
 		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(it.Members)+1)
+	case slices.Contains(d.Keys, bls.Zero):
+		return errors.New("its commitment has a point that is not a valid public key")
 	case it.Previous != nil && d.Keys[0] != it.Previous.Shares[place]:
 		return errors.New("it dealt something else than its share")
 	case !d.Proof.Holds(d.Keys[0], proofContext(item, dealer.Identity)):

@@ -88,7 +88,7 @@ func (p *Part) Receive(from cluster.OperatorID, d Deal) error {
 	if share == nil {
 		return errBadShare
 	}
-	p.received[dealer] = intake{dealing: d.Dealing, share: share}
+	p.received[dealer] = intake{dealing: d.Dealing, share: share} // the key of any appeal goes, or Unseal could disclose it
 	return nil
 }
 

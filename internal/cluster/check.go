@@ -86,8 +86,6 @@ func (c *Cluster) checkValidator(v *Validator) error {
 			return fmt.Errorf("operator %d has two seats", id)
 		case v.Shares[k] == v.PublicKey:
 			return fmt.Errorf("the share of operator %d is the whole key", id)
-		case slices.Contains(v.Shares[:k], v.Shares[k]):
-			return fmt.Errorf("operator %d has the same share key as another", id)
 		}
 	}
 	return nil

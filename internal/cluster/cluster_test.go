@@ -100,7 +100,6 @@ func TestBadClustersAreRefused(t *testing.T) {
 		"77 is not in the cluster":     func(_ []Operator, v []Validator) { v[0].Operators[1] = 77 },
 		"4 has two seats":              func(_ []Operator, v []Validator) { v[0].Operators[1] = 4 },
 		"the whole key":                func(_ []Operator, v []Validator) { v[0].Shares[1] = v[0].PublicKey },
-		"same share key":               func(_ []Operator, v []Validator) { v[0].Shares[1] = v[0].Shares[3] },
 	} {
 		operators, validators := parts()
 		spoil(operators, validators)

@@ -2,6 +2,7 @@ package deed
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,9 @@ func (c Committee) Check() error {
 		return err
 	}
 	for i, m := range c {
+		if m.ID == 0 {
+			return errors.New("a member has no id")
+		}
 		if slices.ContainsFunc(c[:i], func(other Member) bool { return other.ID == m.ID || other.Identity == m.Identity }) {
 			return fmt.Errorf("operator %d has two seats", m.ID)
 		}
@@ -97,6 +101,31 @@ func (r *Record) CheckReceipts(receipts []Signature) error {
 	return nil
 }
 
+// Heir is a resharing whose members hold their shares, as the guardian has approved it. Former members may release to it.
+type Heir struct {
+	Record    Record      `json:"record"`
+	Receipts  []Signature `json:"receipts"`
+	Signature Signature   `json:"guardian_signature"`
+}
+
+// NewHeir approves a record.
+func NewHeir(r Record, receipts []Signature, guardian ed25519.PrivateKey) *Heir {
+	return &Heir{r, receipts, Sign(guardian, Hash("heir", r.Digest()))}
+}
+
+// Verify checks the signatures against the keys that the record itself names.
+func (h *Heir) Verify() error {
+	if !h.Record.Guardian.Signed(Hash("heir", h.Record.Digest()), h.Signature) {
+		return errors.New("the pool's guardian did not approve these members")
+	}
+	return h.Record.CheckReceipts(h.Receipts)
+}
+
+// Follows reports whether the record is of the next generation after a certificate.
+func (r *Record) Follows(c *Certificate) bool {
+	return r.PublicKey == c.PublicKey && r.Generation == c.Generation+1 && r.Terms == c.Terms && r.Ticket == c.Ticket && slices.Equal(r.Former, c.Members)
+}
+
 // Release is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
 type Release struct {
 	From      cluster.OperatorID `json:"from"`
@@ -116,6 +145,20 @@ type Certificate struct {
 	Floor             slashing.Floor `json:"floor"`
 	Signature         Signature      `json:"signature"`
 	GuardianSignature Signature      `json:"guardian_signature,omitzero"` // for a resharing
+	// Owner shows, for an import, that whoever has the whole key chose the floor. A thief of the pool key could lower it, or raise it out of reach.
+	Owner bls.Proof `json:"owner_proof,omitzero"`
+}
+
+func (c *Certificate) owned() []byte {
+	digest := Hash("import's floor", c.Digest(), c.Floor)
+	return digest[:]
+}
+
+// SetFloor gives an import its floor, which is then to be sealed.
+func (c *Certificate) SetFloor(floor slashing.Floor, whole *bls.SecretKey) (err error) {
+	c.Floor = floor
+	c.Owner, err = whole.Prove(c.owned(), rand.Reader)
+	return err
 }
 
 // Validator returns the certified term as a cluster lists it, with no ceiling.
@@ -139,19 +182,30 @@ func (c *Certificate) Seal(key, guardian ed25519.PrivateKey) {
 	}
 }
 
-// Verify checks every signature against the keys that the certificate itself names. It does no curve arithmetic.
+// Verify checks every signature against the keys that the certificate itself names. It does not check the share keys.
 func (c *Certificate) Verify() error {
 	sealed := c.sealed()
 	if !c.Pool.Signed(sealed, c.Signature) {
 		return errors.New("the pool did not sign its certificate")
 	}
-	if err := c.CheckReceipts(c.Receipts); err != nil || c.Generation == 0 {
+	switch err := c.CheckReceipts(c.Receipts); {
+	case err != nil:
 		return err
-	}
-	if !c.Guardian.Signed(sealed, c.GuardianSignature) {
+	case c.Generation > 0 && !c.Guardian.Signed(sealed, c.GuardianSignature):
 		return errors.New("the pool's guardian did not sign its resharing")
+	case c.Generation > 0:
+		return c.checkReleases()
+	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.owned()):
+		return errors.New("the key's owner did not choose its floor")
+	case !c.Imported() && c.Floor != slashing.Floor{}:
+		return errors.New("a new key has no floor")
 	}
-	return c.checkReleases()
+	return nil
+}
+
+// Succeeds reports whether c is a verified certificate of a later generation of the same validator.
+func (c *Certificate) Succeeds(earlier *Certificate) bool {
+	return c.PublicKey == earlier.PublicKey && c.Terms == earlier.Terms && c.Ticket == earlier.Ticket && c.Generation > earlier.Generation && c.Verify() == nil
 }
 
 // checkReleases makes sure that every signature of the former members lies under the floor:

@@ -117,9 +117,13 @@ func (v *visit) join(o parley.Opening, secret *bls.SecretKey) (deals bool, err e
 	name := o.Digest()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.parts[name] != nil || len(v.open) >= parley.MaxQuestions {
-		return false, errors.New("it is open already, or too many others are")
+	if v.parts[name] != nil || v.dealt[name] || len(v.open) >= parley.MaxQuestions {
+		return false, errors.New("it was opened before, or too many others are open")
 	}
+	if len(v.dealt) >= 4*parley.MaxQuestions {
+		clear(v.dealt)
+	}
+	v.dealt[name] = true
 	v.open[name] = &part{p, map[cluster.OperatorID]*ceremony.Deal{}}
 	v.parts[name] = v.open[name]
 	return p.Deals(), nil
@@ -128,7 +132,7 @@ func (v *visit) join(o parley.Opening, secret *bls.SecretKey) (deals bool, err e
 // room keeps count of our capacity through one request.
 type room struct {
 	capacity  int
-	taken     map[ledger.Ticket]bool
+	taken     map[ledger.Ticket]bls.PublicKey
 	certified map[ledger.Ticket]*ledger.Seat
 }
 
@@ -147,10 +151,17 @@ func (r *room) done(it *ceremony.Item) *ledger.Seat {
 }
 
 func (r *room) take(it *ceremony.Item) error {
-	if !r.taken[ticketOf(it)] && len(r.taken) >= r.capacity {
+	var key bls.PublicKey
+	if it.Previous != nil {
+		key = it.Previous.PublicKey
+	}
+	switch other, taken := r.taken[ticketOf(it)]; {
+	case taken && other != key:
+		return errors.New("its ticket is another validator's")
+	case !taken && len(r.taken) >= r.capacity:
 		return fmt.Errorf("our capacity of %d validators is used up", r.capacity)
 	}
-	r.taken[ticketOf(it)] = true
+	r.taken[ticketOf(it)] = key
 	return nil
 }
 
@@ -267,10 +278,10 @@ func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
 		return p, err
 	})
 	var r *room
-	var attempts map[ledger.Ticket]deed.Digest
+	var attempts attempts
 	v.durably(refusals, func(c *ledger.Contents, i int) error {
 		if r == nil {
-			r, attempts = newRoom(c), firstAttempts(c)
+			r, attempts = newRoom(c), attemptsOf(c)
 		}
 		it, p := &v.open[choices[i].Item].Item, pending[i]
 		if _, served := c.Validators[p.PublicKey]; r.done(it) != nil || served && it.Previous == nil {
@@ -279,13 +290,7 @@ func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
 		if err := r.take(it); err != nil {
 			return err
 		}
-		// No deposit leaves the pool until we have confirmed the certificate, so an earlier attempt at a new key can go.
-		// One at a resharing cannot: its certificate needs no more of us.
-		if it.Previous == nil {
-			delete(c.Pending, attempts[ticketOf(it)])
-			attempts[ticketOf(it)] = p.Digest()
-		}
-		c.Pending[p.Digest()] = p
+		attempts.add(c, p)
 		for _, m := range it.Parties() {
 			if card, met := v.met[m.ID]; met && card.Edition >= c.Peers[m.ID].Edition {
 				c.Peers[m.ID] = card
@@ -302,25 +307,47 @@ func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
 	return receipts, refusals
 }
 
-// firstAttempts returns the pending share of each validator that has no certificate at all.
-func firstAttempts(c *ledger.Contents) map[ledger.Ticket]deed.Digest {
-	attempts := map[ledger.Ticket]deed.Digest{}
-	for digest, p := range c.Pending {
-		if p.Generation == 0 {
-			attempts[ledger.TicketOf(&p.Record)] = digest
-		}
+// attempts lists the pending shares of each validator, oldest first.
+type attempts map[ledger.Ticket][]deed.Digest
+
+func attemptsOf(c *ledger.Contents) attempts {
+	a := attempts{}
+	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(x, y deed.Digest) int { return c.Pending[x].Attempt - c.Pending[y].Attempt }) {
+		p := c.Pending[digest]
+		a[ledger.TicketOf(&p.Record)] = append(a[ledger.TicketOf(&p.Record)], digest)
 	}
-	return attempts
+	return a
+}
+
+// add stores a share. No deposit leaves the pool until we have confirmed the certificate, so an earlier attempt at a new key
+// can go. A resharing's certificate needs no more of us, and a pool with an old book may yet find it, so a few of those stay.
+func (a attempts) add(c *ledger.Contents, p ledger.Pending) {
+	ticket, digest, keep := ledger.TicketOf(&p.Record), p.Digest(), 0
+	if p.Generation > 0 {
+		keep = 7
+	}
+	earlier := slices.DeleteFunc(a[ticket], func(d deed.Digest) bool { return d == digest })
+	for ; len(earlier) > keep; earlier = earlier[1:] {
+		delete(c.Pending, earlier[0])
+	}
+	if len(earlier) > 0 {
+		p.Attempt = c.Pending[earlier[len(earlier)-1]].Attempt + 1
+	}
+	c.Pending[digest], a[ticket] = p, append(earlier, digest)
 }
 
 func (v *visit) discard(tickets []deed.Digest) ([]parley.None, []error) {
 	refusals := make([]error, len(tickets))
-	var attempts map[ledger.Ticket]deed.Digest
+	var attempts attempts
 	v.durably(refusals, func(c *ledger.Contents, i int) error {
 		if attempts == nil {
-			attempts = firstAttempts(c)
+			attempts = attemptsOf(c)
 		}
-		delete(c.Pending, attempts[ledger.Ticket{Pool: v.pool.Key, Number: tickets[i]}])
+		for _, digest := range attempts[ledger.Ticket{Pool: v.pool.Key, Number: tickets[i]}] {
+			if c.Pending[digest].Generation == 0 {
+				delete(c.Pending, digest)
+			}
+		}
 		return nil
 	})
 	return make([]parley.None, len(tickets)), refusals

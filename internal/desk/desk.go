@@ -57,7 +57,8 @@ type Desk struct {
 
 	mu     sync.Mutex
 	parts  map[deed.Digest]*part
-	guests map[*visit]bool
+	dealt  map[deed.Digest]bool // lately: to deal twice in one item would look like cheating
+	guests []*visit             // oldest first
 }
 
 // New returns a desk, which needs Run to hear its peers.
@@ -68,7 +69,7 @@ func New(cfg Config) *Desk {
 		Config: cfg, self: c.Card, identity: c.Identity, inbox: newInbox(),
 		clearBy: map[bls.PublicKey]map[cluster.OperatorID]bool{},
 		parts:   map[deed.Digest]*part{},
-		guests:  map[*visit]bool{},
+		dealt:   map[deed.Digest]bool{},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
 )
 
 // Tag is the first byte of a desk's frames, and of none of the engine's.
@@ -108,7 +109,7 @@ func (d *Desk) hear(letters []letter) {
 		var m message
 		if l.frame == nil {
 			linked[l.from] = true
-		} else if json.Unmarshal(l.frame[1:], &m) == nil {
+		} else if !parley.Dense(l.frame) && json.Unmarshal(l.frame[1:], &m) == nil {
 			d.trade(l.from, &m)
 			d.compare(c, l.from, m.Standings)
 			for _, cert := range m.Certificates[:min(len(m.Certificates), certificatesInFrame)] {
@@ -180,7 +181,7 @@ func (d *Desk) worthTelling(c *ledger.Contents, reshared bool) map[bls.PublicKey
 	epoch, _, _ := d.epoch()
 	for key, v := range c.Validators {
 		seat := v.Newest()
-		if reshared && seat.Generation > 0 || seat.Heir != (deed.Digest{}) || v.Watch.State != ledger.Clear && epoch >= seat.Floor.Target {
+		if reshared && seat.Generation > 0 || seat.Heir != nil || v.Watch.State != ledger.Clear && epoch >= seat.Floor.Target {
 			whom[key] = append(whom[key], concerned(v)...)
 		}
 	}

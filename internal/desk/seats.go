@@ -27,7 +27,7 @@ func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
 		if !v.guardian {
 			return deed.Release{}, errNoGuardian
 		}
-		return deed.Release{From: v.self.ID}, h.Record.CheckReceipts(h.Receipts)
+		return deed.Release{From: v.self.ID}, h.Verify()
 	})
 	v.durably(refusals, func(c *ledger.Contents, i int) error {
 		heir, ceiling := &handovers[i].Record, handovers[i].Ceiling
@@ -35,11 +35,11 @@ func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
 		if err != nil {
 			return err
 		}
-		seat, digest := validator.Newest(), heir.Digest()
+		seat := validator.Newest()
 		switch {
-		case heir.Generation != seat.Generation+1 || heir.Terms != seat.Terms || heir.Ticket != seat.Ticket || !slices.Equal(heir.Former, seat.Members):
+		case !heir.Follows(&seat.Certificate):
 			return errors.New("this record does not follow the one that we have")
-		case seat.Heir != deed.Digest{} && seat.Heir != digest:
+		case seat.Heir != nil && seat.Heir.Record.Digest() != heir.Digest():
 			return errors.New("we have released it to other members")
 		case validator.Watch.State != ledger.Clear:
 			return errWatched
@@ -52,7 +52,7 @@ func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
 		c.Change(heir.PublicKey, func(validator *ledger.Validator) {
 			seat := validator.Newest()
 			seat.Lower(ceiling)
-			seat.Heir, releases[i].Ceiling = digest, *seat.Ceiling
+			seat.Heir, releases[i].Ceiling = &handovers[i].Heir, *seat.Ceiling
 		})
 		return nil
 	})
@@ -107,7 +107,7 @@ func signPartial(share *bls.SecretKey, root duty.Root) []byte {
 	return partial[:]
 }
 
-func (v *visit) survey(keys []bls.PublicKey) ([]parley.Holding, []error) {
+func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
 	c := v.Ledger.Contents()
 	pending := map[bls.PublicKey][]uint32{}
 	for _, p := range c.Pending {
@@ -115,16 +115,21 @@ func (v *visit) survey(keys []bls.PublicKey) ([]parley.Holding, []error) {
 			pending[p.PublicKey] = append(pending[p.PublicKey], p.Generation)
 		}
 	}
-	return inTurn(func(key bls.PublicKey) (parley.Holding, error) {
-		validator, _ := v.validator(c, key)
-		h := parley.Holding{Pending: pending[key], Watching: validator.Watch.State == ledger.Watching, SeenLive: validator.Watch.State == ledger.LiveElsewhere}
+	return inTurn(func(q parley.Inquiry) (parley.Holding, error) {
+		validator, unknown := v.validator(c, q.PublicKey)
+		h := parley.Holding{Pending: pending[q.PublicKey], Watching: validator.Watch.State == ledger.Watching, SeenLive: validator.Watch.State == ledger.LiveElsewhere}
 		for _, seat := range validator.Seats {
 			if seat.Share != nil {
 				h.Generations = append(h.Generations, seat.Generation)
 			}
 		}
+		if unknown == nil {
+			if h.Heir = validator.Newest().Heir; validator.Newest().Generation > q.Generation {
+				h.Newer = &validator.Newest().Certificate
+			}
+		}
 		return h, nil
-	})(keys)
+	})(inquiries)
 }
 
 // exit signs for whatever index the pool names: under this key, one for another index is worth nothing.

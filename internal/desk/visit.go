@@ -3,6 +3,7 @@ package desk
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/cluster"
@@ -11,8 +12,11 @@ import (
 	"github.com/splitkey/splitkey/internal/parley"
 )
 
-// visitPatience is how long a pool may stay silent, while it waits for its slowest operator.
-const visitPatience = 30 * time.Minute
+const (
+	// visitPatience is how long a pool may stay silent, while it waits for its slowest operator.
+	visitPatience = 30 * time.Minute
+	visitsOfAPool = 4
+)
 
 var errNoGuardian = errors.New("moving a share takes the pool's guardian key as well")
 
@@ -20,6 +24,7 @@ var errNoGuardian = errors.New("moving a share takes the pool's guardian key as 
 type visit struct {
 	*Desk
 	conn     *parley.Conn
+	key      deed.Key
 	pool     deed.Charter
 	greeted  bool
 	guardian bool
@@ -31,10 +36,8 @@ type visit struct {
 
 // Attend answers a pool, which has proved that it holds this key, until it hangs up or we cease to serve it.
 func (d *Desk) Attend(conn *parley.Conn, pool deed.Key) error {
-	v := &visit{Desk: d, conn: conn, met: map[cluster.OperatorID]deed.Card{}, open: map[deed.Digest]*part{}}
-	d.mu.Lock()
-	d.guests[v] = true
-	d.mu.Unlock()
+	v := &visit{Desk: d, conn: conn, key: pool, met: map[cluster.OperatorID]deed.Card{}, open: map[deed.Digest]*part{}}
+	v.begin()
 	defer v.end()
 	for {
 		r, err := conn.Next(visitPatience)
@@ -52,6 +55,17 @@ func (d *Desk) Attend(conn *parley.Conn, pool deed.Key) error {
 	}
 }
 
+// begin hangs up on the pool's oldest visits if it has too many: they may be of a machine that has died.
+func (v *visit) begin() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.guests = append(v.guests, v)
+	same := slices.DeleteFunc(slices.Clone(v.guests), func(other *visit) bool { return other.key != v.key })
+	for _, old := range same[:max(0, len(same)-visitsOfAPool)] {
+		go func() { _ = old.conn.Close() }()
+	}
+}
+
 func (v *visit) end() {
 	v.mu.Lock()
 	for name := range v.open {
@@ -63,7 +77,7 @@ func (v *visit) end() {
 	}
 	// Only now may another visit give these ids to others.
 	v.mu.Lock()
-	delete(v.guests, v)
+	v.guests = slices.DeleteFunc(v.guests, func(other *visit) bool { return other == v })
 	v.mu.Unlock()
 }
 
@@ -121,6 +135,7 @@ func (v *visit) durably(refusals []error, change func(c *ledger.Contents, i int)
 				changed = changed || refusals[i] == nil
 			}
 		}
+		c.ForgetStrangers()
 		return changed
 	}))
 }
@@ -177,7 +192,7 @@ func (v *visit) introduce(cards []deed.Card, refusals []error) (admitted []deed.
 	for _, card := range v.Ledger.Contents().Peers {
 		know(card)
 	}
-	for other := range v.guests {
+	for _, other := range v.guests {
 		for _, card := range other.met {
 			know(card)
 		}
@@ -187,6 +202,8 @@ func (v *visit) introduce(cards []deed.Card, refusals []error) (admitted []deed.
 		_, identityTaken := idOf[card.Identity]
 		switch {
 		case refusals[i] != nil || card.Member() == v.self.Member():
+		case len(v.met) >= parley.MaxQuestions:
+			refusals[i] = errors.New("too many cards")
 		case (idTaken || identityTaken) && known.Member() != card.Member():
 			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", card.Name)
 		default:

@@ -24,7 +24,8 @@ type Contents struct {
 // Pending is a share that we have signed for, and whose certificate has not come, though it may exist.
 type Pending struct {
 	deed.Record
-	Share *bls.SecretKey
+	Share   *bls.SecretKey
+	Attempt int // counts those at this validator
 }
 
 // Validator is a validator that we serve, or have served.
@@ -45,7 +46,7 @@ type Seat struct {
 	deed.Certificate
 	Share   *bls.SecretKey  // nil if we have none
 	Ceiling *slashing.Floor // nil until we release it, or hear of its heir's certificate
-	Heir    deed.Digest     // the one record that we released it to
+	Heir    *deed.Heir      // the one that we released it to
 }
 
 // Lower brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.

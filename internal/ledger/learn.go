@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 )
@@ -31,17 +32,39 @@ func (c *Contents) Certified() map[Ticket]*Seat {
 }
 
 // Taken returns the validators that take up our capacity: those of which we hold a share, or have signed for one.
-func (c *Contents) Taken() map[Ticket]bool {
-	taken := map[Ticket]bool{}
-	for _, v := range c.Validators {
-		if v.Newest().Share != nil {
-			taken[TicketOf(&v.Newest().Record)] = true
+// Each has its key, unless that may still change.
+func (c *Contents) Taken() map[Ticket]bls.PublicKey {
+	taken := map[Ticket]bls.PublicKey{}
+	for _, p := range c.Pending {
+		if ticket := TicketOf(&p.Record); p.Generation > 0 {
+			taken[ticket] = p.PublicKey
+		} else if _, listed := taken[ticket]; !listed {
+			taken[ticket] = bls.PublicKey{}
 		}
 	}
-	for _, p := range c.Pending {
-		taken[TicketOf(&p.Record)] = true
+	for key, v := range c.Validators {
+		if v.Newest().Share != nil {
+			taken[TicketOf(&v.Newest().Record)] = key
+		}
 	}
 	return taken
+}
+
+// ForgetStrangers drops the card of each operator that no seat or pending share names, which frees its id.
+func (c *Contents) ForgetStrangers() {
+	named := map[cluster.OperatorID]bool{}
+	name := func(lists ...[]cluster.OperatorID) {
+		for _, id := range slices.Concat(lists...) {
+			named[id] = true
+		}
+	}
+	for _, v := range c.Validators {
+		name(v.Former, v.Newest().Members.IDs())
+	}
+	for _, p := range c.Pending {
+		name(p.Members.IDs(), p.Former.IDs())
+	}
+	maps.DeleteFunc(c.Peers, func(id cluster.OperatorID, _ deed.Card) bool { return !named[id] })
 }
 
 // ErrUnknown says that we have nothing to do with a validator.
@@ -83,8 +106,12 @@ func (c *Contents) Weigh(cert *deed.Certificate) (news bool, err error) {
 
 // Learn takes in verified certificates, and reports whether any was news.
 func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (changed bool) {
+	var strange []bls.PublicKey
 	for _, cert := range certificates {
 		if news, _ := c.Weigh(cert); news {
+			if _, known := c.Validators[cert.PublicKey]; !known {
+				strange = append(strange, cert.PublicKey)
+			}
 			changed = true
 			c.Change(cert.PublicKey, func(v *Validator) {
 				v.succeed(Seat{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
@@ -99,6 +126,11 @@ func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (
 		seat := certified[TicketOf(&p.Record)]
 		return seat != nil && seat.Generation >= p.Generation
 	})
+	for _, key := range strange {
+		if v, kept := c.Validators[key]; kept && !v.Held() {
+			delete(c.Validators, key) // its certificate was of use only to settle a pending share
+		}
+	}
 	return changed
 }
 

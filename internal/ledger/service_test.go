@@ -101,7 +101,7 @@ func TestContentsComeBackFromTheVault(t *testing.T) {
 	c, keys, heir := dealt()
 	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *ledger.Validator) {
 		v.Watch, v.Former = ledger.Watch{State: ledger.Watching, Epoch: 4}, []cluster.OperatorID{9}
-		v.Newest().Receipts, v.Newest().Heir = []deed.Signature{{}, {1}}, heir.Digest()
+		v.Newest().Receipts, v.Newest().Heir = []deed.Signature{{}, {1}}, &deed.Heir{Record: heir}
 		v.Newest().Lower(slashing.Floor{Source: 1, Target: 2, Slot: 3})
 	})
 	disk, password := memdisk.New(), keystore.PasswordOf("for tests only")

@@ -50,20 +50,29 @@ type parlour struct {
 	// Hosts from which a guest was admitted have an allowance of handshakes apart, so strangers cannot shut a pool out.
 	hosts               []netip.Addr
 	regulars, strangers bucket
+	callers             map[netip.Addr]*bucket
 }
 
 func newParlour(guests Guests) parlour {
 	calls := bucket{perSecond: 20, burst: maxGuests}
-	return parlour{guests: guests, seated: lobby{capacity: maxGuests}, regulars: calls, strangers: calls}
+	return parlour{guests: guests, seated: lobby{capacity: maxGuests}, regulars: calls, strangers: calls, callers: map[netip.Addr]*bucket{}}
 }
 
+// allowHandshake charges the host first, so that no one host can use up what all share.
 func (p *parlour) allowHandshake(host netip.Addr) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if slices.Contains(p.hosts, host) {
-		return p.regulars.allow(time.Now())
+	if p.callers[host] == nil {
+		if len(p.callers) >= 16*maxGuests {
+			clear(p.callers)
+		}
+		p.callers[host] = &bucket{perSecond: 5, burst: maxGuests / 2}
 	}
-	return p.strangers.allow(time.Now())
+	shared := &p.strangers
+	if slices.Contains(p.hosts, host) {
+		shared = &p.regulars
+	}
+	return p.callers[host].allow(time.Now()) && shared.allow(time.Now())
 }
 
 func (p *parlour) remember(host netip.Addr) {

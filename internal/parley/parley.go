@@ -5,6 +5,8 @@
 package parley
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
@@ -23,7 +25,9 @@ const (
 	// MaxQuestions is the most that one request holds.
 	MaxQuestions = 8192
 	// maxEach is the most bytes that one question or answer takes, in the largest committee.
-	maxEach    = 16 << 10
+	maxEach = 16 << 10
+	// maxRequest is the most bytes of questions in one request, and so what a pool can make an operator hold.
+	maxRequest = 4 << 20
 	maxRefusal = 300
 )
 
@@ -46,7 +50,7 @@ type Step[Q, A any] struct{ Name string }
 
 // Result answers one question, or says why not.
 type Result[A any] struct {
-	Answer  A      `json:",omitzero"`
+	Answer  A
 	Refusal string `json:",omitempty"`
 }
 
@@ -68,25 +72,53 @@ func (r Result[A]) Err() error {
 type Request struct {
 	Step      string
 	Wait      time.Duration // how long it may wait for other operators
-	Questions json.RawMessage
+	Questions []json.RawMessage
 }
 
-// Ask puts questions to the operator, and gives it so long for its own work and as long again to wait for others.
-func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (results []Result[A], err error) {
-	encoded, err := json.Marshal(questions)
-	if err == nil {
-		err = c.SetDeadline(time.Now().Add(work + wait))
+// Ask puts questions to the operator. For each request that they take, it has so long for its own work and so long to wait for others.
+func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (results []Result[A], _ error) {
+	for len(results) < len(questions) {
+		r, size := Request{Step: s.Name, Wait: wait}, 0
+		for _, q := range questions[len(results):] {
+			encoded, err := json.Marshal(q)
+			if err != nil {
+				return nil, err
+			}
+			r.Questions, size = append(r.Questions, encoded), size+len(encoded)+1
+			if len(r.Questions) == MaxQuestions || size > maxRequest-maxEach {
+				break
+			}
+		}
+		if err := cmp.Or(c.SetDeadline(time.Now().Add(work+wait)), c.write(r)); err != nil {
+			return nil, err
+		}
+		var answers []json.RawMessage
+		if err := c.read(&answers, len(r.Questions)*maxEach); err != nil {
+			return nil, err
+		}
+		if len(answers) != len(r.Questions) {
+			return nil, fmt.Errorf("it gave %d answers to %d questions", len(answers), len(r.Questions))
+		}
+		decoded, err := decode[Result[A]](answers)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, decoded...)
 	}
-	if err == nil {
-		err = c.write(Request{s.Name, wait, encoded})
+	return results, nil
+}
+
+func decode[T any](encoded []json.RawMessage) ([]T, error) {
+	if len(encoded) > MaxQuestions {
+		return nil, errors.New("a request has too many questions")
 	}
-	if err == nil {
-		err = c.read(&results, len(questions))
+	decoded := make([]T, len(encoded))
+	for i := range encoded {
+		if err := json.Unmarshal(encoded[i], &decoded[i]); err != nil {
+			return nil, err
+		}
 	}
-	if err == nil && len(results) != len(questions) {
-		err = fmt.Errorf("it gave %d answers to %d questions", len(results), len(questions))
-	}
-	return results, err
+	return decoded, nil
 }
 
 // Next reads the pool's next request.
@@ -94,14 +126,14 @@ func (c *Conn) Next(patience time.Duration) (r Request, err error) {
 	if err := c.SetDeadline(time.Now().Add(patience)); err != nil {
 		return r, err
 	}
-	return r, c.read(&r, MaxQuestions)
+	return r, c.read(&r, maxRequest+maxEach)
 }
 
 // Serve answers a request for this step. An error from answer stands for one question's refusal.
 func (s Step[Q, A]) Serve(c *Conn, r Request, answer func([]Q) ([]A, []error)) error {
-	var questions []Q
-	if err := json.Unmarshal(r.Questions, &questions); err != nil || len(questions) > MaxQuestions {
-		return errors.Join(errors.New("a malformed request"), err)
+	questions, err := decode[Q](r.Questions)
+	if err != nil {
+		return err
 	}
 	answers, refusals := answer(questions)
 	results := make([]Result[A], len(questions))
@@ -123,17 +155,24 @@ func (c *Conn) write(message any) error {
 	return err
 }
 
-func (c *Conn) read(message any, items int) error {
+func (c *Conn) read(message any, limit int) error {
 	var size uint32
 	if err := binary.Read(c, binary.BigEndian, &size); err != nil {
 		return err
 	}
-	if int(size) > (items+1)*maxEach {
+	if int(size) > limit {
 		return fmt.Errorf("a message of %d bytes is too long", size)
 	}
 	data, err := io.ReadAll(io.LimitReader(c, int64(size)))
 	if err != nil {
 		return err
 	}
+	if Dense(data) {
+		return errors.New("a message has too many parts for its length")
+	}
 	return json.Unmarshal(data, message)
 }
+
+// Dense reports whether JSON has more parts than any of ours of its length, which is mostly keys and signatures.
+// An empty part takes three bytes, and can take a hundred times that once it is decoded.
+func Dense(data []byte) bool { return bytes.Count(data, []byte(",")) > 64+len(data)/8 }

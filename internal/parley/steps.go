@@ -27,7 +27,7 @@ var (
 
 // The steps that stand alone.
 var (
-	Survey  = Step[bls.PublicKey, Holding]{"survey"}
+	Survey  = Step[Inquiry, Holding]{"survey"}
 	Exit    = Step[ExitOrder, ExitPartial]{"exit"}
 	Discard = Step[deed.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
 )
@@ -73,9 +73,8 @@ type Receipt struct {
 
 // Handover asks a former member to stop, at the ceiling or as soon after as it can, in favour of a record.
 type Handover struct {
-	Record   deed.Record
-	Receipts []deed.Signature
-	Ceiling  slashing.Floor
+	deed.Heir
+	Ceiling slashing.Floor
 }
 
 // Committed says that a certificate is on disk.
@@ -84,12 +83,22 @@ type Committed struct {
 	Deposit []byte `json:",omitempty"` // its partial signature, once every member has signed for a share
 }
 
+// Inquiry asks about a validator, of which the pool knows this generation.
+type Inquiry struct {
+	PublicKey  bls.PublicKey
+	Generation uint32
+}
+
 // Holding is what an operator has of a validator.
 type Holding struct {
 	Generations []uint32 // of its shares
 	Pending     []uint32 // of those whose certificate it lacks
 	Watching    bool     // it does not sign yet, since the key may run elsewhere
 	SeenLive    bool     // it does not sign, since the key did
+
+	// What the pool may have forgotten.
+	Newer *deed.Certificate `json:",omitempty"`
+	Heir  *deed.Heir        `json:",omitempty"`
 }
 
 // ExitOrder asks for a voluntary exit.

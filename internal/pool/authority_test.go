@@ -88,7 +88,7 @@ func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	} {
 		conn := w.greet(key, consent)
 		w.refused("guardian", ask(conn, parley.Open, move))
-		w.refused("guardian", ask(conn, parley.Release, parley.Handover{Record: heir.Record, Receipts: heir.Receipts}))
+		w.refused("guardian", ask(conn, parley.Release, parley.Handover{Heir: *deed.NewHeir(heir.Record, heir.Receipts, stolen)}))
 		w.refused("guardian", ask(conn, parley.Commit, heir))
 	}
 	if seats := w.nodes[1].stored().Validators[c.PublicKey].Seats; len(seats) != 1 || seats[0].Ceiling != nil {
@@ -130,12 +130,12 @@ func TestAMemberReleasesToOneHeirOnly(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	c, guardian := w.create(four)[0], w.secret("pool.guardian", "guardian")
 	release := func(transcript byte) error {
-		h := parley.Handover{Record: c.Record}
+		h := parley.Handover{Heir: deed.Heir{Record: c.Record}}
 		h.Record.Generation, h.Record.Former, h.Record.Transcript = 1, c.Members, deed.Digest{transcript}
 		for _, m := range c.Members {
 			h.Receipts = append(h.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, h.Record.Digest()))
 		}
-		h.Ceiling.Target = 11
+		h.Heir, h.Ceiling.Target = *deed.NewHeir(h.Record, h.Receipts, guardian), 11
 		return ask(w.greet(c.Pool, func(conn *parley.Conn) deed.Signature { return deed.Sign(guardian, conn.Binding) }), parley.Release, h)
 	}
 	w.ok(release(1))

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -33,24 +34,19 @@ type book struct {
 type entry struct {
 	Plan        *planned          `json:"plan,omitempty"` // until it has a certificate
 	Certificate *deed.Certificate `json:"certificate,omitempty"`
-	Heir        *heir             `json:"heir,omitempty"`
+	Heir        *deed.Heir        `json:"heir,omitempty"`     // former members may have released to it, so it can only go forward
 	InForce     bool              `json:"in_force,omitempty"` // enough members have confirmed the certificate
 
-	Deposit  bls.Signature        `json:"deposit_signature,omitzero"`
-	Lot      int                  `json:"lot,omitempty"`
-	Unerased []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
+	Deposit   bls.Signature        `json:"deposit_signature,omitzero"`
+	Recovered bool                 `json:"recovered,omitempty"` // the members knew it and the book did not, so its deposit may have been sent
+	Lot       int                  `json:"lot,omitempty"`
+	Unerased  []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
 }
 
 type planned struct {
 	deed.Terms
 	Ticket  deed.Digest          `json:"ticket"`
 	Members []cluster.OperatorID `json:"members"`
-}
-
-// heir is a resharing whose members hold their shares. Former members may have released to it, so it can only go forward.
-type heir struct {
-	Record   deed.Record      `json:"record"`
-	Receipts []deed.Signature `json:"receipts"`
 }
 
 func (e *entry) seated() []cluster.OperatorID {
@@ -188,49 +184,65 @@ func (p *Pool) Add(cards ...deed.Card) error {
 	return p.save()
 }
 
-// publish saves the book, and writes the public files from it. It returns the path of any new deposit data.
-func (p *Pool) publish() (deposits string, err error) {
+// publish saves the book, and writes the public files from it.
+func (p *Pool) publish() (deposits lot, err error) {
 	if deposits, err = p.writeLot(); err == nil {
 		err = p.save()
 	}
 	if err != nil {
-		return "", err
+		return lot{}, err
 	}
 	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
 	file.Sign(p.key)
 	return deposits, deed.Save(p.path(ClusterFile), file)
 }
 
+// lot names the files of one command's deposits, where there are any.
+type lot struct{ fresh, recovered string }
+
 // writeLot puts the deposits that are in no file yet into one of their own. A file that grew,
 // or came back after it was moved away, could be sent to the launchpad twice.
-func (p *Pool) writeLot() (string, error) {
-	lot := p.book.Lots + 1
-	path := p.path(DepositsDir, strconv.Itoa(lot), "deposit_data.json")
-	entries := p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
-	if len(entries) == 0 {
-		return "", nil
+func (p *Pool) writeLot() (l lot, err error) {
+	waiting := func() []*entry {
+		return p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
 	}
-	// A file that is there is from an interrupted command, or the book is a backup. Either way it may have been sent.
-	if written, err := os.ReadFile(path); err == nil {
-		var deposits []deposit.Data
-		if err := json.Unmarshal(written, &deposits); err != nil {
-			return "", fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
+	for len(waiting()) > 0 && err == nil {
+		p.book.Lots++
+		entries, name, into := waiting(), "deposit_data.json", &l.fresh
+		if fresh := slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.Recovered }); len(fresh) > 0 {
+			entries = fresh
+		} else {
+			name, into = "perhaps_sent_already.json", &l.recovered
 		}
-		listed := map[bls.PublicKey]bool{}
-		for _, d := range deposits {
-			listed[d.PublicKey] = true
+		// A lot that is there is from an interrupted command, or the book is a backup. Either way it may have been sent.
+		folder := p.path(DepositsDir, strconv.Itoa(p.book.Lots))
+		if files, _ := filepath.Glob(filepath.Join(folder, "*.json")); len(files) > 0 {
+			l.recovered, err = files[0], p.noteLot(files[0])
+			continue
 		}
-		for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.Lot == 0 && listed[e.Certificate.PublicKey] }) {
-			e.Lot = lot
+		deposits := make([]deposit.Data, len(entries))
+		for i, e := range entries {
+			e.Lot, deposits[i] = p.book.Lots, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion)
 		}
-		p.book.Lots = lot
-		next, err := p.writeLot()
-		return cmp.Or(next, path), err
+		*into = filepath.Join(folder, name)
+		err = deed.Save(*into, deposits)
 	}
-	deposits := make([]deposit.Data, len(entries))
-	for i, e := range entries {
-		e.Lot, deposits[i] = lot, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion)
+	return l, err
+}
+
+// noteLot takes a file that is there as the latest lot.
+func (p *Pool) noteLot(path string) error {
+	var deposits []deposit.Data
+	written, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(written, &deposits)); err != nil {
+		return fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
 	}
-	p.book.Lots = lot
-	return path, deed.Save(path, deposits)
+	listed := map[bls.PublicKey]bool{}
+	for _, d := range deposits {
+		listed[d.PublicKey] = true
+	}
+	for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.Lot == 0 && listed[e.Certificate.PublicKey] }) {
+		e.Lot = p.book.Lots
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package pool
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -18,7 +19,6 @@ type hearing struct {
 	*ceremony.Case
 	job      *job
 	imported []ceremony.Deal
-	joined   int // how many members took part from the start
 	appeals  []ceremony.Appeal
 	answers  []ceremony.Sealed
 	known    *deed.Certificate
@@ -83,8 +83,14 @@ func (t *talk) whyLost(h *hearing, last bool) error {
 	if err := h.Lost(); err != nil || h.Previous == nil {
 		return err
 	}
-	if !last && len(h.Holding()) < h.joined {
-		return errors.New("a member dropped out")
+	holding := h.Holding()
+	lacking := slices.DeleteFunc(h.Members.IDs(), func(id cluster.OperatorID) bool {
+		return slices.Contains(holding, id) || slices.Contains(t.Without, id)
+	})
+	if len(lacking) > 0 && (!last || len(holding) == h.Members.Threshold()) {
+		// With no share to spare, any one holder could stop its duties, its resharing and its exit, for good.
+		name := t.book.Operators[lacking[0]].Name
+		return fmt.Errorf("%s would get no share, and the committee would have none to spare; bring it back, replace it, or accept that with --without %[1]s", name)
 	}
 	// Former members that release stop for good, so none is asked unless enough of them can be.
 	present := slices.DeleteFunc(h.Previous.Members.IDs(), func(id cluster.OperatorID) bool { return !t.reachable(id) })
@@ -149,20 +155,17 @@ func (t *talk) open(h *hearing, ask asker[parley.Opening, parley.Admission]) {
 			case !a.Deals:
 				h.Excuse(m.ID)
 			}
-			h.joined = len(h.Holding())
 		})
 	}
 }
 
 // settles reports whether we have made this item already, and forgotten it: our book came from a backup.
 func (h *hearing) settles(c *deed.Certificate) bool {
-	if c.Terms != h.Terms || c.Ticket != h.Ticket || c.Verify() != nil {
-		return false
-	}
 	if h.Previous != nil {
-		return c.PublicKey == h.Previous.PublicKey && c.Generation > h.Previous.Generation
+		return c.Succeeds(h.Previous)
 	}
-	return c.Generation > 0 || slices.Equal(c.Members, h.Members) // a thief of the pool key could have sealed one with other members
+	// A thief of the pool key could have sealed a first one with other members.
+	return c.Terms == h.Terms && c.Ticket == h.Ticket && (c.Generation > 0 || slices.Equal(c.Members, h.Members)) && c.Verify() == nil
 }
 
 func (h *hearing) exchange(ask asker[parley.Awaited, ceremony.Report]) {
@@ -206,8 +209,8 @@ func (t *talk) close(h *hearing) {
 	defer func() { j.faults = append(j.faults, h.Faults...) }()
 	if h.known != nil {
 		j.certify(h.known)
-		if j.members, j.err = nil, nil; h.Previous != nil && !slices.Equal(h.known.Members, h.Members) {
-			j.members, j.err = h.Members.IDs(), errors.New("the book was out of date, and has been brought up to it")
+		if j.members, j.err, j.Recovered = nil, nil, j.lacksDeposit(); h.Previous != nil {
+			j.err, j.hopeless = errors.New("the book was out of date, and has been brought up to it; look at the status first"), true
 		}
 	}
 	if j.err != nil || h.known != nil {
@@ -217,11 +220,20 @@ func (t *talk) close(h *hearing) {
 	switch j.err = err; {
 	case err != nil:
 	case h.Previous != nil:
-		j.Heir, j.members = &heir{*record, receipts}, nil
+		j.Heir, j.members = deed.NewHeir(*record, receipts, t.guardian), nil
 	default:
-		c := &deed.Certificate{Record: *record, Receipts: receipts, Floor: j.floor}
-		c.Seal(t.key, nil)
-		j.certify(c)
+		t.issue(j, deed.Certificate{Record: *record, Receipts: receipts})
+	}
+}
+
+// issue seals the first certificate of a key, or an import's once more with a higher floor.
+func (p *Pool) issue(j *job, c deed.Certificate) {
+	if c.Imported() {
+		j.err = c.SetFloor(c.Floor.Max(j.floor), j.secret)
+	}
+	if j.err == nil {
+		c.Seal(p.key, nil)
+		j.certify(&c)
 		j.members = nil
 	}
 }

@@ -30,6 +30,7 @@ func (p *Pool) SignExits(ctx context.Context, keys []bls.PublicKey) (exits []Exi
 	if err != nil {
 		return nil, nil, err
 	}
+	p.survey(ctx, entries)
 	jobs, partials := make([]*job, len(entries)), map[*job][][]byte{}
 	keys = make([]bls.PublicKey, len(entries))
 	for i, e := range entries {

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/bls"
@@ -32,7 +33,7 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	}
 	var jobs, unplanned []*job
 	var sizes []int
-	listed := map[bls.PublicKey]bool{}
+	listed, asked := map[bls.PublicKey]bool{}, map[*job]slashing.Floor{}
 	for _, key := range keys {
 		public := key.Secret.PublicKey()
 		if listed[public] {
@@ -43,6 +44,7 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 		if j.floor, err = importFloor(now, key.History, first); err != nil {
 			return nil, fmt.Errorf("validator %v: %w", public, err)
 		}
+		asked[j] = key.History.Max(slashing.Floor{Target: first})
 		if jobs = append(jobs, j); j.entry == nil {
 			unplanned, sizes = append(unplanned, j), append(sizes, size)
 		}
@@ -54,11 +56,11 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	for _, j := range jobs {
 		if j.Plan != nil {
 			j.members = j.Plan.Members
-		} else if j.secret = nil; j.Certificate.Generation == 0 {
+		} else {
 			again = append(again, j)
 		}
 	}
-	p.renew(ctx, again)
+	p.renew(ctx, again, asked)
 	return p.run(ctx, jobs)
 }
 
@@ -82,6 +84,9 @@ func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {
 	return p.save()
 }
 
+// mostLead is how many epochs ahead an import may begin: some nine days. Its floor never comes down again.
+const mostLead = 2000
+
 // importFloor leaves the watch its epochs, after the present one and after all of the history.
 func importFloor(now moment, history slashing.Floor, first duty.Epoch) (slashing.Floor, error) {
 	var earliest duty.Epoch
@@ -94,22 +99,28 @@ func importFloor(now moment, history slashing.Floor, first duty.Epoch) (slashing
 	if first < earliest {
 		return history, fmt.Errorf("its first epoch can be %d at the earliest: the operators must see it quiet for %d epochs", earliest, ledger.WatchEpochs)
 	}
+	if last := now.epoch() + mostLead; first > last || history.Source > last {
+		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())
+	}
 	// The history may be older than the key's last vote, whose source was at most the one that is justified now.
 	return history.Max(slashing.Floor{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
-// renew gives a later floor to imported keys that no member signs with yet, if one has seen them live.
-func (p *Pool) renew(ctx context.Context, jobs []*job) {
+// renew gives a later floor to imported keys that do not sign yet, if a member has seen them live or the staker asks for one.
+func (p *Pool) renew(ctx context.Context, jobs []*job, asked map[*job]slashing.Floor) {
 	entries := make([]*entry, len(jobs))
 	for i, j := range jobs {
 		entries[i] = j.entry
 	}
 	for i, s := range p.survey(ctx, entries) {
-		if j := jobs[i]; len(s.SeenLive) > 0 && s.Signing <= j.Certificate.Members.F() {
-			renewed := *j.Certificate
-			renewed.Floor = renewed.Floor.Max(j.floor)
-			renewed.Seal(p.key, nil)
-			j.certify(&renewed)
+		j := jobs[i]
+		c := j.Certificate
+		switch higher := c.Floor.Max(asked[j]) != c.Floor; {
+		case !higher && len(s.SeenLive) == 0:
+		case c.Generation == 0 && s.Signing <= c.Members.F():
+			p.issue(j, *c)
+		case higher:
+			j.err = errors.New("its committee signs already, and takes no later history; if the key still runs elsewhere, stop that at once")
 		}
 	}
 }

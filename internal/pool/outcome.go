@@ -14,11 +14,12 @@ import (
 
 // Outcome is what came of a command for many validators. Those that failed are left for the same command to try again.
 type Outcome struct {
-	Done     int
-	Failed   map[string]int // by reason
-	Blamed   []Blame        // by operator. A resharing can succeed in spite of them.
-	Deposits string         // the path of the new deposit data, if there is any
-	Epoch    duty.Epoch     // from which the last of the changes holds
+	Done      int
+	Failed    map[string]int // by reason
+	Blamed    []Blame        // by operator. A resharing can succeed in spite of them.
+	Deposits  string         // the path of the new deposit data, if there is any
+	Recovered string         // the path of any that an earlier command may have given out
+	Epoch     duty.Epoch     // from which the last of the changes holds
 }
 
 // Blame is what one operator did to one or more validators' ceremonies.
@@ -44,6 +45,9 @@ func (o *Outcome) Err() error {
 // String lists the failures and who is to blame.
 func (o *Outcome) String() string {
 	var b strings.Builder
+	if o.Recovered != "" {
+		fmt.Fprintf(&b, "The book was behind. The deposits in %s may have been sent already: look each key up on the chain, and in its queue of deposits, first.\n", o.Recovered)
+	}
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
 	}

@@ -115,6 +115,7 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
 }
 
 // Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it reaches.
+// So too those that never had a deposit, and of which too many members have no share.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 	entries := p.entries(func(e *entry) bool { return e.Plan != nil })
 	t := p.newTalk(ctx)
@@ -126,6 +127,12 @@ func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 			}
 		})
 	}
-	p.book.Validators = p.entries(certified)
-	return len(entries), p.save()
+	lost, unfunded := map[*entry]bool{}, p.entries(func(e *entry) bool { return certified(e) && e.lacksDeposit() && !e.Recovered })
+	for i, s := range p.survey(ctx, unfunded) {
+		if len(s.Shareless) > len(s.Members)/3 && s.Generation == 0 {
+			lost[unfunded[i]] = true
+		}
+	}
+	p.book.Validators = p.entries(func(e *entry) bool { return certified(e) && !lost[e] })
+	return len(entries) + len(lost), p.save()
 }

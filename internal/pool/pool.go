@@ -15,6 +15,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -52,6 +53,8 @@ type Pool struct {
 	Patience time.Duration
 	// Progress is told of each step of a ceremony, and how many validators were dealt with before it.
 	Progress func(step string, done, total int)
+	// Without lists members that a resharing may leave with no share, even if their committee then has none to spare.
+	Without []cluster.OperatorID
 	// Dial is the seam to the operators.
 	Dial func(context.Context, deed.Card) (*parley.Conn, error)
 

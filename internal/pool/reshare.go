@@ -77,6 +77,8 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, choose func(*entry
 	if err != nil {
 		return nil, err
 	}
+	p.Progress("asking the members", 0, len(entries))
+	p.survey(ctx, entries)
 	var jobs []*job
 	begun := func(e *entry) bool {
 		return certified(e) && !e.settled() && (e.Heir != nil || e.Certificate.Generation > 0)

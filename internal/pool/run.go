@@ -19,8 +19,9 @@ type job struct {
 	secret  *bls.SecretKey       // of an import
 	floor   slashing.Floor       // of an import
 
-	err    error
-	faults []ceremony.Fault
+	err      error
+	hopeless bool // a second attempt would not help
+	faults   []ceremony.Fault
 }
 
 func (j *job) blame(id cluster.OperatorID, err error) {
@@ -36,9 +37,9 @@ func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 	}
 	var err error
 	for batch := range slices.Chunk(todo, parley.MaxQuestions) {
-		// A member that drops out of the first attempt gets a second before a resharing goes on without it.
+		// A member that misses the first attempt gets a second before a resharing goes on without it.
 		for _, last := range []bool{false, true} {
-			if open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil }); len(open) > 0 && err == nil && ctx.Err() == nil {
+			if open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil || j.hopeless }); len(open) > 0 && err == nil && ctx.Err() == nil {
 				err = r.attempt(ctx, open, last)
 			}
 		}
@@ -50,7 +51,7 @@ func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 	p.Progress("saving", r.done, r.total)
 	lot, err := p.publish()
 	outcome, unsaved := p.sum(jobs)
-	outcome.Deposits = lot
+	outcome.Deposits, outcome.Recovered = lot.fresh, lot.recovered
 	return outcome, errors.Join(err, unsaved)
 }
 

@@ -58,7 +58,7 @@ func (t *talk) release(jobs []*job) {
 	}
 	canvass(t, parley.Release, jobs, func(j *job, ask asker[parley.Handover, deed.Release]) {
 		for _, m := range j.Heir.Record.Former {
-			ask(m.ID, parley.Handover{Record: j.Heir.Record, Receipts: j.Heir.Receipts, Ceiling: asked}, func(r deed.Release, err error) {
+			ask(m.ID, parley.Handover{Heir: *j.Heir, Ceiling: asked}, func(r deed.Release, err error) {
 				switch {
 				case err != nil:
 					j.blame(m.ID, err)
@@ -79,7 +79,9 @@ func (t *talk) release(jobs []*job) {
 			j.err = fmt.Errorf("too few of its present members released it, and those that did stop signing in epoch %d or before: run this again soon", asked.Target)
 			return
 		}
-		slices.SortStableFunc(got, func(a, b deed.Release) int { return cmp.Compare(delay(a), delay(b)) })
+		slices.SortStableFunc(got, func(a, b deed.Release) int {
+			return cmp.Or(cmp.Compare(delay(a), delay(b)), cmp.Compare(a.Ceiling.Slot, b.Ceiling.Slot))
+		})
 		c := &deed.Certificate{Record: j.Heir.Record, Receipts: j.Heir.Receipts, Releases: got[:needed]}
 		for _, r := range c.Releases {
 			c.Floor = c.Floor.Max(r.Ceiling)

@@ -38,22 +38,41 @@ type Standing struct {
 func (p *Pool) Status(ctx context.Context) (Status, error) {
 	entries := p.entries(certified)
 	status := Status{Planned: len(p.book.Validators) - len(entries), Validators: p.survey(ctx, entries)}
-	changed := false
 	for i, e := range entries {
-		changed = changed || !slices.Equal(e.Unerased, status.Validators[i].Unerased)
 		e.Unerased = status.Validators[i].Unerased
 	}
-	if changed {
-		return status, p.save()
-	}
-	return status, nil
+	return status, p.save()
 }
 
+// survey asks about validators. If the book is a backup, that brings it up to date.
 func (p *Pool) survey(ctx context.Context, entries []*entry) []Standing {
+	for {
+		standings, behind := p.surveyOnce(ctx, entries), false
+		for i, e := range entries {
+			behind = behind || standings[i].Generation != e.Certificate.Generation
+		}
+		if !behind {
+			return standings
+		}
+	}
+}
+
+// recall takes from a member what our guardian has signed, and the book lacks.
+func (e *entry) recall(h parley.Holding) {
+	if c := h.Newer; c != nil && c.Succeeds(e.Certificate) {
+		e.certify(c)
+		e.Recovered = e.lacksDeposit()
+	}
+	if h.Heir != nil && h.Heir.Record.Follows(e.Certificate) && e.Heir == nil && h.Heir.Verify() == nil {
+		e.Heir = h.Heir
+	}
+}
+
+func (p *Pool) surveyOnce(ctx context.Context, entries []*entry) []Standing {
 	t := p.newTalk(ctx)
 	defer t.end()
 	standings, at := make([]Standing, len(entries)), 0
-	canvass(t, parley.Survey, entries, func(e *entry, ask asker[bls.PublicKey, parley.Holding]) {
+	canvass(t, parley.Survey, entries, func(e *entry, ask asker[parley.Inquiry, parley.Holding]) {
 		c, s := e.Certificate, &standings[at]
 		at++
 		*s = Standing{PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(), Unfinished: !e.settled() || e.lacksDeposit()}
@@ -61,7 +80,8 @@ func (p *Pool) survey(ctx context.Context, entries []*entry) []Standing {
 		ids := slices.Concat(s.Members, c.Former.IDs(), e.Unerased)
 		slices.Sort(ids)
 		for _, id := range slices.Compact(ids) {
-			ask(id, c.PublicKey, func(h parley.Holding, err error) {
+			ask(id, parley.Inquiry{PublicKey: c.PublicKey, Generation: c.Generation}, func(h parley.Holding, err error) {
+				e.recall(h)
 				older := func(generation uint32) bool { return generation < c.Generation }
 				if err != nil && slices.Contains(e.Unerased, id) || slices.ContainsFunc(h.Generations, older) || slices.ContainsFunc(h.Pending, older) {
 					s.Unerased = append(s.Unerased, id)
@@ -79,7 +99,7 @@ func (s *Standing) note(member cluster.OperatorID, h parley.Holding, err error) 
 	switch {
 	case err != nil:
 		s.Silent = append(s.Silent, member)
-	case !slices.Contains(h.Generations, s.Generation):
+	case !slices.Contains(h.Generations, s.Generation) && !slices.Contains(h.Pending, s.Generation):
 		s.Shareless = append(s.Shareless, member)
 	case h.SeenLive:
 		s.SeenLive = append(s.SeenLive, member)

@@ -109,11 +109,9 @@ func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questio
 		if l.conn == nil && l.err == nil {
 			l.err = explain(t.connect(l, t.book.Operators[ids[i]]))
 		}
-		for chunk := range slices.Chunk(r.questions, parley.MaxQuestions) {
-			if l.err == nil {
-				results, err := step.Ask(l.conn, chunk, t.timeFor(len(chunk)), wait)
-				r.results, l.err = append(r.results, results...), explain(err)
-			}
+		if l.err == nil {
+			results, err := step.Ask(l.conn, r.questions, t.timeFor(len(r.questions)), wait)
+			r.results, l.err = results, explain(err)
 		}
 	})
 	fanout.Cores(len(subjects), func(i int) {

@@ -1,0 +1,89 @@
+package ceremony
+
+import (
+	"crypto/rand"
+	"math/big"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/ledger"
+)
+
+var order, _ = new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
+
+// owed sums what the other dealers have dealt to a member, which that member knows before the liar deals.
+func (s *stage) owed(member id) *big.Int {
+	sum := new(big.Int)
+	for dealer, p := range s.parts {
+		if deal, _ := p.DealFor(member); dealer != liar {
+			sum.Add(sum, new(big.Int).SetBytes(deal.Share))
+		}
+	}
+	return sum
+}
+
+// rush has the liar deal a sound polynomial g, changed by what shift returns for g's values, and returns the honest members' record.
+func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Record, *bls.SecretKey, error) {
+	n := len(s.Members)
+	secret := must(bls.GenerateKey(rand.Reader))
+	var g []*big.Int
+	for _, k := range append([]*bls.SecretKey{secret}, must(bls.Split(secret, n, s.Members.Threshold(), rand.Reader))...) {
+		g = append(g, new(big.Int).SetBytes(k.Bytes()))
+	}
+	var values []*bls.SecretKey
+	var d Dealing
+	for x := range g {
+		v := new(big.Int).Add(g[x], shift(g, int64(x)))
+		values = append(values, must(bls.SecretKeyFromBytes(v.Mod(v, order).FillBytes(make([]byte, 32)))))
+		d.Keys = append(d.Keys, values[x].PublicKey())
+	}
+	d.Proof = must(values[0].Prove(proofContext(s.Name, deed.KeyOf(identity(liar))), rand.Reader))
+	d.Signature = deed.Sign(identity(liar), d.sighting().statement(s.Name))
+	var all []int
+	for place, m := range s.Members {
+		all = append(all, place)
+		deal, _ := s.parts[m.ID].DealFor(1)
+		if m.ID == liar {
+			deal = Deal{s.Name, d, values[1].Bytes()}
+		}
+		_ = s.parts[1].Receive(m.ID, deal)
+	}
+	return s.parts[1].Finish(all)
+}
+
+func TestReview2_TwoLiarsOfSevenMakeTheirShareKeysEqual(t *testing.T) {
+	s := newStage(Item{Terms: deed.Terms{Gwei: 1}, Members: committee(1, 2, 3, 4, 5, 6, 7)}, nil)
+	record, share, err := s.rush(func(g []*big.Int, x int64) *big.Int {
+		gap := new(big.Int).Add(s.owed(2), g[2])
+		gap.Sub(gap, s.owed(3)).Sub(gap, g[3])
+		return gap.Mul(gap, big.NewInt(x))
+	})
+	if err != nil {
+		return
+	}
+	c := ledger.NewContents(identity(1), deed.Card{ID: 1, Identity: deed.KeyOf(identity(1))})
+	for _, m := range s.Members {
+		c.Peers[m.ID] = deed.Card{ID: m.ID, Identity: m.Identity}
+	}
+	c.Validators[record.PublicKey] = ledger.Validator{Seats: []ledger.Seat{{Certificate: deed.Certificate{Record: record}, Share: share}}, Indexed: true}
+	var seats *cluster.Cluster
+	if seats, _, err = c.InService(); len(seats.Validators()) == 0 {
+		t.Errorf("an honest member signs the record, verify says %v, and the member then never signs a duty: %v", bls.CheckSharing(record.PublicKey, record.Shares, 5), err)
+	}
+}
+
+func TestReview2_OneLiarOfFourMakesItsShareZero(t *testing.T) {
+	s := newStage(Item{Terms: deed.Terms{Gwei: 1}, Members: committee(1, 2, 3, 4)}, nil)
+	record, _, err := s.rush(func(g []*big.Int, _ int64) *big.Int {
+		sum := new(big.Int).Add(s.owed(2), g[2])
+		return sum.Neg(sum)
+	})
+	if err != nil {
+		return
+	}
+	if err := bls.CheckSharing(record.PublicKey, record.Shares, 3); err != nil {
+		t.Errorf("an honest member signs the record, and the pool's whole cluster file fails verify: %v", err)
+	}
+}

@@ -1,0 +1,446 @@
+package pool_test
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/hpke"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+func put[Q, A any](conn *parley.Conn, step parley.Step[Q, A], wait time.Duration, q Q) (a A, _ error) {
+	results, err := step.Ask(conn, []Q{q}, time.Minute, wait)
+	if err != nil {
+		return a, err
+	}
+	return results[0].Answer, results[0].Err()
+}
+
+func (w *world) visit(of id, key deed.Key, guardian ed25519.PrivateKey, cards ...deed.Card) *parley.Conn {
+	conn := must(w.nodes[of].call(key))
+	w.Cleanup(func() { _ = conn.Close() })
+	g := parley.Greeting{Version: parley.Version}
+	if guardian != nil {
+		g.Guardian = deed.Sign(guardian, conn.Binding)
+	}
+	w.ok(ask(conn, parley.Greet, g))
+	for _, card := range cards {
+		w.ok(ask(conn, parley.Meet, card))
+	}
+	return conn
+}
+
+func (w *world) openEverywhere(it ceremony.Item, guardian ed25519.PrivateKey) map[id]*parley.Conn {
+	conns := map[id]*parley.Conn{}
+	for _, m := range it.Parties() {
+		conns[m.ID] = w.visit(m.ID, it.Pool, guardian, w.pool.Operators()...)
+		w.ok(ask(conns[m.ID], parley.Open, parley.Opening{Item: it}))
+	}
+	return conns
+}
+
+// planned returns the item of the book's first plan. Any member is told the same when the pool opens it.
+func (w *world) planned() ceremony.Item {
+	type plan struct {
+		deed.Terms
+		Ticket  deed.Digest
+		Members []id
+	}
+	var b struct{ Validators []struct{ Plan plan } }
+	w.ok(json.Unmarshal(w.book(), &b))
+	p := b.Validators[0].Plan
+	it := ceremony.Item{Terms: p.Terms, Ticket: p.Ticket}
+	for _, m := range p.Members {
+		it.Members = append(it.Members, w.nodes[m].card.Member())
+	}
+	return it
+}
+
+// finish takes open parts to a certificate that only the pool key has sealed, and commits it.
+func (w *world) finish(it ceremony.Item, conns map[id]*parley.Conn, floor slashing.Floor) (*deed.Certificate, error) {
+	c := &deed.Certificate{Floor: floor}
+	for _, m := range it.Members {
+		_, _ = put(conns[m.ID], parley.Exchange, 5*time.Second, parley.Awaited{Item: it.Digest(), Dealers: it.Members.IDs()})
+		r, err := put(conns[m.ID], parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0, 1, 2, 3}})
+		if err != nil {
+			return nil, err
+		}
+		c.Record, c.Receipts = r.Record, append(c.Receipts, r.Signature)
+	}
+	c.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
+	for _, conn := range conns {
+		if err := ask(conn, parley.Commit, *c); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// harvest asks honest members, in an odd order, and returns the secret of each dealer that it learns.
+func harvest(it ceremony.Item, conns map[id]*parley.Conn) (xs []int, secrets []*bls.SecretKey) {
+	awaited := parley.Awaited{Item: it.Digest(), Dealers: it.Dealers().IDs()}
+	at, points := map[id][]int{}, map[id][]*bls.SecretKey{}
+	for place, m := range it.Members {
+		report, _ := put(conns[m.ID], parley.Exchange, 0, awaited)
+		_, _ = put(conns[m.ID], parley.Exchange, 5*time.Second, awaited)
+		for _, a := range report.Appeals {
+			sealed, _ := put(conns[a.Dealer], parley.Answer, 0, a)
+			if disclosed, _ := put(conns[m.ID], parley.Unseal, 0, sealed); disclosed != nil {
+				info := deed.Hash("appeal", a.Item, a.From, a.Dealer, a.Key)
+				key := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(disclosed))
+				share := must(bls.SecretKeyFromBytes(must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info[:], sealed.Box))))
+				at[a.Dealer], points[a.Dealer] = append(at[a.Dealer], place+1), append(points[a.Dealer], share)
+			}
+		}
+	}
+	for place, d := range it.Dealers() {
+		if len(at[d.ID]) >= it.Members.Threshold() {
+			xs, secrets = append(xs, place+1), append(secrets, must(bls.CombineSecrets(at[d.ID], points[d.ID])))
+		}
+	}
+	return xs, secrets
+}
+
+func TestReview1_ThePoolKeyAloneLearnsANewKey(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	it := w.planned()
+	conns := w.openEverywhere(it, nil)
+	_, secrets := harvest(it, conns)
+	if len(secrets) == 0 {
+		return
+	}
+	must(w.finish(it, conns, slashing.Floor{}))
+	w.done(w.pool.Create(t.Context()))
+	t.Errorf("the thief knows %d dealers' secrets; it holds the key of the real pool's deposit: %v",
+		len(secrets), must(bls.SumSecrets(secrets)).PublicKey() == w.deposits()[0].PublicKey)
+}
+
+func TestReview1_ThePoolLearnsALiveKey(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	c := w.create(four)[0]
+	it := ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: c.Members, Previous: c}
+	if xs, shares := harvest(it, w.openEverywhere(it, w.secret("pool.guardian", "guardian"))); len(xs) > 0 {
+		t.Errorf("the pool knows %d shares; the whole key: %v", len(xs), must(bls.CombineSecrets(xs, shares)).PublicKey() == c.PublicKey)
+	}
+}
+
+func TestReview3_AThiefsFloorOnANewKey(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	it := w.planned()
+	if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Floor{Target: 1 << 60}); err != nil {
+		return
+	}
+	must(w.pool.Create(t.Context()))
+	if len(w.deposits()) > 0 && w.pool.Validators()[0].Floor.Target > 0 {
+		t.Errorf("a deposit is out for a key that signs from epoch %d; a refresh says: %v", w.pool.Validators()[0].Floor.Target, must(w.pool.Refresh(t.Context(), nil)))
+	}
+}
+
+func TestReview3_AThiefsFloorOnAWatchedImport(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	c := *w.pool.Validators()[0] // it is in cluster.json
+	c.Floor.Target = 1 << 60
+	c.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
+	for _, m := range four {
+		_ = ask(w.visit(m, c.Pool, nil), parley.Commit, c)
+	}
+	o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	if got := w.nodes[1].stored().Validators[c.PublicKey].Newest().Floor.Target; got > 100 {
+		t.Errorf("the members sign from epoch %d, and the pool is told: %d done, from epoch %d", got, o.Done, o.Epoch)
+	}
+}
+
+// squat has a pool seat one operator with three made-up ones, and give that up again.
+func (w *world) squat(name string, victim id, ids ...id) {
+	charter := must(deed.LoadCharter(filepath.Join(w.dir, name, pool.CharterFile)))
+	it := ceremony.Item{Terms: charter.Terms(), Ticket: deed.Digest{9}, Members: deed.Committee{w.nodes[victim].card.Member()}}
+	conn := w.visit(victim, charter.Key, nil)
+	for _, fake := range ids {
+		_, identity, _ := ed25519.GenerateKey(nil)
+		card := must(deed.Card{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identity))
+		_ = ask(conn, parley.Meet, card)
+		it.Members = append(it.Members, card.Member())
+	}
+	deals := must(it.Split(must(bls.GenerateKey(rand.Reader)), w.secret(name+"/"+pool.KeyFile, "pool")))
+	_ = ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[0]})
+	_ = ask(conn, parley.Store, parley.Choice{Item: it.Digest(), Dealers: []int{0}})
+	_ = ask(conn, parley.Discard, it.Ticket)
+	_ = conn.Close()
+}
+
+func TestReview4_AnotherPoolSquatsAnID(t *testing.T) {
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	served := filepath.Join(w.dir, "served", "other.json")
+	w.ok(deed.Save(served, w.found("other")))
+	w.squat("other", 1, 5, 101, 102)
+	w.ok(os.Remove(served)) // serve --stop
+	w.nodes[1].kill()
+	w.nodes[1].start()
+	o := must(w.pool.Replace(t.Context(), 4, 5))
+	if got := w.signers(w.pool.Validators()[0]); len(got) != 4 || o.Err() != nil || len(o.Blamed) > 0 {
+		t.Errorf("no member is faulty, yet only %v hold a share (error: %v)\n%v", got, o.Err(), o)
+	}
+}
+
+func TestReview5_AShortRequestTakesMuchMemory(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	conn := w.visit(1, w.pool.Charter().Key, nil)
+	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), bytes.Repeat([]byte("{},"), 1<<19), []byte("{}]}"))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	_, _ = io.Copy(io.Discard, conn)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used > 50*uint64(len(body)) {
+		t.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB); the limit on the wire is 128 MiB", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
+	}
+}
+
+func TestReview6_OneMissedCallStripsAnHonestMember(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.create(four)
+	missed := false
+	w.hooks(nil, func(of id, _ bool, _ []byte) error {
+		if of == 1 && !missed {
+			missed = true
+			return errors.New("connection reset")
+		}
+		return nil
+	})
+	must(w.pool.Refresh(t.Context(), nil))
+	w.epoch.Add(1)
+	w.nodes[4].kill() // the one faulty member
+	w.impatient()
+	_, exit, _ := w.pool.SignExits(t.Context(), nil)
+	refresh := must(w.pool.Refresh(t.Context(), nil))
+	if exit.Err() != nil || refresh.Err() != nil {
+		t.Errorf("three honest members run, and shares are with %v only\nexit: %vrefresh: %v", w.signers(w.pool.Validators()[0]), exit, refresh)
+	}
+}
+
+func TestReview7_AnOldBookGivesAnEvictedOperatorAShare(t *testing.T) {
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	old := w.book()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w.epoch.Add(1)
+	w.reopen(old)
+	o := must(w.pool.Refresh(t.Context(), nil))
+	if c := w.pool.Validators()[0]; c.Members.Place(4) >= 0 {
+		t.Errorf("a refresh moved the key to %v, generation %d, and says: %d done %v", c.Members.IDs(), c.Generation, o.Done, o)
+	}
+}
+
+// failRelease runs a replacement in which only these members are reached for the release.
+func (w *world) failRelease(reached ...id) {
+	w.hooks(nil, func(of id, toPool bool, b []byte) error {
+		if !toPool && bytes.Contains(b, []byte(`"Step":"release"`)) && !slices.Contains(reached, of) {
+			return errors.New("connection reset")
+		}
+		return nil
+	})
+	must(w.pool.Replace(w.Context(), 4, 5))
+	w.hooks(nil, nil)
+}
+
+func TestReview8_ABackupWithAnHeirNeverCatchesUp(t *testing.T) {
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	w.failRelease()
+	backup := w.book()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w.epoch.Add(1)
+	w.reopen(backup)
+	o := must(w.pool.Replace(t.Context(), 4, 5))
+	_, exit, _ := w.pool.SignExits(t.Context(), nil)
+	if o.Err() != nil || exit.Err() != nil {
+		t.Errorf("replace: %v\nexit: %v", o, exit)
+	}
+}
+
+func TestReview8_ABackupFromBeforeAHalfReleaseStopsTheValidatorForGood(t *testing.T) {
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	backup := w.book()
+	w.failRelease(1, 2)
+	w.reopen(backup)
+	for range 3 {
+		w.epoch.Add(1)
+		if must(w.pool.Replace(t.Context(), 4, 5)).Err() == nil {
+			return
+		}
+	}
+	t.Errorf("all five are honest and up: %v", must(w.pool.Replace(t.Context(), 4, 5)))
+}
+
+func TestReview9_ARestoredFolderWritesADepositAgain(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	backup := w.book()
+	w.done(w.pool.Create(t.Context())) // and sent: this world's chain knows every key
+	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
+	w.reopen(backup)
+	if o := must(w.pool.Create(t.Context())); o.Deposits != "" && o.String() == "" {
+		t.Errorf("%d made, and a new deposit file with no warning, for a validator that is on the chain", o.Done)
+	}
+}
+
+func TestReview10_OneTicketBypassesTheCapacity(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	key, guardian := w.secret("pool/"+pool.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
+	identities, cards := map[id]ed25519.PrivateKey{}, []deed.Card{}
+	var fakes deed.Committee
+	for _, fake := range []id{11, 12, 13, 14} {
+		_, identities[fake], _ = ed25519.GenerateKey(nil)
+		cards = append(cards, must(deed.Card{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identities[fake])))
+		fakes, w.nodes[fake] = append(fakes, cards[len(cards)-1].Member()), &node{w: w}
+	}
+	conn := w.visit(1, deed.KeyOf(key), guardian, cards...)
+	sign := func(c *deed.Certificate) {
+		for _, m := range c.Members {
+			if m.ID != 1 {
+				c.Receipts = append(c.Receipts, deed.Sign(identities[m.ID], c.Digest()))
+			}
+		}
+		for _, m := range c.Former {
+			c.Releases = append(c.Releases, deed.Release{From: m.ID, Signature: deed.Sign(identities[m.ID], deed.Release{From: m.ID}.Digest(c.Digest()))})
+		}
+		c.Seal(key, guardian)
+	}
+	var certificates []deed.Certificate
+	for range 5 {
+		secret := must(bls.GenerateKey(rand.Reader))
+		shares := must(bls.Split(secret, 4, 3, rand.Reader))
+		previous := &deed.Certificate{Record: deed.Record{Terms: w.pool.Charter().Terms(), PublicKey: secret.PublicKey(), Members: fakes}}
+		for _, s := range shares {
+			previous.Shares = append(previous.Shares, s.PublicKey())
+		}
+		w.ok(previous.SetFloor(slashing.Floor{}, secret))
+		sign(previous)
+		it := ceremony.Item{Terms: previous.Terms, Members: append(deed.Committee{w.nodes[1].card.Member()}, fakes[:3]...), Previous: previous}
+		_ = ask(conn, parley.Open, parley.Opening{Item: it})
+		report, _ := put(conn, parley.Exchange, 0, parley.Awaited{Item: it.Digest(), Dealers: fakes.IDs()})
+		for place, a := range report.Appeals {
+			_ = ask(conn, parley.Unseal, must(must(ceremony.NewPart(it, a.Dealer, identities[a.Dealer], shares[place])).Answer(a)))
+		}
+		if r, err := put(conn, parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0, 1, 2}}); err == nil {
+			c := deed.Certificate{Record: r.Record, Receipts: []deed.Signature{r.Signature}}
+			sign(&c)
+			certificates = append(certificates, c)
+		}
+	}
+	must(parley.Commit.Ask(conn, certificates, time.Minute, 0))
+	if got := w.nodes[1].stored().Count().Validators; got > 1 {
+		t.Errorf("an operator with a capacity of 1 serves %d validators", got)
+	}
+}
+
+func TestReview11_ASecondImportDropsItsHistory(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	keys[0].History = slashing.Floor{Source: 19, Target: 21}
+	o, err := w.pool.Import(t.Context(), keys, 4, 30, pool.Wish{})
+	if floor := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().Floor; err == nil && o.Err() == nil && floor.Target < 30 {
+		t.Errorf("it succeeds, and the members' floor is %+v", floor)
+	}
+}
+
+func TestReview12_AThiefLeavesAnEntryThatNothingRemoves(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	it := w.planned()
+	w.hooks(nil, func(_ id, toPool bool, b []byte) error {
+		if !toPool && bytes.Contains(b, []byte(`"Step":"commit"`)) {
+			return errors.New("connection reset")
+		}
+		return nil
+	})
+	must(w.pool.Create(t.Context()))
+	w.hooks(nil, nil)
+	for _, m := range four {
+		w.ok(ask(w.visit(m, it.Pool, nil), parley.Discard, it.Ticket))
+	}
+	must(w.pool.Discard(t.Context()))
+	if o := must(w.pool.Create(t.Context())); o.Err() != nil {
+		t.Errorf("even after a discard: %v", o)
+	}
+}
+
+func TestReview14_AnHeirPlantedInTheBookIsBlessedByTheNextCommand(t *testing.T) {
+	w := newWorld(t, 8, 10)
+	c := w.create(four, four)[0]
+	heir := c.Record
+	heir.Generation, heir.Former, heir.Members = 1, c.Members, nil
+	var receipts []deed.Signature
+	for _, thief := range []id{5, 6, 7, 8} {
+		heir.Members = append(heir.Members, w.nodes[thief].card.Member())
+	}
+	for _, m := range heir.Members {
+		receipts = append(receipts, deed.Sign(w.nodes[m.ID].stored().Identity, heir.Digest()))
+	}
+	planted := must(json.Marshal(map[string]any{"record": heir, "receipts": receipts}))
+	w.ok(w.pool.Close())
+	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), bytes.Replace(w.book(), []byte(`"in_force"`), slices.Concat([]byte(`"heir":`), planted, []byte(`,"in_force"`)), 1), 0o600))
+	if p, err := pool.Open(filepath.Join(w.dir, "pool"), password); err != nil {
+		return
+	} else {
+		w.ok(p.Close())
+	}
+	w.pool = w.open("pool", true)
+	must(w.pool.Refresh(t.Context(), []bls.PublicKey{w.pool.Validators()[1].PublicKey})) // another validator
+	w.epoch.Add(1)
+	if v := w.nodes[1].stored().Validators[c.PublicKey]; v.Outlived(12) {
+		t.Errorf("the members will erase their shares for an heir that nobody dealt to, and that has %d holders", len(w.signers(&v.Newest().Certificate)))
+	}
+}
+
+func TestReview15_APoolHasAnHonestDealerSignTwoDealings(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	it := w.planned()
+	c := ceremony.NewCase(it)
+	for range 2 {
+		conn := w.visit(1, it.Pool, nil, w.pool.Operators()...)
+		_ = ask(conn, parley.Open, parley.Opening{Item: it})
+		report, _ := put(conn, parley.Exchange, 0, parley.Awaited{Item: it.Digest(), Dealers: four})
+		c.Hear(1, report)
+		_ = conn.Close()
+		time.Sleep(100 * time.Millisecond)
+	}
+	if slices.ContainsFunc(c.Faults, func(f ceremony.Fault) bool { return f.Evidence != nil }) {
+		t.Errorf("there is proof against honest operator 1: %v", c.Faults[0].Err)
+	}
+}
+
+func TestReview16_ALiarsCeilingTakesTheFirstEpochsBlocks(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	w.create(four)
+	w.nodes[1].ceiling = slashing.Floor{Slot: 95}
+	w.done(w.pool.Refresh(t.Context(), nil))
+	if got := w.pool.Validators()[0].Floor; got.Slot != 88 {
+		t.Errorf("the floor is %+v, and the epoch begins in slot 88", got)
+	}
+}
