@@ -26,6 +26,7 @@ release to one heir and half to another, which stops the validator for good. So 
 Each validator's certificate names both keys, and its withdrawal address must be the one in the charter that the operator accepted. So a new charter changes nothing for validators that exist.
 
 **What a thief of the pool key can still do:** have validators exit (the stake goes to the pool's address), fill the operators' capacity, and spoil ceremonies under way.
+That list was longer until the [review](key-review.md), and [safety.md](../docs/safety.md) has all of it.
 Exits need only the pool key on purpose, so that a pool that has lost its guardian can still leave.
 
 **Not built:** changing either key, and signing for the guardian on a machine that is offline. These options were weighed on paper; only the chosen ones were built.

@@ -46,12 +46,18 @@ When h says "L sent me nothing", either may be lying. For a new key that is harm
 - **Send it again through the pool, sealed to a key made for that one appeal.** Chosen. A dealer that keeps silent is struck off. If the sealed deal is bad,
   the member discloses the key, and the pool opens it and sees which of the two lied. An honest member discloses only what a cheat has signed, so no good share shows.
 
-So an honest party that keeps answering is never struck off. `TestEveryCheatIsStruckOffAndNobodyElse` tries 16 ways to cheat, on a new key and on a resharing.
+So nothing that the others say gets an honest party struck off. `TestEveryCheatIsStruckOffAndNobodyElse` tries 16 ways to cheat, on a new key and on a resharing.
 One of them we nearly missed: an appeal with a key that cannot be sealed to would have had the *honest dealer* struck off for not answering, so the pool tries the key first.
 
-A member that drops out of a resharing gets a second attempt before the rest go on without it. It is then listed as having no share, and a refresh gives it one.
+A member that misses a resharing gets a second attempt before the rest go on without it. It is then listed as having no share, and a refresh gives it one.
+At first a threshold of holders was enough. The review showed that one missed call then hands the validator to one liar after all, so that now takes `--without`.
+
+## The cost
+
+`devnet run scenarios/calm.yaml --keys ceremony` made 40,000 validators on 600 operator processes in 73 s, on 32 cores that other work shared (3e749cb; the target was 300 s).
+We had guessed 45 s of curve arithmetic, and did no tuning.
 
 ## Deposit files
 
 The first version kept one `deposit_data.json` up to date. After a ceremony that partly failed, a pool would send it, run the command again, and send the longer file: 32 ETH
-twice for each validator of the first. Now each run that finishes any writes a new file, and a validator is in exactly one.
+twice for each validator of the first. Now each run that finishes any writes a new file, and a validator is in exactly one. A pool restored from a backup cannot know what was sent, and says so.

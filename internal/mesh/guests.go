@@ -54,7 +54,7 @@ type parlour struct {
 }
 
 func newParlour(guests Guests) parlour {
-	calls := bucket{perSecond: 20, burst: maxGuests}
+	calls := bucket{perSecond: 20, burst: 4 * maxGuests}
 	return parlour{guests: guests, seated: lobby{capacity: maxGuests}, regulars: calls, strangers: calls, callers: map[netip.Addr]*bucket{}}
 }
 
@@ -66,7 +66,7 @@ func (p *parlour) allowHandshake(host netip.Addr) bool {
 		if len(p.callers) >= 16*maxGuests {
 			clear(p.callers)
 		}
-		p.callers[host] = &bucket{perSecond: 5, burst: maxGuests / 2}
+		p.callers[host] = &bucket{perSecond: 5, burst: 2 * maxGuests}
 	}
 	shared := &p.strangers
 	if slices.Contains(p.hosts, host) {

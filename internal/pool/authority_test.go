@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/deed"
@@ -18,11 +17,8 @@ import (
 )
 
 func ask[Q, A any](conn *parley.Conn, step parley.Step[Q, A], question Q) error {
-	results, err := step.Ask(conn, []Q{question}, time.Minute, 0)
-	if err != nil {
-		return err
-	}
-	return results[0].Err()
+	_, err := put(conn, step, 0, question)
+	return err
 }
 
 func (w *world) refused(want string, err error) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestReview6_AStrangerShutsOutAPoolThatHasNotCalledSinceTheStart(t *testing.T) {
+func TestOneStrangerCannotShutOutANewGuest(t *testing.T) {
 	n := hostOfSeven(t)
 	stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
 	go func() {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,7 +119,8 @@ func harvest(it ceremony.Item, conns map[id]*parley.Conn) (xs []int, secrets []*
 	return xs, secrets
 }
 
-func TestReview1_ThePoolKeyAloneLearnsANewKey(t *testing.T) {
+func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	it := w.planned()
@@ -133,7 +135,8 @@ func TestReview1_ThePoolKeyAloneLearnsANewKey(t *testing.T) {
 		len(secrets), must(bls.SumSecrets(secrets)).PublicKey() == w.deposits()[0].PublicKey)
 }
 
-func TestReview1_ThePoolLearnsALiveKey(t *testing.T) {
+func TestStepsOutOfOrderDiscloseNoLiveKey(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
 	it := ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: c.Members, Previous: c}
@@ -142,7 +145,8 @@ func TestReview1_ThePoolLearnsALiveKey(t *testing.T) {
 	}
 }
 
-func TestReview3_AThiefsFloorOnANewKey(t *testing.T) {
+func TestAThiefSetsNoFloorOnANewKey(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	it := w.planned()
@@ -155,7 +159,8 @@ func TestReview3_AThiefsFloorOnANewKey(t *testing.T) {
 	}
 }
 
-func TestReview3_AThiefsFloorOnAWatchedImport(t *testing.T) {
+func TestAThiefSetsNoFloorOnAnImport(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
@@ -189,7 +194,8 @@ func (w *world) squat(name string, victim id, ids ...id) {
 	_ = conn.Close()
 }
 
-func TestReview4_AnotherPoolSquatsAnID(t *testing.T) {
+func TestAnIDThatAnotherPoolGaveUpIsFree(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	served := filepath.Join(w.dir, "served", "other.json")
@@ -204,7 +210,7 @@ func TestReview4_AnotherPoolSquatsAnID(t *testing.T) {
 	}
 }
 
-func TestReview5_AShortRequestTakesMuchMemory(t *testing.T) {
+func TestAShortRequestTakesLittleMemory(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	conn := w.visit(1, w.pool.Charter().Key, nil)
 	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), bytes.Repeat([]byte("{},"), 1<<19), []byte("{}]}"))
@@ -218,7 +224,8 @@ func TestReview5_AShortRequestTakesMuchMemory(t *testing.T) {
 	}
 }
 
-func TestReview6_OneMissedCallStripsAnHonestMember(t *testing.T) {
+func TestOneMissedCallStripsNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
 	missed := false
@@ -232,15 +239,19 @@ func TestReview6_OneMissedCallStripsAnHonestMember(t *testing.T) {
 	must(w.pool.Refresh(t.Context(), nil))
 	w.epoch.Add(1)
 	w.nodes[4].kill() // the one faulty member
-	w.impatient()
 	_, exit, _ := w.pool.SignExits(t.Context(), nil)
+	if o := must(w.pool.Refresh(t.Context(), nil)); !strings.Contains(o.String(), "--without op4") {
+		t.Errorf("a refresh left no share to spare, unasked: %v", o)
+	}
+	w.pool.Without = []id{4}
 	refresh := must(w.pool.Refresh(t.Context(), nil))
 	if exit.Err() != nil || refresh.Err() != nil {
 		t.Errorf("three honest members run, and shares are with %v only\nexit: %vrefresh: %v", w.signers(w.pool.Validators()[0]), exit, refresh)
 	}
 }
 
-func TestReview7_AnOldBookGivesAnEvictedOperatorAShare(t *testing.T) {
+func TestAnOldBookGivesAnEvictedOperatorNoShare(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	old := w.book()
@@ -265,7 +276,8 @@ func (w *world) failRelease(reached ...id) {
 	w.hooks(nil, nil)
 }
 
-func TestReview8_ABackupWithAnHeirNeverCatchesUp(t *testing.T) {
+func TestABackupWithAnHeirCatchesUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	w.failRelease()
@@ -280,7 +292,8 @@ func TestReview8_ABackupWithAnHeirNeverCatchesUp(t *testing.T) {
 	}
 }
 
-func TestReview8_ABackupFromBeforeAHalfReleaseStopsTheValidatorForGood(t *testing.T) {
+func TestABackupFromBeforeAHalfReleaseFinishesIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	backup := w.book()
@@ -295,7 +308,8 @@ func TestReview8_ABackupFromBeforeAHalfReleaseStopsTheValidatorForGood(t *testin
 	t.Errorf("all five are honest and up: %v", must(w.pool.Replace(t.Context(), 4, 5)))
 }
 
-func TestReview9_ARestoredFolderWritesADepositAgain(t *testing.T) {
+func TestARestoredFolderWarnsOfADepositThatMayBeSent(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	backup := w.book()
@@ -307,7 +321,8 @@ func TestReview9_ARestoredFolderWritesADepositAgain(t *testing.T) {
 	}
 }
 
-func TestReview10_OneTicketBypassesTheCapacity(t *testing.T) {
+func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 1)
 	key, guardian := w.secret("pool/"+pool.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
 	identities, cards := map[id]ed25519.PrivateKey{}, []deed.Card{}
@@ -357,7 +372,8 @@ func TestReview10_OneTicketBypassesTheCapacity(t *testing.T) {
 	}
 }
 
-func TestReview11_ASecondImportDropsItsHistory(t *testing.T) {
+func TestASecondImportKeepsItsHistory(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
@@ -368,7 +384,8 @@ func TestReview11_ASecondImportDropsItsHistory(t *testing.T) {
 	}
 }
 
-func TestReview12_AThiefLeavesAnEntryThatNothingRemoves(t *testing.T) {
+func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	it := w.planned()
@@ -389,7 +406,8 @@ func TestReview12_AThiefLeavesAnEntryThatNothingRemoves(t *testing.T) {
 	}
 }
 
-func TestReview14_AnHeirPlantedInTheBookIsBlessedByTheNextCommand(t *testing.T) {
+func TestAnHeirPlantedInTheBookIsRefused(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c := w.create(four, four)[0]
 	heir := c.Record
@@ -417,7 +435,8 @@ func TestReview14_AnHeirPlantedInTheBookIsBlessedByTheNextCommand(t *testing.T) 
 	}
 }
 
-func TestReview15_APoolHasAnHonestDealerSignTwoDealings(t *testing.T) {
+func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	it := w.planned()
@@ -435,7 +454,8 @@ func TestReview15_APoolHasAnHonestDealerSignTwoDealings(t *testing.T) {
 	}
 }
 
-func TestReview16_ALiarsCeilingTakesTheFirstEpochsBlocks(t *testing.T) {
+func TestALiarsCeilingCostsNoBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
 	w.nodes[1].ceiling = slashing.Floor{Slot: 95}

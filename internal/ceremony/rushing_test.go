@@ -53,7 +53,7 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Record, *
 	return s.parts[1].Finish(all)
 }
 
-func TestReview2_TwoLiarsOfSevenMakeTheirShareKeysEqual(t *testing.T) {
+func TestLiarsWithEqualSharesHarmNobody(t *testing.T) {
 	s := newStage(Item{Terms: deed.Terms{Gwei: 1}, Members: committee(1, 2, 3, 4, 5, 6, 7)}, nil)
 	record, share, err := s.rush(func(g []*big.Int, x int64) *big.Int {
 		gap := new(big.Int).Add(s.owed(2), g[2])
@@ -74,7 +74,7 @@ func TestReview2_TwoLiarsOfSevenMakeTheirShareKeysEqual(t *testing.T) {
 	}
 }
 
-func TestReview2_OneLiarOfFourMakesItsShareZero(t *testing.T) {
+func TestALiarWhoseShareIsZeroHarmsNobody(t *testing.T) {
 	s := newStage(Item{Terms: deed.Terms{Gwei: 1}, Members: committee(1, 2, 3, 4)}, nil)
 	record, _, err := s.rush(func(g []*big.Int, _ int64) *big.Int {
 		sum := new(big.Int).Add(s.owed(2), g[2])

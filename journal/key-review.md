@@ -1,0 +1,24 @@
+# The review of ceremonies and authority
+
+A reviewer who had written none of it attacked the ceremony as up to f members, a pool, another pool, a thief of either key, and a stranger. Each finding came with a test
+that failed; they are now `internal/pool/attack_test.go`, `internal/ceremony/rushing_test.go` and `internal/mesh/stranger_test.go`. It found no way to a slashable pair or to
+a threshold of shares. It found many ways to make a validator useless. We had thought hard about secrets, and too little about the pool key as an attacker's tool.
+
+| | Finding | Fix |
+|---|---|---|
+| high | Liars that deal last can choose their own final shares. Two equal ones made the honest members drop the validator after its deposit; a zero one made `verify` reject the whole file | Both are accepted. They harm nobody, and to refuse them would give an unnamed liar a veto |
+| high | The pool key alone sealed a first certificate with any floor: a key that never signs, or an import without its history | A new key has no floor. An import's floor is proved by the whole key |
+| high | One missed call left an honest member with no share, and the command reported success. Any one holder could then veto even the exit. A stranger could cause that call | A second attempt; a refusal unless `--without`; an allowance of handshakes for each host |
+| high | 1.5 MiB of `{},{},` took 1.5 GiB to decode | Requests are 4 MiB at most, counted before they are decoded, and refused if they are too dense; four connections a pool |
+| high | Another pool's made-up members outvoted an operator's clock | Each pool votes apart |
+| high | Another pool took a real operator's id for good, at a third operator | **Partly.** The id is freed once nothing names it, and the clash now fails the ceremony. While that pool keeps a seat, it stays. The cure is links by identity, not by a 32-bit id |
+| medium | With an old book, `refresh` gave an evicted operator a share again; a half-done handover could never be finished; a deposit was written twice | Members keep the heir that they released to, and every command first asks them what is new. Doubtful deposits get a file that says so |
+| medium | An heir planted in the book was sealed by the next command | The guardian signs an heir when it is made, and members check that |
+| medium | Many keys under one ticket took one seat of capacity | A ticket has one key, and eight pending attempts at most |
+| low | A second import dropped its newer history; a dead entry could not be discarded; an honest dealer could be made to deal twice; a liar's ceiling cost an epoch's blocks; an answer's box had no fixed size; id 0 | All mended; dealing twice only within one run of the process |
+
+One finding was withdrawn: that steps out of order disclose an appeal's key, and with it the whole validator key. The attack fails, but only because `Receive` happened to
+overwrite that key, and no test would have noticed a change. Both the comment and the test are there now.
+
+**Left.** A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
+the newcomer of an abandoned attempt. No command drops a pool's seats.
