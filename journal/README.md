@@ -19,6 +19,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | **Checks** | |
 | [simulation.md](simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [judging-every-duty.md](judging-every-duty.md) | the simulated chain's extra duties, and Prysm's client as its witness |
+| [interop.md](interop.md) | real operators on a chain of Prysm and geth, and who judges them |
 | [review.md](review.md) | independent reviews of the promises, and their findings |
 | [key-review.md](key-review.md) | the independent review of ceremonies and authority |
 | [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
