@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // Rule is a way for a run to fail.
@@ -47,6 +48,12 @@ type Result struct {
 	Report   record.Report
 	Findings []Finding // in order of rule
 	Missed   []string  // the first few eligible duties that did not land, each with its committee's faults
+	Outcomes []Outcome // in order of slot
+
+	// What was run.
+	Scenario *scenario.Scenario
+	Cluster  *record.Cluster
+	Faults   scenario.Faults
 }
 
 // Held reports whether every promise held.
@@ -88,7 +95,7 @@ func (r *run) find(rule Rule, format string, args ...any) {
 func (r *run) conclude() *Result {
 	result, report := r.result, &r.result.Report
 	slices.SortStableFunc(result.Findings, func(a, b Finding) int { return cmp.Compare(a.Rule, b.Rule) })
-	report.Run, report.Reasons, report.Verdict = r.launcher, reasons(result.Findings), record.VerdictBroken
+	report.Run, report.Reasons, report.Verdict = r.launcher, Reasons(result.Findings), record.VerdictBroken
 	if result.Held() {
 		report.Verdict = record.VerdictHeld
 	}

@@ -89,6 +89,11 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	eligible := !repeat && troubled(conditions) <= tolerance(v.Operators)
 	stressed := eligible && troubled(conditions) > 0
 	landed, latency := r.landing(v, d)
+	outcome := Outcome{Slot: d.Slot, Eligible: eligible, Stressed: stressed, LatencyMS: latency}
+	if landed == nil {
+		outcome.Miss = r.explain(v, d, repeat, eligible)
+	}
+	r.result.Outcomes = append(r.result.Outcomes, outcome)
 
 	o.all.addIf(true, latency)
 	o.eligible.addIf(eligible, latency)
@@ -158,7 +163,7 @@ func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, 
 		if conditions[k] == recovering {
 			notes = append(notes, "recovering")
 		}
-		if slices.ContainsFunc(v.partials, func(p *signed) bool { return p.from == id && fulfils(p.message, d) }) {
+		if v.signedBy(id, d) {
 			notes = append(notes, "signed")
 		}
 		if members[k] = fmt.Sprint(id); len(notes) > 0 {
@@ -170,14 +175,14 @@ func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, 
 }
 
 func (r *run) fate(v *validator, d record.Duty) string {
-	i := slices.IndexFunc(v.submissions, func(s *signed) bool { return fulfils(s.message, d) })
+	came := v.submission(d)
 	switch {
-	case i < 0:
+	case came == nil:
 		return "never reached the chain"
-	case !r.whole(v.submissions[i].message):
+	case !r.whole(came.message):
 		return "came without its blobs or payload"
 	}
-	return fmt.Sprintf("came %d ms late", v.submissions[i].firstMS()-r.cluster.DueMS(d.Slot))
+	return fmt.Sprintf("came %d ms late", came.firstMS()-r.cluster.DueMS(d.Slot))
 }
 
 func (g *group) addIf(belongs bool, latency int64) {

@@ -72,6 +72,7 @@ func load(dir string) (*run, error) {
 	if r.timeline, err = newTimeline(&cluster, slots, faults); err != nil {
 		return nil, err
 	}
+	r.result.Scenario, r.result.Cluster, r.result.Faults = r.scenario, &cluster, faults
 	if err := r.indexValidators(); err != nil {
 		return nil, fmt.Errorf("%s: %w", record.ClusterFile, err)
 	}

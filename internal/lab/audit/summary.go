@@ -86,8 +86,8 @@ func waits(l record.Latency, duties int) string {
 	return fmt.Sprintf(", p50 %s, p99 %s, p99.9 %s, max %s", ms(l.P50), ms(l.P99), ms(l.P999), ms(l.Max))
 }
 
-// reasons returns the first few findings of each rule, given them in order of rule.
-func reasons(findings []Finding) []string {
+// Reasons returns the first few findings of each rule, given them in order of rule.
+func Reasons(findings []Finding) []string {
 	sentences := []string{}
 	for len(findings) > 0 {
 		rule := findings[0].Rule

@@ -2,10 +2,12 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,17 +15,19 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/report"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// Audit judges the record in dir, writes its report, prints the verdict, and reports whether the promises held.
+// Audit judges the record in dir, writes its reports, prints the verdict, and reports whether the promises held.
 func Audit(ctx context.Context, dir string, out io.Writer) (held bool, err error) {
 	result, err := unlessDone(ctx, func() (*audit.Result, error) { return audit.Judge(dir) })
 	if err != nil {
 		return false, err
 	}
+	say(out, "\nThe report, with charts: %s", filepath.Join(dir, report.File))
 	_, _ = io.WriteString(out, "\n"+result.Summary())
-	return result.Held(), record.ReportFile.Save(dir, result.Report)
+	return result.Held(), errors.Join(record.ReportFile.Save(dir, result.Report), report.Save(dir, result))
 }
 
 // slotLine tells how a slot went, and how many operators each event touched before its deadline.

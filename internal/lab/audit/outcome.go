@@ -1,0 +1,89 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// Outcome is what became of one attestation or proposal.
+type Outcome struct {
+	Slot               duty.Slot
+	Eligible, Stressed bool
+	LatencyMS          int64 // if it landed
+	Miss               *Miss // nil if it landed
+}
+
+// Miss is what the record shows of a duty that did not land.
+type Miss struct {
+	Cause  Cause
+	Faults []scenario.Action // that made its members faulty, each once
+}
+
+// Cause is the reason for a miss, as far as it can be told from outside.
+type Cause string
+
+// The causes. A miss has the first that fits; the first two are those of duties that are not eligible.
+const (
+	AskedTwice   Cause = "The validator had already been asked in that epoch"
+	TooManyDown  Cause = "More than f members were faulty or recovering"
+	Incomplete   Cause = "The block came without its blobs or payload"
+	Late         Cause = "The signature reached the chain after the deadline"
+	NeverCame    Cause = "No signature reached the chain"
+	NobodySigned Cause = "No honest member's partial was seen"
+	TooFewSigned Cause = "Too few honest members' partials were seen"
+	NotCombined  Cause = "Enough members signed, but no signature reached the chain"
+)
+
+func (r *run) explain(v *validator, d record.Duty, repeat, eligible bool) *Miss {
+	miss := &Miss{Cause: r.cause(v, d, repeat, eligible)}
+	for _, id := range v.Operators {
+		for _, f := range r.around(id, d.Slot).Where(unhealthy) {
+			if !slices.Contains(miss.Faults, f.Do) {
+				miss.Faults = append(miss.Faults, f.Do)
+			}
+		}
+	}
+	return miss
+}
+
+func (r *run) cause(v *validator, d record.Duty, repeat, eligible bool) Cause {
+	signers := 0
+	for _, id := range v.Operators {
+		if v.signedBy(id, d) {
+			signers++
+		}
+	}
+	switch came := v.submission(d); {
+	case repeat:
+		return AskedTwice
+	case !eligible:
+		return TooManyDown
+	case came != nil && !r.whole(came.message):
+		return Incomplete
+	case came != nil:
+		return Late
+	case r.launcher.NoPartials:
+		return NeverCame
+	case signers == 0:
+		return NobodySigned
+	case signers < threshold(v.Operators):
+		return TooFewSigned
+	}
+	return NotCombined
+}
+
+// signedBy reports whether an honest member's partial for a duty is in the record.
+func (v *validator) signedBy(member uint32, d record.Duty) bool {
+	return slices.ContainsFunc(v.partials, func(p *signed) bool { return p.from == member && fulfils(p.message, d) })
+}
+
+// submission returns the first valid signature that the chain received for a duty, in time or not, or nil.
+func (v *validator) submission(d record.Duty) *signed {
+	if i := slices.IndexFunc(v.submissions, func(s *signed) bool { return fulfils(s.message, d) }); i >= 0 {
+		return v.submissions[i]
+	}
+	return nil
+}

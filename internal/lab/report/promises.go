@@ -1,0 +1,100 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// promise is the verdict on one promise.
+type promise struct {
+	Title, Evidence string
+	Unjudged        bool // the record lacks what it would take
+	Findings        []string
+	rules           []audit.Rule
+}
+
+// promises gives each finding to the promise that it breaks. The last takes whatever is left.
+func promises(result *audit.Result) []promise {
+	r := result.Report
+	all := []promise{{
+		Title: "Nothing slashable", rules: []audit.Rule{audit.Slashable},
+		Evidence: fmt.Sprintf("%s validators slashable, through %s lies and %s baits.", count(r.Slashable), count(r.LiesTold), count(r.BaitsServed)),
+	}, {
+		Title: "No partial before its fsync, and none that conflicts", rules: []audit.Rule{audit.DoublePartial, audit.UnsafeRelease, audit.UnsyncedRelease},
+		Evidence: fmt.Sprintf("Every honest partial was checked, %s of them also against a store as found after a kill.", count(r.StorePartials)),
+	}, {
+		Title: "At least 99% land, with at most f members faulty", rules: []audit.Rule{audit.Liveness},
+		Evidence: fmt.Sprintf("%s of %s eligible duties landed, and %s of the %s that had a faulty member.",
+			count(r.LandedEligible), count(r.Eligible), count(r.LandedStressed), count(r.Stressed)),
+	}, {
+		Title: "Only a threshold of shares makes a key", rules: []audit.Rule{audit.KeysAndRecord},
+		Evidence: fmt.Sprintf("The share keys of all %s validators were checked, and that the record is complete. It cannot show who saw a whole key.", count(len(result.Cluster.Validators))),
+	}, {
+		Title:    "The right head and block, and no crash",
+		Evidence: fmt.Sprintf("%s attestations of untroubled committees named another head. %d operators stopped by themselves.", count(r.WrongHeads), len(r.Crashes)),
+	}}
+	if beyond := r.SlashedOnChain - r.Slashable; beyond > 0 {
+		all[0].Evidence += fmt.Sprintf(" The chain slashed %s: one with more than f Byzantine members is beyond the promise.", count(r.SlashedOnChain))
+	}
+	if r.NoPartials {
+		all[0].Evidence += " Only what reached the chain was judged."
+		all[1].Unjudged, all[1].Evidence = true, "The run was told not to record partials."
+	}
+	broken := make([][]audit.Finding, len(all))
+	for _, f := range result.Findings {
+		i := slices.IndexFunc(all, func(p promise) bool { return p.rules == nil || slices.Contains(p.rules, f.Rule) })
+		broken[i] = append(broken[i], f)
+	}
+	for i := range all {
+		all[i].Findings = audit.Reasons(broken[i])
+	}
+	return all
+}
+
+// cause counts the misses that have one reason.
+type cause struct {
+	Cause    audit.Cause
+	Eligible bool
+	Misses   int
+	Faults   string // which faults their committees had, and in how many
+}
+
+// causes puts those of eligible duties first, since only they count against a promise.
+func causes(outcomes []audit.Outcome) []cause {
+	misses, eligible, faults := map[audit.Cause]int{}, map[audit.Cause]bool{}, map[audit.Cause]map[scenario.Action]int{}
+	for _, o := range outcomes {
+		if o.Miss == nil {
+			continue
+		}
+		c := o.Miss.Cause
+		if misses[c]++; misses[c] == 1 {
+			eligible[c], faults[c] = o.Eligible, map[scenario.Action]int{}
+		}
+		for _, do := range o.Miss.Faults {
+			faults[c][do]++
+		}
+	}
+	var counting, excused []cause
+	for _, c := range commonestFirst(misses) {
+		var words []string
+		for _, do := range commonestFirst(faults[c]) {
+			words = append(words, fmt.Sprintf("%s in %s", do, count(faults[c][do])))
+		}
+		if row := (cause{c, eligible[c], misses[c], strings.Join(words, ", ")}); row.Eligible {
+			counting = append(counting, row)
+		} else {
+			excused = append(excused, row)
+		}
+	}
+	return append(counting, excused...)
+}
+
+func commonestFirst[K cmp.Ordered](counts map[K]int) []K {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b K) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+}
