@@ -14,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/hextext"
 )
 
-// version is that of every file of this package.
-const version = 1
+// Version is that of every file of this package.
+const Version = 1
 
 type (
 	// Key is an Ed25519 public key.
@@ -32,7 +32,7 @@ func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed2551
 // Hash returns the digest of a statement's JSON. The label keeps one kind of statement from passing for another.
 func Hash(label string, statement ...any) Digest {
 	h := sha256.New()
-	fmt.Fprintf(h, "splitkey %s v%d\n", label, version)
+	fmt.Fprintf(h, "splitkey %s v%d\n", label, Version)
 	if err := json.NewEncoder(h).Encode(statement); err != nil {
 		panic(err) // statements hold no type that JSON cannot
 	}
@@ -76,7 +76,7 @@ type Heading struct {
 }
 
 // NewHeading returns this release's heading for a kind of file.
-func NewHeading(kind string) Heading { return Heading{kind, version} }
+func NewHeading(kind string) Heading { return Heading{kind, Version} }
 
 // Load reads a file of one kind, and leaves the checking of its signatures to the caller.
 func Load[T any](path, kind string) (*T, error) {
@@ -99,8 +99,8 @@ func parse[T any](data []byte, kind string) (*T, error) {
 		return nil, fmt.Errorf("this is no %s, or it is damaged: get a new copy", kind)
 	case h.Kind != kind:
 		return nil, fmt.Errorf("this is a %.40q, and a %q is needed here", h.Kind, kind)
-	case h.Version != version:
-		return nil, fmt.Errorf("this %s has version %d, and this release reads only version %d", kind, h.Version, version)
+	case h.Version != Version:
+		return nil, fmt.Errorf("this %s has version %d, and this release reads only version %d", kind, h.Version, Version)
 	}
 	read, decoder := new(T), json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

@@ -31,7 +31,8 @@ var (
 	ErrExposed  = errors.New("other users of this machine can get at it: make it private with chmod 600")
 )
 
-const version = "v1"
+// Version is that of a vault's file, whatever it holds.
+const Version = "v1"
 
 // A vault is a line of text with its version and kind, the derivation, the contents under
 // AES-256-GCM, and a checksum. The checksum needs no key, and so tells damage from a wrong password.
@@ -95,7 +96,7 @@ func Create(fs disk.FS, name, kind string, password Password, cost Cost, content
 }
 
 func create(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vault, err error) {
-	line := fmt.Appendf(nil, "splitkey vault %s %s\n", version, kind)
+	line := fmt.Appendf(nil, "splitkey vault %s %s\n", Version, kind)
 	switch _, err := fs.ReadFile(name); {
 	case err == nil:
 		return nil, ErrExists
@@ -155,8 +156,8 @@ func parse(data []byte, kind string) (header []byte, d derivation, sealed []byte
 	switch {
 	case line == nil:
 		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, restore it from a backup", ErrForeign)
-	case string(line[1]) != version:
-		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this release reads %s", ErrVersion, line[1], version)
+	case string(line[1]) != Version:
+		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this release reads %s", ErrVersion, line[1], Version)
 	case end < len(line[0]) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]):
 		return nil, d, nil, ErrDamaged
 	case string(line[2]) != kind:

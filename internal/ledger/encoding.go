@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
-// The contents are a stream of gobs: all but the validators, and then an entry for each of those.
+// Version is that of the contents. Raise it with any change to their types: gob drops a field
+// that it does not know, so an older release would forget it at its next save.
+const Version = 1
+
+// The contents are a stream of gobs: the version, all but the validators, and then an entry for each of those.
 // As one gob, a large ledger would be copied several times over at each save.
 type entry struct {
 	Key       bls.PublicKey
@@ -30,7 +35,7 @@ func (c *Contents) size() int {
 func (c *Contents) encode(w io.Writer) error {
 	encoder, rest := gob.NewEncoder(w), *c
 	rest.Validators = nil
-	if err := encoder.Encode(&rest); err != nil {
+	if err := errors.Join(encoder.Encode(Version), encoder.Encode(&rest)); err != nil {
 		return err
 	}
 	var e entry
@@ -44,6 +49,12 @@ func (c *Contents) encode(w io.Writer) error {
 
 func decode(data []byte) (*Contents, error) {
 	c, decoder := NewContents(nil, deed.Card{}), gob.NewDecoder(bytes.NewReader(data))
+	var version int
+	if err := decoder.Decode(&version); err != nil {
+		return nil, err
+	} else if version != Version {
+		return nil, fmt.Errorf("its ledger has version %d, and this release reads only version %d", version, Version)
+	}
 	if err := decoder.Decode(c); err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func Open(fs disk.FS, password keystore.Password) (*Ledger, error) {
 	defer clear(data)
 	c, err := decode(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", File, keystore.ErrVersion)
+		return nil, fmt.Errorf("%s: %w: %w", File, keystore.ErrVersion, err)
 	}
 	return newLedger(vault, c), nil
 }

@@ -66,7 +66,10 @@ func (m *mesh) answer(s *socket) error {
 	}
 	p := m.peers()[claimed.id]
 	if p == nil {
-		return fmt.Errorf("%w: operator %d is not among our peers, though a ceremony may be about to make it one", errRefused, claimed.id)
+		// No cause for a warning: in every ceremony, some members learn of the others first.
+		err := fmt.Errorf("operator %d is not among our peers", claimed.id)
+		m.log.Debug("refused a caller", "from", s.RemoteAddr(), "error", err)
+		return err
 	}
 	p.mu.Lock()
 	serial := p.serial

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -61,7 +62,7 @@ func TestOtherVersionIsRefusedByName(t *testing.T) {
 	conn := must(net.Dial("tcp", n.address()))
 	must(conn.Write([]byte(magic + "\x00\x07")))
 	must(readHello(conn, n.cfg.Network)) // so the other side can explain it too
-	n.awaitLog("speaks protocol version 7 and we speak 2")
+	n.awaitLog(fmt.Sprint("speaks protocol version 7 and we speak ", Version))
 	must(0, conn.Close())
 }
 

@@ -60,7 +60,7 @@ type node struct {
 // newNode listens at once, so that its address is known, but is idle until run.
 func newNode(t testing.TB, id ID) *node {
 	n := &node{t: t, door: must(listen("127.0.0.1:0"))}
-	n.cfg = Config{Self: id, Identity: key(id), Patience: testPatience, Log: slog.New(slog.NewTextHandler(n, nil))}
+	n.cfg = Config{Self: id, Identity: key(id), Patience: testPatience, Log: slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))}
 	t.Cleanup(func() { _ = n.door.Close() })
 	return n
 }

@@ -7,10 +7,12 @@ import (
 	"io"
 )
 
+// Version is that of the links, and of all frames that they carry. Raise it with any change to either.
+const Version = 3
+
 // Every version of the protocol starts with the magic and its number.
 const (
 	magic           = "splitkey"
-	protocolVersion = 2
 	prefixSize      = len(magic) + 2
 	helloSize       = prefixSize + 32 + 4 + 8
 )
@@ -29,7 +31,7 @@ type hello struct {
 
 func (h hello) write(w io.Writer) error {
 	b := append(make([]byte, 0, helloSize), magic...)
-	b = binary.BigEndian.AppendUint16(b, protocolVersion)
+	b = binary.BigEndian.AppendUint16(b, Version)
 	b = append(b, h.network[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.id))
 	b = binary.BigEndian.AppendUint64(b, h.incarnation)
@@ -47,9 +49,9 @@ func readHello(r io.Reader, network [32]byte) (hello, error) {
 	if string(b[:len(magic)]) != magic {
 		return hello{}, fmt.Errorf("%w: the other side is not a Splitkey operator; check the address", errRefused)
 	}
-	if version := binary.BigEndian.Uint16(b[len(magic):]); version != protocolVersion {
+	if version := binary.BigEndian.Uint16(b[len(magic):]); version != Version {
 		return hello{}, fmt.Errorf("%w: the other side speaks protocol version %d and we speak %d; upgrade the older one",
-			errRefused, version, protocolVersion)
+			errRefused, version, Version)
 	}
 	if _, err := io.ReadFull(r, b[n:]); err != nil {
 		return hello{}, err

@@ -11,6 +11,9 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
+// Version is that of the store's file.
+const Version = 1
+
 // The log is a header and then entries of one size, so there is no length that damage could bend.
 // Numbers are big-endian, and each CRC-32C covers the bytes before it in its header or entry.
 //
@@ -26,7 +29,6 @@ import (
 const (
 	logName    = "slashing.log"
 	logMagic   = "SKFLOORS"
-	logVersion = 1
 	headerSize = 84
 	entrySize  = 82
 	entryMark  = 0xA5
@@ -42,7 +44,7 @@ var (
 
 // encodeLog returns a whole file. It is synced before it gets its name, so all of it is settled.
 func encodeLog(owner Owner, entries []entry) []byte {
-	b := order.AppendUint32([]byte(logMagic), logVersion)
+	b := order.AppendUint32([]byte(logMagic), Version)
 	b = append(append(b, owner.Network[:]...), owner.Identity[:]...)
 	b = order.AppendUint32(b, uint32(len(entries)))
 	return appendEntries(appendChecksum(b, 0), entries, len(entries))
@@ -75,8 +77,8 @@ func decodeOwner(log []byte) (Owner, error) {
 	if len(log) < headerSize || !endsInChecksum(log[:headerSize]) || string(log[:8]) != logMagic {
 		return Owner{}, fmt.Errorf("%w: its header is damaged", ErrCorrupt)
 	}
-	if version := order.Uint32(log[8:]); version != logVersion {
-		return Owner{}, fmt.Errorf("the slashing store has version %d, and this release reads only version %d: run the release that wrote it", version, logVersion)
+	if version := order.Uint32(log[8:]); version != Version {
+		return Owner{}, fmt.Errorf("the slashing store has version %d, and this release reads only version %d: run the release that wrote it", version, Version)
 	}
 	return Owner{duty.Root(log[12:]), [32]byte(log[44:])}, nil
 }

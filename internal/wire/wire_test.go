@@ -2,8 +2,10 @@ package wire_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/qbft"
 	"github.com/splitkey/splitkey/internal/slashing"
 	"github.com/splitkey/splitkey/internal/wire"
@@ -87,6 +90,17 @@ func TestEveryFrameRoundTrips(t *testing.T) {
 		checkRoundTrip(t, stamp, f)
 	}
 	checkRoundTrip(t, time.UnixMilli(-1), &wire.Probe{}) // a clock that was never set must still be able to say so
+}
+
+// A release that changed a frame and kept its version would link to older ones, and be taken for a liar.
+func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
+	hash := sha256.New()
+	for _, f := range samples() {
+		hash.Write(wire.Encode(stamp, f))
+	}
+	if got := fmt.Sprintf("version %d: %.8x", mesh.Version, hash.Sum(nil)); got != "version 3: e9b8d1be5d9c1194" {
+		t.Errorf("got %q. If a frame has changed, raise mesh.Version; then put the new line here", got)
+	}
 }
 
 func TestFullestFramesAreSmall(t *testing.T) {
