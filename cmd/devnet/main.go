@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -27,6 +27,7 @@ const (
 var errBroken = errors.New("a promise broke")
 
 func main() {
+	forgetSettings()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := newCommand().ExecuteContext(ctx)
 	stop()
@@ -35,6 +36,15 @@ func main() {
 		fmt.Fprintln(os.Stderr, "devnet:", err)
 	}
 	os.Exit(code)
+}
+
+// forgetSettings keeps what a person has exported for an operator of their own from the operators that we start.
+func forgetSettings() {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "SPLITKEY_") {
+			_ = os.Unsetenv(name) // fails only for a malformed name
+		}
+	}
 }
 
 func exitCode(err error) int {
@@ -146,7 +156,7 @@ func operatorCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "operator --dir DIR", Hidden: true, Args: cobra.NoArgs}
 	dir := cmd.Flags().String("dir", ".", "the operator's folder")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return devnet.Operator(cmd.Context(), *dir, cmd.InOrStdin(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		return devnet.Operator(cmd.Context(), *dir, cmd.InOrStdin(), cmd.ErrOrStderr())
 	}
 	return cmd
 }

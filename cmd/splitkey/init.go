@@ -30,21 +30,25 @@ func initCommand(o *options) *cobra.Command {
 		Use:   "init",
 		Short: "Make an operator: its identity, its configuration, and a card to hand to pools",
 		Long: `Make an operator's folder. The identity, and later every share, is kept in keys.vault under one password.
-card.json is public. The beacon node must be up, since it names the network.`,
+card.json is public. The beacon node must be up, since it names the network.
+The settings that are given here, by flag or variable, are written to config.yaml.`,
 		Example: `  splitkey init --dir alice --name alice --address alice.example.org:9100 \
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
 		Args: cobra.NoArgs,
 	}
 	var card deed.Card
-	var config operator.Config
 	cardFlags(cmd, &card)
 	cmd.Flags().StringVar(&card.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&card.ID), "id", 0, "its number, which no operator that it sits with may have (default: taken from its identity)")
-	cmd.Flags().StringVar(&config.Listen, "listen", "", "the `HOST:PORT` to listen on (default: the port of --address, on every interface unless that is a loopback address)")
-	cmd.Flags().StringArrayVar((*[]string)(&config.Beacon), "beacon", nil, "the `URL` of its beacon node; repeat it to have spares")
-	require(cmd, "name", "address", "capacity", "beacon")
+	settingFlags(cmd)
+	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
+	require(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := o.checkUnused(ledger.File, operator.CardFile, operator.ConfigFile); err != nil {
+			return err
+		}
+		config, err := firstConfig(cmd, card.Address)
+		if err != nil {
 			return err
 		}
 		_, chain, err := findChain(cmd.Context(), config.Beacon, nil)
@@ -59,7 +63,6 @@ card.json is public. The beacon node must be up, since it names the network.`,
 		if card, err = card.Sign(identity); err != nil {
 			return err
 		}
-		config.Listen = cmp.Or(config.Listen, listenFor(card.Address))
 		if err := o.createOperator(ledger.NewContents(identity, card), config); err != nil {
 			return err
 		}
@@ -78,6 +81,19 @@ func (o *options) checkUnused(names ...string) error {
 		}
 	}
 	return nil
+}
+
+// firstConfig returns what init is to write: the settings that were given, and no default but listen's.
+func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
+	config := operator.Config{Listen: listenFor(address)}
+	if err := config.Apply(overrides(cmd)...); err != nil {
+		return config, err
+	}
+	if len(config.Beacon) == 0 {
+		return config, errors.New("name the operator's beacon node with --beacon URL")
+	}
+	_, err := config.Complete()
+	return config, err
 }
 
 func listenFor(address string) string {
@@ -160,7 +176,7 @@ A label with no value is removed. With no flag, the card is written again as it 
 		return card
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := operator.LoadConfig(o.path(operator.ConfigFile))
+		config, err := o.config(cmd)
 		if err != nil {
 			return err
 		}

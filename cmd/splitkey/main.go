@@ -2,9 +2,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/release"
 )
 
 func main() {
@@ -25,14 +26,16 @@ func newCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "splitkey",
 		Short:         "Run Ethereum validators so that no machine holds a key or can sign alone",
+		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	o := new(options)
-	root.PersistentFlags().StringVar(&o.dir, "dir", ".", "the operator's or the pool's `FOLDER`")
+	root.PersistentFlags().StringVar(&o.dir, "dir", cmp.Or(os.Getenv(dirVariable), "."), "the operator's or the pool's `FOLDER`, or $"+dirVariable)
 	root.PersistentFlags().StringVar(&o.passwordFile, "password-file", "", "a private `FILE` with that folder's password (default: $"+passwordVariable+", or ask)")
+	_ = root.MarkPersistentFlagDirname("dir") // for completion; fails only if there is no such flag
 	cobra.EnableCommandSorting = false
-	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), cardCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(o), verifyCommand())
+	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), cardCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(o), verifyCommand(), versionCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
@@ -54,18 +57,22 @@ func require(cmd *cobra.Command, flags ...string) {
 }
 
 func runCommand(o *options) *cobra.Command {
-	var beacons []string
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Do the duties of all of this operator's committees, until stopped",
+		Long:  "Do the duties of all of this operator's committees, until stopped.\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			operator.RelaxTimers()
+			config, err := o.config(cmd)
+			if err != nil {
+				return err
+			}
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
-			return operator.Run(ctx, o.dir, o.password, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), operator.Seams{}, beacons...)
+			return operator.Run(ctx, o.dir, config, o.password, config.Logger(cmd.ErrOrStderr()), operator.Seams{})
 		},
 	}
-	cmd.Flags().StringArrayVar(&beacons, "beacon", nil, "a beacon node's `URL`, in place of those in "+operator.ConfigFile+"; repeat it to have spares")
+	settingFlags(cmd)
 	return cmd
 }

@@ -17,7 +17,10 @@ import (
 	"github.com/splitkey/splitkey/internal/keystore"
 )
 
-const passwordVariable = "SPLITKEY_PASSWORD_FILE"
+const (
+	dirVariable      = "SPLITKEY_DIR"
+	passwordVariable = "SPLITKEY_PASSWORD_FILE"
+)
 
 // options are the flags that every command has.
 type options struct {

@@ -91,7 +91,7 @@ It covers nothing later: stop the committee, not only this operator, before anot
 	}
 	diskOnly := cmd.Flags().Bool("disk-only", false, "write only what the disk says, with no beacon node; that can be too little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		config, err := operator.LoadConfig(o.path(operator.ConfigFile))
+		config, err := o.config(cmd)
 		if err != nil {
 			return err
 		}

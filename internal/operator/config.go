@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -24,7 +26,7 @@ const (
 	StatusFile = RunDir + "/status.json"
 )
 
-// Config is the configuration file. A zero field takes its default.
+// Config is the configuration file. A zero field takes its default. A new field needs a line in Settings.
 type Config struct {
 	Listen          string        `yaml:"listen"`
 	Beacon          URLs          `yaml:"beacon"`
@@ -33,6 +35,8 @@ type Config struct {
 	Deadline        time.Duration `yaml:"deadline,omitempty"`
 	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
 	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
+	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
+	LogFormat       string        `yaml:"log_format,omitempty"`
 
 	duty.Preferences `yaml:",inline"`
 }
@@ -74,26 +78,33 @@ func (c Config) setDeadlines(chain *duty.Chain) error {
 	return nil
 }
 
-// LoadConfig reads and checks a configuration file.
-func LoadConfig(path string) (Config, error) {
+// LoadConfig reads a configuration file, applies the overrides, and checks the result.
+func LoadConfig(path string, overrides ...Override) (Config, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("%w; --dir must name an operator's folder", err)
 	}
-	c, err := parseConfig(data)
-	if err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return c, nil
-}
-
-func parseConfig(data []byte) (Config, error) {
 	var c Config
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&c); err != nil && !errors.Is(err, io.EOF) {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := c.Apply(overrides...); err != nil {
 		return c, err
 	}
+	if c, err = c.Complete(); err != nil {
+		sources := []string{path}
+		for _, o := range overrides {
+			sources = append(sources, o.Source)
+		}
+		return c, fmt.Errorf("%s: %w", strings.Join(sources, ", "), err)
+	}
+	return c, nil
+}
+
+// Complete fills in the defaults, and checks the result.
+func (c Config) Complete() (Config, error) {
 	c.StatusListen = cmp.Or(c.StatusListen, "127.0.0.1:0")
 	c.AttestationWait = cmp.Or(c.AttestationWait, c.Deadline/2)
 	c.MaxClockSkew = cmp.Or(c.MaxClockSkew, 500*time.Millisecond)
@@ -110,6 +121,8 @@ func (c Config) check() error {
 		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline", c.AttestationWait)
 	case c.MaxClockSkew < 10*time.Millisecond:
 		return fmt.Errorf("max_clock_skew is %v; make it 10ms or more, such as 500ms", c.MaxClockSkew)
+	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":
+		return fmt.Errorf("log_format is %q; make it text or json", c.LogFormat)
 	}
 	return nil
 }

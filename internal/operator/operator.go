@@ -4,6 +4,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -68,8 +69,8 @@ type operator struct {
 	complaints   throttle
 }
 
-// Run runs the operator whose folder is dir, until ctx ends. Beacon nodes given here replace the configured ones.
-func Run(ctx context.Context, dir string, unlock Unlock, log *slog.Logger, seams Seams, beacons ...string) (err error) {
+// Run runs the operator whose folder is dir, until ctx ends.
+func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slog.Logger, seams Seams) (err error) {
 	seams.fill()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
@@ -82,13 +83,10 @@ func Run(ctx context.Context, dir string, unlock Unlock, log *slog.Logger, seams
 		}
 	}()
 	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
-	o := &operator{seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
+	o := &operator{config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
 
-	if o.config, err = LoadConfig(filepath.Join(dir, ConfigFile)); err != nil {
-		return err
-	}
-	if err := o.connect(beacons); err != nil {
-		return err
+	if o.node, err = beacon.New(config.Beacon...); err != nil {
+		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
 	}
 	lock, err := Lock(dir)
 	if err != nil {

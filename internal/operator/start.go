@@ -11,17 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 )
 
-// connect makes the client of the given beacon nodes, or else of the configured ones.
-func (o *operator) connect(beacons []string) (err error) {
-	if len(beacons) == 0 {
-		beacons = o.config.Beacon
-	}
-	if o.node, err = beacon.New(beacons...); err != nil {
-		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
-	}
-	return nil
-}
-
 // awaitChain waits until a beacon node has named its chain and the folder is open. It runs beside the opening,
 // since the fence can be no earlier than the node's first answer allows. It returns no chain if ctx ends first.
 func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, opened <-chan struct{}) (chain *duty.Chain, err error) {

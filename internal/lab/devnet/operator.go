@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -54,10 +54,14 @@ func (h *host) briefing(id uint32, ledger faults.Ledger) briefing {
 
 // Operator runs the operator whose folder is dir as `splitkey run` does, but with the seams
 // that a host describes on input.
-func Operator(ctx context.Context, dir string, input io.Reader, log *slog.Logger) error {
+func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) error {
 	var b briefing
 	if err := json.NewDecoder(input).Decode(&b); err != nil || b.Timetable == nil {
 		return errors.Join(errors.New("only a devnet's host can start this command, with a timetable on its input"), err)
+	}
+	config, err := operator.LoadConfig(filepath.Join(dir, operator.ConfigFile))
+	if err != nil {
+		return err
 	}
 	stopped := ctx
 	ctx, fail := context.WithCancelCause(ctx)
@@ -89,7 +93,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log *slog.Logger
 			return err
 		}
 	}
-	if err := operator.Run(ctx, dir, operator.ReadPassword, log, seams); err != nil || stopped.Err() != nil {
+	if err := operator.Run(ctx, dir, config, operator.ReadPassword, config.Logger(log), seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)

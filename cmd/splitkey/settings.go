@@ -1,0 +1,80 @@
+package main
+
+import (
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/operator"
+)
+
+const settingsHelp = `Each setting has one name in three places: --log-level, SPLITKEY_LOG_LEVEL, and log_level in config.yaml.
+The first that is given counts. Where there can be several values, repeat the flag, or put commas in the variable.`
+
+func flagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
+
+func variableName(key string) string { return "SPLITKEY_" + strings.ToUpper(key) }
+
+// flagValues keeps what was typed. The configuration's decoder gives it its meaning.
+type flagValues struct {
+	form   operator.Form
+	values []string
+}
+
+func (f *flagValues) String() string { return strings.Join(f.values, ",") }
+
+func (f *flagValues) Set(value string) error {
+	if !f.form.Several() {
+		f.values = nil
+	}
+	f.values = append(f.values, value)
+	return nil
+}
+
+func (f *flagValues) Type() string {
+	if f.form == operator.Switch {
+		return "bool" // the name by which the help knows a flag that needs no value
+	}
+	return string(f.form)
+}
+
+// settingFlags gives a command a flag for each setting.
+func settingFlags(cmd *cobra.Command) {
+	for _, s := range operator.Settings {
+		if flag := cmd.Flags().VarPF(&flagValues{form: s.Form}, flagName(s.Key), "", s.Help); s.Form == operator.Switch {
+			flag.NoOptDefVal = "true"
+		}
+	}
+}
+
+// overrides returns the settings that the command's flags or the environment give.
+func overrides(cmd *cobra.Command) (given []operator.Override) {
+	for _, s := range operator.Settings {
+		if flag := cmd.Flags().Lookup(flagName(s.Key)); flag != nil && flag.Changed {
+			if typed, ours := flag.Value.(*flagValues); ours {
+				given = append(given, operator.Override{Setting: s, Source: "--" + flag.Name, Values: typed.values})
+			}
+		} else if values := fromEnvironment(s.Key, s.Form); values != nil {
+			given = append(given, operator.Override{Setting: s, Source: variableName(s.Key), Values: values})
+		}
+	}
+	return given
+}
+
+// fromEnvironment returns nil if a setting's variable is unset or empty.
+func fromEnvironment(key string, form operator.Form) []string {
+	switch text := os.Getenv(variableName(key)); {
+	case text == "":
+		return nil
+	case form.Several():
+		return strings.Split(text, ",")
+	default:
+		return []string{text}
+	}
+}
+
+// config returns the configuration of the operator whose folder this is, as the command sees it.
+func (o *options) config(cmd *cobra.Command) (operator.Config, error) {
+	return operator.LoadConfig(o.path(operator.ConfigFile), overrides(cmd)...)
+}

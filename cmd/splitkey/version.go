@@ -1,0 +1,30 @@
+package main
+
+import (
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/mesh"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/release"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the release, and the versions of the formats that it speaks and stores",
+		Long: `Print the release, and the versions of the formats that it speaks and stores. It refuses any other version.
+Two releases that print the same formats can run side by side, and take over each other's folders.`,
+		Args: cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			say(cmd, "splitkey %s, built with %s for %s/%s", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			say(cmd, "speaks: links %d, pool requests %d", mesh.Version, parley.Version)
+			say(cmd, "stores: vault %s, ledger %d, slashing store %d, cards and certificates %d", keystore.Version, ledger.Version, slashing.Version, deed.Version)
+		},
+	}
+}

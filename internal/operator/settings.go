@@ -1,0 +1,105 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Setting is a key of the configuration file. Each has a flag and an environment variable too.
+type Setting struct {
+	Key  string
+	Form Form
+	Help string
+}
+
+// Form is what a setting's value looks like.
+type Form string
+
+// The forms. The last two take several values.
+const (
+	Text     Form = "TEXT"
+	Address  Form = "HOST:PORT"
+	Duration Form = "DURATION"
+	Number   Form = "NUMBER"
+	Switch   Form = "BOOL"
+	URLList  Form = "URL"
+	Pairs    Form = "KEY=TEXT"
+)
+
+// Several reports whether a setting of this form takes more than one value.
+func (f Form) Several() bool { return f == URLList || f == Pairs }
+
+// Settings has every field of Config but password_file, whose flag and variable all commands share.
+var Settings = []Setting{
+	{"listen", Address, "where peers and pools reach this operator"},
+	{"beacon", URLList, "its beacon node; give several to have spares"},
+	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
+	{"log_level", Text, "debug, info, warn or error (default: info)"},
+	{"log_format", Text, "text or json (default: text)"},
+	{"graffiti", Text, "what its validators write in their blocks, if their pool has not said"},
+	{"graffiti_of", Pairs, "the same for single validators, by public key"},
+	{"builder", Switch, "register with builders and take their blocks, if a threshold of a committee does"},
+	{"gas_limit", Number, "what to ask of builders (default: 60000000)"},
+	{"max_clock_skew", Duration, "how far a clock may be from true time (default: 500ms)"},
+	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
+	{"attestation_wait", Duration, "how long to wait for the slot's block (default: a third of the slot, or half of a set deadline)"},
+}
+
+// Override is a setting's value from outside the file.
+type Override struct {
+	Setting
+	Source string   // the flag or variable that gave it
+	Values []string // one, unless the form takes several
+}
+
+// Apply sets what the overrides name. Their values go through the file's decoder, so they mean the same in every place.
+func (c *Config) Apply(overrides ...Override) error {
+	for _, o := range overrides {
+		setting := yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{textNode(o.Key), o.node()}}
+		if err := setting.Decode(c); errors.As(err, new(*yaml.TypeError)) {
+			return fmt.Errorf("%s: %q is no %s", o.Source, strings.Join(o.Values, ","), o.Form)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", o.Source, err)
+		}
+	}
+	return nil
+}
+
+func (o Override) node() *yaml.Node {
+	switch o.Form {
+	case URLList:
+		list := &yaml.Node{Kind: yaml.SequenceNode}
+		for _, value := range o.Values {
+			list.Content = append(list.Content, textNode(value))
+		}
+		return list
+	case Pairs:
+		pairs := &yaml.Node{Kind: yaml.MappingNode}
+		for _, pair := range o.Values {
+			key, value, _ := strings.Cut(pair, "=")
+			pairs.Content = append(pairs.Content, textNode(key), textNode(value))
+		}
+		return pairs
+	case Number, Switch:
+		return &yaml.Node{Kind: yaml.ScalarNode, Value: o.Values[0]}
+	}
+	return textNode(o.Values[0])
+}
+
+func textNode(text string) *yaml.Node {
+	return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
+}
+
+// Logger returns the log that the configuration asks for.
+func (c Config) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}
