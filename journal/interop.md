@@ -5,8 +5,8 @@ private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm
 
 ## The run of record
 
-`make interop` at `f22ca08`, on 32 cores that were shared with other tests (load average up to 110). It exited 0. Most lines of progress are left out,
-and so is its first part, which is in [judging-every-duty.md](judging-every-duty.md).
+`make interop` at `f22ca08`, on 32 cores that were shared with other tests (load average at times over 100). It exited 0. Most lines of progress are left out,
+and so is its first part, which passed and which [judging-every-duty.md](judging-every-duty.md) describes.
 
     7 operators run, and `splitkey pool import` has put 28 keys on committees of 7 and 28 on committees of 4
     Ready 34s before genesis: 6 epochs of 3s slots, with 56 of 128 validators ours
@@ -75,7 +75,8 @@ and the run failed. An earlier try, a second client with the proposer's key, sho
 | that mended, 1 epoch | all 100% | |
 | 6 epochs at `4b97ae9` | passed, with 114 of 115 blocks | the operators' node had that block, with two blobs, 0.5 s into the slot. The judge's had it at 1.4 s, and its proposer replaced it as late |
 | 2 s slots, 1 epoch | **failed**: 29 of 31 blocks | the busy node took up to 0.6 s to build the first block, of the 0.67 s allowed. In the next slot it refused its own payload's timestamp |
-| 5 epochs, with commands by hand | passed: 280 of 280 attestations, 114 of 114 blocks | 10 validators moved between committees of 4 and 7, and 6 were refreshed, at no cost; the old disk was from before their handover. A key that Prysm's client was running was imported, seen live, and refused |
+| 5 epochs, with commands by hand | passed: 280 of 280 attestations, 114 of 114 blocks, 99.4% of sync bits | 10 validators moved between committees of 4 and 7, and 6 were refreshed, at no cost; the old disk was from before their handover. A key that Prysm's client was running was imported, seen live, and refused |
+| 1 epoch at `4666629`, after the review of the ceremony | all 100% | |
 
 No run found an incompatibility in the operator.
 
