@@ -53,7 +53,7 @@ func TestDutiesAreChecked(t *testing.T) {
 		want int
 	}{
 		"another epoch":      {duty.KindAttestation, []string{dutyJSON(1, 1, 8)}, refused},
-		"another key":        {duty.KindProposal, []string{dutyJSON(2, 1, 5)}, refused},
+		"another key":        {duty.KindProposal, []string{dutyJSON(2, 1, 5)}, 0},
 		"a strange attester": {duty.KindAttestation, []string{dutyJSON(2, 2, 5)}, refused},
 		"a strange proposer": {duty.KindProposal, []string{dutyJSON(2, 2, 5)}, 0},
 		"a repeat":           {duty.KindAttestation, []string{dutyJSON(1, 1, 5), dutyJSON(1, 1, 5)}, 1},

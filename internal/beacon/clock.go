@@ -41,17 +41,27 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 	return slots, nil
 }
 
-// checkAll waits for a node that is in sync, and a moment more for the others that have been answering.
+// checkAll waits for a node that is in sync, and a moment more for each other one, unless that failed the last time.
+// A node that must first show its network, as all spares must at a start, gets a moment for each request of that.
 func (c *Client) checkAll(ctx context.Context) error {
-	awaited := make(map[*node]chan struct{}, len(c.nodes))
+	const admissionRequests = 4 // with the connecting
+	type call struct {
+		done    chan struct{}
+		moments time.Duration
+	}
+	awaited := make(map[*node]call, len(c.nodes))
 	for _, n := range c.nodes {
-		if n.snapshot().problem == nil {
-			awaited[n] = make(chan struct{})
+		if h := n.snapshot(); h.mute {
+			continue
+		} else if h.admitted {
+			awaited[n] = call{make(chan struct{}), 1}
+		} else {
+			awaited[n] = call{make(chan struct{}), 1 + admissionRequests}
 		}
 	}
 	err := c.each(ctx, func(ctx context.Context, n *node) error {
-		if done := awaited[n]; done != nil {
-			defer close(done)
+		if call, ok := awaited[n]; ok {
+			defer close(call.done)
 		}
 		if err := c.admit(ctx, n); err != nil {
 			return err
@@ -61,16 +71,17 @@ func (c *Client) checkAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	patience, cancel := context.WithTimeout(ctx, c.hedge())
-	defer cancel()
-	for n, done := range awaited {
+	first := time.Now()
+	for n, call := range awaited {
+		patience, cancel := context.WithDeadline(ctx, first.Add(call.moments*c.hedge()))
 		select {
-		case <-done:
+		case <-call.done:
 		case <-patience.Done():
-			if !isClosed(done) {
-				n.overtake()
+			if !isClosed(call.done) {
+				n.update(func(h *health) { h.problem, h.mute = errOvertaken, true })
 			}
 		}
+		cancel()
 	}
 	return nil
 }

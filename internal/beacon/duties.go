@@ -25,7 +25,8 @@ type topic struct {
 type roster struct {
 	dependentRoot duty.Root
 	duties        []duty.Duty
-	syncSubnets   []object // subscriptions to them
+	misnamed      []bls.PublicKey // ours, to whose index the node gives another key
+	syncSubnets   []object        // subscriptions to them
 }
 
 // dutySource fetches the duties of one set of validators.
@@ -57,7 +58,7 @@ func (s dutySource) fetch(ctx context.Context, t topic, patience time.Duration) 
 		return roster{}, err
 	}
 	next, err := s.fetchSlots(ctx, topic{t.kind, t.epoch + 1}, last, last, patience)
-	return roster{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...)}, err
+	return roster{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...), misnamed: list.misnamed}, err
 }
 
 func (s dutySource) fetchSlots(ctx context.Context, t topic, first, last duty.Slot, patience time.Duration) (roster, error) {
@@ -106,7 +107,8 @@ func (s dutySource) parse(t topic, first, last duty.Slot, body []byte) (roster, 
 		case !ours && t.kind != duty.KindProposal:
 			return roster{}, fmt.Errorf("validator %d was not asked for", a.Validator)
 		case ours && v.PublicKey != a.PublicKey:
-			return roster{}, fmt.Errorf("validator %d has key %v, but we know it as %v: check that the node is on the right network", a.Validator, a.PublicKey, v.PublicKey)
+			list.misnamed = append(list.misnamed, v.PublicKey)
+			continue
 		case !ours || seen[owed]:
 			continue
 		}

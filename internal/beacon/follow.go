@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
@@ -16,6 +17,8 @@ type Listener interface {
 	Head(duty.Slot)
 	// Duties replaces one kind's duties for an epoch. The list includes slots that are past.
 	Duties(duty.Kind, duty.Epoch, []duty.Duty)
+	// Misnamed gives validators whose index, by the node, is another key's. They get no duties.
+	Misnamed([]bls.PublicKey)
 	// Trouble reports a failure. Follow tries again by itself.
 	Trouble(error)
 	// Notice is for a person: a fork that we do not know lies ahead, or a validator's status has changed.
@@ -289,6 +292,9 @@ func (f *follower) onFetched(t topic, w *watch, list roster, err error) {
 		w.retryAt = time.Now().Add(f.pause)
 		f.listener.Trouble(err)
 		return
+	}
+	if len(list.misnamed) > 0 {
+		f.listener.Misnamed(list.misnamed)
 	}
 	w.dependentRoot = list.dependentRoot
 	w.current = w.overtaken == nil || !f.outdates(*w.overtaken, t, list.dependentRoot)

@@ -24,6 +24,7 @@ type health struct {
 	head        duty.Slot // as of the last time that it was
 	soundBefore duty.Slot // it has been seen in sync in the slot before this one, and nothing has shown otherwise
 	clock       reading
+	mute        bool // it did not show its clock in time, and has not since
 
 	admitted bool   // it is known to be on our network
 	losses   uint64 // of contact. After each, another node may be behind the address
@@ -88,6 +89,7 @@ func (n *node) check(ctx context.Context) error {
 	}
 	n.update(func(h *health) {
 		h.see(slot, s.Head, err)
+		h.mute = false
 		if !asked.Before(h.clock.asked) {
 			h.clock = reading{slot, asked, time.Now(), err == nil}
 		}

@@ -141,6 +141,8 @@ func (r *rig) Head(s duty.Slot) { r.locked(func() { r.head = s }) }
 
 func (r *rig) Trouble(error) { r.locked(func() { r.troubles++ }) }
 
+func (r *rig) Misnamed([]bls.PublicKey) {}
+
 func (r *rig) Notice(_ slog.Level, text string) { r.locked(func() { r.notices += text + "\n" }) }
 
 func (r *rig) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {

@@ -3,6 +3,7 @@ package duty
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -203,4 +204,13 @@ func FuzzParseValue(f *testing.F) {
 		}
 		_ = v.Fits(View{})
 	})
+}
+
+func TestABlockThatWouldTakeSecondsToHashIsRefused(t *testing.T) {
+	for count, fits := range map[int]bool{maxTransactions: true, maxTransactions + 1: false} {
+		encoded := must(contents(slices.Repeat([]bellatrix.Transaction{{1}}, count)...).MarshalSSZ())
+		if _, err := ParseValue(KindProposal, encoded); (err == nil) != fits {
+			t.Errorf("%d transactions: %v", count, err)
+		}
+	}
 }

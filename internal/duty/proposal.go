@@ -16,6 +16,8 @@ const (
 	// MaxBlock is the most that a block with its blobs may take. Gossip carries a block of 10 MiB,
 	// and each blob takes 134 KiB with its proofs: that leaves room for 45, where Ethereum allows 21.
 	MaxBlock = 16<<20 - 64<<10
+	// maxTransactions is what 690 million gas pay for. The format allows a million, which take seconds to hash.
+	maxTransactions = 1 << 15
 	// proofsPerBlob is the specification's CELLS_PER_EXT_BLOB.
 	proofsPerBlob = 128
 )
@@ -117,6 +119,9 @@ func newBlock(contents *fulu.BlockContents, encoded []byte) (*Block, error) {
 	b := contents.Block
 	if b == nil || b.Body == nil || b.Body.ExecutionPayload == nil {
 		return nil, errors.New("block: no body or no execution payload")
+	}
+	if count := len(b.Body.ExecutionPayload.Transactions); count > maxTransactions {
+		return nil, fmt.Errorf("block: it has %d transactions, and we take %d", count, maxTransactions)
 	}
 	bodyRoot, err := b.Body.HashTreeRoot()
 	if err != nil {

@@ -150,7 +150,7 @@ func (e *Engine) onAnswer(from *peer, answer *wire.Answer) {
 	}
 	for _, f := range answer.Floors {
 		for _, v := range e.Cluster.Terms(f.Validator) {
-			if v.Generation == f.Generation {
+			if f == wire.FloorOf(v, f.Floor) {
 				e.Guard.Hear(answer.Slot, v, e.Self, from.id, f.Floor)
 			}
 		}
@@ -193,7 +193,7 @@ func (e *Engine) answer(p *peer) {
 		left -= len(validators)
 		answer := &wire.Answer{Slot: ask.askedFor, Final: left == 0 && e.catchUp.blocked == 0}
 		for _, v := range validators {
-			answer.Floors = append(answer.Floors, wire.Floor{Validator: v.Index, Generation: v.Generation, Floor: e.Guard.Floor(v)})
+			answer.Floors = append(answer.Floors, wire.FloorOf(v, e.Guard.Floor(v)))
 		}
 		e.send(p.id, answer)
 	}

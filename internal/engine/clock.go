@@ -132,6 +132,9 @@ func latestSlotBefore(c *duty.Chain, s duty.Slot, long time.Duration) duty.Slot 
 // compareClock learns from a frame's stamp. Delay only makes a stamp look older, so one from
 // the future proves a disagreement, while one from the past takes a round trip to judge.
 func (e *Engine) compareClock(p *peer, frame wire.Frame, stamp time.Time) {
+	if _, asks := frame.(*wire.Ask); asks {
+		return // it follows a jump of the peer's clock, of which the probe may have been lost
+	}
 	ahead := stamp.Sub(e.now.Wall)
 	echo, _ := frame.(*wire.Echo)
 	if probe, ok := frame.(*wire.Probe); ok && probe.ClockWasSet {

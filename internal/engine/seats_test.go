@@ -121,13 +121,17 @@ func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
 	n.reseat(c)
 	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
 	vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
-	for generation, want := range []error{slashing.ErrFenced, nil} {
+	right := wire.FloorOf(c.Terms(5)[len(c.Terms(5))-1], slashing.Floor{})
+	otherGeneration, otherKey := right, right
+	otherGeneration.Generation--
+	otherKey.Key[0]++
+	for i, want := range []error{slashing.ErrFenced, slashing.ErrFenced, nil} {
 		for from := range cluster.OperatorID(3) {
-			answer := &wire.Answer{Slot: at, Floors: []wire.Floor{{Validator: 5, Generation: uint32(generation)}}}
+			answer := &wire.Answer{Slot: at, Floors: []wire.Floor{otherGeneration, otherKey, right}[i : i+1]}
 			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
 		}
 		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), at+1, vote), want) {
-			t.Errorf("after answers for generation %d: want %v", generation, want)
+			t.Errorf("after answers of kind %d: want %v", i, want)
 		}
 	}
 }

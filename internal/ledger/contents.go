@@ -98,3 +98,14 @@ func (c *Contents) Erase(epoch duty.Epoch) {
 		}
 	}
 }
+
+// ForgetIndices reports whether any of the validators had one.
+func (c *Contents) ForgetIndices(keys []bls.PublicKey) (changed bool) {
+	for _, key := range keys {
+		if c.Validators[key].Indexed {
+			c.Change(key, func(v *Validator) { v.Indexed = false })
+			changed = true
+		}
+	}
+	return changed
+}

@@ -8,13 +8,13 @@ import (
 )
 
 // Version is that of the links, and of all frames that they carry. Raise it with any change to either.
-const Version = 3
+const Version = 4
 
 // Every version of the protocol starts with the magic and its number.
 const (
-	magic           = "splitkey"
-	prefixSize      = len(magic) + 2
-	helloSize       = prefixSize + 32 + 4 + 8
+	magic      = "splitkey"
+	prefixSize = len(magic) + 2
+	helloSize  = prefixSize + 32 + 4 + 8
 )
 
 // errRefused marks a failure that trying again will not mend.

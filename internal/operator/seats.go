@@ -116,3 +116,13 @@ func awaitSignal(ctx context.Context, c <-chan struct{}) bool {
 		return false
 	}
 }
+
+// Misnamed implements beacon.Listener. One wrong answer must not stop a validator for good, so its index is looked up again.
+func (o *operator) Misnamed(keys []bls.PublicKey) {
+	o.Trouble(fmt.Errorf("the index that we have for %v is another key's; we will look it up again", keys[0]))
+	o.driver.Load().workers.Go(func() {
+		if err := o.ledger.Update(func(c *ledger.Contents) bool { return c.ForgetIndices(keys) }); err != nil {
+			o.log.Error("a wrong index stays", "error", err)
+		}
+	})
+}

@@ -148,7 +148,7 @@ func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) 
 	return clash
 }
 
-// index gives validators their indices, but never one that is taken: an index is stored for good.
+// index gives validators their indices, but never one that is taken.
 func index(c *ledger.Contents, found map[bls.PublicKey]beacon.Standing) (added int, clash error) {
 	taken := map[duty.ValidatorIndex]bool{}
 	for _, v := range c.Validators {

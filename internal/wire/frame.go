@@ -85,8 +85,14 @@ type Answer struct {
 // Floor is one validator's entry in an Answer.
 type Floor struct {
 	Validator  duty.ValidatorIndex
-	Generation uint32 // of the term that the sender speaks for
+	Key        [8]byte // how its public key ends: the index is only a beacon node's word
+	Generation uint32  // of the term that the sender speaks for
 	slashing.Floor
+}
+
+// FloorOf returns the entry for a validator's term.
+func FloorOf(v *cluster.Validator, floor slashing.Floor) Floor {
+	return Floor{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, floor}
 }
 
 // Probe asks for an Echo, to compare clocks over a round trip.
@@ -186,6 +192,7 @@ func (f *Answer) code(c *coder) {
 	c.flag(&f.Final)
 	list(c, &f.Floors, MaxItems, func(c *coder, f *Floor) {
 		number(c, &f.Validator)
+		c.fixed(f.Key[:])
 		number(c, &f.Generation)
 		number(c, &f.Source)
 		number(c, &f.Target)

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/qbft"
+	"github.com/splitkey/splitkey/internal/slashing"
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
@@ -130,7 +131,7 @@ func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
 	high := a.dice(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
 	for _, v := range a.Cluster.Validators() {
 		if v.X(asker) != 0 {
-			f := wire.Floor{Validator: v.Index, Generation: v.Generation}
+			f := wire.FloorOf(v, slashing.Floor{})
 			if high {
 				f.Source, f.Target, f.Slot = math.MaxUint64, math.MaxUint64, math.MaxUint64
 			}

@@ -218,6 +218,8 @@ func (listener) Head(duty.Slot) {}
 
 func (listener) Trouble(error) {}
 
+func (listener) Misnamed([]bls.PublicKey) {}
+
 func (listener) Notice(slog.Level, string) {}
 
 func (l listener) Duties(_ duty.Kind, _ duty.Epoch, duties []duty.Duty) { l.duties(duties) }
