@@ -11,7 +11,7 @@ a threshold of shares. It found many ways to make a validator useless. We had th
 | high | One missed call left an honest member with no share, and the command reported success. Any one holder could then veto even the exit. A stranger could cause that call | A second attempt; a refusal unless `--without`; an allowance of handshakes for each host |
 | high | 1.5 MiB of `{},{},` took 1.5 GiB to decode | Requests are 4 MiB at most, counted before they are decoded, and refused if they are too dense; four connections a pool |
 | high | Another pool's made-up members outvoted an operator's clock | Each pool votes apart |
-| high | Another pool took a real operator's id for good, at a third operator | **Partly.** The id is freed once nothing names it, and the clash now fails the ceremony. While that pool keeps a seat, it stays. The cure is links by identity, not by a 32-bit id |
+| high | Another pool took a real operator's id for good, at a third operator | **Partly.** The id is freed once nothing names it, and the clash counts as that operator's fault. While that pool keeps a seat, it stays. The cure is links by identity, not by a 32-bit id |
 | medium | With an old book, `refresh` gave an evicted operator a share again; a half-done handover could never be finished; a deposit was written twice | Members keep the heir that they released to, and every command first asks them what is new. Doubtful deposits get a file that says so |
 | medium | An heir planted in the book was sealed by the next command | The guardian signs an heir when it is made, and members check that |
 | medium | Many keys under one ticket took one seat of capacity | A ticket has one key, and eight pending attempts at most |
@@ -20,5 +20,19 @@ a threshold of shares. It found many ways to make a validator useless. We had th
 One finding was withdrawn: that steps out of order disclose an appeal's key, and with it the whole validator key. The attack fails, but only because `Receive` happened to
 overwrite that key, and no test would have noticed a change. Both the comment and the test are there now.
 
-**Left.** A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
+## The second look
+
+Another reviewer checked those fixes, and the command line. It found 16 more (`internal/pool/restore_test.go`), and that half of our fixes were only half done. Most had one cause: we had
+mended each way in which an old *book* does harm, one by one. An operator treats every start as a rollback; the pool did not. Now every command begins with a census.
+
+| | Finding | Fix |
+|---|---|---|
+| high | With an old book, `import` gave a key to a second committee, which could have been **slashed**. `discard` forgot a funded validator, and an idle command overwrote a newer cluster file | The census: each operator lists the pool's validators, and the pool adopts what it lacks, from them and from its cluster file |
+| high | The pool signed whatever record a threshold returned. A committee with over f liars could so destroy *another* committee's validator, or redirect the stake | The record is held against what was asked |
+| high | A thief's key passed for an import, after which the staker would destroy the real one | An import's ticket must come from its key |
+| medium | An evicted operator was seated again, by an old book or an earlier plan; `refresh` claimed a success that was another command's; members confirmed a floor that they ignored; padding beat the limit on decoding; an edited book went unnoticed; `verify` read `PUBKEY` as `pubkey`, and so passed a file that pays a thief | All mended. The book is signed |
+
+A deposit whose certificate came from an earlier command cannot be told from one that was sent before a restore, so it gets a warning and no more.
+
+**Left.** A committee with over f liars can claim another validator's public key as its new one. That key is unharmed, but the cluster file then fails `verify`. A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
 the newcomer of an abandoned attempt. No command drops a pool's seats.

@@ -193,6 +193,10 @@ func (c *Case) HearReceipt(from cluster.OperatorID, r deed.Record, receipt deed.
 		c.Strike(from, errors.New("it did not sign its record"))
 		return
 	}
+	if !c.answers(&r) {
+		c.Strike(from, errors.New("it signed a record of something else"))
+		return
+	}
 	c.records[place], c.signed[place] = &r, receipt
 }
 

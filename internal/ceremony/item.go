@@ -74,6 +74,21 @@ func (it *Item) Check(charter deed.Charter) error {
 	return it.Previous.Verify()
 }
 
+// ImportTicket comes from the key, so that to import a key twice is to import it once.
+func ImportTicket(key bls.PublicKey) deed.Digest { return deed.Hash("import", key) }
+
+// answers reports whether a record can be the item's outcome. Else a committee with too many liars could harm other validators than its own.
+func (it *Item) answers(r *deed.Record) bool {
+	asked := it.record(append([]bls.PublicKey{r.PublicKey}, r.Shares...), r.Transcript)
+	switch {
+	case asked.Digest() != r.Digest() || len(r.Shares) != len(it.Members):
+		return false
+	case it.Previous != nil:
+		return r.PublicKey == it.Previous.PublicKey
+	}
+	return !it.Imported() || it.Ticket == ImportTicket(r.PublicKey)
+}
+
 // record returns the item's outcome, given the key and then the share keys.
 func (it *Item) record(keys []bls.PublicKey, transcript deed.Digest) deed.Record {
 	r := deed.Record{Terms: it.Terms, Ticket: it.Ticket, PublicKey: keys[0], Members: it.Members, Shares: keys[1:], Transcript: transcript}

@@ -30,6 +30,9 @@ func (c *Cluster) Sign(key ed25519.PrivateKey) {
 
 func (c *Cluster) digest() Digest { return Hash("cluster", c.Charter, c.Operators, c.Validators) }
 
+// Signed reports whether the file is as the pool that it names has signed it.
+func (c *Cluster) Signed() bool { return c.Charter.Key.Signed(c.digest(), c.Signature) }
+
 // LoadCluster reads a cluster file, and does not verify it.
 func LoadCluster(path string) (*Cluster, error) { return Load[Cluster](path, clusterKind) }
 
@@ -39,7 +42,7 @@ func (c *Cluster) Verify(checked func()) error {
 	if err := c.Charter.Verify(); err != nil {
 		return err
 	}
-	if !c.Charter.Key.Signed(c.digest(), c.Signature) {
+	if !c.Signed() {
 		return errors.New("the file is not as its pool signed it: ask for a new copy")
 	}
 	identities := map[cluster.OperatorID]Key{}

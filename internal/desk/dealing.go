@@ -156,7 +156,7 @@ func (r *room) take(it *ceremony.Item) error {
 		key = it.Previous.PublicKey
 	}
 	switch other, taken := r.taken[ticketOf(it)]; {
-	case taken && other != key:
+	case taken && other != key && other != bls.PublicKey{}: // an attempt at a new key gives way to what the guardian asks
 		return errors.New("its ticket is another validator's")
 	case !taken && len(r.taken) >= r.capacity:
 		return fmt.Errorf("our capacity of %d validators is used up", r.capacity)
@@ -327,7 +327,7 @@ func (a attempts) add(c *ledger.Contents, p ledger.Pending) {
 		keep = 7
 	}
 	earlier := slices.DeleteFunc(a[ticket], func(d deed.Digest) bool { return d == digest })
-	for ; len(earlier) > keep; earlier = earlier[1:] {
+	for ; len(earlier) > keep || len(earlier) > 0 && c.Pending[earlier[0]].Generation == 0; earlier = earlier[1:] {
 		delete(c.Pending, earlier[0])
 	}
 	if len(earlier) > 0 {

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,6 +92,9 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 		if seat.Generation != cert.Generation {
 			return a, errors.New("it has been reshared since")
 		}
+		if seat.Floor.Max(cert.Floor) != seat.Floor {
+			return a, fmt.Errorf("we sign with it from epoch %d already", seat.Floor.Target)
+		}
 		if a.Holds = seat.Share != nil; a.Holds && !cert.Imported() && !slices.Contains(cert.Receipts, deed.Signature{}) {
 			a.Deposit = signPartial(seat.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
 		}
@@ -105,6 +109,23 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 func signPartial(share *bls.SecretKey, root duty.Root) []byte {
 	partial := share.SignPartial(bls.Hash(root[:]))
 	return partial[:]
+}
+
+func (v *visit) list(numbers []int) ([]parley.Page, []error) {
+	var keys []bls.PublicKey
+	for key, validator := range v.Ledger.Contents().Validators {
+		if validator.Held() && validator.Newest().Pool == v.pool.Key {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, func(a, b bls.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	pages := slices.Collect(slices.Chunk(keys, parley.PageSize))
+	return inTurn(func(number int) (parley.Page, error) {
+		if number < 0 || number >= len(pages) {
+			return parley.Page{Pages: len(pages)}, nil
+		}
+		return parley.Page{Pages: len(pages), Keys: pages[number]}, nil
+	})(numbers)
 }
 
 func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
@@ -124,7 +145,7 @@ func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
 			}
 		}
 		if unknown == nil {
-			if h.Heir = validator.Newest().Heir; validator.Newest().Generation > q.Generation {
+			if h.Heir = validator.Newest().Heir; validator.Newest().Generation >= q.Generations {
 				h.Newer = &validator.Newest().Certificate
 			}
 		}

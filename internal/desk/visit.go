@@ -105,6 +105,8 @@ func (v *visit) serve(r parley.Request) error {
 		return parley.Release.Serve(v.conn, r, v.release)
 	case parley.Commit.Name:
 		return parley.Commit.Serve(v.conn, r, v.commit)
+	case parley.List.Name:
+		return parley.List.Serve(v.conn, r, v.list)
 	case parley.Survey.Name:
 		return parley.Survey.Serve(v.conn, r, v.survey)
 	case parley.Exit.Name:

@@ -196,8 +196,8 @@ func (c *clock) pollsFor(o opinion) (n int) {
 	return n
 }
 
-// agreed reports whether most peers of every pool agree with our clock.
-func (c *clock) agreed() bool { return len(c.polls) > 0 && c.pollsFor(agrees) == len(c.polls) }
+// agreed reports whether most peers of some pool agree with our clock. To need all would let one dead committee keep the fence up.
+func (c *clock) agreed() bool { return c.pollsFor(agrees) > 0 }
 
 // recount takes the polls afresh.
 func (e *Engine) recount() {

@@ -25,7 +25,7 @@ const (
 	// MaxQuestions is the most that one request holds.
 	MaxQuestions = 8192
 	// maxEach is the most bytes that one question or answer takes, in the largest committee.
-	maxEach = 16 << 10
+	maxEach = 24 << 10
 	// maxRequest is the most bytes of questions in one request, and so what a pool can make an operator hold.
 	maxRequest = 4 << 20
 	maxRefusal = 300
@@ -114,6 +114,9 @@ func decode[T any](encoded []json.RawMessage) ([]T, error) {
 	}
 	decoded := make([]T, len(encoded))
 	for i := range encoded {
+		if len(encoded[i]) > maxEach {
+			return nil, errors.New("a question or answer is too long")
+		}
 		if err := json.Unmarshal(encoded[i], &decoded[i]); err != nil {
 			return nil, err
 		}
@@ -175,4 +178,4 @@ func (c *Conn) read(message any, limit int) error {
 
 // Dense reports whether JSON has more parts than any of ours of its length, which is mostly keys and signatures.
 // An empty part takes three bytes, and can take a hundred times that once it is decoded.
-func Dense(data []byte) bool { return bytes.Count(data, []byte(",")) > 64+len(data)/8 }
+func Dense(data []byte) bool { return bytes.Count(data, []byte(",")) > MaxQuestions+len(data)/8 }

@@ -27,6 +27,7 @@ var (
 
 // The steps that stand alone.
 var (
+	List    = Step[int, Page]{"list"}
 	Survey  = Step[Inquiry, Holding]{"survey"}
 	Exit    = Step[ExitOrder, ExitPartial]{"exit"}
 	Discard = Step[deed.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
@@ -83,10 +84,19 @@ type Committed struct {
 	Deposit []byte `json:",omitempty"` // its partial signature, once every member has signed for a share
 }
 
-// Inquiry asks about a validator, of which the pool knows this generation.
+// PageSize is how many keys a page has.
+const PageSize = 128
+
+// Page lists some of the pool's validators of which an operator holds a share.
+type Page struct {
+	Pages int
+	Keys  []bls.PublicKey
+}
+
+// Inquiry asks about a validator.
 type Inquiry struct {
-	PublicKey  bls.PublicKey
-	Generation uint32
+	PublicKey   bls.PublicKey
+	Generations uint32 // how many the pool knows of
 }
 
 // Holding is what an operator has of a validator.

@@ -28,6 +28,7 @@ type book struct {
 	Retired    map[cluster.OperatorID]bool      `json:"retired,omitempty"` // replaced, and so given no new seat
 	Validators []*entry                         `json:"validators"`
 	Lots       int                              `json:"lots"` // of deposits
+	Signature  deed.Signature                   `json:"signature"`
 }
 
 // entry is one validator, from its plan onwards.
@@ -39,6 +40,7 @@ type entry struct {
 
 	Deposit   bls.Signature        `json:"deposit_signature,omitzero"`
 	Recovered bool                 `json:"recovered,omitempty"` // the members knew it and the book did not, so its deposit may have been sent
+	Found     bool                 `json:"found,omitempty"`     // the book had not even planned it, so who chose its members is unknown, and it gets no deposit
 	Lot       int                  `json:"lot,omitempty"`
 	Unerased  []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
 }
@@ -72,7 +74,9 @@ func (e *entry) ticket() deed.Digest {
 
 func (e *entry) settled() bool { return e.InForce && e.Heir == nil }
 
-func (e *entry) lacksDeposit() bool { return !e.terms().Imported() && e.Deposit == bls.Signature{} }
+func (e *entry) lacksDeposit() bool {
+	return !e.terms().Imported() && !e.Found && e.Deposit == bls.Signature{}
+}
 
 func (p *Pool) loadBook() (err error) {
 	p.book, err = deed.Load[book](p.path(BookFile), bookKind)
@@ -83,16 +87,25 @@ func (p *Pool) loadBook() (err error) {
 	if err == nil && p.book.Pool != p.charter.Key {
 		err = fmt.Errorf("%s belongs to another pool", p.path(BookFile))
 	}
-	if err == nil && (p.book.Operators == nil || slices.ContainsFunc(p.book.Validators, func(e *entry) bool { return e == nil || (e.Plan == nil) == (e.Certificate == nil) })) {
-		err = fmt.Errorf("%s is damaged", p.path(BookFile))
+	if err == nil && !p.book.Pool.Signed(p.book.digest(), p.book.Signature) {
+		err = fmt.Errorf("%s is damaged, or was edited", p.path(BookFile))
 	}
 	if err != nil {
 		return fmt.Errorf("%w; restore the newest backup of it", err)
 	}
+	p.adoptPublished()
 	return nil
 }
 
-func (p *Pool) save() error { return deed.Save(p.path(BookFile), p.book) }
+func (b book) digest() deed.Digest {
+	b.Signature = deed.Signature{}
+	return deed.Hash("book", b)
+}
+
+func (p *Pool) save() error {
+	p.book.Signature = deed.Sign(p.key, p.book.digest())
+	return deed.Save(p.path(BookFile), p.book)
+}
 
 func (p *Pool) entries(keep func(*entry) bool) (entries []*entry) {
 	for _, e := range p.book.Validators {
@@ -193,6 +206,9 @@ func (p *Pool) publish() (deposits lot, err error) {
 		return lot{}, err
 	}
 	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
+	file.Validators = slices.DeleteFunc(file.Validators, func(c *deed.Certificate) bool { // found, with a member whose card is yet to be added again
+		return slices.ContainsFunc(c.Members, func(m deed.Member) bool { return p.book.Operators[m.ID].Member() != m })
+	})
 	file.Sign(p.key)
 	return deposits, deed.Save(p.path(ClusterFile), file)
 }

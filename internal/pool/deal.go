@@ -164,8 +164,7 @@ func (h *hearing) settles(c *deed.Certificate) bool {
 	if h.Previous != nil {
 		return c.Succeeds(h.Previous)
 	}
-	// A thief of the pool key could have sealed a first one with other members.
-	return c.Terms == h.Terms && c.Ticket == h.Ticket && (c.Generation > 0 || slices.Equal(c.Members, h.Members)) && c.Verify() == nil
+	return c.Ticket == h.Ticket && c.Pool == h.Pool && c.Guardian == h.Guardian && h.job.Plan.madeAs(c) && c.Verify() == nil
 }
 
 func (h *hearing) exchange(ask asker[parley.Awaited, ceremony.Report]) {

@@ -22,6 +22,7 @@ type Exit struct {
 
 // SignExits has the members sign an exit, valid from now on, for these validators or for all. It sends none.
 func (p *Pool) SignExits(ctx context.Context, keys []bls.PublicKey) (exits []Exit, _ *Outcome, _ error) {
+	p.catchUp(ctx)
 	entries, err := p.find(keys)
 	if err != nil {
 		return nil, nil, err
@@ -30,7 +31,6 @@ func (p *Pool) SignExits(ctx context.Context, keys []bls.PublicKey) (exits []Exi
 	if err != nil {
 		return nil, nil, err
 	}
-	p.survey(ctx, entries)
 	jobs, partials := make([]*job, len(entries)), map[*job][][]byte{}
 	keys = make([]bls.PublicKey, len(entries))
 	for i, e := range entries {

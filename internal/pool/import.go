@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -27,6 +28,10 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	if err != nil {
 		return nil, err
 	}
+	standings := map[bls.PublicKey]Standing{}
+	for _, s := range p.catchUp(ctx) {
+		standings[s.PublicKey] = s
+	}
 	known := map[deed.Digest]*entry{}
 	for _, e := range p.book.Validators {
 		known[e.ticket()] = e
@@ -40,7 +45,7 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 			return nil, fmt.Errorf("the key %v is given twice", public)
 		}
 		listed[public] = true
-		j := &job{entry: known[importTicket(public)], secret: key.Secret}
+		j := &job{entry: known[ceremony.ImportTicket(public)], secret: key.Secret}
 		if j.floor, err = importFloor(now, key.History, first); err != nil {
 			return nil, fmt.Errorf("validator %v: %w", public, err)
 		}
@@ -52,20 +57,15 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	if err := p.planImports(unplanned, sizes, w); err != nil {
 		return nil, err
 	}
-	var again []*job
 	for _, j := range jobs {
 		if j.Plan != nil {
 			j.members = j.Plan.Members
 		} else {
-			again = append(again, j)
+			p.renew(j, standings[j.Certificate.PublicKey], asked[j])
 		}
 	}
-	p.renew(ctx, again, asked)
 	return p.run(ctx, jobs)
 }
-
-// importTicket comes from the key, so that to import a key twice is to import it once.
-func importTicket(key bls.PublicKey) deed.Digest { return deed.Hash("import", key) }
 
 func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {
 	var committees [][]cluster.OperatorID
@@ -74,7 +74,7 @@ func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {
 	}
 	entries := make([]*entry, len(committees))
 	for i := 0; i < len(committees) && err == nil; i++ {
-		entries[i], err = p.plan(p.termsFor(w), importTicket(jobs[i].secret.PublicKey()), committees[i])
+		entries[i], err = p.plan(p.termsFor(w), ceremony.ImportTicket(jobs[i].secret.PublicKey()), committees[i])
 		jobs[i].entry = entries[i]
 	}
 	if err != nil {
@@ -106,21 +106,14 @@ func importFloor(now moment, history slashing.Floor, first duty.Epoch) (slashing
 	return history.Max(slashing.Floor{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
-// renew gives a later floor to imported keys that do not sign yet, if a member has seen them live or the staker asks for one.
-func (p *Pool) renew(ctx context.Context, jobs []*job, asked map[*job]slashing.Floor) {
-	entries := make([]*entry, len(jobs))
-	for i, j := range jobs {
-		entries[i] = j.entry
-	}
-	for i, s := range p.survey(ctx, entries) {
-		j := jobs[i]
-		c := j.Certificate
-		switch higher := c.Floor.Max(asked[j]) != c.Floor; {
-		case !higher && len(s.SeenLive) == 0:
-		case c.Generation == 0 && s.Signing <= c.Members.F():
-			p.issue(j, *c)
-		case higher:
-			j.err = errors.New("its committee signs already, and takes no later history; if the key still runs elsewhere, stop that at once")
-		}
+// renew gives a later floor to an imported key that does not sign yet, if a member has seen it live or the staker asks for one.
+func (p *Pool) renew(j *job, s Standing, asked slashing.Floor) {
+	c := j.Certificate
+	switch higher := c.Floor.Max(asked) != c.Floor; {
+	case !higher && len(s.SeenLive) == 0:
+	case c.Generation == 0 && s.Signing+len(s.Silent) <= c.Members.F():
+		p.issue(j, *c)
+	case higher:
+		j.err = errors.New("its members may sign already, and then take no later history; if the key still runs elsewhere, stop that at once")
 	}
 }

@@ -19,6 +19,7 @@ type Outcome struct {
 	Blamed    []Blame        // by operator. A resharing can succeed in spite of them.
 	Deposits  string         // the path of the new deposit data, if there is any
 	Recovered string         // the path of any that an earlier command may have given out
+	Resumed   bool           // an earlier command made some of the validators in Deposits
 	Epoch     duty.Epoch     // from which the last of the changes holds
 }
 
@@ -45,6 +46,9 @@ func (o *Outcome) Err() error {
 // String lists the failures and who is to blame.
 func (o *Outcome) String() string {
 	var b strings.Builder
+	if o.Resumed && o.Deposits != "" {
+		b.WriteString("An earlier command began some of these. If this folder was restored from a backup since, their deposits may have been sent already.\n")
+	}
 	if o.Recovered != "" {
 		fmt.Fprintf(&b, "The book was behind. The deposits in %s may have been sent already: look each key up on the chain, and in its queue of deposits, first.\n", o.Recovered)
 	}
@@ -69,6 +73,7 @@ func (p *Pool) sum(jobs []*job) (*Outcome, error) {
 		} else {
 			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.Floor.Target)
 		}
+		o.Resumed = o.Resumed || j.resumed && j.err == nil
 		counted := map[cluster.OperatorID]bool{}
 		for _, f := range j.faults {
 			b := blamed[f.Operator]

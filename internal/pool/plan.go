@@ -32,12 +32,7 @@ func (p *Pool) termsFor(w Wish) deed.Terms {
 
 // candidates returns the operators as placement knows them, with the seats that they have of this pool.
 func (p *Pool) candidates() []placement.Operator {
-	seats := map[cluster.OperatorID]int{}
-	for _, e := range p.book.Validators {
-		for _, id := range e.seated() {
-			seats[id]++
-		}
-	}
+	seats := p.seats()
 	var operators []placement.Operator
 	for _, card := range p.Operators() {
 		if p.book.Retired[card.ID] {
@@ -115,8 +110,9 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
 }
 
 // Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it reaches.
-// So too those that never had a deposit, and of which too many members have no share.
+// So too those that were never in force, and of which too many members have no share.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
+	standings := p.catchUp(ctx)
 	entries := p.entries(func(e *entry) bool { return e.Plan != nil })
 	t := p.newTalk(ctx)
 	defer t.end()
@@ -127,12 +123,13 @@ func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 			}
 		})
 	}
-	lost, unfunded := map[*entry]bool{}, p.entries(func(e *entry) bool { return certified(e) && e.lacksDeposit() && !e.Recovered })
-	for i, s := range p.survey(ctx, unfunded) {
-		if len(s.Shareless) > len(s.Members)/3 && s.Generation == 0 {
-			lost[unfunded[i]] = true
+	lost := map[*entry]bool{}
+	for i, e := range p.entries(certified) {
+		if c := e.Certificate; !e.InForce && !e.Recovered && c.Generation == 0 && len(standings[i].Shareless) > c.Members.F() {
+			lost[e] = true
 		}
 	}
 	p.book.Validators = p.entries(func(e *entry) bool { return certified(e) && !lost[e] })
-	return len(entries) + len(lost), p.save()
+	_, err = p.publish()
+	return len(entries) + len(lost), err
 }

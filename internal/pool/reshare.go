@@ -19,27 +19,35 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 	if slices.Contains(with, old) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
 	}
-	if p.book.Retired == nil {
-		p.book.Retired = map[cluster.OperatorID]bool{}
-	}
-	p.book.Retired[old] = true
+	p.catchUp(ctx)
+	p.retire(old)
 	operators, rng := p.candidates(), newRand()
 	for i, o := range operators {
 		if len(with) > 0 && !slices.Contains(with, o.ID) {
 			operators[i].Capacity = 0
 		}
 	}
-	return p.reshare(ctx, p.entries(certified), func(e *entry, _ moment) ([]cluster.OperatorID, error) {
-		members := e.seated()
+	without := func(members []cluster.OperatorID) ([]cluster.OperatorID, error) {
 		if !slices.Contains(members, old) {
 			return nil, nil
 		}
 		return placement.Refit(operators, slices.DeleteFunc(slices.Clone(members), func(id cluster.OperatorID) bool { return id == old }), len(members), with, rng)
+	}
+	for _, e := range p.entries(func(e *entry) bool { return e.Plan != nil }) {
+		if members, err := without(e.Plan.Members); err != nil {
+			return nil, fmt.Errorf("a validator that is only planned: %w; or give the plan up with `splitkey pool discard`", err)
+		} else if members != nil {
+			e.Plan.Members = members
+		}
+	}
+	return p.reshare(ctx, p.entries(certified), func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+		return without(e.seated())
 	})
 }
 
 // Resize grows or shrinks the committees of these validators, or of all.
 func (p *Pool) Resize(ctx context.Context, keys []bls.PublicKey, size int) (*Outcome, error) {
+	p.catchUp(ctx)
 	entries, err := p.find(keys)
 	if err = errors.Join(err, cluster.CheckSize(size)); err != nil {
 		return nil, err
@@ -56,6 +64,7 @@ func (p *Pool) Resize(ctx context.Context, keys []bls.PublicKey, size int) (*Out
 // Refresh gives the members of these validators, or of all, new shares, with which the old ones do not combine.
 // It passes over those that have a change under way and no member without a share, so that it can be run again.
 func (p *Pool) Refresh(ctx context.Context, keys []bls.PublicKey) (*Outcome, error) {
+	p.catchUp(ctx)
 	entries, err := p.find(keys)
 	if err != nil {
 		return nil, err
@@ -77,8 +86,6 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, choose func(*entry
 	if err != nil {
 		return nil, err
 	}
-	p.Progress("asking the members", 0, len(entries))
-	p.survey(ctx, entries)
 	var jobs []*job
 	begun := func(e *entry) bool {
 		return certified(e) && !e.settled() && (e.Heir != nil || e.Certificate.Generation > 0)
@@ -107,7 +114,7 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, choose func(*entry
 	// What was finished may have been another change than the one that is asked for now.
 	for _, j := range jobs[:resumed] {
 		if j.err == nil && slices.Contains(entries, j.entry) {
-			if members, err := choose(j.entry, now); err != nil || members != nil && !slices.Equal(members, j.seated()) {
+			if members, err := choose(j.entry, now); err != nil || members != nil && (!slices.Equal(members, j.seated()) || j.Certificate.Floor.Target <= now.epoch()) {
 				outcome.Done--
 				outcome.Failed["an earlier change had to be finished first"]++
 			}

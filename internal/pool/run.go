@@ -19,6 +19,7 @@ type job struct {
 	secret  *bls.SecretKey       // of an import
 	floor   slashing.Floor       // of an import
 
+	resumed  bool // an earlier command made its certificate
 	err      error
 	hopeless bool // a second attempt would not help
 	faults   []ceremony.Fault
@@ -113,9 +114,10 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, last bool) error {
 
 // Create makes the planned validators, and finishes any whose deposit is still missing.
 func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
+	p.catchUp(ctx)
 	var jobs []*job
 	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.Heir == nil }) {
-		j := &job{entry: e}
+		j := &job{entry: e, resumed: certified(e)}
 		if e.Plan != nil {
 			j.members = e.Plan.Members
 		}

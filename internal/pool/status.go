@@ -36,8 +36,9 @@ type Standing struct {
 
 // Status asks every member and former member, and notes who has confirmed an erasure.
 func (p *Pool) Status(ctx context.Context) (Status, error) {
+	status := Status{Validators: p.catchUp(ctx)}
 	entries := p.entries(certified)
-	status := Status{Planned: len(p.book.Validators) - len(entries), Validators: p.survey(ctx, entries)}
+	status.Planned = len(p.book.Validators) - len(entries)
 	for i, e := range entries {
 		e.Unerased = status.Validators[i].Unerased
 	}
@@ -45,9 +46,9 @@ func (p *Pool) Status(ctx context.Context) (Status, error) {
 }
 
 // survey asks about validators. If the book is a backup, that brings it up to date.
-func (p *Pool) survey(ctx context.Context, entries []*entry) []Standing {
+func (t *talk) survey(entries []*entry) []Standing {
 	for {
-		standings, behind := p.surveyOnce(ctx, entries), false
+		standings, behind := t.surveyOnce(entries), false
 		for i, e := range entries {
 			behind = behind || standings[i].Generation != e.Certificate.Generation
 		}
@@ -68,9 +69,7 @@ func (e *entry) recall(h parley.Holding) {
 	}
 }
 
-func (p *Pool) surveyOnce(ctx context.Context, entries []*entry) []Standing {
-	t := p.newTalk(ctx)
-	defer t.end()
+func (t *talk) surveyOnce(entries []*entry) []Standing {
 	standings, at := make([]Standing, len(entries)), 0
 	canvass(t, parley.Survey, entries, func(e *entry, ask asker[parley.Inquiry, parley.Holding]) {
 		c, s := e.Certificate, &standings[at]
@@ -80,7 +79,7 @@ func (p *Pool) surveyOnce(ctx context.Context, entries []*entry) []Standing {
 		ids := slices.Concat(s.Members, c.Former.IDs(), e.Unerased)
 		slices.Sort(ids)
 		for _, id := range slices.Compact(ids) {
-			ask(id, parley.Inquiry{PublicKey: c.PublicKey, Generation: c.Generation}, func(h parley.Holding, err error) {
+			ask(id, parley.Inquiry{PublicKey: c.PublicKey, Generations: c.Generation + 1}, func(h parley.Holding, err error) {
 				e.recall(h)
 				older := func(generation uint32) bool { return generation < c.Generation }
 				if err != nil && slices.Contains(e.Unerased, id) || slices.ContainsFunc(h.Generations, older) || slices.ContainsFunc(h.Pending, older) {

@@ -1,0 +1,398 @@
+package pool_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+func (w *world) cut(step string, whom ...id) {
+	w.hooks(nil, func(of id, toPool bool, b []byte) error {
+		if !toPool && bytes.Contains(b, []byte(`"Step":"`+step+`"`)) && slices.Contains(whom, of) {
+			return errors.New("connection reset")
+		}
+		return nil
+	})
+}
+
+// forge has the liars answer Store with a record of their choice. They say yes to any Commit.
+func (w *world) forge(liars []id, change func(deed.Record) deed.Record, commit func(id, deed.Certificate) parley.Committed) {
+	dial := w.pool.Dial
+	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
+		up, err := dial(ctx, card)
+		if err != nil || !slices.Contains(liars, card.ID) {
+			return up, err
+		}
+		identity := w.nodes[card.ID].stored().Identity
+		ours, theirs := net.Pipe()
+		down := &parley.Conn{Conn: theirs}
+		go func() {
+			defer func() { _ = up.Close() }()
+			for {
+				r, err := down.Next(time.Minute)
+				if err != nil {
+					return
+				}
+				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
+				_ = step.Serve(down, r, func(qs []json.RawMessage) (as []json.RawMessage, errs []error) {
+					results, _ := step.Ask(up, qs, time.Minute, r.Wait)
+					for i, result := range results {
+						a, err := result.Answer, result.Err()
+						switch r.Step {
+						case "store":
+							var receipt parley.Receipt
+							_ = json.Unmarshal(a, &receipt)
+							record := change(receipt.Record)
+							a = must(json.Marshal(parley.Receipt{Record: record, Signature: deed.Sign(identity, record.Digest())}))
+						case "commit":
+							var c deed.Certificate
+							_ = json.Unmarshal(qs[i], &c)
+							a, err = must(json.Marshal(commit(card.ID, c))), nil
+						}
+						as, errs = append(as, a), append(errs, err)
+					}
+					return as, errs
+				})
+			}
+		}()
+		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
+	}
+}
+
+func holds(id, deed.Certificate) parley.Committed { return parley.Committed{Holds: true} }
+
+func TestACapturedCommitteeDestroysNoOtherValidator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	made := w.create(four, []id{5, 6, 7, 8})
+	victim, theirs := made[0], made[1]
+	w.forge([]id{5, 6, 7, 8}, func(r deed.Record) deed.Record {
+		r.PublicKey, r.Ticket, r.Former = victim.PublicKey, victim.Ticket, victim.Members
+		return r
+	}, holds)
+	o := must(w.pool.Refresh(t.Context(), []bls.PublicKey{theirs.PublicKey}))
+	if v := w.nodes[1].stored().Validators[victim.PublicKey]; v.Outlived(12) {
+		t.Errorf("refresh of ANOTHER validator: %d done, error %v; honest 1-4 stop and erase for an heir with %d holders", o.Done, o.Err(), len(w.signers(&v.Newest().Certificate)))
+	}
+}
+
+func TestACapturedCommitteeRedirectsNoStake(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	secret := must(bls.GenerateKey(rand.Reader))
+	shares := must(bls.Split(secret, 4, 3, rand.Reader))
+	w.forge(four, func(r deed.Record) deed.Record {
+		r.PublicKey, r.Credentials = secret.PublicKey(), must(deposit.NewCredentials(1, duty.Address{0xba, 0xd}))
+		for i, s := range shares {
+			r.Shares[i] = s.PublicKey()
+		}
+		return r
+	}, func(m id, c deed.Certificate) parley.Committed {
+		root := c.Deposit().SigningRoot(network.GenesisForkVersion)
+		partial := shares[m-1].SignPartial(bls.Hash(root[:]))
+		return parley.Committed{Holds: true, Deposit: partial[:]}
+	})
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	o := must(w.pool.Create(t.Context()))
+	if d := w.deposits(); len(d) > 0 && d[0].Credentials.Address() != w.pool.Charter().Withdrawal {
+		t.Errorf("create: %d done, error %v; the deposit pays %v", o.Done, o.Err(), d[0].Credentials.Address())
+	}
+}
+
+func TestAnOldBookImportsNoKeyToASecondCommittee(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40, 10)
+	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	backup := w.book()
+	for range 10 { // a draw that overlaps the first committee fails; of 600 operators, 97% do not
+		w.reopen(backup)
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		committees := map[deed.Digest][]id{}
+		for _, n := range w.nodes {
+			if v, ok := n.stored().Validators[keys[0].Secret.PublicKey()]; ok && v.Held() {
+				committees[v.Newest().Digest()] = v.Newest().Members.IDs()
+			}
+		}
+		if len(committees) > 1 {
+			for _, ids := range committees {
+				t.Errorf("committee %v holds the key, and starts in epoch 100", ids)
+			}
+			return
+		}
+	}
+}
+
+func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	ours, thiefs := must(bls.GenerateKey(rand.Reader)), must(bls.GenerateKey(rand.Reader))
+	stolen := w.secret("pool/"+pool.KeyFile, "pool")
+	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: deed.Hash("import", ours.PublicKey())}
+	for _, m := range four {
+		it.Members = append(it.Members, w.nodes[m].card.Member())
+	}
+	deals, c, conns := must(it.Split(thiefs, stolen)), deed.Certificate{}, []*parley.Conn{}
+	for place, m := range four {
+		conn := w.visit(m, it.Pool, nil, w.pool.Operators()...)
+		w.ok(ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[place]}))
+		r, err := put(conn, parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0}})
+		if err != nil {
+			return
+		}
+		c.Record, c.Receipts, conns = r.Record, append(c.Receipts, r.Signature), append(conns, conn)
+	}
+	w.ok(c.SetFloor(slashing.Floor{Target: 13}, thiefs))
+	c.Seal(stolen, nil)
+	for _, conn := range conns {
+		_ = ask(conn, parley.Commit, c)
+	}
+	o := must(w.pool.Import(t.Context(), []pool.Whole{{Secret: ours}}, 4, 0, pool.Wish{}))
+	if o.Err() == nil && len(w.nodes[1].shares(ours.PublicKey())) == 0 {
+		t.Errorf("%d imported, from epoch %d, and nobody has a share of the staker's key", o.Done, o.Epoch)
+	}
+}
+
+func TestDiscardForgetsNoFundedValidator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	backup := w.book()
+	w.done(w.pool.Create(t.Context()))
+	w.reopen(backup)
+	count := must(w.pool.Discard(t.Context()))
+	must(w.pool.Create(t.Context()))
+	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(w.pool.Validators()) == 0 {
+		t.Errorf("gave up %d; its deposit is out (%d) and it runs; the book has 0 validators, cluster.json %d", count, len(w.deposits()), len(file.Validators))
+	}
+}
+
+func TestAnOldBookDropsNothingFromTheClusterFile(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	w.create(four)
+	backup := w.book()
+	w.create(four, four)
+	w.reopen(backup) // as the message for a damaged book says
+	o := must(w.pool.Create(t.Context()))
+	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(file.Validators) != 3 {
+		t.Errorf("cluster.json had 3 validators, and has %d; the command says %q, error %v", len(file.Validators), o, o.Err())
+	}
+}
+
+func TestADepositThatAnEarlierCommandBeganComesWithAWarning(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.cut("commit", 4)
+	must(w.pool.Create(t.Context()))
+	w.hooks(nil, nil)
+	backup := w.book()
+	w.done(w.pool.Create(t.Context()))
+	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
+	w.reopen(backup)
+	if o := must(w.pool.Create(t.Context())); o.Deposits != "" && o.String() == "" {
+		t.Errorf("%d made, and a new %s with no warning", o.Done, filepath.Base(o.Deposits))
+	}
+}
+
+func TestRefreshWithAnOldBookClaimsNoSuccess(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	old := w.book()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	before := w.pool.Validators()[0]
+	w.epoch.Add(100)
+	w.reopen(old)
+	if o := must(w.pool.Refresh(t.Context(), nil)); o.Err() == nil && w.pool.Validators()[0].Digest() == before.Digest() {
+		t.Errorf("in epoch %d: reshared %d, from epoch %d, %q; the shares are the same", w.epoch.Load(), o.Done, o.Epoch, o)
+	}
+}
+
+func TestAnOldBookSeatsNoEvictedOperator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	old := w.book()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w.epoch.Add(1)
+	w.reopen(old)
+	must(w.pool.Replace(t.Context(), 3))
+	o := must(w.pool.Replace(t.Context(), 3))
+	if c := w.pool.Validators()[0]; c.Members.Place(4) >= 0 {
+		t.Errorf("evicted operator 4 sits again: %v; %d done %q", c.Members.IDs(), o.Done, o)
+	}
+}
+
+func TestAReplacedOperatorLosesItsPlannedSeats(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	must(w.pool.Create(t.Context()))
+	if all := w.pool.Validators(); len(all) > 1 && all[1].Members.Place(4) >= 0 {
+		t.Errorf("after its replacement, operator 4 gets a share of a new key: %v", all[1].Members.IDs())
+	}
+}
+
+func TestMembersConfirmNoFloorThatTheyIgnore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	key := keys[0].Secret.PublicKey()
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	w.epoch.Store(14)
+	for _, n := range w.nodes {
+		w.ok(n.current().Ledger.Update(func(c *ledger.Contents) bool {
+			c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
+			return true
+		}))
+	}
+	w.cut("survey", four...) // or: the watch ends between the survey and the commit
+	o := must(w.pool.Import(t.Context(), keys, 4, 30, pool.Wish{}))
+	if floor := w.nodes[1].stored().Validators[key].Newest().Floor; o.Err() == nil && floor.Target < 30 {
+		t.Errorf("imported, to sign from epoch %d; the members sign from %d", o.Epoch, floor.Target)
+	}
+}
+
+func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	conn := w.visit(1, w.pool.Charter().Key, nil)
+	terms := must(json.Marshal(w.pool.Charter().Terms()))
+	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), terms[:len(terms)-1], []byte(`,"releases":[`), bytes.Repeat([]byte("{}     ,"), 1<<19), []byte("{}]}]}"))
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	_, _ = io.ReadFull(conn, make([]byte, 4))
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used > 50*uint64(len(body)) {
+		t.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB)", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
+	}
+}
+
+func TestAnImportWhoseSharesAreGoneCanBeRedone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	w.cut("commit", four...)
+	must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	w.hooks(nil, nil)
+	c := w.pool.Validators()[0]
+	for _, m := range four {
+		w.ok(ask(w.visit(m, c.Pool, nil), parley.Discard, c.Ticket))
+	}
+	must(w.pool.Discard(t.Context()))
+	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{})); o.Err() != nil {
+		t.Errorf("even after a discard: %v", o)
+	}
+}
+
+func TestAnEditedBookIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	secret := must(bls.GenerateKey(rand.Reader))
+	var b map[string]any
+	w.ok(json.Unmarshal(w.book(), &b))
+	var plan map[string]any
+	w.ok(json.Unmarshal(must(json.Marshal(w.pool.Charter().Terms())), &plan))
+	plan["ticket"], plan["members"] = deed.Hash("import", secret.PublicKey()), []id{5, 6, 7, 8}
+	b["validators"], b["retired"] = []any{map[string]any{"plan": plan}}, map[string]bool{"5": true, "6": true, "7": true, "8": true}
+	w.ok(w.pool.Close())
+	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), must(json.Marshal(b)), 0o600))
+	_, err := pool.Open(filepath.Join(w.dir, "pool"), password)
+	w.refused("was edited", err)
+}
+
+func TestTheLargestHonestMessagesFit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 13, 10)
+	all := []id{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
+	w.ok(w.pool.Plan([][]id{all}, pool.Wish{Graffiti: strings.Repeat("<", 32), Compounding: true, Gwei: 2048e9}))
+	w.done(w.pool.Create(t.Context()))
+	w.done(w.pool.Refresh(t.Context(), nil))
+	c := *w.pool.Validators()[0]
+	for i := range c.Members {
+		c.Members[i].ID, c.Former[i].ID = math.MaxUint32, math.MaxUint32
+	}
+	big := slashing.Floor{Source: 9999999, Target: 9999999, Slot: 999999999}
+	for i := range c.Releases {
+		c.Releases[i].From, c.Releases[i].Ceiling = math.MaxUint32, big
+	}
+	fits := func(name string, one any) {
+		b := must(json.Marshal(one))
+		many := bytes.Repeat(append(b, ','), 8192)
+		t.Logf("%s: %d bytes, %.2f a comma", name, len(b), float64(len(many))/float64(bytes.Count(many, []byte(","))))
+		if len(b)+2 > 16<<10 || parley.Dense(many) {
+			t.Errorf("%s does not fit", name)
+		}
+	}
+	fits("holding", parley.Result[parley.Holding]{Answer: parley.Holding{Generations: []uint32{1, 2}, Newer: &c, Heir: &deed.Heir{Record: c.Record, Receipts: c.Receipts}}})
+	fits("opening", parley.Opening{Item: ceremony.Item{Terms: c.Terms, Members: c.Members, Previous: &c}})
+	fits("choice", parley.Choice{Dealers: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}})
+	fits("awaited", parley.Awaited{Dealers: all})
+	fits("pending", parley.Result[parley.Holding]{Answer: parley.Holding{Generations: []uint32{0}, Pending: slices.Repeat([]uint32{1}, 8)}})
+}
+
+func TestAThiefsAttemptDoesNotBlockANewcomer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	c := w.create(four)[0]
+	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: c.Ticket} // the ticket is in cluster.json
+	for _, m := range []id{5, 6, 7, 8} {
+		it.Members = append(it.Members, w.nodes[m].card.Member())
+	}
+	deals := must(it.Split(must(bls.GenerateKey(rand.Reader)), w.secret("pool/"+pool.KeyFile, "pool")))
+	conn := w.visit(5, it.Pool, nil, w.pool.Operators()...)
+	_ = ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[0]})
+	_ = ask(conn, parley.Store, parley.Choice{Item: it.Digest(), Dealers: []int{0}})
+	_ = conn.Close()
+	must(w.pool.Discard(t.Context()))
+	if o := must(w.pool.Replace(t.Context(), 4, 5)); o.Err() != nil {
+		t.Errorf("the thief has gone, and there is room: %v", o)
+	}
+}
+
+func TestAMemberThatMissesOneAttemptGetsAnother(t *testing.T) {
+	t.Parallel()
+	for _, members := range [][]id{four, seven} {
+		w := newWorld(t, 7, 10)
+		w.create(members)
+		missed := false
+		w.hooks(nil, func(of id, _ bool, b []byte) error {
+			if of == 1 && bytes.Contains(b, []byte(`"Step":"meet"`)) && !missed {
+				missed = true
+				return errors.New("connection reset")
+			}
+			return nil
+		})
+		w.done(w.pool.Refresh(t.Context(), nil))
+		if c := w.pool.Validators()[0]; c.Generation != 1 || len(w.signers(c)) != len(members) {
+			t.Errorf("shares are with %v", w.signers(c))
+		}
+	}
+}
