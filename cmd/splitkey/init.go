@@ -161,6 +161,7 @@ A label with no value is removed. With no flag, the card is written again as it 
 	}
 	var asked deed.Card
 	cardFlags(cmd, &asked)
+	cmd.Flags().IntVar(&asked.Edition, "edition", 0, "raise the edition to this, if a pool has a later card than this folder")
 	amend := func(card deed.Card) deed.Card {
 		card.Address = cmp.Or(asked.Address, card.Address)
 		if cmd.Flags().Changed("capacity") {
@@ -173,6 +174,7 @@ A label with no value is removed. With no flag, the card is written again as it 
 			maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 			card.Labels = labels
 		}
+		card.Edition = max(card.Edition, asked.Edition)
 		return card
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -197,11 +199,18 @@ func (o *options) reissueCard(config operator.Config, amend func(deed.Card) deed
 	if err != nil {
 		return card, err
 	}
-	if card = amend(l.Contents().Card); !reflect.DeepEqual(card, l.Contents().Card) {
-		card.Edition++
+	// The vault may be a backup, and older than the card that the pools have.
+	last := l.Contents().Card
+	if written, err := deed.LoadCard(o.path(operator.CardFile)); err == nil && written.Member() == last.Member() && written.Edition > last.Edition {
+		last = written
+	}
+	if card = amend(last); !reflect.DeepEqual(card, last) {
+		card.Edition = max(card.Edition, last.Edition+1)
 		if card, err = card.Sign(l.Contents().Identity); err != nil {
 			return card, err
 		}
+	}
+	if card.Edition != l.Contents().Card.Edition {
 		if err := l.Update(func(c *ledger.Contents) bool { c.Card = card; return true }); err != nil {
 			return card, err
 		}

@@ -192,7 +192,7 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 		s.write(name, string(data))
 	}
 	s.fails("slashing import --dir a theirs.json", "another network")
-	s.ok("slashing import --dir a ours.json", "2 validators")
+	s.ok("slashing import --dir a ours.json --yes", "2 validators")
 	s.fails("slashing export --dir a a/keys.vault", "left as it is")
 
 	s.ok("slashing export --dir a disk.json --disk-only", "2 validators")
@@ -210,6 +210,52 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	}
 }
 
+func TestAHistoryOfTheFutureIsImportedOnlyIfConfirmed(t *testing.T) {
+	s := newShell(t)
+	s.ok(initOperator("a"), "")
+	card, err := deed.LoadCard("a/card.json")
+	s.must(err)
+	write := func(floor slashing.Floor) {
+		data, _ := interchange.Marshal(floors{{1}: floor}, card.Network.GenesisValidatorsRoot)
+		s.write("history.json", string(data))
+	}
+	for _, floor := range []slashing.Floor{{Target: 99999999999}, {Source: 5000, Target: 3}, {Slot: 9000}} {
+		write(floor)
+		s.fails("slashing import --dir a history.json", "reaches into the future")
+	}
+	s.ok("slashing export --dir a disk.json --disk-only", "0 validators")
+	write(slashing.Floor{Source: 998, Target: 1000, Slot: 2000})
+	s.ok("slashing import --dir a history.json", "1 validator")
+	t.Setenv("SPLITKEY_BEACON", "http://127.0.0.1:1")
+	s.fails("slashing import --dir a history.json", "cannot be compared")
+	s.ok("slashing import --dir a history.json --yes", "1 validator")
+}
+
+func TestACardAfterARestoreReachesThePool(t *testing.T) {
+	s := newShell(t)
+	s.ok(initOperator("a"), "")
+	s.ok(initPool("p"), "")
+	vault, card, add := s.read("a/keys.vault"), s.read("a/card.json"), "pool add --dir p a/card.json"
+	s.ok("card --dir a --capacity 20", "edition 1")
+	s.write("a/keys.vault", vault)
+	s.ok("card --dir a --address 127.0.0.1:2", "edition 2 of a/card.json: 127.0.0.1:2, capacity 20")
+	s.ok(add, "")
+
+	s.write("a/keys.vault", vault)
+	s.write("a/card.json", card)
+	for _, address := range []string{"127.0.0.1:3", "127.0.0.1:4"} { // editions 1 and 2
+		s.ok("card --dir a --address "+address, "")
+		s.fails(add, "`splitkey card --edition 3`")
+	}
+	s.ok("card --dir a --edition 7", "edition 7")
+	s.must(os.Remove("a/card.json"))
+	s.ok("card --dir a", "edition 7")
+	s.ok(add, "")
+	if !strings.Contains(s.read("p/book.json"), "127.0.0.1:4") {
+		t.Error("the pool lacks the new address")
+	}
+}
+
 func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s := newShell(t)
 	s.fails("pool create --dir p", "no pool's folder")
@@ -217,6 +263,10 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails(initPool("p")+" --guardian-password-file password", "a password of its own")
 	s.ok(initPool("p"), strings.ToLower(withdrawal))
 	s.fails(initPool("p"), "exists already")
+	s.fails(initPool("q")+" --guardian p.guardian", "may be another pool's")
+	s.fails(initPool("q")+" --guardian p/../q/usb/guardian", "inside the pool's folder")
+	s.fails(initPool("q")+" --guardian usb/", "not a folder")
+	s.fails(initPool("q")+" --guardian p", "not a folder")
 	s.ok(initPool("q"), "")
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		s.ok(initOperator(name), "")
@@ -241,10 +291,10 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails(replace+"d --guardian q.guardian", "of another pool")
 	s.fails(replace+"d --guardian q/pool.vault", `of kind "pool"`)
 	s.fails(replace+"e --guardian p.guardian", "no operator \"e\"")
-	s.ok(replace+"d --guardian p.guardian", "no seat left")
+	s.ok(replace+"d --guardian p.guardian", "no seat left.\nd gets no new seats")
 	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
 	s.ok("pool add --dir p d/card.json", "")
-	s.ok("pool plan --dir p --validators 1", "")
+	s.ok("pool plan --dir p --validators 1 --amount 31", "WARNING: a validator never starts")
 
 	s.fails("pool exit --dir p --yes", "or --all")
 	s.fails("pool exit --dir p --all", "not confirmed")
@@ -277,7 +327,7 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	record := deed.Record{PublicKey: good.PublicKey, Terms: deed.Terms{Credentials: good.Credentials, Gwei: good.Gwei}}
 	file := &deed.Cluster{Validators: []*deed.Certificate{{Record: record}}}
 	for i, deposits := range [][]deposit.Data{
-		{good}, {good, good}, {unsigned}, {sign(2, 32e9, duty.Version{})}, {sign(1, 31e9, duty.Version{})}, {sign(1, 32e9, duty.Version{1})},
+		{good}, nil, {}, {good, good}, {unsigned}, {sign(2, 32e9, duty.Version{})}, {sign(1, 31e9, duty.Version{})}, {sign(1, 32e9, duty.Version{1})},
 	} {
 		s.must(deed.Save("deposits.json", deposits))
 		cmd := verifyCommand()

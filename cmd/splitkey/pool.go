@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -220,7 +221,7 @@ so keep that on another disk, under another password. The withdrawal address can
 	o.guardianFlags(cmd)
 	require(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := o.checkUnused(pool.CharterFile); err != nil {
+		if err := cmp.Or(o.checkUnused(pool.CharterFile), o.checkNewGuardian()); err != nil {
 			return err
 		}
 		if len(o.beacons) == 0 {
@@ -252,6 +253,22 @@ so keep that on another disk, under another password. The withdrawal address can
 	return cmd
 }
 
+// checkNewGuardian makes sure that the guardian key will be this pool's alone, and in no backup of its folder.
+func (o *poolOptions) checkNewGuardian() error {
+	dir, _ := filepath.Abs(o.dir)
+	file, _ := filepath.Abs(o.guardian)
+	within, _ := filepath.Rel(dir, file)
+	switch info, err := os.Stat(o.guardian); {
+	case filepath.IsLocal(within):
+		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: name a file elsewhere with --guardian", o.guardian)
+	case strings.HasSuffix(o.guardian, "/") || err == nil && info.IsDir():
+		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder", filepath.Join(o.guardian, "guardian.vault"))
+	case err == nil:
+		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: name a new file with --guardian", o.guardian)
+	}
+	return nil
+}
+
 func addCommand(o *poolOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "add CARD.json...",
@@ -266,6 +283,9 @@ func addCommand(o *poolOptions) *cobra.Command {
 			}
 			return o.with(cmd, func(_ context.Context, p openPool) error {
 				before := len(p.Operators())
+				if err := checkEditions(p.Operators(), cards); err != nil {
+					return err
+				}
 				if err := p.Add(cards...); err != nil {
 					return err
 				}
@@ -275,4 +295,17 @@ func addCommand(o *poolOptions) *cobra.Command {
 			})
 		},
 	}
+}
+
+// checkEditions refuses a card that would change nothing at the pool, or nothing at its operator's peers.
+func checkEditions(held, cards []deed.Card) error {
+	for _, card := range cards {
+		for _, old := range held {
+			if old.Member() == card.Member() && old.Edition >= card.Edition && old.Signature != card.Signature {
+				return fmt.Errorf("this card of %s is edition %d, and the pool has another of edition %d, so no card was added; if this one is to count, ask %[1]s to run `splitkey card --edition %[4]d`",
+					card.Name, card.Edition, old.Edition, old.Edition+1)
+			}
+		}
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/eip2335"
@@ -36,7 +37,7 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 	var wish pool.Wish
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
-	ether := cmd.Flags().Uint16("amount", 32, "each deposit, in ETH")
+	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
 	cmd.Flags().BoolVar(&wish.Compounding, "compounding", false, "withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
 	wishFlags(cmd, &wish)
 	require(cmd, "validators")
@@ -54,10 +55,14 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 			if err == nil {
 				err = p.Plan(committees, wish)
 			}
-			if err == nil {
-				say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.", p.Assess(), counted(len(wanted), "validator"), *ether)
+			if err != nil {
+				return err
 			}
-			return err
+			say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.", p.Assess(), counted(len(wanted), "validator"), *ether)
+			if *ether < deposit.EtherToActivate {
+				cmd.PrintErrf("WARNING: a validator never starts, and cannot exit, until further deposits have brought it to %d ETH.\n", deposit.EtherToActivate)
+			}
+			return nil
 		})
 	}
 	return cmd
@@ -132,11 +137,30 @@ If they have refused, stop the other client and import the key again.`,
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), wish)
 			return p.report(outcome, err, func(validators string) {
 				say(cmd, "Imported %s, to sign from epoch %d unless seen live elsewhere; `splitkey pool status` tells.", validators, outcome.Epoch)
+				p.sayMembers(keys)
 				say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
 			}, "")
 		})
 	}
 	return cmd
+}
+
+// sayMembers shows who got the shares. The book chose them, and whoever can write the folder can change that.
+func (p openPool) sayMembers(keys []pool.Whole) {
+	if len(keys) > mostListed {
+		say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
+		return
+	}
+	given := map[bls.PublicKey]bool{}
+	for _, key := range keys {
+		given[key.Secret.PublicKey()] = true
+	}
+	names := p.names()
+	for _, v := range p.Validators() {
+		if given[v.PublicKey] {
+			say(p.cmd, "%v\n  its shares are with %s", v.PublicKey, names.list(v.Members.IDs()))
+		}
+	}
 }
 
 func (p openPool) decrypt(ctx context.Context, paths []string, password keystore.Password, historyFile string) (_ []pool.Whole, err error) {

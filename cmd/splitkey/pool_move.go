@@ -47,6 +47,9 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 				ids = append(ids, card.ID)
 			}
 			outcome, err := p.Replace(ctx, ids[0], ids[1:]...)
+			if outcome != nil {
+				defer say(cmd, "%s gets no new seats, unless you add its card again.", args[0])
+			}
 			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
 		})
 	}

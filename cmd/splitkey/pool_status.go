@@ -48,12 +48,27 @@ func poolStatusCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-func (p openPool) printStatus(status pool.Status) {
-	names := map[cluster.OperatorID]string{}
+type operatorNames map[cluster.OperatorID]string
+
+func (p openPool) names() operatorNames {
+	names := operatorNames{}
 	for _, card := range p.Operators() {
 		names[card.ID] = card.Name
 	}
-	notes, ready := map[string]int{}, 0
+	return names
+}
+
+func (n operatorNames) list(ids []cluster.OperatorID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, n[id])
+	}
+	slices.Sort(names)
+	return strings.Join(names, ", ")
+}
+
+func (p openPool) printStatus(status pool.Status) {
+	names, notes, ready := p.names(), map[string]int{}, 0
 	for _, v := range status.Validators {
 		for note, ids := range map[string][]cluster.OperatorID{
 			"%s does not answer":                                 v.Silent,
@@ -73,12 +88,7 @@ func (p openPool) printStatus(status pool.Status) {
 			ready++
 		}
 		if len(status.Validators) <= mostListed {
-			var members []string
-			for _, id := range v.Members {
-				members = append(members, names[id])
-			}
-			slices.Sort(members)
-			say(p.cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(members), strings.Join(members, ", "))
+			say(p.cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(v.Members), names.list(v.Members))
 		}
 	}
 	say(p.cmd, "%d of %s can sign, and %d more are planned.", ready, counted(len(status.Validators), "validator"), status.Planned)

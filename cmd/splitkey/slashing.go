@@ -24,24 +24,59 @@ func slashingCommand(o *options) *cobra.Command {
 }
 
 func slashingImportCommand(o *options) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "import HISTORY.json",
 		Short: "Refuse from now on all that could conflict with a history",
-		Long:  "Add a history to the slashing store, while the operator is stopped. It can only forbid more, and cannot be undone.",
-		Args:  withUsage(cobra.ExactArgs(1)),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			card, err := o.operatorsCard()
-			if err != nil {
-				return err
-			}
-			history, err := readHistory(args[0], card.Network)
-			if err != nil {
-				return err
-			}
-			owner := slashing.Owner{Network: card.Network.GenesisValidatorsRoot, Identity: card.Identity}
-			return o.alone(func() error { return o.importHistory(cmd, owner, history) })
-		},
+		Long: `Add a history to the slashing store, while the operator is stopped. It can only forbid more, and cannot be undone.
+So you are asked first if it reaches into the future, or if no beacon node can tell.`,
+		Args: withUsage(cobra.ExactArgs(1)),
 	}
+	yes := cmd.Flags().Bool("yes", false, "do not compare the history with the present, and do not ask")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		card, err := o.operatorsCard()
+		if err != nil {
+			return err
+		}
+		history, err := readHistory(args[0], card.Network)
+		if err != nil {
+			return err
+		}
+		owner := slashing.Owner{Network: card.Network.GenesisValidatorsRoot, Identity: card.Identity}
+		return o.alone(func() error {
+			if !*yes {
+				if err := o.confirmIfFuture(cmd, card.Network, highestOf(history)); err != nil {
+					return err
+				}
+			}
+			return o.importHistory(cmd, owner, history)
+		})
+	}
+	return cmd
+}
+
+func highestOf(history floors) (highest slashing.Floor) {
+	for _, floor := range history {
+		highest = highest.Max(floor)
+	}
+	return highest
+}
+
+// confirmIfFuture asks before a floor that would keep a validator from signing, perhaps for ever.
+func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, floor slashing.Floor) error {
+	config, err := o.config(cmd)
+	if err != nil {
+		return err
+	}
+	now, err := fenceNow(cmd.Context(), config, network)
+	switch {
+	case err != nil:
+		cmd.PrintErrf("The history cannot be compared with the present: %v\n", err)
+	case now.Max(floor) == now:
+		return nil
+	default:
+		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.Target-1, now.Slot-1)
+	}
+	return confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", floor.Source, floor.Target, floor.Slot), "forbid")
 }
 
 func readHistory(path string, network cluster.Network) (floors, error) {
@@ -68,14 +103,13 @@ func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, histor
 	if name := store.SetAside(); name != "" {
 		cmd.PrintErrf("The slashing store was corrupt, and was set aside as %s. Check the disk, and do not vouch for it.\n", name)
 	}
-	var highest slashing.Floor
 	for key, floor := range history {
 		store.Raise(key, floor)
-		highest = highest.Max(floor)
 	}
 	if err := errors.Join(store.Commit(), store.Close()); err != nil {
 		return err
 	}
+	highest := highestOf(history)
 	say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.", counted(len(history), "validator"), highest.Target, highest.Slot)
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -53,6 +54,9 @@ func verifyDeposits(cmd *cobra.Command, file *deed.Cluster, path string) error {
 	var deposits []deposit.Data
 	if err := json.Unmarshal(text, &deposits); err != nil {
 		return fmt.Errorf("it is damaged, or no list of deposits: %w", err)
+	}
+	if len(deposits) == 0 {
+		return errors.New("it holds no deposit")
 	}
 	unused := map[bls.PublicKey]deed.Terms{}
 	for _, v := range file.Validators {

@@ -16,6 +16,9 @@ import (
 // GweiPerEther converts amounts.
 const GweiPerEther = 1_000_000_000
 
+// EtherToActivate is the balance below which a validator does not start.
+const EtherToActivate = 32
+
 // The first byte of withdrawal credentials.
 const (
 	Execution   = 1 // all above 32 ETH is paid out

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/bls"
@@ -80,6 +81,22 @@ func TestWhatIsRefused(t *testing.T) {
 	text, _ := json.Marshal(signed(Execution, 32e9))
 	if json.Unmarshal(bytes.Replace(text, []byte(":32"), []byte(":31"), 1), new(Data)) == nil {
 		t.Error("an entry with wrong roots was read")
+	}
+}
+
+func TestAnEntryReadsTheSameToEveryReader(t *testing.T) {
+	ours, _ := json.Marshal(signed(Execution, 32e9))
+	thiefs := `{"withdrawal_credentials":"01` + strings.Repeat("ba", 31) + `",`
+	for name, text := range map[string]string{
+		"another case":  thiefs + strings.Replace(string(ours[1:]), "withdrawal", "WITHDRAWAL", 1),
+		"twice":         thiefs + string(ours[1:]),
+		"twice, hidden": thiefs + strings.Replace(string(ours[1:]), "withdrawal", `\u0077ithdrawal`, 1),
+		"unknown":       `{"to":"thief",` + string(ours[1:]),
+		"null":          "null",
+	} {
+		if json.Unmarshal([]byte("["+text+"]"), new([]Data)) == nil {
+			t.Errorf("%s: %s was read", name, text)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package deposit
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
@@ -51,10 +52,29 @@ func (d Data) MarshalJSON() ([]byte, error) {
 	})
 }
 
+// checkNames refuses an entry that another reader could take differently: Go ignores the case of a name and lets the last one win.
+func checkNames(text []byte) error {
+	var unused map[string]any
+	blank, _ := json.Marshal(entry{})
+	_ = json.Unmarshal(blank, &unused) // our own
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	_, err := decoder.Token()
+	for err == nil && decoder.More() {
+		token, _ := decoder.Token()
+		name, _ := token.(string)
+		if _, known := unused[name]; !known {
+			return fmt.Errorf("a deposit has the field %.40q twice, or that is none of the launchpad's: do not send it", name)
+		}
+		delete(unused, name)
+		err = decoder.Decode(new(json.RawMessage))
+	}
+	return err
+}
+
 // UnmarshalJSON reads the launchpad's format, and checks the two roots. The signature is left to Verify.
 func (d *Data) UnmarshalJSON(text []byte) error {
 	var e entry
-	if err := json.Unmarshal(text, &e); err != nil {
+	if err := cmp.Or(json.Unmarshal(text, &e), checkNames(text)); err != nil {
 		return err
 	}
 	var messageRoot, dataRoot duty.Root

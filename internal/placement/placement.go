@@ -90,9 +90,13 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 	if len(staying) > size {
 		staying, candidates = nil, append(preferredFirst(staying), candidates...)
 	}
+	if lacking := size - len(staying) - len(candidates); lacking > 0 {
+		return nil, fmt.Errorf("a committee of %d lacks %d of its members, since no other operator that may join has a free seat: add operators or capacity", size, lacking)
+	}
 	members := r.complete(staying, size, candidates, rng)
 	if members == nil {
-		return nil, fmt.Errorf("starting from %v, %w", keep, errNoCommittee(size))
+		kept := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return !slices.Contains(keep, o.ID) })
+		return nil, fmt.Errorf("starting from %v, %w", kept, errNoCommittee(size))
 	}
 	for _, o := range members {
 		if !slices.Contains(keep, ops[o].ID) {

@@ -186,6 +186,16 @@ func TestRefit(t *testing.T) {
 	}
 }
 
+func TestRefitSaysWhatIsLacking(t *testing.T) {
+	for words, want := range map[string]string{"a b c": "lacks 1 of its members", "a b c a": "starting from [alice 2 3], no 4 operators"} {
+		ops := operators(1, words)
+		ops[0].Name = "alice"
+		if _, err := Refit(ops, ids{1, 2, 3}, 4, nil, seeded(1)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
 func TestAssess(t *testing.T) {
 	ops := operators(9, "a a b c d ex")
 	ops[0].Seats = 5
