@@ -22,8 +22,8 @@ type catchUp struct {
 	trueSlot   duty.Slot     // the latest that it can really have been, by the beacon node's clock and ours
 	neverBelow duty.Slot     // one known to have begun: a clock that showed less was wrong, whoever agrees with it
 
-	blocked int        // validators whose next attestation the fence would block, at the last count
-	source  duty.Epoch // the latest that the beacon node offered
+	blocked []duty.ValidatorIndex // those whose next attestation the fence would block, at the last count
+	source  duty.Epoch            // the latest that the beacon node offered
 }
 
 type peerCatchUp struct {
@@ -48,6 +48,9 @@ func (e *Engine) raiseFenceAsOf(t Instant, beaconSlot duty.Slot) {
 	}
 	c.raisedAt, c.byClock, c.trueSlot, c.neverBelow = t.Mono, byClock, s, e.clock.borneOut
 	e.placeFence(s)
+	if e.slot != nil {
+		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
+	}
 	e.slot = nil
 	e.keepTime()
 }
@@ -75,7 +78,10 @@ func (e *Engine) lowerFenceToTrueSlot() {
 
 func (e *Engine) placeFence(s duty.Slot) {
 	e.Guard.Fence(s)
-	e.catchUp.fenced, e.catchUp.slot, e.catchUp.blocked = true, s, len(e.Cluster.Validators())
+	e.catchUp.fenced, e.catchUp.slot, e.catchUp.blocked = true, s, nil
+	for _, v := range e.Cluster.Validators() {
+		e.catchUp.blocked = append(e.catchUp.blocked, v.Index)
+	}
 	for _, p := range e.peers {
 		p.catchUp.final, p.catchUp.nextAnswer = false, 0
 	}
@@ -102,7 +108,7 @@ func (e *Engine) askAround() {
 	}
 	target := e.Chain.EpochOf(e.slot.number + 1)
 	asked := map[cluster.OperatorID]bool{}
-	c.blocked = 0
+	c.blocked = nil
 	for _, v := range e.Cluster.Validators() {
 		if v.Over(target) {
 			continue
@@ -120,7 +126,7 @@ func (e *Engine) askAround() {
 		if len(holders) == 0 || firm > v.Committee().F() {
 			continue // it is free, or an honest member says that it really has attested
 		}
-		c.blocked++
+		c.blocked = append(c.blocked, v.Index)
 		for _, id := range holders {
 			if !asked[id] {
 				asked[id] = true
@@ -134,12 +140,12 @@ func (e *Engine) askAround() {
 func (e *Engine) warnOfFence(target duty.Epoch) {
 	const waiting = "%d validators wait behind the fence, because too few of their members could answer. "
 	switch c := &e.catchUp; {
-	case c.blocked == 0 || e.slot.number <= c.slot+1:
+	case len(c.blocked) == 0 || e.slot.number <= c.slot+1:
 	case target <= e.Chain.EpochOf(c.slot):
-		e.notice(slog.LevelWarn, waiting+"If the chain finalises, they resume with the next epoch", c.blocked)
+		e.notice(slog.LevelWarn, waiting+"If the chain finalises, they resume with the next epoch", len(c.blocked))
 	case c.source != 0: // else we have seen no source yet, and only assumed the worst
 		e.notice(slog.LevelWarn, waiting+"Our beacon node says that the chain is not finalising, so they wait until those members return. "+
-			"If other nodes say so too, and this disk was never restored or replaced, see `splitkey vouch`", c.blocked)
+			"If other nodes say so too, and this disk was never restored or replaced, see `splitkey vouch`", len(c.blocked))
 	}
 }
 
@@ -163,7 +169,7 @@ func (e *Engine) onAnswer(from *peer, answer *wire.Answer) {
 
 func (e *Engine) onVouch() {
 	e.Guard.Vouch()
-	e.catchUp.blocked = 0
+	e.catchUp.blocked = nil
 	e.notice(slog.LevelWarn, "the fence was dropped: a person vouched for this disk")
 	e.advanceAll()
 }
@@ -191,7 +197,7 @@ func (e *Engine) answer(p *peer) {
 	left := len(p.shared)
 	for validators := range slices.Chunk(p.shared, wire.MaxItems) {
 		left -= len(validators)
-		answer := &wire.Answer{Slot: ask.askedFor, Final: left == 0 && e.catchUp.blocked == 0}
+		answer := &wire.Answer{Slot: ask.askedFor, Final: left == 0 && len(e.catchUp.blocked) == 0}
 		for _, v := range validators {
 			answer.Floors = append(answer.Floors, wire.FloorOf(v, e.Guard.Floor(v)))
 		}

@@ -52,6 +52,7 @@ type Engine struct {
 	catchUp      catchUp
 	storeFailing bool
 	counters     Counters
+	settled      time.Time // all that was due by then has been accounted for
 }
 
 // peer is all that is kept about another operator.

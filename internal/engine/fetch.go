@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/duty"
@@ -12,7 +11,8 @@ import (
 type fetch struct {
 	duty      duty.Duty // the first that asked
 	value     duty.Value
-	fresh     bool // the value was asked for after the duty opened, so it is one to propose
+	fresh     bool  // the value was asked for after the duty opened, so it is one to propose
+	err       error // from the last request
 	pending   bool
 	opened    bool // the duty was open when the pending request went out
 	retryAt   time.Time
@@ -64,9 +64,8 @@ func (e *Engine) onFetched(answer Fetched) {
 	if err == nil {
 		err = e.checkValue(answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
 	}
-	if err != nil {
+	if f.err = err; err != nil {
 		e.counters.BeaconErrors++
-		e.slot.trouble = fmt.Errorf("no value to offer: %w", err)
 		f.retryAt = e.now.Wall.Add(e.Chain.Deadline / retriesPerDeadline)
 	} else {
 		f.value, f.fresh = answer.Value, f.opened

@@ -48,6 +48,7 @@ func (e *Engine) route(id wire.Instance, h heldFrame) {
 // deliver reports whether the task was ready for the frame.
 func (e *Engine) deliver(t *task, h heldFrame) bool {
 	t.heard |= 1 << t.committee.Position(h.from.id)
+	e.mark(&t.showing(h.from.id).Heard)
 	switch frame := h.frame.(type) {
 	case *wire.Consensus:
 		if t.consensus == nil || e.clock.wrong {

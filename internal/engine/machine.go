@@ -97,6 +97,8 @@ type (
 	Subscribe struct{ Duty duty.Duty }
 	// ExpectBlocks names the only peers that have a reason to send a large frame, until the next one.
 	ExpectBlocks struct{ From []cluster.OperatorID }
+	// Settled gives account of duties that are over, in the order of their slots. The driver may keep it.
+	Settled struct{ Accounts []Account }
 	// Notice is something that a person should know.
 	Notice struct {
 		Level slog.Level
@@ -112,4 +114,5 @@ func (Combine) isAction()      {}
 func (Submit) isAction()       {}
 func (Subscribe) isAction()    {}
 func (ExpectBlocks) isAction() {}
+func (Settled) isAction()      {}
 func (Notice) isAction()       {}

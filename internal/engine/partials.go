@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/bits"
 	"slices"
@@ -26,6 +25,9 @@ type seat struct {
 	combining bool
 	tried     bool // a Combine has come back
 	signature *bls.Signature
+
+	releasedAt, combinedAt time.Duration
+	err                    error
 }
 
 const (
@@ -107,7 +109,7 @@ func (e *Engine) onSigned(results []signer.Result) {
 		}
 		if r.Err != nil {
 			e.counters.Refused++
-			e.slot.trouble = fmt.Errorf("we refused the %v of validator %d: %w", r.Duty.Kind, r.Duty.Validator, r.Err)
+			s.err = r.Err
 			continue
 		}
 		// Even a step of the clock that is too small to count as a jump can have left the slot behind, or ahead.
@@ -119,6 +121,7 @@ func (e *Engine) onSigned(results []signer.Result) {
 		}
 		shares[t] = append(shares[t], wire.Share{Validator: r.Duty.Validator, Point: r.Partial})
 		s.released = true
+		e.mark(&s.releasedAt)
 		e.counters.Partials++
 		e.collect(t, s, e.Self, r.Partial)
 	}
@@ -146,6 +149,7 @@ func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
 		e.counters.BadPartials += uint64(len(frame.Shares))
 		return
 	}
+	e.mark(&t.showing(from.id).Partial)
 	for _, share := range frame.Shares {
 		if s := t.seats[share.Validator]; s != nil {
 			e.collect(t, s, from.id, share.Point)
@@ -236,6 +240,7 @@ func (e *Engine) onCombined(c Combined) {
 	s.combining, s.tried, s.waitUntil = false, true, time.Time{}
 	for _, x := range c.Bad {
 		e.blame(s.validator, x, c.Duty.Slot)
+		t.showing(s.validator.Operators[x-1]).Lied = true
 		s.partials = slices.DeleteFunc(s.partials, func(p bls.Partial) bool { return p.X == x })
 	}
 	switch {
@@ -246,12 +251,13 @@ func (e *Engine) onCombined(c Combined) {
 		e.combine(t, s)
 	default:
 		s.combining = true // for good: no other partial can help
-		e.slot.trouble = fmt.Errorf("the shares of validator %d do not add up to its key: tell its pool", c.Duty.Validator)
+		s.err = ErrBadShares
 	}
 }
 
 func (e *Engine) finish(t *task, s *seat, signature bls.Signature) {
 	s.signature, s.partials = &signature, nil
+	e.mark(&s.combinedAt)
 	switch {
 	case t.id.Kind.Submitted():
 		e.do(Submit{duty.Signed{Duty: s.duty, Message: t.message, Value: t.value, Signature: signature}})

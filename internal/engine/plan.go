@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"log/slog"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ func (e *Engine) plan() {
 	for _, t := range s.tasks {
 		t.duties = nil
 	}
-	for _, d := range e.agenda() {
+	for _, d := range e.agenda(s.number) {
 		if d.Kind == duty.KindSyncMessage {
 			s.syncDuties++
 		}
@@ -43,8 +42,8 @@ func (e *Engine) plan() {
 }
 
 // agenda leaves out what the beacon node names for seats that are yet to come, or have just gone.
-func (e *Engine) agenda() []duty.Duty {
-	all := e.Chain.Agenda(e.duties[e.slot.number], e.duties[e.slot.number+duty.SelectionLead], e.Preferences.Builder)
+func (e *Engine) agenda(s duty.Slot) []duty.Duty {
+	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], e.Preferences.Builder)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 
@@ -103,6 +102,7 @@ func (e *Engine) assign(d duty.Duty) {
 	if t == nil {
 		t = &task{id: id, committee: e.Cluster.Committee(id.Committee), seats: map[duty.ValidatorIndex]*seat{}}
 		t.collecting = slices.Contains(Collectors(t.committee, id), e.Self)
+		t.trace = newTrace(t)
 		e.slot.tasks, e.slot.taskByID[id] = append(e.slot.tasks, t), t
 	}
 	t.duties = append(t.duties, d)
@@ -126,44 +126,4 @@ func (e *Engine) expectBlocks() {
 		e.blockSenders = from
 		e.do(ExpectBlocks{from})
 	}
-}
-
-// countOutcomes counts the duties whose deadline has passed since a moment. An aggregate is owed once we know it to be selected.
-func (e *Engine) countOutcomes(since time.Time) {
-	var owed, missed uint64
-	var example duty.Duty
-	for _, d := range e.agenda() {
-		if !d.Kind.Submitted() || !e.Chain.DueAt(d).After(since) || !e.past(d.Kind, d.Slot) {
-			continue
-		}
-		if _, sums := d.Kind.SumsUp(); sums {
-			if _, selected := e.needed(d); !selected {
-				continue
-			}
-		}
-		owed++
-		if t := e.slot.taskByID[e.instanceOf(d)]; t == nil || !t.done(d.Validator) {
-			missed, example = missed+1, d
-		}
-	}
-	e.counters.Done += owed - missed
-	e.counters.Missed += missed
-	if missed > 0 {
-		e.notice(slog.LevelWarn, "slot %d: we could not do our part in %d of our %d duties, such as validator %d's %v: %s",
-			e.slot.number, missed, owed, example.Validator, example.Kind, e.whyMissed(example))
-	}
-}
-
-func (e *Engine) whyMissed(d duty.Duty) string {
-	switch {
-	case e.clock.wrong:
-		return "our clock is wrong"
-	case !e.Guard.Open(d.Slot, d.Kind):
-		return "the slot lies behind the fence"
-	case e.slot.trouble != nil:
-		return e.slot.trouble.Error()
-	case e.clock.begun < d.Slot:
-		return "the beacon node has not reached this slot: it is down or not in sync, or one of our two clocks is wrong"
-	}
-	return "too few members took part in time"
 }

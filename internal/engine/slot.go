@@ -16,7 +16,6 @@ type slot struct {
 	over     bool // the deadline of all that is slashable has passed
 	headSeen bool // the block is here, or we wait for it no longer
 	alarm    time.Time
-	trouble  error // the last thing that went wrong, to explain a miss
 
 	reached    time.Time // when the last milestone was dealt with; unlike the clock, it never goes back
 	milestone  time.Time // when a duty next opens or is due
@@ -88,6 +87,9 @@ func (e *Engine) beginSlot(number duty.Slot) {
 		fetches:  map[duty.Query]*fetch{},
 		voted:    map[wire.Instance]duty.Message{},
 	}
+	if e.settled.IsZero() || e.settled.After(e.Chain.Start(number+1)) { // the clock went back
+		e.settled = e.slot.reached
+	}
 	e.dropHeld(func(id wire.Instance) bool { return id.Slot != number })
 	e.passMilestone()
 }
@@ -95,15 +97,14 @@ func (e *Engine) beginSlot(number duty.Slot) {
 // passMilestone drops what is due and undone, and takes up what has opened.
 func (e *Engine) passMilestone() {
 	s := e.slot
-	since := s.reached
 	s.reached = e.now.Wall
-	e.countOutcomes(since)
+	e.settle(s.reached)
 	s.tasks = slices.DeleteFunc(s.tasks, e.dropIfPast)
 	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool { return e.past(q.Kind, q.Slot) })
 	e.dropHeld(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
 	closing := !s.over && e.past(duty.KindAttestation, s.number)
 	if closing {
-		s.over, s.trouble = true, nil
+		s.over = true
 	}
 	e.plan()
 	if closing {

@@ -10,6 +10,8 @@ type Status struct {
 	ClockWrong   bool      `json:"clock_wrong"`
 	StoreFailing bool      `json:"store_failing"`
 	Counters     Counters  `json:"counters"`
+
+	Waiting []duty.ValidatorIndex `json:"-"` // the fenced validators, in order. It must not be changed
 }
 
 // Counters count from the engine's start.
@@ -36,7 +38,8 @@ type Counters struct {
 func (e *Engine) Status() Status {
 	s := Status{
 		FenceSlot:    e.catchUp.slot,
-		Fenced:       e.catchUp.blocked,
+		Fenced:       len(e.catchUp.blocked),
+		Waiting:      e.catchUp.blocked,
 		ClockWrong:   e.clock.wrong,
 		StoreFailing: e.storeFailing,
 		Counters:     e.counters,

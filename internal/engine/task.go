@@ -2,7 +2,6 @@ package engine
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/cluster"
@@ -33,6 +32,9 @@ type task struct {
 	seats      map[duty.ValidatorIndex]*seat
 	collecting bool
 	waiting    []*seat // those that have a threshold of partials, and hope for the rest
+
+	trace  *Trace
+	misfit error // why another member's value was last found invalid
 }
 
 // advance takes a task as far as it can go now. It is safe to call at any time.
@@ -51,6 +53,7 @@ func (e *Engine) advance(t *task) {
 		e.agree(t)
 	}
 	if t.message != nil {
+		e.mark(&t.trace.Decided)
 		e.requestPartials(t)
 		e.releaseHeld(t)
 		e.stopWaiting(t)
@@ -90,6 +93,12 @@ func (e *Engine) wishesOf(d duty.Duty) duty.Wishes {
 func (e *Engine) agree(t *task) {
 	f := e.fetchFor(t)
 	t.view.Own = f.value
+	if e.opened(t) {
+		e.mark(&t.trace.Opened)
+	}
+	if f.fresh {
+		e.mark(&t.trace.Fetched)
+	}
 	if t.consensus == nil {
 		if !t.view.Complete() || !e.maySignAny(t) || !e.hasBegun(t.id.Slot) {
 			return
@@ -112,13 +121,11 @@ func (e *Engine) maySignAny(t *task) bool {
 	if t.view.Own == nil {
 		return true // a proposal, which an open slot always allows once, or an aggregate
 	}
-	var err error
 	for _, d := range t.duties {
-		if err = e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message()); err == nil {
+		if e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message()) == nil {
 			return true
 		}
 	}
-	e.slot.trouble = fmt.Errorf("we refused the %v of validator %d: %w", t.id.Kind, t.duties[len(t.duties)-1].Validator, err)
 	return false
 }
 
@@ -130,7 +137,7 @@ func (e *Engine) join(t *task) {
 			err = e.checkValue(v, t.view, d)
 		}
 		if err != nil {
-			e.slot.trouble = fmt.Errorf("a proposed %v did not fit our view: %w", t.id.Kind, err)
+			t.misfit = err
 		}
 		return err == nil
 	}
@@ -160,6 +167,7 @@ func (e *Engine) onConsensus(t *task, from *peer, m qbft.Message) {
 	out, err := t.consensus.Receive(qbft.Member(t.committee.Position(from.id)), m)
 	if err != nil {
 		e.counters.BadVotes++
+		t.showing(from.id).Lied = true
 	}
 	e.relay(t, out)
 }

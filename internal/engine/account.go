@@ -1,0 +1,153 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+// ErrBadShares says that good partials gave a false signature.
+var ErrBadShares = errors.New("the shares do not add up to the validator's key")
+
+// Account is what became of a duty. The engine only notes these facts: none of them steers it.
+// Its times are from the start of the duty's slot, and zero for what never happened.
+type Account struct {
+	Duty  duty.Duty
+	Pool  [32]byte
+	Trace *Trace // shared by a task's duties, and not changed again
+
+	Done               bool // we released our partial or, if it was ours to collect, saw the whole signature
+	Released, Combined time.Duration
+	Failure            *Failure // nil if it is done
+}
+
+// Trace is how a task went.
+type Trace struct {
+	Members    []Showing // in the committee's order; none if the task was never begun
+	Collecting bool
+	Round      uint8 // 0 if we never joined
+
+	Opened, Fetched, Decided time.Duration
+}
+
+// Showing is what a member did in a task.
+type Showing struct {
+	ID             cluster.OperatorID
+	Lied           bool
+	Heard, Partial time.Duration
+}
+
+// Failure is how things stood when a duty was given up.
+type Failure struct {
+	ClockWrong bool
+	Closed     bool // by the fence
+	NotBegun   bool // the beacon node never said that the slot had
+
+	Beacon  error                // why we had no value of our own
+	Misfit  error                // why we would not vote for another's
+	Refusal error                // why we would not or could not sign
+	Lacking []cluster.OperatorID // as a collector, those from whom we had no good partial
+}
+
+// mark notes the time, the first time.
+func (e *Engine) mark(at *time.Duration) {
+	if *at == 0 {
+		*at = max(1, e.now.Wall.Sub(e.Chain.Start(e.slot.number)))
+	}
+}
+
+func newTrace(t *task) *Trace {
+	trace := &Trace{Members: make([]Showing, len(t.committee.Members)), Collecting: t.collecting}
+	for i, id := range t.committee.Members {
+		trace.Members[i].ID = id
+	}
+	return trace
+}
+
+func (t *task) showing(id cluster.OperatorID) *Showing {
+	return &t.trace.Members[t.committee.Position(id)]
+}
+
+// settle gives account of the duties that are due by a moment, those of slots that we slept through included.
+// An aggregate is owed once we know it to be selected.
+func (e *Engine) settle(until time.Time) {
+	if end := e.Chain.Start(e.slot.number + 1); end.Before(until) {
+		until = end
+	}
+	if !until.After(e.settled) {
+		return
+	}
+	var accounts []Account
+	first, _ := e.Chain.SlotAt(e.settled)
+	known := duty.Slot(2 * e.Chain.SlotsPerEpoch) // no duty is known for longer ahead
+	for s := max(first, e.slot.number-min(known, e.slot.number)); s <= e.slot.number; s++ {
+		for _, d := range e.agenda(s) {
+			if due := e.Chain.DueAt(d); !d.Kind.Submitted() || !due.After(e.settled) || due.After(until) {
+				continue
+			}
+			if _, sums := d.Kind.SumsUp(); sums {
+				if _, selected := e.needed(d); !selected {
+					continue
+				}
+			}
+			accounts = append(accounts, e.account(d))
+		}
+	}
+	if e.settled = until; len(accounts) > 0 {
+		e.do(Settled{accounts})
+	}
+}
+
+func (e *Engine) account(d duty.Duty) Account {
+	a := Account{Duty: d, Pool: e.validatorOf(d).Pool}
+	t := e.slot.taskByID[e.instanceOf(d)]
+	if a.Done = t != nil && t.done(d.Validator); a.Done {
+		e.counters.Done++
+	} else {
+		e.counters.Missed++
+		if before := e.taskBefore(d); before != nil && !before.done(d.Validator) && d.Kind == duty.KindProposal {
+			t = before // it got no further than its reveal
+		}
+		a.Failure = e.failure(t, d)
+	}
+	if t == nil {
+		a.Trace = new(Trace)
+		return a
+	}
+	if a.Trace = t.trace; t.consensus != nil {
+		t.trace.Round = uint8(t.consensus.Phase().Round)
+	}
+	if s := t.seats[d.Validator]; s != nil {
+		a.Released, a.Combined = s.releasedAt, s.combinedAt
+	}
+	return a
+}
+
+func (e *Engine) failure(t *task, d duty.Duty) *Failure {
+	f := &Failure{ClockWrong: e.clock.wrong, Closed: !e.Guard.Open(d.Slot, d.Kind), NotBegun: e.clock.begun < d.Slot}
+	if t == nil {
+		return f
+	}
+	f.Misfit = t.misfit
+	if answer := e.slot.fetches[t.view.Query]; answer != nil {
+		f.Beacon = answer.err
+	}
+	s := t.seats[d.Validator]
+	if s == nil {
+		if t.view.Own != nil {
+			f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message())
+		}
+		return f
+	}
+	f.Refusal = s.err
+	for i, id := range s.validator.Operators {
+		if t.collecting && !slices.ContainsFunc(s.partials, func(p bls.Partial) bool { return p.X == i+1 }) {
+			f.Lacking = append(f.Lacking, id)
+		}
+	}
+	return f
+}

@@ -1,0 +1,145 @@
+package outcome
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/engine"
+)
+
+// What a book remembers, however many seats there are.
+const (
+	keptSlots  = 64
+	keptDuties = 4096 // of those slots
+	keptMisses = 256  // of any age
+)
+
+// Book keeps an operator's outcomes. It has no goroutine or timer, and any goroutine may use it.
+type Book struct {
+	self  cluster.OperatorID
+	chain *duty.Chain
+
+	mu         sync.Mutex
+	deliveries map[duty.Duty]delivery // of duties not yet settled
+	slots      []Slot
+	recent     []*entry
+	misses     []*entry
+	totals     Totals
+	peers      register
+}
+
+// NewBook returns an empty book.
+func NewBook(self cluster.OperatorID, chain *duty.Chain) *Book {
+	return &Book{self: self, chain: chain, deliveries: map[duty.Duty]delivery{}, totals: Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}}}
+}
+
+// Delivered notes what the beacon node said to whole signatures.
+func (b *Book) Delivered(done []duty.Signed, at time.Time, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range done {
+		d := delivery{err: err}
+		if err == nil {
+			d.accepted = max(1, at.Sub(b.chain.Start(s.Duty.Slot)))
+		}
+		b.deliveries[s.Duty] = d
+	}
+}
+
+// Settle judges accounts, and returns how many are misses, with the last of those.
+func (b *Book) Settle(accounts []engine.Account) (missed int, example Duty) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var latest duty.Slot
+	for _, a := range accounts {
+		latest = a.Duty.Slot
+		start := b.chain.Start(latest)
+		opens, due := b.chain.Window(a.Duty.Kind, latest)
+		e := &entry{Account: a, delivery: b.deliveries[a.Duty], self: b.self, opens: opens.Sub(start), due: due.Sub(start)}
+		if e.reason, _ = e.explain(); e.reason != "" {
+			missed, b.misses = missed+1, append(b.misses, e)
+		}
+		b.recent = append(b.recent, e)
+		b.slot(latest).add(e, b.totals.add(e))
+		b.peers.add(e, b.chain.EpochOf(latest))
+	}
+	maps.DeleteFunc(b.deliveries, func(d duty.Duty, _ delivery) bool { return d.Slot < latest })
+	b.slots, b.misses, b.recent = last(b.slots, keptSlots), last(b.misses, keptMisses), last(b.recent, keptDuties)
+	b.recent = slices.DeleteFunc(b.recent, func(e *entry) bool { return e.Duty.Slot < b.slots[0].Slot })
+	if missed > 0 {
+		example = b.misses[len(b.misses)-1].view()
+	}
+	return missed, example
+}
+
+func last[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
+
+// slot returns the summary to add to. Those of later slots came from a clock that has since gone back.
+func (b *Book) slot(s duty.Slot) *Slot {
+	for len(b.slots) > 0 && b.slots[len(b.slots)-1].Slot > s {
+		b.slots = b.slots[:len(b.slots)-1]
+	}
+	if len(b.slots) == 0 || b.slots[len(b.slots)-1].Slot < s {
+		b.slots = append(b.slots, Slot{Slot: s})
+	}
+	return &b.slots[len(b.slots)-1]
+}
+
+func (s *Slot) add(e *entry, took time.Duration) {
+	s.Tally.add(e)
+	s.SlowestMS = max(s.SlowestMS, millis(took))
+}
+
+// Slots returns the latest slots that had a duty, oldest first.
+func (b *Book) Slots() []Slot {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	slots := slices.Clone(b.slots)
+	for i := range slots {
+		slots[i].Reasons = maps.Clone(slots[i].Reasons)
+	}
+	return slots
+}
+
+// remembered lets the reader do its work without holding up the engine.
+func (b *Book) remembered() (misses, recent []*entry) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.misses), slices.Clone(b.recent)
+}
+
+// Duties returns at most so many remembered duties that are wanted: the misses first, and of each sort the newest first.
+func (b *Book) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
+	misses, recent := b.remembered()
+	found := []Duty{}
+	for _, e := range slices.Backward(append(slices.DeleteFunc(recent, func(e *entry) bool { return e.reason != "" }), misses...)) {
+		if len(found) < most && wanted(e.Duty, e.outcome()) {
+			found = append(found, e.view())
+		}
+	}
+	return found
+}
+
+// Latency returns how long each phase took in the remembered attestations.
+func (b *Book) Latency() []Latency {
+	var spans [len(Phases)][]time.Duration
+	_, recent := b.remembered()
+	for _, e := range recent {
+		if e.attests() {
+			e.eachPhase(func(i int, from, to time.Duration) { spans[i] = append(spans[i], to-from) })
+		}
+	}
+	all := make([]Latency, len(Phases))
+	for i, took := range spans {
+		slices.Sort(took)
+		if all[i] = (Latency{Phase: Phases[i], Count: len(took)}); len(took) > 0 {
+			rank := func(percent int) float64 { return millis(took[(len(took)*percent+99)/100-1]) }
+			all[i].P50MS, all[i].P99MS, all[i].MaxMS = rank(50), rank(99), rank(100)
+		}
+	}
+	return all
+}
