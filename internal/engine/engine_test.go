@@ -50,7 +50,7 @@ func TestNothingIsSignedWithMoreThanFDead(t *testing.T) {
 	n.kill(1)
 	n.kill(2)
 	n.expectReleased(n.members[3], "....")
-	n.expectNotice(n.members[3], "too few members")
+	n.expectEnd(n.members[3], firstSlot+3, "no_quorum absent[1 2]")
 }
 
 func TestVotesThatArriveAfterTheDeadlineDecideNothing(t *testing.T) {
@@ -83,7 +83,7 @@ func TestNonsenseFromEveryBeaconNodeIsNotSigned(t *testing.T) {
 				m.answer = func(a duty.Attestation) duty.Attestation { spoil(&a); return a }
 			}
 			n.expectReleased(n.members[1], ".")
-			n.expectNotice(n.members[1], "no value to offer: ")
+			n.expectEnd(n.members[1], firstSlot, "beacon_node, with a detail")
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/outcome"
 	"github.com/splitkey/splitkey/internal/qbft"
 	"github.com/splitkey/splitkey/internal/signer"
 	"github.com/splitkey/splitkey/internal/slashing"
@@ -67,6 +68,7 @@ type member struct {
 	released   map[duty.Slot]bool
 	announced  duty.Slot
 	notices    string
+	book       *outcome.Book
 }
 
 // newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
@@ -111,7 +113,7 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 	if n.configure != nil {
 		n.configure(&cfg)
 	}
-	m := &member{disk: disk, released: map[duty.Slot]bool{}}
+	m := &member{disk: disk, released: map[duty.Slot]bool{}, book: outcome.NewBook(id, cfg.Chain)}
 	slot, _ := chain.SlotAt(n.now)
 	now := n.instant(m)
 	startup := engine.NewStartup(engine.Instant{Wall: now.Wall.Add(-n.waited), Mono: now.Mono - n.waited})
@@ -234,10 +236,13 @@ func (n *network) perform(m *member, action engine.Action) {
 		if !bls.Verify(n.keys.Cluster.Validator(a.Duty.Validator).PublicKey, bls.Hash(root[:]), a.Signature) {
 			n.t.Fatalf("operator %d submitted a bad signature", m.Self)
 		}
+		m.book.Delivered([]duty.Signed{a.Signed}, n.now, nil)
 		n.submitters[a.Duty.Slot] = append(n.submitters[a.Duty.Slot], m.Self)
 		if _, again := n.landed[a.Duty.Slot]; !again {
 			n.landed[a.Duty.Slot] = n.now.Sub(chain.Start(a.Duty.Slot))
 		}
+	case engine.Settled:
+		m.book.Settle(a.Accounts)
 	case engine.Notice:
 		m.notices += a.Text + "\n"
 	}

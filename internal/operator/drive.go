@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/mesh"
+	"github.com/splitkey/splitkey/internal/outcome"
 	"github.com/splitkey/splitkey/internal/signer"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
@@ -22,6 +23,7 @@ type driver struct {
 	*operator
 	chain         *duty.Chain
 	guard         *slashing.Guard
+	book          *outcome.Book
 	workers       sync.WaitGroup
 	signs         *queue[signer.Request]
 	combines      *queue[engine.Combine]
@@ -36,7 +38,7 @@ const combineBatch = 64
 func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine.Startup) {
 	d := &driver{
 		operator: o, chain: chain, signs: newQueue[signer.Request](), combines: newQueue[engine.Combine](),
-		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](),
+		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), book: outcome.NewBook(o.card.ID, chain),
 	}
 	defer d.workers.Wait()
 	d.guard = slashing.NewGuard(o.store, chain)
@@ -121,6 +123,8 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 		d.subscriptions.push(a.Duty)
 	case engine.ExpectBlocks:
 		d.blockSenders.Store(&a)
+	case engine.Settled:
+		d.settle(a.Accounts)
 	case engine.Notice:
 		d.log.Log(ctx, a.Level, a.Text)
 	}

@@ -62,7 +62,11 @@ func (d *driver) submit(ctx context.Context, done []duty.Signed) {
 			due = at
 		}
 	}
-	d.insist(ctx, due, func(ctx context.Context) error { return d.node.Submit(ctx, done) })
+	d.insist(ctx, due, func(ctx context.Context) error {
+		err := d.node.Submit(ctx, done)
+		d.book.Delivered(done, d.seams.Now(), err)
+		return err
+	})
 }
 
 func (d *driver) subscribe(ctx context.Context, aggregators []duty.Duty) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/desk"
 	"github.com/splitkey/splitkey/internal/disk"
@@ -21,7 +22,6 @@ import (
 	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/slashing"
-	"github.com/splitkey/splitkey/internal/status"
 )
 
 // Seams are where the world enters. Each one left nil is the real thing.
@@ -48,6 +48,7 @@ func (s *Seams) fill() {
 }
 
 type operator struct {
+	dir     string
 	config  Config
 	card    deed.Card
 	ledger  *ledger.Ledger
@@ -63,6 +64,7 @@ type operator struct {
 	reseat  chan struct{} // the ledger has changed
 
 	driver       atomic.Pointer[driver] // nil until the engine runs, and its frames are dropped until then
+	inService    atomic.Pointer[cluster.Cluster]
 	blockSenders atomic.Pointer[engine.ExpectBlocks]
 	statusMu     sync.Mutex
 	status       engine.Status
@@ -83,7 +85,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		}
 	}()
 	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
-	o := &operator{config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
+	o := &operator{dir: dir, config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
 
 	if o.node, err = beacon.New(config.Beacon...); err != nil {
 		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
@@ -151,35 +153,6 @@ func (o *operator) openStore(dir string) (io.Closer, error) {
 		o.log.Error("the slashing store is corrupt; it was set aside, and we catch up as from an empty one. Check the disk", "file", name)
 	}
 	return o.store, nil
-}
-
-func (o *operator) serveStatus(dir string) (io.Closer, error) {
-	return status.Serve(o.config.StatusListen, filepath.Join(dir, StatusFile), o)
-}
-
-// Report implements status.Operator.
-func (o *operator) Report() status.Report {
-	links, count := o.links.Status(), o.ledger.Contents().Count()
-	o.statusMu.Lock()
-	defer o.statusMu.Unlock()
-	return status.Report{
-		Operator: o.card.ID,
-		Count:    count,
-		Ready:    o.running(),
-		Links:    status.Links(links),
-		Beacons:  o.node.Health(),
-		SetAside: o.store.SetAside(),
-		Status:   o.status,
-	}
-}
-
-// Vouch implements status.Operator.
-func (o *operator) Vouch(context.Context) error {
-	if !o.running() {
-		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
-	}
-	o.post(engine.Vouch{})
-	return nil
 }
 
 // sleep reports whether it slept to the end.

@@ -44,6 +44,7 @@ func (o *operator) takeSeats() (*cluster.Cluster, signer.Shares) {
 	if err != nil {
 		o.log.Error("some validators are left out; tell their pool", "error", err)
 	}
+	o.inService.Store(seats)
 	return seats, shares
 }
 

@@ -29,6 +29,9 @@ const (
 	Unjudged Conduct = "unjudged" // it is we, or we took no part
 )
 
+// Faults lists the kinds of conduct that count against a member.
+var Faults = []Conduct{Absent, Late, Lying}
+
 // Phase is a stretch of a duty's way.
 type Phase string
 

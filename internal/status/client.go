@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
+
+	"github.com/splitkey/splitkey/internal/outcome"
 )
 
 // Client speaks to one running operator.
@@ -27,12 +30,29 @@ func Find(contactFile string) (*Client, error) {
 }
 
 // Report asks how the operator is doing.
-func (c *Client) Report(ctx context.Context) (report Report, err error) {
-	body, err := c.call(ctx, http.MethodGet, reportPath)
+func (c *Client) Report(ctx context.Context) (Report, error) {
+	return get[Report](ctx, c, reportPath)
+}
+
+// Overview asks for all that the status page shows.
+func (c *Client) Overview(ctx context.Context) (Overview, error) {
+	return get[Overview](ctx, c, overviewPath)
+}
+
+// Duties asks for the remembered duties of a slot, or of a validator, or both. An empty string is any.
+func (c *Client) Duties(ctx context.Context, slot, validator string) ([]outcome.Duty, error) {
+	return get[[]outcome.Duty](ctx, c, dutiesPath+"?"+url.Values{"slot": {slot}, "validator": {validator}}.Encode())
+}
+
+// URL returns where the service is.
+func (c *Client) URL() string { return c.contact.URL }
+
+func get[T any](ctx context.Context, c *Client, path string) (answer T, err error) {
+	body, err := c.call(ctx, http.MethodGet, path)
 	if err == nil {
-		err = json.Unmarshal(body, &report)
+		err = json.Unmarshal(body, &answer)
 	}
-	return report, err
+	return answer, err
 }
 
 // Vouch drops the operator's present fence.

@@ -1,8 +1,16 @@
 package status
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/outcome"
 )
 
@@ -19,7 +27,6 @@ type Overview struct {
 	DeadlineMS    int64  `json:"deadline_ms"`
 	SlotsPerEpoch uint64 `json:"slots_per_epoch"`
 
-	Total   outcome.Tally     `json:"total"`   // since the start
 	Slots   []outcome.Slot    `json:"slots"`   // the last 64 that had a duty, oldest first
 	Latency []outcome.Latency `json:"latency"` // in the order of outcome.Phases
 	Misses  []outcome.Duty    `json:"misses"`  // the last 20, newest first
@@ -52,4 +59,138 @@ type Validator struct {
 	Failing []cluster.OperatorID `json:"failing"`
 	Spare   int                  `json:"spare"`  // how many more may fail; below 0 it has stopped
 	Fenced  bool                 `json:"fenced"` // we may not sign for it yet, and so are among the failing
+}
+
+// Sight is what an Overview is made from.
+type Sight struct {
+	Report
+	Name  string
+	Now   time.Time
+	Cards map[cluster.OperatorID]deed.Card
+	Seats map[cluster.OperatorID]int // shared with each peer
+	Book  *outcome.Book
+	Store string // its folder
+
+	// Nil until the engine runs.
+	Chain   *duty.Chain
+	Cluster *cluster.Cluster
+}
+
+const (
+	mostMisses     = 20
+	mostPeers      = 200
+	mostValidators = 100
+	mostDuties     = 200
+)
+
+func (s Sight) overview() Overview {
+	peers := s.peers()
+	o := Overview{
+		Report: s.Report, Name: s.Name, Slots: s.Book.Slots(), Latency: s.Book.Latency(),
+		Misses: s.Book.Duties(mostMisses, func(_ duty.Duty, o outcome.Outcome) bool { return o == outcome.Missed }),
+		Peers:  peers[:min(len(peers), mostPeers)], Risk: s.risk(peers), Problems: s.problems(),
+	}
+	if c := s.Chain; c != nil {
+		o.NowMS, o.GenesisMS, o.SlotsPerEpoch = s.Now.UnixMilli(), c.Genesis.UnixMilli(), c.SlotsPerEpoch
+		o.SlotMS, o.DeadlineMS = c.SlotLength.Milliseconds(), c.Deadline.Milliseconds()
+	}
+	return o
+}
+
+// Failing reports whether the peer cannot be counted on now.
+func (p Peer) Failing() bool {
+	return !p.Linked || slices.Contains(outcome.Faults, p.Conduct)
+}
+
+func (p Peer) badness() float64 {
+	share := float64(p.Absent+p.Late) / float64(p.Duties+1)
+	switch {
+	case p.Conduct == outcome.Lying:
+		return share + 2
+	case p.Failing():
+		return share + 1
+	}
+	return share
+}
+
+func (s Sight) peers() []Peer {
+	peers, standings := []Peer{}, s.Book.Peers(nil)
+	for id, seats := range s.Seats {
+		if id == s.Operator || seats == 0 {
+			continue
+		}
+		_, unlinked := slices.BinarySearch(s.Links.Unlinked, mesh.ID(id))
+		card, standing := s.Cards[id], standings[id]
+		peers = append(peers, Peer{id, card.Name, card.Address, seats, !unlinked, cmp.Or(standing.Conduct, outcome.Unjudged), standing.Record})
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
+	return peers
+}
+
+func (s Sight) risk(peers []Peer) Risk {
+	risk := Risk{Validators: []Validator{}}
+	if s.Cluster == nil {
+		return risk
+	}
+	failing := map[cluster.OperatorID]bool{}
+	for _, p := range peers {
+		if p.Failing() {
+			failing[p.ID] = true
+		}
+	}
+	mute, epoch := s.mute(), s.Chain.EpochOf(s.Slot)
+	for _, v := range s.Cluster.Validators() {
+		_, fenced := slices.BinarySearch(s.Waiting, v.Index)
+		failing[s.Operator] = mute || fenced
+		sound := func(id cluster.OperatorID) bool { return !failing[id] }
+		spare := v.Committee().F()
+		for _, id := range v.Operators {
+			if !sound(id) {
+				spare--
+			}
+		}
+		if spare > 0 && !fenced || s.Cluster.During(v.Index, epoch) != v {
+			continue
+		}
+		if spare < 0 {
+			risk.Stopped++
+		} else if spare == 0 {
+			risk.Brink++
+		}
+		at, _ := slices.BinarySearchFunc(risk.Validators, spare+1, func(v Validator, spare int) int { return v.Spare - spare })
+		if at < mostValidators {
+			listed := Validator{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), sound), spare, fenced}
+			risk.Validators = slices.Insert(risk.Validators[:min(len(risk.Validators), mostValidators-1)], at, listed)
+		}
+	}
+	return risk
+}
+
+// mute reports whether we can sign for no validator at all.
+func (r Report) mute() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
+
+func (r Report) hasBeaconNode() bool {
+	return slices.ContainsFunc(r.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
+}
+
+func (r Report) problems() []string {
+	problems := []string{}
+	note := func(so bool, format string, args ...any) {
+		if so {
+			problems = append(problems, fmt.Sprintf(format, args...))
+		}
+	}
+	note(!r.Ready, "it has not learnt its chain from a beacon node yet")
+	note(r.Ready && !r.hasBeaconNode(), "no beacon node is up and in sync")
+	note(r.ClockWrong, "its clock differs from most peers'")
+	note(r.StoreFailing, "the slashing store cannot be written")
+	note(r.Fenced > 0, "%d of its validators wait behind the fence", r.Fenced)
+	note(r.Links.Peers > 0 && r.Links.Linked == 0, "it has no link to any peer")
+	return problems
+}
+
+// stuck reports whether the engine has stopped keeping time, which only a restart would mend.
+func (s Sight) stuck() bool {
+	const slack = 30 * time.Second
+	return s.Chain != nil && s.Slot != 0 && s.Now.After(s.Chain.Start(s.Slot+1).Add(slack))
 }

@@ -16,7 +16,7 @@ import (
 
 // Operator is what the service speaks for.
 type Operator interface {
-	Report() Report
+	Look() Sight
 	Vouch(context.Context) error
 }
 
@@ -31,11 +31,7 @@ func Serve(address, contactFile string, op Operator) (io.Closer, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(op.Report()) // fails only if the caller has gone
-	})
+	mux := routes(op)
 	mux.HandleFunc("POST "+vouchPath, func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.Token)) != 1 {
 			http.Error(w, "wrong token", http.StatusUnauthorized)
@@ -43,7 +39,7 @@ func Serve(address, contactFile string, op Operator) (io.Closer, error) {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // ends only when closed
 	return server, nil
 }

@@ -1,5 +1,5 @@
 // Package status is how a running operator is seen and spoken to from its own machine:
-// a small HTTP service, and the client that finds it through the operator's folder.
+// an HTTP service with its health, metrics and outcomes, and the client that finds it through the operator's folder.
 package status
 
 import (
@@ -8,16 +8,19 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/mesh"
+	"github.com/splitkey/splitkey/internal/outcome"
 )
 
 // Report is how an operator is doing.
 type Report struct {
 	Operator cluster.OperatorID `json:"operator"`
 	ledger.Count
-	Ready    bool            `json:"ready"` // it knows its chain, and the engine runs
-	Links    Links           `json:"links"`
-	Beacons  []beacon.Health `json:"beacon_nodes"`
-	SetAside string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
+	Ready     bool            `json:"ready"` // it knows its chain, and the engine runs
+	Links     Links           `json:"links"`
+	Beacons   []beacon.Health `json:"beacon_nodes"`
+	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
+	Total     outcome.Tally   `json:"total"`                     // of duties, since the start
+	FileLimit uint64          `json:"file_limit"`
 	engine.Status
 }
 
@@ -39,6 +42,8 @@ type contact struct {
 }
 
 const (
-	reportPath = "/v1/status"
-	vouchPath  = "/v1/vouch"
+	reportPath   = "/v1/status"
+	overviewPath = "/v1/overview"
+	dutiesPath   = "/v1/duties"
+	vouchPath    = "/v1/vouch"
 )

@@ -19,10 +19,12 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/status"
 )
 
 const (
 	pidFile   = "pid"
+	urlFile   = "url"
 	stopGrace = 3 * time.Second
 )
 
@@ -85,7 +87,7 @@ func (m *member) kill(f planned) (then func()) {
 		if f.resumed {
 			return nil
 		}
-		return errors.Join(m.host.began(f, at), m.removePID(), m.damage(f))
+		return errors.Join(m.host.began(f, at), m.unpublish(), m.damage(f))
 	})
 }
 
@@ -100,6 +102,9 @@ func (m *member) release() error {
 	m.mu.Unlock()
 	if down {
 		return nil
+	}
+	if err := os.RemoveAll(filepath.Join(m.dir(), operator.StatusFile)); err != nil {
+		return err
 	}
 	started, err := m.spawn(m.dir(), fmt.Sprint(m.id), m.ledger())
 	if err != nil {
@@ -120,13 +125,34 @@ func (m *member) release() error {
 		return nil
 	}
 	m.diskLost = false
+	go m.publishURL(started)
 	return errors.Join(
 		m.host.journal.write(entry{Started: &start{m.id, at.UnixMilli()}}),
 		faults.Swap(filepath.Join(m.dir(), pidFile), fmt.Appendln(nil, started.PID())),
 	)
 }
 
-func (m *member) removePID() error { return os.RemoveAll(filepath.Join(m.dir(), pidFile)) }
+// publishURL says where the operator's status is, once it has chosen a port.
+func (m *member) publishURL(l *life) {
+	for {
+		select {
+		case <-l.Exited():
+			return
+		case <-time.After(pollInterval):
+		}
+		if client, err := status.Find(filepath.Join(m.dir(), operator.StatusFile)); err == nil {
+			if err := faults.Swap(filepath.Join(m.dir(), urlFile), fmt.Appendln(nil, client.URL())); err != nil {
+				say(m.host.Out, "Operator %d: %v", m.id, err)
+			}
+			return
+		}
+	}
+}
+
+// unpublish removes the files that lead to a live process.
+func (m *member) unpublish() error {
+	return errors.Join(os.RemoveAll(filepath.Join(m.dir(), pidFile)), os.RemoveAll(filepath.Join(m.dir(), urlFile)))
+}
 
 func (m *member) pause(f planned) (then func()) {
 	m.mu.Lock()
@@ -235,7 +261,7 @@ func (m *member) stop() {
 		<-l.Exited()
 		insist.Stop()
 	}
-	m.host.check(m.removePID())
+	m.host.check(m.unpublish())
 }
 
 // resetCPU leaves out of the measure all that was used until now.

@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/status"
+)
+
+func (o *operator) serveStatus(dir string) (io.Closer, error) {
+	return status.Serve(o.config.StatusListen, filepath.Join(dir, StatusFile), o)
+}
+
+// outcomes returns an empty book until the engine runs.
+func (o *operator) outcomes() *outcome.Book {
+	if d := o.driver.Load(); d != nil {
+		return d.book
+	}
+	return outcome.NewBook(o.card.ID, nil)
+}
+
+// Look implements status.Operator.
+func (o *operator) Look() status.Sight {
+	s := status.Sight{Name: o.card.Name, Now: o.Now(), Book: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
+	s.Report = status.Report{
+		Operator:  o.card.ID,
+		Count:     o.ledger.Contents().Count(),
+		Ready:     s.Chain != nil,
+		Links:     status.Links(o.links.Status()),
+		Beacons:   o.node.Health(),
+		SetAside:  o.store.SetAside(),
+		Total:     s.Book.Totals().Tally,
+		FileLimit: status.FileLimit(),
+	}
+	if s.Ready {
+		s.Cluster = o.inService.Load()
+	}
+	o.company.mu.Lock()
+	s.Cards, s.Seats = o.company.cards, o.company.seats
+	o.company.mu.Unlock()
+	o.statusMu.Lock()
+	s.Status = o.status
+	o.statusMu.Unlock()
+	return s
+}
+
+// Vouch implements status.Operator.
+func (o *operator) Vouch(context.Context) error {
+	if !o.running() {
+		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
+	}
+	o.post(engine.Vouch{})
+	return nil
+}
+
+// settle books the duties that are over, and has one line in the log speak for all the misses among them.
+func (d *driver) settle(accounts []engine.Account) {
+	missed, example := d.book.Settle(accounts)
+	if missed == 0 {
+		return
+	}
+	advice := example.Reason.Advice()
+	facts := []any{"reason", example.Reason}
+	if example.Detail != "" {
+		facts = append(facts, "detail", example.Detail)
+	}
+	for _, conduct := range outcome.Faults {
+		if ids := example.Culprits(conduct); len(ids) > 0 {
+			facts = append(facts, string(conduct), ids)
+		}
+	}
+	d.log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, such as validator %d's %s: %s",
+		example.Slot, missed, len(accounts), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
+}
