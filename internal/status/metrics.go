@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/release"
 )
 
 var (
@@ -55,6 +56,7 @@ func (e exposition) series(name string) sample {
 func (s Sight) writeMetrics(w io.Writer) {
 	e, totals, peers := exposition{w}, s.Book.Totals(), s.peers()
 	risk := s.risk(peers)
+	e.family("splitkey_build_info", "Always 1.")(1, "version", release.Version())
 	e.family("splitkey_ready", "1 if /readyz finds no problem.")(len(s.problems()) == 0)
 	e.family("splitkey_clock_wrong", "1 while most peers' clocks differ from ours.")(s.ClockWrong)
 	e.family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)

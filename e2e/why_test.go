@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/status"
+)
+
+// The two collectors of a duty are neighbours, so just one of them is odd and one even.
+const oneFaultAfterAnother = `validators: 8
+slots: 1000
+proposal_share: 0
+events:
+  - {at: 0.9, for: 1, who: {ids: [1, 3]}, do: slow_disk, delay_ms: 2000}
+  - {at: 2.9, for: 1, who: {ids: [2]}, do: beacon_down}
+  - {at: 4.9, for: 1.2, who: {ids: [3]}, do: clock, offset_ms: 1000}
+  - {at: 7.85, for: 1.2, who: {ids: [4]}, do: pause}
+  - {at: 10.9, who: {ids: [1]}, do: kill}
+  - {at: 11.9, who: {ids: [3]}, do: lie, how: bad_partial}
+`
+
+func (r *run) client(id uint32) *status.Client {
+	client, err := status.Find(filepath.Join(record.OperatorDir(r.dir, id), operator.StatusFile))
+	r.must(err)
+	return client
+}
+
+// ending waits for an operator's account of a measured slot, and returns its reason, or "done", with the culprits.
+func (r *run) ending(id uint32, slot duty.Slot) string {
+	r.Helper()
+	slot += r.cluster().FirstSlot
+	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
+		duties, err := r.client(id).Duties(r.Context(), fmt.Sprint(slot), "")
+		if r.must(err); len(duties) == 0 {
+			continue
+		}
+		end := "done"
+		if duties[0].Outcome == outcome.Missed {
+			end = string(duties[0].Reason)
+		}
+		for _, conduct := range outcome.Faults {
+			if ids := duties[0].Culprits(conduct); ids != nil {
+				end += fmt.Sprint(" ", conduct, ids)
+			}
+		}
+		return end
+	}
+	return "no account"
+}
+
+// get goes by the address that the devnet has written down.
+func (r *run) get(id uint32, path string) (code int, body []byte) {
+	request, err := http.NewRequestWithContext(r.Context(), http.MethodGet, r.await(fmt.Sprintf("operators/%d/url", id))+path, nil)
+	r.must(err)
+	response, err := http.DefaultClient.Do(request)
+	r.must(err)
+	body, err = io.ReadAll(response.Body)
+	r.must(err)
+	r.must(response.Body.Close())
+	return response.StatusCode, body
+}
+
+func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
+	t.Parallel()
+	r := committee(t, oneFaultAfterAnother, "--keys", "ceremony", "--no-partials")
+	defer func() {
+		r.must(r.cmd.Process.Signal(os.Interrupt))
+		_ = r.cmd.Wait()
+	}()
+	r.await("cluster.json")
+	time.Sleep(100 * time.Millisecond) // for the rest of that file
+	// expect takes the witnesses' endings in any order, since the collectors take turns.
+	expect := func(fault string, slot duty.Slot, witnesses []uint32, want ...string) {
+		t.Helper()
+		var got []string
+		for _, id := range witnesses {
+			got = append(got, r.ending(id, slot))
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%s, slot %d: operators %v say %q, want %q", fault, slot, witnesses, got, want)
+		}
+	}
+	answers := func(id uint32, path string, wantCode int, want string) {
+		t.Helper()
+		if code, body := r.get(id, path); code != wantCode || !bytes.Contains(body, []byte(want)) {
+			t.Errorf("operator %d, %s: %d, want %d and %q:\n%s", id, path, code, wantCode, want, body)
+		}
+	}
+
+	expect("no fault", 0, []uint32{1, 2}, "done", "done")
+	answers(1, "/readyz", http.StatusOK, "ok")
+	if one, three := r.ending(1, 1), r.ending(3, 1); one+three != "disk_slow late[3]disk_slow" && three+one != "disk_slow late[1]disk_slow" {
+		t.Errorf("with slow disks, operators 1 and 3 say %q and %q", one, three)
+	}
+	expect("slow disks", 1, []uint32{2, 4}, "done", "too_few_partials late[1 3]")
+	expect("a beacon node down", 3, []uint32{2, 4}, "beacon_node", "done absent[2]")
+	expect("a wrong clock", 5, []uint32{3}, "clock_wrong")
+	expect("a wrong clock", 5, []uint32{4}, "done absent[3]")
+	expect("a fence", 8, []uint32{2, 4}, "done absent[4]", "fenced")
+	expect("a dead peer", 11, []uint32{2, 4}, "done absent[1]", "done absent[1]")
+	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_brink 8\n")
+	for slot := duty.Slot(12); slot <= 14; slot++ { // by then both have collected
+		expect("a liar too", slot, []uint32{2, 4}, "done absent[1]", "too_few_partials absent[1] lying[3]")
+	}
+	answers(2, "/healthz", http.StatusOK, "ok")
+	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_stopped 8\n")
+	if log := r.log(2); !strings.Contains(log, "reason=too_few_partials absent=[1] lying=[3] fix=") {
+		t.Errorf("the log does not say why:\n%s", log)
+	}
+}
