@@ -100,6 +100,17 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 		}
 	}
 
+	prints := func(dir, command string, wantCode int, want ...string) {
+		t.Helper()
+		output, code := splitkey(t, "", append(strings.Fields(command), "--dir", dir, "--password-file", filepath.Join(dir, "password"))...)
+		t.Logf("splitkey %s\n%s", command, output)
+		if code != wantCode || slices.ContainsFunc(want, func(w string) bool { return !strings.Contains(output, w) }) {
+			t.Errorf("splitkey %s: exit %d, want %d and %q", command, code, wantCode, want)
+		}
+	}
+	second, pool := record.OperatorDir(r.dir, 2), filepath.Join(r.dir, "pool")
+	scorecard := "pool scorecard --beacon http://127.0.0.1:1" // which it does not ask
+
 	expect("no fault", 0, []uint32{1, 2}, "done", "done")
 	answers(1, "/readyz", http.StatusOK, "ok")
 	if one, three := r.ending(1, 1), r.ending(3, 1); one+three != "disk_slow late[3]disk_slow" && three+one != "disk_slow late[1]disk_slow" {
@@ -120,4 +131,11 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	if log := r.log(2); !strings.Contains(log, "reason=too_few_partials absent=[1] lying=[3] fix=") {
 		t.Errorf("the log does not say why:\n%s", log)
 	}
+
+	prints(second, "status", 0, "8 stopped", "operator-1 (1, at", "not linked", "too_few_partials; absent [1]; lying [3]")
+	prints(second, "status --json", 0, `"stopped":8`)
+	prints(second, fmt.Sprint("status --slot ", r.cluster().FirstSlot+3), 0, "missed, beacon_node", "unfinished")
+	prints(second, "doctor", 1, "is in sync", "an fsync takes", "8 validators have too many members failing", "): lying;", "1 check failed")
+	prints(pool, scorecard, 0, "CAUGHT LYING", "It does not answer us", "The one to replace is operator-3")
+	prints(pool, scorecard+" --json", 0, `{"replace":"operator-3"`, `"lied":false,"silent":true`)
 }

@@ -3,12 +3,15 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"text/tabwriter"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -86,4 +89,27 @@ func inParallel(cmd *cobra.Command, step string, workers, count int, do func(i i
 		}
 	})
 	return cmp.Or(faults...)
+}
+
+func jsonFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("json", false, "print JSON") }
+
+// show prints a result for a program or for a person.
+func show[T any](cmd *cobra.Command, asJSON bool, result T, inWords func(*cobra.Command, T)) error {
+	if asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	}
+	inWords(cmd, result)
+	return nil
+}
+
+// table lines up rows whose cells are parted by tabs.
+func table(cmd *cobra.Command, rows []string) {
+	w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, strings.Join(rows, "\n"))
+	_ = w.Flush() // as with say, there is nobody to tell
+}
+
+// printable keeps what a beacon node said from steering the terminal.
+func printable(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(c rune) bool { return !unicode.IsPrint(c) }), " ")
 }

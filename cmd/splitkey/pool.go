@@ -50,7 +50,7 @@ func poolCommand(common *options) *cobra.Command {
 	o := &poolOptions{options: common}
 	cmd := group("pool", "For a pool or a staker: create, import, move and exit validators",
 		poolInitCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o), poolStatusCommand(o),
-		replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o))
+		scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o))
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil, "a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
 	cmd.PersistentPreRun = func(*cobra.Command, []string) {
 		if len(o.beacons) == 0 {

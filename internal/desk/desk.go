@@ -36,6 +36,8 @@ type Host interface {
 	Now() time.Time
 	// Cap forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
 	Cap(key bls.PublicKey, generation uint32, asked slashing.Floor) (slashing.Floor, error)
+	// Testify says how the other members have done in one pool's duties.
+	Testify(pool deed.Key) map[cluster.OperatorID]parley.Testimony
 }
 
 // Config is who a desk is.

@@ -109,6 +109,9 @@ func (v *visit) serve(r parley.Request) error {
 		return parley.List.Serve(v.conn, r, v.list)
 	case parley.Survey.Name:
 		return parley.Survey.Serve(v.conn, r, v.survey)
+	case parley.Testify.Name:
+		seen := v.Host.Testify(v.pool.Key)
+		return parley.Testify.Serve(v.conn, r, inTurn(func(of cluster.OperatorID) (parley.Testimony, error) { return seen[of], nil }))
 	case parley.Exit.Name:
 		return parley.Exit.Serve(v.conn, r, v.exit)
 	case parley.Discard.Name:

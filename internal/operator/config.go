@@ -64,8 +64,8 @@ func (u URLs) MarshalYAML() (any, error) {
 // pace is what links and first requests are timed by, since they begin before the chain is known.
 func (c Config) pace() time.Duration { return cmp.Or(c.Deadline, 4*time.Second) }
 
-// setDeadlines gives a chain the configured deadline, if there is one, in place of its specification's.
-func (c Config) setDeadlines(chain *duty.Chain) error {
+// SetDeadlines gives a chain the configured deadline, if there is one, in place of its specification's.
+func (c Config) SetDeadlines(chain *duty.Chain) error {
 	if c.Deadline != 0 {
 		chain.Deadline, chain.ProposalDeadline = c.Deadline, 0
 	}

@@ -29,7 +29,7 @@ func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, open
 			startup.NoteTwin()
 		}
 		if isOpen && startup.Heard() {
-			return chain, o.config.setDeadlines(chain)
+			return chain, o.config.SetDeadlines(chain)
 		}
 		select {
 		case <-opened:

@@ -7,8 +7,11 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/status"
 )
 
@@ -56,6 +59,15 @@ func (o *operator) Vouch(context.Context) error {
 	}
 	o.post(engine.Vouch{})
 	return nil
+}
+
+// Testify implements desk.Host.
+func (o *operator) Testify(pool deed.Key) map[cluster.OperatorID]parley.Testimony {
+	seen := map[cluster.OperatorID]parley.Testimony{}
+	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
+		seen[id] = parley.Testimony{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
+	}
+	return seen
 }
 
 // settle books the duties that are over, and has one line in the log speak for all the misses among them.

@@ -29,6 +29,7 @@ var (
 var (
 	List    = Step[int, Page]{"list"}
 	Survey  = Step[Inquiry, Holding]{"survey"}
+	Testify = Step[cluster.OperatorID, Testimony]{"testify"}
 	Exit    = Step[ExitOrder, ExitPartial]{"exit"}
 	Discard = Step[deed.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
 )
@@ -110,6 +111,9 @@ type Holding struct {
 	Newer *deed.Certificate `json:",omitempty"`
 	Heir  *deed.Heir        `json:",omitempty"`
 }
+
+// Testimony is how another member has done of late, in this pool's attestations. Nothing proves it.
+type Testimony struct{ Duties, Absent, Late, Lies uint32 }
 
 // ExitOrder asks for a voluntary exit.
 type ExitOrder struct {

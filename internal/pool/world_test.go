@@ -307,6 +307,8 @@ func (n *node) Meet([]deed.Card) func() { return func() {} }
 func (n *node) Chain() *duty.Chain      { return n.w.chain() }
 func (n *node) Now() time.Time          { return time.Now() }
 
+func (n *node) Testify(deed.Key) map[id]parley.Testimony { return nil }
+
 func (n *node) Cap(_ bls.PublicKey, _ uint32, asked slashing.Floor) (slashing.Floor, error) {
 	return asked.Max(n.ceiling), nil
 }

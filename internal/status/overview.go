@@ -102,6 +102,14 @@ func (p Peer) Failing() bool {
 	return !p.Linked || slices.Contains(outcome.Faults, p.Conduct)
 }
 
+func (p Peer) String() string {
+	state := string(p.Conduct)
+	if !p.Linked && p.Conduct != outcome.Lying {
+		state = "not linked"
+	}
+	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us", p.Name, p.ID, p.Address, state, p.Absent, p.Late, p.Duties)
+}
+
 func (p Peer) badness() float64 {
 	share := float64(p.Absent+p.Late) / float64(p.Duties+1)
 	switch {

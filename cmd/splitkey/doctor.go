@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/doctor"
+)
+
+func doctorCommand(o *options) *cobra.Command {
+	const short = "Check the configuration, clock, disk, limits, beacon nodes and peers, and say how to fix what is wrong"
+	cmd := &cobra.Command{
+		Use:   "doctor",
+		Short: short,
+		Long:  short + ".\n\nIt needs no password, and the operator may be running. It exits 1 on a failure, but not on a warning.\n\n" + settingsHelp,
+		Args:  cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	settingFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := o.config(cmd)
+		patient := doctor.Patient{Dir: o.dir, Config: config, ConfigError: err, PasswordFile: o.namedPasswordFile()}
+		findings, failures := patient.Examine(cmd.Context()), 0
+		for _, f := range findings {
+			if f.Verdict == doctor.Failure {
+				failures++
+			}
+		}
+		if err := show(cmd, *asJSON, findings, printFindings); err != nil || failures == 0 {
+			return err
+		}
+		return fmt.Errorf("%s failed", counted(failures, "check"))
+	}
+	return cmd
+}
+
+func printFindings(cmd *cobra.Command, findings []doctor.Finding) {
+	var rows []string
+	for _, f := range findings {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", strings.Replace(string(f.Verdict), string(doctor.Failure), "FAIL", 1), f.Check, printable(f.Found)))
+		if f.Fix != "" {
+			rows = append(rows, "\t\tFix: "+f.Fix)
+		}
+	}
+	table(cmd, rows)
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"net"
+	"os"
+	"testing"
+)
+
+func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
+	s := newShell(t)
+	const doctor = "doctor --dir a --listen 127.0.0.1:0"
+	s.fails(doctor, "--dir must name an operator's folder")
+	s.ok(initOperator("a"), "Made operator a")
+	before, err := os.ReadDir("a")
+	s.must(err)
+	s.ok(doctor, "it serves no pool")
+	s.ok(doctor+" --json", `{"check":"clock","verdict":"ok"`)
+	s.ok(doctor+" --status-listen :9000", "open to all")
+	s.ok(doctor+" --beacon BEACON --beacon http://127.0.0.1:1", "Another node serves meanwhile")
+	s.fails(doctor+" --beacon http://127.0.0.1:1", "Fix: Check the URL")
+	s.fails(doctor+" --deadline 1h", "slots last only")
+	s.fails(doctor+" --password-file nowhere", "Name the file")
+	s.fails("status --dir a", "start it with `splitkey run`")
+
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	s.must(err)
+	s.fails("doctor --dir a --listen "+taken.Addr().String(), "free the port")
+	s.must(taken.Close())
+	s.must(os.Chmod("a/keys.vault", 0o644))
+	s.fails(doctor, "chmod 600 a/keys.vault")
+	if after, _ := os.ReadDir("a"); len(after) != len(before) {
+		t.Errorf("the folder held %v, and now %v", before, after)
+	}
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+func scorecardCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "scorecard",
+		Short: "Rank the operators by what their fellow members have seen, and name the one to replace",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.with(cmd, func(ctx context.Context, p openPool) error {
+			p.Progress("asking the operators", 0, len(p.Operators()))
+			card := p.Scorecard(ctx)
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return show(cmd, *asJSON, card, printScorecard)
+		})
+	}
+	return cmd
+}
+
+func printScorecard(cmd *cobra.Command, card pool.Scorecard) {
+	rows, unknown := []string{"OPERATOR\tSEATS\tABSENT OR LATE\t"}, 0
+	for i, s := range card.Operators {
+		failed, note := fmt.Sprintf("%.1f%%", 100*s.Failed), ""
+		if s.Witnessed == 0 {
+			failed, unknown = "unknown", unknown+1
+		}
+		if s.Lied {
+			note = "CAUGHT LYING. "
+		}
+		if s.Silent {
+			note += "It does not answer us."
+		}
+		if i < mostListed || note != "" {
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s", s.Name, s.Seats, failed, note))
+		}
+	}
+	table(cmd, rows)
+	if rest := len(card.Operators) + 1 - len(rows); rest > 0 {
+		say(cmd, "and %d that did no worse; --json lists all.", rest)
+	}
+	switch {
+	case card.Replace != "":
+		say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", card.Replace)
+	case unknown > 0:
+		say(cmd, "\nNothing is shown against any operator, but of %d too few members have anything to say.", unknown)
+	default:
+		say(cmd, "\nNo operator needs replacing.")
+	}
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/status"
+)
+
+// mostShown is how many of each list fit one screen.
+const mostShown = 5
+
+func statusCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show how the running operator is doing, or what became of a duty",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
+	validator := cmd.Flags().String("validator", "", "show the timelines of the duties of the validator with this `INDEX`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		client, err := status.Find(o.path(operator.StatusFile))
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
+		defer cancel()
+		if *slot != "" || *validator != "" {
+			duties, err := client.Duties(ctx, *slot, *validator)
+			if err != nil {
+				return err
+			}
+			return show(cmd, *asJSON, duties, printTimelines)
+		}
+		overview, err := client.Overview(ctx)
+		if err != nil {
+			return err
+		}
+		return show(cmd, *asJSON, overview, func(cmd *cobra.Command, v status.Overview) { printOverview(cmd, v, client.URL()) })
+	}
+	return cmd
+}
+
+func printOverview(cmd *cobra.Command, v status.Overview, url string) {
+	say(cmd, "%s (operator %d), slot %d: %s\n", v.Name, v.Operator, v.Slot, cmp.Or(strings.Join(v.Problems, "; "), "ready"))
+	var phases []string
+	for _, l := range v.Latency {
+		phases = append(phases, fmt.Sprintf("%s %.0f/%.0f", l.Phase, l.P50MS, l.P99MS))
+	}
+	rows := []string{
+		fmt.Sprintf("Validators\t%d: %d stopped, %d one failure from stopping, %d fenced", v.Validators, v.Risk.Stopped, v.Risk.Brink, v.Fenced),
+	}
+	if v.Undeposited+v.Watched+v.LiveElsewhere > 0 {
+		rows = append(rows, fmt.Sprintf("\t%d not on the chain yet, %d watched since their import, %d live elsewhere", v.Undeposited, v.Watched, v.LiveElsewhere))
+	}
+	rows = append(rows,
+		fmt.Sprintf("Duties\t%d submitted, %d signed for others to submit, %d missed", v.Total.Submitted, v.Total.Signed, v.Total.Missed),
+		"p50/p99 ms\t"+strings.Join(phases, ", "))
+	for _, node := range v.Beacons {
+		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Problem), "in sync")))
+	}
+	rows = append(rows, fmt.Sprintf("Peers\t%d of %d linked", v.Links.Linked, v.Links.Peers))
+	for _, p := range v.Peers[:min(len(v.Peers), mostShown)] {
+		if p.Failing() {
+			rows = append(rows, "\t"+p.String())
+		}
+	}
+	table(cmd, append(rows, "More\t"+url))
+
+	var explained []outcome.Reason
+	for _, d := range v.Misses[:min(len(v.Misses), mostShown)] {
+		if explained == nil {
+			say(cmd, "\nThe last misses:")
+		}
+		say(cmd, "%s", headline(d))
+		if advice := d.Reason.Advice(); !slices.Contains(explained, d.Reason) {
+			explained = append(explained, d.Reason)
+			say(cmd, "    %s. %s", advice.Meaning, advice.Fix)
+		}
+	}
+}
+
+func headline(d outcome.Duty) string {
+	line := fmt.Sprintf("slot %d, validator %d's %s: %s", d.Slot, d.Validator, d.Kind, d.Outcome)
+	if d.Reason != "" {
+		line += ", " + string(d.Reason)
+	}
+	for _, conduct := range outcome.Faults {
+		if ids := d.Culprits(conduct); ids != nil {
+			line += fmt.Sprint("; ", conduct, " ", ids)
+		}
+	}
+	return line
+}
+
+func printTimelines(cmd *cobra.Command, duties []outcome.Duty) {
+	if len(duties) == 0 {
+		say(cmd, "No such duty is remembered. Each is shown from its deadline on, and only the latest ones and the latest misses are kept.")
+	}
+	for _, d := range duties {
+		say(cmd, "%s", headline(d))
+		if advice := d.Reason.Advice(); d.Reason != "" {
+			say(cmd, "  %s. %s", advice.Meaning, advice.Fix)
+		}
+		if d.Detail != "" {
+			say(cmd, "  %s", printable(d.Detail))
+		}
+		for _, s := range d.Steps {
+			if s.Unfinished {
+				say(cmd, "  %-8s %7.1f ms, and unfinished when it was due at %.0f ms", s.Phase, s.FromMS, d.DueMS)
+			} else {
+				say(cmd, "  %-8s %7.1f to %.1f ms", s.Phase, s.FromMS, s.ToMS)
+			}
+		}
+	}
+}
