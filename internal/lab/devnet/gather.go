@@ -40,7 +40,7 @@ func Gather(dir string, folders []string, outside string) error {
 	if err != nil {
 		return err
 	}
-	g := &gathering{dir: dir, setup: s, byzantine: s.Plan.Faults.Byzantine(), run: record.Run{NoPartials: s.NoPartials}}
+	g := &gathering{dir: dir, setup: s, byzantine: s.Plan.Faults.Byzantine(), run: record.Run{NoPartials: s.NoPartials, OwnReasons: map[string]int{}}}
 	seats := loadOf(s.Plan).seats
 	g.busiest = uint32(slices.Index(seats, slices.Max(seats)))
 	for _, folder := range folders {
@@ -132,6 +132,9 @@ func (g *gathering) addHost(folder string) error {
 			g.run.RoundTimeouts += counters.Timeouts
 			g.run.RoundChanges += counters.RoundChanges
 			g.run.RoundTimeoutsOperators++
+			for reason, n := range counters.Reasons {
+				g.run.OwnReasons[string(reason)] += n
+			}
 		}
 	}
 	for _, f := range past.faults {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -259,11 +258,11 @@ func (h *host) run(ctx context.Context) error {
 }
 
 // askCounters asks each operator that is running what it has counted, and waits little for it.
-func (h *host) askCounters(ctx context.Context) map[uint32]engine.Counters {
+func (h *host) askCounters(ctx context.Context) map[uint32]counted {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	var mu sync.Mutex
-	counters := map[uint32]engine.Counters{}
+	counters := map[uint32]counted{}
 	_ = inParallel(ctx, h.Operators, func(id uint32) error {
 		if !h.members[id].awake() {
 			return nil
@@ -271,7 +270,7 @@ func (h *host) askCounters(ctx context.Context) map[uint32]engine.Counters {
 		if report, err := statusOf(ctx, h.members[id].dir()); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
-			counters[id] = report.Counters
+			counters[id] = counted{report.Counters, report.Total.Reasons}
 		}
 		return nil
 	})

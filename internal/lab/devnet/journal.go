@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/outcome"
 )
 
 // A host's record folder has these besides its operators' partials.
@@ -28,17 +29,17 @@ const (
 // entry is a line of a host's journal: one thing that it did, written at once, so that a
 // host that loses power knows afterwards how far it had got. Times are Unix milliseconds.
 type entry struct {
-	Host     *readiness                 `json:"host,omitempty"` // the first line
-	ZeroMS   int64                      `json:"zero_ms,omitempty"`
-	Began    *happening                 `json:"began,omitempty"`
-	Ended    *ending                    `json:"ended,omitempty"`
-	Started  *start                     `json:"started,omitempty"` // ends all of that operator's kills
-	Store    *record.Store              `json:"store,omitempty"`
-	Crash    string                     `json:"crash,omitempty"`
-	Stall    string                     `json:"stall,omitempty"`
-	UnitMS   float64                    `json:"unit_ms,omitempty"`
-	Counters map[uint32]engine.Counters `json:"counters,omitempty"` // by operator, after the last slot
-	Finished bool                       `json:"finished,omitempty"`
+	Host     *readiness         `json:"host,omitempty"` // the first line
+	ZeroMS   int64              `json:"zero_ms,omitempty"`
+	Began    *happening         `json:"began,omitempty"`
+	Ended    *ending            `json:"ended,omitempty"`
+	Started  *start             `json:"started,omitempty"` // ends all of that operator's kills
+	Store    *record.Store      `json:"store,omitempty"`
+	Crash    string             `json:"crash,omitempty"`
+	Stall    string             `json:"stall,omitempty"`
+	UnitMS   float64            `json:"unit_ms,omitempty"`
+	Counters map[uint32]counted `json:"counters,omitempty"` // by operator, after the last slot
+	Finished bool               `json:"finished,omitempty"`
 }
 
 // unplanned stands for the place in the plan of a real power cut.
@@ -67,6 +68,12 @@ type usage struct {
 	PeakRSS    int64   `json:"peak_rss"`
 }
 
+// counted is what an operator has counted since its last start.
+type counted struct {
+	engine.Counters
+	Reasons map[outcome.Reason]int `json:"reasons,omitempty"` // of its misses
+}
+
 // history is what a journal says.
 type history struct {
 	host     *readiness
@@ -77,7 +84,7 @@ type history struct {
 	crashes  []string
 	stalls   []string
 	unitMS   float64
-	counters map[uint32]engine.Counters
+	counters map[uint32]counted
 	finished bool
 }
 

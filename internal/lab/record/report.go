@@ -19,6 +19,9 @@ type Run struct {
 	RoundChanges           uint64 `json:"attestation_round_changes"`
 	RoundTimeoutsOperators int    `json:"round_timeouts_operators"`
 
+	// The misses of those same operators, by the reason that they give. A duty counts once for each member that missed its part.
+	OwnReasons map[string]int `json:"operators_miss_reasons,omitempty"`
+
 	Crashes []string `json:"crashes,omitempty"`        // a sentence for each operator process that stopped by itself
 	Stalls  []string `json:"machine_stalls,omitempty"` // and for each time that a machine stood still or had its clock stepped
 }

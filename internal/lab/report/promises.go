@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/outcome"
 )
 
 // promise is the verdict on one promise.
@@ -93,6 +94,19 @@ func causes(outcomes []audit.Outcome) []cause {
 		}
 	}
 	return append(counting, excused...)
+}
+
+// ownReason counts the misses for which the operators themselves give one reason.
+type ownReason struct {
+	outcome.Advice
+	Misses int
+}
+
+func ownReasons(misses map[string]int) (rows []ownReason) {
+	for _, reason := range commonestFirst(misses) {
+		rows = append(rows, ownReason{outcome.Reason(reason).Advice(), misses[reason]})
+	}
+	return rows
 }
 
 func commonestFirst[K cmp.Ordered](counts map[K]int) []K {

@@ -40,6 +40,7 @@ type view struct {
 	Course       course
 	Spread       spread
 	Causes       []cause
+	OwnReasons   []ownReason
 }
 
 // Save writes the report into a record's folder.
@@ -52,7 +53,8 @@ func Save(dir string, result *audit.Result) error {
 	err = layout.Execute(&text, view{
 		Result: result, Style: template.CSS(page.Style + style), ScenarioText: string(scenario),
 		Began:    time.UnixMilli(result.Cluster.StartMS(result.Cluster.FirstSlot)).UTC().Format("2 January 2006, 15:04 UTC"),
-		Promises: promises(result), Course: newCourse(result), Spread: newSpread(result), Causes: causes(result.Outcomes),
+		Promises: promises(result), Course: newCourse(result), Spread: newSpread(result),
+		Causes: causes(result.Outcomes), OwnReasons: ownReasons(result.Report.OwnReasons),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", File, err)
