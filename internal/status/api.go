@@ -9,12 +9,14 @@ import (
 
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/status/page"
 )
 
 // routes serves all that anyone who reaches the port may read. Nothing is worked out until it is asked for.
 func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
 	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
+	mux.Handle("GET /", page.Handler())
 	get(reportPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Look().Report) })
 	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Look().overview()) })
 	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, outcome.Catalogue) })

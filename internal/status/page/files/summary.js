@@ -1,0 +1,106 @@
+// The top of the page: the clock, the verdict, four figures, and the slots.
+
+import { byId, count, el, ms, percent, plural, prose, sentence, share, show } from "./dom.js";
+import { culprits, linkTo } from "./duties.js";
+
+// A miss stays in the verdict for so many slots.
+const lately = 4;
+
+const done = tally => tally.submitted + tally.signed;
+const sum = (list, of) => list.reduce((total, item) => total + of(item), 0);
+
+// The engine's own slot may stand still; this is the one by the operator's clock.
+const slotNow = o => Math.floor((o.now_ms - o.genesis_ms) / o.slot_ms);
+
+export const recentMiss = o => (o.misses[0]?.slot >= slotNow(o) - lately ? o.misses[0] : undefined);
+
+export function showClock(o) {
+  const slot = slotNow(o);
+  if (!o.slot_ms || slot < 0) return show("clock", o.slot_ms ? "Before genesis" : "No chain yet");
+  show("clock", `Slot ${slot} · epoch ${Math.floor(slot / o.slots_per_epoch)}`,
+    el("svg", { "aria-hidden": true }, el("rect.data", { height: "100%", width: percent((o.now_ms - o.genesis_ms) % o.slot_ms, o.slot_ms) })));
+}
+
+export function showVerdict(tone, headline, ...details) {
+  byId("verdict").className = `verdict ${tone}`;
+  show("headline", headline);
+  show("verdict-details", details);
+  document.title = `${headline} · Splitkey`;
+}
+
+// judge returns what most needs saying, as the arguments of showVerdict.
+export function judge(o) {
+  const lines = texts => texts.filter(Boolean).map(text => el("p", text));
+  const { stopped, brink } = o.risk;
+  const unfit = o.beacon_nodes.filter(node => node.problem).length;
+  const warnings = [
+    stopped && `${plural(stopped, "validator has", "validators have")} too many members failing to sign.`,
+    brink && `${plural(brink, "validator is", "validators are")} one failure from stopping.`,
+    o.fenced_validators && `${plural(o.fenced_validators, "validator is", "validators are")} fenced until the other members answer.`,
+    unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
+    o.validators_live_elsewhere && `${plural(o.validators_live_elsewhere, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign.`,
+    o.links.self_twin_reporters?.length && "Peers see this operator run twice. Stop the other copy.",
+    o.store_set_aside && `The slashing store was damaged, and is set aside as ${o.store_set_aside}.`,
+  ].filter(Boolean);
+  const failing = o.peers.filter(peer => !peer.linked || ["absent", "late", "lying"].includes(peer.conduct))
+    .map(peer => ({ id: peer.id, conduct: peer.linked || peer.conduct === "lying" ? peer.conduct : "unlinked" }));
+  const miss = recentMiss(o), advice = o.advice(miss?.reason);
+  const remedy = miss && [culprits(o, miss.members, advice.ours), el("p", prose(advice.fix), " ", linkTo(miss, "See the last miss"))];
+
+  // The fence is the one problem that may hold back only a few validators.
+  if (o.problems.length > Math.sign(o.fenced_validators)) {
+    return ["bad", `Cannot sign: ${o.problems[0]}`, lines(o.problems.slice(1).map(problem => `${sentence(problem)}.`)), advice.ours && remedy];
+  }
+  if (miss) return ["bad", `Duty missed: ${advice.meaning}`, remedy, lines([warnings.join(" ")])];
+  if (warnings.length || failing.length) {
+    return [stopped ? "bad" : "warn", stopped ? "Some validators have stopped" : "Signing, but it needs a look", lines([warnings.join(" ")]), culprits(o, failing)];
+  }
+  if (!o.validators) return ["idle", "No validators yet", lines(["They come when a pool seats this operator."])];
+  return ["good", "All is well", lines(["Every peer is linked, no validator is at risk, and no duty was missed of late."])];
+}
+
+export function showFigures(o) {
+  const figure = (name, value, note, tone) => el(tone ? `div.${tone}` : "div", el("dt", name), el("dd", el("b", value), el("span.note", note)));
+  const good = sum(o.slots, done), all = good + sum(o.slots, slot => slot.missed);
+  const { stopped, brink } = o.risk;
+  const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_watched, "watched first"], [o.validators_handing_over, "changing hands"]];
+  show("figures",
+    figure("Validators", count(o.validators), waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each"),
+    figure("Duties done", all ? share(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
+    figure("One failure from stopping", count(brink), [el(stopped ? "span.loud.bad" : "span", `${count(stopped)} stopped`), `, ${count(o.fenced_validators)} fenced`], brink && "warn"),
+    figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"));
+}
+
+// slotsShown returns a column for each of the last slots that fit, with or without a duty.
+export function slotsShown(o) {
+  const columns = byId("slots").clientWidth < 560 ? 32 : 64;
+  const last = Math.max(slotNow(o), o.slots.at(-1)?.slot ?? 0) || 0;
+  return Array.from({ length: columns }, (_, i) => last - columns + 1 + i).map(slot => o.slots.find(s => s.slot === slot) ?? { slot, idle: true });
+}
+
+// showSlots draws the duties above a line and their time below it. The chosen slot, or else the last with a duty, is read out.
+export function showSlots(o, chosen) {
+  const slots = slotsShown(o), floor = 72, depth = 28;
+  const most = Math.max(1, ...slots.filter(s => !s.idle).map(s => done(s) + s.missed));
+  const picked = slots.find(s => s.slot === chosen), told = picked ?? slots.findLast(s => !s.idle) ?? slots.at(-1);
+  const box = (tone, i, y, height, inset = 0.1) => el(`rect.${tone}`, { x: percent(i + inset, slots.length), width: percent(1 - 2 * inset, slots.length), y, height });
+  const tall = n => (n ? Math.max(4, Math.round(floor * n / most)) : 0); // one miss among a thousand must show
+  const label = (i, anchor) => slots[i].slot >= 0 && el("text", { x: i ? "100%" : 0, y: floor + depth + 18, "text-anchor": anchor }, String(slots[i].slot));
+  show("slots", el("svg", { height: floor + depth + 20, "aria-hidden": true },
+    picked && box("chosen", slots.indexOf(picked), -3, floor + depth + 8, 0),
+    slots.map((s, i) => s.idle ? box("idle", i, floor - 2, 2) : [
+      box("good", i, floor - tall(done(s) + s.missed), tall(done(s) + s.missed) - tall(s.missed)),
+      box("bad", i, floor - tall(s.missed), tall(s.missed)),
+      box("pale", i, floor + 2, Math.ceil(depth * Math.min(s.slowest_ms / o.deadline_ms || 0, 1))),
+    ]),
+    el("line", { x2: "100%", y1: floor + depth + 2.5, y2: floor + depth + 2.5, "stroke-dasharray": "3 3" }),
+    label(0, "start"), label(slots.length - 1, "end")));
+
+  const reasons = Object.entries(told.reasons ?? {}).map(([reason, n]) => `${count(n)} missed: ${o.advice(reason).meaning}`);
+  const words = told.idle ? "no duty has ended." :
+    `${count(done(told))} done${told.slowest_ms ? `, the last after ${ms(told.slowest_ms)} of ${ms(o.deadline_ms)}` : ""}. ${told.missed ? `${reasons.join(". ")}.` : "None missed."}`;
+  show("slot-readout", told.slot >= 0 && [el("b", `Slot ${told.slot}: `), words]);
+  Object.assign(byId("slots"), {
+    ariaValueMin: slots[0].slot, ariaValueMax: slots.at(-1).slot, ariaValueNow: told.slot, ariaValueText: `Slot ${told.slot}: ${words}`,
+  });
+}
