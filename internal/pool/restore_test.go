@@ -2,21 +2,18 @@ package pool_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
 	"math"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
@@ -40,46 +37,20 @@ func (w *world) cut(step string, whom ...id) {
 
 // forge has the liars answer Store with a record of their choice. They say yes to any Commit.
 func (w *world) forge(liars []id, change func(deed.Record) deed.Record, commit func(id, deed.Certificate) parley.Committed) {
-	dial := w.pool.Dial
-	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
-		up, err := dial(ctx, card)
-		if err != nil || !slices.Contains(liars, card.ID) {
-			return up, err
+	w.lie(liars, func(liar id, step string, question, answer json.RawMessage) any {
+		switch step {
+		case parley.Store.Name:
+			var receipt parley.Receipt
+			_ = json.Unmarshal(answer, &receipt)
+			record := change(receipt.Record)
+			return parley.Receipt{Record: record, Signature: deed.Sign(w.nodes[liar].stored().Identity, record.Digest())}
+		case parley.Commit.Name:
+			var c deed.Certificate
+			_ = json.Unmarshal(question, &c)
+			return commit(liar, c)
 		}
-		identity := w.nodes[card.ID].stored().Identity
-		ours, theirs := net.Pipe()
-		down := &parley.Conn{Conn: theirs}
-		go func() {
-			defer func() { _ = up.Close() }()
-			for {
-				r, err := down.Next(time.Minute)
-				if err != nil {
-					return
-				}
-				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
-				_ = step.Serve(down, r, func(qs []json.RawMessage) (as []json.RawMessage, errs []error) {
-					results, _ := step.Ask(up, qs, time.Minute, r.Wait)
-					for i, result := range results {
-						a, err := result.Answer, result.Err()
-						switch r.Step {
-						case "store":
-							var receipt parley.Receipt
-							_ = json.Unmarshal(a, &receipt)
-							record := change(receipt.Record)
-							a = must(json.Marshal(parley.Receipt{Record: record, Signature: deed.Sign(identity, record.Digest())}))
-						case "commit":
-							var c deed.Certificate
-							_ = json.Unmarshal(qs[i], &c)
-							a, err = must(json.Marshal(commit(card.ID, c))), nil
-						}
-						as, errs = append(as, a), append(errs, err)
-					}
-					return as, errs
-				})
-			}
-		}()
-		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
-	}
+		return nil
+	})
 }
 
 func holds(id, deed.Certificate) parley.Committed { return parley.Committed{Holds: true} }

@@ -1,0 +1,159 @@
+package pool_test
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+// lie puts what tell returns, unless that is nil, in the place of the liars' answers to the pool.
+func (w *world) lie(liars []id, tell func(liar id, step string, question, answer json.RawMessage) any) {
+	dial := w.pool.Dial
+	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
+		up, err := dial(ctx, card)
+		if err != nil || !slices.Contains(liars, card.ID) {
+			return up, err
+		}
+		ours, theirs := net.Pipe()
+		down := &parley.Conn{Conn: theirs}
+		go func() {
+			defer func() { _ = up.Close() }()
+			for {
+				r, err := down.Next(time.Minute)
+				if err != nil {
+					return
+				}
+				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
+				_ = step.Serve(down, r, func(qs []json.RawMessage) (as []json.RawMessage, errs []error) {
+					results, _ := step.Ask(up, qs, time.Minute, r.Wait)
+					for i, result := range results {
+						a, err := result.Answer, result.Err()
+						if told := tell(card.ID, r.Step, qs[i], a); told != nil {
+							a, err = must(json.Marshal(told)), nil
+						}
+						as, errs = append(as, a), append(errs, err)
+					}
+					return as, errs
+				})
+			}
+		}()
+		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
+	}
+}
+
+// claim has the liars list one key, and say the same whenever they are asked about it.
+func (w *world) claim(key bls.PublicKey, h parley.Holding, liars ...id) {
+	w.lie(liars, func(_ id, step string, question, _ json.RawMessage) any {
+		var about parley.Inquiry
+		switch {
+		case step == parley.List.Name:
+			return parley.Page{Pages: 1, Keys: []bls.PublicKey{key}}
+		case step == parley.Survey.Name && json.Unmarshal(question, &about) == nil && about.PublicKey == key:
+			return h
+		}
+		return nil
+	})
+}
+
+func TestALiarPutsNoCertificateInTheBook(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	first := w.create(four, four)[0]
+	w.done(w.pool.Refresh(t.Context(), nil))
+	ours, other, book := w.pool.Validators()[0], w.pool.Validators()[1], w.book()
+	later, unknown := *ours, *first
+	later.Generation++
+	unknown.PublicKey, unknown.Ticket = bls.PublicKey{1}, deed.Digest{1}
+	for name, c := range map[string]struct {
+		about bls.PublicKey
+		shown *deed.Certificate
+	}{
+		"a forged one":        {ours.PublicKey, &later},
+		"an older one":        {ours.PublicKey, first},
+		"another validator's": {ours.PublicKey, other},
+		"of a made-up key":    {unknown.PublicKey, &unknown},
+	} {
+		w.reopen(book)
+		w.claim(c.about, parley.Holding{Newer: c.shown}, 4)
+		must(w.pool.Status(t.Context()))
+		if got := w.pool.Validators(); len(got) != 2 || got[0].Digest() != ours.Digest() {
+			t.Errorf("it took %s", name)
+		}
+	}
+}
+
+func TestALiarPutsNoHeirInTheBook(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	c := w.create(four)[0]
+	heir := &deed.Heir{Record: c.Record, Receipts: c.Receipts}
+	heir.Record.Generation, heir.Record.Former = 1, c.Members
+	w.claim(c.PublicKey, parley.Holding{Heir: heir}, 4)
+	w.done(w.pool.Refresh(t.Context(), nil)) // an heir can only go forward, and nobody would release to this one
+}
+
+func TestDiscardKeepsWhatMayStillSign(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	funded := w.create(four)[0]
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.cut(parley.Commit.Name, four...)
+	must(w.pool.Create(t.Context()))
+	w.hooks(nil, nil)
+	w.claim(funded.PublicKey, parley.Holding{}, four...)
+	w.claim(w.pool.Validators()[1].PublicKey, parley.Holding{}, 4)
+	if count := must(w.pool.Discard(t.Context())); count > 0 {
+		t.Errorf("it gave up %d: one is funded, and only a liar denies the other", count)
+	}
+}
+
+func TestMembersKeepAFewFailedResharings(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	old := w.book()
+	failTwice := func() {
+		w.cut(parley.Store.Name, 3, 4, 5)
+		must(w.pool.Refresh(t.Context(), nil))
+		w.hooks(nil, nil)
+	}
+	w.failRelease()
+	withHeir := w.book()
+	w.reopen(old)
+	failTwice()
+	w.reopen(withHeir)
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	if got := w.signers(w.pool.Validators()[0]); len(got) != 4 {
+		t.Errorf("only %v kept their share of the heir that the first book had", got)
+	}
+
+	w.epoch.Add(1)
+	for range 5 {
+		failTwice()
+	}
+	if pending := len(w.nodes[1].stored().Pending); pending != 8 {
+		t.Errorf("after ten attempts a member keeps %d shares", pending)
+	}
+}
+
+func TestMembersKeepTheCardOfOneThatMissedItsReplacement(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	w.nodes[4].kill()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	for _, m := range []id{1, 2, 3} {
+		w.ok(ask(w.visit(m, w.pool.Charter().Key, nil), parley.Discard, deed.Digest{})) // any later change sorts out the cards
+		if _, kept := w.nodes[m].stored().Peers[4]; !kept {
+			t.Errorf("operator %d would not link to 4, and so never tell it to erase its share", m)
+		}
+	}
+}
