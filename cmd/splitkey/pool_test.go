@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+)
+
+// runOperators makes operators that serve the pool p, and runs them until the test ends.
+func (s *shell) runOperators(names ...string) {
+	ports, err := machine.ReservePorts(len(names))
+	s.must(err)
+	var running sync.WaitGroup
+	ctx, stop := context.WithCancel(s.Context())
+	s.Cleanup(func() { stop(); running.Wait(); ports.Close() })
+	for i, name := range names {
+		s.ok(initOperator(name)+" --address "+ports.Addresses[i], "")
+		s.ok("serve p/charter.json --dir "+name, "")
+		s.ok("pool add --dir p "+name+"/card.json", "")
+		cmd := newCommand()
+		cmd.SetArgs([]string{"run", "--dir", name})
+		cmd.SetErr(io.Discard)
+		running.Go(func() { _ = cmd.ExecuteContext(ctx) })
+	}
+	for _, address := range ports.Addresses {
+		conn, err := net.Dial("tcp", address)
+		for limit := time.Now().Add(time.Minute); err != nil && time.Now().Before(limit); conn, err = net.Dial("tcp", address) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.must(err)
+		s.must(conn.Close())
+	}
+}
+
+func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
+	s := newShell(t)
+	s.ok(initPool("p"), "")
+	s.runOperators("a", "b", "c", "d")
+	old := s.read("p/book.json")
+	s.ok("pool plan --dir p --validators 2", "")
+	s.ok("pool create --dir p", "Made 2 validators")
+
+	// A backup knows of no validator, and "all" must still mean both. They have no deposit, so the chain refuses them.
+	s.write("p/book.json", old)
+	s.must(os.Remove("p/cluster.json"))
+	s.fails("pool exit --dir p --all --yes", "2 of 2 validators are not done")
+
+	s.fails("pool replace d --dir p --guardian p.guardian --guardian-password-file second", "add operators or capacity\nd gets no new seats")
+	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
+}
