@@ -34,5 +34,17 @@ mended each way in which an old *book* does harm, one by one. An operator treats
 
 A deposit whose certificate came from an earlier command cannot be told from one that was sent before a restore, so it gets a warning and no more.
 
-**Left.** A committee with over f liars can claim another validator's public key as its new one. That key is unharmed, but the cluster file then fails `verify`. A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
+## The third look
+
+A third reviewer attacked the census, and found 10 more (`internal/pool/census_test.go`), and that no test guarded the census at all: ours restored the book, but left the new cluster file beside it.
+
+| | Finding | Fix |
+|---|---|---|
+| high | Two more ways to **two committees** for an imported key: the census missed pending shares; and our fix for a dead entry let `discard` forget a live one on the word of a liar and an old disk | Operators list pending shares, and drop them before the census that counts. A certified import is never forgotten, only dealt again to the same members |
+| high | A thief's *new* key under an import's ticket passed for the import | An import's ticket is marked, and no other may have the mark |
+| medium | An old book missed newer generations and refitted plans; a forged first certificate hid a real one; one liar could list for 11 minutes; graffiti in Latin-1 broke the book's signature | All mended |
+
+Three looks found 41 faults, and each round of fixes opened some. All but a few were in the pool's recovery from an old folder, none in the cryptography. **Nobody has reviewed the last round.**
+
+**Left.** A thief of the pool key can block a newcomer for one validator by finishing a ceremony under its ticket. The census does not name the operators that were silent. A committee with over f liars can claim another validator's public key as its new one. That key is unharmed, but the cluster file then fails `verify`. A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
 the newcomer of an abandoned attempt. No command drops a pool's seats.

@@ -65,6 +65,9 @@ func (it *Item) needed() int {
 
 // Check returns why an item is malformed, or not one for this pool to ask.
 func (it *Item) Check(charter deed.Charter) error {
+	if !it.Imported() && !TicketFits(&deed.Record{Terms: it.Terms, Ticket: it.Ticket}) {
+		return errors.New("its ticket is an import's")
+	}
 	if err := cmp.Or(charter.Allows(it.Terms), it.Members.Check()); err != nil || it.Previous == nil {
 		return err
 	}
@@ -75,7 +78,21 @@ func (it *Item) Check(charter deed.Charter) error {
 }
 
 // ImportTicket comes from the key, so that to import a key twice is to import it once.
-func ImportTicket(key bls.PublicKey) deed.Digest { return deed.Hash("import", key) }
+func ImportTicket(key bls.PublicKey) deed.Digest {
+	ticket := deed.Hash("import", key)
+	copy(ticket[:], importMark)
+	return ticket
+}
+
+const importMark = "imported"
+
+// TicketFits reports whether a record has the ticket that its kind must have, so that it cannot pass for another key's import.
+func TicketFits(r *deed.Record) bool {
+	if r.Imported() {
+		return r.Ticket == ImportTicket(r.PublicKey)
+	}
+	return string(r.Ticket[:len(importMark)]) != importMark
+}
 
 // answers reports whether a record can be the item's outcome. Else a committee with too many liars could harm other validators than its own.
 func (it *Item) answers(r *deed.Record) bool {
@@ -86,7 +103,7 @@ func (it *Item) answers(r *deed.Record) bool {
 	case it.Previous != nil:
 		return r.PublicKey == it.Previous.PublicKey
 	}
-	return !it.Imported() || it.Ticket == ImportTicket(r.PublicKey)
+	return TicketFits(r)
 }
 
 // record returns the item's outcome, given the key and then the share keys.

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deposit"
@@ -91,8 +92,8 @@ func (c Charter) Allows(t Terms) error {
 		return errors.New("it belongs to another pool or network")
 	case t.FeeRecipient == duty.Address{}:
 		return errors.New("the fee recipient is zero, which would burn the fees")
-	case len(t.Graffiti) > maxGraffiti:
-		return fmt.Errorf("graffiti has at most %d bytes", maxGraffiti)
+	case len(t.Graffiti) > maxGraffiti || !utf8.ValidString(t.Graffiti):
+		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
 	case t.Imported() && t.Credentials != deposit.Credentials{}:
 		return errors.New("it has withdrawal credentials but no deposit")
 	case t.Imported():

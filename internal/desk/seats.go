@@ -112,13 +112,19 @@ func signPartial(share *bls.SecretKey, root duty.Root) []byte {
 }
 
 func (v *visit) list(numbers []int) ([]parley.Page, []error) {
-	var keys []bls.PublicKey
-	for key, validator := range v.Ledger.Contents().Validators {
+	var keys []parley.Inquiry
+	c := v.Ledger.Contents()
+	for key, validator := range c.Validators {
 		if validator.Held() && validator.Newest().Pool == v.pool.Key {
-			keys = append(keys, key)
+			keys = append(keys, parley.Inquiry{PublicKey: key, Generations: validator.Newest().Generation + 1})
 		}
 	}
-	slices.SortFunc(keys, func(a, b bls.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	for _, p := range c.Pending {
+		if p.Pool == v.pool.Key && p.Generation == 0 {
+			keys = append(keys, parley.Inquiry{PublicKey: p.PublicKey})
+		}
+	}
+	slices.SortFunc(keys, func(a, b parley.Inquiry) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
 	pages := slices.Collect(slices.Chunk(keys, parley.PageSize))
 	return inTurn(func(number int) (parley.Page, error) {
 		if number < 0 || number >= len(pages) {

@@ -10,7 +10,7 @@ import (
 )
 
 // Version is that of these steps.
-const Version = 1
+const Version = 2
 
 // The steps of a ceremony, in their order. Up to Store, all that they leave behind ends with the connection.
 var (
@@ -91,13 +91,13 @@ const PageSize = 128
 // Page lists some of the pool's validators of which an operator holds a share.
 type Page struct {
 	Pages int
-	Keys  []bls.PublicKey
+	Keys  []Inquiry // with no generations if the share is only pending
 }
 
-// Inquiry asks about a validator.
+// Inquiry names a validator, and how far the speaker knows it.
 type Inquiry struct {
 	PublicKey   bls.PublicKey
-	Generations uint32 // how many the pool knows of
+	Generations uint32 // how many it knows of
 }
 
 // Holding is what an operator has of a validator.

@@ -406,35 +406,6 @@ func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
 	}
 }
 
-func TestAnHeirPlantedInTheBookIsRefused(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 8, 10)
-	c := w.create(four, four)[0]
-	heir := c.Record
-	heir.Generation, heir.Former, heir.Members = 1, c.Members, nil
-	var receipts []deed.Signature
-	for _, thief := range []id{5, 6, 7, 8} {
-		heir.Members = append(heir.Members, w.nodes[thief].card.Member())
-	}
-	for _, m := range heir.Members {
-		receipts = append(receipts, deed.Sign(w.nodes[m.ID].stored().Identity, heir.Digest()))
-	}
-	planted := must(json.Marshal(map[string]any{"record": heir, "receipts": receipts}))
-	w.ok(w.pool.Close())
-	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), bytes.Replace(w.book(), []byte(`"in_force"`), slices.Concat([]byte(`"heir":`), planted, []byte(`,"in_force"`)), 1), 0o600))
-	if p, err := pool.Open(filepath.Join(w.dir, "pool"), password); err != nil {
-		return
-	} else {
-		w.ok(p.Close())
-	}
-	w.pool = w.open("pool", true)
-	must(w.pool.Refresh(t.Context(), []bls.PublicKey{w.pool.Validators()[1].PublicKey})) // another validator
-	w.epoch.Add(1)
-	if v := w.nodes[1].stored().Validators[c.PublicKey]; v.Outlived(12) {
-		t.Errorf("the members will erase their shares for an heir that nobody dealt to, and that has %d holders", len(w.signers(&v.Newest().Certificate)))
-	}
-}
-
 func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)

@@ -40,7 +40,7 @@ type entry struct {
 
 	Deposit   bls.Signature        `json:"deposit_signature,omitzero"`
 	Recovered bool                 `json:"recovered,omitempty"` // the members knew it and the book did not, so its deposit may have been sent
-	Found     bool                 `json:"found,omitempty"`     // the book had not even planned it, so who chose its members is unknown, and it gets no deposit
+	Found     bool                 `json:"found,omitempty"`     // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
 	Lot       int                  `json:"lot,omitempty"`
 	Unerased  []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
 }
@@ -207,7 +207,7 @@ func (p *Pool) publish() (deposits lot, err error) {
 	}
 	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
 	file.Validators = slices.DeleteFunc(file.Validators, func(c *deed.Certificate) bool { // found, with a member whose card is yet to be added again
-		return slices.ContainsFunc(c.Members, func(m deed.Member) bool { return p.book.Operators[m.ID].Member() != m })
+		return !p.hasCards(c)
 	})
 	file.Sign(p.key)
 	return deposits, deed.Save(p.path(ClusterFile), file)

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -12,67 +13,87 @@ import (
 	"github.com/splitkey/splitkey/internal/parley"
 )
 
+// mostListed bounds the validators that one operator can list.
+const mostListed = 1 << 17
+
 // catchUp brings the book up to date, since an old copy of it cannot be told from a current one. To act on an old one
 // would forget validators that run, or give an imported key to a second committee.
 func (p *Pool) catchUp(ctx context.Context) []Standing {
-	p.Progress("asking the operators", 0, len(p.book.Validators))
 	t := p.newTalk(ctx)
 	defer t.end()
-	p.adopt(t.census())
-	seated := p.seats()
-	standings := t.survey(p.entries(certified))
-	now := p.seats()
-	for id := range seated {
-		if now[id] == 0 {
-			p.retire(id) // it was replaced since the copy was made
-		}
-	}
+	return t.catchUp()
+}
+
+func (t *talk) catchUp() []Standing {
+	t.Progress("asking the operators", 0, len(t.book.Validators))
+	t.adopt(t.census(t.rollCall()))
+	seated := t.seats()
+	standings := t.survey(t.entries(certified))
+	t.retireSeatless(slices.Collect(maps.Keys(seated)))
 	return standings
 }
 
-// census returns the certificates of validators that operators serve for this pool, and of which the book has none.
-func (t *talk) census() []*deed.Certificate {
-	type roll struct {
-		id    cluster.OperatorID
-		pages int
-		keys  []bls.PublicKey
-		found []*deed.Certificate
-	}
-	var rolls []*roll
+// roll is what one operator says that it holds for this pool.
+type roll struct {
+	id    cluster.OperatorID
+	pages int
+	keys  []parley.Inquiry
+}
+
+func (t *talk) rollCall() (rolls []*roll) {
 	for id := range t.book.Operators {
 		if !t.book.Retired[id] {
 			rolls = append(rolls, &roll{id: id, pages: 1})
 		}
 	}
-	known := map[bls.PublicKey]bool{}
-	for _, c := range t.Validators() {
-		known[c.PublicKey] = true
-	}
 	for _, first := range []int{0, 1} { // the first page says how many there are
 		canvass(t, parley.List, rolls, func(r *roll, ask asker[int, parley.Page]) {
+			// Its capacity may have grown since the card that we have, and shares on their way out take up none.
+			most := 2*min(t.book.Operators[r.id].Capacity, mostListed/2) + 32
 			for number := first; number < r.pages; number++ {
 				ask(r.id, number, func(page parley.Page, _ error) {
-					r.pages = min(page.Pages, parley.MaxQuestions)
-					r.keys = append(r.keys, slices.DeleteFunc(page.Keys, func(key bls.PublicKey) bool { return known[key] })...)
+					r.pages, r.keys = min(page.Pages, most/parley.PageSize+1), append(r.keys, page.Keys[:min(len(page.Keys), most-len(r.keys))]...)
 				})
 			}
 		})
 	}
+	return rolls
+}
+
+// census fetches the certificates that operators have, and the book lacks.
+func (t *talk) census(rolls []*roll) []*deed.Certificate {
+	known := map[bls.PublicKey]uint32{}
+	for _, c := range t.Validators() {
+		known[c.PublicKey] = c.Generation + 1
+	}
+	found := map[*roll]*[]*deed.Certificate{}
 	canvass(t, parley.Survey, rolls, func(r *roll, ask asker[parley.Inquiry, parley.Holding]) {
-		// A liar can list any number. An honest operator's that are left over turn up in the next command.
-		for _, key := range r.keys[:min(len(r.keys), parley.MaxQuestions)] {
-			ask(r.id, parley.Inquiry{PublicKey: key}, func(h parley.Holding, _ error) {
-				if h.Newer != nil && h.Newer.Verify() == nil {
-					r.found = append(r.found, h.Newer)
-				}
-			})
+		theirs := new([]*deed.Certificate)
+		found[r] = theirs
+		for _, held := range r.keys {
+			if held.Generations > known[held.PublicKey] {
+				ask(r.id, parley.Inquiry{PublicKey: held.PublicKey}, func(h parley.Holding, _ error) {
+					if c := h.Newer; c != nil && t.credible(c) && c.Verify() == nil {
+						*theirs = append(*theirs, c)
+					}
+				})
+			}
 		}
 	})
-	var found []*deed.Certificate
-	for _, r := range rolls {
-		found = append(found, r.found...)
+	var all []*deed.Certificate
+	for _, theirs := range found {
+		all = append(all, *theirs...)
 	}
-	return found
+	return all
+}
+
+// credible reports whether a certificate takes more than the pool key to forge: the guardian, the whole key, or our own operators.
+func (p *Pool) credible(c *deed.Certificate) bool {
+	return c.Generation > 0 || c.Imported() || p.hasCards(c)
+}
+
+func (p *Pool) hasCards(c *deed.Certificate) bool {
+	return !slices.ContainsFunc(c.Members, func(m deed.Member) bool { return p.book.Operators[m.ID].Member() != m })
 }
 
 // adoptPublished takes in what the cluster file has and the book lacks, before the next command overwrites it.
@@ -89,36 +110,48 @@ func (p *Pool) adoptPublished() {
 	p.adopt(file.Validators)
 }
 
-// adopt takes in validators, by their signed certificates, of which the book has none.
+// adopt takes in signed certificates that are news to the book.
 func (p *Pool) adopt(certificates []*deed.Certificate) {
-	byTicket, known := map[deed.Digest]*entry{}, map[bls.PublicKey]bool{}
+	byTicket, byKey := map[deed.Digest]*entry{}, map[bls.PublicKey]*entry{}
 	for _, e := range p.book.Validators {
 		if byTicket[e.ticket()] = e; certified(e) {
-			known[e.Certificate.PublicKey] = true
+			byKey[e.Certificate.PublicKey] = e
 		}
 	}
+	var left []cluster.OperatorID
 	for _, c := range certificates {
-		if c == nil || known[c.PublicKey] || p.charter.Allows(c.Terms) != nil || c.Imported() && c.Ticket != ceremony.ImportTicket(c.PublicKey) {
+		if c == nil || p.charter.Allows(c.Terms) != nil || !ceremony.TicketFits(&c.Record) {
 			continue
 		}
-		switch e := byTicket[c.Ticket]; {
+		switch e := cmp.Or(byKey[c.PublicKey], byTicket[c.Ticket]); {
 		case e == nil:
 			e = &entry{Certificate: c, InForce: true, Found: true}
-			p.book.Validators, byTicket[c.Ticket], known[c.PublicKey] = append(p.book.Validators, e), e, true
-		case e.Plan != nil && e.Plan.madeAs(c):
+			p.book.Validators, byTicket[c.Ticket], byKey[c.PublicKey] = append(p.book.Validators, e), e, e
+			left = append(left, c.Former.IDs()...)
+		case e.Plan != nil || c.Succeeds(e.Certificate):
+			left = slices.Concat(left, e.seated(), c.Former.IDs())
+			e.Found = e.Found || e.Plan != nil && !e.Plan.madeAs(c)
 			e.certify(c)
-			e.Recovered, known[c.PublicKey] = e.lacksDeposit(), true
+			e.InForce, e.Recovered, byKey[c.PublicKey] = e.Found, e.lacksDeposit(), e
 		}
 	}
+	p.retireSeatless(left)
 }
 
 // madeAs reports whether a certificate with the plan's ticket is the plan's outcome. A thief of the
 // pool key could have sealed a first one with other members, or for an import, with another key.
 func (plan *planned) madeAs(c *deed.Certificate) bool {
-	if c.Imported() {
-		return plan.Imported() && c.Ticket == ceremony.ImportTicket(c.PublicKey)
+	return ceremony.TicketFits(&c.Record) && (c.Imported() || c.Terms == plan.Terms && (c.Generation > 0 || slices.Equal(c.Members.IDs(), plan.Members)))
+}
+
+// retireSeatless takes those that had a seat, and have none now, for replaced.
+func (p *Pool) retireSeatless(ids []cluster.OperatorID) {
+	seats := p.seats()
+	for _, id := range ids {
+		if seats[id] == 0 {
+			p.retire(id)
+		}
 	}
-	return c.Terms == plan.Terms && (c.Generation > 0 || slices.Equal(c.Members.IDs(), plan.Members))
 }
 
 // seats counts each operator's, planned ones too.
@@ -133,7 +166,8 @@ func (p *Pool) seats() map[cluster.OperatorID]int {
 }
 
 func (p *Pool) retire(id cluster.OperatorID) {
-	retired := map[cluster.OperatorID]bool{id: true}
-	maps.Copy(retired, p.book.Retired)
-	p.book.Retired = retired
+	if p.book.Retired == nil {
+		p.book.Retired = map[cluster.OperatorID]bool{}
+	}
+	p.book.Retired[id] = true
 }

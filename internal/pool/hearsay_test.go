@@ -55,7 +55,7 @@ func (w *world) claim(key bls.PublicKey, h parley.Holding, liars ...id) {
 		var about parley.Inquiry
 		switch {
 		case step == parley.List.Name:
-			return parley.Page{Pages: 1, Keys: []bls.PublicKey{key}}
+			return parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: key, Generations: 1}}}
 		case step == parley.Survey.Name && json.Unmarshal(question, &about) == nil && about.PublicKey == key:
 			return h
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
@@ -29,7 +30,7 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 		return nil, err
 	}
 	standings := map[bls.PublicKey]Standing{}
-	for _, s := range p.catchUp(ctx) {
+	for _, s := range p.clearTheWay(ctx, keys) {
 		standings[s.PublicKey] = s
 	}
 	known := map[deed.Digest]*entry{}
@@ -58,6 +59,10 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 		return nil, err
 	}
 	for _, j := range jobs {
+		// One whose shares were lost before it was in force is dealt again, but never to others: a threshold might yet turn up.
+		if c := j.Certificate; c != nil && !j.InForce && c.Generation == 0 && len(standings[c.PublicKey].Shareless) > c.Members.F() {
+			j.Plan, j.Certificate = &planned{c.Terms, c.Ticket, c.Members.IDs()}, nil
+		}
 		if j.Plan != nil {
 			j.members = j.Plan.Members
 		} else {
@@ -65,6 +70,30 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 		}
 	}
 	return p.run(ctx, jobs)
+}
+
+// clearTheWay has operators drop their shares of any earlier attempt at these keys of which the book has no certificate, and only
+// then catches up. Each such share is thus either gone or found, and none is left for a certificate that turns up later.
+func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) []Standing {
+	uncertified := map[bls.PublicKey]bool{}
+	for _, key := range keys {
+		uncertified[key.Secret.PublicKey()] = true
+	}
+	t := p.newTalk(ctx)
+	defer t.end()
+	rolls := t.rollCall()
+	t.adopt(t.census(rolls))
+	for _, c := range p.Validators() {
+		delete(uncertified, c.PublicKey)
+	}
+	canvass(t, parley.Discard, rolls, func(r *roll, ask asker[deed.Digest, parley.None]) {
+		for _, held := range r.keys {
+			if uncertified[held.PublicKey] {
+				ask(r.id, ceremony.ImportTicket(held.PublicKey), func(parley.None, error) {})
+			}
+		}
+	})
+	return t.catchUp()
 }
 
 func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {
@@ -113,7 +142,7 @@ func (p *Pool) renew(j *job, s Standing, asked slashing.Floor) {
 	case !higher && len(s.SeenLive) == 0:
 	case c.Generation == 0 && s.Signing+len(s.Silent) <= c.Members.F():
 		p.issue(j, *c)
-	case higher:
-		j.err = errors.New("its members may sign already, and then take no later history; if the key still runs elsewhere, stop that at once")
+	default:
+		j.err = errors.New("some members do not answer, or sign already, and those take no later start; if the key still runs elsewhere, stop that at once")
 	}
 }

@@ -110,7 +110,7 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
 }
 
 // Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it reaches.
-// So too those that were never in force, and of which too many members have no share.
+// So too new keys that were never in force, and of which too many members have no share.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 	standings := p.catchUp(ctx)
 	entries := p.entries(func(e *entry) bool { return e.Plan != nil })
@@ -125,7 +125,7 @@ func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 	}
 	lost := map[*entry]bool{}
 	for i, e := range p.entries(certified) {
-		if c := e.Certificate; !e.InForce && !e.Recovered && c.Generation == 0 && len(standings[i].Shareless) > c.Members.F() {
+		if c := e.Certificate; !e.InForce && !e.Recovered && !c.Imported() && c.Generation == 0 && len(standings[i].Shareless) > c.Members.F() {
 			lost[e] = true
 		}
 	}

@@ -97,9 +97,9 @@ func TestAnOldBookImportsNoKeyToASecondCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40, 10)
 	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
-	backup := w.book()
+	restore := w.snapshot()
 	for range 10 { // a draw that overlaps the first committee fails; of 600 operators, 97% do not
-		w.reopen(backup)
+		restore()
 		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
 		committees := map[deed.Digest][]id{}
 		for _, n := range w.nodes {

@@ -24,6 +24,7 @@ type Standing struct {
 	FromEpoch  duty.Epoch           `json:"from_epoch"`
 	Members    []cluster.OperatorID `json:"members"`
 	Unfinished bool                 `json:"unfinished,omitempty"` // the command that last changed it must be run again
+	Found      bool                 `json:"found,omitempty"`      // at the operators: the book had not planned it so
 	Signing    int                  `json:"signing"`              // members that hold a share, and may use it from that epoch
 
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
@@ -74,7 +75,7 @@ func (t *talk) surveyOnce(entries []*entry) []Standing {
 	canvass(t, parley.Survey, entries, func(e *entry, ask asker[parley.Inquiry, parley.Holding]) {
 		c, s := e.Certificate, &standings[at]
 		at++
-		*s = Standing{PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(), Unfinished: !e.settled() || e.lacksDeposit()}
+		*s = Standing{PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(), Found: e.Found, Unfinished: !e.settled() || e.lacksDeposit()}
 		// Those who have confirmed are asked again: one may have come back from a backup.
 		ids := slices.Concat(s.Members, c.Former.IDs(), e.Unerased)
 		slices.Sort(ids)

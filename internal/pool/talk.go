@@ -101,8 +101,12 @@ func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questio
 		most = max(most, len(r.questions))
 	}
 	var wait time.Duration
-	if step.Name == parley.Exchange.Name {
+	lightness := 1
+	switch step.Name {
+	case parley.Exchange.Name:
 		wait = t.timeFor(most) // the busiest dealer may need that long
+	case parley.List.Name, parley.Survey.Name:
+		lightness = 100 // they take no curve arithmetic
 	}
 	fanout.Over(len(ids), len(ids), func(i int) {
 		r, l := requests[ids[i]], t.lines[ids[i]]
@@ -110,7 +114,7 @@ func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questio
 			l.err = explain(t.connect(l, t.book.Operators[ids[i]]))
 		}
 		if l.err == nil {
-			results, err := step.Ask(l.conn, r.questions, t.timeFor(len(r.questions)), wait)
+			results, err := step.Ask(l.conn, r.questions, t.timeFor(len(r.questions)/lightness), wait)
 			r.results, l.err = results, explain(err)
 		}
 	})

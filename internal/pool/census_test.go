@@ -1,0 +1,398 @@
+package pool_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/slashing"
+)
+
+// snapshot returns what restores the whole folder, cluster file too.
+func (w *world) snapshot() func() {
+	path := filepath.Join(w.dir, "pool", pool.ClusterFile)
+	book := w.book()
+	file, err := os.ReadFile(path)
+	return func() {
+		if _ = os.Remove(path); err == nil {
+			w.ok(os.WriteFile(path, file, 0o600))
+		}
+		w.reopen(book)
+	}
+}
+
+// tamper lets one operator change its answers. A nil from lie leaves the request to the honest desk.
+func (w *world) tamper(liar id, lie func(step string, qs []json.RawMessage) []json.RawMessage) {
+	dial := w.pool.Dial
+	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
+		up, err := dial(ctx, card)
+		if err != nil || card.ID != liar {
+			return up, err
+		}
+		ours, theirs := net.Pipe()
+		down := &parley.Conn{Conn: theirs}
+		go func() {
+			defer func() { _ = up.Close() }()
+			for {
+				r, err := down.Next(time.Minute)
+				if err != nil {
+					return
+				}
+				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
+				_ = step.Serve(down, r, func(qs []json.RawMessage) (as []json.RawMessage, errs []error) {
+					if as = lie(r.Step, qs); as != nil {
+						return as, make([]error, len(qs))
+					}
+					results, _ := step.Ask(up, qs, time.Minute, r.Wait)
+					for _, result := range results {
+						as, errs = append(as, result.Answer), append(errs, result.Err())
+					}
+					return as, errs
+				})
+			}
+		}()
+		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
+	}
+}
+
+func toEach(qs []json.RawMessage, a any) []json.RawMessage {
+	return slices.Repeat([]json.RawMessage{must(json.Marshal(a))}, len(qs))
+}
+
+func (w *world) inService(c *deed.Certificate) (ids []id) {
+	for _, m := range c.Members {
+		if v, ok := w.nodes[m.ID].stored().Validators[c.PublicKey]; ok && v.Held() && v.Newest().Digest() == c.Digest() {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func (w *world) everyone() (ids []id) {
+	for m := range w.nodes {
+		ids = append(ids, m)
+	}
+	return ids
+}
+
+func overlap(a, b *deed.Certificate) bool {
+	return slices.ContainsFunc(a.Members, func(m deed.Member) bool { return b.Members.Place(m.ID) >= 0 })
+}
+
+// No liar: the commit reached one member, which is down during the second import. The other three answer the census.
+func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 40, 10)
+	for range 10 { // until the two draws are disjoint
+		keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+		restore := w.snapshot()
+		find := func() *deed.Certificate {
+			for _, c := range w.pool.Validators() {
+				if c.PublicKey == keys[0].Secret.PublicKey() {
+					return c
+				}
+			}
+			return nil
+		}
+		w.cut("commit", w.everyone()...)
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		first := find()
+		one := w.nodes[first.Members[0].ID]
+		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
+		w.ok(ask(w.visit(one.card.ID, first.Pool, nil), parley.Commit, *first)) // the one commit that got through
+		one.kill()
+		time.Sleep(200 * time.Millisecond)
+		w.hooks(nil, nil)
+		restore()
+		o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		second := find()
+		one.start()
+		if second == nil || second.Digest() == first.Digest() || overlap(first, second) {
+			continue
+		}
+		for i := 0; i < 100 && len(w.inService(first)) < 4; i++ {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
+			t.Errorf("import: %d done, error %v; %v serve the key from epoch %d, and %v from %d", o.Done, o.Err(), a, first.Floor.Target, b, second.Floor.Target)
+		}
+		return
+	}
+}
+
+// No backup: one liar, and one member that is back with an old disk.
+func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		w := newWorld(t, 40, 10)
+		keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+		w.cut("commit", w.everyone()...)
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		w.hooks(nil, nil)
+		first := w.pool.Validators()[0] // it is in cluster.json, and the liar may have had its commit
+		ids := first.Members.IDs()
+		w.ok(ask(w.visit(ids[0], first.Pool, nil), parley.Discard, first.Ticket)) // stands for an old disk
+		w.tamper(ids[1], func(step string, qs []json.RawMessage) []json.RawMessage {
+			if step == "survey" {
+				return toEach(qs, parley.Holding{})
+			}
+			return nil
+		})
+		gaveUp := must(w.pool.Discard(t.Context()))
+		o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		if len(w.pool.Validators()) == 0 || overlap(first, w.pool.Validators()[0]) {
+			continue
+		}
+		second := w.pool.Validators()[0]
+		w.ok(ask(w.visit(ids[1], first.Pool, nil), parley.Commit, *first)) // the liar takes the certificate in, and tells its peers
+		w.nodes[ids[1]].kill()
+		w.nodes[ids[1]].start()
+		for i := 0; i < 100 && len(w.inService(first)) < 3; i++ {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
+			t.Errorf("gave up %d; import: %d done; %v and %v both serve the key from epoch 100", gaveUp, o.Done, a, b)
+		}
+		return
+	}
+}
+
+func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
+	t.Parallel()
+	for _, history := range []slashing.Floor{{}, {Source: 8, Target: 9}} {
+		w := newWorld(t, 4, 10)
+		ours := must(bls.GenerateKey(rand.Reader))
+		it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
+		it.Gwei, it.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Charter().Withdrawal))
+		for _, m := range four {
+			it.Members = append(it.Members, w.nodes[m].card.Member())
+		}
+		if ask(w.visit(1, it.Pool, nil, w.pool.Operators()...), parley.Open, parley.Opening{Item: it}) != nil {
+			return
+		}
+		it.Attempt[0]++
+		if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Floor{}); err != nil {
+			return
+		}
+		o := must(w.pool.Import(t.Context(), []pool.Whole{{Secret: ours, History: history}}, 4, 0, pool.Wish{}))
+		t.Logf("history %v: %d done %q", history, o.Done, o)
+		if o.Err() == nil && len(w.nodes[1].shares(ours.PublicKey())) == 0 {
+			t.Errorf("%d imported, and nobody has a share of the staker's key", o.Done)
+		}
+	}
+}
+
+func TestAnOldBookLearnsOfAWhollyNewCommittee(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	w.create(four)
+	old := w.book()
+	for _, m := range four {
+		w.done(w.pool.Replace(t.Context(), m, m+4))
+		w.epoch.Add(2)
+		w.nodes[m].kill()
+	}
+	w.reopen(old) // cluster.json is current, and 5-8 all answer
+	must(w.pool.Create(t.Context()))
+	exits, o, err := w.pool.SignExits(t.Context(), nil)
+	w.ok(err)
+	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(exits) == 0 {
+		t.Errorf("cluster.json went from generation 4 to %d; no exit: %v", file.Validators[0].Generation, o.Failed)
+	}
+}
+
+func TestARefittedPlanIsRecognised(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	old := w.book()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w.done(w.pool.Create(t.Context()))
+	w.reopen(old)
+	o := must(w.pool.Create(t.Context()))
+	exits, all, _ := w.pool.SignExits(t.Context(), nil)
+	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(exits) == 0 {
+		t.Errorf("%d deposit is out; cluster.json has %d; exit --all signs none, error %v; create says %v", len(w.deposits()), len(file.Validators), all.Err(), o)
+	}
+}
+
+func TestAnEvictedOperatorOfAFoundValidatorStaysOut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	old := w.book()
+	w.create(four)
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w.epoch.Add(2)
+	w.reopen(old)
+	o := must(w.pool.Replace(t.Context(), 3))
+	if c := w.pool.Validators()[0]; c.Members.Place(4) >= 0 {
+		t.Errorf("evicted operator 4 sits again: %v; %d done %q", c.Members.IDs(), o.Done, o)
+	}
+}
+
+func TestASeatlessLiarIsAskedLittle(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.create(four)
+	page := parley.Page{Pages: 1 << 20, Keys: slices.Repeat([]parley.Inquiry{{Generations: 1}}, 170)}
+	var asked atomic.Int64
+	w.tamper(5, func(step string, qs []json.RawMessage) []json.RawMessage {
+		if step == "list" || step == "survey" {
+			asked.Add(int64(len(qs)))
+		}
+		if step == "list" {
+			return toEach(qs, page)
+		}
+		return nil
+	})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	start := time.Now()
+	_, _, err := w.pool.SignExits(t.Context(), nil)
+	w.ok(err)
+	runtime.ReadMemStats(&after)
+	if n := asked.Load(); n > 100 {
+		t.Errorf("capacity 10, no seat: asked %d questions, for which it may take %v; took %v, heap grew %d MiB (the liar's own too)", n, time.Duration(n)*40*time.Millisecond, time.Since(start), (after.HeapSys-before.HeapSys)>>20)
+	}
+}
+
+func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	if w.pool.Plan([][]id{four}, pool.Wish{Graffiti: "caf\xe9"}) != nil {
+		return
+	}
+	w.ok(w.pool.Close())
+	if _, err := pool.Open(filepath.Join(w.dir, "pool"), password); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	w.cut("commit", four...)
+	must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	w.hooks(nil, nil)
+	c := w.pool.Validators()[0]
+	for _, m := range four {
+		w.ok(ask(w.visit(m, c.Pool, nil), parley.Discard, c.Ticket))
+	}
+	must(w.pool.Discard(t.Context()))
+	lying := true
+	w.tamper(4, func(step string, qs []json.RawMessage) []json.RawMessage {
+		switch {
+		case lying && step == "list":
+			return toEach(qs, parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: c.PublicKey, Generations: 1}}})
+		case lying && step == "survey":
+			return toEach(qs, parley.Holding{Newer: c})
+		}
+		return nil
+	})
+	must(w.pool.Status(t.Context()))
+	lying = false
+	n := must(w.pool.Discard(t.Context()))
+	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{})); o.Err() != nil {
+		t.Errorf("after one lie, discard gives up %d, and import: %v", n, o)
+	}
+}
+
+func TestARestoredFolderFindsItsValidatorsAtTheOperators(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	restore := w.snapshot()
+	w.create(four)
+	w.done(w.pool.Import(t.Context(), []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}, 4, 0, pool.Wish{}))
+	restore()
+	if s := must(w.pool.Status(t.Context())); len(s.Validators) != 2 {
+		t.Errorf("found %d of 2", len(s.Validators))
+	}
+}
+
+func TestMembersReleaseToNoHeirThatTheGuardianDidNotSign(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	c := w.create(four)[0]
+	heir := deed.Heir{Record: c.Record}
+	heir.Record.Generation, heir.Record.Former, heir.Record.Members = 1, c.Members, nil
+	for _, thief := range []id{5, 6, 7, 8} {
+		heir.Record.Members = append(heir.Record.Members, w.nodes[thief].card.Member())
+	}
+	for _, m := range heir.Record.Members {
+		heir.Receipts = append(heir.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, heir.Record.Digest()))
+	}
+	conn := w.visit(1, c.Pool, w.secret("pool.guardian", "guardian"))
+	w.refused("did not approve", ask(conn, parley.Release, parley.Handover{Heir: heir, Ceiling: slashing.Floor{Target: 12}}))
+}
+
+// A thief of the pool key and one liar: nothing in a new key's certificate shows that its members have the key.
+func TestAForgedCertificateHidesNoValidator(t *testing.T) {
+	t.Parallel()
+	for range 10 { // the census hears operators in random order
+		w := newWorld(t, 5, 10)
+		restore := w.snapshot()
+		real := w.create([]id{2, 3, 4, 5})[0]
+		forged := *real
+		forged.Members, forged.Receipts = nil, nil
+		var keys []ed25519.PrivateKey
+		for i := range id(4) {
+			_, key, _ := ed25519.GenerateKey(nil)
+			keys, forged.Members = append(keys, key), append(forged.Members, deed.Member{ID: 100 + i, Identity: deed.KeyOf(key)})
+		}
+		for _, key := range keys {
+			forged.Receipts = append(forged.Receipts, deed.Sign(key, forged.Digest()))
+		}
+		forged.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
+		restore()
+		dial := w.pool.Dial
+		w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
+			if card.ID == 0 {
+				return nil, os.ErrNotExist
+			}
+			return dial(ctx, card)
+		}
+		w.tamper(1, func(step string, qs []json.RawMessage) []json.RawMessage {
+			switch step {
+			case "list":
+				return toEach(qs, parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: real.PublicKey, Generations: 1}}})
+			case "survey":
+				return toEach(qs, parley.Holding{Newer: &forged})
+			}
+			return nil
+		})
+		must(w.pool.Status(t.Context()))
+		if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
+			t.Errorf("the book has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)
+			return
+		}
+	}
+}
+
+// A thief of the pool key may have chosen its members.
+func TestAFoundValidatorGetsNoDeposit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	restore := w.snapshot()
+	w.create(four)
+	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
+	restore()
+	if w.done(w.pool.Create(t.Context())); len(w.pool.Validators()) != 1 || w.deposits() != nil {
+		t.Errorf("%d validators and %d deposits", len(w.pool.Validators()), len(w.deposits()))
+	}
+}
