@@ -2,9 +2,11 @@ package pool_test
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,126 +17,208 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/pool"
 )
 
-var (
-	hexSecret    = regexp.MustCompile(`"(?:0x)?([0-9a-f]{64})"`)
-	base64Secret = regexp.MustCompile(`"([A-Za-z0-9+/]{43}=)"`)
-)
+const thePool id = 0
 
-// secretsIn returns the public key of all that could be a secret in some JSON.
-func secretsIn(data []byte, into map[bls.PublicKey]bool) {
-	for pattern, decode := range map[*regexp.Regexp]func(string) ([]byte, error){hexSecret: hex.DecodeString, base64Secret: base64.StdEncoding.DecodeString} {
-		seen := map[string]bool{}
-		for _, match := range pattern.FindAllSubmatch(data, -1) {
-			if text := string(match[1]); !seen[text] {
-				seen[text] = true
-				if secret, err := bls.SecretKeyFromBytes(must(decode(text))); err == nil {
-					into[secret.PublicKey()] = true
-				}
-			}
-		}
-	}
+// polynomial is one that a member dealt, or with no dealer, a generation of the validator's own.
+type polynomial struct {
+	dealer id
+	keys   []bls.PublicKey // of its values at 0, 1, ...
 }
 
-// The key is safe as long as too few points are known of every polynomial: those
-// of the validator's generations, and those that the members outside the gang dealt.
-func TestThePoolAndAnyFOperatorsKnowTooLittle(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 8, 10)
-	var mu sync.Mutex
-	heard := map[id][]byte{} // 0 is the pool
-	type polynomial struct {
-		dealer id // 0 for the validator's own
-		keys   []bls.PublicKey
-	}
-	var polynomials []polynomial
+// debt names one member's value of a dealing.
+type debt struct {
+	dealing deed.Signature
+	member  id
+}
+
+// gathering is all that each party received or stored, and every secret that there was to find in it.
+type gathering struct {
+	sync.Mutex
+	heard       map[id][]byte
+	polynomials map[bls.PublicKey]polynomial // by the value at 1
+	secrets     map[bls.PublicKey]*bls.SecretKey
+	owed        map[debt]bls.PublicKey
+	boxes       []ceremony.Sealed
+}
+
+func (g *gathering) listen(w *world) {
 	w.hooks(func(from, to id, frame []byte) []byte {
-		mu.Lock()
-		defer mu.Unlock()
-		heard[to] = append(heard[to], frame...)
+		g.Lock()
+		defer g.Unlock()
+		g.heard[to] = append(g.heard[to], frame...)
 		var m struct{ Deals []ceremony.Deal }
 		w.ok(json.Unmarshal(frame[1:], &m))
 		for _, deal := range m.Deals {
-			polynomials = append(polynomials, polynomial{from, deal.Keys})
+			share := must(bls.SecretKeyFromBytes(deal.Share))
+			g.polynomials[deal.Keys[1]], g.secrets[share.PublicKey()] = polynomial{from, deal.Keys}, share
+			g.owed[debt{deal.Signature, to}] = share.PublicKey()
 		}
 		if from == 1 { // so that all of one dealer's deals go through the pool as well
 			return bytes.ReplaceAll(frame, []byte(`"Share":"`), []byte(`"Share":"AAAA`))
 		}
 		return frame
 	}, func(_ id, _ bool, b []byte) error {
-		mu.Lock()
-		defer mu.Unlock()
-		heard[0] = append(heard[0], b...)
+		g.Lock()
+		defer g.Unlock()
+		g.heard[thePool] = append(g.heard[thePool], b...) // both ways, and the pool is in every gang
+		var answers []struct{ Answer ceremony.Sealed }
+		_ = json.Unmarshal(b[4:], &answers) // most are something else
+		for _, a := range answers {
+			if a.Answer.Box != nil {
+				g.boxes = append(g.boxes, a.Answer)
+			}
+		}
 		return nil
 	})
-	note := func() {
-		mu.Lock()
-		defer mu.Unlock()
-		c := w.pool.Validators()[0]
-		polynomials = append(polynomials, polynomial{0, append([]bls.PublicKey{c.PublicKey}, c.Shares...)})
-		w.epoch.Add(1)
-	}
-	key := w.create(seven)[0].PublicKey
-	note()
-	w.done(w.pool.Replace(t.Context(), 7, 8))
-	note()
-	w.done(w.pool.Refresh(t.Context(), nil))
-	note()
-	_, o, err := w.pool.SignExits(t.Context(), nil)
-	w.done(o, err)
+}
 
-	w.hooks(nil, nil)
-	mu.Lock()
-	defer mu.Unlock()
-	if !bytes.Contains(heard[0], []byte(`"Box"`)) {
-		t.Fatal("no deal went through the pool")
+// look adds what is stored now. Nobody is taken to erase anything.
+func (g *gathering) look(w *world) {
+	g.Lock()
+	defer g.Unlock()
+	c := w.pool.Validators()[0]
+	g.polynomials[c.Shares[0]] = polynomial{0, append([]bls.PublicKey{c.PublicKey}, c.Shares...)}
+	for party, n := range w.nodes {
+		for _, share := range n.shares(c.PublicKey) {
+			g.heard[party], g.secrets[share.PublicKey()] = append(g.heard[party], share.Bytes()...), share
+		}
 	}
 	w.ok(filepath.WalkDir(filepath.Join(w.dir, "pool"), func(path string, d fs.DirEntry, err error) error {
 		if err == nil && !d.IsDir() {
-			heard[0] = append(heard[0], must(os.ReadFile(path))...)
+			g.heard[thePool] = append(g.heard[thePool], must(os.ReadFile(path))...)
 		}
 		return err
 	}))
-	knows := map[id]map[bls.PublicKey]bool{}
-	for party := range id(len(w.nodes) + 1) {
-		knows[party] = map[bls.PublicKey]bool{}
-		if secretsIn(heard[party], knows[party]); party != 0 {
-			for _, share := range w.nodes[party].shares(key) { // nothing was erased
-				knows[party][share.PublicKey()] = true
+}
+
+// solve adds each polynomial's value at 0, which nobody should have. It takes a threshold of values, and no fewer may do.
+func (g *gathering) solve(t *testing.T) {
+	for _, p := range g.polynomials {
+		var xs []int
+		var values []*bls.SecretKey
+		for x := 1; x < len(p.keys); x++ {
+			if value := g.secrets[p.keys[x]]; value != nil {
+				xs, values = append(xs, x), append(values, value)
 			}
 		}
+		threshold := (len(p.keys)-1)*2/3 + 1
+		secret, guess := must(bls.CombineSecrets(xs, values)), must(bls.CombineSecrets(xs[:threshold-1], values[:threshold-1]))
+		if g.secrets[p.keys[0]] = secret; secret.PublicKey() != p.keys[0] || guess.PublicKey() == p.keys[0] {
+			t.Errorf("a polynomial of operator %d does not have the threshold %d", p.dealer, threshold)
+		}
 	}
-	// most returns the most points of one polynomial that the pool and a gang know.
-	most := func(ofTheValidator bool, gang ...id) (most int) {
-		for _, p := range polynomials {
-			known := 0
-			for x, point := range p.keys {
-				if slices.ContainsFunc(append(gang, 0), func(party id) bool { return knows[party][point] }) {
-					if known++; x == 0 {
-						known = len(p.keys)
+}
+
+var (
+	hexText    = regexp.MustCompile(`[0-9a-fA-F]{64,}`)
+	base64Text = regexp.MustCompile(`[A-Za-z0-9+/]{43,}`)
+)
+
+// known returns the values that a party has, by their keys: raw or encoded, alone or inside something else, or in a box whose key it has.
+func (g *gathering) known(party id) map[bls.PublicKey]bool {
+	data, known, opens := g.heard[party], map[bls.PublicKey]bool{}, map[string]bool{}
+	pieces := map[string]bool{}
+	for _, text := range hexText.FindAll(data, -1) {
+		piece, _ := hex.AppendDecode(nil, text)
+		pieces[string(piece)] = true
+	}
+	for _, text := range base64Text.FindAll(data, -1) {
+		piece, _ := base64.RawStdEncoding.AppendDecode(nil, text)
+		pieces[string(piece)] = true
+	}
+	for piece := range pieces {
+		data = append(data, piece...)
+		if value, err := bls.SecretKeyFromBytes([]byte(piece)); err == nil {
+			known[value.PublicKey()] = true // a dealer's own value crosses no link, so we know it only by its key
+		}
+		if key, err := ecdh.X25519().NewPrivateKey([]byte(piece)); err == nil {
+			opens[string(key.PublicKey().Bytes())] = true
+		}
+	}
+	for key, secret := range g.secrets {
+		reversed := secret.Bytes()
+		slices.Reverse(reversed)
+		known[key] = bytes.Contains(data, secret.Bytes()) || bytes.Contains(data, reversed)
+	}
+	for _, box := range g.boxes {
+		if box.Appeal.From == party || opens[string(box.Appeal.Key)] {
+			known[g.owed[debt{box.Dealing.Signature, box.Appeal.From}]] = true
+		}
+	}
+	return known
+}
+
+// most returns the most values of one polynomial that a gang knows, of the validator's or else of those that others dealt.
+func (g *gathering) most(knows map[id]map[bls.PublicKey]bool, ofTheValidator bool, gang ...id) (most int) {
+	for _, p := range g.polynomials {
+		known := 0
+		for x, value := range p.keys {
+			if slices.ContainsFunc(append(gang, thePool), func(party id) bool { return knows[party][value] }) {
+				if known++; x == 0 {
+					known = len(p.keys)
+				}
+			}
+		}
+		if (p.dealer == 0) == ofTheValidator && !slices.Contains(gang, p.dealer) {
+			most = max(most, known)
+		}
+	}
+	return most
+}
+
+// The key is safe as long as too few values are known of every polynomial: those
+// of the validator's generations, and those that the members outside the gang dealt.
+func TestThePoolAndAnyFOperatorsKnowTooLittle(t *testing.T) {
+	t.Parallel()
+	for _, members := range [][]id{four, seven} {
+		t.Run(fmt.Sprint("of ", len(members)), func(t *testing.T) {
+			t.Parallel()
+			w, f := newWorld(t, 8, 10), len(members)/3
+			g := &gathering{heard: map[id][]byte{}, polynomials: map[bls.PublicKey]polynomial{}, secrets: map[bls.PublicKey]*bls.SecretKey{}, owed: map[debt]bls.PublicKey{}}
+			g.listen(w)
+			w.create(members)
+			for _, change := range []func() (*pool.Outcome, error){
+				func() (*pool.Outcome, error) { return w.pool.Replace(t.Context(), id(len(members)), 8) },
+				func() (*pool.Outcome, error) { return w.pool.Refresh(t.Context(), nil) },
+				func() (*pool.Outcome, error) { return w.pool.Resize(t.Context(), nil, 11-len(members)) },
+				func() (*pool.Outcome, error) { _, o, err := w.pool.SignExits(t.Context(), nil); return o, err },
+			} {
+				g.look(w)
+				w.epoch.Add(1)
+				w.done(change())
+			}
+			must(w.pool.Status(t.Context()))
+			g.look(w)
+			w.hooks(nil, nil)
+			g.Lock()
+			defer g.Unlock()
+			if len(g.boxes) == 0 {
+				t.Fatal("no deal went through the pool")
+			}
+			g.solve(t)
+			knows := map[id]map[bls.PublicKey]bool{}
+			for party := range id(len(w.nodes) + 1) {
+				knows[party] = g.known(party)
+			}
+			for _, ofTheValidator := range []bool{true, false} {
+				if got := g.most(knows, ofTheValidator); got != 0 {
+					t.Errorf("the pool alone knows %d values", got)
+				}
+				for a := range w.nodes {
+					for b := range w.nodes {
+						if gang := slices.Compact([]id{a, b}); g.most(knows, ofTheValidator, gang...) > len(gang) {
+							t.Errorf("the pool and operators %v know %d values", gang, g.most(knows, ofTheValidator, gang...))
+						}
 					}
 				}
-			}
-			if (p.dealer == 0) == ofTheValidator && !slices.Contains(gang, p.dealer) {
-				most = max(most, known)
-			}
-		}
-		return most
-	}
-	for _, ofTheValidator := range []bool{true, false} {
-		if got := most(ofTheValidator); got != 0 {
-			t.Errorf("the pool alone knows %d points", got)
-		}
-		for a := range w.nodes {
-			for b := range a - 1 {
-				if got := most(ofTheValidator, a, b+1); got != 2 && (got > 2 || a <= 6) {
-					t.Errorf("the pool and operators %d and %d know %d points", a, b+1, got)
+				if got := g.most(knows, ofTheValidator, members[1:2*f+2]...); got != 2*f+1 {
+					t.Errorf("the search is blind: it finds %d values with %d operators", got, 2*f+1)
 				}
 			}
-		}
-		if got := most(ofTheValidator, 2, 3, 4, 5, 6); got != 5 {
-			t.Errorf("the search is blind: it finds %d points with five operators", got)
-		}
+		})
 	}
 }
