@@ -40,7 +40,7 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 			e.Plan.Members = members
 		}
 	}
-	return p.reshare(ctx, p.entries(certified), func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+	return p.reshare(ctx, p.entries(certified), operators, func(e *entry, _ moment) ([]cluster.OperatorID, error) {
 		return without(e.seated())
 	})
 }
@@ -53,7 +53,7 @@ func (p *Pool) Resize(ctx context.Context, keys []bls.PublicKey, size int) (*Out
 		return nil, err
 	}
 	operators, rng := p.candidates(), newRand()
-	return p.reshare(ctx, entries, func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+	return p.reshare(ctx, entries, operators, func(e *entry, _ moment) ([]cluster.OperatorID, error) {
 		if len(e.seated()) == size {
 			return nil, nil
 		}
@@ -69,7 +69,7 @@ func (p *Pool) Refresh(ctx context.Context, keys []bls.PublicKey) (*Outcome, err
 	if err != nil {
 		return nil, err
 	}
-	return p.reshare(ctx, entries, func(e *entry, now moment) ([]cluster.OperatorID, error) {
+	return p.reshare(ctx, entries, nil, func(e *entry, now moment) ([]cluster.OperatorID, error) {
 		if c := e.Certificate; c.Generation > 0 && c.Floor.Target > now.epoch() && len(shareless(c)) == 0 {
 			return nil, nil
 		}
@@ -77,8 +77,9 @@ func (p *Pool) Refresh(ctx context.Context, keys []bls.PublicKey) (*Outcome, err
 	})
 }
 
-// reshare moves each validator to the members that choose returns, if any. First of all it finishes what an earlier command began.
-func (p *Pool) reshare(ctx context.Context, entries []*entry, choose func(*entry, moment) ([]cluster.OperatorID, error)) (*Outcome, error) {
+// reshare moves each validator to the members that choose returns, if any, which takes its newcomers from the candidates.
+// First of all it finishes what an earlier command began.
+func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []placement.Operator, choose func(*entry, moment) ([]cluster.OperatorID, error)) (*Outcome, error) {
 	if p.guardian == nil {
 		return nil, errNoGuardian
 	}
@@ -98,7 +99,14 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, choose func(*entry
 		if begun(e) {
 			continue
 		}
-		j := &job{entry: e}
+		j := &job{entry: e, reseat: func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error) {
+			for i, o := range candidates {
+				if shunned[o.ID] {
+					candidates[i].Capacity = 0
+				}
+			}
+			return choose(e, now)
+		}}
 		j.members, j.err = choose(e, now)
 		if from := e.Certificate.Floor.Target; j.members != nil && from > now.epoch() {
 			j.err = fmt.Errorf("its last change takes effect only in epoch %d", from)

@@ -18,6 +18,8 @@ type job struct {
 	members []cluster.OperatorID // that are to be dealt shares; none once they hold them
 	secret  *bls.SecretKey       // of an import
 	floor   slashing.Floor       // of an import
+	// reseat, for a resharing, chooses its members anew, with none of these as a newcomer.
+	reseat func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
 
 	resumed  bool // an earlier command made its certificate
 	err      error
@@ -32,17 +34,20 @@ func (j *job) blame(id cluster.OperatorID, err error) {
 // run takes jobs through their ceremonies, a batch at a time, and publishes what came of it even if it is interrupted.
 func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 	todo := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.err != nil })
-	r := &runner{Pool: p, total: len(todo), lapses: map[cluster.OperatorID][]error{}}
+	r := &runner{Pool: p, total: len(todo), lapses: map[cluster.OperatorID][]error{}, shunned: map[cluster.OperatorID]bool{}}
 	for _, j := range todo {
 		j.err = errInterrupted
 	}
 	var err error
 	for batch := range slices.Chunk(todo, parley.MaxQuestions) {
 		// A member that misses the first attempt gets a second before a resharing goes on without it.
-		for _, last := range []bool{false, true} {
-			if open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil || j.hopeless }); len(open) > 0 && err == nil && ctx.Err() == nil {
-				err = r.attempt(ctx, open, last)
+		for last, again := false, true; again && err == nil && ctx.Err() == nil; last = true {
+			open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil || j.hopeless })
+			if len(open) == 0 {
+				break
 			}
+			err = r.attempt(ctx, open, last)
+			again = r.passOver(open) || !last
 		}
 		r.done += len(batch)
 	}
@@ -62,6 +67,26 @@ type runner struct {
 	*Pool
 	done, total int
 	lapses      map[cluster.OperatorID][]error // how its connections have failed, in a row
+	shunned     map[cluster.OperatorID]bool    // at fault in any job so far
+}
+
+// passOver finds other newcomers for failed jobs whose own are at fault, and reports whether it found any.
+// Otherwise a dead or lying operator, which stays the least loaded, would block them in every command.
+func (r *runner) passOver(jobs []*job) (found bool) {
+	for _, j := range jobs {
+		for _, f := range j.faults {
+			r.shunned[f.Operator] = true
+		}
+	}
+	for _, j := range jobs {
+		unwelcome := func(id cluster.OperatorID) bool { return r.shunned[id] && j.Certificate.Members.Place(id) < 0 }
+		if j.err != nil && !j.hopeless && j.reseat != nil && slices.ContainsFunc(j.members, unwelcome) {
+			if members, err := j.reseat(r.shunned); err == nil {
+				j.members, found = members, true
+			}
+		}
+	}
+	return found
 }
 
 func (r *runner) attempt(ctx context.Context, jobs []*job, last bool) error {

@@ -124,12 +124,15 @@ func (t *talk) confirm(j *job, answers []parley.Committed) error {
 			holders++
 		}
 	}
-	if holders < c.Members.Threshold() || holders < len(c.Members) && (c.Generation == 0 || j.lacksDeposit()) {
+	if holders < c.Members.Threshold() || holders < len(c.Members) && c.Generation == 0 {
 		return errors.New("not all of its members have confirmed that they hold a share")
 	}
 	j.InForce = true
 	if !j.lacksDeposit() {
 		return nil
+	}
+	if holders < len(c.Members) {
+		return errors.New("it has no deposit yet, and gets none until every member holds a share: bring them back, and run `splitkey pool refresh`")
 	}
 	signature, err := j.combine(c.Deposit().SigningRoot(t.charter.Network.GenesisForkVersion), partials)
 	j.Deposit = signature
