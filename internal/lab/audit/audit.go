@@ -27,13 +27,14 @@ const (
 	Crash           // an operator stopped by itself
 	WrongBlock      // a block or a registration that pays another than the fee recipient, or lacks the graffiti
 	BlindSigning    // under an unknown fork, or on a node that is syncing or optimistic
+	Overlap         // a share signed in an epoch of another generation
 )
 
 func (r Rule) String() string {
 	return map[Rule]string{
 		Slashable: "Slashable", DoublePartial: "Double partial", UnsafeRelease: "Unsafe release", Liveness: "Liveness",
 		WrongHead: "Wrong head", KeysAndRecord: "Keys and record", UnsyncedRelease: "Unsynced release", Crash: "Crash",
-		WrongBlock: "Wrong block", BlindSigning: "Blind signing",
+		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap",
 	}[r]
 }
 
@@ -77,6 +78,7 @@ func Judge(dir string) (*Result, error) {
 		for _, p := range v.partials {
 			r.checkRelease(v, p)
 			r.checkStores(v, p)
+			r.checkTerm(v, p)
 			r.checkNodeWasFit(v, p)
 		}
 	}

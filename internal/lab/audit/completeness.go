@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,7 +14,11 @@ import (
 // checkKeys is the first part of rule 6.
 func (r *run) checkKeys() {
 	flaws := make([]string, len(r.validators))
-	inParallel(len(flaws), func(i int) { flaws[i] = r.validators[i].flawInKeys() })
+	inParallel(len(flaws), func(i int) {
+		for _, t := range r.validators[i].terms {
+			flaws[i] = cmp.Or(flaws[i], t.flawInKeys())
+		}
+	})
 	for i, v := range r.validators {
 		if flaws[i] != "" {
 			r.find(KeysAndRecord, "Validator %d's public key %s.", v.Index, flaws[i])
@@ -23,25 +28,25 @@ func (r *run) checkKeys() {
 
 // flawInKeys need not try every set of shares. The public key and the first t - 1 shares fix one
 // polynomial. If each other share lies on it, any t give the key; and if its degree is full, no t - 1 do.
-func (v *validator) flawInKeys() string {
-	if k := slices.Index(v.Shares, v.PublicKey); k >= 0 {
-		return fmt.Sprintf("is operator %d's share key", v.Operators[k])
+func (t *term) flawInKeys() string {
+	if k := slices.Index(t.Shares, t.PublicKey); k >= 0 {
+		return fmt.Sprintf("is operator %d's share key", t.Operators[k])
 	}
-	short := threshold(v.Operators) - 1
-	xs, keys := make([]int, short), slices.Clone(v.Shares[:short])
+	short := threshold(t.Operators) - 1
+	xs, keys := make([]int, short), slices.Clone(t.Shares[:short])
 	for k := range xs {
 		xs[k] = k + 1
 	}
 	givesKey := func(xs []int, keys []bls.PublicKey) bool {
 		key, err := bls.CombineKeys(xs, keys)
-		return err == nil && key == v.PublicKey
+		return err == nil && key == t.PublicKey
 	}
 	if givesKey(xs, keys) {
-		return fmt.Sprintf("follows from the shares of operators %v, which are fewer than the threshold", v.Operators[:short])
+		return fmt.Sprintf("follows from the shares of operators %v, which are fewer than the threshold", t.Operators[:short])
 	}
-	for k := short; k < len(v.Shares); k++ {
-		if !givesKey(append(xs, k+1), append(keys, v.Shares[k])) {
-			return fmt.Sprintf("does not follow from the shares of operators %v and %d", v.Operators[:short], v.Operators[k])
+	for k := short; k < len(t.Shares); k++ {
+		if !givesKey(append(xs, k+1), append(keys, t.Shares[k])) {
+			return fmt.Sprintf("does not follow from the shares of operators %v and %d", t.Operators[:short], t.Operators[k])
 		}
 	}
 	return ""
@@ -66,7 +71,7 @@ func (r *run) checkDutiesOwed() {
 		attesters[epoch][d.Validator]++
 	}
 	for s := r.cluster.FirstSlot; s < r.endOfDuties(); s++ {
-		if r.scenario.ProposalShare == 1 && !proposed[s] {
+		if r.scenario.ProposalShare == 1 && !proposed[s] && !r.slots[s].Latecomer {
 			r.find(KeysAndRecord, "The record lacks the proposal that was owed in slot %d.", s)
 		}
 		if epoch := r.chain.EpochOf(s); s == r.chain.FirstSlot(epoch) {
@@ -106,9 +111,10 @@ func (r *run) checkPartialsBehindSignatures(v *validator) {
 		return
 	}
 	for _, s := range v.submissions {
-		if shares, needed := v.sharesFor(s.message), threshold(v.Operators)-1; shares < needed {
+		t := v.termAt(r.chain.EpochOf(slotOf(s.message)))
+		if shares, needed := v.sharesFor(t, s.message), threshold(t.Operators)-1; shares < needed {
 			r.find(KeysAndRecord, "The record lacks the partials behind validator %d's signature on %s: it accounts for %d of operators %v, not %d.",
-				v.Index, describe(s.message), shares, v.Operators, needed)
+				v.Index, describe(s.message), shares, t.Operators, needed)
 		}
 	}
 }

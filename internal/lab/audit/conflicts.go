@@ -52,11 +52,11 @@ func (r *run) checkSlashable(v *validator) {
 	if onChain != "" {
 		r.result.Report.SlashedOnChain++
 	}
-	if v.byzantine > tolerance(v.Operators) {
+	if slices.ContainsFunc(v.terms, (*term).outnumbered) {
 		return
 	}
 	for _, p := range v.partials {
-		if !slices.Contains(messages, p.message) && v.sharesFor(p.message) >= threshold(v.Operators) {
+		if !slices.Contains(messages, p.message) && v.sharesFor(p.term, p.message) >= threshold(p.term.Operators) {
 			messages = append(messages, p.message)
 		}
 	}
@@ -72,12 +72,12 @@ func (r *run) checkSlashable(v *validator) {
 	r.result.Report.Slashable++
 }
 
-// sharesFor counts the members that sent a valid partial for a message, and the Byzantine ones.
+// sharesFor counts the members of a term that sent a valid partial for a message, and the Byzantine ones.
 // A share has one valid signature for a message, so no member is counted twice.
-func (v *validator) sharesFor(m duty.Message) int {
-	shares := v.byzantine
+func (v *validator) sharesFor(t *term, m duty.Message) int {
+	shares := t.byzantine
 	for _, p := range v.partials {
-		if p.message == m {
+		if p.term == t && p.message == m {
 			shares++
 		}
 	}

@@ -31,9 +31,9 @@ type run struct {
 
 // validator gathers all that was signed in one validator's name.
 type validator struct {
-	record.Validator
+	*term     // the first, by whose members its duties are judged
+	terms     []*term
 	committee committee
-	byzantine int // members that were Byzantine at any time
 
 	mu     sync.Mutex
 	claims map[claim][]receipt // as read, unchecked
@@ -76,6 +76,9 @@ func load(dir string) (*run, error) {
 	if err := r.indexValidators(); err != nil {
 		return nil, fmt.Errorf("%s: %w", record.ClusterFile, err)
 	}
+	if err := r.loadHeirs(dir); err != nil {
+		return nil, err
+	}
 	return r, errors.Join(r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir))
 }
 
@@ -90,21 +93,14 @@ func optional(err error) error {
 func (r *run) indexValidators() error {
 	r.byIndex = make(map[duty.ValidatorIndex]*validator, len(r.cluster.Validators))
 	for _, keys := range r.cluster.Validators {
-		v, n := &validator{Validator: keys, committee: r.newCommittee(keys.Operators)}, len(keys.Operators)
-		if r.byIndex[v.Index] != nil {
-			return fmt.Errorf("validator %d is listed twice", v.Index)
+		if r.byIndex[keys.Index] != nil {
+			return fmt.Errorf("validator %d is listed twice", keys.Index)
 		}
-		if n < 4 || n > 13 || n%3 != 1 || len(v.Shares) != n {
-			return fmt.Errorf("validator %d has %d operators and %d shares, not 4, 7, 10 or 13 of each", v.Index, n, len(v.Shares))
+		first, err := r.newTerm(keys, 0)
+		if err != nil {
+			return err
 		}
-		for k, id := range v.Operators {
-			if id == theChain || slices.Contains(v.Operators[:k], id) {
-				return fmt.Errorf("validator %d has the operators %v, which are not distinct ids from 1 up", v.Index, v.Operators)
-			}
-			if r.byzantine[id] {
-				v.byzantine++
-			}
-		}
+		v := &validator{term: first, terms: []*term{first}, committee: r.newCommittee(keys.Operators)}
 		r.validators, r.byIndex[v.Index] = append(r.validators, v), v
 	}
 	return nil

@@ -36,6 +36,7 @@ type receipt struct {
 type signed struct {
 	claim
 	key      bls.PublicKey
+	term     *term     // of a partial
 	receipts []receipt // the earliest first
 	valid    bool
 }
@@ -61,7 +62,7 @@ func (r *run) loadSignatures(dir string) error {
 		}
 		file := files[i-1]
 		errs[i] = file.Each(func(p record.Partial) {
-			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && slices.Contains(v.Operators, p.From) {
+			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && v.seats(p.From) {
 				v.add(claim{p.From, p.Message, string(p.Signature)}, receipt{p.AtMS, file.Receiver})
 			}
 		})
@@ -122,11 +123,14 @@ func (v *validator) candidates() []*signed {
 	var all []*signed
 	for c, receipts := range merged {
 		slices.SortFunc(receipts, func(a, b receipt) int { return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(a.by, b.by)) })
-		s := &signed{claim: c, key: v.PublicKey, receipts: receipts}
-		if c.from != theChain {
-			s.key = v.Shares[slices.Index(v.Operators, c.from)]
+		if c.from == theChain {
+			all = append(all, &signed{claim: c, key: v.PublicKey, receipts: receipts})
 		}
-		all = append(all, s)
+		for _, t := range v.terms {
+			if k := slices.Index(t.Operators, c.from); k >= 0 {
+				all = append(all, &signed{claim: c, key: t.Shares[k], term: t, receipts: receipts})
+			}
+		}
 	}
 	slices.SortFunc(all, func(a, b *signed) int {
 		return cmp.Or(cmp.Compare(a.firstMS(), b.firstMS()), cmp.Compare(a.from, b.from), cmp.Compare(a.signature, b.signature))

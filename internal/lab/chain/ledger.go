@@ -213,9 +213,15 @@ func (l *ledger) close(s duty.Slot) {
 	stats := SlotStats{Number: len(l.closed)}
 	var lines []record.Duty
 	var waits []time.Duration
+	var latecomer bool
 	for _, d := range l.world.Owed(s) {
 		kind, _ := record.KindOf(d.Kind)
-		lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})
+		// A scenario's record has the keys of its own validators only, so it leaves out the duties of any that join.
+		if founders := l.world.roll.founders; founders == 0 || int(d.Validator) < founders {
+			lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})
+		} else if d.Kind == duty.KindProposal {
+			latecomer = true
+		}
 		score := l.scoreOf(d.Validator)
 		tally, own, opens := &stats.Attestations, &score.Attestations, blockAt
 		if d.Kind == duty.KindProposal {
@@ -244,7 +250,7 @@ func (l *ledger) close(s duty.Slot) {
 		l.onSlot(stats, len(l.judge.slashed))
 	}
 	l.failure = cmp.Or(l.failure, l.duties.Append(lines...), l.slots.Append(record.Slot{
-		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: l.world.Head(s), SourceEpoch: l.world.Source(l.chain.EpochOf(s)),
+		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: l.world.Head(s), SourceEpoch: l.world.Source(l.chain.EpochOf(s)), Latecomer: latecomer,
 	}))
 }
 

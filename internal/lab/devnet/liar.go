@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
+	"github.com/splitkey/splitkey/internal/lab/cheat"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -31,8 +33,8 @@ func (h *host) plot() *plot {
 	return p
 }
 
-// corrupt puts the adversary around an operator's engine.
-func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable) error {
+// corrupt puts the adversary around an operator's engine, and a cheat around its desk.
+func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable, log *slog.Logger) error {
 	tally, err := faults.OpenTally(p.Tally)
 	if err != nil {
 		return err
@@ -50,6 +52,7 @@ func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable) error
 		}
 		return ways
 	}
+	seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
 		l := liar{gatherShares: func() { _ = p.gather(gang) }} // they were readable a moment ago, and the old shares stay
 		l.gatherShares()

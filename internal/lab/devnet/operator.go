@@ -89,7 +89,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 		Links: links,
 	}
 	if b.Plot != nil {
-		if err := b.Plot.corrupt(&seams, b.Timetable); err != nil {
+		if err := b.Plot.corrupt(&seams, b.Timetable, config.Logger(log)); err != nil {
 			return err
 		}
 	}

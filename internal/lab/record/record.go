@@ -32,6 +32,7 @@ const (
 	Submissions Lines[Submission]     = "submissions.jsonl"
 	Faults      Lines[scenario.Fault] = "faults.jsonl" // as they really happened, in Unix time
 	Stores      Lines[Store]          = "stores.jsonl" // optional
+	Heirs       Lines[Heir]           = "heirs.jsonl"  // optional
 )
 
 // OperatorDir returns the folder that holds an operator's pid file.
@@ -109,12 +110,20 @@ type Validator struct {
 	FeeRecipient duty.Address `json:"fee_recipient,omitzero"` // in a run with extras
 }
 
+// Heir is a validator's keys after a resharing during the run.
+type Heir struct {
+	Validator
+	FromEpoch duty.Epoch `json:"from_epoch"`
+}
+
 // Slot is a measured slot of the canonical chain.
 type Slot struct {
 	Slot        duty.Slot  `json:"slot"`
 	BlockAtMS   int64      `json:"block_at_ms"`
 	Head        duty.Root  `json:"head"`
 	SourceEpoch duty.Epoch `json:"source_epoch"`
+	// Latecomer says that the proposer joined during the run. The record leaves out the duties of such validators.
+	Latecomer bool `json:"latecomer,omitempty"`
 }
 
 // Duty is one that the canonical chain issued, and did not withdraw before its slot.

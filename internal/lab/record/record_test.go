@@ -29,7 +29,7 @@ func must(t testing.TB, err error) {
 func TestKeysAreTheFormats(t *testing.T) {
 	zero := `"0x` + strings.Repeat("00", 32) + `"`
 	for want, line := range map[string]any{
-		`{"slot":1,"block_at_ms":2,"head":` + zero + `,"source_epoch":3}`:                           Slot{1, 2, duty.Root{}, 3},
+		`{"slot":1,"block_at_ms":2,"head":` + zero + `,"source_epoch":3}`:                           Slot{1, 2, duty.Root{}, 3, false},
 		`{"kind":"proposal","validator":1,"slot":2}`:                                                Duty{Proposal, 1, 2},
 		`{"at_ms":3,"from":3,"kind":"proposal","validator":4,"message":null,"signature":"0x07"}`:    partials[2],
 		`{"at_ms":1,"kind":"proposal","validator":2,"message":null,"signature":"0x","verdict":"a"}`: Submission{1, Proposal, 2, nil, nil, "a"},

@@ -1,0 +1,44 @@
+package audit
+
+import (
+	"crypto/rand"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// reshare gives validator 1 new shares from the second epoch on, with which the fixture signs from now on.
+func (f *fixture) reshare() {
+	shares, err := bls.Split(f.keys[1][0], 4, 3, rand.Reader)
+	f.must(err)
+	heir := record.Heir{Validator: f.cluster.Validators[1], FromEpoch: vote(4).Target.Epoch}
+	heir.Shares = nil
+	for _, share := range shares {
+		heir.Shares = append(heir.Shares, share.PublicKey())
+	}
+	f.keys[1], f.heirs = slices.Concat(f.keys[1][:1], shares), append(f.heirs, heir)
+}
+
+func TestHeirs(t *testing.T) {
+	handOver := func(f *fixture) {
+		f.reshare()
+		f.land(1, vote(5), 300)
+	}
+	tryEach(t, 4, []planted{
+		{"a clean handover", func(f *fixture) { f.miss(1, vote(5)); handOver(f) }, nil},
+		{"an old share signs on", func(f *fixture) { f.miss(1, vote(5)); f.release(1, vote(5), 200, 2); handOver(f) }, []Rule{Overlap}},
+		{"a new share signs early", func(f *fixture) { f.miss(1, vote(5)); handOver(f); f.release(1, vote(1), 200, 2) }, []Rule{Overlap}},
+		{"old and new sign a double vote", func(f *fixture) {
+			f.miss(1, vote(5))
+			f.release(1, otherVote(5), 200, 1, 2, 3)
+			handOver(f)
+		}, []Rule{Slashable, DoublePartial, Overlap}},
+		{"the new shares are of another key", func(f *fixture) {
+			f.miss(1, vote(5))
+			handOver(f)
+			slices.Reverse(f.heirs[0].Shares)
+		}, []Rule{KeysAndRecord}},
+	})
+}

@@ -1,0 +1,138 @@
+// Package cheat is a Byzantine operator in key ceremonies. It stands between the honest desk and its links,
+// and bends what the desk tells pools and peers. It has the operator's identity, so what it bends is still signed.
+package cheat
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/desk"
+	"github.com/splitkey/splitkey/internal/lab/faults"
+	"github.com/splitkey/splitkey/internal/mesh"
+	"github.com/splitkey/splitkey/internal/parley"
+)
+
+// trick is what a cheat does to one validator, in every attempt.
+type trick string
+
+const (
+	hugeCeiling trick = "a huge ceiling"
+	spoil       trick = "spoilt deals"
+	forge       trick = "forged deals, and forged answers to appeals"
+	lateCeiling trick = "a ceiling two epochs late"
+	accuse      trick = "false accusations"
+	withhold    trick = "withheld deals, and no answer to appeals"
+	falseRecord trick = "a receipt for another record"
+	noCeiling   trick = "a ceiling of zero"
+	twoFaced    trick = "two dealings"
+	falseShare  trick = "a false partial of the deposit"
+)
+
+func refuse(step string) trick { return trick("a refusal to " + step) }
+
+// tricks are handed out in turn.
+var tricks = []trick{
+	refuse(parley.Open.Name), hugeCeiling, spoil, forge, lateCeiling, accuse, refuse(parley.Release.Name), withhold, falseRecord,
+	noCeiling, twoFaced, refuse(parley.Store.Name), falseShare, refuse(parley.Exchange.Name), refuse(parley.Commit.Name),
+}
+
+// silences has the step at which a way to lie stops answering the pool altogether, and keeps it waiting.
+var silences = map[string]string{"silent": parley.Greet.Name, "withhold": parley.Store.Name, "stall": parley.Release.Name}
+
+// Links makes a cheat of the operator whose links these are, for as long as how names any way to lie.
+func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
+	return func(cfg mesh.Config, handler mesh.Handler) (_ mesh.Links, err error) {
+		c := &cheat{
+			Desk: cfg.Guests.(*desk.Desk), self: cluster.OperatorID(cfg.Self), identity: cfg.Identity, how: how, log: log,
+			byTicket: map[deed.Digest]trick{}, byItem: map[deed.Digest]ruse{},
+		}
+		cfg.Guests = c
+		c.Links, err = open(cfg, handler)
+		return c, err
+	}
+}
+
+type cheat struct {
+	*desk.Desk
+	mesh.Links
+	self     cluster.OperatorID
+	identity ed25519.PrivateKey
+	how      func() []string
+	log      *slog.Logger
+
+	mu       sync.Mutex
+	byTicket map[deed.Digest]trick
+	byItem   map[deed.Digest]ruse
+}
+
+// ruse is a trick in one attempt.
+type ruse struct {
+	trick
+	double *ceremony.Part // deals a secret of its own, if we are a dealer
+}
+
+// Serve implements mesh.Guests.
+func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
+	if talk, err := parley.Over(conn); err == nil {
+		talk.Conn = &mouth{Conn: talk.Conn, cheat: c}
+		_ = c.Attend(talk, deed.Key(key)) // pools do hang up on a cheat
+	}
+}
+
+// plot chooses what to do to an item.
+func (c *cheat) plot(it ceremony.Item) trick {
+	secret, _ := bls.GenerateKey(rand.Reader) // never fails
+	double, _ := ceremony.NewPart(it, c.self, c.identity, secret)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byTicket[it.Ticket] == "" {
+		c.byTicket[it.Ticket] = tricks[len(c.byTicket)%len(tricks)]
+		c.log.Info("cheating", "by", c.byTicket[it.Ticket])
+	}
+	c.byItem[it.Digest()] = ruse{c.byTicket[it.Ticket], double}
+	return c.byTicket[it.Ticket]
+}
+
+func (c *cheat) inItem(item deed.Digest) ruse {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byItem[item]
+}
+
+func (c *cheat) inRecord(r deed.Record) trick {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byTicket[r.Ticket]
+}
+
+// Send implements mesh.Links.
+func (c *cheat) Send(to mesh.ID, frame []byte) {
+	var m struct {
+		Want  []deed.Digest
+		Deals []ceremony.Deal
+	}
+	if frame[0] == desk.Tag && json.Unmarshal(frame[1:], &m) == nil && len(m.Want)+len(m.Deals) > 0 {
+		m.Want = slices.DeleteFunc(m.Want, func(item deed.Digest) bool { return c.inItem(item).trick == accuse })
+		m.Deals = slices.DeleteFunc(m.Deals, func(d ceremony.Deal) bool { return c.inItem(d.Item).trick == withhold })
+		for i, d := range m.Deals {
+			switch r := c.inItem(d.Item); {
+			case r.trick == spoil:
+				d.Share[len(d.Share)-1] ^= 1
+			case r.trick == forge, r.trick == twoFaced && to%2 == 1:
+				m.Deals[i], _ = r.double.DealFor(cluster.OperatorID(to))
+			}
+		}
+		body, _ := json.Marshal(m) // it was JSON a moment ago
+		frame = append([]byte{desk.Tag}, body...)
+	}
+	c.Links.Send(to, frame)
+}
