@@ -6,7 +6,7 @@ FUZZ   ?= 50000x
 # Have blst pick its instructions at run time, so that one build runs on any x86-64.
 export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 
-.PHONY: build demo test lint bench interop soak model mutants fuzz clean
+.PHONY: build demo test lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -34,6 +34,11 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, fo
 	rm -rf runs/interop runs/interop-simulated
 	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
+
+key-faults: ## kills at every step of a ceremony; then replace a dead operator in 316 committees, with one liar and with three: nine minutes
+	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim
+	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
+	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
 
 soak: build ## the deterministic simulation, on new seeds, for SOAK
 	bin/devnet soak --for $(SOAK)

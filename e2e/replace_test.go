@@ -1,96 +1,173 @@
 package e2e
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
+	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/operator"
 	"github.com/splitkey/splitkey/internal/pool"
 )
 
-var replaced = flag.Int("replace.validators", 32, "the size of the run in which an operator is replaced; it sits in two of three")
+var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the scenario in which operator 1 is replaced")
 
-const replaceScenario = `
-validators: %d
-operators: 8
-committee_sizes: {4: 1, 7: 1}
-slots: %d
-slot_ms: 2000
-slots_per_epoch: 2
-deadline_ms: 1500
-block_kb: 16
-events:
-  - {at: 0, who: {ids: [1]}, do: kill}
-  - {at: 0, who: {ids: [2]}, do: lie, how: mixed}
-`
+// replacement is a run, and what its pool had made of it by the end.
+type replacement struct {
+	*run
+	before   record.Cluster
+	after    *deed.Cluster
+	deposits []deposit.Data // by index
+	liars    map[uint32]bool
+}
 
-// Operator 1 is dead and operator 2 lies, while a pool moves all of the dead one's seats.
+// One command moves the seats of the dead operator 1, and the next ones add validators, while others lie to the pool
+// and in consensus. Then operator 1 is back, with its old shares. The audit judges the partials of both generations.
 func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "replace.yaml")
-	if err := os.WriteFile(path, fmt.Appendf(nil, replaceScenario, *replaced, 14+*replaced/20), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	r := start(t, path, "--keys", "ceremony", "--no-partials") // the audit knows only the first share keys
+	r := &replacement{run: start(t, *replaceScenario, "--keys", "ceremony")}
 	r.await("cluster.json")
 	time.Sleep(100 * time.Millisecond) // for the rest of that file
-	before := r.cluster()
-	time.Sleep(time.Until(time.UnixMilli(before.StartMS(before.FirstSlot + 1))))
-
-	dir := filepath.Join(r.dir, "pool")
-	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 3), operator.ConfigFile))
+	r.before = r.cluster()
+	time.Sleep(time.Until(time.UnixMilli(r.before.StartMS(r.before.FirstSlot + 1))))
+	dir, added := filepath.Join(r.dir, "pool"), len(r.before.Validators)/8
+	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 1), operator.ConfigFile))
 	r.must(err)
-	began := time.Now()
-	output, code := splitkey(t, "", "pool", "replace", "operator-1", "--dir", dir, "--beacon", config.Beacon[0], "--patience", "3s",
-		"--password-file", dir+"/password", "--guardian", dir+"/guardian.vault", "--guardian-password-file", dir+"/password")
-	if t.Logf("after %v:\n%s", time.Since(began), output); code != 0 {
-		t.Fatalf("pool replace: exit %d", code)
+	// A command fails if any validator does, as those with too many liars may. So it is judged by what it leaves.
+	command := func(args ...string) {
+		began := time.Now()
+		output, code := splitkey(t, "", append([]string{"pool", "--dir", dir, "--password-file", dir + "/password", "--beacon", config.Beacon[0], "--patience", "3s"}, args...)...)
+		if code != 0 {
+			t.Logf("pool %s: exit %d after %v\n%s", args[0], code, time.Since(began).Round(time.Second), output)
+		}
 	}
-	if report := r.held(); report.LiesTold == 0 {
-		t.Error("the liar told no lie")
+	command("replace", "operator-1", "--guardian", dir+"/guardian.vault", "--guardian-password-file", dir+"/password")
+	command("plan", "--validators", fmt.Sprint(added, ",", added), "--size", "4,7")
+	command("create")
+	node, err := url.Parse(config.Beacon[0])
+	r.must(err)
+	if output, err := exec.Command(filepath.Join(bin, "devnet"), "deposit", "--chain", node.Host, depositFiles(dir)[1]).CombinedOutput(); err != nil {
+		t.Errorf("deposit: %v\n%s", err, output)
 	}
 
-	after, err := deed.LoadCluster(filepath.Join(dir, pool.ClusterFile))
+	report := r.held()
+	t.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
+	faults, err := record.Faults.Load(r.dir)
 	r.must(err)
-	missed, moved, lost := r.missedAttestations(), 0, 0
-	for i, v := range before.Validators {
-		c, allowed := after.Validators[i], 0
-		if slices.Contains(v.Operators, 1) {
-			moved, allowed = moved+1, 1
-			if end := before.FirstSlot + duty.Slot(before.Slots); c.Generation != 1 || c.Members.Place(1) >= 0 || c.Floor.Slot+4 > end {
-				t.Errorf("validator %d: generation %d, on %v from slot %d of %d", i, c.Generation, c.Members.IDs(), c.Floor.Slot, end)
+	r.after, err = deed.LoadCluster(filepath.Join(dir, pool.ClusterFile))
+	r.must(err)
+	r.liars, r.deposits = scenario.Faults(faults).Byzantine(), readDeposits(t, dir)
+	for liar := range r.liars {
+		if report.LiesTold == 0 || !strings.Contains(r.log(liar), "cheating") {
+			t.Errorf("operator %d did not both lie and cheat", liar)
+		}
+	}
+	missed, attested := r.attendance()
+	r.checkMoves(missed)
+	r.checkAdditions(attested)
+	r.checkErasure()
+}
+
+func depositFiles(poolDir string) []string {
+	paths, _ := filepath.Glob(filepath.Join(poolDir, pool.DepositsDir, "*", "deposit_data.json"))
+	return paths
+}
+
+// tolerates reports whether at most f of a committee are dead or liars.
+func (r *replacement) tolerates(members []uint32) bool {
+	honest := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return id == 1 || r.liars[id] })
+	return 3*len(honest) > 2*len(members)
+}
+
+func (r *replacement) checkMoves(missed map[duty.ValidatorIndex][]duty.Slot) {
+	tally := map[string]int{}
+	for i, v := range r.before.Validators {
+		c, seated, allowed := r.after.Validators[i], slices.Contains(v.Operators, 1), 0
+		kind := fmt.Sprintf("of %d, operator 1 %v, at most f faulty %v", len(v.Operators), seated, r.tolerates(v.Operators))
+		tally[kind]++
+		tally[kind+": moved"] += int(c.Generation)
+		tally[kind+": attestations missed"] += len(missed[v.Index])
+		if !r.tolerates(v.Operators) {
+			continue
+		}
+		if seated {
+			allowed = 1
+			// Two epochs of the new members must lie within the run.
+			last := r.before.FirstSlot + duty.Slot(r.before.Slots-2*r.before.SlotsPerEpoch)
+			if c.Generation != 1 || c.Members.Place(1) >= 0 || c.Floor.Slot > last {
+				r.Errorf("validator %d, of %v, is in generation %d, on %v from slot %d; the last is %d", i, v.Operators, c.Generation, c.Members.IDs(), c.Floor.Slot, last)
 			}
 		}
-		// A committee of four with both has more than f faulty members, until it is rid of the dead one.
-		slots := slices.DeleteFunc(missed[v.Index], func(s duty.Slot) bool {
-			return len(v.Operators) == 4 && allowed == 1 && slices.Contains(v.Operators, 2) && s < c.Floor.Slot
-		})
-		if lost += len(slots); len(slots) > allowed {
-			t.Errorf("validator %d, on %v and from slot %d on %v, missed slots %v", i, v.Operators, c.Floor.Slot, c.Members.IDs(), slots)
+		if len(missed[v.Index]) > allowed {
+			r.Errorf("validator %d, on %v and from slot %d on %v, missed slots %v", i, v.Operators, c.Floor.Slot, c.Members.IDs(), missed[v.Index])
 		}
 	}
-	t.Logf("%d seats were moved, and %d attestations lost", moved, lost)
-	for id := uint32(3); id <= 8; id++ {
-		if !strings.Contains(r.log(id), "erased the shares") {
-			t.Errorf("operator %d kept its old shares", id)
+	text, _ := json.MarshalIndent(tally, "", "")
+	r.Logf("committees %s", text)
+}
+
+// checkAdditions makes sure that a cheat failed only its own committees, and that the rest attest.
+func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
+	var book struct {
+		Validators []struct{ Plan *struct{ Members []uint32 } }
+	}
+	text, err := os.ReadFile(filepath.Join(r.dir, "pool", pool.BookFile))
+	r.must(err)
+	r.must(json.Unmarshal(text, &book))
+	for _, v := range book.Validators {
+		if v.Plan != nil && !slices.ContainsFunc(v.Plan.Members, func(id uint32) bool { return r.liars[id] }) {
+			r.Errorf("the honest operators %v did not make their validator", v.Plan.Members)
+		}
+	}
+	attesting := 0
+	for i, d := range r.deposits[len(r.before.Validators):] {
+		if attested[duty.ValidatorIndex(len(r.before.Validators)+i)] {
+			attesting++
+		} else if members := r.membersOf(d.PublicKey); r.tolerates(members) {
+			r.Errorf("the new validator on %v never attested", members)
+		}
+	}
+	r.Logf("of %d validators planned, %d got a deposit, and %d attest", len(book.Validators)-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
+}
+
+// checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.
+func (r *replacement) checkErasure() {
+	for _, card := range r.after.Operators {
+		if r.liars[uint32(card.ID)] {
+			continue
+		}
+		vault := readVault(r.T, record.OperatorDir(r.dir, uint32(card.ID)))
+		for i, v := range r.before.Validators {
+			if c := r.after.Validators[i]; c.Generation > 0 && r.tolerates(v.Operators) && holds(vault, v.PublicKey, v.Shares) {
+				r.Errorf("operator %d kept its old share of validator %d", card.ID, i)
+			}
 		}
 	}
 }
 
-func (r *run) missedAttestations() map[duty.ValidatorIndex][]duty.Slot {
-	landed, missed, clock := map[record.Duty]bool{}, map[duty.ValidatorIndex][]duty.Slot{}, r.cluster()
+// attendance returns the attestations that the scenario's validators missed, and which validators landed any.
+func (r *replacement) attendance() (missed map[duty.ValidatorIndex][]duty.Slot, attested map[duty.ValidatorIndex]bool) {
+	landed, slashed := map[record.Duty]bool{}, map[duty.ValidatorIndex]bool{}
+	missed, attested = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]bool{}
 	r.must(record.Submissions.Each(r.dir, func(s record.Submission) {
-		if vote, ok := s.Message.(duty.Attestation); ok && s.Verdict == "accepted" && s.AtMS <= clock.DueMS(vote.Slot) {
-			landed[record.Duty{Kind: s.Kind, Validator: s.Validator, Slot: vote.Slot}] = true
+		if strings.HasPrefix(s.Verdict, "slashed") {
+			slashed[s.Validator] = true
+		}
+		if vote, ok := s.Message.(duty.Attestation); ok && s.Verdict == "accepted" && s.AtMS <= r.before.DueMS(vote.Slot) {
+			landed[record.Duty{Kind: s.Kind, Validator: s.Validator, Slot: vote.Slot}], attested[s.Validator] = true, true
 		}
 	}))
 	r.must(record.Duties.Each(r.dir, func(d record.Duty) {
@@ -98,5 +175,30 @@ func (r *run) missedAttestations() map[duty.ValidatorIndex][]duty.Slot {
 			missed[d.Validator] = append(missed[d.Validator], d.Slot)
 		}
 	}))
-	return missed
+	for v := range slashed {
+		if !r.overrun(v) {
+			r.Errorf("validator %d was slashed", v)
+		}
+	}
+	r.Logf("%d validators were slashed", len(slashed))
+	return missed, attested
+}
+
+// overrun reports whether more than f of a validator's members lie, through no fault of a resharing that was promised to work.
+func (r *replacement) overrun(v duty.ValidatorIndex) bool {
+	tooMany := func(members []uint32) bool {
+		return 3*len(slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return !r.liars[id] })) >= len(members)
+	}
+	if int(v) >= len(r.before.Validators) {
+		return tooMany(r.membersOf(r.deposits[v].PublicKey))
+	}
+	first := r.before.Validators[v]
+	return tooMany(first.Operators) || !r.tolerates(first.Operators) && tooMany(r.membersOf(first.PublicKey))
+}
+
+func (r *replacement) membersOf(key bls.PublicKey) (ids []uint32) {
+	for _, m := range r.after.Validators[slices.IndexFunc(r.after.Validators, func(c *deed.Certificate) bool { return c.PublicKey == key })].Members {
+		ids = append(ids, uint32(m.ID))
+	}
+	return ids
 }

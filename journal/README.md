@@ -23,6 +23,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [review.md](review.md) | independent reviews of the promises, and their findings |
 | [key-review.md](key-review.md) | the independent review of ceremonies and authority |
 | [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
+| [key-faults.md](key-faults.md) | liars, kills and power cuts in the middle of ceremonies |
 | [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |
 | **Speed** | |
 | [comparing-designs.md](comparing-designs.md) | the method, and the sum of the gains |

@@ -1,0 +1,210 @@
+package e2e
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+var everyVictim = flag.Bool("every-victim", false, "also kill the operator that leaves, the one that joins, and all at once")
+
+// blow is when to send SIGKILL: as a message between the pool and the watched operator is on its way, which is then lost.
+// With a file, the message arrives, and the pool is stopped short of saving that file.
+type blow struct {
+	turn int
+	file string
+}
+
+// killing is a stage on which each validator is made, and then moved from operator 4 to 5, with a kill in either command.
+type killing struct {
+	*stage
+	victims []string
+	first   map[bls.PublicKey]deed.Certificate
+	sent    map[string]bool
+	kills   int
+}
+
+func TestKillsAtEveryStepOfACeremony(t *testing.T) {
+	t.Parallel()
+	var stages sync.WaitGroup // they mostly wait, so they share one place among the parallel tests
+	cases := map[string][]string{"the pool": {"pool"}, "a member": {"2"}}
+	if *everyVictim {
+		cases["the one that leaves"], cases["the one that joins"], cases["all"] = []string{"4"}, []string{"5"}, []string{"2", "1", "3", "4", "5", "pool"}
+	}
+	for name, victims := range cases {
+		stages.Go(func() { t.Run(name, func(t *testing.T) { killAtEveryStep(t, victims) }) })
+	}
+	stages.Wait()
+}
+
+func killAtEveryStep(t *testing.T, victims []string) {
+	watched := victims[0]
+	if watched == "pool" {
+		watched = "2"
+	}
+	k := &killing{stage: newStage(t, watched), victims: victims, first: map[bls.PublicKey]deed.Certificate{}, sent: map[string]bool{}}
+	var lastOfCreation, lastOfMove int
+	for turn := 1; turn <= max(lastOfCreation, lastOfMove)+1; turn++ {
+		if k.create(blow{turn: turn}) {
+			lastOfCreation = turn
+		}
+		if k.move(blow{turn: turn}) {
+			lastOfMove = turn
+		}
+	}
+	if victims[0] == "pool" {
+		for _, file := range []string{pool.BookFile, pool.ClusterFile} {
+			if !k.create(blow{lastOfCreation, file}) || !k.move(blow{lastOfMove, file}) {
+				t.Errorf("the pool was not killed before it saved %s", file)
+			}
+		}
+	}
+	if t.Logf("%d kills, up to turn %d of a creation and %d of a move", k.kills, lastOfCreation, lastOfMove); lastOfMove < 12 || lastOfCreation < 12 && watched != "5" {
+		t.Error("a ceremony has more steps than that")
+	}
+	k.comeBackFromABackup()
+	if deposits := readDeposits(t, k.path("pool")); len(deposits) != len(k.first) {
+		t.Errorf("%d deposits for %d validators", len(deposits), len(k.first))
+	}
+	k.devnet("validators", "--wait", "2m")
+	k.succeed("pool", k.command("exit", "--all", "--yes"))
+}
+
+func (k *killing) create(b blow) (struck bool) {
+	k.withPool(func(p *pool.Pool) error { return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, pool.Wish{}) })
+	struck = k.survive(b, "create")
+	for _, path := range depositFiles(k.path("pool")) {
+		if !k.sent[path] {
+			k.devnet("deposit", path)
+			k.sent[path] = true
+		}
+	}
+	if len(k.sent) != len(k.first) || len(k.sent) != len(k.published()) {
+		k.Fatalf("after %+v: %d deposit files, %d keys in them, and %d in the cluster file", b, len(k.sent), len(k.first), len(k.published()))
+	}
+	return struck
+}
+
+func (k *killing) move(b blow) (struck bool) {
+	struck = k.survive(b, "replace", "op4", "--with", "op5", "--guardian", k.path("guardian"), "--guardian-password-file", k.path("password"))
+	for _, c := range k.published() {
+		if c.Generation != 1 || c.Members.Place(4) >= 0 {
+			k.Fatalf("after %+v: a validator is in generation %d, on %v", b, c.Generation, c.Members.IDs())
+		}
+	}
+	return struck
+}
+
+func (k *killing) published() []*deed.Certificate {
+	return must(deed.LoadCluster(k.path("pool", pool.ClusterFile))).Validators
+}
+
+// survive runs a command through a blow, if it gets that far, and looks at the disks. The same command must then finish the work.
+func (k *killing) survive(b blow, args ...string) (struck bool) {
+	var turns atomic.Int32
+	due, done := make(chan struct{}, 1), make(chan struct{})
+	k.onTurn.Store(new(func() {
+		if int(turns.Add(1)) != b.turn {
+			return
+		}
+		if b.file != "" {
+			check(syscall.Mkfifo(k.path("pool", b.file+".tmp"), 0o600)) // whoever opens it waits for ever
+			time.AfterFunc(time.Second, func() { due <- struct{}{} })
+			return
+		}
+		due <- struct{}{}
+		<-done
+		runtime.Goexit() // hangs up
+	}))
+	command := k.command(append(args, "--patience", "2s")...)
+	select {
+	case <-due:
+		k.kill(k.victims...)
+		struck, k.kills = true, k.kills+1
+	case <-command.Exited():
+	}
+	close(done)
+	<-command.Exited()
+	if k.onTurn.Store(nil); b.file != "" {
+		k.ok(os.RemoveAll(k.path("pool", b.file+".tmp")))
+	}
+	k.checkDisks(b)
+	if struck || !command.State().Success() {
+		k.revive()
+		k.succeed("pool", k.command(append(args, "--patience", "5s")...))
+		k.checkDisks(b)
+	}
+	return struck
+}
+
+// checkDisks holds every deposit that is out against the operators' vaults.
+func (k *killing) checkDisks(b blow) {
+	deposits, vaults := readDeposits(k.T, k.path("pool")), map[cluster.OperatorID]*ledger.Contents{}
+	for _, name := range stageOperators {
+		vault := readVault(k.T, k.path(name))
+		vaults[vault.Card.ID] = vault
+	}
+	now, _ := k.chain.SlotAt(time.Now())
+	for _, d := range deposits {
+		var heir *deed.Certificate
+		for _, vault := range vaults {
+			for _, seat := range vault.Validators[d.PublicKey].Seats {
+				if seat.Generation == 0 {
+					k.first[d.PublicKey] = seat.Certificate
+				} else {
+					heir = &seat.Certificate
+				}
+			}
+		}
+		first := k.first[d.PublicKey]
+		inUse := []*deed.Certificate{heir}
+		if heir == nil {
+			inUse[0] = &first
+		} else if now < heir.Floor.Slot {
+			inUse = append(inUse, &first)
+		}
+		for _, c := range inUse {
+			if err := c.Verify(); err != nil {
+				k.Fatalf("after %+v: a deposit is out for a key with no certificate: %v", b, err)
+			}
+			for place, m := range c.Members {
+				vault, confirmed := vaults[m.ID], c.Generation == 0 // a deposit takes more than a pending share
+				if c.Receipts[place] != (deed.Signature{}) && !holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Seats == nil {
+					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d", b, m.ID, c.Generation)
+				}
+			}
+		}
+	}
+}
+
+// comeBackFromABackup has operator 4 erase its last share, and erase it again after a restore, with no word from the pool.
+func (k *killing) comeBackFromABackup() {
+	k.create(blow{})
+	backup := must(os.ReadFile(k.path("4", ledger.File)))
+	k.move(blow{})
+	erased := func() bool {
+		vault := readVault(k.T, k.path("4"))
+		return !slices.ContainsFunc(k.published(), func(c *deed.Certificate) bool { return holds(vault, c.PublicKey, k.first[c.PublicKey].Shares) })
+	}
+	k.eventually("operator 4 erases its shares", erased)
+	k.kill("4")
+	k.ok(disk.Save(k.path("4", ledger.File), backup))
+	if erased() {
+		k.Fatal("the backup has no share")
+	}
+	k.revive()
+	k.eventually("operator 4 erases its shares again", erased)
+}

@@ -1,0 +1,254 @@
+package e2e
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/beacon"
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/status"
+)
+
+const stagePassword = "a password for tests"
+
+// stage is an open chain, five operators and a pool, each a real process with a folder of its own.
+// Only the folders are written here, since `splitkey init` would make every restart pay for a strong password.
+type stage struct {
+	*testing.T
+	dir, address string // the chain's
+	chain        *duty.Chain
+	group        *machine.Group
+	running      map[string]*machine.Process
+	// onTurn is called for each request of the pool to the watched operator, and each answer, before it arrives.
+	onTurn atomic.Pointer[func()]
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (s *stage) ok(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *stage) path(names ...string) string { return filepath.Join(s.dir, filepath.Join(names...)) }
+
+func newStage(t *testing.T, watched string) *stage {
+	s := &stage{T: t, dir: t.TempDir(), group: must(machine.NewGroup()), running: map[string]*machine.Process{}}
+	ports := must(machine.ReservePorts(6))
+	t.Cleanup(ports.Close)
+	t.Cleanup(s.group.Close)
+	s.address = ports.Addresses[0]
+	s.spawn("chain", "devnet", "chain", "--listen", s.address, "--slot", "1s")
+	s.eventually("the chain starts", func() bool {
+		s.chain, _ = must(beacon.New("http://" + s.address)).Chain(t.Context())
+		return s.chain != nil
+	})
+	network := cluster.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
+	password := keystore.PasswordOf(stagePassword)
+	charter := must(pool.Init(s.path("pool"), pool.Founding{
+		Charter:      deed.Charter{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
+		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: keystore.Light,
+	}))
+	s.ok(disk.Save(s.path("password"), []byte(stagePassword)))
+	for id := 1; id <= 5; id++ {
+		name, listen := fmt.Sprint(id), ports.Addresses[id]
+		card := deed.Card{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, Address: listen, Capacity: 100}
+		if name == watched {
+			card.Address = s.eavesdrop(listen)
+		}
+		_, identity, _ := ed25519.GenerateKey(nil)
+		card = must(card.Sign(identity))
+		must(ledger.Create(must(disk.OS(s.path(name))), password, keystore.Light, ledger.NewContents(identity, card)))
+		s.ok(disk.Save(s.path(name, "password"), []byte(stagePassword)))
+		s.ok(operator.Config{Listen: listen, Beacon: operator.URLs{"http://" + s.address}, PasswordFile: "password"}.Save(s.path(name, operator.ConfigFile)))
+		s.ok(deed.Save(s.path(name, operator.CardFile), card))
+		s.ok(deed.Save(s.path(name, operator.PoolsDir, "tidewell.json"), charter))
+		s.withPool(func(p *pool.Pool) error { return p.Add(card) })
+	}
+	s.revive()
+	return s
+}
+
+func (s *stage) withPool(do func(*pool.Pool) error) {
+	p := must(pool.Open(s.path("pool"), keystore.PasswordOf(stagePassword)))
+	s.ok(do(p))
+	s.ok(p.Close())
+}
+
+// spawn starts a program, which must not take the processors from scenarios that keep time.
+func (s *stage) spawn(name, program string, args ...string) *machine.Process {
+	cmd := exec.Command("nice", append([]string{filepath.Join(bin, program)}, args...)...)
+	log := must(os.Create(s.path(name + ".log")))
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
+	s.running[name] = must(s.group.Start(cmd, machine.Nobody))
+	s.ok(log.Close())
+	return s.running[name]
+}
+
+func (s *stage) kill(names ...string) {
+	for _, name := range names {
+		s.running[name].Signal(syscall.SIGKILL)
+	}
+	for _, name := range names {
+		<-s.running[name].Exited()
+		delete(s.running, name)
+	}
+}
+
+var stageOperators = []string{"1", "2", "3", "4", "5"}
+
+// revive starts the operators that are down, and waits until all have reached the chain.
+func (s *stage) revive() {
+	for _, name := range stageOperators {
+		if s.running[name] == nil {
+			s.spawn(name, "splitkey", "run", "--dir", s.path(name))
+		}
+	}
+	for _, name := range stageOperators {
+		s.eventually("operator "+name+" is ready", func() bool {
+			client, err := status.Find(s.path(name, operator.StatusFile))
+			if err != nil {
+				return false
+			}
+			report, _ := client.Report(s.Context())
+			return report.Ready && report.Operator == cluster.OperatorID(name[0]-'0')
+		})
+	}
+}
+
+func (s *stage) command(args ...string) *machine.Process {
+	return s.spawn("pool", "splitkey", slices.Concat([]string{"pool", "--dir", s.path("pool"), "--password-file", s.path("password"), "--beacon", "http://" + s.address}, args)...)
+}
+
+// succeed waits for a process, which must exit 0.
+func (s *stage) succeed(name string, p *machine.Process) {
+	s.Helper()
+	if <-p.Exited(); !p.State().Success() {
+		s.Fatalf("%s: %v\n%s", name, p.State(), must(os.ReadFile(s.path(name+".log"))))
+	}
+}
+
+func (s *stage) devnet(args ...string) {
+	s.Helper()
+	s.succeed("devnet", s.spawn("devnet", "devnet", append(args, "--chain", s.address)...))
+}
+
+func (s *stage) eventually(what string, holds func() bool) {
+	s.Helper()
+	for limit := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(limit) {
+			s.Fatalf("never came true: %s", what)
+		}
+	}
+}
+
+// eavesdrop returns an address that leads to an operator's. It cannot read what passes, but sees who speaks.
+func (s *stage) eavesdrop(address string) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	s.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go s.connect(caller, address)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (s *stage) connect(caller net.Conn, address string) {
+	defer func() { _ = caller.Close() }()
+	called, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	// Each side says hello in the clear, and goes on in TLS records. Of those only a pool's admission has one byte, and a farewell two.
+	const helloSize, header, admission, farewell = 54, 5, 17 + 1, 17 + 2
+	onTurn := s.onTurn.Load()
+	var admitted, callerSpoke atomic.Bool
+	pass := func(to, from net.Conn) {
+		defer func() { _ = to.Close() }()
+		record := make([]byte, header+1<<16)
+		for _, err := io.CopyN(to, from, helloSize); err == nil; {
+			if _, err := io.ReadFull(from, record[:header]); err != nil {
+				return
+			}
+			size := int(binary.BigEndian.Uint16(record[header-2:]))
+			if _, err := io.ReadFull(from, record[header:header+size]); err != nil {
+				return
+			}
+			if size == admission {
+				admitted.Store(true)
+			} else if ours := from == caller; admitted.Load() && size > farewell && callerSpoke.Swap(ours) != ours && onTurn != nil {
+				(*onTurn)()
+			}
+			_, err = to.Write(record[:header+size])
+		}
+	}
+	go pass(called, caller)
+	pass(caller, called)
+}
+
+// readVault returns what an operator's disk holds now.
+func readVault(t *testing.T, dir string) *ledger.Contents {
+	l, err := operator.OpenLedger(dir, must(operator.ReadPassword(filepath.Join(dir, "password"))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l.Contents()
+}
+
+// holds reports whether a vault has, in force or pending, the secret behind one of a validator's share keys.
+func holds(vault *ledger.Contents, key bls.PublicKey, shareKeys []bls.PublicKey) bool {
+	var shares []*bls.SecretKey
+	for _, seat := range vault.Validators[key].Seats {
+		shares = append(shares, seat.Share)
+	}
+	for _, p := range vault.Pending {
+		shares = append(shares, p.Share)
+	}
+	return slices.ContainsFunc(shares, func(s *bls.SecretKey) bool { return s != nil && slices.Contains(shareKeys, s.PublicKey()) })
+}
+
+// readDeposits returns all that a pool has written, in the order of the files' names.
+func readDeposits(t *testing.T, poolDir string) (all []deposit.Data) {
+	for _, path := range depositFiles(poolDir) {
+		var lot []deposit.Data
+		if err := json.Unmarshal(must(os.ReadFile(path)), &lot); err != nil {
+			t.Fatalf("%s: %v", path, err)
+		}
+		all = append(all, lot...)
+	}
+	return all
+}
