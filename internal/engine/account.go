@@ -72,6 +72,14 @@ func (t *task) showing(id cluster.OperatorID) *Showing {
 	return &t.trace.Members[t.committee.Position(id)]
 }
 
+// catch notes a lie. It is told at once, since a reveal or a selection has no account, and a suspect's next partials go unchecked.
+func (e *Engine) catch(t *task, liar cluster.OperatorID, v *cluster.Validator) {
+	if s := t.showing(liar); !s.Lied && liar != e.Self {
+		s.Lied = true
+		e.do(Caught{liar, v.Pool, t.id.Slot})
+	}
+}
+
 // settle gives account of the duties that are due by a moment, those of slots that we slept through included.
 // An aggregate is owed once we know it to be selected.
 func (e *Engine) settle(until time.Time) {

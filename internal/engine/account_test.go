@@ -163,3 +163,21 @@ func TestAPauseLosesNoAccountAndSpoilsNoneThatWasDone(t *testing.T) {
 	n.expectEnd(m, firstSlot+1, "fenced")
 	n.expectEnd(m, firstSlot, "submitted")
 }
+
+func TestALieInARevealGoesOnTheLiarsRecord(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.kill(4) // so that every partial is needed, and checked
+	n.intercept = func(_ *member, action engine.Action) bool { _, fetch := action.(engine.Fetch); return fetch }
+	roles{network: n}.spoil(n.members[3], func(f wire.Frame) {
+		if p, ok := f.(*wire.Partials); ok {
+			p.Shares[0].Point = bls.Point{0x40}
+		}
+	})
+	for id := cluster.OperatorID(1); id <= 3; id++ {
+		n.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
+	}
+	n.runTo(firstSlot, time.Second) // before any account
+	if peers := n.members[1].book.Peers(nil); peers[3].Conduct != outcome.Lying || peers[3].Lies != 1 || peers[2].Lies != 0 {
+		t.Errorf("%+v", peers)
+	}
+}

@@ -99,6 +99,12 @@ type (
 	ExpectBlocks struct{ From []cluster.OperatorID }
 	// Settled gives account of duties that are over, in the order of their slots. The driver may keep it.
 	Settled struct{ Accounts []Account }
+	// Caught says that a peer has provably lied, in one of a pool's duties or in a step towards one.
+	Caught struct {
+		Liar cluster.OperatorID
+		Pool [32]byte
+		Slot duty.Slot
+	}
 	// Notice is something that a person should know.
 	Notice struct {
 		Level slog.Level
@@ -115,4 +121,5 @@ func (Submit) isAction()       {}
 func (Subscribe) isAction()    {}
 func (ExpectBlocks) isAction() {}
 func (Settled) isAction()      {}
+func (Caught) isAction()       {}
 func (Notice) isAction()       {}

@@ -243,6 +243,8 @@ func (n *network) perform(m *member, action engine.Action) {
 		}
 	case engine.Settled:
 		m.book.Settle(a.Accounts)
+	case engine.Caught:
+		m.book.Caught(a)
 	case engine.Notice:
 		m.notices += a.Text + "\n"
 	}

@@ -240,7 +240,7 @@ func (e *Engine) onCombined(c Combined) {
 	s.combining, s.tried, s.waitUntil = false, true, time.Time{}
 	for _, x := range c.Bad {
 		e.blame(s.validator, x, c.Duty.Slot)
-		t.showing(s.validator.Operators[x-1]).Lied = true
+		e.catch(t, s.validator.Operators[x-1], s.validator)
 		s.partials = slices.DeleteFunc(s.partials, func(p bls.Partial) bool { return p.X == x })
 	}
 	switch {

@@ -167,7 +167,7 @@ func (e *Engine) onConsensus(t *task, from *peer, m qbft.Message) {
 	out, err := t.consensus.Receive(qbft.Member(t.committee.Position(from.id)), m)
 	if err != nil {
 		e.counters.BadVotes++
-		t.showing(from.id).Lied = true
+		e.catch(t, from.id, t.committee.Validators[0])
 	}
 	e.relay(t, out)
 }

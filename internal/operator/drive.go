@@ -125,6 +125,8 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 		d.blockSenders.Store(&a)
 	case engine.Settled:
 		d.settle(a.Accounts)
+	case engine.Caught:
+		d.book.Caught(a)
 	case engine.Notice:
 		d.log.Log(ctx, a.Level, a.Text)
 	}

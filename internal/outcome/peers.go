@@ -3,6 +3,7 @@ package outcome
 import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/engine"
 )
 
 // termEpochs is how long one generation of records is added to. Two are kept: on Ethereum, the last 3 to 7 hours.
@@ -33,18 +34,36 @@ type Standing struct {
 	Record
 }
 
-func (r *register) add(e *entry, epoch duty.Epoch) {
+func (r *register) turnTo(epoch duty.Epoch) {
 	if term := epoch / termEpochs; r.now == nil || term != r.term {
 		r.term, r.past, r.now = term, r.now, map[sitting]mark{}
 	}
-	counts := e.attests() && e.tookPart() && !e.alone() // to hear nobody says more of us than of them
+}
+
+// Caught puts a lie on a peer's record.
+func (b *Book) Caught(lie engine.Caught) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.peers.turnTo(b.chain.EpochOf(lie.Slot))
+	key := sitting{lie.Pool, lie.Liar}
+	m := b.peers.now[key]
+	m.Lies++
+	b.peers.now[key] = m
+	b.totals.Conducts[Lying]++
+}
+
+func (r *register) add(e *entry, epoch duty.Epoch) {
+	r.turnTo(epoch)
+	if !e.attests() || !e.tookPart() || e.alone() { // to hear nobody says more of us than of them
+		return
+	}
 	for _, member := range e.Trace.Members {
 		conduct, key := e.conduct(member), sitting{e.Pool, member.ID}
-		if member.ID == e.self || !counts && conduct != Lying {
+		if member.ID == e.self {
 			continue
 		}
 		m := r.now[key]
-		m.Record = m.plus(Record{Duties: one(counts), Absent: one(conduct == Absent), Late: one(conduct == Late), Lies: one(conduct == Lying)})
+		m.Record = m.plus(Record{Duties: 1, Absent: one(conduct == Absent), Late: one(conduct == Late)})
 		// A slow disk shows only to a collector, so only there does a late member clear its name.
 		if m.latest != Late || conduct != Present || e.awaitedPartials() {
 			m.latest, m.slot = conduct, e.Duty.Slot

@@ -53,7 +53,7 @@ func (t *Totals) add(e *entry) (took time.Duration) {
 	t.Tally.add(e)
 	t.Endings[Ending{e.Duty.Kind, e.outcome()}]++
 	for _, m := range e.Trace.Members {
-		if c := e.conduct(m); m.ID != e.self && (e.attests() || c == Lying) {
+		if c := e.conduct(m); m.ID != e.self && e.attests() && c != Lying {
 			t.Conducts[c]++
 		}
 	}
