@@ -193,3 +193,43 @@ R23 is half fixed: slewing is covered, but a snapshot resumed under a wrong cloc
 **R24 was fixed after this check.** The margin was there because a time service can slew Go's monotonic clock. The operator now reads one that is never slewed, and takes off
 only a thousandth (`58fae35`). The scenario is `restart-in-last-slot-longer-wait.yaml`. On that commit the authors ran the first reviewer's 23 scenarios and checker again,
 and all held. No reviewer has read that change.
+
+## The signing path, with every duty
+
+A fifth independent reviewer, who wrote none of the code, read the signing path as it stood after the new duties, several beacon nodes, forks and changing seats.
+It extended the first checker to forks, sync messages, aggregates, contributions and registrations. For the votes inside a sum it takes the chain's word.
+All runs had keys from a ceremony, and each ran once on a commit, at load averages of 15 to 170.
+
+| Commit | Runs | Eligible attestations and blocks landed |
+|---|---|---|
+| `c81e5b6` | the first reviewer's 23 scenarios | 33,910 of 33,910 |
+| `1bb82dc` | 100 drawn at random, with every `do`, `disk` and `how`, 40 of them with all duties; 11 corners; 6 of the clock slashings with all duties; one of all duties under load | 11,213 of 11,213 |
+| `1bb82dc` | `whale.yaml` | 16,016 of 16,016 |
+| `f562864`, `c82e134` | 29 of those and P1's attack in two sizes, after the fixes | 7,399 of 7,399 on each |
+
+All passed both checkers. The drawn scenarios found nothing; all findings but P10 came from reading.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1. Nothing slashable | Held in every run. Its assumption about several nodes was **false** | P2, P5 |
+| 2. A partial only after the fsync | Held | no double or unsafe partial. Only those of attestations and blocks are recorded |
+| 3. 99% land, none late | Held against the devnet's liars; **broken** by two new ones | P1, P4; and P6 |
+| 4. Fewer than the threshold never sign | Held | the share keys of every validator of every run |
+| Nothing is signed under an unknown fork, or on a syncing or optimistic node | Held | no signature under that fork; no attestation or block partial in a slot that began after the node went bad |
+| Blocks and registrations pay the fee recipient | Held in every run; **not for a liar's blinded block** | P3 |
+
+| | Severity | What showed it | Cause | On `c82e134` |
+|---|---|---|---|---|
+| P1 | high | real processes: one liar sent each member one frame of 5 MiB, and 14 of 55 duties landed | a block of a million tiny transactions took 2.3 s to hash. All members took that for a pause, and fenced the epoch | fixed (`4846cf0`): 55 of 55 |
+| P2 | medium | unit tests: with a wrong local node and a right spare, the fence was a slot low, or a slot began early | a spare had one wait for four requests at a start, and none after a hiccup | fixed (`4846cf0`) |
+| P3 | medium | read: with `builder`, a lying leader can keep a block's fees | whom a blinded block pays cannot be checked | not promised |
+| P4 | medium | real processes: 109 of 120 aggregates, under one liar of four | nor can a sum's signature. The devnet's liars had never told all members the same false one | not promised |
+| P5 | medium | a unit test: one wrong index from a node, once, made the operator refuse every later list of duties | it was stored for good. Catch-up answers also named a validator by its index alone | fixed (`4846cf0`) |
+| P6 | medium | a unit test: a clock was an hour ahead for one slot, and the operator then signed in 1 slot of 25 | a fence came down only if every pool's peers agreed, and one committee was dead | fixed (`f562864`) |
+| P7 | low | read: a nil pointer, if a wrong index is reported in the first instant of a start | the follower starts before the driver is stored | open |
+| P8 | low | read: a wrong index that is no active validator's is never noticed. A node that hung is not waited for at the first question after its return | left over from P5 and P2 | open |
+| P9 | low | read: a late block's job can take waiting attestations' jobs with it | a batch is dropped by its last job's deadline | open |
+| P10 | medium | `whale.yaml` spent 322 s on its keys, before 192 s of slots | the ceremony is the default, and one operator is in nearly every committee | open |
+
+The two tests that the fixes changed are as strict as before. Not checked: full size, a real beacon node, several nodes for one operator with real processes,
+a resharing during a run, and the timing of the signing table, which was only read.
