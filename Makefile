@@ -6,7 +6,7 @@ FUZZ   ?= 50000x
 # Have blst pick its instructions at run time, so that one build runs on any x86-64.
 export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 
-.PHONY: build demo test lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build demo test test-scenarios test-clockless endurance lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -14,10 +14,25 @@ build: ## bin/splitkey and bin/devnet
 demo: build ## a small network with a crash and a liar
 	bin/devnet run scenarios/demo.yaml --out runs/demo
 
-# The scenarios keep real time, so they get the processors to themselves.
+# The scenarios keep real time and mostly sleep. What reads no clock runs in their pauses, and the rest after them.
+CLOCKLESS := bls ceremony eip2335 engine keystore qbft lab/adversary lab/audit lab/sim
+IN_PAUSES  = $(shell chrt -i 0 true 2>/dev/null && echo chrt -i 0 || echo nice -n 19)
+clockless  = $(addprefix github.com/splitkey/splitkey/internal/,$(CLOCKLESS))
+others     = $(filter-out $(clockless),$(shell go list ./cmd/... ./internal/...))
+
 test: ## unit tests, the simulation, and the small scenarios as real processes
-	go test ./cmd/... ./internal/...
+	@$(MAKE) --no-print-directory -j2 test-scenarios test-clockless
+	@go test $(others)
+
+test-scenarios:
 	go test -count=1 -timeout 20m ./e2e/
+
+test-clockless:
+	@$(IN_PAUSES) go test -timeout 20m $(clockless)
+	@$(IN_PAUSES) go list -export -test $(others) >/dev/null # compiles the other tests
+
+endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
+	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
 
 lint:
 	go run $(LINTER) run

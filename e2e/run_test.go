@@ -9,8 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,8 +23,7 @@ func TestMain(m *testing.M) {
 	if target := os.Getenv(relayVariable); target != "" {
 		check(relay(target))
 	}
-	// A small scenario mostly waits, so each processor can carry several.
-	check(flag.Set("test.parallel", strconv.Itoa(min(16, 3*runtime.NumCPU()))))
+	check(flag.Set("test.parallel", "16")) // scenarios mostly wait; takeTurn keeps them from crowding the processors
 	var err error
 	bin, err = os.MkdirTemp("", "splitkey-e2e")
 	check(err)
@@ -55,7 +52,12 @@ type run struct {
 
 // start has a dealer make the keys, which spares the runs beside it, unless the flags say otherwise.
 func start(t *testing.T, scenario string, flags ...string) *run {
-	r := &run{T: t, dir: filepath.Join(t.TempDir(), "record")}
+	return startIn(t, filepath.Join(t.TempDir(), "record"), scenario, flags...)
+}
+
+func startIn(t *testing.T, dir, scenario string, flags ...string) *run {
+	takeTurn(t, scenario)
+	r := &run{T: t, dir: dir}
 	r.cmd = exec.CommandContext(t.Context(), filepath.Join(bin, "devnet"), append([]string{"run", scenario, "--out", r.dir, "--keys", "dealer"}, flags...)...)
 	r.cmd.Stdout, r.cmd.Stderr = &r.output, &r.output
 	r.must(r.cmd.Start())

@@ -1,0 +1,25 @@
+# `make test` in ten minutes on two cores
+
+**The problem.** With ceremonies, walk-throughs and every duty, the tests had outgrown their limit. None was to be weakened, and no scenario's timing changed.
+
+**Where the time went**, pinned to two cores of a machine that others were using too, from an empty build cache:
+
+| | Elapsed | CPU |
+|---|---|---|
+| compiling | 137 s | 171 s |
+| unit tests and the simulation | 130 s | 163 s |
+| the scenarios, six at a time | 448 s | 426 s |
+| in all | **715 s** | 760 s |
+
+The scenarios sleep through 1,716 s of slots, and left the cores half idle. But more of them cannot simply run at once. Their slots all begin on whole
+seconds, so their work comes in the same moment, and it differs tenfold: some 40 ms a slot for four operators, 130 ms for ten, and 500 ms for ten with every duty.
+
+| Option | Elapsed | |
+|---|---|---|
+| Nine at a time, and what reads no clock at idle priority in their pauses | 382 s to the scenarios' end | **Failed.** The three scenarios with every duty follow each other in the alphabet, met, and one lost two aggregates |
+| **The same pauses, but each scenario takes room by its size** | 412 s to the scenarios' end | Chosen. Size is operators times the largest committee, thrice that with every duty (`e2e/turns_test.go`) |
+
+The room is less than six at a time could take at their worst, so the peaks are lower than before, although the mean is higher.
+Tests with timeouts of their own (`mesh`, `pool` and others) would starve at idle priority. They are compiled in the pauses, and run afterwards.
+
+**Left out of `make test`:** only what was never in it. `make endurance` takes half an hour.
