@@ -1,0 +1,78 @@
+# Prometheus rules for operators that are scraped as job "splitkey". The times suit Ethereum's 12 s slots.
+# Test them with: promtool test rules deploy/alerts_test.yaml
+groups:
+  - name: splitkey
+    rules:
+      - alert: SplitkeyDown
+        expr: up{job="splitkey"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The operator does not answer. Its committees have one member less."}
+      - alert: SplitkeyRunsTwice
+        expr: splitkey_self_twin_reporters > 0
+        labels: {severity: page}
+        annotations: {summary: "Peers see two processes with our identity. Stop one of them now."}
+      - alert: SplitkeyNotReady
+        expr: splitkey_ready == 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "The operator cannot sign for all of its validators. Run splitkey doctor."}
+      - alert: SplitkeyClockWrong
+        expr: splitkey_clock_wrong == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Our clock disagrees with the peers, so signing has stopped. Repair the time service."}
+      - alert: SplitkeyStoreFailing
+        expr: splitkey_store_failing == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The slashing store cannot be written, so signing has stopped. Free space or repair the disk."}
+      - alert: SplitkeyNoBeaconNode
+        expr: max without (node, place) (splitkey_beacon_node_healthy) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No beacon node is up and in sync."}
+      - alert: SplitkeyValidatorsStopped
+        expr: splitkey_validators_stopped > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} validators have too few members to sign. The status page names who is missing."}
+      - alert: SplitkeyFenced
+        expr: splitkey_validators_fenced > 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} validators have waited behind the fence for over two epochs. See the runbook on non-finality."}
+      - alert: SplitkeyMissingDuties
+        expr: sum without (kind, outcome) (rate(splitkey_duties_total{outcome="missed"}[15m])) / sum without (kind, outcome) (rate(splitkey_duties_total[15m])) > 0.01
+        for: 20m
+        labels: {severity: page}
+        annotations: {summary: "We miss {{ $value | humanizePercentage }} of our duties. splitkey status says why."}
+      - alert: SplitkeyBeaconNodeDown
+        expr: splitkey_beacon_node_healthy == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Beacon node {{ $labels.node }} is down or out of sync."}
+      - alert: SplitkeyOneFailureFromStopping
+        expr: splitkey_validators_brink > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} validators would stop if one more member failed. Put off restarts, and tell the pool."}
+      - alert: SplitkeyPeerLies
+        expr: increase(splitkey_peer_faults_total{conduct="lying"}[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A peer has provably lied. The status page names it; tell the pool."}
+      - alert: SplitkeyPeerRunsTwice
+        expr: splitkey_peers_twinned > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A peer runs twice, and counts as a liar. Tell its owner."}
+      - alert: SplitkeySlowSigning
+        expr: histogram_quantile(0.99, rate(splitkey_phase_seconds_bucket{phase="sign"}[15m])) > 0.5
+        for: 20m
+        labels: {severity: ticket}
+        annotations: {summary: "One signature in a hundred takes over 0.5 s. splitkey doctor times the disk."}
+      - alert: SplitkeyFewFilesLeft
+        expr: process_open_fds{job="splitkey"} / process_max_fds > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 80% of the allowed open files are in use. Raise the limit."}

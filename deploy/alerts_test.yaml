@@ -1,0 +1,87 @@
+# Each test asks which alerts fire at all, so one that fires when it should not fails it too.
+rule_files: [alerts.yaml]
+tests:
+  - name: a restart at minute 10, with a few misses and a short absence of a peer, wakes nobody
+    interval: 1m
+    input_series:
+      - {series: 'up{job="splitkey"}', values: 1x9 0 1x50}
+      - {series: splitkey_ready, values: 1x9 stale 0x6 1x42}
+      - {series: splitkey_self_twin_reporters, values: 0x60}
+      - {series: splitkey_peers_twinned, values: 0x60}
+      - {series: splitkey_clock_wrong, values: 0x60}
+      - {series: splitkey_store_failing, values: 0x60}
+      - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 1x9 0x4 1x45}
+      - {series: 'splitkey_beacon_node_healthy{node="b",place="2"}', values: 1x60}
+      - {series: splitkey_validators_fenced, values: 0x10 300x6 0x42}
+      - {series: splitkey_validators_brink, values: 0x9 20x9 0x40}
+      - {series: splitkey_validators_stopped, values: 0x10 300 0x48}
+      - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+50x10 0+50x49}
+      - {series: 'splitkey_duties_total{kind="attestation",outcome="missed"}', values: 0x10 20x49}
+      - {series: 'splitkey_peer_faults_total{conduct="absent"}', values: 0+5x60}
+      - {series: 'splitkey_peer_faults_total{conduct="lying"}', values: 0x60}
+      - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="0.1"}', values: 0+50x60}
+      - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="+Inf"}', values: 0+50x60}
+      - {series: 'process_open_fds{job="splitkey"}', values: 520x60}
+      - {series: 'process_max_fds{job="splitkey"}', values: 16384x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: []}
+
+  - name: whatever stops the signing pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="splitkey"}', values: 0x40}
+      - {series: splitkey_self_twin_reporters, values: 0x19 2x20}
+      - {series: splitkey_ready, values: 0x40}
+      - {series: splitkey_clock_wrong, values: 1x40}
+      - {series: splitkey_store_failing, values: 1x40}
+      - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 1x14 0x25}
+      - {series: splitkey_validators_stopped, values: 3x40}
+      - {series: splitkey_validators_fenced, values: 300x40}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SplitkeyDown",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyRunsTwice",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyNotReady",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyClockWrong",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyStoreFailing",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyNoBeaconNode",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyValidatorsStopped",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyFenced",severity="page"}', value: 1}
+
+  - name: steady misses page, with their share of all kinds
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+98x40}
+      - {series: 'splitkey_duties_total{kind="aggregate",outcome="missed"}', values: 0+2x40}
+    alert_rule_test:
+      - alertname: SplitkeyMissingDuties
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: We miss 2% of our duties. splitkey status says why.}
+
+  - name: what can wait until morning makes a ticket
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 0x40}
+      - {series: 'splitkey_beacon_node_healthy{node="b",place="2"}', values: 1x40}
+      - {series: splitkey_validators_brink, values: 20x40}
+      - {series: 'splitkey_peer_faults_total{conduct="lying"}', values: 0x19 1x20}
+      - {series: splitkey_peers_twinned, values: 1x40}
+      - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="0.5"}', values: 0+45x40}
+      - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="1"}', values: 0+50x40}
+      - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="+Inf"}', values: 0+50x40}
+      - {series: 'process_open_fds{job="splitkey"}', values: 900x40}
+      - {series: 'process_max_fds{job="splitkey"}', values: 1024x40}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SplitkeyBeaconNodeDown",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyOneFailureFromStopping",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyPeerLies",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyPeerRunsTwice",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeySlowSigning",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyFewFilesLeft",severity="ticket"}', value: 1}
