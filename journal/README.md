@@ -25,6 +25,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
 | [key-faults.md](key-faults.md) | liars, kills and power cuts in the middle of ceremonies |
 | [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |
+| [ten-minutes.md](ten-minutes.md) | fitting the tests onto two cores |
 | **Speed** | |
 | [comparing-designs.md](comparing-designs.md) | the method, and the sum of the gains |
 | [first-round.md](first-round.md) | a leader against none |
