@@ -113,7 +113,7 @@ func TestEnduranceOf2000Slots(t *testing.T) {
 	for _, g := range gauges {
 		for id := uint32(1); id <= watched; id++ {
 			series := samples[name(id, g)]
-			if len(series) < int(clock.Slots)*3/4 {
+			if len(series) < clock.Slots*3/4 {
 				t.Errorf("operator %s: only %d samples", name(id, g), len(series))
 			} else if early, late, flat := g.judge(series); flat {
 				t.Logf("operator %s: %.0f, then %.0f", name(id, g), early, late)
