@@ -1,11 +1,12 @@
-// Asks the operator once a second, and keeps the little that the reader chooses. Paths are relative, for the sake of proxies.
+// Asks the operator six times a slot, or once a second at most, and keeps the little that the reader chooses.
+// Paths are relative, for the sake of proxies.
 
 import { byId, el, show } from "./dom.js";
 import { addressOf, showDuty, showLatency, showMisses } from "./duties.js";
 import { showBeacons, showPeers, showRisk } from "./members.js";
 import { judge, recentMiss, showClock, showFigures, showSlots, showVerdict, slotsShown } from "./summary.js";
 
-const period = 1000, patience = 4000;
+const patience = 4000;
 
 let catalogue, overview, answeredAt, paused = false, chosenSlot;
 let found = { duties: [] }; // for the fragment that was asked
@@ -121,5 +122,5 @@ addEventListener("hashchange", async () => {
 
 for (;;) {
   if (!paused && !(document.hidden && overview)) await refresh().catch(reportError);
-  await new Promise(resume => setTimeout(resume, period));
+  await new Promise(resume => setTimeout(resume, Math.max(1000, overview?.slot_ms / 6 || 0)));
 }

@@ -34,7 +34,7 @@ export function judge(o) {
   const { stopped, brink } = o.risk;
   const unfit = o.beacon_nodes.filter(node => node.problem).length;
   const warnings = [
-    stopped && `${plural(stopped, "validator has", "validators have")} too many members failing to sign.`,
+    stopped && `${plural(stopped, "validator has", "validators have")} stopped, with too many members failing.`,
     brink && `${plural(brink, "validator is", "validators are")} one failure from stopping.`,
     o.fenced_validators && `${plural(o.fenced_validators, "validator is", "validators are")} fenced until the other members answer.`,
     unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
@@ -66,8 +66,8 @@ export function showFigures(o) {
   const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_watched, "watched first"], [o.validators_handing_over, "changing hands"]];
   show("figures",
     figure("Validators", count(o.validators), waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each"),
-    figure("Duties done", all ? share(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
-    figure("One failure from stopping", count(brink), [el(stopped ? "span.loud.bad" : "span", `${count(stopped)} stopped`), `, ${count(o.fenced_validators)} fenced`], brink && "warn"),
+    figure("Duties with our part done", all ? share(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
+    figure("One failure from stopping", count(brink), [el(stopped ? "span.loud.bad" : "span", `${count(stopped)} stopped`), `, ${count(o.fenced_validators)}\u00a0fenced`], brink && "warn"),
     figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"));
 }
 
