@@ -91,7 +91,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	landed, latency := r.landing(v, d)
 	outcome := Outcome{Slot: d.Slot, Eligible: eligible, Stressed: stressed, LatencyMS: latency}
 	if landed == nil {
-		outcome.Miss = r.explain(v, d, repeat, eligible)
+		outcome.Miss = &Miss{r.cause(v, d, repeat, eligible), r.troubles(v, d.Slot, conditions)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 

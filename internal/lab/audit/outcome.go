@@ -5,7 +5,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // Outcome is what became of one attestation or proposal.
@@ -18,8 +17,8 @@ type Outcome struct {
 
 // Miss is what the record shows of a duty that did not land.
 type Miss struct {
-	Cause  Cause
-	Faults []scenario.Action // that made its members faulty, each once
+	Cause    Cause
+	Troubles []string // its members' faults, and "recovering", each once
 }
 
 // Cause is the reason for a miss, as far as it can be told from outside.
@@ -37,16 +36,17 @@ const (
 	NotCombined  Cause = "Enough members signed, but no signature reached the chain"
 )
 
-func (r *run) explain(v *validator, d record.Duty, repeat, eligible bool) *Miss {
-	miss := &Miss{Cause: r.cause(v, d, repeat, eligible)}
+func (r *run) troubles(v *validator, s duty.Slot, conditions []condition) (all []string) {
 	for _, id := range v.Operators {
-		for _, f := range r.around(id, d.Slot).Where(unhealthy) {
-			if !slices.Contains(miss.Faults, f.Do) {
-				miss.Faults = append(miss.Faults, f.Do)
-			}
+		for _, f := range r.around(id, s).Where(unhealthy) {
+			all = append(all, string(f.Do))
 		}
 	}
-	return miss
+	if slices.Contains(conditions, recovering) {
+		all = append(all, "recovering")
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (r *run) cause(v *validator, d record.Duty, repeat, eligible bool) Cause {

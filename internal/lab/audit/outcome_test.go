@@ -23,8 +23,19 @@ func TestEachMissHasItsCause(t *testing.T) {
 		f.miss(1, vote(1))
 		plant(f)
 		missed := slices.DeleteFunc(f.expect().Outcomes, func(o Outcome) bool { return o.Miss == nil })
-		if len(missed) != 1 || missed[0].Miss.Cause != want || !slices.Equal(missed[0].Miss.Faults, []scenario.Action{scenario.Slow}) {
+		if len(missed) != 1 || missed[0].Miss.Cause != want || !slices.Equal(missed[0].Miss.Troubles, []string{"slow"}) {
 			t.Errorf("%s: got %d misses, the first %+v", want, len(missed), missed[0].Miss)
 		}
+	}
+}
+
+func TestAMissNamesARecoveringMember(t *testing.T) {
+	f := newFixture(t, 4, 4, 4)
+	f.fault(1, scenario.Slow, at(0, 0), at(4, 0))
+	f.fault(2, scenario.Pause, at(0, 5000), at(0, 6000))
+	f.miss(3, vote(3))
+	missed := slices.DeleteFunc(f.expect().Outcomes, func(o Outcome) bool { return o.Miss == nil })
+	if len(missed) != 1 || !slices.Equal(missed[0].Miss.Troubles, []string{"recovering", "slow"}) {
+		t.Errorf("got %d misses, the first %+v", len(missed), missed[0].Miss)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/outcome"
 )
 
@@ -24,7 +23,7 @@ type promise struct {
 func promises(result *audit.Result) []promise {
 	r := result.Report
 	all := []promise{{
-		Title: "Nothing slashable", rules: []audit.Rule{audit.Slashable},
+		Title: "Nothing slashable, with at most f members Byzantine", rules: []audit.Rule{audit.Slashable},
 		Evidence: fmt.Sprintf("%s validators slashable, through %s lies and %s baits.", count(r.Slashable), count(r.LiesTold), count(r.BaitsServed)),
 	}, {
 		Title: "No partial before its fsync, and none that conflicts", rules: []audit.Rule{audit.DoublePartial, audit.UnsafeRelease, audit.UnsyncedRelease},
@@ -34,15 +33,12 @@ func promises(result *audit.Result) []promise {
 		Evidence: fmt.Sprintf("%s of %s eligible duties landed, and %s of the %s that had a faulty member.",
 			count(r.LandedEligible), count(r.Eligible), count(r.LandedStressed), count(r.Stressed)),
 	}, {
-		Title: "Only a threshold of shares makes a key", rules: []audit.Rule{audit.KeysAndRecord},
-		Evidence: fmt.Sprintf("The share keys of all %s validators were checked, and that the record is complete. It cannot show who saw a whole key.", count(len(result.Cluster.Validators))),
+		Title: "Only a threshold of shares makes a key, and the record is complete", rules: []audit.Rule{audit.KeysAndRecord},
+		Evidence: fmt.Sprintf("The share keys of all %s validators were checked. A record cannot show who saw a whole key.", count(len(result.Cluster.Validators))),
 	}, {
 		Title:    "The right head and block, and no crash",
 		Evidence: fmt.Sprintf("%s attestations of untroubled committees named another head. %d operators stopped by themselves.", count(r.WrongHeads), len(r.Crashes)),
 	}}
-	if beyond := r.SlashedOnChain - r.Slashable; beyond > 0 {
-		all[0].Evidence += fmt.Sprintf(" The chain slashed %s: one with more than f Byzantine members is beyond the promise.", count(r.SlashedOnChain))
-	}
 	if r.NoPartials {
 		all[0].Evidence += " Only what reached the chain was judged."
 		all[1].Unjudged, all[1].Evidence = true, "The run was told not to record partials."
@@ -68,24 +64,24 @@ type cause struct {
 
 // causes puts those of eligible duties first, since only they count against a promise.
 func causes(outcomes []audit.Outcome) []cause {
-	misses, eligible, faults := map[audit.Cause]int{}, map[audit.Cause]bool{}, map[audit.Cause]map[scenario.Action]int{}
+	misses, eligible, faults := map[audit.Cause]int{}, map[audit.Cause]bool{}, map[audit.Cause]map[string]int{}
 	for _, o := range outcomes {
 		if o.Miss == nil {
 			continue
 		}
 		c := o.Miss.Cause
 		if misses[c]++; misses[c] == 1 {
-			eligible[c], faults[c] = o.Eligible, map[scenario.Action]int{}
+			eligible[c], faults[c] = o.Eligible, map[string]int{}
 		}
-		for _, do := range o.Miss.Faults {
-			faults[c][do]++
+		for _, trouble := range o.Miss.Troubles {
+			faults[c][trouble]++
 		}
 	}
 	var counting, excused []cause
 	for _, c := range commonestFirst(misses) {
 		var words []string
-		for _, do := range commonestFirst(faults[c]) {
-			words = append(words, fmt.Sprintf("%s in %s", do, count(faults[c][do])))
+		for _, trouble := range commonestFirst(faults[c]) {
+			words = append(words, fmt.Sprintf("%s in %s", trouble, count(faults[c][trouble])))
 		}
 		if row := (cause{c, eligible[c], misses[c], strings.Join(words, ", ")}); row.Eligible {
 			counting = append(counting, row)

@@ -67,10 +67,18 @@ func TestWithoutPartialsTheSecondPromiseIsNotJudged(t *testing.T) {
 	}
 }
 
+func TestSlashingsBeyondThePromisesAreNotHidden(t *testing.T) {
+	result := run(4)
+	result.Report.SlashedOnChain = 23
+	if !strings.Contains(render(t, result), "The chain slashed <b>23</b>") {
+		t.Error("they are not mentioned")
+	}
+}
+
 func TestFaultsAndMissesAreDrawnAtTheirTime(t *testing.T) {
 	result := run(10)
 	result.Faults = scenario.Faults{fault(7, scenario.Kill, 2, 5), fault(0, scenario.NoFinality, -3, 30)}
-	late := &audit.Miss{Cause: audit.Late, Faults: []scenario.Action{scenario.Kill}}
+	late := &audit.Miss{Cause: audit.Late, Troubles: []string{"kill"}}
 	down := &audit.Miss{Cause: audit.TooManyDown}
 	result.Outcomes = []audit.Outcome{
 		{Slot: firstSlot + 3, Miss: down}, {Slot: firstSlot + 3, Miss: down}, {Slot: firstSlot + 4, Eligible: true, Miss: late},
