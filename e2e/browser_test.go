@@ -49,8 +49,9 @@ func newBrowser(t *testing.T) *browser {
 	b.must(cmd.Start())
 	_, _ = theirIn.Close(), theirOut.Close()
 	t.Cleanup(func() {
-		_, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL), cmd.Wait()
-		_, _ = in.Close(), out.Close()
+		_, _ = in.Close(), out.Close() // at which it tidies up and exits
+		defer time.AfterFunc(browserPatience, func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }).Stop()
+		_ = cmd.Wait()
 	})
 
 	var tab struct{ TargetID, SessionID string }
@@ -79,6 +80,7 @@ func (b *browser) call(method, params string, result any) {
 	for {
 		text, err := b.replies.ReadString(0)
 		b.must(err)
+		text = strings.TrimSuffix(text, "\x00")
 		var m struct {
 			ID            int
 			Method        string
@@ -88,7 +90,7 @@ func (b *browser) call(method, params string, result any) {
 				Entry   struct{ Source string }
 			}
 		}
-		b.must(json.Unmarshal([]byte(text[:len(text)-1]), &m))
+		b.must(json.Unmarshal([]byte(text), &m))
 		switch {
 		case m.Method == "Runtime.exceptionThrown", m.Method == "Log.entryAdded" && m.Params.Entry.Source != "network",
 			m.Method == "Network.requestWillBeSent" && !strings.HasPrefix(m.Params.Request.URL, b.home):

@@ -37,6 +37,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
 | [million.md](million.md) | from 40,000 validators to a million |
 | **Plumbing** | |
+| [pages.md](pages.md) | the status page and the report: bounded in size, and what looking at them showed |
 | [links.md](links.md) | 510 links a process |
 | [duties.md](duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [beacon-client.md](beacon-client.md) | a thin client, and the simulated chain |

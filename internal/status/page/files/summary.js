@@ -40,6 +40,7 @@ export function judge(o) {
     unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
     o.validators_live_elsewhere && `${plural(o.validators_live_elsewhere, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign.`,
     o.links.self_twin_reporters?.length && "Peers see this operator run twice. Stop the other copy.",
+    o.links.twins?.length && `Running twice: ${o.links.twins.map(o.nameOf).join(", ")}.`,
     o.store_set_aside && `The slashing store was damaged, and is set aside as ${o.store_set_aside}.`,
   ].filter(Boolean);
   const failing = o.peers.filter(peer => !peer.linked || ["absent", "late", "lying"].includes(peer.conduct))
