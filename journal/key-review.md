@@ -44,7 +44,16 @@ A third reviewer attacked the census, and found 10 more (`internal/pool/census_t
 | high | A thief's *new* key under an import's ticket passed for the import | An import's ticket is marked, and no other may have the mark |
 | medium | An old book missed newer generations and refitted plans; a forged first certificate hid a real one; one liar could list for 11 minutes; graffiti in Latin-1 broke the book's signature | All mended |
 
-Three looks found 41 faults, and each round of fixes opened some. All but a few were in the pool's recovery from an old folder, none in the cryptography. **Nobody has reviewed the last round.**
+## The fourth look
+
+It asked only whether a key can be doubled or lost, or a deposit sent twice, and found eight ways (`internal/pool/twice_test.go`). Three more gave an imported key two committees: a second dealing
+forgot the first certificate before it had succeeded; retired operators were not asked; and an honest list was cut short by an old card's capacity.
+
+We had been closing these one at a time, and each time the census failed *open*: whoever was not heard counted as holding nothing. Now an import refuses if two operators were not heard out, and
+takes a person's word to go on, as `vouch` does. The reviewer also left a test of random histories (commands, cut connections, restored folders, a liar, an operator down), which we should have written first.
+After the fixes 1,000 histories passed.
+
+Four looks found some fifty faults, and each round of fixes opened some. None was in the cryptography, and most of the later ones were in the pool's recovery from an old folder. Nobody has read the last round.
 
 **Left.** A thief of the pool key can block a newcomer for one validator by finishing a ceremony under its ticket. The census does not name the operators that were silent. A committee with over f liars can claim another validator's public key as its new one. That key is unharmed, but the cluster file then fails `verify`. A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
 the newcomer of an abandoned attempt. No command drops a pool's seats.

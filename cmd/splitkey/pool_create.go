@@ -121,6 +121,7 @@ If they have refused, stop the other client and import the key again.`,
 	wishFlags(cmd, &wish)
 	cmd.MarkFlagsOneRequired("history", "no-history")
 	cmd.MarkFlagsMutuallyExclusive("history", "no-history")
+	firstTime := cmd.Flags().Bool("first-time", false, "go on though operators do not answer: no copy of this pool has ever begun to import these keys")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if noHistory, _ := cmd.Flags().GetBool("no-history"); *history == "" && !noHistory {
 			return errors.New("name the keys' history with --history")
@@ -134,6 +135,7 @@ If they have refused, stop the other client and import the key again.`,
 			if err != nil {
 				return err
 			}
+			p.FirstTime = *firstTime
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), wish)
 			return p.report(outcome, err, func(validators string) {
 				say(cmd, "Imported %s, to sign from epoch %d unless seen live elsewhere; `splitkey pool status` tells.", validators, outcome.Epoch)

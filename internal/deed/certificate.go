@@ -3,6 +3,7 @@ package deed
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,6 +74,9 @@ type Record struct {
 
 // Digest is what a member's receipt signs.
 func (r *Record) Digest() Digest { return Hash("record", r) }
+
+// Dealt tells apart two dealings of one key and generation, of which an import can have several.
+func (r *Record) Dealt() uint64 { return binary.BigEndian.Uint64(r.Transcript[:]) }
 
 // Deposit returns what the validator signs to be let in, unless it was imported.
 func (r *Record) Deposit() deposit.Message {

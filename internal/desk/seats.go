@@ -116,7 +116,7 @@ func (v *visit) list(numbers []int) ([]parley.Page, []error) {
 	c := v.Ledger.Contents()
 	for key, validator := range c.Validators {
 		if validator.Held() && validator.Newest().Pool == v.pool.Key {
-			keys = append(keys, parley.Inquiry{PublicKey: key, Generations: validator.Newest().Generation + 1})
+			keys = append(keys, parley.Inquiry{PublicKey: key, Generations: validator.Newest().Generation + 1, Dealt: validator.Newest().Dealt()})
 		}
 	}
 	for _, p := range c.Pending {

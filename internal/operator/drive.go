@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,8 +56,8 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 	}
 	honest := engine.New(cfg, startup)
 	machine := o.seams.Machine(honest, cfg)
-	d.startWorkers(ctx, signer.New(seats, shares, cfg.Guard, chain, o.seams.Now))
 	o.driver.Store(d)
+	d.startWorkers(ctx, signer.New(seats, shares, cfg.Guard, chain, o.seams.Now))
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -94,10 +95,10 @@ func (d *driver) startWorkers(ctx context.Context, s *signer.Signer) {
 		d.workers.Go(func() {
 			var combiner engine.Combiner
 			d.combines.serve(ctx, combineBatch, func(jobs []engine.Combine) {
-				if d.seams.Now().Before(d.chain.DueAt(jobs[len(jobs)-1].Duty)) {
-					for _, result := range combiner.Run(jobs) {
-						d.post(result)
-					}
+				now := d.seams.Now()
+				jobs = slices.DeleteFunc(jobs, func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) })
+				for _, result := range combiner.Run(jobs) {
+					d.post(result)
 				}
 			})
 		})

@@ -98,6 +98,7 @@ type Page struct {
 type Inquiry struct {
 	PublicKey   bls.PublicKey
 	Generations uint32 // how many it knows of
+	Dealt       uint64 `json:",omitempty"` // in a Page: which dealing of the last
 }
 
 // Holding is what an operator has of a validator.

@@ -43,6 +43,8 @@ type entry struct {
 	Found     bool                 `json:"found,omitempty"`     // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
 	Lot       int                  `json:"lot,omitempty"`
 	Unerased  []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
+
+	fresh bool // this process made its key, so that its deposit cannot have been sent
 }
 
 type planned struct {
@@ -199,22 +201,29 @@ func (p *Pool) Add(cards ...deed.Card) error {
 
 // publish saves the book, and writes the public files from it.
 func (p *Pool) publish() (deposits lot, err error) {
-	if deposits, err = p.writeLot(); err == nil {
-		err = p.save()
-	}
-	if err != nil {
+	if deposits, err = p.writeLot(); err != nil {
 		return lot{}, err
+	}
+	return deposits, p.saveWithCluster()
+}
+
+func (p *Pool) saveWithCluster() error {
+	if err := p.save(); err != nil {
+		return err
 	}
 	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
 	file.Validators = slices.DeleteFunc(file.Validators, func(c *deed.Certificate) bool { // found, with a member whose card is yet to be added again
 		return !p.hasCards(c)
 	})
 	file.Sign(p.key)
-	return deposits, deed.Save(p.path(ClusterFile), file)
+	return deed.Save(p.path(ClusterFile), file)
 }
 
 // lot names the files of one command's deposits, where there are any.
-type lot struct{ fresh, recovered string }
+type lot struct {
+	fresh, recovered string
+	resumed          bool // an earlier command made some of the fresh one's keys
+}
 
 // writeLot puts the deposits that are in no file yet into one of their own. A file that grew,
 // or came back after it was moved away, could be sent to the launchpad twice.
@@ -240,6 +249,7 @@ func (p *Pool) writeLot() (l lot, err error) {
 		for i, e := range entries {
 			e.Lot, deposits[i] = p.book.Lots, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion)
 		}
+		l.resumed = l.resumed || into == &l.fresh && slices.ContainsFunc(entries, func(e *entry) bool { return !e.fresh })
 		*into = filepath.Join(folder, name)
 		err = deed.Save(*into, deposits)
 	}

@@ -26,7 +26,7 @@ func (p *Pool) catchUp(ctx context.Context) []Standing {
 
 func (t *talk) catchUp() []Standing {
 	t.Progress("asking the operators", 0, len(t.book.Validators))
-	t.adopt(t.census(t.rollCall()))
+	t.takeCensus()
 	seated := t.seats()
 	standings := t.survey(t.entries(certified))
 	t.retireSeatless(slices.Collect(maps.Keys(seated)))
@@ -35,14 +35,15 @@ func (t *talk) catchUp() []Standing {
 
 // roll is what one operator says that it holds for this pool.
 type roll struct {
-	id    cluster.OperatorID
-	pages int
-	keys  []parley.Inquiry
+	id      cluster.OperatorID
+	pages   int
+	keys    []parley.Inquiry
+	partial bool // it did not answer, or listed more than we take
 }
 
 func (t *talk) rollCall() (rolls []*roll) {
 	for id := range t.book.Operators {
-		if !t.book.Retired[id] {
+		if t.thorough || !t.book.Retired[id] {
 			rolls = append(rolls, &roll{id: id, pages: 1})
 		}
 	}
@@ -51,7 +52,8 @@ func (t *talk) rollCall() (rolls []*roll) {
 			// Its capacity may have grown since the card that we have, and shares on their way out take up none.
 			most := 2*min(t.book.Operators[r.id].Capacity, mostListed/2) + 32
 			for number := first; number < r.pages; number++ {
-				ask(r.id, number, func(page parley.Page, _ error) {
+				ask(r.id, number, func(page parley.Page, err error) {
+					r.partial = r.partial || err != nil || page.Pages > most/parley.PageSize+1 || len(page.Keys) > most-len(r.keys)
 					r.pages, r.keys = min(page.Pages, most/parley.PageSize+1), append(r.keys, page.Keys[:min(len(page.Keys), most-len(r.keys))]...)
 				})
 			}
@@ -60,18 +62,56 @@ func (t *talk) rollCall() (rolls []*roll) {
 	return rolls
 }
 
+// takeCensus adopts what the operators hold, and returns their lists.
+func (t *talk) takeCensus() []*roll {
+	rolls := t.rollCall()
+	holders := map[parley.Inquiry][]cluster.OperatorID{}
+	for _, r := range rolls {
+		for _, held := range r.keys {
+			holders[held] = append(holders[held], r.id)
+		}
+	}
+	support := func(c *deed.Certificate) (count int) {
+		for _, m := range c.Members {
+			if slices.Contains(holders[listing(c)], m.ID) {
+				count++
+			}
+		}
+		return count
+	}
+	found := t.census(rolls)
+	t.adopt(found)
+
+	// Of two dealings of one import, the one that more members hold is the one that can sign.
+	byKey := map[bls.PublicKey]*entry{}
+	for _, e := range t.entries(certified) {
+		byKey[e.Certificate.PublicKey] = e
+	}
+	for _, rival := range found {
+		if e := byKey[rival.PublicKey]; e != nil && rival.Imported() && rival.Generation == 0 && e.Certificate.Generation == 0 &&
+			t.charter.Allows(rival.Terms) == nil && ceremony.TicketFits(&rival.Record) && support(rival) > max(support(e.Certificate), rival.Members.F()) {
+			e.Certificate = rival
+		}
+	}
+	return rolls
+}
+
+func listing(c *deed.Certificate) parley.Inquiry {
+	return parley.Inquiry{PublicKey: c.PublicKey, Generations: c.Generation + 1, Dealt: c.Dealt()}
+}
+
 // census fetches the certificates that operators have, and the book lacks.
 func (t *talk) census(rolls []*roll) []*deed.Certificate {
-	known := map[bls.PublicKey]uint32{}
+	known := map[bls.PublicKey]parley.Inquiry{}
 	for _, c := range t.Validators() {
-		known[c.PublicKey] = c.Generation + 1
+		known[c.PublicKey] = listing(c)
 	}
 	found := map[*roll]*[]*deed.Certificate{}
 	canvass(t, parley.Survey, rolls, func(r *roll, ask asker[parley.Inquiry, parley.Holding]) {
 		theirs := new([]*deed.Certificate)
 		found[r] = theirs
 		for _, held := range r.keys {
-			if held.Generations > known[held.PublicKey] {
+			if ours := known[held.PublicKey]; held.Generations >= max(1, ours.Generations) && held != ours {
 				ask(r.id, parley.Inquiry{PublicKey: held.PublicKey}, func(h parley.Holding, _ error) {
 					if c := h.Newer; c != nil && t.credible(c) && c.Verify() == nil {
 						*theirs = append(*theirs, c)
@@ -112,10 +152,12 @@ func (p *Pool) adoptPublished() {
 
 // adopt takes in signed certificates that are news to the book.
 func (p *Pool) adopt(certificates []*deed.Certificate) {
-	byTicket, byKey := map[deed.Digest]*entry{}, map[bls.PublicKey]*entry{}
+	planned, byKey := map[deed.Digest]*entry{}, map[bls.PublicKey]*entry{}
 	for _, e := range p.book.Validators {
-		if byTicket[e.ticket()] = e; certified(e) {
+		if certified(e) {
 			byKey[e.Certificate.PublicKey] = e
+		} else {
+			planned[e.Plan.Ticket] = e
 		}
 	}
 	var left []cluster.OperatorID
@@ -123,14 +165,15 @@ func (p *Pool) adopt(certificates []*deed.Certificate) {
 		if c == nil || p.charter.Allows(c.Terms) != nil || !ceremony.TicketFits(&c.Record) {
 			continue
 		}
-		switch e := cmp.Or(byKey[c.PublicKey], byTicket[c.Ticket]); {
+		switch e := cmp.Or(byKey[c.PublicKey], planned[c.Ticket]); {
 		case e == nil:
 			e = &entry{Certificate: c, InForce: true, Found: true}
-			p.book.Validators, byTicket[c.Ticket], byKey[c.PublicKey] = append(p.book.Validators, e), e, e
+			p.book.Validators, byKey[c.PublicKey] = append(p.book.Validators, e), e
 			left = append(left, c.Former.IDs()...)
 		case e.Plan != nil || c.Succeeds(e.Certificate):
 			left = slices.Concat(left, e.seated(), c.Former.IDs())
 			e.Found = e.Found || e.Plan != nil && !e.Plan.madeAs(c)
+			delete(planned, c.Ticket)
 			e.certify(c)
 			e.InForce, e.Recovered, byKey[c.PublicKey] = e.Found, e.lacksDeposit(), e
 		}

@@ -58,7 +58,11 @@ func (w *world) tamper(liar id, lie func(step string, qs []json.RawMessage) []js
 					if as = lie(r.Step, qs); as != nil {
 						return as, make([]error, len(qs))
 					}
-					results, _ := step.Ask(up, qs, time.Minute, r.Wait)
+					results, err := step.Ask(up, qs, time.Minute, r.Wait)
+					if err != nil {
+						_ = theirs.Close()
+						return make([]json.RawMessage, len(qs)), make([]error, len(qs))
+					}
 					for _, result := range results {
 						as, errs = append(as, result.Answer), append(errs, result.Err())
 					}

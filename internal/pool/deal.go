@@ -68,6 +68,9 @@ func (t *talk) deal(jobs []*job, last bool, step func(string)) {
 func (t *talk) newHearing(j *job) *hearing {
 	members, err := t.committee(j.members)
 	item := ceremony.Item{Terms: j.terms(), Ticket: j.ticket(), Attempt: randomDigest(), Members: members, Previous: j.Certificate}
+	if j.secret != nil {
+		item.Previous = nil
+	}
 	h := &hearing{Case: ceremony.NewCase(item), job: j}
 	if err == nil && j.secret != nil {
 		h.imported, err = item.Split(j.secret, t.key)
@@ -164,7 +167,8 @@ func (h *hearing) settles(c *deed.Certificate) bool {
 	if h.Previous != nil {
 		return c.Succeeds(h.Previous)
 	}
-	return c.Ticket == h.Ticket && c.Pool == h.Pool && c.Guardian == h.Guardian && h.job.Plan.madeAs(c) && c.Verify() == nil
+	plan := planned{h.Terms, h.Ticket, h.Members.IDs()}
+	return c.Ticket == h.Ticket && c.Pool == h.Pool && c.Guardian == h.Guardian && plan.madeAs(c) && c.Verify() == nil
 }
 
 func (h *hearing) exchange(ask asker[parley.Awaited, ceremony.Report]) {
@@ -233,7 +237,7 @@ func (p *Pool) issue(j *job, c deed.Certificate) {
 	if j.err == nil {
 		c.Seal(p.key, nil)
 		j.certify(&c)
-		j.members = nil
+		j.members, j.fresh = nil, true
 	}
 }
 

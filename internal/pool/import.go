@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
@@ -29,8 +31,9 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	if err != nil {
 		return nil, err
 	}
+	all, doubt := p.clearTheWay(ctx, keys)
 	standings := map[bls.PublicKey]Standing{}
-	for _, s := range p.clearTheWay(ctx, keys) {
+	for _, s := range all {
 		standings[s.PublicKey] = s
 	}
 	known := map[deed.Digest]*entry{}
@@ -55,18 +58,21 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 			unplanned, sizes = append(unplanned, j), append(sizes, size)
 		}
 	}
+	if doubt != nil && !p.FirstTime && slices.ContainsFunc(jobs, func(j *job) bool { return j.entry == nil || j.Plan != nil }) {
+		return nil, doubt
+	}
 	if err := p.planImports(unplanned, sizes, w); err != nil {
 		return nil, err
 	}
 	for _, j := range jobs {
-		// One whose shares were lost before it was in force is dealt again, but never to others: a threshold might yet turn up.
-		if c := j.Certificate; c != nil && !j.InForce && c.Generation == 0 && len(standings[c.PublicKey].Shareless) > c.Members.F() {
-			j.Plan, j.Certificate = &planned{c.Terms, c.Ticket, c.Members.IDs()}, nil
-		}
-		if j.Plan != nil {
+		switch c := j.Certificate; {
+		case c == nil:
 			j.members = j.Plan.Members
-		} else {
-			p.renew(j, standings[j.Certificate.PublicKey], asked[j])
+		case c.Generation == 0 && len(standings[c.PublicKey].Shareless) > c.Members.F():
+			// Its shares were lost. It is dealt again, but never to others, and its certificate stays until then: a threshold might yet turn up.
+			j.members, j.floor = c.Members.IDs(), j.floor.Max(c.Floor)
+		default:
+			p.renew(j, standings[c.PublicKey], asked[j])
 		}
 	}
 	return p.run(ctx, jobs)
@@ -74,26 +80,38 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 
 // clearTheWay has operators drop their shares of any earlier attempt at these keys of which the book has no certificate, and only
 // then catches up. Each such share is thus either gone or found, and none is left for a certificate that turns up later.
-func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) []Standing {
+// It is in doubt if two operators were not heard out: with one liar, they could be the threshold of an earlier committee.
+func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) (_ []Standing, doubt error) {
 	uncertified := map[bls.PublicKey]bool{}
 	for _, key := range keys {
 		uncertified[key.Secret.PublicKey()] = true
 	}
 	t := p.newTalk(ctx)
 	defer t.end()
-	rolls := t.rollCall()
-	t.adopt(t.census(rolls))
+	t.thorough = true
+	rolls := t.takeCensus()
 	for _, c := range p.Validators() {
 		delete(uncertified, c.PublicKey)
 	}
 	canvass(t, parley.Discard, rolls, func(r *roll, ask asker[deed.Digest, parley.None]) {
 		for _, held := range r.keys {
 			if uncertified[held.PublicKey] {
-				ask(r.id, ceremony.ImportTicket(held.PublicKey), func(parley.None, error) {})
+				ask(r.id, ceremony.ImportTicket(held.PublicKey), func(_ parley.None, err error) { r.partial = r.partial || err != nil })
 			}
 		}
 	})
-	return t.catchUp()
+	standings := t.catchUp()
+	var unheard []string
+	for _, r := range rolls {
+		if r.partial || !t.reachable(r.id) {
+			unheard = append(unheard, p.book.Operators[r.id].Name)
+		}
+	}
+	if slices.Sort(unheard); len(unheard) > 1 {
+		doubt = fmt.Errorf("%d operators do not answer, or hold more than their cards allow (%.200s), so we cannot rule out that they have these keys already, "+
+			"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
+	}
+	return standings, doubt
 }
 
 func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {

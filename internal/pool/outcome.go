@@ -40,7 +40,7 @@ func (o *Outcome) Err() error {
 	if failed == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d of %d validators are not done; nothing is lost, and the same command tries them again", failed, failed+o.Done)
+	return fmt.Errorf("%d of %d validators are not done; the same command tries them again", failed, failed+o.Done)
 }
 
 // String lists the failures and who is to blame.
@@ -58,7 +58,7 @@ func (o *Outcome) String() string {
 	for _, blame := range o.Blamed {
 		fmt.Fprintf(&b, "operator %s, in %d validators: %s\n", blame.Operator.Name, blame.Validators, blame.Reason)
 		if blame.Evidence != "" {
-			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that\n", blame.Evidence)
+			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that; it keeps its seats, and gets new ones, until you replace it\n", blame.Evidence)
 		}
 	}
 	return b.String()
@@ -73,7 +73,6 @@ func (p *Pool) sum(jobs []*job) (*Outcome, error) {
 		} else {
 			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.Floor.Target)
 		}
-		o.Resumed = o.Resumed || j.resumed && j.err == nil
 		counted := map[cluster.OperatorID]bool{}
 		for _, f := range j.faults {
 			b := blamed[f.Operator]

@@ -130,6 +130,5 @@ func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 		}
 	}
 	p.book.Validators = p.entries(func(e *entry) bool { return certified(e) && !lost[e] })
-	_, err = p.publish()
-	return len(entries) + len(lost), err
+	return len(entries) + len(lost), p.saveWithCluster()
 }

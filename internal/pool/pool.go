@@ -55,6 +55,8 @@ type Pool struct {
 	Progress func(step string, done, total int)
 	// Without lists members that a resharing may leave with no share, even if their committee then has none to spare.
 	Without []cluster.OperatorID
+	// FirstTime is the staker's word that no copy of this pool has begun to import the keys that it imports.
+	FirstTime bool
 	// Dial is the seam to the operators.
 	Dial func(context.Context, deed.Card) (*parley.Conn, error)
 

@@ -21,7 +21,6 @@ type job struct {
 	// reseat, for a resharing, chooses its members anew, with none of these as a newcomer.
 	reseat func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
 
-	resumed  bool // an earlier command made its certificate
 	err      error
 	hopeless bool // a second attempt would not help
 	faults   []ceremony.Fault
@@ -57,7 +56,7 @@ func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 	p.Progress("saving", r.done, r.total)
 	lot, err := p.publish()
 	outcome, unsaved := p.sum(jobs)
-	outcome.Deposits, outcome.Recovered = lot.fresh, lot.recovered
+	outcome.Deposits, outcome.Recovered, outcome.Resumed = lot.fresh, lot.recovered, lot.resumed
 	return outcome, errors.Join(err, unsaved)
 }
 
@@ -142,7 +141,7 @@ func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
 	p.catchUp(ctx)
 	var jobs []*job
 	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.Heir == nil }) {
-		j := &job{entry: e, resumed: certified(e)}
+		j := &job{entry: e}
 		if e.Plan != nil {
 			j.members = e.Plan.Members
 		}

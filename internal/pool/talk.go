@@ -21,9 +21,10 @@ const patienceEach = 40 * time.Millisecond
 // talk is one connection to each operator that is asked anything. One that fails is not called again.
 type talk struct {
 	*Pool
-	ctx   context.Context
-	end   context.CancelFunc
-	lines map[cluster.OperatorID]*line
+	ctx      context.Context
+	end      context.CancelFunc
+	lines    map[cluster.OperatorID]*line
+	thorough bool // a census asks retired operators too, though most of them are gone
 }
 
 type line struct {

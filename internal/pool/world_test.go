@@ -312,3 +312,27 @@ func (n *node) Testify(deed.Key) map[id]parley.Testimony { return nil }
 func (n *node) Cap(_ bls.PublicKey, _ uint32, asked slashing.Floor) (slashing.Floor, error) {
 	return asked.Max(n.ceiling), nil
 }
+
+// join adds an operator. All others are stopped meanwhile, since they read the map of nodes.
+func (w *world) join(m id, capacity int) {
+	var up []*process
+	var nodes []*node
+	for _, n := range w.nodes {
+		if p := n.current(); p != nil {
+			up, nodes = append(up, p), append(nodes, n)
+			n.kill()
+		}
+	}
+	for _, p := range up {
+		p.running.Wait()
+	}
+	_, identity, _ := ed25519.GenerateKey(nil)
+	card := must(deed.Card{ID: m, Name: fmt.Sprint("op", m), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
+	w.nodes[m] = &node{w: w, card: card, disk: memdisk.New()}
+	must(ledger.Create(w.nodes[m].disk, password, keystore.Light, ledger.NewContents(identity, card)))
+	w.ok(w.pool.Add(card))
+	w.Cleanup(w.nodes[m].kill)
+	for _, n := range append(nodes, w.nodes[m]) {
+		n.start()
+	}
+}

@@ -1,0 +1,305 @@
+package pool_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+func oneKey() []pool.Whole { return []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}} }
+
+func (w *world) certificateOf(key bls.PublicKey) *deed.Certificate {
+	for _, c := range w.pool.Validators() {
+		if c.PublicKey == key {
+			return c
+		}
+	}
+	return nil
+}
+
+// uncommitted imports a key whose certificate reaches nobody.
+func (w *world) uncommitted(keys []pool.Whole) *deed.Certificate {
+	w.cut("commit", w.everyone()...)
+	must(w.pool.Import(w.Context(), keys, 4, 100, pool.Wish{}))
+	w.hooks(nil, nil)
+	return w.certificateOf(keys[0].Secret.PublicKey())
+}
+
+// tellAndKill lets one commit through to a member, which dies before it can pass that on.
+func (w *world) tellAndKill(m id, c *deed.Certificate) {
+	w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
+	w.ok(ask(w.visit(m, c.Pool, nil), parley.Commit, *c))
+	w.nodes[m].kill()
+	w.hooks(nil, nil)
+}
+
+func (w *world) notBoth(first, second *deed.Certificate) {
+	w.Helper()
+	for i := 0; i < 50 && len(w.inService(first)) < 3; i++ {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
+		w.Errorf("%v serve the key from epoch %d, and %v from %d", a, first.Floor.Target, b, second.Floor.Target)
+	}
+}
+
+// No backup, and a current cluster file. One liar, one old disk, and two members that are down for a while.
+func TestASecondDealingForgetsNoCertificate(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		w, keys := newWorld(t, 40, 10), oneKey()
+		first := w.uncommitted(keys)
+		ids := first.Members.IDs()
+		w.ok(ask(w.visit(ids[0], first.Pool, nil), parley.Discard, first.Ticket)) // stands for an old disk
+		w.tamper(ids[1], func(step string, qs []json.RawMessage) []json.RawMessage {
+			if step == "survey" {
+				return toEach(qs, parley.Holding{})
+			}
+			if step == "discard" {
+				return toEach(qs, parley.None{})
+			}
+			return nil
+		})
+		w.nodes[ids[2]].kill()
+		w.nodes[ids[3]].kill()
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})) // fails, and has made a plan of it
+		must(w.pool.Discard(t.Context()))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		second := w.certificateOf(first.PublicKey)
+		if second == nil || overlap(first, second) {
+			continue
+		}
+		w.ok(ask(w.visit(ids[1], first.Pool, nil), parley.Commit, *first))
+		w.nodes[ids[2]].start()
+		w.nodes[ids[3]].start()
+		w.notBoth(first, second)
+		return
+	}
+}
+
+// No liar, one member down. The census takes three members for replaced, since a resize took their last seat.
+func TestAnImportAsksRetiredOperatorsToo(t *testing.T) {
+	t.Parallel()
+	for range 20 {
+		w, keys := newWorld(t, 8, 1), oneKey()
+		w.create([]id{1, 2, 3, 4, 5, 6, 7})
+		restore := w.snapshot()
+		w.done(w.pool.Resize(t.Context(), nil, 4))
+		w.epoch.Add(2)
+		first := w.uncommitted(keys) // to the three that left, and 8
+		w.tellAndKill(8, first)
+		restore()
+		must(w.pool.Status(t.Context()))
+		for m := id(9); m <= 12; m++ {
+			w.join(m, 1)
+		}
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		second := w.certificateOf(first.PublicKey)
+		if second == nil {
+			continue
+		}
+		w.nodes[8].start()
+		if second.Digest() != first.Digest() {
+			w.notBoth(first, second)
+		}
+		return
+	}
+}
+
+// No liar. The commit reached one member, which was down during the second import. Then the same backup is restored again.
+func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		w, keys := newWorld(t, 40, 10), oneKey()
+		restore := w.snapshot()
+		first := w.uncommitted(keys)
+		w.tellAndKill(first.Members[0].ID, first)
+		restore()
+		if must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})).Err() != nil {
+			continue
+		}
+		second := w.certificateOf(first.PublicKey)
+		w.nodes[first.Members[0].ID].start()
+		for range 30 { // the census hears operators in random order
+			restore()
+			must(w.pool.Status(t.Context()))
+			if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
+				t.Fatalf("%v serve it; the book has %v, of which %v serve it; no exit: %v", w.inService(second), w.pool.Validators()[0].Members.IDs(), w.inService(first), o.Failed)
+			}
+		}
+		return
+	}
+}
+
+// No liar. The book is from before a second dealing, and the cluster file is current.
+func TestAnOldBookDropsTheDeadDealing(t *testing.T) {
+	t.Parallel()
+	w, keys := newWorld(t, 5, 10), oneKey()
+	first := w.uncommitted(keys)
+	old := w.book()
+	for _, m := range first.Members[:2] {
+		w.ok(ask(w.visit(m.ID, first.Pool, nil), parley.Discard, first.Ticket)) // stands for an old disk
+	}
+	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+	w.epoch.Store(110)
+	w.clearWatches()
+	w.reopen(old)
+	s := must(w.pool.Status(t.Context()))
+	if o := must(w.pool.Replace(t.Context(), first.Members[0].ID)); o.Err() != nil {
+		file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile)))
+		t.Errorf("status: %d signing; %d hold the shares that cluster.json now lists; replace: %v", s.Validators[0].Signing, len(w.signers(file.Validators[0])), o)
+	}
+}
+
+// A thief of the pool key, and no liar: it has four other operators make a key under a funded validator's ticket.
+func TestAnotherKeyWithItsTicketHidesNoValidator(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	restore := w.snapshot()
+	funded := w.create(four)[0]
+	it := ceremony.Item{Terms: funded.Terms, Ticket: funded.Ticket}
+	for m := id(5); m <= 8; m++ {
+		it.Members = append(it.Members, w.nodes[m].card.Member())
+	}
+	must(w.finish(it, w.openEverywhere(it, nil), funded.Floor))
+	for range 30 {
+		restore()
+		must(w.pool.Status(t.Context()))
+		if _, o, _ := w.pool.SignExits(t.Context(), nil); w.certificateOf(funded.PublicKey) == nil {
+			t.Fatalf("the funded validator is not in the book; exit --all: %d done, error %v", o.Done, o.Err())
+		}
+	}
+}
+
+// The liar alone had the commit. It hides that until the others have dropped their shares.
+func TestALateLieBlocksNoImportForGood(t *testing.T) {
+	t.Parallel()
+	w, keys := newWorld(t, 4, 10), oneKey()
+	restore := w.snapshot()
+	first := w.uncommitted(keys)
+	restore()
+	lists := 0
+	w.tamper(4, func(step string, qs []json.RawMessage) []json.RawMessage {
+		if step == "list" {
+			lists++
+		}
+		switch {
+		case lists == 2 && step == "list":
+			return toEach(qs, parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: first.PublicKey, Generations: 1}}})
+		case lists == 2 && step == "survey":
+			return toEach(qs, parley.Holding{Newer: first})
+		}
+		return nil
+	})
+	must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+	must(w.pool.Discard(t.Context()))
+	if o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})); o.Err() != nil {
+		t.Error(o)
+	}
+}
+
+func (w *world) restoreWithoutDeposits(restore func()) {
+	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
+	restore()
+}
+
+func TestAResharingWarnsOfADepositThatMayBeSent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.cut("commit", 4)
+	must(w.pool.Create(t.Context()))
+	w.hooks(nil, nil)
+	restore := w.snapshot()
+	w.done(w.pool.Create(t.Context())) // and its deposit is sent
+	w.restoreWithoutDeposits(restore)
+	if o := w.done(w.pool.Replace(t.Context(), 4)); len(w.deposits()) > 0 && !strings.Contains(o.String(), "sent already") {
+		t.Errorf("%s is written again; it says %q", o.Deposits, o)
+	}
+}
+
+// The power fails in a second attempt or batch: the book has a deposit that is in no file yet.
+func TestADepositThatWasInNoLotComesWithAWarning(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	w.ok(w.pool.Plan([][]id{four, {5, 6, 7, 8}}, pool.Wish{}))
+	var crashed []byte
+	w.hooks(nil, func(of id, toPool bool, b []byte) error {
+		if of == 8 && !toPool && bytes.Contains(b, []byte(`"Step":"commit"`)) {
+			crashed = w.book()
+			return errors.New("connection reset")
+		}
+		return nil
+	})
+	must(w.pool.Create(t.Context()))
+	w.hooks(nil, nil)
+	w.nodes[8].kill()
+	for range 2 { // after the crash, and after a restore of the folder as the crash left it
+		w.restoreWithoutDeposits(func() { w.reopen(crashed) })
+		if o := must(w.pool.Create(t.Context())); len(w.deposits()) > 0 && !strings.Contains(o.String(), "sent already") {
+			t.Errorf("%d deposit in deposit_data.json, and no warning", len(w.deposits()))
+		}
+	}
+}
+
+// No liar, and nobody down. The operators raised their capacity after the backup.
+func TestAnImportRefusesWhenListsAreCutShort(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	restore := w.snapshot()
+	for _, n := range w.nodes {
+		n.card.Capacity, n.card.Edition = 60, n.card.Edition+1
+		n.card = must(n.card.Sign(n.stored().Identity))
+		w.ok(n.current().Ledger.Update(func(c *ledger.Contents) bool { c.Card = n.card; return true }))
+		w.ok(w.pool.Add(n.card))
+	}
+	var keys []pool.Whole
+	for range 40 {
+		keys = append(keys, oneKey()...)
+	}
+	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+	firsts := w.pool.Validators()
+	restore()
+	for m := id(5); m <= 8; m++ {
+		w.join(m, 60)
+	}
+	o, err := w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})
+	if err != nil {
+		w.refused("--first-time", err)
+		return
+	}
+	twice := slices.DeleteFunc(firsts, func(c *deed.Certificate) bool {
+		second := w.certificateOf(c.PublicKey)
+		return second.Digest() == c.Digest() || len(w.inService(c)) < 3 || len(w.inService(second)) < 3
+	})
+	if len(twice) > 0 {
+		t.Errorf("%d done, error %v; %d keys have two committees", o.Done, o.Err(), len(twice))
+	}
+}
+
+func (w *world) clearWatches() {
+	for _, n := range w.nodes {
+		if p := n.current(); p != nil {
+			w.ok(p.Ledger.Update(func(c *ledger.Contents) bool {
+				for key := range c.Validators {
+					c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
+				}
+				return true
+			}))
+		}
+	}
+}
