@@ -42,3 +42,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [duties.md](duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [beacon-client.md](beacon-client.md) | a thin client, and the simulated chain |
 | [failover.md](failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
+| [outcomes.md](outcomes.md) | why a duty was missed and through whose fault, what that costs, and a scorecard that liars cannot use |
