@@ -1,0 +1,72 @@
+# Liars, kills and power cuts in ceremonies
+
+**The problem.** The ceremonies were tested in memory, by their author. Somebody who wrote none of them listed what is promised, and held
+the records of real processes against each promise. `make key-faults` repeats all but the power cuts.
+
+| Promised | Held against |
+|---|---|
+| Replacing a dead operator works, costs at most one attestation, and slashes nothing, where at most f members are faulty | every duty and submission of a run |
+| Old and new members never both sign for an epoch | every honest partial that crossed a link, checked under both generations' share keys |
+| Adding validators costs the running ones nothing, and a cheat fails only its own committees | the same run |
+| An operator back from a backup hears of a change from its peers, and erases its shares | its vault |
+| No crash yields a deposit for a key that cannot sign, or loses a share in use; the same command finishes the work | every vault after each crash; in the end all attest and exit |
+| The pool and f operators hold fewer than a threshold of shares | all that they received and stored, in memory |
+
+Not put through real crashes: imports, resizing, and committees of 7.
+
+## Replacing an operator among cheats
+
+1,800 validators on 30 operators, in committees of 4 and 7, with slots of 2 s. Operator 1 is dead in 316 of them, and comes back with its old
+disk. Liars lie in consensus. In ceremonies they play one of 15 tricks on each validator (`internal/lab/cheat`), and keep the pool waiting
+for a release or a receipt. One `pool replace` is given, then 450 more validators are planned, made and deposited.
+
+| Liars | | Moved, of those with at most f faulty | Attestations that they missed | Missed by the other sound committees | Slashed |
+|---|---|---|---|---|---|
+| 3 | before the fix below | **263 of 268** | 0 | 0 of 1,445 validators | 14 |
+| 3 | after, two runs | 268 of 268 | 0 | 0 of 1,445 | 14, 16 |
+| 1 | after, two runs | 301 of 301 | 0 | 0 of 1,484 | 0 |
+
+No honest partial lay outside its generation's epochs. The command took 27 to 40 s, much of it waiting for liars. Each new validator without a liar was made, and attested.
+
+**Found: a bad newcomer blocked a sound committee.** The pool picked the least loaded operator, and when that one was dead or lying, it
+failed, and would pick it again. Now the same command passes over newcomers that were at fault anywhere (8769b2a).
+
+**The slashings** are all of committees with more than f liars, for which nothing is promised. The test at first allowed none, which was wrong for three liars that
+collude; with one liar it still allows none. Of the first 14, thirteen had two liars of four from the start. **One got its second liar from the replacement.** A pool cannot know every liar,
+but this one held signed evidence against all three, and nothing yet keeps a proved cheat from new seats.
+
+**Beyond f, a failed replacement can do harm.** With one liar, 15 committees of 4 had both it and the dead operator. In 11 the liar dealt and then withheld its release, so the two honest
+members stopped signing, and did not start again when the dead one came back: the command must be run again. The liar had a veto on their duties already.
+
+## Kills
+
+A relay in front of one operator counts the pool's requests and its answers, and SIGKILL falls on each in turn: up to 18 in a creation and 20 in a
+replacement. The victim is the pool, a member, the one that leaves, the one that joins, or all at once. The pool is also stopped just short of saving its book, and its cluster file.
+172 kills: no deposit came early, no share was lost, and one more command always finished the work. `make test` has the first two victims.
+
+## Power cuts
+
+Five operators, the pool and a chain each had a one-core machine, with 80 ms round trips and slow disks. The pool created, replaced and refreshed without
+pause. It was frozen at a random step, sometimes an operator too in the middle of writing its vault, and then the power was cut: 23 times of
+all six, 3 of the operators, 3 of the pool and 11 of one operator. The pool's program had two log lines added, to aim by. Each disk was read before anything started from it.
+
+| Code | Cuts | Vaults read, with a write half done | Deposits | Resharings | Lost | In the end |
+|---|---|---|---|---|---|---|
+| 603d076 | 40 | 143, 15 | 19 | 128 | nothing | 19 attest and exit; **a 20th is stuck**, with no deposit |
+| the same with no fsync | 3 | 20, 0 | 2 | 2 | **every vault at the first cut**, then the book and the deposit file | |
+| with the fix | 40 | 143, 11 | 24 | 130 | nothing | all attest and exit |
+| ea36970 | 40 | 143, 23 | 18 | 67 | nothing | all attest and exit |
+
+**Found: a validator stuck for ever.** A cut left it certified but with no deposit, and a resharing then went on without one member. A deposit takes all members, so the resharing never counted as
+finished, no refresh would touch it, and every later command failed. Now only the deposit waits, and a refresh mends it (8769b2a).
+
+**A wrong alarm.** The judge first reported 180 losses. It went by the vault to tell whether a share had been outlived, and an operator that leaves and joins again
+no longer lists the generation between. Going by the pool's certificates, the same record has none.
+
+## Can these tests fail?
+
+The test of secrecy looked only for strings that were exactly one secret. Of seven planted leaks it **missed four**: a share inside a longer field, a share in a sentence, an appeal's private key,
+and boxes that were not sealed at all. It now searches for each true secret in every wrapping, opens the boxes whose key got out, covers committees of 4 and resizing, and catches all seven. The real code leaks nothing to it.
+
+The tests with real processes caught five planted bugs of five: a deposit before all members confirm, erasure before the handover, old shares that sign an epoch too long, a liar's
+ceiling believed, and peers that tell a restored operator nothing.
