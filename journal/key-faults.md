@@ -47,8 +47,8 @@ replacement. The victim is the pool, a member, the one that leaves, the one that
 ## Power cuts
 
 Five operators, the pool and a chain each had a one-core machine, with 80 ms round trips and slow disks. The pool created, replaced and refreshed without
-pause. It was frozen at a random step, sometimes an operator too in the middle of writing its vault, and then the power was cut: 23 times of
-all six, 3 of the operators, 3 of the pool and 11 of one operator. The pool's program had two log lines added, to aim by. Each disk was read before anything started from it.
+pause. It was frozen at a random step, sometimes an operator too in the middle of writing its vault, and then the power was cut: 21 times of
+all six, 3 of the operators, 3 of the pool and 13 of one operator. The pool's program had two log lines added, to aim by. Each disk was read before anything started from it.
 
 | Code | Cuts | Vaults read, with a write half done | Deposits | Resharings | Lost | In the end |
 |---|---|---|---|---|---|---|
