@@ -46,8 +46,9 @@ A third reviewer attacked the census, and found 10 more (`internal/pool/census_t
 
 ## The fourth look
 
-It asked only whether a key can be doubled or lost, or a deposit sent twice, and found eight ways (`internal/pool/twice_test.go`). Three more gave an imported key two committees: a second dealing
-forgot the first certificate before it had succeeded; retired operators were not asked; and an honest list was cut short by an old card's capacity.
+It asked only whether a key can be doubled or lost, or a deposit sent twice, and found ten ways (`internal/pool/twice_test.go`). Five more gave an imported key two committees: a second dealing
+forgot the first certificate before it had succeeded; retired operators were not asked; an honest list was cut short by an old card's capacity; a second dealing revived a dead committee;
+and members' backups bring dropped shares back. **That last one is not mended**: it takes a restored pool, two restored members and a liar, and [safety.md](../docs/safety.md) lists it.
 
 We had been closing these one at a time, and each time the census failed *open*: whoever was not heard counted as holding nothing. Now an import refuses if two operators were not heard out, and
 takes a person's word to go on, as `vouch` does. The reviewer also left a test of random histories (commands, cut connections, restored folders, a liar, an operator down), which we should have written first.

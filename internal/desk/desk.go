@@ -156,10 +156,14 @@ func (d *Desk) learn(certificates []*deed.Certificate) error {
 }
 
 // each answers questions one by one, for work that takes curve arithmetic. It leaves
-// the processors to the duties: one always, and all of them while attestations are being made.
+// the processors to the duties, once there can be any: one always, and all of them while attestations are being made.
 func each[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
 	answers, refusals := make([]A, len(questions)), make([]error, len(questions))
-	fanout.Over(runtime.GOMAXPROCS(0)-1, len(questions), func(i int) {
+	workers := runtime.GOMAXPROCS(0)
+	if d.Host.Chain() != nil {
+		workers--
+	}
+	fanout.Over(workers, len(questions), func(i int) {
 		d.giveWay()
 		answers[i], refusals[i] = answer(questions[i])
 	})

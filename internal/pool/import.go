@@ -31,7 +31,7 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	if err != nil {
 		return nil, err
 	}
-	all, doubt := p.clearTheWay(ctx, keys)
+	all, holders, doubt := p.clearTheWay(ctx, keys)
 	standings := map[bls.PublicKey]Standing{}
 	for _, s := range all {
 		standings[s.PublicKey] = s
@@ -71,6 +71,11 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 		case c.Generation == 0 && len(standings[c.PublicKey].Shareless) > c.Members.F():
 			// Its shares were lost. It is dealt again, but never to others, and its certificate stays until then: a threshold might yet turn up.
 			j.members, j.floor = c.Members.IDs(), j.floor.Max(c.Floor)
+			if slices.ContainsFunc(holders[c.PublicKey], func(id cluster.OperatorID) bool { return c.Members.Place(id) < 0 }) {
+				j.err = errors.New("its members have lost their shares, and other operators hold some: a copy of this pool has imported it too")
+			} else if !p.FirstTime {
+				j.err = doubt
+			}
 		default:
 			p.renew(j, standings[c.PublicKey], asked[j])
 		}
@@ -81,7 +86,7 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 // clearTheWay has operators drop their shares of any earlier attempt at these keys of which the book has no certificate, and only
 // then catches up. Each such share is thus either gone or found, and none is left for a certificate that turns up later.
 // It is in doubt if two operators were not heard out: with one liar, they could be the threshold of an earlier committee.
-func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) (_ []Standing, doubt error) {
+func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) (_ []Standing, holders map[bls.PublicKey][]cluster.OperatorID, doubt error) {
 	uncertified := map[bls.PublicKey]bool{}
 	for _, key := range keys {
 		uncertified[key.Secret.PublicKey()] = true
@@ -102,7 +107,11 @@ func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) (_ []Standing, dou
 	})
 	standings := t.catchUp()
 	var unheard []string
+	holders = map[bls.PublicKey][]cluster.OperatorID{}
 	for _, r := range rolls {
+		for _, held := range r.keys {
+			holders[held.PublicKey] = append(holders[held.PublicKey], r.id)
+		}
 		if r.partial || !t.reachable(r.id) {
 			unheard = append(unheard, p.book.Operators[r.id].Name)
 		}
@@ -111,7 +120,7 @@ func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) (_ []Standing, dou
 		doubt = fmt.Errorf("%d operators do not answer, or hold more than their cards allow (%.200s), so we cannot rule out that they have these keys already, "+
 			"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
 	}
-	return standings, doubt
+	return standings, holders, doubt
 }
 
 func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {

@@ -38,7 +38,7 @@ func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 		j.err = errInterrupted
 	}
 	var err error
-	for batch := range slices.Chunk(todo, parley.MaxQuestions) {
+	for _, batch := range batches(todo) {
 		// A member that misses the first attempt gets a second before a resharing goes on without it.
 		for last, again := false, true; again && err == nil && ctx.Err() == nil; last = true {
 			open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil || j.hopeless })
@@ -58,6 +58,23 @@ func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 	outcome, unsaved := p.sum(jobs)
 	outcome.Deposits, outcome.Recovered, outcome.Resumed = lot.fresh, lot.recovered, lot.resumed
 	return outcome, errors.Join(err, unsaved)
+}
+
+// mostAtOnce is how many validators one operator has in a batch, which it holds in memory.
+const mostAtOnce = 2048
+
+func batches(jobs []*job) (all [][]*job) {
+	first, seats := 0, map[cluster.OperatorID]int{}
+	for i, j := range jobs {
+		if i-first == parley.MaxQuestions || slices.ContainsFunc(j.seated(), func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }) {
+			all, first = append(all, jobs[first:i]), i
+			clear(seats)
+		}
+		for _, id := range j.seated() {
+			seats[id]++
+		}
+	}
+	return append(all, jobs[first:])
 }
 
 var errInterrupted = errors.New("the command was interrupted")

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/slashing"
 )
 
 func oneKey() []pool.Whole { return []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}} }
@@ -301,5 +303,68 @@ func (w *world) clearWatches() {
 				return true
 			}))
 		}
+	}
+}
+
+func TestTheClusterFileStandsInForSilentMembers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	old := w.book()
+	w.create(four)
+	if w.reopen(old); len(w.pool.Validators()) != 1 {
+		t.Error("the cluster file's validator was not taken in")
+	}
+}
+
+func TestAnEditedClusterFileIsNotTakenIn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 10)
+	old := w.book()
+	w.create(four)
+	path := filepath.Join(w.dir, "pool", pool.ClusterFile)
+	file := must(deed.LoadCluster(path))
+	file.Validators[0].Graffiti = "edited"
+	w.ok(deed.Save(path, file))
+	if w.reopen(old); len(w.pool.Validators()) != 0 {
+		t.Error("an edited certificate was taken in")
+	}
+}
+
+func TestOtherMembersUnderAPlansTicketGetNoDeposit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 10)
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	it := w.planned()
+	for i := range it.Members {
+		it.Members[i] = w.nodes[id(5+i)].card.Member()
+	}
+	thiefs := must(w.finish(it, w.openEverywhere(it, nil), slashing.Floor{}))
+	must(w.pool.Create(t.Context()))
+	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", pool.DepositsDir, "*", "*.json"))) {
+		if bytes.Contains(must(os.ReadFile(path)), fmt.Appendf(nil, "%x", thiefs.PublicKey[:])) {
+			t.Errorf("%s funds the thief's key", path)
+		}
+	}
+}
+
+func TestASecondDealingRevivesNoDeadCommittee(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		w, keys := newWorld(t, 40, 10), oneKey()
+		older := w.snapshot()
+		first := w.uncommitted(keys)
+		newer := w.snapshot()
+		older()
+		w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		second := w.certificateOf(first.PublicKey)
+		if overlap(first, second) {
+			continue
+		}
+		newer()
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		if third := w.certificateOf(first.PublicKey); third.Digest() != second.Digest() {
+			w.notBoth(third, second)
+		}
+		return
 	}
 }
