@@ -18,11 +18,12 @@ demo: build ## a small network with a crash and a liar
 CLOCKLESS := bls ceremony eip2335 engine keystore qbft lab/adversary lab/audit lab/sim
 IN_PAUSES  = $(shell chrt -i 0 true 2>/dev/null && echo chrt -i 0 || echo nice -n 19)
 clockless  = $(addprefix github.com/splitkey/splitkey/internal/,$(CLOCKLESS))
-others     = $(filter-out $(clockless),$(shell go list ./cmd/... ./internal/...))
+# The longest goes first.
+others     = $(filter-out $(clockless),$(shell go list ./internal/pool ./cmd/... ./internal/...))
 
 test: ## unit tests, the simulation, and the small scenarios as real processes
 	@$(MAKE) --no-print-directory -j2 test-scenarios test-clockless
-	@go test $(others)
+	@go test -parallel 8 $(others)
 
 test-scenarios:
 	go test -count=1 -timeout 20m ./e2e/
