@@ -25,7 +25,6 @@ func TestASoundOperatorIsQuietAndServesWhatAlertsAndDashboardAskFor(t *testing.T
 	t.Parallel()
 	r := committee(t, "validators: 4\nslots: 4\n", "--no-partials", "--keys", "ceremony")
 	r.await("cluster.json")
-	time.Sleep(100 * time.Millisecond) // for the rest of that file
 	clock := r.cluster()
 	time.Sleep(time.Until(time.UnixMilli(clock.StartMS(clock.FirstSlot))))
 	atStart := r.log(1)

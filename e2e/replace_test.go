@@ -40,7 +40,6 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Parallel()
 	r := &replacement{run: start(t, *replaceScenario, "--keys", "ceremony")}
 	r.await("cluster.json")
-	time.Sleep(100 * time.Millisecond) // for the rest of that file
 	r.before = r.cluster()
 	time.Sleep(time.Until(time.UnixMilli(r.before.StartMS(r.before.FirstSlot + 1))))
 	dir, added := filepath.Join(r.dir, "pool"), len(r.before.Validators)/8

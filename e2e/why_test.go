@@ -81,7 +81,6 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 		_ = r.cmd.Wait()
 	}()
 	r.await("cluster.json")
-	time.Sleep(100 * time.Millisecond) // for the rest of that file
 	// expect takes the witnesses' endings in any order, since the collectors take turns.
 	expect := func(fault string, slot duty.Slot, witnesses []uint32, want ...string) {
 		t.Helper()

@@ -70,7 +70,12 @@ func DraftCluster(c Cluster) (ClusterDraft, error) {
 // Save writes the ClusterFile into a record's folder.
 func (d ClusterDraft) Save(dir string, genesis time.Time) error {
 	text := slices.Concat(fmt.Appendf(nil, clusterOpening, genesis.UnixMilli()), d, []byte("\n"))
-	return os.WriteFile(filepath.Join(dir, string(ClusterFile)), text, 0o644)
+	// It appears whole, since whoever watches a run waits for it.
+	path := filepath.Join(dir, string(ClusterFile))
+	if err := os.WriteFile(path+".new", text, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // Chain returns the run's clock and signing domains.
