@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -44,43 +45,60 @@ func TestEnduranceOfARollingRestart(t *testing.T) {
 	}
 }
 
-// A gauge is flat if its level in the run's last quarter is no higher than in its second, give or take the slack.
-// The first quarter is left for buffers to reach their size.
-type gauge struct {
-	metric   string
-	quantile float64 // of the samples: what counts as the level
-	slack    float64
+// judge says how a metric's samples went, and whether that is flat.
+type judge func(samples []float64) (how string, flat bool)
+
+var judges = map[string]judge{
+	"process_resident_memory_bytes": level(0.5, 2<<20),
+	"go_memstats_heap_alloc_bytes":  level(0.05, 512<<10), // the troughs, which are what outlives a collection
+	"go_goroutines":                 level(0.5, 3),
+	"process_open_fds":              level(0.5, 3),
+	"splitkey_store_bytes":          sawtooth,
 }
 
-var gauges = []gauge{
-	{"process_resident_memory_bytes", 0.5, 2 << 20},
-	{"go_memstats_heap_alloc_bytes", 0.05, 512 << 10}, // the troughs, which are what outlives a collection
-	{"go_goroutines", 0.5, 3},
-	{"process_open_fds", 0.5, 3},
-	{"splitkey_store_bytes", 1, 16 << 10}, // the peaks, just before it is rewritten
-}
-
-func (g gauge) judge(samples []float64) (early, late float64, flat bool) {
-	level := func(part []float64) float64 {
-		return slices.Sorted(slices.Values(part))[int(g.quantile*float64(len(part)-1))]
+// level wants a quantile of the run's last quarter no higher than that of its second, give or take
+// the slack. The first quarter is left for buffers to reach their size.
+func level(quantile, slack float64) judge {
+	of := func(part []float64) float64 {
+		return slices.Sorted(slices.Values(part))[int(quantile*float64(len(part)-1))]
 	}
-	quarter := len(samples) / 4
-	early, late = level(samples[quarter:2*quarter]), level(samples[3*quarter:])
-	return early, late, late <= early+g.slack
+	return func(samples []float64) (string, bool) {
+		quarter := len(samples) / 4
+		early, late := of(samples[quarter:2*quarter]), of(samples[3*quarter:])
+		return fmt.Sprintf("%.0f, then %.0f", early, late), late <= early+slack
+	}
+}
+
+// sawtooth judges the store, which fills up and is rewritten, and takes more than a quarter of the run over that.
+// It must never pass the size at which a rewrite is due, and must come down to one entry a validator in the second half.
+func sawtooth(samples []float64) (string, bool) {
+	const header, entry, validators, spare = 84, 82, 120, 4096
+	peak, trough := slices.Max(samples), slices.Min(samples[len(samples)/2:])
+	return fmt.Sprintf("at most %.0f, and late in the run down to %.0f", peak, trough),
+		peak <= header+entry*(2*validators+spare) && trough <= header+entry*validators
 }
 
 func TestALeakIsNotFlat(t *testing.T) {
-	for _, g := range gauges {
-		var saw, leaking []float64
+	for metric, c := range map[string]struct {
+		period      int
+		tooth, leak float64 // what each slot adds
+	}{
+		"process_resident_memory_bytes": {128, 1000, 4096},
+		"go_memstats_heap_alloc_bytes":  {128, 1000, 1024},
+		"go_goroutines":                 {1, 0, 0.01},
+		"process_open_fds":              {1, 0, 0.01},
+		"splitkey_store_bytes":          {750, 450, 10},
+	} {
+		var sound, leaking []float64
 		for slot := range 2048 {
-			tooth := 10 * g.slack * float64(slot%128) / 128
-			saw, leaking = append(saw, tooth), append(leaking, tooth+g.slack*float64(slot)/900)
+			tooth := c.tooth * float64(slot%c.period)
+			sound, leaking = append(sound, tooth), append(leaking, tooth+c.leak*float64(slot))
 		}
-		if _, _, flat := g.judge(saw); !flat {
-			t.Errorf("%s: a saw is flat", g.metric)
+		if how, flat := judges[metric](sound); !flat {
+			t.Errorf("%s: %s is flat", metric, how)
 		}
-		if _, _, flat := g.judge(leaking); flat {
-			t.Errorf("%s: a rising saw is not flat", g.metric)
+		if how, flat := judges[metric](leaking); flat {
+			t.Errorf("%s: %s is not flat", metric, how)
 		}
 	}
 }
@@ -89,18 +107,18 @@ func TestEnduranceOf2000Slots(t *testing.T) {
 	const watched = 6 // the operators that the scenario never restarts
 	r := startLong(t, "endurance")
 	r.await("cluster.json")
-	time.Sleep(time.Second) // for the rest of that file
 	clock, samples, table := r.cluster(), map[string][]float64{}, "slot,operator,metric,value\n"
-	name := func(id uint32, g gauge) string { return fmt.Sprintf("%d,%s", id, g.metric) }
+	name := func(id uint32, metric string) string { return fmt.Sprintf("%d,%s", id, metric) }
+	watchedMetrics := slices.Sorted(maps.Keys(judges))
 	var rows strings.Builder
 	for slot := range clock.Slots {
 		time.Sleep(time.Until(time.UnixMilli(clock.StartMS(clock.FirstSlot) + int64(slot)*clock.SlotMS + clock.SlotMS*9/10)))
 		for id := uint32(1); id <= watched; id++ {
 			metrics := r.scrape(id, time.Duration(clock.SlotMS)*time.Millisecond/4)
-			for _, g := range gauges {
-				if value, found := metrics[g.metric]; found {
-					samples[name(id, g)] = append(samples[name(id, g)], value)
-					fmt.Fprintf(&rows, "%d,%s,%.0f\n", slot, name(id, g), value)
+			for _, metric := range watchedMetrics {
+				if value, found := metrics[metric]; found {
+					samples[name(id, metric)] = append(samples[name(id, metric)], value)
+					fmt.Fprintf(&rows, "%d,%s,%.0f\n", slot, name(id, metric), value)
 				}
 			}
 		}
@@ -110,15 +128,15 @@ func TestEnduranceOf2000Slots(t *testing.T) {
 	}
 	r.must(os.WriteFile(filepath.Join(r.dir, "samples.csv"), []byte(table+rows.String()), 0o644))
 
-	for _, g := range gauges {
+	for _, metric := range watchedMetrics {
 		for id := uint32(1); id <= watched; id++ {
-			series := samples[name(id, g)]
+			series := samples[name(id, metric)]
 			if len(series) < clock.Slots*3/4 {
-				t.Errorf("operator %s: only %d samples", name(id, g), len(series))
-			} else if early, late, flat := g.judge(series); flat {
-				t.Logf("operator %s: %.0f, then %.0f", name(id, g), early, late)
+				t.Errorf("operator %s: only %d samples", name(id, metric), len(series))
+			} else if how, flat := judges[metric](series); flat {
+				t.Logf("operator %s: %s", name(id, metric), how)
 			} else {
-				t.Errorf("operator %s: GROWS from %.0f to %.0f", name(id, g), early, late)
+				t.Errorf("operator %s: GROWS: %s", name(id, metric), how)
 			}
 		}
 	}
