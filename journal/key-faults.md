@@ -23,8 +23,8 @@ for a release or a receipt. One `pool replace` is given, then 450 more validator
 | Liars | | Moved, of those with at most f faulty | Attestations that they missed | Missed by the other sound committees | Slashed |
 |---|---|---|---|---|---|
 | 3 | before the fix below | **263 of 268** | 0 | 0 of 1,445 validators | 14 |
-| 3 | after, two runs | 268 of 268 | 0 | 0 of 1,445 | 14, 16 |
-| 1 | after, two runs | 301 of 301 | 0 | 0 of 1,484 | 0 |
+| 3 | after, three runs, the last on 30ed8e8 | 268 of 268 | 0 | 0 of 1,445 | 14, 16, 14 |
+| 1 | the same | 301 of 301 | 0 | 0 of 1,484 | 0 |
 
 No honest partial lay outside its generation's epochs. The command took 27 to 40 s, much of it waiting for liars. Each new validator without a liar was made, and attested.
 
@@ -56,6 +56,7 @@ all six, 3 of the operators, 3 of the pool and 13 of one operator. The pool's pr
 | the same with no fsync | 3 | 20, 0 | 2 | 2 | **every vault at the first cut**, then the book and the deposit file | |
 | with the fix | 40 | 143, 11 | 24 | 130 | nothing | all attest and exit |
 | ea36970 | 40 | 143, 23 | 18 | 67 | nothing | all attest and exit |
+| 30ed8e8 | 40 | 143, 21 | 12 | 84 | nothing | all attest and exit |
 
 **Found: a validator stuck for ever.** A cut left it certified but with no deposit, and a resharing then went on without one member. A deposit takes all members, so the resharing never counted as
 finished, no refresh would touch it, and every later command failed. Now only the deposit waits, and a refresh mends it (8769b2a).
@@ -66,7 +67,7 @@ no longer lists the generation between. Going by the pool's certificates, the sa
 ## Can these tests fail?
 
 The test of secrecy looked only for strings that were exactly one secret. Of seven planted leaks it **missed four**: a share inside a longer field, a share in a sentence, an appeal's private key,
-and boxes that were not sealed at all. It now searches for each true secret in every wrapping, opens the boxes whose key got out, covers committees of 4 and resizing, and catches all seven. The real code leaks nothing to it.
+and boxes that were not sealed at all. It now searches for each true secret in every wrapping, opens the boxes whose key got out, covers committees of 4 and resizing, and fails on all seven, though on two only because the ceremony itself refuses them. The real code leaks nothing to it.
 
 The tests with real processes caught five planted bugs of five: a deposit before all members confirm, erasure before the handover, old shares that sign an epoch too long, a liar's
 ceiling believed, and peers that tell a restored operator nothing.
