@@ -25,6 +25,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
 | [key-faults.md](key-faults.md) | liars, kills and power cuts in the middle of ceremonies |
 | [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |
+| [endurance.md](endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
 | [ten-minutes.md](ten-minutes.md) | fitting the tests onto two cores |
 | **Speed** | |
 | [comparing-designs.md](comparing-designs.md) | the method, and the sum of the gains |
@@ -43,3 +44,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [beacon-client.md](beacon-client.md) | a thin client, and the simulated chain |
 | [failover.md](failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
 | [outcomes.md](outcomes.md) | why a duty was missed and through whose fault, what that costs, and a scorecard that liars cannot use |
+| [settings.md](settings.md) | one table for flags, variables and the file; versions that had not been raised |

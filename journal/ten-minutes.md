@@ -20,6 +20,12 @@ seconds, so their work comes in the same moment, and it differs tenfold: some 40
 | **The same pauses, but each scenario takes room by its size** | 412 s to the scenarios' end | Chosen. Size is operators times the largest committee, thrice that with every duty (`e2e/turns_test.go`) |
 
 The room is less than six at a time could take at their worst, so the peaks are lower than before, although the mean is higher.
-Tests with timeouts of their own (`mesh`, `pool` and others) would starve at idle priority. They are compiled in the pauses, and run afterwards.
+Tests with timeouts of their own (`mesh`, `pool` and others) would starve at idle priority. They are compiled in the pauses, and run afterwards: the longest first,
+and eight tests at a time, which took that part from 97 s to 50 s.
+
+**Result**, at 98b88c3, which has the browser's tests and the ceremony's kills as well: **500 s** from an empty cache, of which the first 55 s compile. It takes 801 s of CPU,
+so no schedule could go under 400 s. Of three runs with this scheduler two passed. In the other a test read half of `cluster.json`, which is now written whole.
+
+All but the first measurement had priority over the machine's other users on their two cores, so 715 s is somewhat too high. None was on a real two-core machine.
 
 **Left out of `make test`:** only what was never in it. `make endurance` takes half an hour.
