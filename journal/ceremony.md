@@ -57,6 +57,9 @@ At first a threshold of holders was enough. The review showed that one missed ca
 `devnet run scenarios/calm.yaml --keys ceremony` made 40,000 validators on 600 operator processes in 73 s, on 32 cores that other work shared (3e749cb; the target was 300 s).
 We had guessed 45 s of curve arithmetic, and did no tuning.
 
+The whale (30,000 seats, two cores) peaked at 360 MiB in its ceremony, where 300 are allowed: it held a batch of 7,700 attempts in memory. With at most 2,048 for one operator in a batch it
+peaked at 279 MiB, and with both cores at work before there is a chain it took 271 s, not 322 (one run each).
+
 ## Deposit files
 
 The first version kept one `deposit_data.json` up to date. After a ceremony that partly failed, a pool would send it, run the command again, and send the longer file: 32 ETH

@@ -69,3 +69,9 @@ Gossip carries 10 MiB. A Fulu blob takes 134 KiB with its 128 proofs, and Ethere
   A sound member doubted its own clock for 16 ms, and so fenced the slot. No new kind is involved, and a real link keeps frames in order. It is not fixed.
 
 **Checked against** the signatures of a real validator client for five of the new messages, the captured sync aggregates, and Ethereum's builder domain. No real builder was run.
+
+## At full size
+
+`scenarios/bench/calm-all-duties.yaml` at `3e749cb`, once, with partials recorded, on a machine that other work kept at a load of 60 to 80: exit 0. All 20,016 attestations and blocks
+landed (p99 674 ms), and all 320 sync messages, 664 aggregates and 43 contributions. The operators took **19.6 ms of CPU for each attestation or block**, all other duties included,
+and at most 59 MiB. calm.yaml took 5.2 ms minutes before. Builders were on, so each attestation came with a selection proof and a registration. On 60 quiet operators we had seen about 10 ms.

@@ -42,6 +42,20 @@ and so is its first part, which passed and which [judging-every-duty.md](judging
 
 The 42 that operator 2 missed are those of the slot in which it started, which lies behind its fence.
 
+It was repeated at `98b88c3`, after the last fixes of the reviews, and exited 0 again:
+
+    ok      finality       epoch 4 is final, of 4 at best
+    ok      attestations   336 of 336 (100.0%) of ours are in blocks
+    ok      blocks         113 of 113 (100.0%) of ours are canonical
+    ok      payloads       23 of our blocks have transfers and blobs, with 48 blobs in all; 0 pay someone else
+    ok      sync bits      43584 of 43584 (100.0%) of ours are in blocks; 2985 of our contributions passed the judge's checks
+    ok      aggregates     ours came in 173 of 173 (100.0%) of our slots; 344 passed the witness's checks
+    ok      gossip         the other nodes accepted 43208 messages from ours, and found 0 invalid
+    ok      exit           asked of validators [55]; block 85 has that of 55, who is active_exiting
+    ok      slashing       0 validators slashed, 0 slashings waiting; the slasher examined 344 attestations and 114 blocks
+    ok      operators      all sign at the end, and none has a validator behind its fence
+    ok      EIP-3076       we imported Prysm's history and it imported ours; each one's export then covers the other's
+
 ## Who judges
 
 We began with one beacon node. It answers 200 to an aggregate or a contribution without checking a signature, so it could not tell

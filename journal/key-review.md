@@ -54,7 +54,8 @@ We had been closing these one at a time, and each time the census failed *open*:
 takes a person's word to go on, as `vouch` does. The reviewer also left a test of random histories (commands, cut connections, restored folders, a liar, an operator down), which we should have written first.
 After the fixes 1,000 histories passed.
 
-Four looks found some fifty faults, and each round of fixes opened some. None was in the cryptography, and most of the later ones were in the pool's recovery from an old folder. Nobody has read the last round.
+Four looks found some fifty faults, and each round of fixes opened some. None was in the cryptography, and most of the later ones were in the pool's recovery from an old folder. The last round was read once more, for plain mistakes only:
+one lying operator can block the *second* dealing of an import whose shares were lost, which fails safe and is left.
 
 **Left.** A thief of the pool key can block a newcomer for one validator by finishing a ceremony under its ticket. The census does not name the operators that were silent. A committee with over f liars can claim another validator's public key as its new one. That key is unharmed, but the cluster file then fails `verify`. A peer can ask for certificates as fast as its link's budget allows. The status asks the last generation's former members again, but not earlier ones that have confirmed, nor
 the newcomer of an abandoned attempt. No command drops a pool's seats.

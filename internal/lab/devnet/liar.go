@@ -23,10 +23,12 @@ type plot struct {
 	Gang  map[cluster.OperatorID]string // the folders of the run's Byzantine operators
 	Seed  uint64
 	Tally string // the file that counts lies
+
+	SpareCeremonies bool
 }
 
 func (h *host) plot() *plot {
-	p := &plot{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile)}
+	p := &plot{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareCeremonies: h.setup.Plan.SpareCeremonies}
 	for id := range h.setup.Plan.Faults.Byzantine() {
 		p.Gang[cluster.OperatorID(id)] = record.OperatorDir(h.Dir, id) // the prepared folder has those of other hosts too
 	}
@@ -52,7 +54,9 @@ func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable, log *
 		}
 		return ways
 	}
-	seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
+	if !p.SpareCeremonies {
+		seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
+	}
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
 		l := liar{gatherShares: func() { _ = p.gather(gang) }} // they were readable a moment ago, and the old shares stay
 		l.gatherShares()
