@@ -19,22 +19,22 @@ and ten spells without finality. A restart would hide a leak, so six operators a
 A figure is flat if the run's last quarter is no higher than its second, give or take some slack. To see that this can fail, we planted leaks in a copy: 4 KiB a slot, a goroutine and a file
 every 100 slots, and a store that is rewritten only after a failure.
 
-| Mean of the six, second quarter → last | Slack | Run 1 | With planted leaks |
-|---|---|---|---|
-| resident memory, median | 2 MiB | 38.7 → 39.1 MiB | 45.8 → 54.5 MiB |
-| heap, 5th percentile | 0.5 MiB | 2.35 → 2.36 MiB | 5.6 → 9.9 MiB |
-| goroutines, median | 3 | 41 → 41 | 49 → 59 |
-| open files, median | 3 | 32 → 32 | 40 → 50 |
-| the largest store, at any time | under 347 KiB | 337 KiB | 951 KiB |
-| eligible attestations and blocks landed | | 29,671 of 29,671 | 29,671 of 29,671 |
+| Mean of the six, second quarter → last | Slack | Run 1 | Run 2, at 98b88c3 | With planted leaks |
+|---|---|---|---|---|
+| resident memory, median | 2 MiB | 38.7 → 39.1 MiB | 39.0 → 39.1 MiB | 45.8 → 54.5 MiB |
+| heap, 5th percentile | 0.5 MiB | 2.35 → 2.36 MiB | 2.32 → 2.36 MiB | 5.6 → 9.9 MiB |
+| goroutines, median | 3 | 41 → 41 | 41 → 41 | 49 → 59 |
+| open files, median | 3 | 32 → 32 | 32 → 32 | 40 → 50 |
+| the largest store, at any time | under 347 KiB | 337 KiB | 337 KiB | 951 KiB |
+| eligible attestations and blocks landed | | 29,671 of 29,671 | 29,671 of 29,671 | 29,671 of 29,671 |
 
-We found no leak. Of all duties 93% landed: the faults often leave a committee with more than f faulty members, and a reshuffle asks some validators twice.
+We found no leak, and the machine did not stall in any run. Of all duties 93% landed: the faults often leave a committee with more than f faulty members, and a reshuffle asks some validators twice.
 A leak of under 0.5 KiB a slot would pass, which is 3.5 MiB a day on Ethereum. The run has no ceremony after its start.
 
 **A wrong test.** Run 1 failed. We had compared the store's peaks in two quarters, and two operators' rose, from 217 to 342 kB and from 197 to 292 kB. But the store is a sawtooth: it
-fills for 570 to 860 slots, and is then rewritten to 4 kB, so a quarter need not hold a peak. The test now wants every sample under the size at which a rewrite is due, and a rewrite in the second half.
+fills for 570 to 860 slots, and is then rewritten to 4 kB, so a quarter need not hold a peak. The test now wants every sample under the size at which a rewrite is due, and a rewrite in the second half. Run 2 passed that.
 The planted store passes that bound on five of the six operators, the same five that the old test caught. The sixth's was rewritten by its full disks.
 
 **A trial that broke promise 3.** The scenario's first 256 slots, run while the machine's load was 90 to 190, lost 3 of 99 eligible contributions and 3 of 558 aggregates. These have 300 ms for a selection and
 an agreement. Four of the six were in one slot, and in the next the attestations took four times as long as usual. We put it down to the load, and changed nothing: the full runs lost none.
-Run 1 had priority over the machine's other work, but the one with planted leaks did not, and at a load of about 50 it lost none of 5,528.
+Runs 1 and 2 had priority over the machine's other work, but the one with planted leaks did not, and at a load of about 50 it lost none of 5,528.
