@@ -233,3 +233,10 @@ All passed both checkers. The drawn scenarios found nothing; all findings but P1
 
 The two tests that the fixes changed are as strict as before. Not checked: full size, a real beacon node, several nodes for one operator with real processes,
 a resharing during a run, and the timing of the signing table, which was only read.
+
+## The last check
+
+On `0ef1bd9`, after the last fixes, the 31 runs passed both checkers again: 7,399 of 7,399 duties, and nothing slashable. `make key-faults` passed too; its runs of 316 seats missed 22 of 35,798 and 16 of 34,420 eligible duties.
+Two changed tests of the engine and one of the pool caught four planted bugs of four, and the power cuts' new judge caught 21 removed shares of 21. The store's old judge was wrong: it failed two sound stores. The new one catches the same five that grew.
+**One rewritten test was looser.** The replacement among cheats no longer wanted a committee of 4 with a liar and a dead member rescued, and allowed 24 slots for a move, not 11. The old test is back beside it (`30c8510`), and passes.
+Left: no test wants the log's warning of a missed duty any more.
