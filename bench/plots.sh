@@ -24,9 +24,9 @@ set xlabel "ms from a duty's opening to the chain"
 set xrange [0:*]
 set yrange [0:3.05]
 set ytics ("0" 0, "50%%" tail(500), "90%%" 1, "99%%" 2, "99.9%%" 3)
-set key bottom right
 do for [scenario in "calm storm clusters whale"] {
 	if (system("grep -c ^".scenario.", latency.csv || true") == 0) { continue }
+	if (scenario eq "storm") { set key bottom right } else { unset key }
 	set title scenario.(scenario eq "storm" || scenario eq "whale" ? ", stressed duties" : "")
 	plot runs(scenario, "now") using 5:(tail($4)) with lines lw 1.5 lc rgb now title "now", \
 		for [i = 1:has_before] runs(scenario, "before") using 5:(tail($4)) with lines lw 1.5 lc rgb before title "before"
