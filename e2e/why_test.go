@@ -127,7 +127,7 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	}
 	answers(2, "/healthz", http.StatusOK, "ok")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_stopped 8\n")
-	if log := r.log(2); !strings.Contains(log, "reason=too_few_partials absent=[1] lying=[3] fix=") {
+	if log := r.log(2); !strings.Contains(log, ": we could not do our part") || !strings.Contains(log, "reason=too_few_partials absent=[1] lying=[3] fix=") {
 		t.Errorf("the log does not say why:\n%s", log)
 	}
 

@@ -226,9 +226,9 @@ All passed both checkers. The drawn scenarios found nothing; all findings but P1
 | P4 | medium | real processes: 109 of 120 aggregates, under one liar of four | nor can a sum's signature. The devnet's liars had never told all members the same false one | not promised |
 | P5 | medium | a unit test: one wrong index from a node, once, made the operator refuse every later list of duties | it was stored for good. Catch-up answers also named a validator by its index alone | fixed (`4846cf0`) |
 | P6 | medium | a unit test: a clock was an hour ahead for one slot, and the operator then signed in 1 slot of 25 | a fence came down only if every pool's peers agreed, and one committee was dead | fixed (`f562864`) |
-| P7 | low | read: a nil pointer, if a wrong index is reported in the first instant of a start | the follower starts before the driver is stored | open |
+| P7 | low | read: a nil pointer, if a wrong index is reported in the first instant of a start | the follower starts before the driver is stored | mended in `53430c8` |
 | P8 | low | read: a wrong index that is no active validator's is never noticed. A node that hung is not waited for at the first question after its return | left over from P5 and P2 | open |
-| P9 | low | read: a late block's job can take waiting attestations' jobs with it | a batch is dropped by its last job's deadline | open |
+| P9 | low | read: a late block's job can take waiting attestations' jobs with it | a batch is dropped by its last job's deadline | mended in `53430c8` |
 | P10 | medium | `whale.yaml` spent 322 s on its keys, before 192 s of slots | the ceremony is the default, and one operator is in nearly every committee | open |
 
 The two tests that the fixes changed are as strict as before. Not checked: full size, a real beacon node, several nodes for one operator with real processes,
