@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // Listener hears what Follow learns. Its methods are called one at a time, and should return promptly.
@@ -61,7 +62,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			}
 			f.validatorSet = set
 			clear(f.watches) // the listener keeps its lists until the new ones come
-			nudge(f.unprepared)
+			wait.Signal(f.unprepared)
 		case <-alarm.C:
 		}
 		alarm.Reset(f.refresh(ctx))
@@ -136,10 +137,7 @@ func (f *follower) stream(ctx context.Context, n *node) {
 			}
 			f.listener.Trouble(err)
 		})
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, pause)
 	}
 }
 
@@ -162,7 +160,7 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 // onConnect makes up for the events that were missed while there was no stream, and for what a restarted node has forgotten.
 func (f *follower) onConnect(ctx context.Context, n *node) {
 	clear(f.watches)
-	nudge(f.unprepared)
+	wait.Signal(f.unprepared)
 	f.workers.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, f.patience)
 		defer cancel()
@@ -220,7 +218,7 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 	offset := now.Sub(f.began) - time.Since(f.began)
 	if (offset - f.offset).Abs() > f.chain.SlotLength {
 		clear(f.watches) // the clock jumped, and the listener may have dropped what it took for past
-		nudge(f.unprepared)
+		wait.Signal(f.unprepared)
 	}
 	f.offset = offset
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // Validator is one whose duties we do.
@@ -44,5 +45,5 @@ func (c *Client) SetValidators(validators []Validator) {
 		return
 	}
 	c.validators.Store(set)
-	nudge(c.changed)
+	wait.Signal(c.changed)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // Tag is the first byte of a desk's frames, and of none of the engine's.
@@ -77,10 +78,7 @@ func (b *inbox) put(l letter, allowance int) {
 	defer b.mu.Unlock()
 	if used := b.bytes[l.from] + len(l.frame) + overhead; used <= allowance {
 		b.letters, b.bytes[l.from] = append(b.letters, l), used
-		select {
-		case b.filled <- struct{}{}:
-		default:
-		}
+		wait.Signal(b.filled)
 	}
 }
 

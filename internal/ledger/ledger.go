@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 const (
@@ -97,9 +98,6 @@ func (l *Ledger) Update(change func(*Contents) bool) error {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
 	l.contents.Store(&c)
-	select {
-	case l.changed <- struct{}{}:
-	default:
-	}
+	wait.Signal(l.changed)
 	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 const (
@@ -29,7 +31,7 @@ func (m *mesh) accept() {
 			go m.serve(s)
 			continue
 		}
-		if !sleep(m.ctx, m.patience/10) {
+		if !wait.Sleep(m.ctx, m.patience/10) {
 			return
 		}
 		m.complain("cannot accept links; check the limit on open files", "error", err)

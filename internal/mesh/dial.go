@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 const (
@@ -146,7 +148,7 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	}
 	if _, silent := p.state(); silent {
 		// A peer that has just woken is about to answer on the link that we have.
-		sleep(m.ctx, m.patience/4)
+		wait.Sleep(m.ctx, m.patience/4)
 	}
 	p.mu.Lock()
 	if p.linked() || p.turn.taken(claimed.incarnation) {

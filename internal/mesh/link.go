@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // lingerTime is how long a retired link has to deliver what is under way.
@@ -214,7 +216,7 @@ func (l *link) spend(budget *bucket, n int) error {
 	}
 	l.peer.mu.Unlock()
 	if debt > 0 {
-		sleep(l.ctx, debt)
+		wait.Sleep(l.ctx, debt)
 	}
 	if l.ctx.Err() != nil {
 		return net.ErrClosed

@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // Head implements beacon.Listener.
@@ -83,7 +84,7 @@ func (d *driver) insist(ctx context.Context, due time.Time, send func(context.Co
 			err := send(limited)
 			cancel()
 			done()
-			if d.complain(ctx, err); err == nil || !d.seams.Now().Add(pause).Before(due) || !sleep(ctx, pause) {
+			if d.complain(ctx, err); err == nil || !d.seams.Now().Add(pause).Before(due) || !wait.Sleep(ctx, pause) {
 				return
 			}
 		}

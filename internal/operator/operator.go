@@ -154,13 +154,3 @@ func (o *operator) openStore(dir string) (io.Closer, error) {
 	}
 	return o.store, nil
 }
-
-// sleep reports whether it slept to the end.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

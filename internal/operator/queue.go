@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // queue passes work from the engine, which must never wait, to workers that may.
@@ -20,7 +22,7 @@ func (q *queue[T]) push(items ...T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.items = append(q.items, items...)
-	q.signal()
+	wait.Signal(q.ready)
 }
 
 // drop takes back items that no worker has begun.
@@ -30,23 +32,11 @@ func (q *queue[T]) drop(needless func(T) bool) {
 	q.items = slices.DeleteFunc(q.items, needless)
 }
 
-func (q *queue[T]) signal() {
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
-}
-
 // serve hands work all that has piled up, at most so many items at a time, until ctx ends.
 func (q *queue[T]) serve(ctx context.Context, most int, work func([]T)) {
-	for {
-		select {
-		case <-q.ready:
-			if batch := q.take(most); len(batch) > 0 {
-				work(batch)
-			}
-		case <-ctx.Done():
-			return
+	for wait.ForSignal(ctx, q.ready) {
+		if batch := q.take(most); len(batch) > 0 {
+			work(batch)
 		}
 	}
 }
@@ -58,7 +48,7 @@ func (q *queue[T]) take(most int) []T {
 	q.items = nil
 	if len(batch) > most {
 		batch, q.items = batch[:most], batch[most:]
-		q.signal()
+		wait.Signal(q.ready)
 	}
 	return batch
 }

@@ -17,16 +17,17 @@ import (
 	"github.com/splitkey/splitkey/internal/signer"
 	"github.com/splitkey/splitkey/internal/slashing"
 	"github.com/splitkey/splitkey/internal/upkeep"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // followLedger keeps the links in step with the ledger, whether or not the engine runs, and passes each change on to the driver.
 func (o *operator) followLedger(ctx context.Context) {
-	for awaitSignal(ctx, o.ledger.Changed()) {
+	for wait.ForSignal(ctx, o.ledger.Changed()) {
 		o.company.mu.Lock()
 		o.company.keep(o.ledger.Contents())
 		o.relink()
 		o.company.mu.Unlock()
-		signal(o.reseat)
+		wait.Signal(o.reseat)
 	}
 }
 
@@ -53,11 +54,11 @@ func (d *driver) keepSeats(ctx context.Context, s *signer.Signer) {
 	keeper := &upkeep.Keeper{Ledger: d.ledger, Node: d.node, Chain: d.chain, Now: d.seams.Now, Log: d.log, Trouble: d.Trouble}
 	changed := make(chan struct{}, 1)
 	d.workers.Go(func() { keeper.Run(ctx, changed) })
-	for awaitSignal(ctx, d.reseat) {
+	for wait.ForSignal(ctx, d.reseat) {
 		seats, shares := d.takeSeats()
 		s.Reseat(seats, shares)
 		d.post(engine.Reseat{Cluster: seats})
-		signal(changed)
+		wait.Signal(changed)
 	}
 }
 
@@ -98,24 +99,6 @@ func (o *operator) Cap(key bls.PublicKey, generation uint32, asked slashing.Floo
 	asked.Target = max(asked.Target, d.chain.EpochOf(slot)+1)
 	term := v.Seats[i].Term(v.Index)
 	return d.guard.Cap(&term, asked), nil
-}
-
-// signal never waits: signals that come before the last was heard count as one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// awaitSignal reports false once ctx has ended.
-func awaitSignal(ctx context.Context, c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // Misnamed implements beacon.Listener. One wrong answer must not stop a validator for good, so its index is looked up again.
