@@ -51,7 +51,7 @@ So the pool asks for the handover's epoch less two while the chain finalises, an
   It does not reach backups, freed disk blocks, or memory that Go has not yet reused.
 - **A malformed seat stops no other validator.** Its own is left out, in all of its terms, with an error in the log.
 - **Each pool's members judge our clock apart.** We first counted all seats together, and a review showed that one pool could then seat us with members of its own making,
-  outvote our clock, and stop us for every pool. Signing now stops if one pool's members are against our clock and no pool's are for it. A fence gives way only if all are for it.
+  outvote our clock, and stop us for every pool. Signing now stops if one pool's members are against our clock and no pool's are for it. A fence gives way if any one is for it. (We first asked for all, and one dead committee then kept it up: P6 in [review.md](review.md).)
 - **An index is stored for good** once a beacon node names it, unless another of our validators has it. A node that lies about one costs duties, and there is no command yet to forget it.
 
 ## The watch on an imported key
