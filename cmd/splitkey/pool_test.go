@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -12,19 +13,20 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
-// runOperators makes operators that serve the pool p, and runs them until the test ends.
-func (s *shell) runOperators(names ...string) {
+// runOperators makes operators that serve the pool p, beside it in a folder, and runs them until the test ends.
+func (s *shell) runOperators(folder string, names ...string) {
 	ports, err := machine.ReservePorts(len(names))
 	s.must(err)
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(s.Context())
 	s.Cleanup(func() { stop(); running.Wait(); ports.Close() })
 	for i, name := range names {
-		s.ok(initOperator(name)+" --address "+ports.Addresses[i], "")
-		s.ok("serve p/charter.json --dir "+name, "")
-		s.ok("pool add --dir p "+name+"/card.json", "")
+		dir, pool := filepath.Join(folder, name), filepath.Join(folder, "p")
+		s.ok(initOperator(name)+" --dir "+dir+" --address "+ports.Addresses[i], "")
+		s.ok("serve "+pool+"/charter.json --dir "+dir, "")
+		s.ok("pool add --dir "+pool+" "+dir+"/card.json", "")
 		cmd := newCommand()
-		cmd.SetArgs([]string{"run", "--dir", name})
+		cmd.SetArgs([]string{"run", "--dir", dir})
 		cmd.SetErr(io.Discard)
 		running.Go(func() { _ = cmd.ExecuteContext(ctx) })
 	}
@@ -41,7 +43,7 @@ func (s *shell) runOperators(names ...string) {
 func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	s := newShell(t)
 	s.ok(initPool("p"), "")
-	s.runOperators("a", "b", "c", "d")
+	s.runOperators(".", "a", "b", "c", "d")
 	old := s.read("p/book.json")
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p", "Made 2 validators")
@@ -53,4 +55,22 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 
 	s.fails("pool replace d --dir p --guardian p.guardian --guardian-password-file second", "add operators or capacity\nd gets no new seats")
 	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
+}
+
+func TestAFolderMayBeNamedLikeAPattern(t *testing.T) {
+	s := newShell(t)
+	s.ok(initPool("[x]/p")+" --guardian guardian", "")
+	s.runOperators("[x]", "a", "b", "c", "d")
+	s.ok("serve --dir [x]/a", "serves 1 pool.")
+	old := s.read("[x]/p/book.json")
+	create := func() string {
+		s.ok("pool plan --dir [x]/p --validators 1", "")
+		s.ok("pool create --dir [x]/p", "Made 1 validator")
+		return s.read("[x]/p/deposits/1/deposit_data.json")
+	}
+	first := create()
+	s.write("[x]/p/book.json", old)
+	if create() != first {
+		t.Error("with a backup of its book, the pool wrote over deposits that may not have been sent yet")
+	}
 }

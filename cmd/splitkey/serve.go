@@ -53,8 +53,7 @@ validators that it has, until the pool replaces it.`,
 }
 
 func (o *options) served() (charters []deed.Charter, _ error) {
-	paths, _ := filepath.Glob(filepath.Join(o.path(operator.PoolsDir), "*.json"))
-	for _, path := range paths {
+	for _, path := range deed.Files(o.path(operator.PoolsDir)) {
 		charter, err := deed.LoadCharter(path)
 		if err != nil {
 			return nil, fmt.Errorf("%w; that pool is not served until you remove the file and serve it again", err)

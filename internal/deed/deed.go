@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/hextext"
@@ -117,6 +118,17 @@ func Save(path string, contents any) error {
 		return err
 	}
 	return disk.Save(path, append(data, '\n'))
+}
+
+// Files returns the paths of a folder's JSON files, sorted. A folder that cannot be read has none.
+func Files(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".json" {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths
 }
 
 func loadVerified[T interface{ Verify() error }](path, kind string) (T, error) {

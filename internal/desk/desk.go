@@ -11,7 +11,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -77,8 +76,7 @@ func New(cfg Config) *Desk {
 
 // charter returns the charter of a pool that we serve.
 func (d *Desk) charter(key deed.Key) (deed.Charter, bool) {
-	paths, _ := filepath.Glob(filepath.Join(d.Pools, "*.json"))
-	for _, path := range paths {
+	for _, path := range deed.Files(d.Pools) {
 		// Strangers get this far, so only a charter with their key is worth two signature checks.
 		if c, err := deed.PeekCharter(path); err == nil && c.Key == key && c.Network == d.self.Network && c.Verify() == nil {
 			return *c, true

@@ -105,7 +105,7 @@ func (e *exam) configuration(ctx context.Context) {
 	if path := cmp.Or(e.PasswordFile, e.Config.PasswordPath(e.Dir)); path != "" {
 		e.secret(path, "Name the file that holds the password, with password_file.")
 	}
-	if charters, _ := filepath.Glob(filepath.Join(e.path(operator.PoolsDir), "*.json")); len(charters) == 0 {
+	if len(deed.Files(e.path(operator.PoolsDir))) == 0 {
 		e.note(Warning, "Take a pool's charter with `splitkey serve`.", "it serves no pool")
 	}
 	if host, _, _ := net.SplitHostPort(e.Config.StatusListen); host != "localhost" && !net.ParseIP(host).IsLoopback() {

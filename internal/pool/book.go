@@ -241,7 +241,7 @@ func (p *Pool) writeLot() (l lot, err error) {
 		}
 		// A lot that is there is from an interrupted command, or the book is a backup. Either way it may have been sent.
 		folder := p.path(DepositsDir, strconv.Itoa(p.book.Lots))
-		if files, _ := filepath.Glob(filepath.Join(folder, "*.json")); len(files) > 0 {
+		if files := deed.Files(folder); len(files) > 0 {
 			l.recovered, err = files[0], p.noteLot(files[0])
 			continue
 		}
