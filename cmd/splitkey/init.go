@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"path/filepath"
 	"reflect"
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/keystore"
@@ -59,7 +59,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err != nil {
 			return err
 		}
-		card.Network = networkOf(chain)
+		card.Network = cluster.NetworkOf(chain)
 		if card, err = card.Sign(identity); err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func (o *options) checkUnused(names ...string) error {
 
 // firstConfig returns what init is to write: the settings that were given, and no default but listen's.
 func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
-	config := operator.Config{Listen: listenFor(address)}
+	config := operator.Config{Listen: operator.ListenFor(address)}
 	if err := config.Apply(overrides(cmd)...); err != nil {
 		return config, err
 	}
@@ -94,14 +94,6 @@ func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
 	}
 	_, err := config.Complete()
 	return config, err
-}
-
-func listenFor(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		return address
-	}
-	return ":" + port
 }
 
 func (o *options) createOperator(contents *ledger.Contents, config operator.Config) error {

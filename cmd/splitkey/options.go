@@ -77,10 +77,6 @@ func findChain(ctx context.Context, urls []string, network *cluster.Network) (*b
 	return node, chain, nil
 }
 
-func networkOf(chain *duty.Chain) cluster.Network {
-	return cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot, GenesisForkVersion: chain.GenesisForkVersion}
-}
-
 // withUsage says which arguments are wanted, and not only how many.
 func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -231,7 +232,7 @@ so keep that on another disk, under another password. The withdrawal address can
 		if err != nil {
 			return err
 		}
-		f.Charter.Network, f.GuardianFile = networkOf(chain), o.guardian
+		f.Charter.Network, f.GuardianFile = cluster.NetworkOf(chain), o.guardian
 		if f.Password, err = o.newPassword(); err != nil {
 			return err
 		}

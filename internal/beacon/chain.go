@@ -125,7 +125,7 @@ func (n *node) readChain(ctx context.Context) (*duty.Chain, error) {
 func (c *Client) adopt(n *node, theirs *duty.Chain) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	network := networkOf(theirs)
+	network := cluster.NetworkOf(theirs)
 	if want := cmp.Or(c.required, &network); network != *want {
 		return fmt.Errorf("it is on network %v with genesis fork %v, not on %v with %v",
 			network.GenesisValidatorsRoot, network.GenesisForkVersion, want.GenesisValidatorsRoot, want.GenesisForkVersion)
@@ -149,10 +149,6 @@ func (c *Client) adopt(n *node, theirs *duty.Chain) error {
 	ours.SetForks(all)
 	c.chain.Store(ours)
 	return nil
-}
-
-func networkOf(c *duty.Chain) cluster.Network {
-	return cluster.Network{GenesisValidatorsRoot: c.GenesisValidatorsRoot, GenesisForkVersion: c.GenesisForkVersion}
 }
 
 func newChain(g genesis, s spec, forks []fork) (*duty.Chain, error) {

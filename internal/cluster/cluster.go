@@ -24,6 +24,9 @@ type Network struct {
 	GenesisForkVersion    duty.Version `json:"genesis_fork_version"`
 }
 
+// NetworkOf returns the network of a chain.
+func NetworkOf(c *duty.Chain) Network { return Network{c.GenesisValidatorsRoot, c.GenesisForkVersion} }
+
 // Operator is a holder of shares.
 type Operator struct {
 	ID       OperatorID

@@ -108,7 +108,7 @@ func (e *exam) configuration(ctx context.Context) {
 	if len(deed.Files(e.path(operator.PoolsDir))) == 0 {
 		e.note(Warning, "Take a pool's charter with `splitkey serve`.", "it serves no pool")
 	}
-	if host, _, _ := net.SplitHostPort(e.Config.StatusListen); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+	if !operator.IsLoopback(e.Config.StatusListen) {
 		e.note(Warning, "Put a firewall before it, or use 127.0.0.1.", "the status is open to all who reach %s, and names our validators and peers", e.Config.StatusListen)
 	}
 	if e.live == nil {

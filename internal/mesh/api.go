@@ -70,12 +70,13 @@ type Links interface {
 	Close() error
 }
 
-// Status is a snapshot of the links. Its lists are sorted.
+// Status is a snapshot of the links, as an operator's status shows it. Its lists are sorted.
 type Status struct {
-	Peers, Linked     int
-	Unlinked          []ID   // peers with no link, or with one that has stopped answering
-	Twins             []ID   // peers whose identity two live processes hold
-	SelfTwinReporters []ID   // peers that say so of us; any one of them may be lying
-	Dropped           uint64 // frames not sent: no room, too old, or no such peer
-	Oversize          uint64 // frames received and skipped
+	Peers             int    `json:"peers"`
+	Linked            int    `json:"linked"`
+	Unlinked          []ID   `json:"unlinked,omitempty"`            // peers with no link, or with one that has stopped answering
+	Twins             []ID   `json:"twins,omitempty"`               // peers whose identity two live processes hold
+	SelfTwinReporters []ID   `json:"self_twin_reporters,omitempty"` // peers that say so of us; any one of them may be lying
+	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, or no such peer
+	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
 }

@@ -27,14 +27,14 @@ func (o *operator) outcomes() *outcome.Book {
 	return outcome.NewBook(o.card.ID, nil)
 }
 
-// Look implements status.Operator.
-func (o *operator) Look() status.Sight {
-	s := status.Sight{Name: o.card.Name, Now: o.Now(), Book: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
+// Observe implements status.Operator.
+func (o *operator) Observe() status.Snapshot {
+	s := status.Snapshot{Name: o.card.Name, Now: o.Now(), Book: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
 	s.Report = status.Report{
 		Operator:  o.card.ID,
 		Count:     o.ledger.Contents().Count(),
 		Ready:     s.Chain != nil,
-		Links:     status.Links(o.links.Status()),
+		Links:     o.links.Status(),
 		Beacons:   o.node.Health(),
 		SetAside:  o.store.SetAside(),
 		Total:     s.Book.Totals().Tally,

@@ -17,8 +17,8 @@ func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
 	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
 	mux.Handle("GET /", page.Handler())
-	get(reportPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Look().Report) })
-	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Look().overview()) })
+	get(reportPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().Report) })
+	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().overview()) })
 	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, outcome.Catalogue) })
 	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
 		slot, validator := r.FormValue("slot"), r.FormValue("validator")
@@ -28,22 +28,22 @@ func routes(op Operator) *http.ServeMux {
 			http.Error(w, "slot and validator must be whole numbers, or left out", http.StatusBadRequest)
 			return
 		}
-		reply(w, op.Look().Book.Duties(mostDuties, func(d duty.Duty, _ outcome.Outcome) bool {
+		reply(w, op.Observe().Book.Duties(mostDuties, func(d duty.Duty, _ outcome.Outcome) bool {
 			return inSlot(uint64(d.Slot)) && ofValidator(uint64(d.Validator))
 		}))
 	})
 	get("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-		op.Look().writeMetrics(w)
+		op.Observe().writeMetrics(w)
 	})
 	get("/healthz", func(w http.ResponseWriter, _ *http.Request) {
 		var problems []string
-		if op.Look().stuck() {
+		if op.Observe().stuck() {
 			problems = []string{"the engine has stopped keeping time; restart the operator"}
 		}
 		verdict(w, problems)
 	})
-	get("/readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, op.Look().problems()) })
+	get("/readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, op.Observe().problems()) })
 	return mux
 }
 

@@ -53,7 +53,7 @@ func (e exposition) series(name string) sample {
 	}
 }
 
-func (s Sight) writeMetrics(w io.Writer) {
+func (s Snapshot) writeMetrics(w io.Writer) {
 	e, totals, peers := exposition{w}, s.Book.Totals(), s.peers()
 	risk := s.risk(peers)
 	e.family("splitkey_build_info", "Always 1.")(1, "version", release.Version())

@@ -61,8 +61,8 @@ type Validator struct {
 	Fenced  bool                 `json:"fenced"` // we may not sign for it yet, and so are among the failing
 }
 
-// Sight is what an Overview is made from.
-type Sight struct {
+// Snapshot is an operator's state at one moment. The overview, the metrics and the health checks are all made from it.
+type Snapshot struct {
 	Report
 	Name  string
 	Now   time.Time
@@ -83,7 +83,7 @@ const (
 	mostDuties     = 200
 )
 
-func (s Sight) overview() Overview {
+func (s Snapshot) overview() Overview {
 	peers := s.peers()
 	o := Overview{
 		Report: s.Report, Name: s.Name, Slots: s.Book.Slots(), Latency: s.Book.Latency(),
@@ -121,7 +121,7 @@ func (p Peer) badness() float64 {
 	return share
 }
 
-func (s Sight) peers() []Peer {
+func (s Snapshot) peers() []Peer {
 	peers, standings := []Peer{}, s.Book.Peers(nil)
 	for id, seats := range s.Seats {
 		if id == s.Operator || seats == 0 {
@@ -135,7 +135,7 @@ func (s Sight) peers() []Peer {
 	return peers
 }
 
-func (s Sight) risk(peers []Peer) Risk {
+func (s Snapshot) risk(peers []Peer) Risk {
 	risk := Risk{Validators: []Validator{}}
 	if s.Cluster == nil {
 		return risk
@@ -198,7 +198,7 @@ func (r Report) problems() []string {
 }
 
 // stuck reports whether the engine has stopped keeping time, which only a restart would mend.
-func (s Sight) stuck() bool {
+func (s Snapshot) stuck() bool {
 	const slack = 30 * time.Second
 	return s.Chain != nil && s.Slot != 0 && s.Now.After(s.Chain.Start(s.Slot+1).Add(slack))
 }

@@ -16,7 +16,7 @@ import (
 
 // Operator is what the service speaks for.
 type Operator interface {
-	Look() Sight
+	Observe() Snapshot
 	Vouch(context.Context) error
 }
 

@@ -16,23 +16,12 @@ type Report struct {
 	Operator cluster.OperatorID `json:"operator"`
 	ledger.Count
 	Ready     bool            `json:"ready"` // it knows its chain, and the engine runs
-	Links     Links           `json:"links"`
+	Links     mesh.Status     `json:"links"`
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	Total     outcome.Tally   `json:"total"`                     // of duties, since the start
 	FileLimit uint64          `json:"file_limit"`
 	engine.Status
-}
-
-// Links is how an operator's links are doing.
-type Links struct {
-	Peers             int       `json:"peers"`
-	Linked            int       `json:"linked"`
-	Unlinked          []mesh.ID `json:"unlinked,omitempty"`
-	Twins             []mesh.ID `json:"twins,omitempty"`               // peers that run twice
-	SelfTwinReporters []mesh.ID `json:"self_twin_reporters,omitempty"` // peers that see us run twice
-	Dropped           uint64    `json:"frames_dropped"`
-	Oversize          uint64    `json:"frames_oversize"`
 }
 
 // contact is the file that leads to the service. Whoever can read it may vouch for the disk.

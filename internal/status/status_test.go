@@ -22,9 +22,9 @@ import (
 
 type id = cluster.OperatorID
 
-type fixed struct{ Sight }
+type fixed struct{ Snapshot }
 
-func (f *fixed) Look() Sight               { return f.Sight }
+func (f *fixed) Observe() Snapshot         { return f.Snapshot }
 func (*fixed) Vouch(context.Context) error { return nil }
 
 func (f *fixed) get(path string) (int, string) {
@@ -36,7 +36,7 @@ func (f *fixed) get(path string) (int, string) {
 // seated returns operator 1 after 70 slots, with so many seats. Validator v sits with 2+v%599 and the next two.
 func seated(t testing.TB, seats int) *fixed {
 	chain := &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second}
-	f := &fixed{Sight{Chain: chain, Now: chain.Start(70), Book: outcome.NewBook(1, chain), Seats: map[id]int{}, Store: t.TempDir()}}
+	f := &fixed{Snapshot{Chain: chain, Now: chain.Start(70), Book: outcome.NewBook(1, chain), Seats: map[id]int{}, Store: t.TempDir()}}
 	f.Operator, f.Ready, f.Slot, f.Beacons = 1, true, 70, []beacon.Health{{Address: "host:1"}, {Address: "host:1", Problem: "down"}}
 	var operators []cluster.Operator
 	for i := range id(603) {
@@ -75,7 +75,7 @@ func TestPromtoolAcceptsTheMetrics(t *testing.T) {
 	}
 	odd := seated(t, 40)
 	odd.Beacons[0].Address = "a\"\\\n"
-	for _, f := range []*fixed{odd, {Sight{Book: outcome.NewBook(1, nil)}}} {
+	for _, f := range []*fixed{odd, {Snapshot{Book: outcome.NewBook(1, nil)}}} {
 		_, text := f.get("/metrics")
 		check := exec.CommandContext(t.Context(), "promtool", "check", "metrics")
 		check.Stdin = strings.NewReader(text)

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/operator"
 )
 
 const (
@@ -54,7 +55,7 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err := os.MkdirAll(recordDir, 0o755); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", listenAddress(s.Chain))
+	listener, err := net.Listen("tcp", operator.ListenFor(s.Chain))
 	if err != nil {
 		return err
 	}

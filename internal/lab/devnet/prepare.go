@@ -138,7 +138,7 @@ func wipe(dir string) error {
 func (s *setup) writeOperator(dir string, id uint32, contents *ledger.Contents) error {
 	deadline := millis(s.Plan.DeadlineMS)
 	config := operator.Config{
-		Listen:          listenAddress(contents.Card.Address),
+		Listen:          operator.ListenFor(contents.Card.Address),
 		Beacon:          operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
 		PasswordFile:    passwordFile,
 		StatusListen:    anyLoopbackPort,
@@ -158,16 +158,6 @@ const anyLoopbackPort = "127.0.0.1:0"
 
 func maxClockSkew(plan *scenario.Plan) time.Duration {
 	return min(500*time.Millisecond, millis(plan.SlotMS)/8)
-}
-
-// listenAddress returns where to listen so as to be reached at an address. A machine's name
-// may not stand for one of its own interfaces, so all but loopback addresses listen on every one.
-func listenAddress(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		return address
-	}
-	return ":" + port
 }
 
 // inParallel does something for each operator, on all cores, and stops at the first error.
