@@ -320,7 +320,7 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 		credentials, _ := deposit.NewCredentials(deposit.Execution, duty.Address{address})
 		m := deposit.Message{PublicKey: key.PublicKey(), Credentials: credentials, Gwei: gwei}
 		root := m.SigningRoot(fork)
-		return deposit.NewData(m, key.Sign(bls.Hash(root[:])), fork)
+		return deposit.Data{Message: m, Signature: key.Sign(bls.Hash(root[:])), GenesisForkVersion: fork}
 	}
 	good, unsigned := sign(1, 32e9, duty.Version{}), sign(1, 32e9, duty.Version{})
 	unsigned.Signature = sign(2, 32e9, duty.Version{}).Signature

@@ -22,6 +22,9 @@ func CheckSize(n int) error {
 	return nil
 }
 
+// Tolerated returns f: how many faulty members a committee of n tolerates.
+func Tolerated(n int) int { return (n - 1) / 3 }
+
 func (c *Cluster) checkOperators() error {
 	identities := map[string]OperatorID{}
 	for i, o := range c.operators {

@@ -18,6 +18,13 @@ import (
 // OperatorID names an operator. Ids start at 1.
 type OperatorID uint32
 
+// Union returns the ids of all the lists, sorted, and each once.
+func Union(lists ...[]OperatorID) []OperatorID {
+	ids := slices.Concat(lists...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
 // Network names the chain that the validators are on.
 type Network struct {
 	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
@@ -69,7 +76,7 @@ type Committee struct {
 }
 
 // F returns how many faulty members the committee tolerates.
-func (c *Committee) F() int { return (len(c.Members) - 1) / 3 }
+func (c *Committee) F() int { return Tolerated(len(c.Members)) }
 
 // Threshold returns 2f+1: the votes that make a quorum, and the partials that make a signature.
 func (c *Committee) Threshold() int { return 2*c.F() + 1 }

@@ -25,7 +25,7 @@ type Member struct {
 type Committee []Member
 
 // F returns how many faulty members the committee tolerates.
-func (c Committee) F() int { return (len(c) - 1) / 3 }
+func (c Committee) F() int { return cluster.Tolerated(len(c)) }
 
 // Threshold returns how many shares make a signature.
 func (c Committee) Threshold() int { return 2*c.F() + 1 }
@@ -34,6 +34,9 @@ func (c Committee) Threshold() int { return 2*c.F() + 1 }
 func (c Committee) Place(id cluster.OperatorID) int {
 	return slices.IndexFunc(c, func(m Member) bool { return m.ID == id })
 }
+
+// Has reports whether an operator is a member.
+func (c Committee) Has(id cluster.OperatorID) bool { return c.Place(id) >= 0 }
 
 // IDs returns the members' ids, in their order.
 func (c Committee) IDs() []cluster.OperatorID {
@@ -153,6 +156,10 @@ type Certificate struct {
 	Owner bls.Proof `json:"owner_proof,omitzero"`
 }
 
+// FullyHeld reports whether every member has signed for its share.
+func (c *Certificate) FullyHeld() bool { return !slices.Contains(c.Receipts, Signature{}) }
+
+// owned is what an import's owner proves.
 func (c *Certificate) owned() []byte {
 	digest := Hash("import's floor", c.Digest(), c.Floor)
 	return digest[:]
@@ -224,7 +231,7 @@ func (c *Certificate) checkReleases() error {
 		if place < 0 || !c.Former[place].Identity.Signed(r.Digest(digest), r.Signature) {
 			return fmt.Errorf("operator %d did not release it to these members", r.From)
 		}
-		if c.Floor.Max(r.Ceiling) != c.Floor {
+		if !c.Floor.Covers(r.Ceiling) {
 			return fmt.Errorf("its floor lies under what operator %d may still sign", r.From)
 		}
 		released[r.From] = true

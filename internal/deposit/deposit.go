@@ -95,11 +95,6 @@ type Data struct {
 	GenesisForkVersion duty.Version
 }
 
-// NewData joins a deposit and its signature.
-func NewData(m Message, signature bls.Signature, genesisForkVersion duty.Version) Data {
-	return Data{m, signature, genesisForkVersion}
-}
-
 // Verify returns why the deposit should not be sent. The contract would take it all the same, and the stake be lost.
 func (d Data) Verify() error {
 	var forged error

@@ -49,7 +49,7 @@ func signed(prefix byte, gwei uint64) Data {
 	credentials, _ := NewCredentials(prefix, duty.Address{7})
 	m := Message{key.PublicKey(), credentials, gwei}
 	root := m.SigningRoot(duty.Version{1})
-	return NewData(m, key.Sign(bls.Hash(root[:])), duty.Version{1})
+	return Data{m, key.Sign(bls.Hash(root[:])), duty.Version{1}}
 }
 
 func TestWhatIsRefused(t *testing.T) {

@@ -2,20 +2,16 @@ package pool
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
 )
 
 const bookKind = "pool's book"
@@ -27,7 +23,7 @@ type book struct {
 	Operators  map[cluster.OperatorID]deed.Card `json:"operators"`
 	Retired    map[cluster.OperatorID]bool      `json:"retired,omitempty"` // replaced, and so given no new seat
 	Validators []*entry                         `json:"validators"`
-	Lots       int                              `json:"lots"` // of deposits
+	Lots       int                              `json:"lots"` // how many files of deposits were written
 	Signature  deed.Signature                   `json:"signature"`
 }
 
@@ -41,12 +37,13 @@ type entry struct {
 	Deposit   bls.Signature        `json:"deposit_signature,omitzero"`
 	Recovered bool                 `json:"recovered,omitempty"` // the members knew it and the book did not, so its deposit may have been sent
 	Found     bool                 `json:"found,omitempty"`     // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
-	Lot       int                  `json:"lot,omitempty"`
-	Unerased  []cluster.OperatorID `json:"unerased,omitempty"` // who has not confirmed that its older shares are gone
+	Lot       int                  `json:"lot,omitempty"`       // the number of the file that has its deposit
+	Unerased  []cluster.OperatorID `json:"unerased,omitempty"`  // who has not confirmed that its older shares are gone
 
-	fresh bool // this process made its key, so that its deposit cannot have been sent
+	madeNow bool // this process made its key, so that its deposit cannot have been sent
 }
 
+// planned is what a validator is to be, before it has a key.
 type planned struct {
 	deed.Terms
 	Ticket  deed.Digest          `json:"ticket"`
@@ -74,10 +71,19 @@ func (e *entry) ticket() deed.Digest {
 	return e.Certificate.Ticket
 }
 
+// settled reports whether no change of it is left to finish.
 func (e *entry) settled() bool { return e.InForce && e.Heir == nil }
 
 func (e *entry) lacksDeposit() bool {
 	return !e.terms().Imported() && !e.Found && e.Deposit == bls.Signature{}
+}
+
+// certify moves a validator on to a certificate. Whoever held an earlier share now owes its erasure.
+func (e *entry) certify(c *deed.Certificate) {
+	if e.Certificate != nil && c.Generation > e.Certificate.Generation {
+		e.Unerased = cluster.Union(e.Unerased, e.Certificate.Members.IDs(), c.Former.IDs())
+	}
+	e.Plan, e.Heir, e.Certificate, e.InForce = nil, nil, c, false
 }
 
 func (p *Pool) loadBook() (err error) {
@@ -109,16 +115,40 @@ func (p *Pool) save() error {
 	return deed.Save(p.path(BookFile), p.book)
 }
 
-func (p *Pool) entries(keep func(*entry) bool) (entries []*entry) {
-	for _, e := range p.book.Validators {
-		if keep(e) {
-			entries = append(entries, e)
+// filter returns, in a new slice, what keep keeps.
+func filter[T any](all []T, keep func(T) bool) (kept []T) {
+	for _, one := range all {
+		if keep(one) {
+			kept = append(kept, one)
 		}
 	}
-	return entries
+	return kept
 }
 
-func certified(e *entry) bool { return e.Certificate != nil }
+func (p *Pool) entries(keep func(*entry) bool) []*entry { return filter(p.book.Validators, keep) }
+
+// An entry is always one of these two.
+func certified(e *entry) bool   { return e.Certificate != nil }
+func onlyPlanned(e *entry) bool { return e.Plan != nil }
+
+func (p *Pool) entriesByKey() map[bls.PublicKey]*entry {
+	byKey := map[bls.PublicKey]*entry{}
+	for _, e := range p.entries(certified) {
+		byKey[e.Certificate.PublicKey] = e
+	}
+	return byKey
+}
+
+// seats counts each operator's, planned ones too.
+func (p *Pool) seats() map[cluster.OperatorID]int {
+	seats := map[cluster.OperatorID]int{}
+	for _, e := range p.book.Validators {
+		for _, id := range e.seated() {
+			seats[id]++
+		}
+	}
+	return seats
+}
 
 // Validators returns the certificate of each validator that has one, in the order in which they were planned.
 func (p *Pool) Validators() (certificates []*deed.Certificate) {
@@ -133,24 +163,14 @@ func (p *Pool) find(keys []bls.PublicKey) ([]*entry, error) {
 	if len(keys) == 0 {
 		return p.entries(certified), nil
 	}
-	found := map[bls.PublicKey]bool{}
+	byKey, wanted := p.entriesByKey(), map[bls.PublicKey]bool{}
 	for _, key := range keys {
-		found[key] = false
-	}
-	entries := p.entries(func(e *entry) bool {
-		if e.Certificate == nil {
-			return false
+		if byKey[key] == nil {
+			return nil, fmt.Errorf("%v is no validator of this pool", key)
 		}
-		_, wanted := found[e.Certificate.PublicKey]
-		if wanted {
-			found[e.Certificate.PublicKey] = true
-		}
-		return wanted
-	})
-	if i := slices.IndexFunc(keys, func(key bls.PublicKey) bool { return !found[key] }); i >= 0 {
-		return nil, fmt.Errorf("%v is no validator of this pool", keys[i])
+		wanted[key] = true
 	}
-	return entries, nil
+	return p.entries(func(e *entry) bool { return certified(e) && wanted[e.Certificate.PublicKey] }), nil
 }
 
 // Operators returns the pool's cards, by id.
@@ -199,76 +219,15 @@ func (p *Pool) Add(cards ...deed.Card) error {
 	return p.save()
 }
 
-// publish saves the book, and writes the public files from it.
-func (p *Pool) publish() (deposits lot, err error) {
-	if deposits, err = p.writeLot(); err != nil {
-		return lot{}, err
+// retire gives an operator no new seat, until its card is added again.
+func (p *Pool) retire(id cluster.OperatorID) {
+	if p.book.Retired == nil {
+		p.book.Retired = map[cluster.OperatorID]bool{}
 	}
-	return deposits, p.saveWithCluster()
+	p.book.Retired[id] = true
 }
 
-func (p *Pool) saveWithCluster() error {
-	if err := p.save(); err != nil {
-		return err
-	}
-	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: p.Validators()}
-	file.Validators = slices.DeleteFunc(file.Validators, func(c *deed.Certificate) bool { // found, with a member whose card is yet to be added again
-		return !p.hasCards(c)
-	})
-	file.Sign(p.key)
-	return deed.Save(p.path(ClusterFile), file)
-}
-
-// lot names the files of one command's deposits, where there are any.
-type lot struct {
-	fresh, recovered string
-	resumed          bool // an earlier command made some of the fresh one's keys
-}
-
-// writeLot puts the deposits that are in no file yet into one of their own. A file that grew,
-// or came back after it was moved away, could be sent to the launchpad twice.
-func (p *Pool) writeLot() (l lot, err error) {
-	waiting := func() []*entry {
-		return p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
-	}
-	for len(waiting()) > 0 && err == nil {
-		p.book.Lots++
-		entries, name, into := waiting(), "deposit_data.json", &l.fresh
-		if fresh := slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.Recovered }); len(fresh) > 0 {
-			entries = fresh
-		} else {
-			name, into = "perhaps_sent_already.json", &l.recovered
-		}
-		// A lot that is there is from an interrupted command, or the book is a backup. Either way it may have been sent.
-		folder := p.path(DepositsDir, strconv.Itoa(p.book.Lots))
-		if files := deed.Files(folder); len(files) > 0 {
-			l.recovered, err = files[0], p.noteLot(files[0])
-			continue
-		}
-		deposits := make([]deposit.Data, len(entries))
-		for i, e := range entries {
-			e.Lot, deposits[i] = p.book.Lots, deposit.NewData(e.Certificate.Deposit(), e.Deposit, p.charter.Network.GenesisForkVersion)
-		}
-		l.resumed = l.resumed || into == &l.fresh && slices.ContainsFunc(entries, func(e *entry) bool { return !e.fresh })
-		*into = filepath.Join(folder, name)
-		err = deed.Save(*into, deposits)
-	}
-	return l, err
-}
-
-// noteLot takes a file that is there as the latest lot.
-func (p *Pool) noteLot(path string) error {
-	var deposits []deposit.Data
-	written, err := os.ReadFile(path)
-	if err = cmp.Or(err, json.Unmarshal(written, &deposits)); err != nil {
-		return fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
-	}
-	listed := map[bls.PublicKey]bool{}
-	for _, d := range deposits {
-		listed[d.PublicKey] = true
-	}
-	for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.Lot == 0 && listed[e.Certificate.PublicKey] }) {
-		e.Lot = p.book.Lots
-	}
-	return nil
+// hasCards reports whether all of a certificate's members are operators of the book.
+func (p *Pool) hasCards(c *deed.Certificate) bool {
+	return !slices.ContainsFunc(c.Members, func(m deed.Member) bool { return p.book.Operators[m.ID].Member() != m })
 }

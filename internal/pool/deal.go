@@ -18,10 +18,10 @@ import (
 type hearing struct {
 	*ceremony.Case
 	job      *job
-	imported []ceremony.Deal
+	imported []ceremony.Deal // by place, if we are the dealer
 	appeals  []ceremony.Appeal
 	answers  []ceremony.Sealed
-	known    *deed.Certificate
+	known    *deed.Certificate // that a member showed us: the job was done already
 }
 
 // strikeOn returns a listener that strikes an operator off if it does not answer, and hears it otherwise.
@@ -36,16 +36,16 @@ func strikeOn[A any](h *hearing, id cluster.OperatorID, hear func(A)) func(A, er
 }
 
 // deal has the jobs' members make and store their shares. A new key then has its certificate, and a resharing its heir.
-func (t *talk) deal(jobs []*job, last bool, step func(string)) {
+func (t *talk) deal(jobs []*job, retry bool, step func(string)) {
 	if len(jobs) == 0 {
 		return
 	}
 	all := make([]*hearing, len(jobs))
 	fanout.Cores(len(jobs), func(i int) { all[i] = t.newHearing(jobs[i]) })
 	live := slices.Clone(all)
-	prune := func() []*hearing {
+	prune := func() []*hearing { // returns those that go on
 		live = slices.DeleteFunc(live, func(h *hearing) bool {
-			h.job.err = cmp.Or(h.job.err, t.whyLost(h, last))
+			h.job.err = cmp.Or(h.job.err, t.whyLost(h, retry))
 			return h.job.err != nil || h.known != nil
 		})
 		return live
@@ -62,7 +62,7 @@ func (t *talk) deal(jobs []*job, last bool, step func(string)) {
 	step("storing")
 	canvass(t, parley.Store, prune(), (*hearing).store)
 	prune()
-	fanout.Cores(len(all), func(i int) { t.close(all[i]) })
+	fanout.Cores(len(all), func(i int) { t.conclude(all[i]) })
 }
 
 func (t *talk) newHearing(j *job) *hearing {
@@ -79,7 +79,8 @@ func (t *talk) newHearing(j *job) *hearing {
 	return h
 }
 
-func (t *talk) whyLost(h *hearing, last bool) error {
+// whyLost returns why a hearing should not go on. Only in a retry may a resharing leave a member with no share, unasked.
+func (t *talk) whyLost(h *hearing, retry bool) error {
 	if h.known != nil {
 		return nil
 	}
@@ -90,13 +91,13 @@ func (t *talk) whyLost(h *hearing, last bool) error {
 	lacking := slices.DeleteFunc(h.Members.IDs(), func(id cluster.OperatorID) bool {
 		return slices.Contains(holding, id) || slices.Contains(t.Without, id)
 	})
-	if len(lacking) > 0 && (!last || len(holding) == h.Members.Threshold()) {
+	if len(lacking) > 0 && (!retry || len(holding) == h.Members.Threshold()) {
 		// With no share to spare, any one holder could stop its duties, its resharing and its exit, for good.
 		name := t.book.Operators[lacking[0]].Name
 		return fmt.Errorf("%s would get no share, and the committee would have none to spare; bring it back, replace it, or accept that with --without %[1]s", name)
 	}
 	// Former members that release stop for good, so none is asked unless enough of them can be.
-	present := slices.DeleteFunc(h.Previous.Members.IDs(), func(id cluster.OperatorID) bool { return !t.reachable(id) })
+	present := filter(h.Previous.Members.IDs(), t.reachable)
 	if len(present) < h.Previous.Members.Threshold() {
 		return errors.New("too few of its present members answer")
 	}
@@ -119,7 +120,7 @@ func (t *talk) introduce(hearings []*hearing) {
 	}
 	canvass(t, parley.Meet, slices.Collect(maps.Keys(meets)), func(id cluster.OperatorID, ask asker[deed.Card, parley.None]) {
 		for other := range meets[id] {
-			ask(id, t.book.Operators[other], func(parley.None, error) {})
+			ask(id, t.book.Operators[other], ignore)
 		}
 	})
 	for _, h := range hearings {
@@ -207,21 +208,28 @@ func (h *hearing) store(ask asker[parley.Choice, parley.Receipt]) {
 	}
 }
 
-func (t *talk) close(h *hearing) {
+// conclude gives a job what came of its hearing.
+func (t *talk) conclude(h *hearing) {
 	j := h.job
-	defer func() { j.faults = append(j.faults, h.Faults...) }()
-	if h.known != nil {
-		j.certify(h.known)
-		if j.members, j.err, j.Recovered = nil, nil, j.lacksDeposit(); h.Previous != nil {
+	switch {
+	case h.known != nil:
+		j.regain(h.known)
+		j.members, j.err = nil, nil
+		if h.Previous != nil {
 			j.err, j.hopeless = errors.New("the book was out of date, and has been brought up to it; look at the status first"), true
 		}
+	case j.err == nil:
+		t.approve(h)
 	}
-	if j.err != nil || h.known != nil {
-		return
-	}
-	record, receipts, err := h.Close()
-	switch j.err = err; {
+	j.faults = append(j.faults, h.Faults...)
+}
+
+// approve signs the record that the members agree on, if they do.
+func (t *talk) approve(h *hearing) {
+	j := h.job
+	switch record, receipts, err := h.Close(); {
 	case err != nil:
+		j.err = err
 	case h.Previous != nil:
 		j.Heir, j.members = deed.NewHeir(*record, receipts, t.guardian), nil
 	default:
@@ -237,16 +245,6 @@ func (p *Pool) issue(j *job, c deed.Certificate) {
 	if j.err == nil {
 		c.Seal(p.key, nil)
 		j.certify(&c)
-		j.members, j.fresh = nil, true
+		j.members, j.madeNow = nil, true
 	}
-}
-
-// certify moves a validator on to a certificate. Whoever held an earlier share now owes its erasure.
-func (e *entry) certify(c *deed.Certificate) {
-	if e.Certificate != nil && c.Generation > e.Certificate.Generation {
-		e.Unerased = slices.Concat(e.Unerased, e.Certificate.Members.IDs(), c.Former.IDs())
-		slices.Sort(e.Unerased)
-		e.Unerased = slices.Compact(e.Unerased)
-	}
-	e.Plan, e.Heir, e.Certificate, e.InForce = nil, nil, c, false
 }

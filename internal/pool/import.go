@@ -31,113 +31,145 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 	if err != nil {
 		return nil, err
 	}
-	all, holders, doubt := p.clearTheWay(ctx, keys)
-	standings := map[bls.PublicKey]Standing{}
-	for _, s := range all {
-		standings[s.PublicKey] = s
-	}
-	known := map[deed.Digest]*entry{}
-	for _, e := range p.book.Validators {
-		known[e.ticket()] = e
-	}
-	var jobs, unplanned []*job
-	var sizes []int
-	listed, asked := map[bls.PublicKey]bool{}, map[*job]slashing.Floor{}
-	for _, key := range keys {
-		public := key.Secret.PublicKey()
-		if listed[public] {
-			return nil, fmt.Errorf("the key %v is given twice", public)
-		}
-		listed[public] = true
-		j := &job{entry: known[ceremony.ImportTicket(public)], secret: key.Secret}
-		if j.floor, err = importFloor(now, key.History, first); err != nil {
-			return nil, fmt.Errorf("validator %v: %w", public, err)
-		}
-		asked[j] = key.History.Max(slashing.Floor{Target: first})
-		if jobs = append(jobs, j); j.entry == nil {
-			unplanned, sizes = append(unplanned, j), append(sizes, size)
-		}
-	}
-	if doubt != nil && !p.FirstTime && slices.ContainsFunc(jobs, func(j *job) bool { return j.entry == nil || j.Plan != nil }) {
-		return nil, doubt
-	}
-	if err := p.planImports(unplanned, sizes, w); err != nil {
+	found := p.clearTheWay(ctx, keys)
+	jobs, err := p.importJobs(keys, now, first)
+	if err != nil {
 		return nil, err
 	}
-	for _, j := range jobs {
+	uncertified := func(j *job) bool { return j.entry == nil || onlyPlanned(j.entry) }
+	if found.doubt != nil && slices.ContainsFunc(jobs, uncertified) {
+		return nil, found.doubt
+	}
+	if err := p.planImports(filter(jobs, func(j *job) bool { return j.entry == nil }), size, w); err != nil {
+		return nil, err
+	}
+	for i, j := range jobs {
 		switch c := j.Certificate; {
 		case c == nil:
 			j.members = j.Plan.Members
-		case c.Generation == 0 && len(standings[c.PublicKey].Shareless) > c.Members.F():
-			// Its shares were lost. It is dealt again, but never to others, and its certificate stays until then: a threshold might yet turn up.
-			j.members, j.floor = c.Members.IDs(), j.floor.Max(c.Floor)
-			if slices.ContainsFunc(holders[c.PublicKey], func(id cluster.OperatorID) bool { return c.Members.Place(id) < 0 }) {
-				j.err = errors.New("its members have lost their shares, and other operators hold some: a copy of this pool has imported it too")
-			} else if !p.FirstTime {
-				j.err = doubt
-			}
+		case sharesLost(c, found.standings[c.PublicKey]):
+			j.dealAgain(found)
 		default:
-			p.renew(j, standings[c.PublicKey], asked[j])
+			p.renew(j, found.standings[c.PublicKey], keys[i].History.Max(slashing.Floor{Target: first}))
 		}
 	}
 	return p.run(ctx, jobs)
 }
 
+// findings is what the operators have said before an import.
+type findings struct {
+	standings map[bls.PublicKey]Standing
+	holders   map[bls.PublicKey][]cluster.OperatorID // who listed a share, before any was dropped
+	doubt     error                                  // why no key may be dealt: it may have a committee that we did not hear of
+}
+
 // clearTheWay has operators drop their shares of any earlier attempt at these keys of which the book has no certificate, and only
 // then catches up. Each such share is thus either gone or found, and none is left for a certificate that turns up later.
-// It is in doubt if two operators were not heard out: with one liar, they could be the threshold of an earlier committee.
-func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) (_ []Standing, holders map[bls.PublicKey][]cluster.OperatorID, doubt error) {
+func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) findings {
+	t := p.newTalk(ctx)
+	defer t.end()
+	t.askRetired = true
+	lists := t.takeCensus()
+	t.dropUncertified(keys, lists)
+	found := findings{standings: map[bls.PublicKey]Standing{}, holders: map[bls.PublicKey][]cluster.OperatorID{}}
+	for _, s := range t.catchUp() {
+		found.standings[s.PublicKey] = s
+	}
+	for _, l := range lists {
+		for _, listed := range l.keys {
+			found.holders[listed.PublicKey] = append(found.holders[listed.PublicKey], l.operator)
+		}
+	}
+	found.doubt = t.doubt(lists) // last, so that a connection that failed at any step counts
+	return found
+}
+
+// dropUncertified has each operator drop what it lists of those keys that the book has no certificate of.
+// If it does not confirm that, its list counts as incomplete.
+func (t *talk) dropUncertified(keys []Whole, lists []*keyList) {
 	uncertified := map[bls.PublicKey]bool{}
 	for _, key := range keys {
 		uncertified[key.Secret.PublicKey()] = true
 	}
-	t := p.newTalk(ctx)
-	defer t.end()
-	t.thorough = true
-	rolls := t.takeCensus()
-	for _, c := range p.Validators() {
+	for _, c := range t.Validators() {
 		delete(uncertified, c.PublicKey)
 	}
-	canvass(t, parley.Discard, rolls, func(r *roll, ask asker[deed.Digest, parley.None]) {
-		for _, held := range r.keys {
-			if uncertified[held.PublicKey] {
-				ask(r.id, ceremony.ImportTicket(held.PublicKey), func(_ parley.None, err error) { r.partial = r.partial || err != nil })
+	canvass(t, parley.Discard, lists, func(l *keyList, ask asker[deed.Digest, parley.None]) {
+		for _, listed := range l.keys {
+			if uncertified[listed.PublicKey] {
+				ask(l.operator, ceremony.ImportTicket(listed.PublicKey), func(_ parley.None, err error) { l.incomplete = l.incomplete || err != nil })
 			}
 		}
 	})
-	standings := t.catchUp()
-	var unheard []string
-	holders = map[bls.PublicKey][]cluster.OperatorID{}
-	for _, r := range rolls {
-		for _, held := range r.keys {
-			holders[held.PublicKey] = append(holders[held.PublicKey], r.id)
-		}
-		if r.partial || !t.reachable(r.id) {
-			unheard = append(unheard, p.book.Operators[r.id].Name)
-		}
-	}
-	if slices.Sort(unheard); len(unheard) > 1 {
-		doubt = fmt.Errorf("%d operators do not answer, or hold more than their cards allow (%.200s), so we cannot rule out that they have these keys already, "+
-			"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
-	}
-	return standings, holders, doubt
 }
 
-func (p *Pool) planImports(jobs []*job, sizes []int, w Wish) (err error) {
-	var committees [][]cluster.OperatorID
-	if len(jobs) > 0 {
-		committees, err = p.Seat(sizes)
+// doubt returns an error if two operators were not heard out: with one liar, they could be the threshold of an earlier
+// committee. Only the staker's word that there never was one lifts it.
+func (t *talk) doubt(lists []*keyList) error {
+	var unheard []string
+	for _, l := range lists {
+		if l.incomplete || !t.reachable(l.operator) {
+			unheard = append(unheard, t.book.Operators[l.operator].Name)
+		}
 	}
-	entries := make([]*entry, len(committees))
-	for i := 0; i < len(committees) && err == nil; i++ {
-		entries[i], err = p.plan(p.termsFor(w), ceremony.ImportTicket(jobs[i].secret.PublicKey()), committees[i])
-		jobs[i].entry = entries[i]
+	if len(unheard) < 2 || t.FirstTime {
+		return nil
 	}
+	slices.Sort(unheard)
+	return fmt.Errorf("%d operators do not answer, or hold more than their cards allow (%.200s), so we cannot rule out that they have these keys already, "+
+		"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
+}
+
+// importJobs returns a job for each key, in their order. That of a key which the book lacks has no entry yet.
+func (p *Pool) importJobs(keys []Whole, now moment, first duty.Epoch) (jobs []*job, _ error) {
+	byTicket := map[deed.Digest]*entry{}
+	for _, e := range p.book.Validators {
+		byTicket[e.ticket()] = e
+	}
+	given := map[bls.PublicKey]bool{}
+	for _, key := range keys {
+		public := key.Secret.PublicKey()
+		if given[public] {
+			return nil, fmt.Errorf("the key %v is given twice", public)
+		}
+		given[public] = true
+		floor, err := importFloor(now, key.History, first)
+		if err != nil {
+			return nil, fmt.Errorf("validator %v: %w", public, err)
+		}
+		jobs = append(jobs, &job{entry: byTicket[ceremony.ImportTicket(public)], secret: key.Secret, floor: floor})
+	}
+	return jobs, nil
+}
+
+// planImports gives each job a committee and an entry, all or none, and saves the book.
+func (p *Pool) planImports(jobs []*job, size int, w Wish) error {
+	committees, err := p.Seat(slices.Repeat([]int{size}, len(jobs)))
 	if err != nil {
 		return err
 	}
+	var entries []*entry
+	for i, j := range jobs {
+		if j.entry, err = p.plan(p.termsFor(w), ceremony.ImportTicket(j.secret.PublicKey()), committees[i]); err != nil {
+			return err
+		}
+		entries = append(entries, j.entry)
+	}
 	p.book.Validators = append(p.book.Validators, entries...)
 	return p.save()
+}
+
+// dealAgain is for an import whose shares were lost. It is never dealt to other members,
+// and its certificate stays until it has a new one: a threshold of the old shares might yet turn up.
+func (j *job) dealAgain(found findings) {
+	c := j.Certificate
+	j.members, j.floor = c.Members.IDs(), j.floor.Max(c.Floor)
+	outsider := func(id cluster.OperatorID) bool { return !c.Members.Has(id) }
+	if slices.ContainsFunc(found.holders[c.PublicKey], outsider) {
+		j.err = errors.New("its members have lost their shares, and other operators hold some: a copy of this pool has imported it too")
+	} else {
+		j.err = found.doubt
+	}
 }
 
 // mostLead is how many epochs ahead an import may begin: some nine days. Its floor never comes down again.
@@ -165,11 +197,12 @@ func importFloor(now moment, history slashing.Floor, first duty.Epoch) (slashing
 // renew gives a later floor to an imported key that does not sign yet, if a member has seen it live or the staker asks for one.
 func (p *Pool) renew(j *job, s Standing, asked slashing.Floor) {
 	c := j.Certificate
-	switch higher := c.Floor.Max(asked) != c.Floor; {
-	case !higher && len(s.SeenLive) == 0:
-	case c.Generation == 0 && s.Signing+len(s.Silent) <= c.Members.F():
-		p.issue(j, *c)
-	default:
-		j.err = errors.New("some members do not answer, or sign already, and those take no later start; if the key still runs elsewhere, stop that at once")
+	if c.Floor.Covers(asked) && len(s.SeenLive) == 0 {
+		return
 	}
+	if maySign := s.Signing + len(s.Silent); c.Generation > 0 || maySign > c.Members.F() {
+		j.err = errors.New("some members do not answer, or sign already, and those take no later start; if the key still runs elsewhere, stop that at once")
+		return
+	}
+	p.issue(j, *c)
 }

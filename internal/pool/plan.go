@@ -79,7 +79,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, w Wish) (err error) {
 	if w.Compounding {
 		prefix = deposit.Compounding
 	}
-	terms.Gwei = cmp.Or(w.Gwei, 32*deposit.GweiPerEther)
+	terms.Gwei = cmp.Or(w.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
 	if terms.Credentials, err = deposit.NewCredentials(prefix, p.charter.Withdrawal); err != nil {
 		return err
 	}
@@ -113,19 +113,19 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
 // So too new keys that were never in force, and of which too many members have no share.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 	standings := p.catchUp(ctx)
-	entries := p.entries(func(e *entry) bool { return e.Plan != nil })
+	entries := p.entries(onlyPlanned)
 	t := p.newTalk(ctx)
 	defer t.end()
 	for batch := range slices.Chunk(entries, parley.MaxQuestions) {
 		canvass(t, parley.Discard, batch, func(e *entry, ask asker[deed.Digest, parley.None]) {
 			for _, id := range e.Plan.Members {
-				ask(id, e.Plan.Ticket, func(parley.None, error) {})
+				ask(id, e.Plan.Ticket, ignore)
 			}
 		})
 	}
 	lost := map[*entry]bool{}
 	for i, e := range p.entries(certified) {
-		if c := e.Certificate; !e.InForce && !e.Recovered && !c.Imported() && c.Generation == 0 && len(standings[i].Shareless) > c.Members.F() {
+		if c := e.Certificate; !e.InForce && !e.Recovered && !c.Imported() && sharesLost(c, standings[i]) {
 			lost[e] = true
 		}
 	}

@@ -31,9 +31,10 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 		if !slices.Contains(members, old) {
 			return nil, nil
 		}
-		return placement.Refit(operators, slices.DeleteFunc(slices.Clone(members), func(id cluster.OperatorID) bool { return id == old }), len(members), with, rng)
+		staying := filter(members, func(id cluster.OperatorID) bool { return id != old })
+		return placement.Refit(operators, staying, len(members), with, rng)
 	}
-	for _, e := range p.entries(func(e *entry) bool { return e.Plan != nil }) {
+	for _, e := range p.entries(onlyPlanned) {
 		if members, err := without(e.Plan.Members); err != nil {
 			return nil, fmt.Errorf("a validator that is only planned: %w; or give the plan up with `splitkey pool discard`", err)
 		} else if members != nil {
@@ -70,16 +71,19 @@ func (p *Pool) Refresh(ctx context.Context, keys []bls.PublicKey) (*Outcome, err
 		return nil, err
 	}
 	return p.reshare(ctx, entries, nil, func(e *entry, now moment) ([]cluster.OperatorID, error) {
-		if c := e.Certificate; c.Generation > 0 && c.Floor.Target > now.epoch() && len(shareless(c)) == 0 {
+		if c := e.Certificate; c.Generation > 0 && c.Floor.Target > now.epoch() && c.FullyHeld() {
 			return nil, nil
 		}
 		return e.seated(), nil
 	})
 }
 
-// reshare moves each validator to the members that choose returns, if any, which takes its newcomers from the candidates.
+// chooser returns the members that a validator is to have new shares on, or none if it stays as it is.
+type chooser func(*entry, moment) ([]cluster.OperatorID, error)
+
+// reshare moves each validator to the members that choose returns, which takes its newcomers from the candidates.
 // First of all it finishes what an earlier command began.
-func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []placement.Operator, choose func(*entry, moment) ([]cluster.OperatorID, error)) (*Outcome, error) {
+func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []placement.Operator, choose chooser) (*Outcome, error) {
 	if p.guardian == nil {
 		return nil, errNoGuardian
 	}
@@ -121,11 +125,14 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []place
 	}
 	// What was finished may have been another change than the one that is asked for now.
 	for _, j := range jobs[:resumed] {
-		if j.err == nil && slices.Contains(entries, j.entry) {
-			if members, err := choose(j.entry, now); err != nil || members != nil && (!slices.Equal(members, j.seated()) || j.Certificate.Floor.Target <= now.epoch()) {
-				outcome.Done--
-				outcome.Failed["an earlier change had to be finished first"]++
-			}
+		if j.err != nil || !slices.Contains(entries, j.entry) {
+			continue
+		}
+		members, err := choose(j.entry, now)
+		justDone := slices.Equal(members, j.seated()) && j.Certificate.Floor.Target > now.epoch()
+		if err != nil || members != nil && !justDone {
+			outcome.Done--
+			outcome.Failed["an earlier change had to be finished first"]++
 		}
 	}
 	return outcome, nil

@@ -32,31 +32,21 @@ func (j *job) blame(id cluster.OperatorID, err error) {
 
 // run takes jobs through their ceremonies, a batch at a time, and publishes what came of it even if it is interrupted.
 func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
-	todo := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.err != nil })
+	todo := filter(jobs, func(j *job) bool { return j.err == nil })
 	r := &runner{Pool: p, total: len(todo), lapses: map[cluster.OperatorID][]error{}, shunned: map[cluster.OperatorID]bool{}}
 	for _, j := range todo {
-		j.err = errInterrupted
+		j.err = errInterrupted // until an attempt says otherwise
 	}
-	var err error
 	for _, batch := range batches(todo) {
-		// A member that misses the first attempt gets a second before a resharing goes on without it.
-		for last, again := false, true; again && err == nil && ctx.Err() == nil; last = true {
-			open := slices.DeleteFunc(slices.Clone(batch), func(j *job) bool { return j.err == nil || j.hopeless })
-			if len(open) == 0 {
-				break
-			}
-			err = r.attempt(ctx, open, last)
-			again = r.passOver(open) || !last
+		if err := r.runBatch(ctx, batch); err != nil {
+			return nil, err // the book on disk is behind ours, and no operator has heard of the difference
 		}
 		r.done += len(batch)
 	}
-	if err != nil {
-		return nil, err // the book on disk is behind ours, and no operator has heard of the difference
-	}
 	p.Progress("saving", r.done, r.total)
-	lot, err := p.publish()
+	files, err := p.publish()
 	outcome, unsaved := p.sum(jobs)
-	outcome.Deposits, outcome.Recovered, outcome.Resumed = lot.fresh, lot.recovered, lot.resumed
+	outcome.Deposits, outcome.Recovered, outcome.Resumed = files.fresh, files.recovered, files.resumed
 	return outcome, errors.Join(err, unsaved)
 }
 
@@ -79,11 +69,30 @@ func batches(jobs []*job) (all [][]*job) {
 
 var errInterrupted = errors.New("the command was interrupted")
 
+// runner is what one command remembers from attempt to attempt.
 type runner struct {
 	*Pool
 	done, total int
 	lapses      map[cluster.OperatorID][]error // how its connections have failed, in a row
 	shunned     map[cluster.OperatorID]bool    // at fault in any job so far
+}
+
+// runBatch tries failed jobs a second time, so that a member that misses one attempt is not left without
+// a share, and then for as long as other newcomers are found. It fails only if the book cannot be saved.
+func (r *runner) runBatch(ctx context.Context, batch []*job) error {
+	for retry := false; ctx.Err() == nil; retry = true {
+		open := filter(batch, func(j *job) bool { return j.err != nil && !j.hopeless })
+		if len(open) == 0 {
+			break
+		}
+		if err := r.attempt(ctx, open, retry); err != nil {
+			return err
+		}
+		if reseated := r.passOver(open); retry && !reseated {
+			break
+		}
+	}
+	return nil
 }
 
 // passOver finds other newcomers for failed jobs whose own are at fault, and reports whether it found any.
@@ -95,7 +104,7 @@ func (r *runner) passOver(jobs []*job) (found bool) {
 		}
 	}
 	for _, j := range jobs {
-		unwelcome := func(id cluster.OperatorID) bool { return r.shunned[id] && j.Certificate.Members.Place(id) < 0 }
+		unwelcome := func(id cluster.OperatorID) bool { return r.shunned[id] && !j.Certificate.Members.Has(id) }
 		if j.err != nil && !j.hopeless && j.reseat != nil && slices.ContainsFunc(j.members, unwelcome) {
 			if members, err := j.reseat(r.shunned); err == nil {
 				j.members, found = members, true
@@ -105,7 +114,8 @@ func (r *runner) passOver(jobs []*job) (found bool) {
 	return found
 }
 
-func (r *runner) attempt(ctx context.Context, jobs []*job, last bool) error {
+// attempt takes jobs through the steps that they still lack, and saves the book before operators hear what came of each.
+func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 	t := r.newTalk(ctx)
 	defer t.end()
 	for id, lapses := range r.lapses {
@@ -119,10 +129,10 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, last bool) error {
 	}
 	step := func(name string) { r.Progress(name, r.done, r.total) }
 	where := func(keep func(*job) bool) []*job {
-		return slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.err != nil || !keep(j) })
+		return filter(jobs, func(j *job) bool { return j.err == nil && keep(j) })
 	}
 
-	t.deal(where(func(j *job) bool { return j.members != nil && j.Heir == nil }), last, step)
+	t.deal(where(func(j *job) bool { return j.members != nil && j.Heir == nil }), retry, step)
 	if err := r.save(); err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (p *Pool) Scorecard(ctx context.Context) Scorecard {
 func weigh(committees [][]cluster.OperatorID, said map[hearsay]*parley.Testimony) []Score {
 	byID := map[cluster.OperatorID]Score{}
 	for _, members := range committees {
-		f := (len(members) - 1) / 3
+		f := cluster.Tolerated(len(members))
 		for _, of := range members {
 			var shares []float64
 			accusers := 0

@@ -52,7 +52,7 @@ func (t *talk) release(jobs []*job) {
 		}
 	}
 	asked := t.handover(now, most)
-	delay := func(r deed.Release) uint64 {
+	delay := func(r deed.Release) uint64 { // in epochs, beyond what was asked
 		c := r.Ceiling.Max(asked)
 		return max(uint64(c.Source-asked.Source), uint64(c.Target-asked.Target), uint64(now.EpochOf(c.Slot)-asked.Target))
 	}
@@ -110,13 +110,14 @@ func (t *talk) commit(jobs []*job) {
 		}
 		for _, m := range c.Former {
 			if !slices.Contains(c.Members, m) {
-				ask(m.ID, *c, func(parley.Committed, error) {}) // the status shows whether it has erased its share
+				ask(m.ID, *c, ignore) // the status shows whether it has erased its share
 			}
 		}
 	})
 	fanout.Cores(len(jobs), func(i int) { jobs[i].err = t.confirm(jobs[i], answers[jobs[i]]) })
 }
 
+// confirm puts a certificate in force if enough members hold its shares, by their answers in order of place.
 func (t *talk) confirm(j *job, answers []parley.Committed) error {
 	c, holders, partials := j.Certificate, 0, make([][]byte, len(answers))
 	for place, a := range answers {
@@ -148,21 +149,27 @@ func (j *job) combine(root duty.Root, encoded [][]byte) (bls.Signature, error) {
 			partials = append(partials, bls.Partial{X: place + 1, Point: bls.Point(b)})
 		}
 	}
-	for _, sifted := range []bool{false, true} {
-		if sifted {
-			partials = slices.DeleteFunc(partials, func(p bls.Partial) bool {
-				bad := !bls.Verify(c.Shares[p.X-1], digest, p.Point.Compress())
-				if bad {
-					j.blame(c.Members[p.X-1].ID, errors.New("its partial signature is false"))
-				}
-				return bad
-			})
+	combineFirst := func() (bls.Signature, bool) {
+		needed := c.Members.Threshold()
+		if len(partials) < needed {
+			return bls.Signature{}, false
 		}
-		if needed := c.Members.Threshold(); len(partials) >= needed {
-			if signature, err := bls.Combine(partials[:needed]); err == nil && bls.Verify(c.PublicKey, digest, signature) {
-				return signature, nil
-			}
+		signature, err := bls.Combine(partials[:needed])
+		return signature, err == nil && bls.Verify(c.PublicKey, digest, signature)
+	}
+	if signature, good := combineFirst(); good {
+		return signature, nil
+	}
+	// Only now is each partial worth a pairing of its own.
+	partials = filter(partials, func(p bls.Partial) bool {
+		good := bls.Verify(c.Shares[p.X-1], digest, p.Point.Compress())
+		if !good {
+			j.blame(c.Members[p.X-1].ID, errors.New("its partial signature is false"))
 		}
+		return good
+	})
+	if signature, good := combineFirst(); good {
+		return signature, nil
 	}
 	return bls.Signature{}, errors.New("too few of its members signed")
 }

@@ -62,8 +62,7 @@ func (t *talk) survey(entries []*entry) []Standing {
 // recall takes from a member what our guardian has signed, and the book lacks.
 func (e *entry) recall(h parley.Holding) {
 	if c := h.Newer; c != nil && c.Succeeds(e.Certificate) {
-		e.certify(c)
-		e.Recovered = e.lacksDeposit()
+		e.regain(c)
 	}
 	if h.Heir != nil && h.Heir.Record.Follows(e.Certificate) && e.Heir == nil && h.Heir.Verify() == nil {
 		e.Heir = h.Heir
@@ -75,11 +74,12 @@ func (t *talk) surveyOnce(entries []*entry) []Standing {
 	canvass(t, parley.Survey, entries, func(e *entry, ask asker[parley.Inquiry, parley.Holding]) {
 		c, s := e.Certificate, &standings[at]
 		at++
-		*s = Standing{PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(), Found: e.Found, Unfinished: !e.settled() || e.lacksDeposit()}
+		*s = Standing{
+			PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(),
+			Found: e.Found, Unfinished: !e.settled() || e.lacksDeposit(),
+		}
 		// Those who have confirmed are asked again: one may have come back from a backup.
-		ids := slices.Concat(s.Members, c.Former.IDs(), e.Unerased)
-		slices.Sort(ids)
-		for _, id := range slices.Compact(ids) {
+		for _, id := range cluster.Union(s.Members, c.Former.IDs(), e.Unerased) {
 			ask(id, parley.Inquiry{PublicKey: c.PublicKey, Generations: c.Generation + 1}, func(h parley.Holding, err error) {
 				e.recall(h)
 				older := func(generation uint32) bool { return generation < c.Generation }
@@ -110,12 +110,7 @@ func (s *Standing) note(member cluster.OperatorID, h parley.Holding, err error) 
 	}
 }
 
-// shareless returns the members that never signed for a share.
-func shareless(c *deed.Certificate) (ids []cluster.OperatorID) {
-	for place, receipt := range c.Receipts {
-		if receipt == (deed.Signature{}) {
-			ids = append(ids, c.Members[place].ID)
-		}
-	}
-	return ids
+// sharesLost reports whether a key's first sharing has too few holders left to sign, by the word of more than f of them.
+func sharesLost(c *deed.Certificate, s Standing) bool {
+	return c.Generation == 0 && len(s.Shareless) > c.Members.F()
 }

@@ -21,10 +21,10 @@ const patienceEach = 40 * time.Millisecond
 // talk is one connection to each operator that is asked anything. One that fails is not called again.
 type talk struct {
 	*Pool
-	ctx      context.Context
-	end      context.CancelFunc
-	lines    map[cluster.OperatorID]*line
-	thorough bool // a census asks retired operators too, though most of them are gone
+	ctx        context.Context
+	end        context.CancelFunc
+	lines      map[cluster.OperatorID]*line
+	askRetired bool // a census asks retired operators too, though most of them are gone
 }
 
 type line struct {
@@ -58,6 +58,7 @@ func (t *talk) connect(l *line, card deed.Card) error {
 	return results[0].Err()
 }
 
+// reachable reports whether an operator's connection has not failed, which is so too if it was never called.
 func (t *talk) reachable(id cluster.OperatorID) bool {
 	return t.lines[id] == nil || t.lines[id].err == nil
 }
@@ -67,8 +68,22 @@ func (p *Pool) timeFor(questions int) time.Duration {
 	return p.Patience + time.Duration(questions)*patienceEach
 }
 
+// timeLimits returns how long an operator may work on its questions of a step, and how long it may wait for the others.
+func (p *Pool) timeLimits(step string, questions, busiest int) (work, wait time.Duration) {
+	switch step {
+	case parley.Exchange.Name:
+		wait = p.timeFor(busiest) // the busiest dealer may need that long
+	case parley.List.Name, parley.Survey.Name:
+		questions /= 100 // they take no curve arithmetic
+	}
+	return p.timeFor(questions), wait
+}
+
 // asker notes a question for an operator, and who is to hear the answer.
 type asker[Q, A any] func(to cluster.OperatorID, question Q, hear func(A, error))
+
+// ignore hears an answer that changes nothing.
+func ignore[A any](A, error) {}
 
 // canvass asks every operator, in one request, all that the subjects have for it. When each has answered or run out
 // of time, the subjects hear their answers: each in the order of its questions, and side by side with the others.
@@ -97,17 +112,9 @@ func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questio
 			})
 		})
 	}
-	ids, most := slices.Collect(maps.Keys(requests)), 0
+	ids, busiest := slices.Collect(maps.Keys(requests)), 0
 	for _, r := range requests {
-		most = max(most, len(r.questions))
-	}
-	var wait time.Duration
-	lightness := 1
-	switch step.Name {
-	case parley.Exchange.Name:
-		wait = t.timeFor(most) // the busiest dealer may need that long
-	case parley.List.Name, parley.Survey.Name:
-		lightness = 100 // they take no curve arithmetic
+		busiest = max(busiest, len(r.questions))
 	}
 	fanout.Over(len(ids), len(ids), func(i int) {
 		r, l := requests[ids[i]], t.lines[ids[i]]
@@ -115,7 +122,8 @@ func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questio
 			l.err = explain(t.connect(l, t.book.Operators[ids[i]]))
 		}
 		if l.err == nil {
-			results, err := step.Ask(l.conn, r.questions, t.timeFor(len(r.questions)/lightness), wait)
+			work, wait := t.timeLimits(step.Name, len(r.questions), busiest)
+			results, err := step.Ask(l.conn, r.questions, work, wait)
 			r.results, l.err = results, explain(err)
 		}
 	})

@@ -14,6 +14,9 @@ func (f Floor) Max(g Floor) Floor {
 	return Floor{max(f.Source, g.Source), max(f.Target, g.Target), max(f.Slot, g.Slot)}
 }
 
+// Covers reports whether f forbids all that g does.
+func (f Floor) Covers(g Floor) bool { return f.Max(g) == f }
+
 // entry is one validator's floor.
 type entry struct {
 	validator bls.PublicKey
