@@ -53,7 +53,7 @@ type Failure struct {
 	Lacking []cluster.OperatorID // as a collector, those from whom we had no good partial
 }
 
-// mark notes the time, the first time.
+// mark sets a time of an account to now, unless it is set already.
 func (e *Engine) mark(at *time.Duration) {
 	if *at == 0 {
 		*at = max(1, e.now.Wall.Sub(e.Chain.Start(e.slot.number)))
@@ -105,7 +105,8 @@ func (e *Engine) settle(until time.Time) {
 			accounts = append(accounts, e.account(d))
 		}
 	}
-	if e.settled = until; len(accounts) > 0 {
+	e.settled = until
+	if len(accounts) > 0 {
 		e.do(Settled{accounts})
 	}
 }
@@ -113,7 +114,8 @@ func (e *Engine) settle(until time.Time) {
 func (e *Engine) account(d duty.Duty) Account {
 	a := Account{Duty: d, Pool: e.validatorOf(d).Pool}
 	t := e.slot.taskByID[e.instanceOf(d)]
-	if a.Done = t != nil && t.done(d.Validator); a.Done {
+	a.Done = t != nil && t.done(d.Validator)
+	if a.Done {
 		e.counters.Done++
 	} else {
 		e.counters.Missed++
@@ -126,7 +128,8 @@ func (e *Engine) account(d duty.Duty) Account {
 		a.Trace = new(Trace)
 		return a
 	}
-	if a.Trace = t.trace; t.consensus != nil {
+	a.Trace = t.trace
+	if t.consensus != nil {
 		t.trace.Round = uint8(t.consensus.Phase().Round)
 	}
 	if s := t.seats[d.Validator]; s != nil {

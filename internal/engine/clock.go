@@ -11,8 +11,8 @@ import (
 const (
 	// pauseLimit is how long past its wake-up a process may sleep before it counts as resumed from a snapshot.
 	pauseLimit = time.Second
-	// glanceEvery is how often an unsteady clock is read, so that the fence for its next jump is no later than it must be.
-	glanceEvery = 400 * time.Millisecond
+	// rereadEvery is how often an unsteady clock is read, so that the fence for its next jump is no later than it must be.
+	rereadEvery = 400 * time.Millisecond
 )
 
 // clock is what we know of our own clock.
@@ -21,9 +21,9 @@ type clock struct {
 	wrong    bool               // one pool's poll is against it, and none for it
 	unsteady bool               // it has been set or been wrong before
 
-	begun    duty.Slot     // the latest slot that the beacon node says has begun
-	borneOut duty.Slot     // the latest one that our clock was in at the time
-	askAfter time.Duration // on the monotonic clock, before which the beacon node is not asked again
+	begun     duty.Slot     // the latest slot that the beacon node says has begun
+	confirmed duty.Slot     // the latest one that it named while our clock was in it too
+	askAfter  time.Duration // on the monotonic clock, before which the beacon node is not asked again
 }
 
 // poll is what one pool's peers think of our clock, by the seats that they share with us: liars can be most of our peers by head,
@@ -32,13 +32,14 @@ type poll [opinions]int
 
 func (p *poll) most(o opinion) bool { return 2*p[o] > p[unheard]+p[agrees]+p[disagrees] }
 
+// opinion is how a peer's clock compares with ours.
 type opinion uint8
 
 const (
 	unheard opinion = iota
 	agrees
 	disagrees
-	opinions
+	opinions // how many there are
 )
 
 type peerClock struct {
@@ -86,7 +87,7 @@ func (e *Engine) hasBegun(s duty.Slot) bool {
 		return true
 	}
 	if e.now.Mono >= e.clock.askAfter {
-		e.clock.askAfter = e.now.Mono + e.Chain.Deadline/retriesPerDeadline
+		e.clock.askAfter = e.now.Mono + e.retryPause()
 		e.do(AskSlot{e.now.Mono})
 	}
 	if e.working() {
@@ -96,37 +97,30 @@ func (e *Engine) hasBegun(s duty.Slot) bool {
 }
 
 // checkClockAgainstBeacon takes a slot that has surely begun, and reports whether our clock is in it.
+// If our clock has not reached it, the fence rises to it.
 func (e *Engine) checkClockAgainstBeacon(begun duty.Slot) bool {
 	earliest, _ := e.Chain.SlotAt(e.now.Wall.Add(-e.MaxSkew))
 	latest, _ := e.Chain.SlotAt(e.now.Wall.Add(e.MaxSkew))
-	if begun > latest && begun > e.catchUp.slot {
+	if begun > latest && begun > e.fence.slot {
 		e.notice(slog.LevelWarn, "the beacon node is in slot %d, but our clock says %d: check both clocks", begun, latest)
 		e.raiseFence(begun)
 	}
 	agrees := earliest <= begun && begun <= latest
 	if agrees {
-		e.clock.borneOut = max(e.clock.borneOut, begun)
+		e.clock.confirmed = max(e.clock.confirmed, begun)
 	}
 	return agrees
 }
 
-// onBeaconSlot is the only way for the beacon node to bear out a clock that went back. Its head would not do: that can lag.
+// onBeaconSlot is the only way for the beacon node to confirm a clock that went back. Its head would not do: that can lag.
 func (e *Engine) onBeaconSlot(answer BeaconSlot) {
 	e.clock.begun = answer.Slot - answer.Spread
-	if c := &e.catchUp; e.checkClockAgainstBeacon(answer.Slot) && answer.Ask.At >= c.raisedAt {
-		// That our clock is in the right slot now does not show that it was when the fence went up.
-		c.trueSlot = min(c.trueSlot, max(c.byClock, latestSlotBefore(e.Chain, answer.Slot, answer.Ask.At-c.raisedAt)))
+	if e.checkClockAgainstBeacon(answer.Slot) {
+		e.fence.raised.narrow(e.Chain, answer)
 	}
-	e.lowerFenceToTrueSlot()
+	e.moveFenceBack()
 	e.advanceAll()
 	e.answerAll()
-}
-
-// latestSlotBefore returns the latest slot that it can have been, so long before a moment in slot s or earlier.
-// A thousandth is taken off, since the monotonic clock may run fast.
-func latestSlotBefore(c *duty.Chain, s duty.Slot, long time.Duration) duty.Slot {
-	latest, _ := c.SlotAt(c.Start(s + 1).Add(long/1000 - long - time.Nanosecond))
-	return latest
 }
 
 // compareClock learns from a frame's stamp. Delay only makes a stamp look older, so one from
@@ -173,9 +167,10 @@ func (e *Engine) setOpinion(p *peer, o opinion) {
 	e.judgeClock()
 }
 
+// judgeClock stops or resumes signing, as the polls say. It resumes behind a new fence, as after a start.
 func (e *Engine) judgeClock() {
 	c := &e.clock
-	switch wrong := c.pollsFor(disagrees) > 0 && c.pollsFor(agrees) == 0; {
+	switch wrong := c.poolsWhereMost(disagrees) > 0 && c.poolsWhereMost(agrees) == 0; {
 	case wrong && !c.wrong:
 		c.wrong, c.unsteady = true, true
 		e.notice(slog.LevelError, "signing has stopped: our clock is more than %v from most peers'. Check the time service; signing resumes by itself", e.MaxSkew)
@@ -184,10 +179,10 @@ func (e *Engine) judgeClock() {
 		e.notice(slog.LevelInfo, "our clock agrees with the peers' again")
 		e.raiseFence(0)
 	}
-	e.lowerFenceToTrueSlot()
+	e.moveFenceBack()
 }
 
-func (c *clock) pollsFor(o opinion) (n int) {
+func (c *clock) poolsWhereMost(o opinion) (n int) {
 	for _, p := range c.polls {
 		if p.most(o) {
 			n++
@@ -197,10 +192,10 @@ func (c *clock) pollsFor(o opinion) (n int) {
 }
 
 // agreed reports whether most peers of some pool agree with our clock. To need all would let one dead committee keep the fence up.
-func (c *clock) agreed() bool { return c.pollsFor(agrees) > 0 }
+func (c *clock) agreed() bool { return c.poolsWhereMost(agrees) > 0 }
 
-// recount takes the polls afresh.
-func (e *Engine) recount() {
+// retakePolls counts the present peers' opinions afresh.
+func (e *Engine) retakePolls() {
 	e.clock.polls = map[[32]byte]*poll{}
 	for _, p := range e.peers {
 		for _, v := range p.shared {
@@ -219,7 +214,7 @@ func (e *Engine) probeAll(clockWasSet bool) {
 		p.clock = peerClock{}
 		e.probe(p, clockWasSet)
 	}
-	e.recount()
+	e.retakePolls()
 }
 
 // probeDoubted asks again where the answer is open or could change our mind.

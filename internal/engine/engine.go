@@ -39,16 +39,17 @@ type Engine struct {
 
 	now     Instant
 	wake    time.Time
-	actions []Action
+	actions []Action // of the present Step
 
 	duties       map[duty.Slot][]duty.Duty
 	proofs       map[turn]bls.Signature // from early selections
 	head         duty.Slot              // the latest slot whose block the beacon node has
 	slot         *slot                  // nil before genesis
 	held         map[wire.Instance][]heldFrame
-	blockSenders []cluster.OperatorID
+	blockSenders []cluster.OperatorID // of the last ExpectBlocks
 
 	clock        clock
+	fence        fence
 	catchUp      catchUp
 	storeFailing bool
 	counters     Counters
@@ -60,8 +61,8 @@ type peer struct {
 	id     cluster.OperatorID
 	shared []*cluster.Validator // a validator counts once for each term
 
-	blockRoom    int // the largest frame that it sent before we were ready
-	heldBytes    int
+	blockRoom    int       // the largest frame that it sent before we were ready
+	heldBytes    int       // of its frames in Engine.held
 	suspectUntil duty.Slot // it sent a bad partial, so its partials are used last
 	clock        peerClock
 	catchUp      peerCatchUp
@@ -69,7 +70,7 @@ type peer struct {
 
 // New returns an engine that takes over from a startup that has Heard. It is fenced from birth.
 func New(cfg Config, startup *Startup) *Engine {
-	now, beaconSlot := startup.last, startup.beaconSlot
+	now, beaconSlot := startup.lastLook, startup.beaconSlot
 	e := &Engine{
 		Config: cfg,
 		now:    now,
@@ -83,7 +84,7 @@ func New(cfg Config, startup *Startup) *Engine {
 	e.probeAll(false)
 	e.raiseFenceAsOf(startup.fenceAt(cfg.Chain))
 	if latest, _ := cfg.Chain.SlotAt(now.Wall.Add(cfg.MaxSkew)); beaconSlot <= latest {
-		e.clock.borneOut = beaconSlot
+		e.clock.confirmed = beaconSlot
 	}
 	return e
 }

@@ -19,8 +19,8 @@ type fetch struct {
 	notBefore time.Time // for a request before the duty is open
 }
 
-// retriesPerDeadline spaces the requests to a beacon node that fails.
-const retriesPerDeadline = 20
+// retryPause spaces the requests to a beacon node that fails.
+func (e *Engine) retryPause() time.Duration { return e.Chain.Deadline / 20 }
 
 // fetchFor returns what the beacon node has said for a task, and asks it if that is not enough.
 // Before the block arrives it is asked only if a peer has begun: a value's validity does not
@@ -49,6 +49,7 @@ func (e *Engine) fetchFor(t *task) *fetch {
 	return f
 }
 
+// opened reports whether a task waits no longer for the slot's block.
 func (e *Engine) opened(t *task) bool { return e.slot.headSeen || !t.id.Kind.WaitsForHead() }
 
 func (e *Engine) onFetched(answer Fetched) {
@@ -66,7 +67,7 @@ func (e *Engine) onFetched(answer Fetched) {
 	}
 	if f.err = err; err != nil {
 		e.counters.BeaconErrors++
-		f.retryAt = e.now.Wall.Add(e.Chain.Deadline / retriesPerDeadline)
+		f.retryAt = e.now.Wall.Add(e.retryPause())
 	} else {
 		f.value, f.fresh = answer.Value, f.opened
 		e.noteSource(answer.Value)

@@ -64,6 +64,7 @@ func (e *Engine) deliver(t *task, h heldFrame) bool {
 	return true
 }
 
+// hold keeps a frame for later, if its sender's allowance has room.
 func (e *Engine) hold(id wire.Instance, h heldFrame) {
 	allowance := wire.SmallFrame + heldPerDuty*len(h.from.shared)/int(e.Chain.SlotsPerEpoch)
 	allowance += heldPerDuty * min(e.slot.syncDuties, len(h.from.shared))

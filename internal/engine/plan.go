@@ -47,7 +47,7 @@ func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 
-// await reports whether a moment lies ahead of the slot's plan, and if so has it made afresh then.
+// await reports whether a moment is still to come, and if so makes it a milestone, at which plan runs again.
 func (e *Engine) await(t time.Time) bool {
 	ahead := t.After(e.slot.reached)
 	if ahead && t.Before(e.slot.milestone) {

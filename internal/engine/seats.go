@@ -25,8 +25,9 @@ func (e *Engine) reseat() {
 	for id, frames := range e.held {
 		e.held[id] = slices.DeleteFunc(frames, func(h heldFrame) bool { return e.peerByID[h.from.id] != h.from })
 	}
-	e.recount()
-	if e.judgeClock(); e.slot != nil {
+	e.retakePolls()
+	e.judgeClock()
+	if e.slot != nil {
 		e.plan()
 		e.askAround()
 	}
@@ -47,7 +48,8 @@ func (e *Engine) meetPeers() (strangers []*peer) {
 					p = &peer{id: id}
 					strangers = append(strangers, p)
 				}
-				p.shared, e.peers, e.peerByID[id] = nil, append(e.peers, p), p
+				p.shared = nil
+				e.peers, e.peerByID[id] = append(e.peers, p), p
 			}
 			p.shared = append(p.shared, v)
 		}

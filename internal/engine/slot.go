@@ -13,13 +13,13 @@ import (
 // slot is the work of the current slot. There is no other work: at each deadline, all that was due is dropped whole.
 type slot struct {
 	number   duty.Slot
-	over     bool // the deadline of all that is slashable has passed
-	headSeen bool // the block is here, or we wait for it no longer
-	alarm    time.Time
+	over     bool      // the deadline of all that is slashable has passed
+	headSeen bool      // the block is here, or we wait for it no longer
+	alarm    time.Time // when the tasks are next looked at
 
 	reached    time.Time // when the last milestone was dealt with; unlike the clock, it never goes back
 	milestone  time.Time // when a duty next opens or is due
-	syncDuties int
+	syncDuties int       // each widens the allowance for held frames
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task
@@ -29,6 +29,11 @@ type slot struct {
 
 // working reports whether there is a task that can still be done.
 func (e *Engine) working() bool { return e.slot != nil && len(e.slot.tasks) > 0 }
+
+// over reports whether a slot's deadline has passed.
+func (e *Engine) over(s duty.Slot) bool {
+	return e.slot != nil && (s < e.slot.number || s == e.slot.number && e.slot.over)
+}
 
 // past reports whether the work on a kind of duty has been dropped.
 func (e *Engine) past(k duty.Kind, s duty.Slot) bool {
@@ -72,8 +77,8 @@ func (e *Engine) nextWake() time.Time {
 	if e.slot != nil {
 		wake = e.slot.alarm
 	}
-	if glance := e.now.Wall.Add(glanceEvery); e.clock.unsteady && glance.Before(wake) {
-		return glance
+	if reread := e.now.Wall.Add(rereadEvery); e.clock.unsteady && reread.Before(wake) {
+		return reread
 	}
 	return wake
 }
@@ -112,6 +117,7 @@ func (e *Engine) passMilestone() {
 	}
 }
 
+// dropIfPast reports whether a task was dropped. Its vote is kept, decided or not, for the aggregate to ask about.
 func (e *Engine) dropIfPast(t *task) bool {
 	if !e.past(t.id.Kind, t.id.Slot) {
 		return false
@@ -136,7 +142,7 @@ func (e *Engine) doChores() {
 	// Our clock alone does not make a duty past: it may be ahead, and come back.
 	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head })
 	maps.DeleteFunc(e.proofs, func(t turn, _ bls.Signature) bool { return t.slot < number || t.slot > number+duty.SelectionLead })
-	if e.fenceCostsMoreThan(e.catchUp.byClock) {
+	if e.fenceCostsMoreThan(e.fence.raised.clockSlot) {
 		e.do(AskSlot{e.now.Mono}) // its answer may let the fence give way
 	}
 	e.probeDoubted()

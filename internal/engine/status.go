@@ -37,7 +37,7 @@ type Counters struct {
 // Status returns how the engine is doing. Like Step, it is for the driver's one goroutine.
 func (e *Engine) Status() Status {
 	s := Status{
-		FenceSlot:    e.catchUp.slot,
+		FenceSlot:    e.fence.slot,
 		Fenced:       len(e.catchUp.blocked),
 		Waiting:      e.catchUp.blocked,
 		ClockWrong:   e.clock.wrong,

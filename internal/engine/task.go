@@ -19,15 +19,15 @@ type task struct {
 	before *task  // the one whose signature it needed
 	heard  uint16 // bit i: the member in place i has sent something for this task, so it is not gone
 
-	view      duty.View
+	view      duty.View // what we judge a value by
 	voters    qbft.Committee
 	consensus *qbft.Instance // nil until we join
-	offered   bool
-	timed     qbft.Phase // the phase that the timer runs for
-	timedFrom time.Time
-	roundFrom time.Time // when the timer was last started for any reason but a proposal
+	offered   bool           // consensus has our own value
+	timed     qbft.Phase     // the phase that the timer runs for
+	timedFrom time.Time      // when the timer was started
+	roundFrom time.Time      // when the timer was last started for any reason but a proposal
 
-	value      duty.Value
+	value      duty.Value   // the decided one
 	message    duty.Message // what to sign, once that is settled
 	seats      map[duty.ValidatorIndex]*seat
 	collecting bool
@@ -49,7 +49,7 @@ func (e *Engine) advance(t *task) {
 		}
 		t.message = only
 	}
-	if t.message == nil && e.pose(t) {
+	if t.message == nil && e.prepareQuery(t) {
 		e.agree(t)
 	}
 	if t.message != nil {
@@ -60,8 +60,8 @@ func (e *Engine) advance(t *task) {
 	}
 }
 
-// pose works out what to ask the beacon node, and reports whether that is known yet.
-func (e *Engine) pose(t *task) bool {
+// prepareQuery works out what to ask the beacon node, and reports whether that is known yet.
+func (e *Engine) prepareQuery(t *task) bool {
 	if t.view.Kind != 0 {
 		return true
 	}
@@ -90,6 +90,7 @@ func (e *Engine) wishesOf(d duty.Duty) duty.Wishes {
 	return wishes
 }
 
+// agree joins consensus once it can judge a value, offers our own once we have one, and keeps the round's timer running.
 func (e *Engine) agree(t *task) {
 	f := e.fetchFor(t)
 	t.view.Own = f.value
@@ -159,6 +160,7 @@ func Voters(c *cluster.Cluster, id wire.Instance) qbft.Committee {
 	}
 }
 
+// firstPlace returns the place of an instance's first leader and first collector.
 func firstPlace(id wire.Instance, members int) int {
 	return int((uint64(id.Slot) + uint64(id.Committee[0]) + id.Part) % uint64(members))
 }

@@ -11,6 +11,7 @@ import (
 // grace is how long it is worth waiting for something that would save work: 50 ms of a 4 s deadline.
 func (e *Engine) grace() time.Duration { return e.Chain.Deadline / 80 }
 
+// runTimer tells consensus if its phase has timed out, and starts the timer afresh for each new phase.
 func (e *Engine) runTimer(t *task) {
 	if t.timed == t.consensus.Phase() {
 		if !e.due(e.timeout(t)) {
@@ -27,8 +28,8 @@ func (e *Engine) runTimer(t *task) {
 	e.due(e.timeout(t))
 }
 
-// timeout cuts a round short if its leader has given no sign of life in this duty. That is
-// only our own impatience: it never changes who leads.
+// timeout returns when the timed phase ends. It cuts a round short if its leader has given no sign
+// of life in this duty. That is only our own impatience: it never changes who leads.
 func (e *Engine) timeout(t *task) time.Time {
 	end := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.timedFrom)
 	if t.timed.Proposed {
@@ -56,7 +57,8 @@ func (e *Engine) votesEnd(t *task, wanted time.Time) time.Time {
 	if t.voters.Leaderless {
 		leadersLeft++
 	}
-	spare := paceOf(e.Config, t.id).due.Add(-time.Duration(leadersLeft) * paceOf(e.Config, t.id).shortestRound(&t.voters))
+	p := paceOf(e.Config, t.id)
+	spare := p.due.Add(-time.Duration(leadersLeft) * p.shortestRound(&t.voters))
 	plain := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.roundFrom)
 	switch {
 	case wanted.Before(spare):
