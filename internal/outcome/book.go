@@ -29,7 +29,7 @@ type Book struct {
 	recent     []*entry
 	misses     []*entry
 	totals     Totals
-	peers      register
+	peers      peerRecords
 }
 
 // NewBook returns an empty book.
@@ -60,15 +60,18 @@ func (b *Book) Settle(accounts []engine.Account) (missed int, example Duty) {
 		start := b.chain.Start(latest)
 		opens, due := b.chain.Window(a.Duty.Kind, latest)
 		e := &entry{Account: a, delivery: b.deliveries[a.Duty], self: b.self, opens: opens.Sub(start), due: due.Sub(start)}
-		if e.reason, _ = e.explain(); e.reason != "" {
-			missed, b.misses = missed+1, append(b.misses, e)
+		e.reason, _ = e.explain()
+		if e.missed() {
+			missed++
+			b.misses = append(b.misses, e)
 		}
 		b.recent = append(b.recent, e)
-		b.slot(latest).add(e, b.totals.add(e))
+		took := b.totals.add(e)
+		b.slot(latest).add(e, took)
 		b.peers.add(e, b.chain.EpochOf(latest))
 	}
 	maps.DeleteFunc(b.deliveries, func(d duty.Duty, _ delivery) bool { return d.Slot < latest })
-	b.slots, b.misses, b.recent = last(b.slots, keptSlots), last(b.misses, keptMisses), last(b.recent, keptDuties)
+	b.slots, b.misses, b.recent = keepLast(b.slots, keptSlots), keepLast(b.misses, keptMisses), keepLast(b.recent, keptDuties)
 	b.recent = slices.DeleteFunc(b.recent, func(e *entry) bool { return e.Duty.Slot < b.slots[0].Slot })
 	if missed > 0 {
 		example = b.misses[len(b.misses)-1].view()
@@ -76,7 +79,8 @@ func (b *Book) Settle(accounts []engine.Account) (missed int, example Duty) {
 	return missed, example
 }
 
-func last[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
+// keepLast drops all but the last n, in place.
+func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
 
 // slot returns the summary to add to. Those of later slots came from a clock that has since gone back.
 func (b *Book) slot(s duty.Slot) *Slot {
@@ -105,18 +109,19 @@ func (b *Book) Slots() []Slot {
 	return slots
 }
 
-// remembered lets the reader do its work without holding up the engine.
+// remembered returns copies, so that the reader does its work without holding up the engine.
 func (b *Book) remembered() (misses, recent []*entry) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.Clone(b.misses), slices.Clone(b.recent)
 }
 
-// Duties returns at most so many remembered duties that are wanted: the misses first, and of each sort the newest first.
+// Duties returns up to most of the remembered duties that are wanted: the misses first, and of each sort the newest first.
 func (b *Book) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
 	misses, recent := b.remembered()
 	found := []Duty{}
-	for _, e := range slices.Backward(append(slices.DeleteFunc(recent, func(e *entry) bool { return e.reason != "" }), misses...)) {
+	done := slices.DeleteFunc(recent, (*entry).missed)
+	for _, e := range slices.Backward(append(done, misses...)) {
 		if len(found) < most && wanted(e.Duty, e.outcome()) {
 			found = append(found, e.view())
 		}
@@ -136,7 +141,8 @@ func (b *Book) Latency() []Latency {
 	all := make([]Latency, len(Phases))
 	for i, took := range spans {
 		slices.Sort(took)
-		if all[i] = (Latency{Phase: Phases[i], Count: len(took)}); len(took) > 0 {
+		all[i] = Latency{Phase: Phases[i], Count: len(took)}
+		if len(took) > 0 {
 			rank := func(percent int) float64 { return millis(took[(len(took)*percent+99)/100-1]) }
 			all[i].P50MS, all[i].P99MS, all[i].MaxMS = rank(50), rank(99), rank(100)
 		}

@@ -31,9 +31,11 @@ type delivery struct {
 	err      error
 }
 
+func (e *entry) missed() bool { return e.reason != "" }
+
 func (e *entry) outcome() Outcome {
 	switch {
-	case e.reason != "":
+	case e.missed():
 		return Missed
 	case e.Trace.Collecting:
 		return Submitted
@@ -95,6 +97,7 @@ func (e *entry) whyUnsigned() Reason {
 	return TooLate
 }
 
+// tolerated returns f for a committee of 3f+1.
 func tolerated(members int) int { return (members - 1) / 3 }
 
 // cutoff is when the last quarter of a duty's time begins. An attester votes by half time, whether or not the block came.
@@ -105,6 +108,7 @@ func (e *entry) tookPart() bool {
 	return sound && (e.Trace.Round != 0 || e.Trace.Decided != 0)
 }
 
+// alone reports whether we heard no other member.
 func (e *entry) alone() bool { return e.count(Absent) == len(e.Trace.Members)-1 }
 
 // awaitedPartials reports whether the others had to send us their partials, and had the time to.

@@ -6,26 +6,26 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 )
 
-// termEpochs is how long one generation of records is added to. Two are kept: on Ethereum, the last 3 to 7 hours.
-const termEpochs = 32
+// periodEpochs is how long one set of records is added to. Two are kept: on Ethereum, the last 3 to 7 hours.
+const periodEpochs = 32
 
-// register holds the peers' records. Only attestations count for absence, since in their first round every sound member
+// peerRecords holds how the peers have done. Only attestations count for absence, since in their first round every sound member
 // speaks unasked: in a round with a leader, a lying one can make an honest member look silent.
-type register struct {
-	term      duty.Epoch
-	now, past map[sitting]mark
+type peerRecords struct {
+	period    duty.Epoch
+	now, past map[poolPeer]peerRecord
 }
 
-// sitting keeps pools apart, so that none can spoil an operator's name with another, or learn of the other's seats.
-type sitting struct {
+// poolPeer keeps pools apart, so that none can spoil an operator's name with another, or learn of the other's seats.
+type poolPeer struct {
 	pool [32]byte
 	peer cluster.OperatorID
 }
 
-type mark struct {
+type peerRecord struct {
 	Record
 	latest Conduct
-	slot   duty.Slot // of that
+	slot   duty.Slot // of the latest conduct
 }
 
 // Standing is a peer's record, and how it does now: as in its last attestation, unless its record holds a lie.
@@ -34,9 +34,10 @@ type Standing struct {
 	Record
 }
 
-func (r *register) turnTo(epoch duty.Epoch) {
-	if term := epoch / termEpochs; r.now == nil || term != r.term {
-		r.term, r.past, r.now = term, r.now, map[sitting]mark{}
+// turnTo begins a new period, if the epoch is in one.
+func (r *peerRecords) turnTo(epoch duty.Epoch) {
+	if period := epoch / periodEpochs; r.now == nil || period != r.period {
+		r.period, r.past, r.now = period, r.now, map[poolPeer]peerRecord{}
 	}
 }
 
@@ -45,38 +46,37 @@ func (b *Book) Caught(lie engine.Caught) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.peers.turnTo(b.chain.EpochOf(lie.Slot))
-	key := sitting{lie.Pool, lie.Liar}
-	m := b.peers.now[key]
-	m.Lies++
-	b.peers.now[key] = m
+	key := poolPeer{lie.Pool, lie.Liar}
+	rec := b.peers.now[key]
+	rec.Lies++
+	b.peers.now[key] = rec
 	b.totals.Conducts[Lying]++
 }
 
-func (r *register) add(e *entry, epoch duty.Epoch) {
+func (r *peerRecords) add(e *entry, epoch duty.Epoch) {
 	r.turnTo(epoch)
 	if !e.attests() || !e.tookPart() || e.alone() { // to hear nobody says more of us than of them
 		return
 	}
 	for _, member := range e.Trace.Members {
-		conduct, key := e.conduct(member), sitting{e.Pool, member.ID}
+		conduct, key := e.conduct(member), poolPeer{e.Pool, member.ID}
 		if member.ID == e.self {
 			continue
 		}
-		m := r.now[key]
-		m.Record = m.plus(Record{Duties: 1, Absent: one(conduct == Absent), Late: one(conduct == Late)})
-		// A slow disk shows only to a collector, so only there does a late member clear its name.
-		if m.latest != Late || conduct != Present || e.awaitedPartials() {
-			m.latest, m.slot = conduct, e.Duty.Slot
+		rec := r.now[key]
+		rec.Duties++
+		switch conduct {
+		case Absent:
+			rec.Absent++
+		case Late:
+			rec.Late++
 		}
-		r.now[key] = m
+		// A slow disk shows only to a collector, so only there does a late member clear its name.
+		if rec.latest != Late || conduct != Present || e.awaitedPartials() {
+			rec.latest, rec.slot = conduct, e.Duty.Slot
+		}
+		r.now[key] = rec
 	}
-}
-
-func one(b bool) int {
-	if b {
-		return 1
-	}
-	return 0
 }
 
 func (r Record) plus(o Record) Record {
@@ -88,16 +88,17 @@ func (b *Book) Peers(pool *[32]byte) map[cluster.OperatorID]Standing {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	standings, newest := map[cluster.OperatorID]Standing{}, map[cluster.OperatorID]duty.Slot{}
-	for _, marks := range []map[sitting]mark{b.peers.past, b.peers.now} {
-		for key, m := range marks {
+	for _, records := range []map[poolPeer]peerRecord{b.peers.past, b.peers.now} {
+		for key, rec := range records {
 			if pool != nil && key.pool != *pool {
 				continue
 			}
 			s := standings[key.peer]
-			if s.Record = s.plus(m.Record); s.Lies > 0 {
+			s.Record = s.plus(rec.Record)
+			if s.Lies > 0 {
 				s.Conduct = Lying
-			} else if m.slot >= newest[key.peer] {
-				s.Conduct, newest[key.peer] = m.latest, m.slot
+			} else if rec.slot >= newest[key.peer] {
+				s.Conduct, newest[key.peer] = rec.latest, rec.slot
 			}
 			standings[key.peer] = s
 		}

@@ -41,7 +41,8 @@ func (t *Tally) add(e *entry) {
 	case Signed:
 		t.Signed++
 	case Missed:
-		if t.Missed++; t.Reasons == nil {
+		t.Missed++
+		if t.Reasons == nil {
 			t.Reasons = map[Reason]int{}
 		}
 		t.Reasons[e.reason]++
@@ -52,20 +53,20 @@ func (t *Tally) add(e *entry) {
 func (t *Totals) add(e *entry) (took time.Duration) {
 	t.Tally.add(e)
 	t.Endings[Ending{e.Duty.Kind, e.outcome()}]++
-	for _, m := range e.Trace.Members {
-		if c := e.conduct(m); m.ID != e.self && e.attests() && c != Lying {
-			t.Conducts[c]++
-		}
-	}
 	if !e.attests() {
 		return 0
+	}
+	for _, m := range e.Trace.Members {
+		if c := e.conduct(m); m.ID != e.self && c != Lying { // Caught counts the lies
+			t.Conducts[c]++
+		}
 	}
 	took = e.eachPhase(func(i int, from, to time.Duration) {
 		bucket, _ := slices.BinarySearch(Bounds[:], to-from)
 		t.Phases[i].Buckets[bucket]++
 		t.Phases[i].Sum += to - from
 	})
-	if e.reason != "" {
+	if e.missed() {
 		return 0
 	}
 	return took
