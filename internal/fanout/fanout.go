@@ -10,7 +10,7 @@ import (
 // Cores calls do for 0 to count-1 on every processor, and waits for all.
 func Cores(count int, do func(i int)) { Over(runtime.GOMAXPROCS(0), count, do) }
 
-// Over calls do for 0 to count-1, so many at a time, and waits for all.
+// Over calls do for 0 to count-1, on at most workers goroutines, and waits for all.
 func Over(workers, count int, do func(i int)) {
 	var next atomic.Int64
 	var running sync.WaitGroup

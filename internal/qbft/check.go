@@ -19,27 +19,27 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 	if m.Round < 1 || m.Round > MaxRound {
 		return ErrMalformed
 	}
-	valued, reports := len(m.Value) > 0, len(m.Reports)
+	hasValue, reports := len(m.Value) > 0, len(m.Reports)
 	var sound bool
 	switch m.Type {
 	case Propose:
 		if !c.Led(m.Round) || from != c.Leader(m.Round) {
 			return ErrNotLeader
 		}
-		sound = valued && (m.Round > 1 || reports == 0)
+		sound = hasValue && (m.Round > 1 || reports == 0)
 	case Prepare:
-		sound = valued != c.Led(m.Round) && reports == 0 && m.Digest != Digest{}
+		sound = hasValue != c.Led(m.Round) && reports == 0 && m.Digest != Digest{}
 	case Commit:
-		sound = !valued && reports == 0
+		sound = !hasValue && reports == 0
 	case RoundChange:
 		if to == c.Leader(m.Round) {
-			sound = reports == 1 && m.Reports[0].Signer == from && valued == (m.Reports[0].Prepared != 0)
+			sound = reports == 1 && m.Reports[0].Signer == from && hasValue == (m.Reports[0].Prepared != 0)
 		} else {
-			sound = !valued && reports == 0
+			sound = !hasValue && reports == 0
 		}
 		sound = sound && m.Round > 1
 	case Decided:
-		sound = valued && reports == 0
+		sound = hasValue && reports == 0
 	}
 	if !sound || !c.wellFormed(m.Reports, m.Round) {
 		return ErrMalformed
@@ -49,7 +49,7 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 
 // wellFormed reports whether the reports are by different members, for this round, and of earlier ones.
 func (c *Committee) wellFormed(reports []Report, round Round) bool {
-	var signers members
+	var signers memberSet
 	for _, r := range reports {
 		if int(r.Signer) >= len(c.Keys) || signers.has(r.Signer) || r.Round != round || r.Prepared >= round || len(r.Voted) != int(round)-1 {
 			return false
@@ -59,7 +59,7 @@ func (c *Committee) wellFormed(reports []Report, round Round) bool {
 	return true
 }
 
-// checkProofs is the dear part. digest is that of the message's value. Plain votes cost nothing here.
+// checkProofs is the costly part. digest is that of the message's value. Plain votes cost nothing here.
 func (c *Committee) checkProofs(m Message, digest Digest) error {
 	switch {
 	case m.Type == Prepare && len(m.Value) > 0 && digest != m.Digest:
@@ -100,12 +100,6 @@ func (c *Committee) Bound(reports []Report, d Digest) bool {
 		return unopposed >= c.Quorum() && witnesses > c.F()
 	})
 }
-
-// members is a set of up to 32.
-type members uint32
-
-func (s members) has(m Member) bool { return s&(1<<m) != 0 }
-func (s *members) add(m Member)     { *s |= 1 << m }
 
 func count[T any](items []T, matches func(T) bool) (n int) {
 	for _, item := range items {

@@ -34,23 +34,23 @@ type Instance struct {
 	input    []byte
 	round    Round
 	prepared Round             // the last round in which we saw a quorum of Prepares
-	rounds   []*log            // by round, made on first use
+	rounds   []*roundLog       // by round, made on first use
 	reached  []Round           // each member's highest RoundChange
 	values   map[Digest][]byte // those that we have seen; nil for one that is not valid
 	claims   tally             // of Decided
 	decision []byte
 
-	cheats   members // sent something that no honest member would, and are not heard again
-	answered []Round // the RoundChange of each member that we last answered with the decision
+	cheats   memberSet // sent something that no honest member would, and are not heard again
+	answered []Round   // the RoundChange of each member that we last answered with the decision
 	outbox   []Outgoing
 }
 
-// log holds one round: the first message of each type from each member, and what we did.
-type log struct {
+// roundLog holds one round: the first message of each type from each member, and what we did.
+type roundLog struct {
 	proposal  Digest
 	prepares  tally
 	commits   tally
-	reporters members
+	reporters memberSet
 	reports   []Report // only if we lead
 
 	voted, committed Digest
@@ -170,14 +170,14 @@ func (i *Instance) learn(digest Digest, value []byte) {
 	}
 }
 
-func (i *Instance) log(r Round) *log {
+func (i *Instance) log(r Round) *roundLog {
 	for len(i.rounds) < int(r) {
-		i.rounds = append(i.rounds, new(log))
+		i.rounds = append(i.rounds, new(roundLog))
 	}
 	return i.rounds[r-1]
 }
 
-// reachedBy returns the highest round that at least so many members have asked for.
+// reachedBy returns the highest round that at least n members have asked for.
 func (i *Instance) reachedBy(n int) Round {
 	var highest Round
 	for _, r := range i.reached {

@@ -56,7 +56,7 @@ func (i *Instance) prepare() bool {
 
 // ownChoice is our vote in a round with no leader. What f+1 others chose comes before our input:
 // an honest member stands behind it, and it is the likelier to win. Safety needs only that we vote once.
-func (i *Instance) ownChoice(l *log) Digest {
+func (i *Instance) ownChoice(l *roundLog) Digest {
 	if popular := l.prepares.leading(); popular.votes > i.committee.F() && i.values[popular.digest] != nil {
 		return popular.digest
 	}
@@ -108,7 +108,7 @@ func (i *Instance) giveUpSplit() bool {
 		return false
 	}
 	votes := &i.log(i.round).prepares
-	if missing := len(i.committee.Keys) - votes.total; votes.leading().votes+missing >= i.committee.Quorum() {
+	if missing := len(i.committee.Keys) - votes.voters.size(); votes.leading().votes+missing >= i.committee.Quorum() {
 		return false
 	}
 	i.enter(i.round + 1)

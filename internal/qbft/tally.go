@@ -1,9 +1,17 @@
 package qbft
 
+import "math/bits"
+
+// memberSet holds up to 32 members.
+type memberSet uint32
+
+func (s memberSet) has(m Member) bool { return s&(1<<m) != 0 }
+func (s memberSet) size() int         { return bits.OnesCount32(uint32(s)) }
+func (s *memberSet) add(m Member)     { *s |= 1 << m }
+
 // tally counts one kind of vote: the first from each member.
 type tally struct {
-	voters members
-	total  int
+	voters memberSet
 	counts []digestCount
 }
 
@@ -14,7 +22,6 @@ type digestCount struct {
 
 func (t *tally) add(m Member, d Digest) {
 	t.voters.add(m)
-	t.total++
 	for i := range t.counts {
 		if t.counts[i].digest == d {
 			t.counts[i].votes++

@@ -13,7 +13,7 @@ import (
 type fence struct {
 	slot    duty.Slot
 	worst   Floor
-	tallies map[cluster.TermID]*tally
+	tallies map[cluster.TermID]*tally // nil until there is a fence
 }
 
 // tally is the catch-up of one term of a validator. Its members can speak only for what was signed in it.
@@ -41,7 +41,7 @@ func (f *fence) floor(v *cluster.Validator) Floor {
 	return f.worst
 }
 
-// hear counts an answer from the other-th of the 3f other members.
+// hear counts an answer from one of the 3f other members, which are numbered from 0 without us.
 //
 // A signature that exists or could be completed has at least f honest signers among the others,
 // and each answers at least that high. So the f-th highest answer covers it, whatever liars say.
@@ -51,10 +51,10 @@ func (f *fence) hear(v *cluster.Validator, other int, answer Floor) {
 		t = &tally{answers: slices.Repeat([]Floor{f.worst}, len(v.Operators)-1), floor: f.worst}
 		f.tallies[v.TermID()] = t
 	}
-	// Every honest answer covers all that its sender signed up to our slot, so the lowest will do.
 	t.heard |= 1 << other
-	heard := &t.answers[other]
-	heard.Source, heard.Target = min(heard.Source, answer.Source), min(heard.Target, answer.Target)
+	// Every honest answer covers all that its sender signed up to our slot, so its lowest will do.
+	kept := &t.answers[other]
+	kept.Source, kept.Target = min(kept.Source, answer.Source), min(kept.Target, answer.Target)
 
 	rank := v.Committee().F()
 	t.floor.Source = min(f.worst.Source, t.highest(rank, func(a Floor) duty.Epoch { return a.Source }))

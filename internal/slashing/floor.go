@@ -37,7 +37,7 @@ func (t *table) floor(validator bls.PublicKey) Floor {
 	return Floor{}
 }
 
-// raise reports whether it changed anything.
+// raise lifts a validator's floor to at least the entry's, and reports whether it changed anything.
 func (t *table) raise(e entry) bool {
 	old := t.floor(e.validator)
 	if e.floor = e.floor.Max(old); e.floor == old {

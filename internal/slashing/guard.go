@@ -50,7 +50,7 @@ func (g *Guard) Hear(s duty.Slot, v *cluster.Validator, self, from cluster.Opera
 		return
 	}
 	if other > own {
-		other--
+		other-- // we have no place among the others
 	}
 	g.fence.hear(v, other-1, answer)
 }
@@ -114,7 +114,7 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 }
 
 // Holders returns the members whose answers, or silence, keep the fence too high for a message.
-// There are none if the fence admits it. Those that have answered come first, and are counted.
+// There are none if the fence admits it. holders[:answered] have answered, and the rest are silent.
 func (g *Guard) Holders(v *cluster.Validator, self cluster.OperatorID, m duty.Message) (holders []cluster.OperatorID, answered int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -164,6 +164,7 @@ func (f Floor) admits(m duty.Message) bool {
 	return !m.Kind().Slashable()
 }
 
+// floorAfter returns the floor that rules out all that conflicts with a message.
 func floorAfter(m duty.Message) Floor {
 	switch m := m.(type) {
 	case duty.Attestation:

@@ -50,7 +50,7 @@ type Store struct {
 func Open(fs disk.FS, owner Owner) (*Store, error) {
 	s := &Store{fs: fs, owner: owner}
 	var err error
-	s.floors, err = load(fs, owner.admit)
+	s.floors, err = load(fs, owner.check)
 	if s.corrupt = errors.Is(err, ErrCorrupt); s.corrupt {
 		s.asideName, err = freeName(fs)
 	}
@@ -76,7 +76,7 @@ func Read(fs disk.FS) (map[bls.PublicKey]Floor, error) {
 	return floors, nil
 }
 
-func load(fs disk.FS, admit func(Owner) error) (table, error) {
+func load(fs disk.FS, checkOwner func(Owner) error) (table, error) {
 	log, err := fs.ReadFile(logName)
 	if errors.Is(err, os.ErrNotExist) {
 		return table{}, nil
@@ -88,13 +88,14 @@ func load(fs disk.FS, admit func(Owner) error) (table, error) {
 	if err != nil {
 		return table{}, err
 	}
-	if err := admit(owner); err != nil {
+	if err := checkOwner(owner); err != nil {
 		return table{}, fmt.Errorf("%w: put this operator's own data folder back", err)
 	}
 	return decodeEntries(log)
 }
 
-func (o Owner) admit(found Owner) error {
+// check returns why a store that names found as its owner is not ours.
+func (o Owner) check(found Owner) error {
 	if found.Network != o.Network {
 		return fmt.Errorf("the slashing store is of another network (%v, not %v)", found.Network, o.Network)
 	}

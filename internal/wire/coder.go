@@ -60,6 +60,7 @@ func (c *coder) fixed(field []byte) {
 	}
 }
 
+// blob codes a length and the bytes. What it reads shares the frame's memory.
 func (c *coder) blob(field *[]byte) {
 	length := uint64(len(*field))
 	number(c, &length)
@@ -87,6 +88,7 @@ func (c *coder) moment(field *time.Time) {
 	}
 }
 
+// number codes a varint. One that does not fit the field is malformed.
 func number[T ~uint8 | ~uint32 | ~uint64](c *coder, field *T) {
 	if !c.reading {
 		c.bytes = binary.AppendUvarint(c.bytes, uint64(*field))
@@ -100,6 +102,7 @@ func number[T ~uint8 | ~uint32 | ~uint64](c *coder, field *T) {
 	*field, c.bytes = T(value), c.bytes[length:]
 }
 
+// list codes a count, and then each item.
 func list[T any](c *coder, field *[]T, most uint64, item func(*coder, *T)) {
 	count := uint64(len(*field))
 	number(c, &count)

@@ -119,6 +119,7 @@ func (*Answer) tag() byte    { return tagAnswer }
 func (*Probe) tag() byte     { return tagProbe }
 func (*Echo) tag() byte      { return tagEcho }
 
+// blank returns an empty frame to decode into, or nil if the tag is unknown.
 func blank(tag byte) Frame {
 	switch tag {
 	case tagConsensus:
