@@ -1,64 +1,172 @@
-// The signed-digit multi-comb of Hamburg, "Fast and compact elliptic-curve cryptography" (2012), section 3.3.
-// All arithmetic is blst's. No branch and no address depends on the digits.
+// The signed-digit multi-comb of Hamburg, "Fast and compact elliptic-curve cryptography" (2012), section 3.3,
+// on a scalar split in four after Galbraith and Scott, "Exponentiation in pairing-friendly groups using homomorphisms" (2008).
+// The field arithmetic is blst's. No branch and no address depends on the scalar, but for blst's check of its own inverse, which passes.
 #include "comb.h"
 
+#include <string.h>
+
 // From blst.h, which a Go package cannot include from another.
+void blst_uint64_from_scalar(uint64_t out[4], const uint8_t scalar[32]);
+void blst_fp_cneg(uint64_t out[6], const uint64_t a[6], bool negate);
+void blst_fp2_cneg(fp2 *out, const fp2 *a, bool negate);
+void blst_fp2_sub(fp2 *out, const fp2 *a, const fp2 *b);
+void blst_fp2_mul(fp2 *out, const fp2 *a, const fp2 *b);
+void blst_fp2_sqr(fp2 *out, const fp2 *a);
+void blst_fp2_inverse(fp2 *out, const fp2 *a);
 void blst_p2_from_affine(jacobian *out, const affine *in);
 void blst_p2_double(jacobian *out, const jacobian *a);
 void blst_p2_add_or_double(jacobian *out, const jacobian *a, const jacobian *b);
 void blst_p2_add_or_double_affine(jacobian *out, const jacobian *a, const affine *b);
 void blst_p2_cneg(jacobian *p, bool negate);
-void blst_fp2_cneg(uint64_t *out, const uint64_t *a, bool negate);
 void blst_p2s_to_affine(affine *out, const jacobian *const in[], size_t count);
 
-// Entry m of a block is the sum of its teeth, each added if m has its bit, and else subtracted.
+// times_z multiplies a point of G2 by Z. That is the negative of the map psi of RFC 9380, appendix G.3.
+static void times_z(affine *out, const affine *in) {
+	// 1 / (1 + i)^((p - 1) / 3) and -1 / (1 + i)^((p - 1) / 2), in Montgomery form.
+	static const fp2 for_x = {{
+		{0},
+		{0x890dc9e4867545c3, 0x2af322533285a5d5, 0x50880866309b7e2c, 0xa20d1b8c7e881024, 0x14e4f04fe2db9068, 0x14e56d3f1564853a},
+	}}, for_y = {{
+		{0x7bcfa7a25aa30fda, 0xdc17dec12a927e7c, 0x2f088dd86b4ebef1, 0xd1ca2087da74d4a7, 0x2da2596696cebc1d, 0x0e2b7eedbbfd87d2},
+		{0x3e2f585da55c9ad1, 0x4294213d86c18183, 0x382844c88b623732, 0x92ad2afd19103e18, 0x1d794e4fac7cf0b9, 0x0bd592fc7d825ec8},
+	}};
+	*out = *in;
+	blst_fp_cneg(out->x.limbs[1], out->x.limbs[1], true);
+	blst_fp_cneg(out->y.limbs[1], out->y.limbs[1], true);
+	blst_fp2_mul(&out->x, &out->x, &for_x);
+	blst_fp2_mul(&out->y, &out->y, &for_y);
+}
+
+// Tooth t is 2^(t * SPACING) times the base. Entry m of the first block is the sum of the teeth,
+// each added if m has its bit, and else subtracted.
 void comb_fill(comb *c, const affine *base) {
-	jacobian sums[BLOCKS][ENTRIES] = {0}, twice[TEETH], tooth;
+	jacobian sums[ENTRIES] = {0}, twice[TEETH], tooth;
 	blst_p2_from_affine(&tooth, base);
-	for (int b = 0; b < BLOCKS; b++) {
-		jacobian *sum = sums[b];
-		for (int t = 0; t < TEETH; t++) {
-			for (int i = 1; i < SPACING && (b > 0 || t > 0); i++)
-				blst_p2_double(&tooth, &tooth);
-			blst_p2_add_or_double(sum, sum, &tooth);
+	for (int t = 0; t < TEETH; t++) {
+		for (int i = 1; i < SPACING && t > 0; i++)
 			blst_p2_double(&tooth, &tooth);
-			twice[t] = tooth;
-		}
-		blst_p2_cneg(sum, true);
-		for (int t = 0; t < TEETH - 1; t++)
-			for (int m = 0; m < 1 << t; m++)
-				blst_p2_add_or_double(&sum[m | 1 << t], &sum[m], &twice[t]);
+		blst_p2_add_or_double(sums, sums, &tooth);
+		blst_p2_double(&tooth, &tooth);
+		twice[t] = tooth;
 	}
-	const jacobian *all[] = {sums[0], NULL};
-	blst_p2s_to_affine(c->entries, all, BLOCKS * ENTRIES);
+	blst_p2_cneg(sums, true);
+	for (int t = 0; t < TEETH - 1; t++)
+		for (int m = 0; m < 1 << t; m++)
+			blst_p2_add_or_double(&sums[m | 1 << t], &sums[m], &twice[t]);
+	const jacobian *all[] = {sums, NULL};
+	blst_p2s_to_affine(c->blocks[0], all, ENTRIES);
+	for (int b = 1; b < PARTS; b++)
+		for (int m = 0; m < ENTRIES; m++)
+			times_z(&c->blocks[b][m], &c->blocks[b - 1][m]);
 }
 
-// pick reads the whole block, and keeps one entry. With its top tooth added, a sum is the negative of the opposite entry.
-static void pick(affine *out, const affine *block, uint64_t teeth) {
+// mask_of returns all ones for 1 and zero for 0, in a way that the compiler cannot make a branch of.
+static uint64_t mask_of(uint64_t bit) {
+	uint64_t mask = -bit;
+	__asm__("" : "+r"(mask));
+	return mask;
+}
+
+// divide returns (*rest * 2^64 + low) / Z and leaves the remainder in *rest, which must start below Z.
+// It goes bit by bit, because the processor's division takes a time that depends on the numbers.
+static uint64_t divide(uint64_t *rest, uint64_t low) {
+	for (int i = 0; i < 64; i++) {
+		unsigned __int128 less = ((unsigned __int128)*rest << 1 | low >> 63) - Z;
+		uint64_t borrow = less >> 127;
+		*rest = (uint64_t)less + (Z & mask_of(borrow));
+		low = low << 1 | (borrow ^ 1);
+	}
+	return low;
+}
+
+// split writes a scalar, which is below Z^4, in base Z, the lowest part first.
+static void split(uint64_t parts[PARTS], const uint8_t scalar[32]) {
+	blst_uint64_from_scalar(parts, scalar);
+	for (int done = 0; done < PARTS - 1; done++) {
+		uint64_t rest = parts[PARTS - 1];
+		for (int i = PARTS - 2; i >= done; i--)
+			parts[i + 1] = divide(&rest, parts[i]);
+		parts[done] = rest;
+	}
+}
+
+// pick reads the whole block, and keeps the entry for every SPACINGth bit of bits.
+// With its top tooth added, a sum is the negative of the opposite entry.
+static void pick(affine *out, const affine block[ENTRIES], uint64_t bits) {
+	uint64_t teeth = 0;
+	for (int t = 0; t < TEETH; t++)
+		teeth |= (bits >> t * SPACING & 1) << t;
 	uint64_t top = teeth >> (TEETH - 1), wanted = (teeth ^ -top) % ENTRIES;
-	affine picked = {0};
+
+	typedef uint64_t chunk __attribute__((vector_size(16), aligned(8), may_alias));
+	enum { CHUNKS = sizeof(affine) / sizeof(chunk) };
+	chunk picked[CHUNKS] = {0};
 	for (uint64_t m = 0; m < ENTRIES; m++) {
-		uint64_t mask = -(((m ^ wanted) - 1) >> 63);
-		__asm__("" : "+r"(mask)); // so that the compiler cannot make a branch of it
-		for (int i = 0; i < 2 * LIMBS; i++)
-			picked.xy[i] |= block[m].xy[i] & mask;
+		uint64_t mask = mask_of(((m ^ wanted) - 1) >> 63);
+#pragma GCC unroll 12 // which keeps picked in registers
+		for (int i = 0; i < CHUNKS; i++)
+			picked[i] |= ((const chunk *)&block[m])[i] & mask;
 	}
-	*out = picked;
-	blst_fp2_cneg(out->xy + LIMBS, out->xy + LIMBS, top);
+	memcpy(out, picked, sizeof *out);
+	blst_fp2_cneg(&out->y, &out->y, top);
 }
 
-// comb_multiply adds 2^i times the base for each bit i of digits that is set, and subtracts it for each other i below DIGITS.
-void comb_multiply(jacobian *out, const comb *c, const uint8_t digits[32]) {
-	*out = (jacobian){0};
-	for (int i = SPACING - 1; i >= 0; i--) {
-		blst_p2_double(out, out);
-		for (int b = 0; b < BLOCKS; b++) {
-			uint64_t teeth = 0;
-			for (int t = 0, at = b * TEETH * SPACING + i; t < TEETH && at < 256; t++, at += SPACING)
-				teeth |= (uint64_t)(digits[at / 8] >> at % 8 & 1) << t;
-			affine entry;
-			pick(&entry, c->entries + b * ENTRIES, teeth);
-			blst_p2_add_or_double_affine(out, out, &entry);
-		}
+// fold adds points[count + i] to points[i], for each i below count, with one inversion for all the slopes.
+// That is half the work of the complete formula, but the two points of a pair must not have the same x.
+static void fold(affine *points, int count) {
+	const affine *others = points + count;
+	fp2 runs[PARTS / 2 * SPACING], products[PARTS / 2 * SPACING], inverse, slope, x;
+	for (int i = 0; i < count; i++) {
+		blst_fp2_sub(&runs[i], &others[i].x, &points[i].x);
+		if (i == 0)
+			products[0] = runs[0];
+		else
+			blst_fp2_mul(&products[i], &products[i - 1], &runs[i]);
 	}
+	blst_fp2_inverse(&inverse, &products[count - 1]);
+	for (int i = count - 1; i >= 0; i--) { // inverse is that of products[i]
+		affine *p = &points[i];
+		blst_fp2_sub(&slope, &others[i].y, &p->y);
+		blst_fp2_mul(&slope, &slope, &inverse);
+		if (i > 0) {
+			blst_fp2_mul(&slope, &slope, &products[i - 1]);
+			blst_fp2_mul(&inverse, &inverse, &runs[i]);
+		}
+		blst_fp2_sqr(&x, &slope);
+		blst_fp2_sub(&x, &x, &p->x);
+		blst_fp2_sub(&x, &x, &others[i].x);
+		blst_fp2_sub(&p->x, &p->x, &x);
+		blst_fp2_mul(&slope, &slope, &p->x);
+		blst_fp2_sub(&p->y, &slope, &p->y);
+		p->x = x;
+	}
+}
+
+static void wipe(void *secret, size_t size) {
+	memset(secret, 0, size);
+	__asm__ volatile("" : : "r"(secret) : "memory"); // or the compiler would leave it out
+}
+
+// comb_multiply adds 2^i Z^b times the base if bit i of part b of the scalar is set, and else subtracts it, for each i below DIGITS.
+void comb_multiply(jacobian *out, const comb *c, const uint8_t scalar[32]) {
+	uint64_t parts[PARTS];
+	affine picked[PARTS * SPACING];
+	split(parts, scalar);
+	for (int b = 0; b < PARTS; b++)
+		for (int i = 0; i < SPACING; i++)
+			pick(&picked[b * SPACING + i], c->blocks[b], parts[b] >> i);
+
+	// An entry of block b is e Z^b times the base, with e odd and smaller than Z / 2. So a sum or difference of entries
+	// of distinct blocks is a multiple that is not zero and is smaller than the group's order: no pair has the same x.
+	_Static_assert((TEETH - 1) * SPACING + 1 < 63, "an entry must be smaller than Z / 2");
+	fold(picked, 2 * SPACING);
+	fold(picked, SPACING);
+
+	blst_p2_from_affine(out, &picked[SPACING - 1]);
+	for (int i = SPACING - 2; i >= 0; i--) {
+		blst_p2_double(out, out);
+		blst_p2_add_or_double_affine(out, out, &picked[i]);
+	}
+	wipe(parts, sizeof parts);
+	wipe(picked, sizeof picked);
 }

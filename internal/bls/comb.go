@@ -4,6 +4,7 @@ package bls
 import "C"
 
 import (
+	"math/big"
 	"unsafe"
 
 	blst "github.com/supranational/blst/bindings/go"
@@ -18,23 +19,25 @@ var (
 	_ [C.sizeof_jacobian]byte = [unsafe.Sizeof(blst.P2{})]byte{}
 )
 
-// The comb reads each bit as +1 or -1, so it takes the key k as the bits of (k + allOnes) / 2.
+// The comb reads each bit of each part as +1 or -1, so it takes the key k as (k + allOnes) / 2.
 var (
-	half    = scalarOf(2).Inverse()
-	allOnes = func() *blst.Scalar {
-		sum := new(blst.Scalar)
+	partBase = magnitude(new(big.Int).SetUint64(C.Z))
+	half     = scalarOf(2).Inverse()
+	allOnes  = func() *blst.Scalar {
+		part, sum := new(blst.Scalar), new(blst.Scalar)
 		for range C.DIGITS {
-			sum.AddAssign(sum)
-			sum.AddAssign(scalarOf(1))
+			part.AddAssign(part)
+			part.AddAssign(scalarOf(1))
+		}
+		for range C.PARTS {
+			sum.MulAssign(partBase)
+			sum.AddAssign(part)
 		}
 		return sum
 	}()
 )
 
-// WorthTabulating is how many signatures on one digest repay Tabulate.
-const WorthTabulating = 5
-
-// Tabulate makes each later signature on d half as dear. Nothing else may use d meanwhile.
+// Tabulate costs less than one signature, and makes each later one on d a third as dear. Nothing else may use d meanwhile.
 func (d *Digest) Tabulate() {
 	if d.comb == nil {
 		d.comb = new(comb)

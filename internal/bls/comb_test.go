@@ -2,10 +2,34 @@ package bls
 
 import (
 	"crypto/rand"
+	"math/big"
 	"testing"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
+
+// keysWithParts returns the keys that the comb splits into each choice of four of these parts.
+func keysWithParts(parts ...uint64) (keys []*blst.Scalar) {
+	sums := []*blst.Scalar{new(blst.Scalar)}
+	for range 4 {
+		var longer []*blst.Scalar
+		for _, sum := range sums {
+			for _, part := range parts {
+				next, _ := sum.Mul(partBase)
+				if part > 0 {
+					next.AddAssign(magnitude(new(big.Int).SetUint64(part)))
+				}
+				longer = append(longer, next)
+			}
+		}
+		sums = longer
+	}
+	for _, sum := range sums {
+		sum.AddAssign(sum)
+		sum.SubAssign(allOnes)
+	}
+	return sums
+}
 
 func TestATableChangesNoSignature(t *testing.T) {
 	zero := new(blst.Scalar)
@@ -16,6 +40,9 @@ func TestATableChangesNoSignature(t *testing.T) {
 		key, _ := power.Sub(allOnes)
 		keys = append(keys, key)
 	}
+	// Parts that are equal, or at the edges of the division.
+	const largestPart = 0xd201000000010000 - 1
+	keys = append(keys, keysWithParts(0, 1, 1<<63-1, 1<<63, largestPart)...)
 	for range 200 {
 		keys = append(keys, blst.KeyGen([]byte(rand.Text()+rand.Text())))
 	}
@@ -27,6 +54,21 @@ func TestATableChangesNoSignature(t *testing.T) {
 			t.Fatalf("key %x signs %q differently with a table", key.Bytes(), message)
 		}
 	}
+}
+
+func FuzzATableChangesNoSignature(f *testing.F) {
+	f.Add([]byte("a message"), scalarOf(1).Serialize())
+	f.Fuzz(func(t *testing.T, message, secret []byte) {
+		key, err := SecretKeyFromBytes(secret)
+		if err != nil {
+			return
+		}
+		digest := Hash(message)
+		plain := key.SignPartial(digest)
+		if digest.Tabulate(); key.SignPartial(digest) != plain {
+			t.Fatal("the table changed the signature")
+		}
+	})
 }
 
 func BenchmarkSignPartial(b *testing.B) {
