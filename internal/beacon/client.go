@@ -72,9 +72,10 @@ func (c *Client) ranked() []*node {
 }
 
 // ask returns the first good answer, and troubles only the best node while that one answers promptly.
-func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (none T, _ error) {
+func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (T, error) {
 	put := func(ctx context.Context, n *node) (T, error) {
 		if err := c.admit(ctx, n); err != nil {
+			var none T
 			return none, err
 		}
 		return question(ctx, n)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/duty"
@@ -166,4 +167,15 @@ func TestEveryClockHasAVeto(t *testing.T) {
 			r.expectSlots(20.6, Slots{20, 20})
 		})
 	}
+}
+
+// It takes the race detector to fail this one.
+func TestOvertakenRequestSharesNothingWithTheAnswer(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.hung = everything
+		if _, err := r.client.Chain(r.t.Context()); err != nil {
+			r.t.Error(err)
+		}
+		synctest.Wait()
+	})
 }
