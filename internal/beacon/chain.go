@@ -88,8 +88,8 @@ func (c *Client) examine(ctx context.Context, n *node) error {
 	}
 	if err := c.adopt(n, theirs); err != nil {
 		err = fmt.Errorf("beacon node %s: %w: %w", n.name, errOtherChain, err)
-		n.lose(err)
-		n.update(func(h *health) { h.clock = reading{} })
+		n.distrust(err)
+		n.update(func(h *health) { h.clock = clockReading{} })
 		return err
 	}
 	n.update(func(h *health) { h.admitted = h.admitted || h.losses == losses })
@@ -98,18 +98,18 @@ func (c *Client) examine(ctx context.Context, n *node) error {
 
 func (n *node) readChain(ctx context.Context) (*duty.Chain, error) {
 	r := request{path: "/eth/v1/beacon/genesis"}
-	g, err := get[genesis](ctx, n, r)
+	g, err := callForData[genesis](ctx, n, r)
 	if refusedWith(err, http.StatusNotFound) {
 		return nil, n.failed(r, ErrNoGenesis)
 	} else if err != nil {
 		return nil, err
 	}
-	forks, err := get[[]fork](ctx, n, request{path: "/eth/v1/config/fork_schedule"})
+	forks, err := callForData[[]fork](ctx, n, request{path: "/eth/v1/config/fork_schedule"})
 	if err != nil {
 		return nil, err
 	}
 	r = request{path: "/eth/v1/config/spec"}
-	s, err := get[spec](ctx, n, r)
+	s, err := callForData[spec](ctx, n, r)
 	if err != nil {
 		return nil, err
 	}

@@ -6,18 +6,15 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
 )
 
-const (
-	ongoing Status = "active_ongoing"
-	// reviewSlots is how often we look for news of forks and validators: each epoch, on Ethereum.
-	reviewSlots = 32
-)
+// reviewSlots is how often we look for news of forks and validators: each epoch, on Ethereum.
+const reviewSlots = 32
 
 // unusual is every status but ongoing. Asked for these, a node mostly answers with an empty list.
 var unusual = []Status{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
@@ -31,25 +28,27 @@ func (f *follower) prepare(ctx context.Context) error {
 	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation})
 }
 
-// repeat does a chore now, whenever it is nudged, and every so many slots once the slot's attestations are out of the way.
-func (f *follower) repeat(ctx context.Context, every duty.Slot, nudged <-chan struct{}, chore func(context.Context) error) {
-	for wait := duty.Slot(1); ; {
+// repeat does a chore now, whenever it is signalled, and every so many slots once the slot's attestations are out of the way.
+// After a failure it tries again in the next slot, and then ever more slowly.
+func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, chore func(context.Context) error) {
+	for backoff := duty.Slot(1); ; {
 		bounded, cancel := context.WithTimeout(ctx, 2*f.chain.SlotLength)
 		err := chore(bounded)
-		if cancel(); ctx.Err() != nil {
+		cancel()
+		if ctx.Err() != nil {
 			return
 		}
 		slot, _ := f.chain.SlotAt(f.now())
 		next := slot + every
 		if err == nil {
-			wait = 1
+			backoff = 1
 		} else {
 			f.trouble(ctx, err)
-			next, wait = slot+wait, min(2*wait, every)
+			next, backoff = slot+backoff, min(2*backoff, every)
 		}
 		select {
 		case <-time.After(min(f.chain.Due(next).Sub(f.now()), time.Duration(every+1)*f.chain.SlotLength)): // the clock may be set meanwhile
-		case <-nudged:
+		case <-signal:
 		case <-ctx.Done():
 			return
 		}
@@ -66,11 +65,8 @@ type reviewer struct {
 func (r *reviewer) review(ctx context.Context) error {
 	err := r.reviewValidators(ctx)
 	if r.begun { // at first, each node is examined as it is admitted
-		var all sync.WaitGroup
-		for _, n := range r.client.nodes {
-			all.Go(func() { _ = r.client.examine(ctx, n) }) // its stream reports a node that fails
-		}
-		all.Wait()
+		nodes := r.client.nodes
+		fanout.Over(len(nodes), len(nodes), func(i int) { _ = r.client.examine(ctx, nodes[i]) }) // its stream reports a node that fails
 	}
 	r.begun = true
 	r.reviewForks(ctx)
@@ -107,7 +103,8 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 		if s.Status == ongoing {
 			continue
 		}
-		if statuses[s.Index] = s.Status; r.statuses[s.Index] != s.Status {
+		statuses[s.Index] = s.Status
+		if r.statuses[s.Index] != s.Status {
 			changed[s.Status] = append(changed[s.Status], s.Index)
 		}
 	}
@@ -124,5 +121,5 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 }
 
 func (f *follower) notice(ctx context.Context, level slog.Level, format string, args ...any) {
-	f.post(ctx, func() { f.listener.Notice(level, fmt.Sprintf(format, args...)) })
+	f.onLoop(ctx, func() { f.listener.Notice(level, fmt.Sprintf(format, args...)) })
 }

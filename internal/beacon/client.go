@@ -24,7 +24,7 @@ type Client struct {
 	chain     atomic.Pointer[duty.Chain]
 	mu        sync.Mutex
 	required  *cluster.Network
-	schedules map[*node][]duty.Fork
+	schedules map[*node][]duty.Fork // the forks, as each node last gave them
 }
 
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
@@ -47,8 +47,8 @@ func New(addresses ...string) (*Client, error) {
 // Several reports whether there is more than one node. The word of one of them then does not show that a slot has begun.
 func (c *Client) Several() bool { return len(c.nodes) > 1 }
 
-// hedge is how long one node's silence may hold us up: 250 ms on Ethereum.
-func (c *Client) hedge() time.Duration {
+// hedgeDelay is how long one node's silence may hold us up: 250 ms on Ethereum.
+func (c *Client) hedgeDelay() time.Duration {
 	if chain := c.chain.Load(); chain != nil {
 		return max(chain.SlotLength/48, 50*time.Millisecond)
 	}
@@ -61,7 +61,8 @@ func (c *Client) ranked() []*node {
 	seen := make(map[*node]health, len(c.nodes))
 	var answering, failing []*node
 	for _, n := range c.nodes {
-		if seen[n] = n.snapshot(); seen[n].problem == nil {
+		seen[n] = n.snapshot()
+		if seen[n].problem == nil {
 			answering = append(answering, n)
 		} else {
 			failing = append(failing, n)
@@ -83,7 +84,7 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, *
 	if !c.Several() {
 		return put(ctx, c.nodes[0])
 	}
-	return hedged(ctx, c.ranked(), c.hedge(), put)
+	return hedged(ctx, c.ranked(), c.hedgeDelay(), put)
 }
 
 // hedged begins with the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
@@ -96,7 +97,8 @@ func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, errs, pending := make(chan reply, len(nodes)), make([]error, len(nodes)), make([]bool, len(nodes))
+	replies := make(chan reply, len(nodes))
+	errs, pending := make([]error, len(nodes)), make([]bool, len(nodes)) // by rank
 	begin := func(rank int) {
 		pending[rank] = true
 		go func() {
@@ -104,7 +106,7 @@ func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put
 			replies <- reply{rank, value, err}
 		}()
 	}
-	for asked := 0; slices.Contains(errs, nil); {
+	for asked := 0; slices.Contains(errs, nil); { // until each has failed
 		if asked < len(nodes) {
 			begin(asked)
 			asked++
@@ -117,12 +119,13 @@ func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put
 				}
 			}
 		case r := <-replies:
-			if errs[r.rank], pending[r.rank] = r.err, false; r.err != nil {
+			errs[r.rank], pending[r.rank] = r.err, false
+			if r.err != nil {
 				continue
 			}
 			for rank, n := range nodes[:r.rank] {
 				if errs[rank] == nil {
-					n.overtake()
+					n.markOvertaken()
 				}
 			}
 			return r.value, nil
@@ -142,6 +145,7 @@ func (c *Client) tell(ctx context.Context, send func(context.Context, *node) err
 }
 
 // each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
+// Once every healthy node has failed, those that had a problem before get only a moment more.
 func (c *Client) each(ctx context.Context, put func(context.Context, *node) error) error {
 	if !c.Several() {
 		return put(ctx, c.nodes[0])
@@ -152,14 +156,14 @@ func (c *Client) each(ctx context.Context, put func(context.Context, *node) erro
 	}
 	replies, awaited := make(chan reply, len(c.nodes)), 0
 	for _, n := range c.nodes {
-		sound := n.snapshot().problem == nil
-		if sound {
+		healthy := n.snapshot().problem == nil
+		if healthy {
 			awaited++
 		}
 		go func() {
 			ctx, cancel := outliving(ctx)
 			defer cancel()
-			replies <- reply{put(ctx, n), sound}
+			replies <- reply{put(ctx, n), healthy}
 		}()
 	}
 	var errs []error
@@ -167,12 +171,13 @@ func (c *Client) each(ctx context.Context, put func(context.Context, *node) erro
 	for range c.nodes {
 		select {
 		case r := <-replies:
-			if errs = append(errs, r.err); r.err == nil {
+			if r.err == nil {
 				return nil
 			}
+			errs = append(errs, r.err)
 			if r.awaited {
 				if awaited--; awaited == 0 {
-					impatient = time.After(c.hedge()) // the rest may hang, and the caller can try again
+					impatient = time.After(c.hedgeDelay()) // the rest may hang, and the caller can try again
 				}
 			}
 		case <-impatient:

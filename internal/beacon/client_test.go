@@ -59,7 +59,7 @@ func TestDutiesAreChecked(t *testing.T) {
 		"a repeat":           {duty.KindAttestation, []string{dutyJSON(1, 1, 5), dutyJSON(1, 1, 5)}, 1},
 		"asked twice":        {duty.KindAttestation, []string{dutyJSON(1, 1, 5), dutyJSON(1, 1, 6)}, 2},
 	} {
-		list, err := source.parse(topic{test.kind, 1}, 4, 7, []byte(`{"data":[`+strings.Join(test.data, ",")+`]}`))
+		list, err := source.parse(listID{test.kind, 1}, 4, 7, []byte(`{"data":[`+strings.Join(test.data, ",")+`]}`))
 		got := len(list.duties)
 		if err != nil {
 			got = refused
@@ -95,11 +95,11 @@ func FuzzAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = readHeads(bytes.NewReader(body), func(head) {})
 		for _, parse := range []parser{parseAttestation, parseHead, parseAggregate, parseContribution} {
-			_, _ = parse.run(offer{body: body})
+			_, _ = parse.run(queryAnswer{body: body})
 		}
 		for _, content := range []string{contentJSON, contentSSZ} {
 			for _, blinded := range []string{"false", "true"} {
-				_, _ = parser(parseBlock).run(offer{body: body, header: http.Header{"Content-Type": {content}, blindedHeader: {blinded}}})
+				_, _ = parser(parseBlock).run(queryAnswer{body: body, header: http.Header{"Content-Type": {content}, blindedHeader: {blinded}}})
 			}
 		}
 		s, _ := parseData[spec](body)
@@ -107,7 +107,7 @@ func FuzzAnswers(f *testing.F) {
 			t.Errorf("took %+v", chain)
 		}
 		for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindSyncMessage} {
-			list, _ := source.parse(topic{kind, 1}, 4, 7, body)
+			list, _ := source.parse(listID{kind, 1}, 4, 7, body)
 			for _, d := range list.duties {
 				if d.Validator != 1 || d.Slot/4 != 1 || d.Subnets >= 1<<duty.SyncSubnets {
 					t.Errorf("took %+v", d)

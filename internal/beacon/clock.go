@@ -15,7 +15,7 @@ type Slots struct{ Earliest, Latest duty.Slot }
 // CurrentSlot reads every node's clock, and fails unless one of them is in sync.
 func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 	began := time.Now()
-	if err := c.checkAll(ctx); err != nil {
+	if err := c.readClocks(ctx); err != nil {
 		return Slots{}, err
 	}
 	chain := c.chain.Load()
@@ -31,7 +31,8 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 			least += duty.Slot(time.Since(r.answered) / chain.SlotLength)
 			most += duty.Slot(time.Since(r.asked)/chain.SlotLength) + 1
 		}
-		if slots.Latest = max(slots.Latest, least); r.sound { // a syncing node may name a slot short of its clock
+		slots.Latest = max(slots.Latest, least)
+		if r.inSync { // a syncing node may name a slot short of its clock
 			slots.Earliest = min(slots.Earliest, most)
 		}
 	}
@@ -41,21 +42,21 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 	return slots, nil
 }
 
-// checkAll waits for a node that is in sync, and a moment more for each other one, unless that failed the last time.
+// readClocks waits for a node that is in sync, and a moment more for each other one, unless that failed the last time.
 // A node that must first show its network, as all spares must at a start, gets a moment for each request of that.
-func (c *Client) checkAll(ctx context.Context) error {
+func (c *Client) readClocks(ctx context.Context) error {
 	const admissionRequests = 4 // with the connecting
 	type call struct {
 		done    chan struct{}
-		moments time.Duration
+		moments time.Duration // how many hedge delays it gets
 	}
 	awaited := make(map[*node]call, len(c.nodes))
 	for _, n := range c.nodes {
-		if h := n.snapshot(); h.mute {
-			continue
-		} else if h.admitted {
+		switch h := n.snapshot(); {
+		case h.clockOverdue: // it is asked, but not waited for
+		case h.admitted:
 			awaited[n] = call{make(chan struct{}), 1}
-		} else {
+		default:
 			awaited[n] = call{make(chan struct{}), 1 + admissionRequests}
 		}
 	}
@@ -66,19 +67,19 @@ func (c *Client) checkAll(ctx context.Context) error {
 		if err := c.admit(ctx, n); err != nil {
 			return err
 		}
-		return n.check(ctx)
+		return n.checkSync(ctx)
 	})
 	if err != nil {
 		return err
 	}
 	first := time.Now()
 	for n, call := range awaited {
-		patience, cancel := context.WithDeadline(ctx, first.Add(call.moments*c.hedge()))
+		patience, cancel := context.WithDeadline(ctx, first.Add(call.moments*c.hedgeDelay()))
 		select {
 		case <-call.done:
 		case <-patience.Done():
 			if !isClosed(call.done) {
-				n.update(func(h *health) { h.problem, h.mute = errOvertaken, true })
+				n.update(func(h *health) { h.problem, h.clockOverdue = errOvertaken, true })
 			}
 		}
 		cancel()

@@ -43,7 +43,7 @@ func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 		r.at(10.1, func() {})
 		ok(r.client.Chain(r.t.Context()))
 		ok(r.client.CurrentSlot(r.t.Context()))
-		r.client.nodes[1].overtake()
+		r.client.nodes[1].markOvertaken()
 		r.at(10.6, func() {})
 		if got := ok(r.client.CurrentSlot(r.t.Context())); got.Earliest != 10 {
 			t.Errorf("it is slot 10, and the spare says so within a tenth of the hedge, but slot %d counts as begun", got.Earliest)
@@ -55,7 +55,7 @@ func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 // A node once gave validator 2's key a wrong index, which the ledger has kept. This is an honest node's list after that.
 func TestOneWrongIndexSpoilsOnlyItsOwnValidator(t *testing.T) {
 	s := dutySource{validatorSet: newValidatorSet([]Validator{{Index: 1, PublicKey: bls.PublicKey{1}}, {Index: 7, PublicKey: bls.PublicKey{2}}})}
-	list, err := s.parse(topic{duty.KindAttestation, 0}, 0, 7, []byte(`{"data":[`+dutyJSON(1, 1, 3)+","+dutyJSON(9, 7, 4)+"]}"))
+	list, err := s.parse(listID{duty.KindAttestation, 0}, 0, 7, []byte(`{"data":[`+dutyJSON(1, 1, 3)+","+dutyJSON(9, 7, 4)+"]}"))
 	if len(list.duties) != 1 || len(list.misnamed) != 1 || list.misnamed[0] != (bls.PublicKey{2}) {
 		t.Errorf("validator 1 lost its duty too: %v", err)
 	}

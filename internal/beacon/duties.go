@@ -15,18 +15,18 @@ import (
 // maxDutyBytes is the room in an answer for each validator: a few duties of some 260 bytes.
 const maxDutyBytes = 1 << 10
 
-// topic names one list of duties.
-type topic struct {
+// listID names one list of duties.
+type listID struct {
 	kind  duty.Kind
 	epoch duty.Epoch
 }
 
-// roster is a list of duties, which holds for as long as the block it depends on stays in the chain.
-type roster struct {
+// dutyList is a list of duties, which holds for as long as the block it depends on stays in the chain.
+type dutyList struct {
 	dependentRoot duty.Root
 	duties        []duty.Duty
 	misnamed      []bls.PublicKey // ours, to whose index the node gives another key
-	syncSubnets   []object        // subscriptions to them
+	syncSubnets   []object        // the subscriptions that a sync committee's list calls for
 }
 
 // dutySource fetches the duties of one set of validators.
@@ -47,34 +47,35 @@ type assignment struct {
 	SyncPlaces []string            `json:"validator_sync_committee_indices"`
 }
 
-func (s dutySource) fetch(ctx context.Context, t topic, patience time.Duration) (roster, error) {
-	first, last := s.chain.FirstSlot(t.epoch), s.chain.FirstSlot(t.epoch+1)-1
-	if t.kind != duty.KindSyncMessage || (t.epoch+1)%s.chain.SyncPeriod != 0 {
-		return s.fetchSlots(ctx, t, first, last, patience)
+// fetch returns a list. patience is the longest that a node may be silent.
+func (s dutySource) fetch(ctx context.Context, id listID, patience time.Duration) (dutyList, error) {
+	first, last := s.chain.FirstSlot(id.epoch), s.chain.FirstSlot(id.epoch+1)-1
+	if id.kind != duty.KindSyncMessage || (id.epoch+1)%s.chain.SyncPeriod != 0 {
+		return s.fetchSlots(ctx, id, first, last, patience)
 	}
 	// A sync message goes into the next slot's block, so a period's last one is the next committee's.
-	list, err := s.fetchSlots(ctx, t, first, last-1, patience)
+	list, err := s.fetchSlots(ctx, id, first, last-1, patience)
 	if err != nil {
-		return roster{}, err
+		return dutyList{}, err
 	}
-	next, err := s.fetchSlots(ctx, topic{t.kind, t.epoch + 1}, last, last, patience)
-	return roster{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...), misnamed: list.misnamed}, err
+	next, err := s.fetchSlots(ctx, listID{id.kind, id.epoch + 1}, last, last, patience)
+	return dutyList{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...), misnamed: list.misnamed}, err
 }
 
-func (s dutySource) fetchSlots(ctx context.Context, t topic, first, last duty.Slot, patience time.Duration) (roster, error) {
-	role := map[duty.Kind]string{duty.KindAttestation: "attester", duty.KindProposal: "proposer", duty.KindSyncMessage: "sync"}[t.kind]
-	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/%s/%d", role, t.epoch), patience: patience}
-	if t.kind != duty.KindProposal {
+func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.Slot, patience time.Duration) (dutyList, error) {
+	role := map[duty.Kind]string{duty.KindAttestation: "attester", duty.KindProposal: "proposer", duty.KindSyncMessage: "sync"}[id.kind]
+	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/%s/%d", role, id.epoch), patience: patience}
+	if id.kind != duty.KindProposal {
 		r.body, r.limit = s.indices, maxAnswer+maxDutyBytes*int64(len(s.validators))
 	}
-	return ask(ctx, s.client, func(ctx context.Context, n *node) (roster, error) {
+	return ask(ctx, s.client, func(ctx context.Context, n *node) (dutyList, error) {
 		body, _, err := n.call(ctx, r)
 		if err != nil {
-			return roster{}, err
+			return dutyList{}, err
 		}
-		list, err := s.parse(t, first, last, body)
+		list, err := s.parse(id, first, last, body)
 		if err != nil {
-			return roster{}, n.failed(r, err)
+			return dutyList{}, n.failed(r, err)
 		}
 		return list, nil
 	})
@@ -82,30 +83,30 @@ func (s dutySource) fetchSlots(ctx context.Context, t topic, first, last duty.Sl
 
 // parse returns our validators' duties in some slots, each once. A validator may have
 // several: a reorg can ask it twice, and only the signer knows whether that is safe.
-func (s dutySource) parse(t topic, first, last duty.Slot, body []byte) (roster, error) {
+func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyList, error) {
 	var answer struct {
 		DependentRoot duty.Root `json:"dependent_root"`
 		Data          []assignment
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
-		return roster{}, err
+		return dutyList{}, err
 	}
 	if answer.Data == nil {
-		return roster{}, errNoData
+		return dutyList{}, errNoData
 	}
-	list := roster{dependentRoot: answer.DependentRoot}
+	list := dutyList{dependentRoot: answer.DependentRoot}
 	seen := map[duty.Duty]bool{}
 	for _, a := range answer.Data {
 		v, ours := s.validators[a.Validator]
-		owed := duty.Duty{Kind: t.kind, Slot: a.Slot, Validator: a.Validator}
-		if t.kind == duty.KindSyncMessage {
+		owed := duty.Duty{Kind: id.kind, Slot: a.Slot, Validator: a.Validator}
+		if id.kind == duty.KindSyncMessage {
 			owed.Slot = first
 		}
 		switch {
-		case t.kind != duty.KindSyncMessage && (a.Slot < first || a.Slot > last):
-			return roster{}, fmt.Errorf("slot %d is not in epoch %d", a.Slot, t.epoch)
-		case !ours && t.kind != duty.KindProposal:
-			return roster{}, fmt.Errorf("validator %d was not asked for", a.Validator)
+		case id.kind != duty.KindSyncMessage && (a.Slot < first || a.Slot > last):
+			return dutyList{}, fmt.Errorf("slot %d is not in epoch %d", a.Slot, id.epoch)
+		case !ours && id.kind != duty.KindProposal:
+			return dutyList{}, fmt.Errorf("validator %d was not asked for", a.Validator)
 		case ours && v.PublicKey != a.PublicKey:
 			list.misnamed = append(list.misnamed, v.PublicKey)
 			continue
@@ -113,18 +114,18 @@ func (s dutySource) parse(t topic, first, last duty.Slot, body []byte) (roster, 
 			continue
 		}
 		seen[owed] = true
-		if t.kind != duty.KindSyncMessage {
+		if id.kind != duty.KindSyncMessage {
 			owed.CommitteeIndex, owed.CommitteeLength, owed.CommitteesAtSlot = a.Committee, a.Length, a.Committees
 			list.duties = append(list.duties, owed)
-		} else if err := s.addSyncMember(&list, t.epoch, owed, last, a.SyncPlaces); err != nil {
-			return roster{}, err
+		} else if err := s.addSyncMember(&list, id.epoch, owed, last, a.SyncPlaces); err != nil {
+			return dutyList{}, err
 		}
 	}
 	return list, nil
 }
 
 // addSyncMember adds a duty for each slot from owed's to the last.
-func (s dutySource) addSyncMember(list *roster, epoch duty.Epoch, owed duty.Duty, last duty.Slot, places []string) error {
+func (s dutySource) addSyncMember(list *dutyList, epoch duty.Epoch, owed duty.Duty, last duty.Slot, places []string) error {
 	size, period := s.chain.SyncCommitteeSize, s.chain.SyncPeriod
 	for _, text := range places {
 		place, err := strconv.ParseUint(text, 10, 64)
@@ -146,7 +147,7 @@ func (s dutySource) addSyncMember(list *roster, epoch duty.Epoch, owed duty.Duty
 }
 
 // announce has every node find peers on the subnets where a list's duties will be published.
-func (s dutySource) announce(ctx context.Context, list roster, now duty.Slot) error {
+func (s dutySource) announce(ctx context.Context, list dutyList, now duty.Slot) error {
 	if len(list.syncSubnets) > 0 {
 		return s.client.post(ctx, request{path: "/eth/v1/validator/sync_committee_subscriptions", body: encode(list.syncSubnets)})
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 const maxEvent = 16 << 10
@@ -21,6 +22,55 @@ type head struct {
 	PreviousRoot duty.Root `json:"previous_duty_dependent_root"`
 	CurrentRoot  duty.Root `json:"current_duty_dependent_root"`
 	Optimistic   bool      `json:"execution_optimistic"`
+}
+
+// stream keeps a node's event stream open, which is also its health check.
+func (f *follower) stream(ctx context.Context, n *node) {
+	silence := f.chain.SlotLength * 7 / 4 // heads come a slot apart, give or take how late their blocks are
+	var lastOpened time.Time
+	for {
+		pause := f.pause
+		opened := func() {
+			if time.Since(lastOpened) < f.chain.SlotLength {
+				pause = f.patience // each opening restarts all fetches, so a flapping stream must leave them time
+			}
+			lastOpened = time.Now()
+			f.onLoop(ctx, func() { f.onConnect(ctx, n) })
+		}
+		bounded, cancel := context.WithTimeout(ctx, f.patience)
+		err := f.client.admit(bounded, n)
+		cancel()
+		if err == nil {
+			err = n.streamHeads(ctx, f.patience, silence, opened, func(h head) { f.hear(ctx, n, h) })
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		n.distrust(err)
+		f.onLoop(ctx, func() {
+			if f.newestFrom == n {
+				f.newestFrom = nil
+			}
+			f.listener.Trouble(err)
+		})
+		wait.Sleep(ctx, pause)
+	}
+}
+
+// hear passes a head on, unless the node has not checked it or has lost our trust since the stream opened.
+func (f *follower) hear(ctx context.Context, n *node, h head) {
+	bounded, cancel := context.WithTimeout(ctx, f.patience)
+	defer cancel()
+	err := f.client.admit(bounded, n)
+	if err == nil && h.Optimistic {
+		err = fmt.Errorf("beacon node %s: %w", n.name, errOptimistic)
+	}
+	n.update(func(seen *health) { seen.note(h.Slot, h.Slot, err) })
+	if err != nil {
+		f.trouble(ctx, err)
+		return
+	}
+	f.onLoop(ctx, func() { f.onHead(n, h) })
 }
 
 // streamHeads reports head events until the stream fails, and returns why it did.

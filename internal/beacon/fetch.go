@@ -15,8 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// maxBlock leaves room for the largest payload that gossip carries and a full load of blobs, as hex.
-const maxBlock = 48 << 20
+// maxBlockAnswer leaves room for the largest payload that gossip carries and a full load of blobs, as hex.
+const maxBlockAnswer = 48 << 20
 
 // Fetch returns the value for a query, from a node that is neither syncing nor optimistic.
 func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
@@ -30,14 +30,14 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if err := chain.CheckFork(epoch); err != nil {
 			return nil, err
 		}
-		if err := n.checkIn(ctx, q.Slot); err != nil {
+		if err := n.checkSyncIn(ctx, q.Slot); err != nil {
 			return nil, err
 		}
 		body, header, err := n.call(ctx, r)
 		if err != nil {
 			return nil, err
 		}
-		value, err := parse.run(offer{q, chain.ForkAt(epoch).Name, body, header})
+		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header})
 		if err != nil {
 			return nil, n.failed(r, err)
 		}
@@ -45,29 +45,32 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 	})
 }
 
-// offer is a node's answer to a query.
-type offer struct {
+// queryAnswer is a node's answer to a query.
+type queryAnswer struct {
 	duty.Query
 	fork   string
 	body   []byte
 	header http.Header
 }
 
-type parser func(offer) (duty.Value, error)
+// parser reads the value in an answer.
+type parser func(queryAnswer) (duty.Value, error)
 
-func (parse parser) run(o offer) (value duty.Value, err error) {
+// run parses an answer, and holds the value against the query.
+func (parse parser) run(answer queryAnswer) (value duty.Value, err error) {
 	// The library's JSON decoders were not written for hostile input.
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("malformed %v: %v", o.Kind, r)
+			err = fmt.Errorf("malformed %v: %v", answer.Kind, r)
 		}
 	}()
-	if value, err = parse(o); err != nil {
+	if value, err = parse(answer); err != nil {
 		return nil, err
 	}
-	return value, value.Fits(duty.View{Query: o.Query, Own: value})
+	return value, value.Fits(duty.View{Query: answer.Query, Own: value})
 }
 
+// questionFor returns a nil parser for a kind that has no value to fetch.
 func questionFor(q duty.Query) (request, parser) {
 	at := func(format string, args ...any) request { return request{path: fmt.Sprintf(format, args...)} }
 	switch q.Kind {
@@ -87,75 +90,75 @@ func questionFor(q duty.Query) (request, parser) {
 		if !q.Builder {
 			r.path += "&builder_boost_factor=0" // the node's own payload, whatever a builder bids
 		}
-		r.accept, r.limit = contentSSZ+";q=1.0,"+contentJSON+";q=0.9", maxBlock
+		r.accept, r.limit = contentSSZ+";q=1.0,"+contentJSON+";q=0.9", maxBlockAnswer
 		return r, parseBlock
 	}
 	return request{}, nil
 }
 
-func parseAttestation(o offer) (duty.Value, error) {
-	data, err := parseData[duty.Attestation](o.body)
+func parseAttestation(answer queryAnswer) (duty.Value, error) {
+	data, err := parseData[duty.Attestation](answer.body)
 	if err == nil && (data.Index != 0 || data.Head == duty.Root{}) {
 		err = fmt.Errorf("%+v is not attestation data", data)
 	}
 	return data, err
 }
 
-func parseHead(o offer) (duty.Value, error) {
-	block, err := parseData[struct{ Root duty.Root }](o.body)
+func parseHead(answer queryAnswer) (duty.Value, error) {
+	block, err := parseData[struct{ Root duty.Root }](answer.body)
 	if err == nil && block.Root == (duty.Root{}) {
 		err = errNoData
 	}
-	return duty.SyncMessage{Slot: o.Slot, Head: block.Root}, err
+	return duty.SyncMessage{Slot: answer.Slot, Head: block.Root}, err
 }
 
-func parseAggregate(o offer) (duty.Value, error) {
-	sum, err := parseData[electra.Attestation](o.body)
+func parseAggregate(answer queryAnswer) (duty.Value, error) {
+	sum, err := parseData[electra.Attestation](answer.body)
 	if err != nil {
 		return nil, err
 	}
 	a, err := duty.NewAggregate(&electra.AggregateAndProof{
-		AggregatorIndex: phase0.ValidatorIndex(o.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(o.Proof),
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
 	})
-	if err == nil && a.Data.Root() != o.About {
+	if err == nil && a.Data.Root() != answer.About {
 		err = fmt.Errorf("the aggregate is of other votes: %+v", a.Data)
 	}
 	return a, err
 }
 
-func parseContribution(o offer) (duty.Value, error) {
-	sum, err := parseData[altair.SyncCommitteeContribution](o.body)
+func parseContribution(answer queryAnswer) (duty.Value, error) {
+	sum, err := parseData[altair.SyncCommitteeContribution](answer.body)
 	if err != nil {
 		return nil, err
 	}
 	c, err := duty.NewContribution(&altair.ContributionAndProof{
-		AggregatorIndex: phase0.ValidatorIndex(o.Aggregator), Contribution: &sum, SelectionProof: phase0.BLSSignature(o.Proof),
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Contribution: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
 	})
-	if err == nil && (c.Data != duty.SyncMessage{Slot: o.Slot, Head: o.About} || c.Subnet != o.CommitteeIndex) {
+	if err == nil && (c.Data != duty.SyncMessage{Slot: answer.Slot, Head: answer.About} || c.Subnet != answer.CommitteeIndex) {
 		err = fmt.Errorf("the contribution is of other messages: %+v in subnet %d", c.Data, c.Subnet)
 	}
 	return c, err
 }
 
 // parseBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
-func parseBlock(o offer) (duty.Value, error) {
-	if version := o.header.Get(versionHeader); !strings.EqualFold(version, o.fork) {
-		return nil, fmt.Errorf("the block is of fork %.20q, not %s", version, o.fork)
+func parseBlock(answer queryAnswer) (duty.Value, error) {
+	if version := answer.header.Get(versionHeader); !strings.EqualFold(version, answer.fork) {
+		return nil, fmt.Errorf("the block is of fork %.20q, not %s", version, answer.fork)
 	}
-	blinded, ssz := o.header.Get(blindedHeader) == "true", strings.HasPrefix(o.header.Get("Content-Type"), contentSSZ)
+	blinded, ssz := answer.header.Get(blindedHeader) == "true", strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
 	switch {
 	case blinded && ssz:
-		return duty.ParseBlindedBlock(o.body)
+		return duty.ParseBlindedBlock(answer.body)
 	case ssz:
-		return duty.ParseValue(duty.KindProposal, o.body)
+		return duty.ParseValue(duty.KindProposal, answer.body)
 	case blinded:
-		block, err := parseData[apielectra.BlindedBeaconBlock](o.body)
+		block, err := parseData[apielectra.BlindedBeaconBlock](answer.body)
 		if err != nil {
 			return nil, err
 		}
 		return duty.NewBlindedBlock(&block)
 	}
-	contents, err := parseData[fulu.BlockContents](o.body)
+	contents, err := parseData[fulu.BlockContents](answer.body)
 	if err != nil {
 		return nil, err
 	}

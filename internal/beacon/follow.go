@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -34,18 +33,18 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		now:        now,
 		listener:   l,
 		// Together under a slot, so that a node that hung is asked again within a slot of its return.
-		patience:   chain.SlotLength * 3 / 4,
-		pause:      chain.SlotLength / 16,
-		inbox:      make(chan func()),
-		unprepared: make(chan struct{}, 1),
-		watches:    map[topic]*watch{},
-		began:      time.Now(),
+		patience:     chain.SlotLength * 3 / 4,
+		pause:        chain.SlotLength / 16,
+		inbox:        make(chan func()),
+		prepareAgain: make(chan struct{}, 1),
+		lists:        map[listID]*listState{},
+		began:        time.Now(),
 	}
 	defer f.workers.Wait()
 	for _, n := range c.nodes {
 		f.workers.Go(func() { f.stream(ctx, n) })
 	}
-	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.unprepared, f.prepare) })
+	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.prepareAgain, f.prepare) })
 	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
 	alarm := time.NewTimer(f.patience)
 	defer alarm.Stop()
@@ -61,15 +60,15 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 				continue
 			}
 			f.validatorSet = set
-			clear(f.watches) // the listener keeps its lists until the new ones come
-			wait.Signal(f.unprepared)
+			clear(f.lists) // the listener keeps its lists until the new ones come
+			wait.Signal(f.prepareAgain)
 		case <-alarm.C:
 		}
 		alarm.Reset(f.refresh(ctx))
 	}
 }
 
-// follower's state belongs to Follow's loop. Workers do all that can be slow, and post their results to it.
+// follower's state belongs to Follow's loop. Workers do all that can be slow, and hand their results to it.
 type follower struct {
 	dutySource
 	now      func() time.Time
@@ -77,26 +76,27 @@ type follower struct {
 	patience time.Duration // with a request that gets no answer
 	pause    time.Duration // before trying again
 
-	workers    sync.WaitGroup
-	inbox      chan func()
-	unprepared chan struct{}
-	watches    map[topic]*watch
-	newest     duty.Slot // of the heads so far
-	leader     *node     // the first to have it
-	began      time.Time
-	offset     time.Duration // of now from the monotonic clock
+	workers      sync.WaitGroup
+	inbox        chan func()
+	prepareAgain chan struct{} // has the fee recipients sent again
+	lists        map[listID]*listState
+	newest       duty.Slot // of the heads so far
+	newestFrom   *node     // the first to have it
+	began        time.Time
+	offset       time.Duration // of now from the monotonic clock; a change shows a jump
 }
 
-// watch is what we know about one list of duties.
-type watch struct {
+// listState is what we know about one list of duties.
+type listState struct {
 	current       bool      // the listener has the list, and nothing has cast doubt on it
 	dependentRoot duty.Root // of that list
 	fetching      bool
-	overtaken     *head // the latest head that came while fetching
+	headMeanwhile *head // the latest head that came while fetching
 	retryAt       time.Time
 }
 
-func (f *follower) post(ctx context.Context, handle func()) {
+// onLoop has Follow's loop run handle, and so is how a worker touches the follower's state.
+func (f *follower) onLoop(ctx context.Context, handle func()) {
 	select {
 	case f.inbox <- handle:
 	case <-ctx.Done():
@@ -105,108 +105,60 @@ func (f *follower) post(ctx context.Context, handle func()) {
 
 func (f *follower) trouble(ctx context.Context, err error) {
 	if ctx.Err() == nil {
-		f.post(ctx, func() { f.listener.Trouble(err) })
+		f.onLoop(ctx, func() { f.listener.Trouble(err) })
 	}
-}
-
-// stream keeps a node's event stream open, which is also its health check.
-func (f *follower) stream(ctx context.Context, n *node) {
-	silence := f.chain.SlotLength * 7 / 4 // heads come a slot apart, give or take how late their blocks are
-	var lastOpened time.Time
-	for {
-		pause := f.pause
-		opened := func() {
-			if time.Since(lastOpened) < f.chain.SlotLength {
-				pause = f.patience // each opening restarts all fetches, so a flapping stream must leave them time
-			}
-			lastOpened = time.Now()
-			f.post(ctx, func() { f.onConnect(ctx, n) })
-		}
-		bounded, cancel := context.WithTimeout(ctx, f.patience)
-		err := f.client.admit(bounded, n)
-		if cancel(); err == nil {
-			err = n.streamHeads(ctx, f.patience, silence, opened, func(h head) { f.hear(ctx, n, h) })
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		n.lose(err)
-		f.post(ctx, func() {
-			if f.leader == n {
-				f.leader = nil
-			}
-			f.listener.Trouble(err)
-		})
-		wait.Sleep(ctx, pause)
-	}
-}
-
-// hear passes a head on, unless the node has not checked it or has lost our trust since the stream opened.
-func (f *follower) hear(ctx context.Context, n *node, h head) {
-	bounded, cancel := context.WithTimeout(ctx, f.patience)
-	defer cancel()
-	err := f.client.admit(bounded, n)
-	if err == nil && h.Optimistic {
-		err = fmt.Errorf("beacon node %s: %w", n.name, errOptimistic)
-	}
-	n.update(func(seen *health) { seen.see(h.Slot, h.Slot, err) })
-	if err != nil {
-		f.trouble(ctx, err)
-		return
-	}
-	f.post(ctx, func() { f.onHead(n, h) })
 }
 
 // onConnect makes up for the events that were missed while there was no stream, and for what a restarted node has forgotten.
 func (f *follower) onConnect(ctx context.Context, n *node) {
-	clear(f.watches)
-	wait.Signal(f.unprepared)
+	clear(f.lists)
+	wait.Signal(f.prepareAgain)
 	f.workers.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, f.patience)
 		defer cancel()
-		if err := n.check(bounded); err != nil {
+		if err := n.checkSync(bounded); err != nil {
 			f.trouble(ctx, err) // the next event will do
 		} else {
-			f.post(ctx, func() { f.listener.Head(n.snapshot().head) })
+			f.onLoop(ctx, func() { f.listener.Head(n.snapshot().head) })
 		}
 	})
 }
 
 func (f *follower) onHead(n *node, h head) {
-	if f.leader != nil && n != f.leader && h.Slot <= f.newest {
+	if f.newestFrom != nil && n != f.newestFrom && h.Slot <= f.newest {
 		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
 	}
-	f.leader, f.newest = n, h.Slot
+	f.newestFrom, f.newest = n, h.Slot
 	defer f.listener.Head(h.Slot) // which opens the slot's attestations, so stale duties must be gone first
-	for t, w := range f.watches {
-		if w.fetching {
-			w.overtaken = &h
-		} else if w.current && f.outdates(h, t, w.dependentRoot) {
-			w.current = false
-			f.withdraw(t)
+	for id, state := range f.lists {
+		if state.fetching {
+			state.headMeanwhile = &h
+		} else if state.current && f.outdates(h, id, state.dependentRoot) {
+			state.current = false
+			f.withdraw(id)
 		}
 	}
 	// No event names the root of next epoch's proposers, but since Fulu they are drawn with its attesters.
 	next := f.chain.EpochOf(h.Slot) + 1
-	if w := f.watches[topic{duty.KindAttestation, next}]; w != nil && w.dependentRoot != h.CurrentRoot {
-		delete(f.watches, topic{duty.KindProposal, next})
+	if state := f.lists[listID{duty.KindAttestation, next}]; state != nil && state.dependentRoot != h.CurrentRoot {
+		delete(f.lists, listID{duty.KindProposal, next})
 	}
 }
 
 // withdraw takes back a list that a reorg has replaced. An attestation for a duty that no longer
 // stands would use up the validator's one vote of the epoch. A block costs nothing to try.
-func (f *follower) withdraw(t topic) {
-	if t.kind == duty.KindAttestation {
-		f.listener.Duties(t.kind, t.epoch, nil)
+func (f *follower) withdraw(id listID) {
+	if id.kind == duty.KindAttestation {
+		f.listener.Duties(id.kind, id.epoch, nil)
 	}
 }
 
 // outdates reports whether a head shows that a list with this dependent root is of another branch.
-func (f *follower) outdates(h head, t topic, root duty.Root) bool {
-	switch epoch := f.chain.EpochOf(h.Slot); t {
-	case topic{duty.KindAttestation, epoch}:
+func (f *follower) outdates(h head, id listID, root duty.Root) bool {
+	switch epoch := f.chain.EpochOf(h.Slot); id {
+	case listID{duty.KindAttestation, epoch}:
 		return root != h.PreviousRoot
-	case topic{duty.KindProposal, epoch}, topic{duty.KindAttestation, epoch + 1}:
+	case listID{duty.KindProposal, epoch}, listID{duty.KindAttestation, epoch + 1}:
 		return root != h.CurrentRoot
 	}
 	return false
@@ -217,61 +169,61 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 	now := f.now().Round(0)
 	offset := now.Sub(f.began) - time.Since(f.began)
 	if (offset - f.offset).Abs() > f.chain.SlotLength {
-		clear(f.watches) // the clock jumped, and the listener may have dropped what it took for past
-		wait.Signal(f.unprepared)
+		clear(f.lists) // the clock jumped, and the listener may have dropped what it took for past
+		wait.Signal(f.prepareAgain)
 	}
 	f.offset = offset
 
 	slot, _ := f.chain.SlotAt(now)
 	epoch := f.chain.EpochOf(slot)
-	for t := range f.watches {
-		if t.epoch != epoch && t.epoch != epoch+1 {
-			delete(f.watches, t)
+	for id := range f.lists {
+		if id.epoch != epoch && id.epoch != epoch+1 {
+			delete(f.lists, id)
 		}
 	}
-	wait := min(f.chain.Start(slot+1).Sub(now), f.chain.SlotLength)
-	for _, t := range f.topics(epoch) {
-		if f.watches[t] == nil {
-			f.watches[t] = &watch{}
+	idle := min(f.chain.Start(slot+1).Sub(now), f.chain.SlotLength)
+	for _, id := range f.wanted(epoch) {
+		if f.lists[id] == nil {
+			f.lists[id] = &listState{}
 		}
-		w := f.watches[t]
-		if w.current || w.fetching || len(f.validators) == 0 {
+		state := f.lists[id]
+		if state.current || state.fetching || len(f.validators) == 0 {
 			continue
 		}
-		delay := time.Until(w.retryAt)
-		if urgent := f.chain.FirstSlot(t.epoch) <= slot+1; !urgent {
+		delay := time.Until(state.retryAt)
+		if urgent := f.chain.FirstSlot(id.epoch) <= slot+1; !urgent {
 			delay = max(delay, f.chain.Due(slot).Sub(now)) // leave the processor to this slot's duties
 		}
 		if delay > 0 {
-			wait = min(wait, delay)
+			idle = min(idle, delay)
 		} else {
-			f.begin(ctx, t, w)
+			f.beginFetch(ctx, id, state)
 		}
 	}
-	return wait
+	return idle
 }
 
-// topics returns the lists to have in an epoch.
-func (f *follower) topics(epoch duty.Epoch) []topic {
-	topics := []topic{{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindAttestation, epoch + 1}}
+// wanted returns the lists to have in an epoch.
+func (f *follower) wanted(epoch duty.Epoch) []listID {
+	ids := []listID{{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindAttestation, epoch + 1}}
 	if f.chain.ForkAt(epoch).Name != duty.Electra { // before Fulu, proposers are drawn as their epoch begins
-		topics = append(topics, topic{duty.KindProposal, epoch + 1})
+		ids = append(ids, listID{duty.KindProposal, epoch + 1})
 	}
 	if f.chain.SyncCommitteeSize > 0 {
-		topics = append(topics, topic{duty.KindSyncMessage, epoch}, topic{duty.KindSyncMessage, epoch + 1})
+		ids = append(ids, listID{duty.KindSyncMessage, epoch}, listID{duty.KindSyncMessage, epoch + 1})
 	}
-	return topics
+	return ids
 }
 
-func (f *follower) begin(ctx context.Context, t topic, w *watch) {
-	w.fetching, w.overtaken = true, nil
+func (f *follower) beginFetch(ctx context.Context, id listID, state *listState) {
+	state.fetching, state.headMeanwhile = true, nil
 	source := f.dutySource
 	f.workers.Go(func() {
-		list, err := source.fetch(ctx, t, f.patience)
+		list, err := source.fetch(ctx, id, f.patience)
 		if ctx.Err() != nil {
 			return
 		}
-		f.post(ctx, func() { f.onFetched(t, w, list, err) })
+		f.onLoop(ctx, func() { f.onFetched(id, state, list, err) })
 		bounded, cancel := context.WithTimeout(ctx, f.patience)
 		defer cancel()
 		slot, _ := f.chain.SlotAt(f.now())
@@ -281,20 +233,20 @@ func (f *follower) begin(ctx context.Context, t topic, w *watch) {
 	})
 }
 
-func (f *follower) onFetched(t topic, w *watch, list roster, err error) {
-	if f.watches[t] != w {
+func (f *follower) onFetched(id listID, state *listState, list dutyList, err error) {
+	if f.lists[id] != state {
 		return // a later fetch has taken this one's place
 	}
-	w.fetching = false
+	state.fetching = false
 	if err != nil {
-		w.retryAt = time.Now().Add(f.pause)
+		state.retryAt = time.Now().Add(f.pause)
 		f.listener.Trouble(err)
 		return
 	}
 	if len(list.misnamed) > 0 {
 		f.listener.Misnamed(list.misnamed)
 	}
-	w.dependentRoot = list.dependentRoot
-	w.current = w.overtaken == nil || !f.outdates(*w.overtaken, t, list.dependentRoot)
-	f.listener.Duties(t.kind, t.epoch, list.duties)
+	state.dependentRoot = list.dependentRoot
+	state.current = state.headMeanwhile == nil || !f.outdates(*state.headMeanwhile, id, list.dependentRoot)
+	f.listener.Duties(id.kind, id.epoch, list.duties)
 }

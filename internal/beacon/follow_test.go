@@ -71,9 +71,9 @@ func TestClockJumps(t *testing.T) {
 	follow(t, func(r *rig) {
 		r.at(1.5, func() { r.skew = 80 * testSlot })
 		r.expect(2.6, 10, 11)
-		r.at(2.7, func() { r.skew, r.held = 0, map[topic][]duty.Duty{} })
+		r.at(2.7, func() { r.skew, r.held = 0, map[listID][]duty.Duty{} })
 		r.expect(3.7, 0, 1)
-		r.at(3.8, func() { r.skew, r.held = -2*testSlot, map[topic][]duty.Duty{} })
+		r.at(3.8, func() { r.skew, r.held = -2*testSlot, map[listID][]duty.Duty{} })
 		r.expect(4.8, 0, 1)
 	})
 }
@@ -103,7 +103,7 @@ func TestLastSyncMessageOfAPeriodIsTheNextCommittees(t *testing.T) {
 		r.follow()
 		r.at(25, func() {
 			for epoch, want := range map[duty.Epoch][2]duty.Slot{1: {15, 15}, 2: {16, 23}, 3: {24, 30}} {
-				held := r.held[topic{duty.KindSyncMessage, epoch}]
+				held := r.held[listID{duty.KindSyncMessage, epoch}]
 				if len(held) != int(want[1]-want[0]+1) || held[0].Slot != want[0] || held[0].Subnets != 0b10 {
 					t.Errorf("epoch %d: %v", epoch, held)
 				}
@@ -120,7 +120,7 @@ func TestElectrasProposersAreNotFetchedAhead(t *testing.T) {
 		r.forks = []fork{{electraVersion, 0}, {fuluVersion, 1}}
 		r.follow()
 		r.at(7.9, func() {
-			if held := r.held[topic{duty.KindProposal, 1}]; held != nil {
+			if held := r.held[listID{duty.KindProposal, 1}]; held != nil {
 				t.Errorf("took %v", held)
 			}
 		})

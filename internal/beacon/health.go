@@ -15,26 +15,26 @@ var (
 	errOvertaken  = errors.New("another node answered sooner")
 )
 
-// maxSlot lies centuries ahead on any real chain.
+// maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
 const maxSlot = 1 << 32
 
 // health is what we have seen of a node.
 type health struct {
-	problem     error     // why it is asked last; nil once it has shown that it is sound
-	head        duty.Slot // as of the last time that it was
-	soundBefore duty.Slot // it has been seen in sync in the slot before this one, and nothing has shown otherwise
-	clock       reading
-	mute        bool // it did not show its clock in time, and has not since
+	problem      error     // why it is asked last; nil once it has shown that it is in sync
+	head         duty.Slot // as of the last time that it was
+	inSyncBefore duty.Slot // it has been seen in sync in the slot before this one, and nothing has shown otherwise
+	clock        clockReading
+	clockOverdue bool // it did not show its clock in time, and has not since
 
 	admitted bool   // it is known to be on our network
 	losses   uint64 // of contact. After each, another node may be behind the address
 }
 
-// reading is what a node's clock showed, between two moments.
-type reading struct {
+// clockReading is what a node's clock showed, between two moments.
+type clockReading struct {
 	slot            duty.Slot
 	asked, answered time.Time
-	sound           bool
+	inSync          bool
 }
 
 func (n *node) snapshot() health {
@@ -49,27 +49,29 @@ func (n *node) update(change func(*health)) {
 	change(&n.health)
 }
 
-// lose forgets what a node has proved.
-func (n *node) lose(why error) {
-	n.update(func(h *health) { h.problem, h.soundBefore, h.admitted, h.losses = why, 0, false, h.losses+1 })
+// distrust forgets what a node has proved.
+func (n *node) distrust(why error) {
+	n.update(func(h *health) { h.problem, h.inSyncBefore, h.admitted, h.losses = why, 0, false, h.losses+1 })
 }
 
-func (n *node) overtake() { n.update(func(h *health) { h.problem = errOvertaken }) }
+// markOvertaken has a node asked last, until it next shows that it is in sync.
+func (n *node) markOvertaken() { n.update(func(h *health) { h.problem = errOvertaken }) }
 
-// see takes a sign of life from a node that has reached a slot. unsound is why we may not sign on its word.
-func (h *health) see(reached, head duty.Slot, unsound error) {
-	if h.problem = unsound; unsound != nil {
-		h.soundBefore = 0
+// note takes a sign of life from a node that has reached a slot. problem, if any, is why we may not sign on its word.
+func (h *health) note(reached, head duty.Slot, problem error) {
+	h.problem = problem
+	if problem != nil {
+		h.inSyncBefore = 0
 	} else {
-		h.head, h.soundBefore = head, max(h.soundBefore, reached+1)
+		h.head, h.inSyncBefore = head, max(h.inSyncBefore, reached+1)
 	}
 }
 
-// check reads a node's clock and head, and returns an error unless it is in sync.
+// checkSync reads a node's clock and head, and returns an error unless it is in sync.
 // It ignores el_offline, which Prysm shows while all is well.
-func (n *node) check(ctx context.Context) error {
+func (n *node) checkSync(ctx context.Context) error {
 	r, asked := request{path: "/eth/v1/node/syncing"}, time.Now()
-	s, err := get[struct {
+	s, err := callForData[struct {
 		Head       duty.Slot `json:"head_slot,string"`
 		Distance   duty.Slot `json:"sync_distance,string"`
 		Syncing    bool      `json:"is_syncing"`
@@ -88,21 +90,21 @@ func (n *node) check(ctx context.Context) error {
 		err = n.failed(r, errOptimistic)
 	}
 	n.update(func(h *health) {
-		h.see(slot, s.Head, err)
-		h.mute = false
+		h.note(slot, s.Head, err)
+		h.clockOverdue = false
 		if !asked.Before(h.clock.asked) {
-			h.clock = reading{slot, asked, time.Now(), err == nil}
+			h.clock = clockReading{slot, asked, time.Now(), err == nil}
 		}
 	})
 	return err
 }
 
-// checkIn returns an error unless a node is in sync in a slot. Mostly its head event has said so, and nothing is sent.
-func (n *node) checkIn(ctx context.Context, s duty.Slot) error {
-	if s < n.snapshot().soundBefore {
+// checkSyncIn returns an error unless a node is in sync in a slot. Mostly its head event has said so, and nothing is sent.
+func (n *node) checkSyncIn(ctx context.Context, s duty.Slot) error {
+	if s < n.snapshot().inSyncBefore {
 		return nil
 	}
-	return n.check(ctx)
+	return n.checkSync(ctx)
 }
 
 // Health is how one node is doing, for an operator's status.
@@ -117,7 +119,8 @@ func (c *Client) Health() []Health {
 	all := make([]Health, len(c.nodes))
 	for i, n := range c.nodes {
 		h := n.snapshot()
-		if all[i] = (Health{Address: n.name, Head: h.head}); h.problem != nil {
+		all[i] = Health{Address: n.name, Head: h.head}
+		if h.problem != nil {
 			all[i].Problem = h.problem.Error()
 		}
 	}

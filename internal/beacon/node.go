@@ -91,20 +91,20 @@ func refusedWith(err error, status int) bool {
 	return ok && r.status == status
 }
 
-// answer is a response's body that gives up when the node falls silent.
-type answer struct {
+// watchedResponse is one whose body gives up when the node falls silent.
+type watchedResponse struct {
 	*http.Response
 	patience time.Duration
 	watchdog *time.Timer
 	cancel   context.CancelCauseFunc
 }
 
-func (a *answer) Read(p []byte) (int, error) {
+func (a *watchedResponse) Read(p []byte) (int, error) {
 	a.watchdog.Reset(a.patience)
 	return a.Body.Read(p)
 }
 
-func (a *answer) close() {
+func (a *watchedResponse) close() {
 	if a.Response != nil {
 		_ = a.Body.Close()
 	}
@@ -113,13 +113,13 @@ func (a *answer) close() {
 }
 
 // open sends a request and returns its successful answer, which the caller closes.
-func (n *node) open(ctx context.Context, r request) (*answer, error) {
+func (n *node) open(ctx context.Context, r request) (*watchedResponse, error) {
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	a := &answer{patience: cmp.Or(r.patience, requestTimeout), cancel: cancel}
+	a := &watchedResponse{patience: cmp.Or(r.patience, requestTimeout), cancel: cancel}
 	a.watchdog = time.AfterFunc(a.patience, func() { cancel(errSilent) })
 
 	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))
@@ -137,7 +137,7 @@ func (n *node) open(ctx context.Context, r request) (*answer, error) {
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err // the URL may hold an access token
 		if !errors.Is(context.Cause(ctx), context.Canceled) {
-			n.lose(n.failed(r, err))
+			n.distrust(n.failed(r, err))
 		}
 	}
 	if err == nil && a.StatusCode != http.StatusOK && a.StatusCode != http.StatusAccepted {
@@ -177,8 +177,8 @@ func (n *node) post(ctx context.Context, r request) error {
 	return err
 }
 
-// get returns the data of a JSON answer.
-func get[T any](ctx context.Context, n *node, r request) (data T, err error) {
+// callForData sends a request and returns the data of its JSON answer.
+func callForData[T any](ctx context.Context, n *node, r request) (data T, err error) {
 	body, _, err := n.call(ctx, r)
 	if err != nil {
 		return data, err
@@ -189,6 +189,7 @@ func get[T any](ctx context.Context, n *node, r request) (data T, err error) {
 	return data, nil
 }
 
+// parseData unwraps the API's usual envelope, and refuses what an optimistic node put in it.
 func parseData[T any](body []byte) (data T, err error) {
 	var envelope struct {
 		Data       *T

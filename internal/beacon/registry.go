@@ -17,9 +17,11 @@ const idsAtOnce = 500
 // Status is the Beacon API's word for where a validator is in its life, such as pending_queued or active_ongoing.
 type Status string
 
+const ongoing Status = "active_ongoing"
+
 // Leaving reports whether the validator has begun its exit, or finished it.
 func (s Status) Leaving() bool {
-	return s != "" && s != "active_ongoing" && !strings.HasPrefix(string(s), "pending")
+	return s != "" && s != ongoing && !strings.HasPrefix(string(s), "pending")
 }
 
 // Active reports whether the validator has duties. One that is exiting or slashed still does.
@@ -47,7 +49,7 @@ func (c *Client) lookUp(ctx context.Context, keys []bls.PublicKey, filter object
 		filter["ids"] = chunk
 		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
 		entries, err := ask(ctx, c, func(ctx context.Context, n *node) ([]entry, error) {
-			entries, err := get[[]entry](ctx, n, r)
+			entries, err := callForData[[]entry](ctx, n, r)
 			if slices.ContainsFunc(entries, func(e entry) bool { return !slices.Contains(chunk, e.Validator.Pubkey) }) {
 				err = n.failed(r, errors.New("the answer has a validator that was not asked for"))
 			}
@@ -67,7 +69,7 @@ func (c *Client) lookUp(ctx context.Context, keys []bls.PublicKey, filter object
 // Only a node that is in sync is believed.
 func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
 	return ask(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
-		if err := n.check(ctx); err != nil {
+		if err := n.checkSync(ctx); err != nil {
 			return nil, err
 		}
 		live := make(map[duty.ValidatorIndex]bool, len(indices))
@@ -82,7 +84,7 @@ func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.
 
 func (n *node) liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool) error {
 	r := request{path: fmt.Sprintf("/eth/v1/validator/liveness/%d", epoch), body: encode(numbers(indices))}
-	entries, err := get[[]struct {
+	entries, err := callForData[[]struct {
 		Index duty.ValidatorIndex `json:"index,string"`
 		Live  *bool               `json:"is_live"`
 	}](ctx, n, r)
@@ -106,7 +108,7 @@ func (n *node) liveness(ctx context.Context, epoch duty.Epoch, indices []duty.Va
 func (c *Client) Justified(ctx context.Context) (duty.Epoch, error) {
 	r := request{path: "/eth/v1/beacon/states/head/finality_checkpoints"}
 	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Epoch, error) {
-		checkpoints, err := get[struct {
+		checkpoints, err := callForData[struct {
 			Justified *duty.Checkpoint `json:"current_justified"`
 		}](ctx, n, r)
 		if err != nil {

@@ -137,7 +137,7 @@ func TestPrysmDuties(t *testing.T) {
 	attesters := capturedExchange(t, "POST_eth_v1_validator_duties_attester")
 	proposers := capturedExchange(t, "GET_eth_v1_validator_duties_proposer")
 	c := replay(t, attesters, proposers)
-	fetch := func(e exchange, kind duty.Kind) roster {
+	fetch := func(e exchange, kind duty.Kind) dutyList {
 		var keys []Validator
 		for _, d := range ok(parseData[[]struct {
 			Key   bls.PublicKey       `json:"pubkey"`
@@ -145,7 +145,7 @@ func TestPrysmDuties(t *testing.T) {
 		}](e.Resp)) {
 			keys = append(keys, Validator{Index: d.Index, PublicKey: d.Key})
 		}
-		return ok(dutySource{c, &duty.Chain{SlotsPerEpoch: 32}, newValidatorSet(keys)}.fetch(t.Context(), topic{kind, 0}, 0))
+		return ok(dutySource{c, &duty.Chain{SlotsPerEpoch: 32}, newValidatorSet(keys)}.fetch(t.Context(), listID{kind, 0}, 0))
 	}
 	list := fetch(attesters, duty.KindAttestation)
 	if len(list.duties) != 4 || list.duties[2] != (duty.Duty{Kind: duty.KindAttestation, Slot: 21, Validator: 58, CommitteeLength: 2, CommitteesAtSlot: 1}) ||
@@ -173,11 +173,11 @@ func TestPrysmSubscriptionsAndPreparation(t *testing.T) {
 	c.SetValidators(capturedValidators(t))
 	f := follower{dutySource: dutySource{c, ok(c.Chain(t.Context())), c.validators.Load()}}
 
-	members := ok(f.fetch(t.Context(), topic{duty.KindSyncMessage, 0}, 0))
+	members := ok(f.fetch(t.Context(), listID{duty.KindSyncMessage, 0}, 0))
 	if last := (duty.Duty{Kind: duty.KindSyncMessage, Slot: 31, Validator: 59, Subnets: 0b1101}); len(members.duties) != 4*32 || members.duties[4*32-1] != last {
 		t.Errorf("sync duties: %+v", members.duties)
 	}
-	attesters := ok(f.fetch(t.Context(), topic{duty.KindAttestation, 0}, 0))
+	attesters := ok(f.fetch(t.Context(), listID{duty.KindAttestation, 0}, 0))
 	if err := errors.Join(f.announce(t.Context(), members, 0), c.Subscribe(t.Context(), attesters.duties), f.prepare(t.Context())); err != nil {
 		t.Error(err)
 	}

@@ -40,7 +40,7 @@ type rig struct {
 	mu       sync.Mutex
 	skew     time.Duration
 	head     duty.Slot
-	held     map[topic][]duty.Duty
+	held     map[listID][]duty.Duty
 	troubles int
 	notices  string
 }
@@ -73,7 +73,7 @@ func nothing(string) bool { return false }
 // several runs a test with a client that has not sent anything yet.
 func several(t *testing.T, nodes int, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, genesis: time.Now(), held: map[topic][]duty.Duty{}, client: ok(New(strings.Fields(strings.Repeat("http://node ", nodes))...))}
+		r := &rig{t: t, genesis: time.Now(), held: map[listID][]duty.Duty{}, client: ok(New(strings.Fields(strings.Repeat("http://node ", nodes))...))}
 		for rank, n := range r.client.nodes {
 			r.fakeNode = &fakeNode{
 				rig: r, rank: byte(rank), network: testNetwork.GenesisValidatorsRoot, forks: []fork{{fuluVersion, 0}},
@@ -124,7 +124,7 @@ func (r *rig) expect(slots float64, epochs ...duty.Epoch) {
 		}
 		for _, e := range epochs {
 			for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindProposal} {
-				if held := r.held[topic{kind, e}]; len(held) != 1 || held[0].Slot != r.chain.FirstSlot(e)+duty.Slot(r.branch) {
+				if held := r.held[listID{kind, e}]; len(held) != 1 || held[0].Slot != r.chain.FirstSlot(e)+duty.Slot(r.branch) {
 					r.t.Errorf("at %v the %v duties of epoch %d are %v", slots, kind, e, held)
 				}
 			}
@@ -146,7 +146,7 @@ func (r *rig) Misnamed([]bls.PublicKey) {}
 func (r *rig) Notice(_ slog.Level, text string) { r.locked(func() { r.notices += text + "\n" }) }
 
 func (r *rig) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
-	r.locked(func() { r.held[topic{k, e}] = duties })
+	r.locked(func() { r.held[listID{k, e}] = duties })
 }
 
 func (n *fakeNode) dependentRoot(e uint64) duty.Root { return duty.Root{1, byte(e), byte(n.branch)} }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
 )
 
 // signed is the Beacon API's usual form of a message with its signature.
@@ -55,12 +55,8 @@ func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 	if len(sends) == 1 {
 		return sends[0]()
 	}
-	var all sync.WaitGroup
 	errs := make([]error, len(sends))
-	for i, send := range sends {
-		all.Go(func() { errs[i] = send() })
-	}
-	all.Wait()
+	fanout.Over(len(sends), len(sends), func(i int) { errs[i] = sends[i]() })
 	return errors.Join(errs...)
 }
 
