@@ -63,7 +63,7 @@ often (55,000 to 64,000, and twice a few links were still missing after 18 s); t
 
 ## What a stranger can cost us
 
-A lobby of one seat for each peer and 64 more, where the host with most seats loses its oldest; 10 s and 8 KiB for each
+A lobby of one place for each peer and 64 more, where the host with most places loses its oldest; 10 s and 8 KiB for each
 handshake; 8 handshakes and then one a Patience in any one peer's name, counted apart for its known host and for all others.
 An impostor on the peer's own host can use up that allowance; our own dials are not counted against it.
 

@@ -6,17 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/wait"
 )
 
 const (
-	// spareSeats is the lobby's room beyond one seat for each peer.
-	spareSeats = 64
+	// sparePlaces is the lobby's room beyond one place for each peer.
+	sparePlaces = 64
 	// handshakeBurst is how many handshakes a peer may ask for at once. It
 	// earns one more with each Patience.
 	handshakeBurst = 8
@@ -34,11 +31,11 @@ func (m *mesh) accept() {
 		if !wait.Sleep(m.ctx, m.patience/10) {
 			return
 		}
-		m.complain("cannot accept links; check the limit on open files", "error", err)
+		m.warnSparingly("cannot accept links; check the limit on open files", "error", err)
 	}
 }
 
-// serve runs one inbound handshake and ends, and its grown stack with it. Only a guest keeps it.
+// serve runs one inbound handshake. Its goroutine then ends, which frees the stack that TLS has grown; only a guest keeps it.
 func (m *mesh) serve(s *socket) {
 	defer context.AfterFunc(m.ctx, s.hangUp)()
 	err := m.answer(s)
@@ -47,10 +44,11 @@ func (m *mesh) serve(s *socket) {
 		s.hangUp()
 	}
 	if errors.Is(err, errRefused) {
-		m.complain("refused a caller", "from", s.RemoteAddr(), "error", err)
+		m.warnSparingly("refused a caller", "from", s.RemoteAddr(), "error", err)
 	}
 }
 
+// answer is the inbound side of a handshake, as call is the outbound.
 func (m *mesh) answer(s *socket) error {
 	if err := m.prepareHandshake(s); err != nil {
 		return err
@@ -110,44 +108,4 @@ func (p *peer) allowHandshake(s *socket, incarnation uint64, serial header) erro
 		p.takeTurn(s, incarnation)
 	}
 	return nil
-}
-
-// lobby bounds the callers that are not authenticated yet.
-type lobby struct {
-	mu       sync.Mutex
-	capacity int
-	callers  []*socket // oldest first
-}
-
-func (l *lobby) resize(capacity int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.capacity = capacity
-}
-
-// enter seats s. When the lobby is full, the host with the most seats loses
-// its oldest, so that idle connections cannot keep peers out.
-func (l *lobby) enter(s *socket) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.callers = append(l.callers, s); len(l.callers) <= l.capacity {
-		return
-	}
-	seats, most := map[netip.Addr]int{}, 0
-	for _, caller := range l.callers {
-		host := caller.remote()
-		seats[host]++
-		most = max(most, seats[host])
-	}
-	i := slices.IndexFunc(l.callers, func(caller *socket) bool { return seats[caller.remote()] == most })
-	l.callers[i].hangUp()
-	l.callers = slices.Delete(l.callers, i, i+1)
-}
-
-func (l *lobby) leave(s *socket) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.Index(l.callers, s); i >= 0 {
-		l.callers = slices.Delete(l.callers, i, i+1)
-	}
 }

@@ -8,7 +8,7 @@ type bucket struct {
 	perSecond, burst float64
 	spent            float64 // tokens missing from a full bucket
 	at               time.Time
-	strained         time.Time // when it ran dry, unless it has been half full since
+	drySince         time.Time // when it ran dry, unless it has been half full since
 }
 
 // charge takes n tokens and returns how long the debt, if any, takes to clear.
@@ -25,12 +25,12 @@ func (b *bucket) charge(now time.Time, n int) time.Duration {
 func (b *bucket) exhaustedFor(limit time.Duration) bool {
 	switch {
 	case b.spent <= b.burst/2:
-		b.strained = time.Time{}
-	case b.spent <= b.burst:
-	case b.strained.IsZero():
-		b.strained = b.at
-	case b.at.Sub(b.strained) > limit:
-		b.strained = time.Time{}
+		b.drySince = time.Time{}
+	case b.spent <= b.burst: // neither dry nor recovered
+	case b.drySince.IsZero():
+		b.drySince = b.at
+	case b.at.Sub(b.drySince) > limit:
+		b.drySince = time.Time{}
 		return true
 	}
 	return false

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A dial holds one of concurrentDials slots, but for slotLease at most, so
+	// A dial holds one of concurrentDials permits, but for permitLease at most, so
 	// that dead, paused or distant peers cannot keep the others waiting.
 	concurrentDials = 64
-	slotLease       = 100 * time.Millisecond
+	permitLease     = 100 * time.Millisecond
 
 	// eagerDials is how often we dial into silence before we back off. By then
 	// the other side's keep-alive has told it that its link is dead.
@@ -31,12 +31,12 @@ var errHandshake = errors.New("handshake failed")
 
 // dialler is the state of our attempts to reach one peer.
 type dialler struct {
-	timer    *time.Timer
-	due      time.Time // zero when no dial is planned
-	began    time.Time // of the latest dial
-	running  bool
-	prompted bool // a frame came to wait since the latest dial began
-	failures int  // in a row
+	timer      *time.Timer
+	due        time.Time // zero when no dial is planned
+	began      time.Time // of the latest dial
+	running    bool
+	frameWaits bool // a frame came to wait since the latest dial began
+	failures   int  // in a row
 }
 
 // dialAt plans a dial, unless an earlier one is planned or running. Dials of one
@@ -47,7 +47,8 @@ func (p *peer) dialAt(at time.Time) {
 		at = earliest
 	}
 	needless := p.passive && p.waiting.empty() && p.inService() == 0
-	if needless || d.running || p.closed() || !d.due.IsZero() && !at.Before(d.due) {
+	plannedSooner := !d.due.IsZero() && !at.Before(d.due)
+	if needless || plannedSooner || d.running || p.closed() {
 		return
 	}
 	d.cancel()
@@ -61,20 +62,20 @@ func (d *dialler) cancel() {
 	d.due, d.timer = time.Time{}, nil
 }
 
-// dial makes one attempt and ends, and its grown stack with it.
+// dial makes one attempt, on a goroutine that then ends and so frees the stack that TLS has grown.
 func (p *peer) dial() {
 	address, begun := p.beginDial()
 	if !begun {
 		return
 	}
-	p.mesh.dialSlots <- struct{}{}
-	release := sync.OnceFunc(func() { <-p.mesh.dialSlots })
-	lease := time.AfterFunc(slotLease, release)
+	p.mesh.dialPermits <- struct{}{}
+	release := sync.OnceFunc(func() { <-p.mesh.dialPermits })
+	lease := time.AfterFunc(permitLease, release)
 	err := p.connect(address)
 	lease.Stop()
 	release()
 	if errors.Is(err, errRefused) {
-		p.mesh.complain("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
+		p.mesh.warnSparingly("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
 	}
 	p.endDial(err)
 }
@@ -87,10 +88,11 @@ func (p *peer) beginDial() (address string, begun bool) {
 		return "", false // cancelled as the timer fired
 	}
 	d.cancel()
-	d.running, d.prompted, d.began = true, false, time.Now()
+	d.running, d.frameWaits, d.began = true, false, time.Now()
 	return p.address, true
 }
 
+// endDial plans the next dial, if this one brought no link.
 func (p *peer) endDial(err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -101,16 +103,16 @@ func (p *peer) endDial(err error) {
 	}
 	p.expireWaiting(now)
 	d.failures++
-	wait := p.mesh.patience
+	pause := p.mesh.patience
 	switch {
-	case d.prompted:
-		wait = 0
+	case d.frameWaits:
+		pause = 0
 	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake), d.failures > eagerDials:
 		// A process that starts dials us. Silence is different: after a
 		// partition the other side may still believe in a link that we gave up.
-		wait <<= min(d.failures, maxDoublings)
+		pause <<= min(d.failures, maxDoublings)
 	}
-	p.dialAt(now.Add(jitter(wait)))
+	p.dialAt(now.Add(jitter(pause)))
 }
 
 // connect links to p, unless that turns out to be needless.
@@ -146,7 +148,7 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	if claimed.id != p.ID {
 		return fmt.Errorf("%w: operator %d answers at this address; the card that gave it may be old", errRefused, claimed.id)
 	}
-	if _, silent := p.state(); silent {
+	if _, onlySilent := p.state(); onlySilent {
 		// A peer that has just woken is about to answer on the link that we have.
 		wait.Sleep(m.ctx, m.patience/4)
 	}

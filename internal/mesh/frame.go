@@ -64,12 +64,12 @@ func readFrames(r io.Reader, to receiver) error {
 		case h > smallFrame && int(h) > to.maxFrame():
 			to.skipped()
 			if _, err := io.CopyN(io.Discard, r, int64(h)); err != nil {
-				return cutShort(err)
+				return unexpectedEnd(err)
 			}
 		default:
 			frame, err := readBody(r, int(h))
 			if err != nil {
-				return cutShort(err)
+				return unexpectedEnd(err)
 			}
 			to.frame(frame)
 		}
@@ -83,7 +83,8 @@ func readBody(r io.Reader, size int) ([]byte, error) {
 		if _, err := io.ReadFull(r, body[filled:]); err != nil {
 			return nil, err
 		}
-		if filled = len(body); filled == size {
+		filled = len(body)
+		if filled == size {
 			return body, nil
 		}
 		grown := make([]byte, min(size, 2*filled))
@@ -92,7 +93,7 @@ func readBody(r io.Reader, size int) ([]byte, error) {
 	}
 }
 
-func cutShort(err error) error {
+func unexpectedEnd(err error) error {
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}

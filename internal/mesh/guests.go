@@ -24,14 +24,16 @@ type Guests interface {
 
 // What Call can fail with, besides a broken connection or another protocol or network.
 var (
-	ErrUnreachable   = errors.New("no operator answers")
-	ErrOtherIdentity = errors.New("the operator there has another identity than its card")
-	ErrNotAdmitted   = errors.New("the operator does not serve this pool")
+	errUnreachable   = errors.New("no operator answers")
+	errOtherIdentity = errors.New("the operator there has another identity than its card")
+	errNotAdmitted   = errors.New("the operator does not serve this pool")
 )
 
 const (
 	// maxGuests bounds the guests that are served at once, and the hosts remembered for them.
 	maxGuests = 64
+	// maxGuestHosts bounds the hosts that have an allowance of their own. When it is reached, all start afresh.
+	maxGuestHosts = 16 * maxGuests
 	// A guest hears one byte after the hellos.
 	turnedAway, admitted byte = 0, 1
 	// guestKeepAlive finds a guest or an operator that has vanished in a long call.
@@ -41,52 +43,55 @@ const (
 // guestHello has neither id nor incarnation.
 func guestHello(network [32]byte) hello { return hello{network: network} }
 
-// parlour is all that we keep about guests.
-type parlour struct {
+// guestState is all that we keep about guests.
+type guestState struct {
 	guests Guests
-	seated lobby
+	served lobby
 
 	mu sync.Mutex
 	// Hosts from which a guest was admitted have an allowance of handshakes apart, so strangers cannot shut a pool out.
-	hosts               []netip.Addr
-	regulars, strangers bucket
-	callers             map[netip.Addr]*bucket
+	knownHosts                 []netip.Addr
+	fromKnownHosts, fromOthers bucket
+	byHost                     map[netip.Addr]*bucket // and each host has its own
 }
 
-func newParlour(guests Guests) parlour {
+func newGuestState(guests Guests) guestState {
 	calls := bucket{perSecond: 20, burst: 4 * maxGuests}
-	return parlour{guests: guests, seated: lobby{capacity: maxGuests}, regulars: calls, strangers: calls, callers: map[netip.Addr]*bucket{}}
+	return guestState{guests: guests, served: lobby{capacity: maxGuests}, fromKnownHosts: calls, fromOthers: calls, byHost: map[netip.Addr]*bucket{}}
 }
 
 // allowHandshake charges the host first, so that no one host can use up what all share.
-func (p *parlour) allowHandshake(host netip.Addr) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.callers[host] == nil {
-		if len(p.callers) >= 16*maxGuests {
-			clear(p.callers)
+func (g *guestState) allowHandshake(host netip.Addr) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.byHost[host] == nil {
+		if len(g.byHost) >= maxGuestHosts {
+			clear(g.byHost)
 		}
-		p.callers[host] = &bucket{perSecond: 5, burst: 2 * maxGuests}
+		g.byHost[host] = &bucket{perSecond: 5, burst: 2 * maxGuests}
 	}
-	shared := &p.strangers
-	if slices.Contains(p.hosts, host) {
-		shared = &p.regulars
+	shared := &g.fromOthers
+	if slices.Contains(g.knownHosts, host) {
+		shared = &g.fromKnownHosts
 	}
-	return p.callers[host].allow(time.Now()) && shared.allow(time.Now())
+	return g.byHost[host].allow(time.Now()) && shared.allow(time.Now())
 }
 
-func (p *parlour) remember(host netip.Addr) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !slices.Contains(p.hosts, host) {
-		p.hosts = append(p.hosts[max(0, len(p.hosts)+1-maxGuests):], host)
+func (g *guestState) remember(host netip.Addr) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !slices.Contains(g.knownHosts, host) {
+		if len(g.knownHosts) == maxGuests {
+			g.knownHosts = g.knownHosts[1:]
+		}
+		g.knownHosts = append(g.knownHosts, host)
 	}
 }
 
 // receiveGuest returns when the guest has been served.
 func (m *mesh) receiveGuest(s *socket, claimed hello) error {
-	p := &m.parlour
-	if !p.allowHandshake(s.remote()) {
+	g := &m.guestState
+	if !g.allowHandshake(s.remote()) {
 		return fmt.Errorf("%w: too many calls from guests", errRefused)
 	}
 	conn := tls.Server(s, m.tls)
@@ -94,14 +99,14 @@ func (m *mesh) receiveGuest(s *socket, claimed hello) error {
 		return err
 	}
 	key := provenKey(conn)
-	if p.guests == nil || key == nil || !p.guests.Admits(key) {
+	if g.guests == nil || key == nil || !g.guests.Admits(key) {
 		_, _ = conn.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
 	m.lobby.leave(s)
-	p.remember(s.remote())
-	p.seated.enter(s)
-	defer p.seated.leave(s)
+	g.remember(s.remote())
+	g.served.enter(s)
+	defer g.served.leave(s)
 	s.trusted = true
 	_, err := conn.Write([]byte{admitted})
 	// Unlike a peer, a guest may take its time over reading.
@@ -110,7 +115,7 @@ func (m *mesh) receiveGuest(s *socket, claimed hello) error {
 	if err != nil {
 		return err
 	}
-	p.guests.Serve(conn, key)
+	g.guests.Serve(conn, key)
 	return conn.Close()
 }
 
@@ -127,13 +132,13 @@ func Call(ctx context.Context, address string, identity ed25519.PublicKey, netwo
 	defer cancel()
 	raw, err := (&net.Dialer{KeepAlive: guestKeepAlive}).DialContext(limited, "tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, err)
 	}
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
 	conn := tls.Client(raw, config)
 	err = introduce(conn, identity, guestHello(network))
 	if !keep() {
-		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, limited.Err())
+		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, limited.Err())
 	}
 	if err != nil {
 		_ = raw.Close()
@@ -154,7 +159,7 @@ func introduce(conn *tls.Conn, identity ed25519.PublicKey, own hello) error {
 		return err
 	}
 	if !identity.Equal(provenKey(conn)) {
-		return ErrOtherIdentity
+		return errOtherIdentity
 	}
 	if err := repeatHellos(conn, own, claimed); err != nil {
 		return err
@@ -164,7 +169,7 @@ func introduce(conn *tls.Conn, identity ed25519.PublicKey, own hello) error {
 		return err
 	}
 	if verdict[0] != admitted {
-		return ErrNotAdmitted
+		return errNotAdmitted
 	}
 	return nil
 }

@@ -46,10 +46,10 @@ func TestCallSaysWhyItFailed(t *testing.T) {
 	identity := n.entry().Identity
 	failure := func(_ *tls.Conn, err error) error { return err }
 	for _, c := range []struct{ got, want error }{
-		{failure(n.callAs(8)), ErrNotAdmitted},
-		{failure(unwilling.callAs(7)), ErrNotAdmitted},
-		{failure(Call(t.Context(), nowhere, identity, n.cfg.Network, key(7))), ErrUnreachable},
-		{failure(Call(t.Context(), n.address(), listed(2, "").Identity, n.cfg.Network, key(7))), ErrOtherIdentity},
+		{failure(n.callAs(8)), errNotAdmitted},
+		{failure(unwilling.callAs(7)), errNotAdmitted},
+		{failure(Call(t.Context(), nowhere, identity, n.cfg.Network, key(7))), errUnreachable},
+		{failure(Call(t.Context(), n.address(), listed(2, "").Identity, n.cfg.Network, key(7))), errOtherIdentity},
 	} {
 		if !errors.Is(c.got, c.want) {
 			t.Errorf("got %v, want %v", c.got, c.want)
@@ -76,11 +76,11 @@ func TestStrangersCannotShutOutAKnownGuest(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	first := must(n.callAs(7))
-	n.parlour.mu.Lock()
-	n.parlour.strangers = bucket{perSecond: 1e-9}
-	n.parlour.regulars.burst *= 2
-	n.parlour.mu.Unlock()
-	if n.parlour.allowHandshake(netip.MustParseAddr("192.0.2.1")) {
+	n.guestState.mu.Lock()
+	n.guestState.fromOthers = bucket{perSecond: 1e-9}
+	n.guestState.fromKnownHosts.burst *= 2
+	n.guestState.mu.Unlock()
+	if n.guestState.allowHandshake(netip.MustParseAddr("192.0.2.1")) {
 		t.Error("strangers have no limit")
 	}
 	for range maxGuests {

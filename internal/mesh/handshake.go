@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"net/netip"
 	"time"
 )
 
@@ -39,33 +38,6 @@ func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
-}
-
-// socket is the TCP connection under a link.
-type socket struct {
-	*net.TCPConn
-	trusted   bool
-	untrusted int // bytes read before that
-}
-
-func (s *socket) Read(b []byte) (int, error) {
-	if s.trusted {
-		return s.TCPConn.Read(b)
-	}
-	if s.untrusted == handshakeBytes {
-		return 0, errors.New("the handshake is too long")
-	}
-	n, err := s.TCPConn.Read(b[:min(len(b), handshakeBytes-s.untrusted)])
-	s.untrusted += n
-	return n, err
-}
-
-// hangUp never blocks, unlike closing the TLS connection, which writes.
-func (s *socket) hangUp() { _ = s.Close() }
-
-func (s *socket) remote() netip.Addr {
-	address, _ := s.RemoteAddr().(*net.TCPAddr)
-	return address.AddrPort().Addr().Unmap()
 }
 
 // prepareHandshake bounds the handshake's time, and has the kernel end the
@@ -137,13 +109,4 @@ func repeatHellos(conn *tls.Conn, own, claimed hello) error {
 		return fmt.Errorf("%w: the hello of operator %d was altered on its way", errRefused, claimed.id)
 	}
 	return err
-}
-
-// trust lifts the limits of the handshake.
-func (s *socket) trust() error {
-	s.trusted = true
-	return errors.Join(
-		s.SetDeadline(time.Time{}),
-		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 2}),
-	)
 }

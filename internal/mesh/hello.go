@@ -26,7 +26,7 @@ var errRefused = errors.New("link refused")
 type hello struct {
 	network     [32]byte
 	id          ID
-	incarnation uint64 // drawn at each start
+	incarnation uint64 // drawn at each start, so it tells apart two processes of one operator
 }
 
 func (h hello) write(w io.Writer) error {

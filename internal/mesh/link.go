@@ -18,7 +18,8 @@ import (
 const lingerTime = 10 * time.Second
 
 // link is one authenticated connection. It has a reading goroutine, and a
-// writing one only while there is something to write.
+// writing one only while there is something to write. Those two take peer.mu
+// themselves; send, retire, drop, wakeWriter and takeSignal need it held.
 type link struct {
 	peer        *peer
 	socket      *socket
@@ -71,9 +72,9 @@ func (l *link) retire() {
 		return
 	}
 	l.retired = true
-	l.relax()
+	l.stopWatching()
 	_ = l.socket.SetDeadline(time.Now().Add(lingerTime)) // fails only on a closed socket
-	l.peer.bequeath(l)
+	l.peer.passOnQueue(l)
 	l.wakeWriter()
 }
 
@@ -87,11 +88,11 @@ func (l *link) drop(reason error) {
 	p.mesh.log.Debug("link down", "peer", p.ID, "reason", reason)
 	p.links = slices.Delete(p.links, i, i+1)
 	l.retired, l.writeDone = true, true
-	l.relax()
+	l.stopWatching()
 	l.stop()
 	l.socket.hangUp()
-	p.bequeath(l)
-	p.review()
+	p.passOnQueue(l)
+	p.reviewLinks()
 }
 
 // finish records that one direction has ended, with nil if it did so in good order.
@@ -104,7 +105,7 @@ func (l *link) finish(direction *bool, err error) {
 		return
 	}
 	l.retire()
-	l.peer.review()
+	l.peer.reviewLinks()
 }
 
 func (l *link) wakeWriter() {
@@ -161,7 +162,7 @@ func (l *link) fill(record []byte) (filled, rest []byte, goodbye bool) {
 		record, rest = append(record, frame[:n]...), frame[n:]
 	}
 	if len(record) == 0 {
-		l.writing, goodbye = l.retired, l.retired
+		l.writing, goodbye = l.retired, l.retired // after a goodbye, no other writer may start
 	}
 	return record, rest, goodbye
 }
@@ -223,6 +224,8 @@ func (l *link) spend(budget *bucket, n int) error {
 	}
 	return nil
 }
+
+// A link is the receiver of its own frames.
 
 func (l *link) admit() error       { return l.spend(&l.peer.frames, 1) }
 func (l *link) maxFrame() int      { return l.peer.mesh.handler.MaxFrame(l.peer.ID) }

@@ -81,7 +81,7 @@ func TestLateAlarmBlamesNobody(t *testing.T) {
 		l.setAlarm(pinged, time.Hour)
 		l.alarmDue = time.Now().Add(-c.late)
 		l.peer.mu.Unlock()
-		if l.ring(); a.Status().Linked != c.linked {
+		if l.onAlarm(); a.Status().Linked != c.linked {
 			t.Errorf("after an alarm %v late, want %d linked", c.late, c.linked)
 		}
 	}

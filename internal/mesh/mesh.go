@@ -30,14 +30,14 @@ type mesh struct {
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
 
-	dialSlots chan struct{}
-	lobby     lobby
-	parlour   parlour
+	dialPermits chan struct{}
+	lobby       lobby
+	guestState  guestState
 
 	dropped, oversize atomic.Uint64
 
-	complaintsMu sync.Mutex
-	complaints   bucket
+	warningsMu sync.Mutex
+	warnings   bucket
 }
 
 // Open listens, starts to dial every peer, and returns without waiting for any.
@@ -95,15 +95,15 @@ func start(cfg Config, handler Handler, listener net.Listener) (*mesh, error) {
 		return nil, err
 	}
 	m := &mesh{
-		self:       hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64()},
-		patience:   cfg.Patience,
-		handler:    handler,
-		log:        cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		tls:        tlsConfig,
-		listener:   listener,
-		dialSlots:  make(chan struct{}, concurrentDials),
-		parlour:    newParlour(cfg.Guests),
-		complaints: bucket{perSecond: 0.1, burst: 10},
+		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64()},
+		patience:    cfg.Patience,
+		handler:     handler,
+		log:         cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		tls:         tlsConfig,
+		listener:    listener,
+		dialPermits: make(chan struct{}, concurrentDials),
+		guestState:  newGuestState(cfg.Guests),
+		warnings:    bucket{perSecond: 0.1, burst: 10},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.list.Store(&map[ID]*peer{})
@@ -136,7 +136,7 @@ func (m *mesh) SetPeers(list []Peer) error {
 		after[p.ID] = p
 	}
 	m.list.Store(&after)
-	m.lobby.resize(len(list) + spareSeats)
+	m.lobby.resize(len(list) + sparePlaces)
 	for id, p := range before {
 		if after[id] != p {
 			p.close()
@@ -183,11 +183,11 @@ func (m *mesh) Close() error {
 
 func (m *mesh) closed() bool { return m.ctx.Err() != nil }
 
-// complain logs a warning that strangers can provoke, so only now and then.
-func (m *mesh) complain(message string, args ...any) {
-	m.complaintsMu.Lock()
-	allowed := m.complaints.allow(time.Now())
-	m.complaintsMu.Unlock()
+// warnSparingly logs a warning that strangers can provoke, so only now and then.
+func (m *mesh) warnSparingly(message string, args ...any) {
+	m.warningsMu.Lock()
+	allowed := m.warnings.allow(time.Now())
+	m.warningsMu.Unlock()
 	if allowed {
 		m.log.Warn(message, args...)
 	}

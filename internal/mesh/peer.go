@@ -28,7 +28,7 @@ type peer struct {
 	links   []*link // oldest first; nearly always one
 	serial  header  // counts the links made
 	waiting queue   // frames for the next link, while there is none
-	twins   bool
+	twins   bool    // two live processes hold its identity
 	dialler dialler
 	turn    turn
 
@@ -88,7 +88,7 @@ func (p *peer) send(frame []byte) {
 	if p.closed() || !p.waiting.push(e) {
 		p.mesh.dropped.Add(1)
 	}
-	p.dialler.prompted = true
+	p.dialler.frameWaits = true
 	p.dialAt(e.sent)
 }
 
@@ -118,7 +118,7 @@ func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
 	p.expireWaiting(time.Now())
 	p.mesh.dropped.Add(p.waiting.moveTo(&l.queue))
 	l.wakeWriter()
-	p.review()
+	p.reviewLinks()
 	go l.read()
 	return nil
 }
@@ -157,11 +157,11 @@ func (p *peer) current(incarnation uint64) *link {
 	return nil
 }
 
-// bequeath passes on the unsent frames of a link that takes no more.
-func (p *peer) bequeath(l *link) {
-	if heir := p.current(l.incarnation); heir != nil {
-		p.mesh.dropped.Add(l.queue.moveTo(&heir.queue))
-		heir.wakeWriter()
+// passOnQueue hands the unsent frames of a link that takes no more to the link that replaces it, or keeps them for the next.
+func (p *peer) passOnQueue(l *link) {
+	if next := p.current(l.incarnation); next != nil {
+		p.mesh.dropped.Add(l.queue.moveTo(&next.queue))
+		next.wakeWriter()
 	} else if p.inService() == 0 {
 		p.mesh.dropped.Add(l.queue.moveTo(&p.waiting))
 	} else {
@@ -174,9 +174,9 @@ func (p *peer) expireWaiting(now time.Time) {
 	p.mesh.dropped.Add(p.waiting.expire(now.Add(-p.mesh.patience)))
 }
 
-// review follows every change to the links: it starts or stops the dialling,
+// reviewLinks follows every change to the links: it starts or stops the dialling,
 // and looks for twins.
-func (p *peer) review() {
+func (p *peer) reviewLinks() {
 	if p.linked() {
 		p.dialler.cancel()
 		p.dialler.failures = 0
@@ -201,7 +201,7 @@ func (p *peer) inService() (n int) {
 }
 
 // state tells whether p has a link that answers, or only a silent one.
-func (p *peer) state() (linked, silent bool) {
+func (p *peer) state() (linked, onlySilent bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	linked = p.linked()

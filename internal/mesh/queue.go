@@ -13,7 +13,7 @@ const (
 
 type entry struct {
 	frame []byte
-	sent  time.Time
+	sent  time.Time // when Send was called
 }
 
 // queue holds frames on their way to one peer, oldest first.
@@ -24,6 +24,7 @@ type queue struct {
 
 func (q *queue) empty() bool { return len(q.entries) == 0 }
 
+// account returns the counter that a frame counts in, and its limit.
 func (q *queue) account(frame []byte) (used *int, room int) {
 	if len(frame) > smallFrame {
 		return &q.large, largeRoom
@@ -47,7 +48,8 @@ func (q *queue) pop() entry {
 	used, _ := q.account(e.frame)
 	*used -= len(e.frame) + entrySize
 	q.entries[0] = entry{}
-	if q.entries = q.entries[1:]; q.empty() {
+	q.entries = q.entries[1:]
+	if q.empty() {
 		q.entries = nil // an idle link keeps no array
 	}
 	return e
@@ -61,10 +63,10 @@ func (q *queue) expire(cutoff time.Time) (dropped uint64) {
 	return dropped
 }
 
-// moveTo empties q into heir, and counts the frames that did not fit.
-func (q *queue) moveTo(heir *queue) (dropped uint64) {
+// moveTo empties q into next, and counts the frames that did not fit.
+func (q *queue) moveTo(next *queue) (dropped uint64) {
 	for !q.empty() {
-		if !heir.push(q.pop()) {
+		if !next.push(q.pop()) {
 			dropped++
 		}
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // watchState is how far a link has gone without a sign of life. Any byte from
-// the peer makes it calm again. All methods here but ring need peer.mu held.
+// the peer makes it calm again. All methods here but onAlarm need peer.mu held.
 type watchState uint8
 
 const (
@@ -38,13 +38,13 @@ func (l *link) sendPing(wait time.Duration) {
 func (l *link) heard(now time.Time) {
 	l.heardAt = now
 	wasSilent := l.watch == silent
-	l.relax()
+	l.stopWatching()
 	if wasSilent {
-		l.peer.review()
+		l.peer.reviewLinks()
 	}
 }
 
-func (l *link) relax() {
+func (l *link) stopWatching() {
 	if l.watch != calm {
 		l.watch = calm
 		l.alarm.Stop()
@@ -54,13 +54,13 @@ func (l *link) relax() {
 func (l *link) setAlarm(state watchState, wait time.Duration) {
 	l.watch, l.alarmDue = state, time.Now().Add(wait)
 	if l.alarm == nil {
-		l.alarm = time.AfterFunc(wait, l.ring)
+		l.alarm = time.AfterFunc(wait, l.onAlarm)
 	} else {
 		l.alarm.Reset(wait)
 	}
 }
 
-func (l *link) ring() {
+func (l *link) onAlarm() {
 	p := l.peer
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -77,6 +77,6 @@ func (l *link) ring() {
 		l.drop(errors.New("no answer to a ping"))
 	default:
 		l.watch = silent
-		p.review()
+		p.reviewLinks()
 	}
 }
