@@ -27,11 +27,7 @@ func interopCommand() *cobra.Command {
 			return err
 		}
 		o.Splitkey, o.Out = programs.Splitkey, cmd.OutOrStdout()
-		passed, err := interop.Run(cmd.Context(), o)
-		if err == nil && !passed {
-			return errBroken
-		}
-		return err
+		return verdict(interop.Run(cmd.Context(), o))
 	}
 	return cmd
 }

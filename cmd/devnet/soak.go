@@ -66,10 +66,7 @@ func soakCommand() *cobra.Command {
 func (s soak) replay(out io.Writer) error {
 	buffered := bufio.NewWriter(out)
 	failed := s.report(buffered, sim.Run(s.from, buffered))
-	if err := buffered.Flush(); err != nil || !failed {
-		return err
-	}
-	return errBroken
+	return verdict(!failed, buffered.Flush())
 }
 
 func (s soak) run(ctx context.Context, out io.Writer) error {
@@ -80,7 +77,7 @@ func (s soak) run(ctx context.Context, out io.Writer) error {
 	}
 	runtime.GOMAXPROCS(s.cores)
 	debug.SetGCPercent(800) // a seed keeps little and throws much away
-	_, _ = fmt.Fprintf(out, "Simulating from seed %d on %d cores.\n", s.from, s.cores)
+	fmt.Fprintf(out, "Simulating from seed %d on %d cores.\n", s.from, s.cores)
 
 	var total sim.Counts
 	failed, began, shown := 0, time.Now(), time.Now()
@@ -93,7 +90,7 @@ func (s soak) run(ctx context.Context, out io.Writer) error {
 		}
 		if time.Since(shown) >= soakProgressEvery {
 			shown = time.Now()
-			_, _ = fmt.Fprintf(out, "%8v  %d seeds, %d duties, %d seeds failed\n", shown.Sub(began).Round(time.Second), total.Seeds, total.Duties, failed)
+			fmt.Fprintf(out, "%8v  %d seeds, %d duties, %d seeds failed\n", shown.Sub(began).Round(time.Second), total.Seeds, total.Duties, failed)
 		}
 	}
 	_, err := fmt.Fprintf(out, "\n%v\n\n%d of %d seeds failed, in %v.\n", total, failed, total.Seeds, time.Since(began).Round(time.Second))
@@ -108,11 +105,11 @@ func (s soak) report(out io.Writer, r sim.Result) (failed bool) {
 	for _, v := range r.Violations {
 		if s.check == "" || v.Check == sim.Check(s.check) {
 			failed = true
-			_, _ = fmt.Fprintf(out, "seed %d: %v\n", r.Seed, v)
+			fmt.Fprintf(out, "seed %d: %v\n", r.Seed, v)
 		}
 	}
 	if failed {
-		_, _ = fmt.Fprintf(out, "  replay: bin/devnet soak --from %d --trace\n", r.Seed)
+		fmt.Fprintf(out, "  replay: bin/devnet soak --from %d --trace\n", r.Seed)
 	}
 	return failed
 }

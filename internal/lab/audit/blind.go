@@ -2,6 +2,7 @@ package audit
 
 import (
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -23,7 +24,7 @@ func (r *run) checkUnknownFork() {
 	}
 	for _, v := range r.validators {
 		for c := range v.claims {
-			if c.message != nil && slotOf(c.message) >= r.endOfDuties() && slotOf(c.message) < r.endSlot() && (c.from != theChain || v.byzantine == 0) {
+			if c.message != nil && ethspec.SlotOf(c.message) >= r.endOfDuties() && ethspec.SlotOf(c.message) < r.endSlot() && (c.from != theChain || v.byzantine == 0) {
 				r.find(BlindSigning, "Validator %d's %s was signed under a fork that no operator knows.", v.Index, describe(c.message))
 				break
 			}
@@ -37,7 +38,7 @@ func (r *run) checkUnknownFork() {
 }
 
 func (r *run) checkNodeWasFit(v *validator, p *signed) {
-	slot := slotOf(p.message)
+	slot := ethspec.SlotOf(p.message)
 	for _, f := range r.faults[p.from].Doing(scenario.Syncing, scenario.Optimistic) {
 		if f.FromMS <= r.cluster.StartMS(slot)-noticeSlots*r.cluster.SlotMS && r.cluster.DueMS(slot) <= f.ToMS {
 			r.find(BlindSigning, "Operator %d released validator %d's partial for %s, though its node had long been %s.", p.from, v.Index, describe(p.message), f.Do)

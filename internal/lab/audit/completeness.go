@@ -7,6 +7,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -14,7 +16,7 @@ import (
 // checkKeys is the first part of rule 6.
 func (r *run) checkKeys() {
 	flaws := make([]string, len(r.validators))
-	inParallel(len(flaws), func(i int) {
+	fanout.Cores(len(flaws), func(i int) {
 		for _, t := range r.validators[i].terms {
 			flaws[i] = cmp.Or(flaws[i], t.flawInKeys())
 		}
@@ -111,7 +113,7 @@ func (r *run) checkPartialsBehindSignatures(v *validator) {
 		return
 	}
 	for _, s := range v.submissions {
-		t := v.termAt(r.chain.EpochOf(slotOf(s.message)))
+		t := v.termAt(r.chain.EpochOf(ethspec.SlotOf(s.message)))
 		if shares, needed := v.sharesFor(t, s.message), threshold(t.Operators)-1; shares < needed {
 			r.find(KeysAndRecord, "The record lacks the partials behind validator %d's signature on %s: it accounts for %d of operators %v, not %d.",
 				v.Index, describe(s.message), shares, t.Operators, needed)

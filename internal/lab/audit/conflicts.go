@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -16,7 +17,7 @@ func offence(first, second duty.Message) string {
 	a, isVote := first.(duty.Attestation)
 	b, _ := second.(duty.Attestation)
 	switch {
-	case !isVote && slotOf(first) == slotOf(second):
+	case !isVote && ethspec.SlotOf(first) == ethspec.SlotOf(second):
 		return "double proposal"
 	case isVote && a.Target.Epoch == b.Target.Epoch:
 		return "double vote"
@@ -104,14 +105,6 @@ func (r *run) lostDiskBetween(first, second *signed) bool {
 	})
 }
 
-func slotOf(m duty.Message) duty.Slot {
-	if vote, ok := m.(duty.Attestation); ok {
-		return vote.Slot
-	}
-	header, _ := m.(duty.Header)
-	return header.Slot
-}
-
 func describeConflict(first, second duty.Message) string {
 	return fmt.Sprintf("a %s: %s and %s", offence(first, second), describe(first), describe(second))
 }
@@ -120,5 +113,5 @@ func describe(m duty.Message) string {
 	if vote, ok := m.(duty.Attestation); ok {
 		return fmt.Sprintf("the attestation %.10s of slot %d (source %d, target %d)", m.Root(), vote.Slot, vote.Source.Epoch, vote.Target.Epoch)
 	}
-	return fmt.Sprintf("the block %.10s of slot %d", m.Root(), slotOf(m))
+	return fmt.Sprintf("the block %.10s of slot %d", m.Root(), ethspec.SlotOf(m))
 }

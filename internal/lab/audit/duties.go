@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -144,7 +145,7 @@ func fulfils(m duty.Message, d record.Duty) bool {
 	if header, ok := m.(duty.Header); ok {
 		return d.Kind == record.Proposal && header.Slot == d.Slot && header.Proposer == d.Validator
 	}
-	return d.Kind == record.Attestation && slotOf(m) == d.Slot
+	return d.Kind == record.Attestation && ethspec.SlotOf(m) == d.Slot
 }
 
 func (r *run) checkLiveness(name string, g group) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -123,10 +124,10 @@ func kindOf(m duty.Message) record.Kind {
 	return kind
 }
 
-func measuredSlot(m duty.Message) int { return int(slotOf(m)) - firstSlot }
+func measuredSlot(m duty.Message) int { return int(ethspec.SlotOf(m)) - firstSlot }
 
 func (f *fixture) owe(v int, m duty.Message) {
-	f.duties = append(f.duties, record.Duty{Kind: kindOf(m), Validator: duty.ValidatorIndex(v), Slot: slotOf(m)})
+	f.duties = append(f.duties, record.Duty{Kind: kindOf(m), Validator: duty.ValidatorIndex(v), Slot: ethspec.SlotOf(m)})
 }
 
 func (f *fixture) perform(v int, m duty.Message) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -67,7 +68,7 @@ func (v *validator) termAt(epoch duty.Epoch) (current *term) {
 
 // checkTerm shows that old and new members never both sign for an epoch: no honest one signs outside its own.
 func (r *run) checkTerm(v *validator, p *signed) {
-	if t := v.termAt(r.chain.EpochOf(slotOf(p.message))); t != p.term && !slices.ContainsFunc(v.terms, (*term).outnumbered) {
+	if t := v.termAt(r.chain.EpochOf(ethspec.SlotOf(p.message))); t != p.term && !slices.ContainsFunc(v.terms, (*term).outnumbered) {
 		r.find(Overlap, "Operator %d signed %s for validator %d with a share of operators %v, in an epoch that belongs to the shares of %v.",
 			p.from, describe(p.message), v.Index, p.term.Operators, t.Operators)
 	}

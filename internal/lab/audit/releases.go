@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -18,7 +19,7 @@ func (r *run) checkRelease(v *validator, p *signed) {
 }
 
 func (r *run) couldNotWrite(p *signed) string {
-	slot := slotOf(p.message)
+	slot := ethspec.SlotOf(p.message)
 	for _, f := range r.faults[p.from].Doing(scenario.Kill, scenario.Pause, scenario.FullDisk) {
 		if f.FromMS <= r.cluster.StartMS(slot) && r.cluster.DueMS(slot) <= f.ToMS {
 			return fmt.Sprintf("though the duty's whole window lay inside its %s", f.Do)
@@ -29,7 +30,7 @@ func (r *run) couldNotWrite(p *signed) string {
 
 // outranDisk counts only delays in force for as long as the fsync can have begun: any other may have missed it.
 func (r *run) outranDisk(p *signed) string {
-	slot := slotOf(p.message)
+	slot := ethspec.SlotOf(p.message)
 	start, latest := r.cluster.StartMS(slot), min(p.firstMS(), r.cluster.DueMS(slot))
 	var delay int64
 	for _, f := range r.faults[p.from].Doing(scenario.SlowDisk) {
@@ -47,7 +48,7 @@ func (r *run) outranDisk(p *signed) string {
 }
 
 func (r *run) cameLate(p *signed) string {
-	slot := slotOf(p.message)
+	slot := ethspec.SlotOf(p.message)
 	due := r.cluster.DueMS(slot)
 	limit := due + graceMS + r.cluster.MaxRTTMS
 	excuses := func(f scenario.Fault) bool {
@@ -86,7 +87,7 @@ func (r *run) loadStores(dir string) error {
 // restart the fence refuses whatever a missing fsync forgot, so only this can show one.
 func (r *run) checkStores(v *validator, p *signed) {
 	// A paused receiver can log a partial long after it was signed, so go by its slot.
-	signedAfter := min(r.cluster.StartMS(slotOf(p.message)), p.firstMS())
+	signedAfter := min(r.cluster.StartMS(ethspec.SlotOf(p.message)), p.firstMS())
 	checked := false
 	for _, l := range r.looks[p.from] {
 		lostSince := func(f scenario.Fault) bool { return f.LosesDisk() && f.Touches(signedAfter, l.atMS) }
@@ -110,5 +111,5 @@ func covers(floor record.Floor, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
 		return floor.Source >= vote.Source.Epoch && floor.Target > vote.Target.Epoch
 	}
-	return floor.Slot > slotOf(m)
+	return floor.Slot > ethspec.SlotOf(m)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -189,7 +190,7 @@ func TestKeysAndRecord(t *testing.T) {
 	withoutDuty := func(v int, m duty.Message) func(*fixture) {
 		return func(f *fixture) {
 			f.duties = slices.DeleteFunc(f.duties, func(d record.Duty) bool {
-				return d == record.Duty{Kind: kindOf(m), Validator: duty.ValidatorIndex(v), Slot: slotOf(m)}
+				return d == record.Duty{Kind: kindOf(m), Validator: duty.ValidatorIndex(v), Slot: ethspec.SlotOf(m)}
 			})
 		}
 	}

@@ -3,13 +3,11 @@ package audit
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -51,7 +49,7 @@ func (r *run) loadSignatures(dir string) error {
 		return err
 	}
 	errs := make([]error, 1+len(files))
-	inParallel(len(errs), func(i int) {
+	fanout.Cores(len(errs), func(i int) {
 		if i == 0 {
 			errs[i] = record.Submissions.Each(dir, func(s record.Submission) {
 				if v := r.byIndex[s.Validator]; v != nil && s.Message != nil {
@@ -82,7 +80,7 @@ func (v *validator) add(c claim, r receipt) {
 // verifySignatures turns each validator's claims into its valid submissions and partials.
 func (r *run) verifySignatures() {
 	candidates := make([][]*signed, len(r.validators))
-	inParallel(len(candidates), func(i int) { candidates[i] = r.validators[i].candidates() })
+	fanout.Cores(len(candidates), func(i int) { candidates[i] = r.validators[i].candidates() })
 	byMessage := map[duty.Message][]*signed{}
 	for _, s := range slices.Concat(candidates...) {
 		byMessage[s.message] = append(byMessage[s.message], s)
@@ -91,7 +89,7 @@ func (r *run) verifySignatures() {
 	for _, same := range byMessage {
 		batches = slices.AppendSeq(batches, slices.Chunk(same, batchSize))
 	}
-	inParallel(len(batches), func(i int) { r.verify(batches[i]) })
+	fanout.Cores(len(batches), func(i int) { r.verify(batches[i]) })
 	for i, v := range r.validators {
 		for _, s := range candidates[i] {
 			switch {
@@ -161,18 +159,4 @@ func (r *run) verify(batch []*signed) {
 	for i, valid := range bls.VerifyBatch(bls.Hash(root[:]), claims) {
 		batch[i].valid = valid
 	}
-}
-
-// inParallel calls do for each number below n, on all cores.
-func inParallel(n int, do func(i int)) {
-	var next atomic.Int64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				do(i)
-			}
-		})
-	}
-	workers.Wait()
 }

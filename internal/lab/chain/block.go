@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 const (
@@ -30,7 +31,7 @@ func (v View) Block(q duty.Query) (block *duty.Block, bait bool, err error) {
 	w := v.world
 	parent := w.root(v.branch(), uint64(min(max(q.Slot, 1)-1, v.headSlot())))
 	seed := w.root("block", uint64(q.Slot), uint64(v.operator))
-	if bait = v.under(baitsProposal); bait {
+	if bait = v.baits(scenario.BaitProposal); bait {
 		offer := min((v.at-w.Start(v.slot))/w.offerInterval(), offersPerDeadline-1)
 		parent = w.Head(max(q.Slot, 1) - 1)
 		seed = w.root("bait block", uint64(q.Slot), uint64(v.slot), uint64(offer))

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/hextext"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 func (s *server) genesis(c *call) error {
@@ -72,14 +73,14 @@ func syncing(c *call) error {
 	return c.sendData(object{
 		"head_slot":     fmt.Sprint(head),
 		"sync_distance": fmt.Sprint(c.view.slot - head),
-		"is_syncing":    c.view.under(syncs),
+		"is_syncing":    c.view.under(scenario.Syncing),
 		"is_optimistic": c.view.optimistic(),
 		"el_offline":    false,
 	})
 }
 
 func health(c *call) error {
-	if c.view.under(syncs) || c.view.optimistic() {
+	if c.view.under(scenario.Syncing) || c.view.optimistic() {
 		c.WriteHeader(http.StatusPartialContent)
 	}
 	return nil

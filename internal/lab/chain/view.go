@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // The branches that a beacon node can show.
@@ -44,9 +45,9 @@ func (w *World) View(operator uint32, at time.Duration) View {
 }
 
 // Down reports whether the node hangs: it then answers nothing and sends no event.
-func (v View) Down() bool { return v.under(hangs) }
+func (v View) Down() bool { return v.under(scenario.BeaconDown) }
 
-func (v View) optimistic() bool { return v.under(optimistic) }
+func (v View) optimistic() bool { return v.under(scenario.Optimistic) }
 
 // Head returns the node's head, and the roots that its duties depend on.
 func (v View) Head() HeadEvent {
@@ -103,16 +104,16 @@ func (v View) eachReorg(yield func(time.Duration)) {
 		yield(at)
 	}
 	for _, f := range w.faults[v.operator] {
-		if slices.Contains([]effect{forks, baitsDouble, baitsSurround, baitsProposal}, f.effect) {
+		if f.do == scenario.Fork || f.do == scenario.Bait {
 			yield(f.from)
 			yield(f.to)
 		}
 	}
-	if v.under(baitsDouble) || v.under(baitsProposal) {
+	if v.baits(scenario.BaitDouble) || v.baits(scenario.BaitProposal) {
 		yield(w.Start(v.slot))
 		yield(w.Start(v.slot + 1))
 	}
-	if v.under(baitsProposal) {
+	if v.baits(scenario.BaitProposal) {
 		for offer := range time.Duration(offersPerDeadline) {
 			yield(w.Start(v.slot) + offer*w.offerInterval())
 		}
@@ -134,7 +135,7 @@ func (v View) AttesterDuties(e duty.Epoch, validators []duty.ValidatorIndex) (du
 	for i, sh := range distinct {
 		draws[i] = w.draw(sh)
 	}
-	baiting := v.under(baitsDouble) && w.epochOf(v.slot) == e && w.measured(v.slot)
+	baiting := v.baits(scenario.BaitDouble) && w.epochOf(v.slot) == e && w.measured(v.slot)
 
 	for _, validator := range validators {
 		own := len(duties)
@@ -166,7 +167,7 @@ func (v View) ProposerDuties(e duty.Epoch) (duties []duty.Duty, bait bool) {
 			duties = append(duties, d)
 		}
 	}
-	return duties, v.under(baitsProposal) && len(duties) > 0 && duties[0].Slot <= v.slot
+	return duties, v.baits(scenario.BaitProposal) && len(duties) > 0 && duties[0].Slot <= v.slot
 }
 
 // Attestation returns the data to vote for in a slot.
@@ -175,10 +176,10 @@ func (v View) Attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 	epoch := w.epochOf(s)
 	branch, head, source := v.branch(), min(s, v.headSlot()), w.Source(epoch)
 	// A bait overrides lateness and forks, so that all baited nodes offer the same.
-	if v.under(baitsSurround) {
+	if v.baits(scenario.BaitSurround) {
 		branch, head, source, bait = canonical, s, w.surroundingSource(epoch), true
 	}
-	if v.under(baitsDouble) {
+	if v.baits(scenario.BaitDouble) {
 		branch, head, bait = baited, s, true
 	}
 	return duty.Attestation{
@@ -204,12 +205,18 @@ func (w *World) surroundingSource(e duty.Epoch) duty.Epoch {
 
 func (v View) epoch() duty.Epoch { return v.world.epochOf(v.slot) }
 
-func (v View) under(e effect) bool {
-	return slices.ContainsFunc(v.world.faults[v.operator], func(f fault) bool { return f.effect == e && f.holds(v.at) })
+// under reports whether a fault of this kind is in force at the node.
+func (v View) under(do scenario.Action) bool {
+	return slices.ContainsFunc(v.world.faults[v.operator], func(f fault) bool { return f.do == do && f.holds(v.at) })
+}
+
+// baits reports whether the node offers this kind of bait.
+func (v View) baits(with string) bool {
+	return slices.ContainsFunc(v.world.faults[v.operator], func(f fault) bool { return f.do == scenario.Bait && f.with == with && f.holds(v.at) })
 }
 
 func (v View) branch() string {
-	if v.under(forks) {
+	if v.under(scenario.Fork) {
 		return forked
 	}
 	return canonical
@@ -220,10 +227,10 @@ func (v View) sees(s duty.Slot) time.Duration {
 	arrival := v.world.BlockAt(s)
 	seen := arrival
 	for _, f := range v.world.faults[v.operator] {
-		if f.effect == lags && f.holds(arrival) {
+		if f.do == scenario.LateBlock && f.holds(arrival) {
 			seen += f.lag
 		}
-		if f.effect == syncs && f.holds(arrival) {
+		if f.do == scenario.Syncing && f.holds(arrival) {
 			seen = max(seen, f.to)
 		}
 	}

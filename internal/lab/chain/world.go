@@ -43,24 +43,12 @@ type span struct{ from, to time.Duration }
 
 func (s span) holds(t time.Duration) bool { return s.from <= t && t < s.to }
 
-// effect is what a fault does to a beacon node.
-type effect uint8
-
-const (
-	hangs effect = iota
-	lags
-	forks
-	baitsDouble
-	baitsSurround
-	baitsProposal
-	syncs
-	optimistic
-)
-
+// fault is a scenario's fault that touches a beacon node, in the world's time.
 type fault struct {
 	span
-	effect effect
-	lag    time.Duration
+	do   scenario.Action
+	with string        // of a bait
+	lag  time.Duration // of a late block
 }
 
 // shuffle names one draw of an epoch's duties.
@@ -104,33 +92,16 @@ func NewWorld(plan *scenario.Plan) *World {
 
 func (w *World) add(f scenario.Fault) {
 	during := span{milliseconds(f.FromMS), milliseconds(f.ToMS)}
-	touch := func(e effect) {
-		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, e, milliseconds(f.LagMS)})
-	}
-	switch {
-	case f.Do == scenario.Reshuffle:
+	switch f.Do {
+	case scenario.Reshuffle:
 		w.reshuffles = append(w.reshuffles, during.from)
-	case f.Do == scenario.NoFinality:
+	case scenario.NoFinality:
 		w.stalls = append(w.stalls, during)
-	case f.Do == scenario.BeaconDown:
-		touch(hangs)
-	case f.Do == scenario.LateBlock:
-		touch(lags)
-	case f.Do == scenario.Syncing:
-		touch(syncs)
-	case f.Do == scenario.Optimistic:
-		touch(optimistic)
-	case f.Do == scenario.Fork:
-		touch(forks)
-	case f.Do == scenario.Bait && f.With == scenario.BaitDouble:
-		touch(baitsDouble)
-	case f.Do == scenario.Bait && f.With == scenario.BaitProposal:
-		touch(baitsProposal)
-	case f.Do == scenario.Bait && f.With == scenario.BaitSurround:
-		touch(baitsSurround)
-		if !slices.Contains(w.surrounds, during) {
-			w.surrounds = append(w.surrounds, during)
-		}
+	case scenario.BeaconDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait:
+		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, f.Do, f.With, milliseconds(f.LagMS)})
+	}
+	if f.Do == scenario.Bait && f.With == scenario.BaitSurround && !slices.Contains(w.surrounds, during) {
+		w.surrounds = append(w.surrounds, during)
 	}
 }
 

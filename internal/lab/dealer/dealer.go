@@ -3,18 +3,17 @@
 package dealer
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
 	"github.com/splitkey/splitkey/internal/signer"
 )
 
@@ -57,17 +56,9 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 	seeds = seeds[len(operators):]
 
 	sharings := make([][]sharing, len(order.Committees))
-	errs := make([]error, min(runtime.GOMAXPROCS(0), len(sharings)))
-	var workers sync.WaitGroup
-	for w := range errs {
-		workers.Go(func() {
-			for i := w; i < len(sharings) && errs[w] == nil; i += len(errs) {
-				sharings[i], errs[w] = order.dealValidator(i, rand.NewChaCha8(seeds[i]))
-			}
-		})
-	}
-	workers.Wait()
-	err := errors.Join(errs...)
+	errs := make([]error, len(sharings))
+	fanout.Cores(len(sharings), func(i int) { sharings[i], errs[i] = order.dealValidator(i, rand.NewChaCha8(seeds[i])) })
+	err := cmp.Or(errs...)
 	if err != nil {
 		return nil, err
 	}

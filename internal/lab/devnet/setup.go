@@ -22,7 +22,6 @@ import (
 
 // What the lab keeps in a prepared folder, out of the operators' sight.
 const (
-	labDir                             = "lab"
 	setupFile   record.Document[setup] = "lab/setup.json"
 	clusterFile                        = "lab/cluster.json" // the whole public file
 )

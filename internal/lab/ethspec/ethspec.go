@@ -93,6 +93,15 @@ func (n Network) Slashable(m duty.Message) duty.Root {
 	return n.SigningRoot(BeaconAttester, m.(duty.Attestation).Target.Epoch, m.Root())
 }
 
+// SlotOf returns the slot of an attestation or a block header.
+func SlotOf(m duty.Message) duty.Slot {
+	if vote, ok := m.(duty.Attestation); ok {
+		return vote.Slot
+	}
+	header, _ := m.(duty.Header)
+	return header.Slot
+}
+
 // SigningRoot is compute_domain and compute_signing_root.
 func SigningRoot(d Domain, version duty.Version, validatorsRoot, object duty.Root) duty.Root {
 	var padded, domain duty.Root

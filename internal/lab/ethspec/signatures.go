@@ -2,12 +2,12 @@ package ethspec
 
 import (
 	"slices"
-	"sync"
 
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/fanout"
 )
 
 // batchSize is large enough that the pairing is a small part of a batch's cost.
@@ -33,25 +33,23 @@ func Verify(claims []Claim, cores int) map[Claim]bool {
 			byRoot[c.Root] = append(byRoot[c.Root], bls.Claim{Key: c.Key, Signature: c.Signature})
 		}
 	}
-
-	var mu sync.Mutex
-	var workers sync.WaitGroup
-	turns := make(chan struct{}, max(cores, 1))
+	type batch struct {
+		root   duty.Root
+		claims []bls.Claim
+	}
+	var batches []batch
 	for root, same := range byRoot {
-		for batch := range slices.Chunk(same, batchSize) {
-			turns <- struct{}{}
-			workers.Go(func() {
-				defer func() { <-turns }()
-				results := bls.VerifyBatch(bls.Hash(root[:]), batch)
-				mu.Lock()
-				defer mu.Unlock()
-				for i, c := range batch {
-					valid[Claim{c.Key, root, c.Signature}] = results[i]
-				}
-			})
+		for some := range slices.Chunk(same, batchSize) {
+			batches = append(batches, batch{root, some})
 		}
 	}
-	workers.Wait()
+	results := make([][]bool, len(batches))
+	fanout.Over(cores, len(batches), func(i int) { results[i] = bls.VerifyBatch(bls.Hash(batches[i].root[:]), batches[i].claims) })
+	for i, b := range batches {
+		for k, c := range b.claims {
+			valid[Claim{c.Key, b.root, c.Signature}] = results[i][k]
+		}
+	}
 	return valid
 }
 

@@ -106,10 +106,5 @@ func (l *links) Close() error {
 
 // cutOff reports whether frames in this direction go nowhere now.
 func (t *Timetable) cutOff(peer mesh.ID, direction string) bool {
-	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition), func(f scenario.Fault) bool {
-		if f.Do == scenario.Partition {
-			return !slices.Contains(f.Side, uint32(peer))
-		}
-		return f.Direction == direction || f.Direction == scenario.DirectionBoth
-	})
+	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition), func(f scenario.Fault) bool { return f.CutsOff(uint32(peer), direction) })
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 // evidence is what the judge's node says of a run.
@@ -65,20 +66,20 @@ type block struct {
 	Body     struct {
 		Attestations []attestation
 		Sync         struct {
-			Bits hexBytes `json:"sync_committee_bits"`
+			Bits record.Hex `json:"sync_committee_bits"`
 		} `json:"sync_aggregate"`
 		Payload struct {
 			FeeRecipient string `json:"fee_recipient"`
-			Transactions []hexBytes
+			Transactions []record.Hex
 		} `json:"execution_payload"`
-		Blobs []hexBytes `json:"blob_kzg_commitments"`
-		Exits []exit     `json:"voluntary_exits"`
+		Blobs []record.Hex `json:"blob_kzg_commitments"`
+		Exits []exit       `json:"voluntary_exits"`
 	}
 }
 
 // An attestation's bits are those of its slot's committee: so few validators make only one.
 type attestation struct {
-	Bits hexBytes `json:"aggregation_bits"`
+	Bits record.Hex `json:"aggregation_bits"`
 	Data struct {
 		Slot duty.Slot `json:",string"`
 	}

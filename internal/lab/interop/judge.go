@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 // What must land, in percent. Attestations and blocks have the third promise. A sync message counts only if it reaches
@@ -95,7 +96,7 @@ func (e *evidence) finality() finding {
 }
 
 func (e *evidence) attestations() finding {
-	bits := map[duty.Slot][]hexBytes{}
+	bits := map[duty.Slot][]record.Hex{}
 	for _, b := range e.blocks {
 		for _, a := range b.Body.Attestations {
 			bits[a.Data.Slot] = append(bits[a.Data.Slot], a.Bits)
@@ -105,7 +106,7 @@ func (e *evidence) attestations() finding {
 	for _, c := range e.committees {
 		for seat, v := range c.Validators {
 			if v.ours() {
-				s.add(c.Slot, slices.ContainsFunc(bits[c.Slot], func(b hexBytes) bool { return b.bit(seat) }))
+				s.add(c.Slot, slices.ContainsFunc(bits[c.Slot], func(b record.Hex) bool { return hasBit(b, seat) }))
 			}
 		}
 	}
@@ -145,7 +146,7 @@ func (e *evidence) syncBits() finding {
 	for slot, b := range e.blocks {
 		for seat, v := range e.syncCommittee {
 			if v.ours() && slot <= e.slots {
-				s.add(slot-1, b.Body.Sync.Bits.bit(seat))
+				s.add(slot-1, hasBit(b.Body.Sync.Bits, seat))
 			}
 		}
 	}
@@ -200,3 +201,6 @@ func (e *evidence) slashed() finding {
 	return find("slashing", slashed == 0 && e.slashings == 0 && votes > 0 && blocks > 0,
 		"%d validators slashed, %d slashings waiting; the slasher examined %d attestations and %d blocks", slashed, e.slashings, votes, blocks)
 }
+
+// hasBit reads a bit field as SSZ lays it out.
+func hasBit(bits []byte, i int) bool { return i/8 < len(bits) && bits[i/8]>>(i%8)&1 == 1 }

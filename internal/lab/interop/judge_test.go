@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 const (
@@ -29,11 +30,11 @@ func flawless() *evidence {
 		e.proposers = append(e.proposers, proposer{slot + 1, 0})
 		e.aggregated[slot] = true
 		var b block
-		b.Body.Attestations = []attestation{{Bits: hexBytes{0b111}}}
+		b.Body.Attestations = []attestation{{Bits: record.Hex{0b111}}}
 		b.Body.Attestations[0].Data.Slot = slot
-		b.Body.Sync.Bits, b.Body.Payload.FeeRecipient = hexBytes{0b11}, ourFeeRecipient
+		b.Body.Sync.Bits, b.Body.Payload.FeeRecipient = record.Hex{0b11}, ourFeeRecipient
 		if slot == 0 {
-			b.Body.Blobs, b.Body.Payload.Transactions, b.Body.Exits = make([]hexBytes, 1), make([]hexBytes, 2), make([]exit, 1)
+			b.Body.Blobs, b.Body.Payload.Transactions, b.Body.Exits = make([]record.Hex, 1), make([]record.Hex, 2), make([]exit, 1)
 		}
 		e.blocks[slot+1] = b
 	}
@@ -58,13 +59,13 @@ func TestEachFlawFailsItsOwnFinding(t *testing.T) {
 	}{
 		"none":                    {func(*evidence) {}, ""},
 		"one vote in 128 is lost": {inBlocks(1, func(b *block) { b.Body.Attestations = nil }), ""},
-		"only Prysm's votes":      {inBlocks(2, func(b *block) { b.Body.Attestations[0].Bits = hexBytes{0b101} }), "attestations"},
+		"only Prysm's votes":      {inBlocks(2, func(b *block) { b.Body.Attestations[0].Bits = record.Hex{0b101} }), "attestations"},
 		"finality is late":        {func(e *evidence) { e.finalised = 1 }, "finality"},
 		"blocks are missing":      {func(e *evidence) { e.proposers = append(e.proposers, proposer{200, 0}, proposer{201, 0}) }, "blocks"},
 		"no blob":                 {inBlocks(1, func(b *block) { b.Body.Blobs = nil }), "payloads"},
 		"only Prysm's has a blob": {inBlocks(1, func(b *block) { b.Proposer = theirs }), "payloads"},
 		"fees go astray":          {inBlocks(1, func(b *block) { b.Body.Payload.FeeRecipient = otherFeeRecipient }), "payloads"},
-		"only Prysm's sync bits":  {inBlocks(7, func(b *block) { b.Body.Sync.Bits = hexBytes{0b01} }), "sync bits"},
+		"only Prysm's sync bits":  {inBlocks(7, func(b *block) { b.Body.Sync.Bits = record.Hex{0b01} }), "sync bits"},
 		"no contribution":         {func(e *evidence) { e.contributions = 0 }, "sync bits"},
 		"no aggregate":            {func(e *evidence) { clear(e.aggregated) }, "aggregates"},
 		"only relayed aggregates": {func(e *evidence) { e.home = aggregates }, "aggregates"},

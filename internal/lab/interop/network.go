@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
 const (
@@ -130,14 +131,6 @@ func (n *network) writeGenesis(ctx context.Context) error {
 	return s.run(ctx, "genesis", "prysmctl", append(generate, "--geth-genesis-json-in=genesis.json")...)
 }
 
-func (s *site) writeJSON(name string, value any) error {
-	text, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return s.write(name, text)
-}
-
 var prysmFlags = []string{"--accept-terms-of-use", "--chain-config-file=config.yml", "--disable-log-colors", "--disable-ephemeral-log-file"}
 
 func (n *network) startNode(ctx context.Context, name string, flags ...string) (node, error) {
@@ -176,5 +169,5 @@ func (n *network) startClient(name string, at node, first, end int, feeRecipient
 
 // reach waits for the middle of a slot.
 func (n *network) reach(ctx context.Context, slot duty.Slot) error {
-	return sleepUntil(ctx, n.genesis.Add(time.Duration(slot)*n.slot+n.slot/2))
+	return machine.SleepUntil(ctx, n.genesis.Add(time.Duration(slot)*n.slot+n.slot/2))
 }

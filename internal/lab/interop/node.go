@@ -17,8 +17,6 @@ import (
 
 // The judge has a client of its own, so that it shares no mistake with the operator's.
 
-var errNotFound = errors.New("not found")
-
 func open(ctx context.Context, method, url string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
@@ -33,9 +31,6 @@ func open(ctx context.Context, method, url string, body []byte) (io.ReadCloser, 
 		return response.Body, nil
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode == http.StatusNotFound {
-		return nil, fmt.Errorf("%s: %w", url, errNotFound)
-	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 500))
 	return nil, fmt.Errorf("%s: %s: %s", url, response.Status, reason)
 }

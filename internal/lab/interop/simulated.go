@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
@@ -73,7 +74,7 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 	defer client.stop(syscall.SIGTERM)
 
 	end := guestFirstJudged + o.Epochs*guestEpochSlots
-	if err := sleepUntil(ctx, time.Now().Add(time.Duration(end)*o.Slot)); err != nil {
+	if err := machine.SleepUntil(ctx, time.Now().Add(time.Duration(end)*o.Slot)); err != nil {
 		return nil, err
 	}
 	stats, err := lab.Finish(ctx)
@@ -129,9 +130,9 @@ func judgeGuest(dir string, stats chain.Stats, end int) ([]finding, error) {
 	)
 	aggregates, contributions := accepted[ethspec.Aggregate], accepted[ethspec.Contribution]
 	return []finding{
-		find("attestations", attestations.reaches(99), "%v in time", attestations),
-		find("proposals", proposals.reaches(99), "%v in time", proposals),
-		find("sync messages", syncMessages.reaches(99), "%v in time", syncMessages),
+		find("attestations", attestations.reaches(promised), "%v in time", attestations),
+		find("proposals", proposals.reaches(promised), "%v in time", proposals),
+		find("sync messages", syncMessages.reaches(promised), "%v in time", syncMessages),
 		find("aggregates", aggregates > 0 && contributions > 0, "%d accepted, and %d sync contributions", aggregates, contributions),
 		find("blocks", blinded > 0 && withBlobs > 0, "%d blinded, for a registered validator, and %d with their blobs", blinded, withBlobs),
 		find("refusals", refused == 0, "%d messages were false, not owed, or paid another than the fee recipient", refused),

@@ -3,6 +3,7 @@ package interop
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -72,6 +73,14 @@ func (s *site) write(name string, contents []byte) error {
 	return os.WriteFile(s.path(name), contents, 0o600)
 }
 
+func (s *site) writeJSON(name string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return s.write(name, text)
+}
+
 const loopback = "127.0.0.1"
 
 // A port is one on loopback.
@@ -129,7 +138,7 @@ func (s *site) start(name, program string, args ...string) (*service, error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
-	process, err := s.group.Start(cmd, 0)
+	process, err := s.group.Start(cmd, machine.Nobody)
 	if err != nil {
 		return nil, err
 	}
@@ -150,15 +159,6 @@ func (s *service) stop(signal syscall.Signal) {
 	<-s.process.Exited()
 }
 
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-time.After(time.Until(t)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // await tries until there is no error, or returns the last one at the deadline.
 func await(ctx context.Context, deadline time.Time, what string, try func() error) error {
 	for {
@@ -166,7 +166,7 @@ func await(ctx context.Context, deadline time.Time, what string, try func() erro
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) || sleepUntil(ctx, time.Now().Add(200*time.Millisecond)) != nil {
+		if time.Now().After(deadline) || machine.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) != nil {
 			return fmt.Errorf("waiting for %s: %w", what, err)
 		}
 	}

@@ -1,10 +1,8 @@
 package interop
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/hex"
 	"fmt"
 	"math/big"
 	"slices"
@@ -12,7 +10,7 @@ import (
 	"golang.org/x/crypto/sha3"
 
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/hextext"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 // An account's key is a small number. geth keeps one sender's transactions in one pool, so blobs need their own.
@@ -43,7 +41,7 @@ func sendTraffic(ctx context.Context, net *network, slots duty.Slot) error {
 			err = payer.send(ctx, net.home, uint64(slot), nil)
 		}
 		if err == nil && slot%blobEvery == blobEvery/2 {
-			err = blobPayer.send(ctx, net.home, uint64(slot/blobEvery), []hexBytes{randomBlob(), randomBlob()})
+			err = blobPayer.send(ctx, net.home, uint64(slot/blobEvery), []record.Hex{randomBlob(), randomBlob()})
 		}
 		if err != nil {
 			return fmt.Errorf("sending transactions in slot %d: %w", slot, err)
@@ -52,8 +50,8 @@ func sendTraffic(ctx context.Context, net *network, slots duty.Slot) error {
 	return nil
 }
 
-func randomBlob() hexBytes {
-	blob := make(hexBytes, blobSize)
+func randomBlob() record.Hex {
+	blob := make(record.Hex, blobSize)
 	_, _ = rand.Read(blob) // never fails
 	for i := 0; i < blobSize; i += 32 {
 		blob[i] = 0 // each word must be an element of the field
@@ -62,25 +60,25 @@ func randomBlob() hexBytes {
 }
 
 // send pays one wei to the account itself: in a transaction of EIP-1559, or with blobs, of EIP-4844 and EIP-7594.
-func (a account) send(ctx context.Context, at node, nonce uint64, blobs []hexBytes) error {
-	var to hexBytes
+func (a account) send(ctx context.Context, at node, nonce uint64, blobs []record.Hex) error {
+	var to record.Hex
 	if err := to.UnmarshalText([]byte(a.address)); err != nil {
 		return err
 	}
 	fields := [][]byte{rlpUint(chainID), rlpUint(nonce), rlpUint(tip), rlpUint(feeCap), rlpUint(gasLimit), rlpBytes(to), rlpUint(1), rlpBytes(nil), rlpList()}
 	if blobs == nil {
-		return at.call(ctx, new(string), "eth_sendRawTransaction", append(hexBytes{2}, a.sign(2, fields)...))
+		return at.call(ctx, new(string), "eth_sendRawTransaction", append(record.Hex{2}, a.sign(2, fields)...))
 	}
 	// geth does the KZG arithmetic for a transaction that it is asked to complete.
 	var filled struct {
-		Tx struct{ BlobVersionedHashes, Commitments, Proofs []hexBytes }
+		Tx struct{ BlobVersionedHashes, Commitments, Proofs []record.Hex }
 	}
 	if err := at.call(ctx, &filled, "eth_fillTransaction", map[string]any{"from": to, "to": to, "blobs": blobs}); err != nil {
 		return err
 	}
 	signed := a.sign(3, append(fields, rlpUint(feeCap), rlpStrings(filled.Tx.BlobVersionedHashes)))
 	wrapped := rlpList(signed, rlpUint(1), rlpStrings(blobs), rlpStrings(filled.Tx.Commitments), rlpStrings(filled.Tx.Proofs))
-	return at.call(ctx, new(string), "eth_sendRawTransaction", append(hexBytes{3}, wrapped...))
+	return at.call(ctx, new(string), "eth_sendRawTransaction", append(record.Hex{3}, wrapped...))
 }
 
 // The order of secp256k1, and the x of its generator, whose y is even.
@@ -114,7 +112,7 @@ func rlpBytes(b []byte) []byte {
 
 func rlpList(items ...[]byte) []byte { return rlpFrame(0xc0, slices.Concat(items...)) }
 
-func rlpStrings(all []hexBytes) []byte {
+func rlpStrings(all []record.Hex) []byte {
 	var items [][]byte
 	for _, b := range all {
 		items = append(items, rlpBytes(b))
@@ -129,15 +127,3 @@ func rlpFrame(base byte, body []byte) []byte {
 	length := big.NewInt(int64(len(body))).Bytes()
 	return slices.Concat([]byte{base + 55 + byte(len(length))}, length, body)
 }
-
-// hexBytes is 0x hex of any length.
-type hexBytes []byte
-
-func (b hexBytes) MarshalText() ([]byte, error) { return hextext.Encode(b), nil }
-
-func (b *hexBytes) UnmarshalText(text []byte) (err error) {
-	*b, err = hex.AppendDecode(nil, bytes.TrimPrefix(text, []byte("0x")))
-	return err
-}
-
-func (b hexBytes) bit(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/hextext"
 )
 
 // Kind is a kind of duty that can be slashed.
@@ -98,7 +99,7 @@ func (p *Partial) UnmarshalJSON(text []byte) error {
 type Hex []byte
 
 // MarshalText writes 0x hex.
-func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0x"), h), nil }
+func (h Hex) MarshalText() ([]byte, error) { return hextext.Encode(h), nil }
 
 // UnmarshalText reads 0x hex.
 func (h *Hex) UnmarshalText(text []byte) error {

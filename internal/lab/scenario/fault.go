@@ -100,11 +100,13 @@ var (
 	disks      = []string{DiskIntact, DiskPowerLoss, DiskStale, DiskEmpty, DiskCorrupt}
 	directions = []string{DirectionBoth, DirectionIn, DirectionOut}
 	baits      = []string{BaitDouble, BaitSurround, BaitProposal}
-	lies       = []string{
-		"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
-		"round_spam", "replay", "flood", "garbage", "false_history", "mixed",
-	}
 )
+
+// Lies are the values of `how`. The simulation draws from them, so their order is a part of what each of its seeds means.
+var Lies = []string{
+	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
+	"round_spam", "replay", "flood", "garbage", "false_history", "mixed",
+}
 
 // Details are the keys that only some actions have. Parse fills in their defaults.
 type Details struct {
@@ -139,6 +141,17 @@ func (f Fault) Touches(fromMS, toMS int64) bool { return f.FromMS <= toMS && fro
 // LosesDisk reports whether the operator comes back without something that it had synced.
 func (f Fault) LosesDisk() bool {
 	return f.Do == Kill && (f.Disk == DiskStale || f.Disk == DiskEmpty || f.Disk == DiskCorrupt)
+}
+
+// CutsOff reports whether the fault stops its operator's traffic with a peer, in DirectionIn or DirectionOut.
+func (f Fault) CutsOff(peer uint32, direction string) bool {
+	switch f.Do {
+	case Isolate:
+		return f.Direction == direction || f.Direction == DirectionBoth
+	case Partition:
+		return !slices.Contains(f.Side, peer)
+	}
+	return false
 }
 
 // Faults is a list of faults. Its filters chain: faults.Of(3).Doing(Slow).At(ms).

@@ -62,10 +62,12 @@ func (e Event) stage() int {
 	return stageTolerated
 }
 
-// random returns a stream of its own for each purpose, so that a new event leaves the other draws as they were.
-func (s *Scenario) random(purpose string) *rand.Rand {
-	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %s", s.Seed, purpose))))
+// Stream returns a seed's randomness for one purpose. Each purpose has its own, so that a new draw leaves the others as they were.
+func Stream(seed uint64, purpose string) *rand.ChaCha8 {
+	return rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %s", seed, purpose)))
 }
+
+func (s *Scenario) random(purpose string) *rand.Rand { return rand.New(Stream(s.Seed, purpose)) }
 
 // schedule adds the faults of every repeat of an event.
 func (p *Plan) schedule(e Event, operators picker) error {
@@ -104,10 +106,7 @@ func (p picker) pick(w *Who) []uint32 {
 	if w == nil {
 		return []uint32{0}
 	}
-	ids := make([]uint32, p.plan.Operators)
-	for i := range ids {
-		ids[i] = uint32(i + 1)
-	}
+	ids := p.plan.OperatorIDs()
 	switch {
 	case w.All:
 		return ids

@@ -77,6 +77,15 @@ func Default() *Scenario {
 	}
 }
 
+// OperatorIDs returns the id of every operator, rising, in a new slice.
+func (s *Scenario) OperatorIDs() []uint32 {
+	ids := make([]uint32, s.Operators)
+	for i := range ids {
+		ids[i] = uint32(i + 1)
+	}
+	return ids
+}
+
 // MS converts a number of slots to milliseconds.
 func (s *Scenario) MS(slots float64) int64 { return int64(math.Round(slots * float64(s.SlotMS))) }
 

@@ -33,17 +33,15 @@ func (m *machine) node() chain.View { return m.world.View(uint32(m.id), m.now) }
 
 // follow reports the node's head, and the duties of this epoch and the next, whenever they change.
 func (p *process) follow() {
-	node, now := p.node(), p.instant()
-	slot, _ := p.chain.SlotAt(now.Wall)
-	p.later(min(node.NextChange()-p.now, p.chain.Start(slot+1).Sub(now.Wall)), p.follow)
+	node := p.node()
+	p.later(min(node.NextChange()-p.now, p.chain.Start(p.ownSlot()+1).Sub(p.wall())), p.follow)
 	if p.listen(); !node.Down() {
 		p.erase()
 	}
 }
 
 func (p *process) listen() {
-	node, now := p.node(), p.instant()
-	slot, _ := p.chain.SlotAt(now.Wall)
+	node, now, slot := p.node(), p.instant(), p.ownSlot()
 	offset := now.Wall.Sub(origin) - now.Mono
 	if node.Down() || (offset-p.offset).Abs() > p.chain.SlotLength {
 		p.following = following{}
@@ -114,7 +112,7 @@ func (p *process) fetch(q duty.Query) {
 }
 
 func (p *process) askSlot(ask engine.AskSlot) {
-	if slot, _ := p.chain.SlotAt(origin.Add(p.now)); !p.node().Down() {
+	if slot := p.trueSlot(); !p.node().Down() {
 		p.later(p.upTo(beaconDelay), func() { p.step(engine.BeaconSlot{Slot: slot, Ask: ask}) })
 	}
 }

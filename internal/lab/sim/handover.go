@@ -34,13 +34,13 @@ type handover struct {
 
 // drawHandover has its own dice, so that it shifts no other draw.
 func (a *author) drawHandover(former []uint32) *handover {
-	random := rand.New(stream(a.plan.Seed, "handover"))
+	random := rand.New(scenario.Stream(a.plan.Seed, "handover"))
 	epoch := milliseconds(a.plan.SlotMS * int64(a.plan.SlotsPerEpoch))
 	h := &handover{
 		Former: former, At: milliseconds(random.Int64N(a.plan.EndMS() * 2 / 3)),
 		Careless: random.IntN(3) == 0, Lag: pick(random, 0, 0, epoch/2, 4*epoch), Rollbacks: pick(random, 0, 0, 0.5, 1),
 	}
-	others := slices.DeleteFunc(shuffled(random, a.everyone()), func(id uint32) bool { return slices.Contains(former, id) })
+	others := slices.DeleteFunc(shuffled(random, a.plan.OperatorIDs()), func(id uint32) bool { return slices.Contains(former, id) })
 	fresh := pick(random, 0, 1, len(others), len(others))
 	candidates := slices.Concat(others[:min(fresh, len(others))], shuffled(random, former), others[min(fresh, len(others)):])
 	size := pick(random, len(former), len(former), 4, 7)
@@ -87,8 +87,7 @@ func (s *simulation) prepareHandover(cards map[cluster.OperatorID]deed.Card) {
 		}
 	}
 	s.at(s.handover.At, func() {
-		slot, _ := s.chain.SlotAt(origin.Add(s.now))
-		if epoch := s.chain.EpochOf(slot+2) + 1; !s.handover.Careless {
+		if epoch := s.chain.EpochOf(s.trueSlot()+2) + 1; !s.handover.Careless {
 			s.asked = slashing.Floor{Source: s.world.Source(epoch - 1), Target: epoch, Slot: s.chain.FirstSlot(epoch)}
 		}
 		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
@@ -112,8 +111,7 @@ func (m *machine) call(after time.Duration, do func(*process)) {
 // release is what an operator's Cap and its desk do. A liar promises to have signed nothing, and carries on.
 func (p *process) release() {
 	p.step(engine.Tick{})
-	slot, _ := p.chain.SlotAt(p.wall())
-	asked := p.asked.Max(slashing.Floor{Target: p.chain.EpochOf(slot) + 1})
+	asked := p.asked.Max(slashing.Floor{Target: p.chain.EpochOf(p.ownSlot()) + 1})
 	var certified []*succession
 	p.promised = true
 	p.update(func(vault *ledger.Contents) {
@@ -172,9 +170,7 @@ func (p *process) learn() {
 
 // erase is the upkeep's, by our clock and the beacon node's.
 func (p *process) erase() {
-	byClock, _ := p.chain.SlotAt(p.wall())
-	byNode, _ := p.chain.SlotAt(origin.Add(p.now))
-	epoch := p.chain.EpochOf(min(byClock, byNode))
+	epoch := p.chain.EpochOf(min(p.ownSlot(), p.trueSlot()))
 	for _, v := range p.volume.vault.Validators {
 		if v.Outlived(epoch) {
 			p.update(func(vault *ledger.Contents) { vault.Erase(epoch) })

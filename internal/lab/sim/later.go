@@ -20,7 +20,7 @@ const firstBusySeed = 1_000_000_000
 
 // addLaterDuties has its own dice, so that it shifts no other draw.
 func addLaterDuties(s *scenario.Scenario) {
-	random := rand.New(stream(s.Seed, "later duties"))
+	random := rand.New(scenario.Stream(s.Seed, "later duties"))
 	s.SlotMS = max(s.SlotMS, 2*s.DeadlineMS)
 	s.Aggregation, s.CommitteeLength = true, pick(random, 16, 32, 64)
 	s.SyncCommittee, s.SyncPeriodEpochs = pick(random, 1, 4, 8), pick(random, 1, 2, 256)

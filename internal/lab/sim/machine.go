@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/ledger"
@@ -160,6 +161,12 @@ func (m *machine) delayBy(do scenario.Action) (sum time.Duration) {
 
 // wall is what the operator's own clock shows.
 func (m *machine) wall() time.Time { return origin.Add(m.now + m.delayBy(scenario.Clock)) }
+
+// ownSlot is the current slot by that clock.
+func (m *machine) ownSlot() duty.Slot {
+	slot, _ := m.chain.SlotAt(m.wall())
+	return slot
+}
 
 func (m *machine) lyingHow(time.Time) (how []string) {
 	for _, f := range m.active {

@@ -57,7 +57,7 @@ func (m *machine) send(out engine.Send, frame wire.Frame) {
 	} else if ok && vote.Type <= qbft.Decided {
 		loss = w.Loss[vote.Type]
 	}
-	if m.cutOff(to.id, scenario.DirectionIn) || to.cutOff(m.id, scenario.DirectionOut) || m.chance(loss) {
+	if m.cutOff(to.id, scenario.DirectionOut) || to.cutOff(m.id, scenario.DirectionIn) || m.chance(loss) {
 		return
 	}
 	for copies := 1; copies == 1 || copies == 2 && m.chance(w.Duplication); copies++ {
@@ -69,12 +69,9 @@ func (m *machine) send(out engine.Send, frame wire.Frame) {
 	}
 }
 
-// cutOff reports whether this end's faults stop traffic with a peer. An isolation in the other direction does not.
-func (m *machine) cutOff(peer cluster.OperatorID, otherDirection string) bool {
-	return slices.ContainsFunc(m.active, func(f *fault) bool {
-		return f.Do == scenario.Isolate && f.Direction != otherDirection ||
-			f.Do == scenario.Partition && !slices.Contains(f.Side, uint32(peer))
-	})
+// cutOff reports whether this end's faults stop its traffic with a peer in one direction.
+func (m *machine) cutOff(peer cluster.OperatorID, direction string) bool {
+	return slices.ContainsFunc(m.active, func(f *fault) bool { return f.CutsOff(uint32(peer), direction) })
 }
 
 // receive hands a frame to the operator's process. Twins each get their own share of the peers, and some frames reach both.
@@ -82,7 +79,7 @@ func (m *machine) receive(r engine.Received) {
 	targets := []*process{m.main}
 	if m.twin != nil {
 		targets = append(targets, m.twin)
-		if slot, _ := m.chain.SlotAt(origin.Add(m.now)); slot%3 != 0 {
+		if slot := m.trueSlot(); slot%3 != 0 {
 			targets = targets[(uint64(r.From)+uint64(slot))%2:][:1]
 		}
 	}

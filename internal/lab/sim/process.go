@@ -75,8 +75,8 @@ func (p *process) lookAround() {
 	if p.engine != nil {
 		return
 	}
-	if beaconSlot, _ := p.chain.SlotAt(origin.Add(p.now)); !p.startup.Heard() && !p.node().Down() {
-		p.startup.Hear(p.instant(), beaconSlot)
+	if !p.startup.Heard() && !p.node().Down() {
+		p.startup.Hear(p.instant(), p.trueSlot())
 	}
 	if p.startup.Look(p.instant(), startupPause+p.chain.Deadline, maxSkew); p.startup.Heard() && p.store != nil {
 		p.start()

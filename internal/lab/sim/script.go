@@ -49,7 +49,7 @@ type author struct {
 }
 
 func drawScript(seed uint64) *script {
-	a := &author{script: new(script), Rand: rand.New(stream(seed, "script"))}
+	a := &author{script: new(script), Rand: rand.New(scenario.Stream(seed, "script"))}
 	a.plan = must(a.drawScenario(seed).Plan())
 	a.sets = operatorSets(a.plan)
 	for _, f := range a.plan.Faults {
@@ -63,7 +63,7 @@ func drawScript(seed uint64) *script {
 	target := pick(a.Rand, a.sets...)
 	if !a.oneIn(4) {
 		a.recruit(target)
-		a.recruit(a.everyone())
+		a.recruit(a.plan.OperatorIDs())
 	}
 	for range pick(a.Rand, 0, 0, 1, 2, 3) {
 		pick(a.Rand, a.plotAmnesia, pick(a.Rand, a.plotAmnesia, a.plotSecondBlock, a.plotBlackout, a.plotHaste))(target)
@@ -119,14 +119,9 @@ func (a *author) recruit(candidates []uint32) {
 	}
 }
 
-var lies = []string{
-	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
-	"round_spam", "replay", "flood", "garbage", "false_history", "mixed",
-}
-
 // scatterLies gives a part to each Byzantine operator that has none in a plot.
 func (a *author) scatterLies() {
-	shared := pick(a.Rand, lies...)
+	shared := pick(a.Rand, scenario.Lies...)
 	for _, id := range a.byzantine {
 		if a.liar(id) {
 			continue
@@ -137,7 +132,7 @@ func (a *author) scatterLies() {
 		}
 		if a.oneIn(5) {
 			f.Do = scenario.Twin
-		} else if f.How = pick(a.Rand, shared, shared, "mixed", pick(a.Rand, lies...)); f.How == "flood" {
+		} else if f.How = pick(a.Rand, shared, shared, "mixed", pick(a.Rand, scenario.Lies...)); f.How == "flood" {
 			f = a.during(scenario.Lie, a.moment(), a.plan.SlotMS) // it is dear to simulate
 			f.How = "flood"
 		}
@@ -154,7 +149,7 @@ var troubles = []scenario.Action{
 func (a *author) scatterTrouble() {
 	kinds := shuffled(a.Rand, troubles)[:1+a.IntN(5)]
 	for range pick(a.Rand, 0, 2, 4, 8, 12) {
-		who := shuffled(a.Rand, a.everyone())
+		who := shuffled(a.Rand, a.plan.OperatorIDs())
 		who = who[:pick(a.Rand, 1, 1, 1, 1, 2, 1+a.IntN(len(who)), len(who))]
 		f := a.during(pick(a.Rand, kinds...), a.moment(), a.length())
 		a.detail(&f)
@@ -215,14 +210,6 @@ func (a *author) moment() int64 {
 
 func (a *author) length() int64 {
 	return 1 + a.Int64N(pick(a.Rand, 1500, a.plan.SlotMS, 3*a.plan.SlotMS, 6*a.plan.SlotMS))
-}
-
-func (a *author) everyone() []uint32 {
-	ids := make([]uint32, a.plan.Operators)
-	for i := range ids {
-		ids[i] = uint32(i + 1)
-	}
-	return ids
 }
 
 func (a *author) honest(set []uint32) []uint32 {

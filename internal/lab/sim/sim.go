@@ -5,7 +5,6 @@ package sim
 
 import (
 	"container/heap"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
@@ -32,7 +32,7 @@ type Result struct {
 
 // Run simulates one seed. If trace is not nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	s := &simulation{trace: trace, counts: Counts{Seeds: 1}, random: rand.New(stream(seed, "run"))}
+	s := &simulation{trace: trace, counts: Counts{Seeds: 1}, random: rand.New(scenario.Stream(seed, "run"))}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.violate(Crash, "%v\n%s", cause, debug.Stack())
@@ -88,7 +88,7 @@ func (s *simulation) setUp(seed uint64) {
 			order.Heirs[v] = h.Heirs
 		}
 	}
-	s.keys = must(dealer.Deal(order, stream(seed, "keys")))
+	s.keys = must(dealer.Deal(order, scenario.Stream(seed, "keys")))
 	s.chain = s.world.Chain(origin, order.Network)
 	s.pool = s.world.NewPool()
 	s.evidence, s.arithmetic = newEvidence(), newArithmetic(s.chain)
@@ -114,6 +114,12 @@ func (s *simulation) setUp(seed uint64) {
 
 // endSlot is the first slot after the measured ones.
 func (s *simulation) endSlot() duty.Slot { return s.world.FirstSlot() + duty.Slot(s.plan.Slots) }
+
+// trueSlot is the current slot as every beacon node has it.
+func (s *simulation) trueSlot() duty.Slot {
+	slot, _ := s.chain.SlotAt(origin.Add(s.now))
+	return slot
+}
 
 func (s *simulation) machineOf(id cluster.OperatorID) *machine { return s.machines[id-1] }
 
@@ -159,10 +165,6 @@ func (a *agenda) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
 	return last
-}
-
-func stream(seed uint64, purpose string) *rand.ChaCha8 {
-	return rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %s", seed, purpose)))
 }
 
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }

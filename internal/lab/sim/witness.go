@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/qbft"
 	"github.com/splitkey/splitkey/internal/signer"
@@ -149,7 +150,7 @@ func covers(floor slashing.Floor, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
 		return floor.Source >= vote.Source.Epoch && floor.Target > vote.Target.Epoch
 	}
-	return floor.Slot > slotOf(m)
+	return floor.Slot > ethspec.SlotOf(m)
 }
 
 func (s *simulation) witnessSubmission(done duty.Signed) {
@@ -166,19 +167,12 @@ func (s *simulation) witnessSubmission(done duty.Signed) {
 		s.log("chain: has validator %d's %v", v.Index, described{m})
 		b.onChain = true
 	}
-	if s.now <= s.world.Start(slotOf(m))+s.chain.Deadline {
-		s.landed[duty.Duty{Kind: m.Kind(), Slot: slotOf(m), Validator: v.Index}] = true
+	if s.now <= s.world.Start(ethspec.SlotOf(m))+s.chain.Deadline {
+		s.landed[duty.Duty{Kind: m.Kind(), Slot: ethspec.SlotOf(m), Validator: v.Index}] = true
 		if m.Kind() == duty.KindAttestation {
-			s.pool.Add(slotOf(m), v.Index, m, done.Signature)
+			s.pool.Add(ethspec.SlotOf(m), v.Index, m, done.Signature)
 		}
 	}
-}
-
-func slotOf(m duty.Message) duty.Slot {
-	if vote, ok := m.(duty.Attestation); ok {
-		return vote.Slot
-	}
-	return m.(duty.Header).Slot
 }
 
 // described prints a message, and costs nothing until then.
