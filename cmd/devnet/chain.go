@@ -71,28 +71,29 @@ func depositCommand() *cobra.Command {
 			}
 			made = append(made, indices...)
 		}
-		for first := true; ; first = false {
-			o, err := client().Overview(cmd.Context())
-			if err != nil {
-				return err
-			}
-			for _, v := range made {
-				if first {
-					fmt.Fprintf(cmd.OutOrStdout(), "Validator %d, %v, is active from epoch %d; this is %d\n", v, o.Validators[v].PublicKey, o.Validators[v].Activation, o.Epoch)
-				}
-			}
-			if !*wait || !slices.ContainsFunc(made, func(v duty.ValidatorIndex) bool { return o.Validators[v].Activation > o.Epoch }) {
-				return nil
-			}
-			if err := machine.SleepUntil(cmd.Context(), time.Now().Add(lookEvery)); err != nil {
-				return err
-			}
+		o, err := client().Overview(cmd.Context())
+		if err != nil {
+			return err
 		}
+		for _, v := range made {
+			fmt.Fprintf(cmd.OutOrStdout(), "Validator %d, %v, is active from epoch %d; this is %d\n", v, o.Validators[v].PublicKey, o.Validators[v].Activation, o.Epoch)
+		}
+		pending := func(v duty.ValidatorIndex) bool { return o.Validators[v].Activation > o.Epoch }
+		for err == nil && *wait && slices.ContainsFunc(made, pending) {
+			o, err = nextOverview(cmd.Context(), client())
+		}
+		return err
 	}
 	return cmd
 }
 
-const lookEvery = 200 * time.Millisecond
+// nextOverview asks the chain again after a short pause.
+func nextOverview(ctx context.Context, client *chain.Client) (chain.Overview, error) {
+	if err := machine.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)); err != nil {
+		return chain.Overview{}, err
+	}
+	return client.Overview(ctx)
+}
 
 func deposit(ctx context.Context, client *chain.Client, fileOrKey string) ([]duty.ValidatorIndex, error) {
 	var key bls.PublicKey
@@ -160,10 +161,7 @@ func awaitAttestations(ctx context.Context, client *chain.Client, patience time.
 	before, err := client.Overview(ctx)
 	o = before
 	for end := time.Now().Add(patience); err == nil && time.Now().Before(end); {
-		if err = machine.SleepUntil(ctx, time.Now().Add(lookEvery)); err != nil {
-			break
-		}
-		if o, err = client.Overview(ctx); err != nil {
+		if o, err = nextOverview(ctx, client); err != nil {
 			break
 		}
 		idle = 0

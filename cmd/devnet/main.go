@@ -145,6 +145,7 @@ func judge(cmd *cobra.Command, dir string) error {
 	return verdict(devnet.Audit(cmd.Context(), dir, cmd.OutOrStdout()))
 }
 
+// verdict turns a judgement into the error that gives its exit code.
 func verdict(held bool, err error) error {
 	if err == nil && !held {
 		return errBroken

@@ -187,6 +187,7 @@ func (a *adversary) Wake() time.Time {
 	return wake
 }
 
+// keepTime follows the clock: lies begin and end, and a new slot drops what is stale.
 func (a *adversary) keepTime(now time.Time) {
 	a.now = now
 	if current := parseLies(a.how(now)); current != a.lies {
@@ -261,6 +262,7 @@ func (a *adversary) postDue() {
 	a.agenda = slices.Delete(a.agenda, 0, due)
 }
 
+// told counts one lie of each kind in l.
 func (a *adversary) told(l lies) {
 	for bit, name := range lieNames {
 		if l.has(1<<bit) && a.count != nil {

@@ -29,6 +29,7 @@ const (
 	bait // no scenario asks for it: every liar takes one
 )
 
+// lieNames are in the order of the bits.
 var lieNames = []string{
 	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
 	"round_spam", "replay", "garbage", "false_history", "flood", "mixed", "bait",
@@ -41,7 +42,7 @@ const (
 	voting = bending | badSignature | badPartial | falseHistory
 )
 
-func (l lies) has(any lies) bool { return l&any != 0 }
+func (l lies) has(anyOf lies) bool { return l&anyOf != 0 }
 
 func parseLies(names []string) (l lies) {
 	for _, name := range names {
@@ -60,7 +61,7 @@ func (a *adversary) liesFor(id wire.Instance) lies {
 	return a.lies&^mixed | 1<<a.dice(id, "mixed").IntN(slices.Index(lieNames, "flood"))
 }
 
-// dice fall alike for every member of the gang that asks the same question about the same instance.
+// dice returns randomness that is the same for every member of the gang that asks the same question about the same instance.
 func (a *adversary) dice(id wire.Instance, question string) *rand.Rand {
 	sum := sha256.Sum256(append(id.Name(a.Cluster.Network), question...))
 	return rand.New(rand.NewPCG(a.seed, binary.LittleEndian.Uint64(sum[:])))

@@ -156,12 +156,11 @@ func (a *adversary) say(l lies, p *plot, to []qbft.Member, m qbft.Message) {
 // sayAt keeps the report of a RoundChange for the leader. The others count it by the link, whatever that report is worth.
 func (a *adversary) sayAt(l lies, at time.Time, p *plot, to []qbft.Member, m qbft.Message) {
 	if m.Type == qbft.RoundChange {
-		bare := qbft.Message{Type: m.Type, Round: m.Round}
 		if i := slices.Index(to, p.voters.Leader(m.Round)); i >= 0 {
 			a.send(l, at, p, to[i:i+1], p.frame(m))
 			to = slices.Concat(to[:i], to[i+1:])
 		}
-		m = bare
+		m = qbft.Message{Type: m.Type, Round: m.Round}
 	}
 	a.send(l, at, p, to, p.frame(m))
 }

@@ -22,6 +22,7 @@ func valueOf(v duty.Value) *value {
 	return made
 }
 
+// junk makes a value of bytes that need not parse.
 func junk(b []byte) *value { return &value{bytes: b, digest: qbft.DigestOf(b)} }
 
 // twin returns the k-th of a row of values that are all as valid as this one, which is the 0th.
@@ -57,6 +58,7 @@ func (v *value) spoilt(way int) *value {
 	return v.edit(-1-way, flaws[way].attestation, flaws[way].block)
 }
 
+// edit returns a changed copy, and the same one each time for a name: a valid one for a name above zero, else an invalid one.
 func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*electra.BeaconBlock)) *value {
 	if v.edits[name] != nil {
 		return v.edits[name]
@@ -109,7 +111,8 @@ func editSum(m duty.Message, name int) duty.Value {
 	if name > 0 {
 		head = byte(name)
 	} else {
-		*[]*byte{&proof, &slot, &aggregator}[-name%3] = 1
+		flawed := []*byte{&proof, &slot, &aggregator}[-name%3]
+		*flawed = 1
 	}
 	// None of these edits makes a value that cannot be encoded.
 	switch m := m.(type) {

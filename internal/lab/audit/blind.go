@@ -37,6 +37,7 @@ func (r *run) checkUnknownFork() {
 	}
 }
 
+// checkNodeWasFit finds a partial from an operator that had had the time to see that its node was unfit.
 func (r *run) checkNodeWasFit(v *validator, p *signed) {
 	slot := ethspec.SlotOf(p.message)
 	for _, f := range r.faults[p.from].Doing(scenario.Syncing, scenario.Optimistic) {

@@ -20,9 +20,22 @@ const (
 // group holds the latency of each duty in it.
 type group []int64
 
+// tally sorts the duties of one kind into groups.
+type tally struct {
+	all, eligible, stressed group
+	subscribed              int // of the extra duties that landed
+}
+
+func (t *tally) add(eligible, stressed bool, latency int64) {
+	t.all.addIf(true, latency)
+	t.eligible.addIf(eligible, latency)
+	t.stressed.addIf(eligible && stressed, latency)
+}
+
 // outcomes sorts a run's duties into the groups that are judged or reported.
 type outcomes struct {
-	all, eligible, stressed, proposals, eligibleProposals group
+	tally
+	proposals, eligibleProposals group
 
 	busiest     uint32 // the operator with the most seats
 	withBusiest group
@@ -96,9 +109,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 
-	o.all.addIf(true, latency)
-	o.eligible.addIf(eligible, latency)
-	o.stressed.addIf(stressed, latency)
+	o.add(eligible, stressed, latency)
 	o.withBusiest.addIf(eligible && slices.Contains(v.Operators, o.busiest), latency)
 	o.proposals.addIf(d.Kind == record.Proposal, latency)
 	o.eligibleProposals.addIf(eligible && d.Kind == record.Proposal, latency)
@@ -148,6 +159,7 @@ func fulfils(m duty.Message, d record.Duty) bool {
 	return d.Kind == record.Attestation && ethspec.SlotOf(m) == d.Slot
 }
 
+// checkLiveness wants 99% of a group landed. A small group may miss one.
 func (r *run) checkLiveness(name string, g group) {
 	if missed := len(g) - g.landed(); missed > 1 && 100*missed > len(g) {
 		r.find(Liveness, "Only %d of the %d %s landed, which is under 99%%.", g.landed(), len(g), name)
@@ -175,6 +187,7 @@ func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, 
 		d.Validator, d.Kind, d.Slot, d.Slot-r.cluster.FirstSlot, fate, strings.Join(members, ", "))
 }
 
+// fate words what became of a duty that did not land.
 func (r *run) fate(v *validator, d record.Duty) string {
 	came := v.submission(d)
 	switch {

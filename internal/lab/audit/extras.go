@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// body names a beacon committee or a sync subnet by what it makes.
+// body names a beacon committee or a sync subnet, by the kind of sum that it makes.
 type body struct {
 	kind  ethspec.Kind
 	slot  duty.Slot
@@ -27,6 +27,8 @@ type task struct {
 	body
 	validator duty.ValidatorIndex
 }
+
+func syncTask(s duty.Slot, v *validator) task { return task{body{ethspec.SyncMessage, s, 0}, v.Index} }
 
 // arrival is an extra as the chain received it.
 type arrival struct {
@@ -123,18 +125,6 @@ func (r *run) verifyExtras() {
 
 func (a arrival) task() task { return task{body{a.Kind, a.Slot, a.Committee}, a.Validator} }
 
-// tally is one kind's outcomes.
-type tally struct {
-	all, eligible, stressed group
-	subscribed              int
-}
-
-func (t *tally) add(eligible, stressed bool, latency int64) {
-	t.all.addIf(true, latency)
-	t.eligible.addIf(eligible, latency)
-	t.stressed.addIf(eligible && stressed, latency)
-}
-
 // judgeExtras holds each kind to rule 4 by itself, and sync messages to rule 5 too.
 func (r *run) judgeExtras() {
 	if !r.scenario.HasExtras() {
@@ -146,31 +136,7 @@ func (r *run) judgeExtras() {
 		v.committee = r.newCommittee(v.Operators) // to go through the run once more
 	}
 	tallies := map[ethspec.Kind]*tally{ethspec.SyncMessage: {}, ethspec.Aggregate: {}, ethspec.Contribution: {}}
-	judged, heads, wrongHeads := map[task]bool{}, 0, 0
-	for _, c := range r.committees {
-		for _, m := range c.Members {
-			v := r.byIndex[m.Validator]
-			if message := (task{body{ethspec.SyncMessage, c.Slot, 0}, v.Index}); c.Kind == ethspec.Contribution && !judged[message] {
-				judged[message] = true
-				if a, excused := r.judgeExtra(tallies[ethspec.SyncMessage], v, message, true); a != nil && !excused {
-					if heads++; a.Head != r.slots[c.Slot].Head {
-						wrongHeads++
-					}
-				}
-			}
-			if t := (task{body{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
-				judged[t] = true
-				if proof, known := r.proofs[t]; !known {
-					r.find(KeysAndRecord, "The record lacks the proof that tells whether validator %d owed the %s of slot %d.", v.Index, t.kind, t.slot)
-				} else if ethspec.Selected(proof, c.Length) {
-					r.judgeExtra(tallies[t.kind], v, t, r.voted(v, t))
-				}
-			}
-		}
-	}
-	if 100*wrongHeads > heads {
-		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed name another head than the slot's block.", wrongHeads, heads)
-	}
+	r.judgeSeats(tallies)
 	report := &record.ExtrasReport{
 		SyncMessages:  r.account("sync messages", tallies[ethspec.SyncMessage]),
 		Aggregates:    r.account("aggregates", tallies[ethspec.Aggregate]),
@@ -181,13 +147,48 @@ func (r *run) judgeExtras() {
 	r.result.Report.Extras = report
 }
 
+// judgeSeats judges what each seat of each committee owed: a sync message, and a sum of votes if its proof selects it.
+// The committees are in order of slot, which is the order in which a validator's duties must be judged.
+func (r *run) judgeSeats(tallies map[ethspec.Kind]*tally) {
+	judged, heads, wrongHeads := map[task]bool{}, 0, 0 // a validator can have several seats for one task
+	for _, c := range r.committees {
+		for _, m := range c.Members {
+			v := r.byIndex[m.Validator]
+			if message := syncTask(c.Slot, v); c.Kind == ethspec.Contribution && !judged[message] {
+				judged[message] = true
+				if a, excused := r.judgeExtra(tallies[ethspec.SyncMessage], v, message, true); a != nil && !excused {
+					if heads++; a.Head != r.slots[c.Slot].Head {
+						wrongHeads++
+					}
+				}
+			}
+			if t := (task{body{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
+				judged[t] = true
+				r.judgeSum(tallies[t.kind], v, t, c.Length)
+			}
+		}
+	}
+	if 100*wrongHeads > heads {
+		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed name another head than the slot's block.", wrongHeads, heads)
+	}
+}
+
+// judgeSum judges an aggregate or a contribution, if the validator was selected from a committee of this length.
+func (r *run) judgeSum(sofar *tally, v *validator, t task, length int) {
+	if proof, known := r.proofs[t]; !known {
+		r.find(KeysAndRecord, "The record lacks the proof that tells whether validator %d owed the %s of slot %d.", v.Index, t.kind, t.slot)
+	} else if ethspec.Selected(proof, length) {
+		r.judgeExtra(sofar, v, t, r.voted(v, t))
+	}
+}
+
 // voted reports whether an aggregator's own vote landed. If not there may be nothing to add up, and its miss has been counted.
 func (r *run) voted(v *validator, t task) bool {
 	if t.kind == ethspec.Aggregate {
 		vote, _ := r.landing(v, record.Duty{Kind: record.Attestation, Validator: v.Index, Slot: t.slot})
 		return vote != nil
 	}
-	a, arrived := r.first[task{body{ethspec.SyncMessage, t.slot, 0}, v.Index}]
+	a, arrived := r.first[syncTask(t.slot, v)]
 	return arrived && a.atMS <= r.cluster.DueMS(t.slot)
 }
 
@@ -221,6 +222,7 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t task, possible bool) (lan
 	return landed, troubled(conditions) > 0 || r.seesLate(v, t.slot)
 }
 
+// account holds one kind to rule 4, and returns its figures for the report.
 func (r *run) account(name string, t *tally) record.Group {
 	r.checkLiveness("eligible "+name, t.eligible)
 	r.checkLiveness("stressed "+name, t.stressed)

@@ -47,6 +47,7 @@ func (r *run) outranDisk(p *signed) string {
 	return ""
 }
 
+// cameLate excuses a partial whose sender or receiver was faulty for its slot.
 func (r *run) cameLate(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
 	due := r.cluster.DueMS(slot)

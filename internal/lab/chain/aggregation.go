@@ -22,6 +22,7 @@ type subscriptions struct {
 	syncUntil   map[duty.ValidatorIndex]duty.Epoch
 }
 
+// cover reports whether some node was asked to join the subnet that an extra needs.
 func (s *subscriptions) cover(e ethspec.Extra, epoch duty.Epoch) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -77,6 +77,7 @@ func create[T any](file record.Lines[T], dir string, into **record.Appender[T]) 
 	return err
 }
 
+// receive lets add put something into the inbox, unless the run is over.
 func (l *ledger) receive(add func(*inbox)) error {
 	l.queueMu.Lock()
 	defer l.queueMu.Unlock()
@@ -127,6 +128,7 @@ func (l *ledger) enterAll(in inbox, last duty.Slot) {
 // verifyingCores leaves half of them free for requests.
 func verifyingCores() int { return runtime.GOMAXPROCS(0) / 2 }
 
+// enter verifies, judges and records attestations and blocks, in order of arrival.
 func (l *ledger) enter(queue []submission) {
 	slices.SortStableFunc(queue, func(a, b submission) int { return a.at.Compare(b.at) })
 	claims, roots := make([]ethspec.Claim, len(queue)), map[duty.Message]duty.Root{}
@@ -193,6 +195,7 @@ func (l *ledger) wellFormed(m duty.Message) bool {
 	return !isVote || vote.Index == 0 && vote.Target.Epoch == l.world.epochOf(vote.Slot) && vote.Source.Epoch < vote.Target.Epoch
 }
 
+// roster returns what a slot owes, each with the moment at which it landed, or zero.
 func (l *ledger) roster(s duty.Slot) map[duty.Duty]time.Time {
 	if l.rosters[s] == nil && l.world.measured(s) {
 		l.rosters[s] = map[duty.Duty]time.Time{}
@@ -208,13 +211,19 @@ func asSubmitted(d duty.Duty) duty.Duty {
 	return duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: d.CommitteeIndex}
 }
 
+// close ends the next slot, after which nothing lands in it, and records it with its duties.
 func (l *ledger) close(s duty.Slot) {
-	blockAt := l.chain.Start(l.world.first).Add(l.world.BlockAt(s))
-	stats := SlotStats{Number: len(l.closed)}
+	owed, blockAt := l.world.Owed(s), l.chain.Start(l.world.first).Add(l.world.BlockAt(s))
+	stats := l.tally(s, owed, blockAt)
+	delete(l.rosters, s)
+	l.closeExtras(s, &stats)
+	l.closed = append(l.closed, stats)
+	if l.onSlot != nil {
+		l.onSlot(stats, len(l.judge.slashed))
+	}
 	var lines []record.Duty
-	var waits []time.Duration
 	var latecomer bool
-	for _, d := range l.world.Owed(s) {
+	for _, d := range owed {
 		kind, _ := record.KindOf(d.Kind)
 		// A scenario's record has the keys of its own validators only, so it leaves out the duties of any that join.
 		if founders := l.world.roll.founders; founders == 0 || int(d.Validator) < founders {
@@ -222,6 +231,17 @@ func (l *ledger) close(s duty.Slot) {
 		} else if d.Kind == duty.KindProposal {
 			latecomer = true
 		}
+	}
+	l.failure = cmp.Or(l.failure, l.duties.Append(lines...), l.slots.Append(record.Slot{
+		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: l.world.Head(s), SourceEpoch: l.world.Source(l.chain.EpochOf(s)), Latecomer: latecomer,
+	}))
+}
+
+// tally counts a slot's duties, for the slot and for each validator.
+func (l *ledger) tally(s duty.Slot, owed []duty.Duty, blockAt time.Time) SlotStats {
+	stats := SlotStats{Number: len(l.closed)}
+	var waits []time.Duration
+	for _, d := range owed {
 		score := l.scoreOf(d.Validator)
 		tally, own, opens := &stats.Attestations, &score.Attestations, blockAt
 		if d.Kind == duty.KindProposal {
@@ -243,15 +263,7 @@ func (l *ledger) close(s duty.Slot) {
 		percentile := func(p int) time.Duration { return waits[(len(waits)*p+99)/100-1] }
 		stats.P50, stats.P99 = percentile(50), percentile(99)
 	}
-	delete(l.rosters, s)
-	l.closeExtras(s, &stats)
-	l.closed = append(l.closed, stats)
-	if l.onSlot != nil {
-		l.onSlot(stats, len(l.judge.slashed))
-	}
-	l.failure = cmp.Or(l.failure, l.duties.Append(lines...), l.slots.Append(record.Slot{
-		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: l.world.Head(s), SourceEpoch: l.world.Source(l.chain.EpochOf(s)), Latecomer: latecomer,
-	}))
+	return stats
 }
 
 func (l *ledger) stats() Stats {

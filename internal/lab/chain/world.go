@@ -21,8 +21,7 @@ import (
 const firstEpoch duty.Epoch = 1000
 
 // World is the chain that a plan describes. It is safe for concurrent use, and changes only when validators
-// join or leave.
-// Its times count from the start of measured slot 0, and are negative before that.
+// join or leave. Its times count from the start of measured slot 0, and are negative before that.
 type World struct {
 	plan     *scenario.Plan
 	first    duty.Slot
@@ -57,7 +56,8 @@ type shuffle struct {
 	reshuffles int
 }
 
-// draw deals places round an epoch's slots, and then round each slot's committees. One who has left keeps a place.
+// draw gives each validator a place in an epoch. Places are dealt out like cards: over the slots, and then over
+// each slot's committees. A validator that has exited keeps its place.
 type draw struct {
 	first      duty.Slot
 	slots      uint64
@@ -245,6 +245,7 @@ func (w *World) hasShare(s duty.Slot, share float64) bool {
 
 func (w *World) builderBidsMost(s duty.Slot) bool { return w.hasShare(s, w.plan.BuilderShare) }
 
+// proposal returns a slot's proposal as far as is known at a moment, and whether it falls to one of our validators.
 func (w *World) proposal(s duty.Slot, known time.Duration) (duty.Duty, bool) {
 	n := w.roll.activated(w.epochOf(s))
 	if !w.hasShare(s, w.plan.ProposalShare) || n == 0 {

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/operator"
 )
 
@@ -111,6 +114,31 @@ func conduct(ctx context.Context, s *setup, client *chain.Client, out io.Writer)
 	}
 	result.CPUS = (machine.OwnCPU() - setUpCPU).Seconds()
 	return result, nil
+}
+
+// slotLine tells how a slot went, and how many operators each event touched before its deadline.
+func slotLine(plan *scenario.Plan, slot chain.SlotStats, slashed int) string {
+	line := fmt.Sprintf("slot %3d  attestations %4d/%-4d  proposals %d/%d  p50 %4d ms  p99 %4d ms", slot.Number,
+		slot.Attestations.Landed, slot.Attestations.Owed, slot.Proposals.Landed, slot.Proposals.Owed, slot.P50.Milliseconds(), slot.P99.Milliseconds())
+	if plan.SyncCommittee > 0 {
+		line += fmt.Sprintf("  sync %d/%d", slot.SyncMessages.Landed, slot.SyncMessages.Owed)
+	}
+	if plan.SyncCommittee > 0 || plan.Aggregation {
+		line += fmt.Sprintf("  last slot's aggregates %d", slot.EarlierAggregates)
+	}
+	startMS, touched := int64(slot.Number)*plan.SlotMS, map[scenario.Action]int{}
+	for _, f := range plan.Faults {
+		if f.Touches(startMS, startMS+plan.DeadlineMS-1) {
+			touched[f.Do]++
+		}
+	}
+	for _, do := range slices.Sorted(maps.Keys(touched)) {
+		line += fmt.Sprintf("  %s:%d", do, touched[do])
+	}
+	if slashed > 0 {
+		line += fmt.Sprintf("  SLASHED:%d", slashed)
+	}
+	return line
 }
 
 // rollCall hears from the hosts which operators are ready.

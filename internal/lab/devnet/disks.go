@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
+// scratch names a folder that lasts only as long as the run. place tells those of one purpose apart.
 func (m *member) scratch(purpose string, place int) string {
 	return m.host.path(scratchDir, fmt.Sprintf("%d-%s-%d", m.id, purpose, place))
 }

@@ -104,6 +104,7 @@ func copyFolder(from, to string) error {
 	return image.Write(to)
 }
 
+// host is one machine's part of a run, while it lasts.
 type host struct {
 	HostConfig
 	setup    *setup
@@ -163,6 +164,7 @@ func (h *host) check(err error) {
 
 func (h *host) identity() readiness { return readiness{Run: h.setup.ID, Operators: h.Operators} }
 
+// open checks that the record folder is this host's, and makes its members, all of them down.
 func (h *host) open() error {
 	self := h.identity()
 	if h.past.host == nil {
@@ -212,49 +214,48 @@ func (h *host) notePowerCut(ctx context.Context) error {
 	})
 }
 
+// run takes the operators from their start, or from where a power cut left them, to the end of the last slot.
 func (h *host) run(ctx context.Context) error {
-	var steps []step
+	var restarts []step
 	if h.past.zeroMS != 0 {
-		// The faults that are due go first, so that an operator that should be down stays down.
 		h.zero = time.UnixMilli(h.past.zeroMS)
-		if nowMS := time.Since(h.zero).Milliseconds(); nowMS < h.setup.Plan.EndMS() {
-			for _, m := range h.members {
-				steps = append(steps, step{operator: m.id, atMS: nowMS, last: true, do: m.revive})
-			}
-		}
-	} else {
-		unit, err := timeUnit()
-		if err != nil {
-			return err
-		}
-		if err := h.journal.write(entry{UnitMS: 1000 * unit.Seconds()}); err != nil {
-			return err
-		}
-		say(h.Out, "Starting %d operators", len(h.members))
-		if err := inParallel(ctx, h.Operators, func(id uint32) error { return h.members[id].release() }); err != nil {
-			return err
-		}
-		if err := h.runOnceUp(ctx); err != nil {
-			return err
-		}
-		zero, err := h.awaitStart(ctx)
-		if err != nil {
-			return err
-		}
-		h.zero = zero
-		if err := h.journal.write(entry{ZeroMS: zero.UnixMilli()}); err != nil {
-			return err
-		}
+		restarts = h.restartSteps()
+	} else if err := h.setUp(ctx); err != nil {
+		return err
 	}
 	h.running.Store(true)
-	measured, over := context.WithCancel(ctx)
+	measured, endMeasured := context.WithCancel(ctx)
 	h.watchers.Go(func() { h.watchForStalls(measured) })
-	err := h.follow(ctx, append(h.timetable(), steps...))
-	if over(); err != nil {
+	err := h.follow(ctx, append(h.timetable(), restarts...))
+	if endMeasured(); err != nil {
 		return err
 	}
 	h.chores.wait() // so that the operators' answers do not count as their work
 	return h.journal.write(entry{Counters: h.askCounters(ctx)})
+}
+
+// setUp starts the operators, and returns once the chain has fixed slot 0.
+func (h *host) setUp(ctx context.Context) error {
+	unit, err := timeUnit()
+	if err != nil {
+		return err
+	}
+	if err := h.journal.write(entry{UnitMS: 1000 * unit.Seconds()}); err != nil {
+		return err
+	}
+	say(h.Out, "Starting %d operators", len(h.members))
+	if err := inParallel(ctx, h.Operators, func(id uint32) error { return h.members[id].release() }); err != nil {
+		return err
+	}
+	if err := h.runOnceUp(ctx); err != nil {
+		return err
+	}
+	zero, err := h.awaitStart(ctx)
+	if err != nil {
+		return err
+	}
+	h.zero = zero
+	return h.journal.write(entry{ZeroMS: zero.UnixMilli()})
 }
 
 // askCounters asks each operator that is running what it has counted, and waits little for it.
@@ -300,23 +301,4 @@ func (h *host) measure() error {
 		return err
 	}
 	return os.Rename(h.path(string(fresh)), h.path(string(usageFile)))
-}
-
-// queue runs jobs one after another, without holding up the one goroutine that adds them.
-type queue struct{ last chan struct{} }
-
-func (q *queue) add(job func()) {
-	before, done := *q, make(chan struct{})
-	q.last = done
-	go func() {
-		defer close(done)
-		before.wait()
-		job()
-	}()
-}
-
-func (q *queue) wait() {
-	if q.last != nil {
-		<-q.last
-	}
 }

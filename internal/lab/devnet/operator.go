@@ -30,6 +30,7 @@ type briefing struct {
 	Plot      *plot         // for a liar
 }
 
+// needsSeams reports whether an operator cannot run as the plain `splitkey run`.
 func (s *setup) needsSeams(id uint32) bool {
 	return !s.NoPartials || s.Plan.Network.MaxRTTMS() > 0 || slices.ContainsFunc(s.Plan.Faults.Of(id), faults.InProcess)
 }
@@ -99,6 +100,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	return context.Cause(ctx)
 }
 
+// learnStart asks the chain until it knows when slot 0 begins, and starts the timetable.
 func (b *briefing) learnStart(ctx context.Context) {
 	client := chain.NewClient(b.Chain)
 	for machine.SleepUntil(ctx, time.Now().Add(pollInterval)) == nil {

@@ -10,9 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/cluster"
@@ -159,43 +157,3 @@ const anyLoopbackPort = "127.0.0.1:0"
 func maxClockSkew(plan *scenario.Plan) time.Duration {
 	return min(500*time.Millisecond, millis(plan.SlotMS)/8)
 }
-
-// inParallel does something for each operator, on all cores, and stops at the first error.
-func inParallel(ctx context.Context, operators Range, do func(id uint32) error) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var workers sync.WaitGroup
-	turns := make(chan struct{}, 2*runtime.GOMAXPROCS(0)) // twice, since they wait for the disk too
-	for id := range operators.each {
-		if turns <- struct{}{}; ctx.Err() != nil {
-			break
-		}
-		workers.Go(func() {
-			if err := do(id); err != nil {
-				fail(fmt.Errorf("operator %d: %w", id, err))
-			}
-			<-turns
-		})
-	}
-	workers.Wait()
-	return context.Cause(ctx)
-}
-
-// unlessDone stops waiting for a long computation when ctx ends, since the program is about to.
-func unlessDone[T any](ctx context.Context, compute func() (T, error)) (none T, _ error) {
-	var value T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = compute()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return value, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
-}
-
-func say(out io.Writer, format string, args ...any) { _, _ = fmt.Fprintf(out, format+"\n", args...) }

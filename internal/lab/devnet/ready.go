@@ -18,6 +18,7 @@ const (
 	progressInterval = 3 * time.Second
 )
 
+// runOnceUp waits until every operator answers, and then calls the hook, if there is one.
 func (h *host) runOnceUp(ctx context.Context) error {
 	if h.onceUp == nil {
 		return nil
@@ -66,6 +67,7 @@ func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 	}
 }
 
+// askChain asks when slot 0 begins, and first reports the host as ready if it is.
 func (h *host) askChain(ctx context.Context, client *chain.Client, ready bool) (zero time.Time, known bool, err error) {
 	if ready {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)

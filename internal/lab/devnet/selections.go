@@ -32,7 +32,7 @@ func writeSelections(dir string, operators Range) error {
 		digest := bls.Hash(root[:])
 		for _, m := range c.Members {
 			members := public.Validators[m.Validator].Operators
-			members = members[:len(members)-len(members)/3]
+			members = members[:len(members)-len(members)/3] // a threshold of them
 			o := &order{record.Selection{Kind: c.Kind, Slot: c.Slot, Committee: c.Index, Validator: m.Validator}, digest, make([]bls.Partial, len(members))}
 			orders = append(orders, o)
 			for _, id := range members {

@@ -2,12 +2,13 @@
 //
 // A run has five parts. Prepare deals the keys and writes the folders. Chain serves the simulated
 // chain, and starts it once every operator is ready. Host runs a range of operators and their faults.
-// Gather merges what those two recorded, and Audit judges it. Run does all five on one machine,
+// Gather merges what those two recorded, and Audit judges it. Run does the first four on one machine,
 // and can have the operators make the keys themselves before the chain starts.
 package devnet
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -109,3 +110,5 @@ func coverOnce(plan *scenario.Plan, ranges []Range) error {
 	}
 	return nil
 }
+
+func say(out io.Writer, format string, args ...any) { _, _ = fmt.Fprintf(out, format+"\n", args...) }

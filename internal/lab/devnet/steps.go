@@ -29,7 +29,7 @@ type step struct {
 // several threads. Each operator's steps stay on one, and so do the host's own.
 func (h *host) follow(ctx context.Context, steps []step) error {
 	const operatorsInLane = 64
-	rank := map[bool]int{true: 1}
+	rank := map[bool]int{false: 0, true: 1}
 	slices.SortStableFunc(steps, func(a, b step) int {
 		return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(rank[a.last], rank[b.last]))
 	})
@@ -60,12 +60,12 @@ func (h *host) take(ctx context.Context, steps []step) {
 	}
 }
 
-// on returns what a step leaves to a queue.
+// on returns the slow part of a step: it adds a job to a queue, and the job's error ends the run.
 func (h *host) on(q *queue, job func() error) (then func()) {
 	return func() { q.add(func() { h.check(job()) }) }
 }
 
-// at returns a step that has nothing to signal.
+// at returns a step that sends no signal, and only adds a job to a queue.
 func (h *host) at(ms int64, q *queue, job func() error) step {
 	return step{atMS: ms, do: func() func() { return h.on(q, job) }}
 }
@@ -83,18 +83,38 @@ func (h *host) timetable() []step {
 	for ms := plan.SlotMS; ms < plan.EndMS(); ms += plan.SlotMS {
 		steps = append(steps, h.at(ms-measuringLeadMS, &h.chores, h.measure))
 	}
-	for i, f := range plan.Faults {
-		if past := h.past.planned[i]; h.Operators.holds(f.Operator) && (past == nil || past.ToMS == 0) {
-			steps = append(steps, h.stepsOf(planned{Fault: f, place: i, resumed: past != nil})...)
-		}
+	for _, f := range h.unfinishedFaults() {
+		steps = append(steps, h.stepsOf(f)...)
 	}
 	return append(steps, h.pinSteps()...)
+}
+
+// restartSteps start the operators again after a power cut. The faults that are due go first, so that one that should be down stays down.
+func (h *host) restartSteps() (steps []step) {
+	nowMS := time.Since(h.zero).Milliseconds()
+	if nowMS >= h.setup.Plan.EndMS() {
+		return nil
+	}
+	for _, m := range h.members {
+		steps = append(steps, step{operator: m.id, atMS: nowMS, last: true, do: m.revive})
+	}
+	return steps
+}
+
+// unfinishedFaults returns the faults of the host's operators, but for those that ended before a power cut.
+func (h *host) unfinishedFaults() (faults []planned) {
+	for i, f := range h.setup.Plan.Faults {
+		if past := h.past.planned[i]; h.Operators.holds(f.Operator) && (past == nil || past.ToMS == 0) {
+			faults = append(faults, planned{Fault: f, place: i, resumed: past != nil})
+		}
+	}
+	return faults
 }
 
 // planned is a fault of the plan.
 type planned struct {
 	scenario.Fault
-	place   int
+	place   int  // among the plan's faults
 	resumed bool // it had begun before a power cut, and is in the journal
 }
 
@@ -103,12 +123,14 @@ func byHost(f scenario.Fault) bool {
 	return f.Do == scenario.Kill || f.Do == scenario.Pause || f.Do == scenario.Twin || f.Do == scenario.Pin
 }
 
+// stepsOf returns the steps of a kill, a pause or a twin, and none for any other fault.
 func (h *host) stepsOf(f planned) (steps []step) {
 	m := h.members[f.Operator]
 	var begin, end func() func()
 	switch f.Do {
 	case scenario.Kill:
 		begin, end = func() func() { return m.kill(f) }, m.revive
+		// A process's peak of memory dies with it, so it is read just before.
 		steps = append(steps, h.at(f.FromMS-measuringLeadMS, &m.work, func() error { m.measure(); return nil }))
 		if f.Disk == scenario.DiskStale && !f.resumed {
 			steps = append(steps, h.at(f.FromMS-h.setup.Plan.MS(f.StaleSlots), &m.work, func() error { return m.backUp(f) }))
@@ -116,8 +138,8 @@ func (h *host) stepsOf(f planned) (steps []step) {
 	case scenario.Pause:
 		begin, end = func() func() { return m.pause(f) }, func() func() { return m.resume(f) }
 	case scenario.Twin:
-		begin = h.at(0, &m.work, func() error { return m.startTwin(f) }).do
-		end = h.at(0, &m.work, func() error { return m.stopTwin(f) }).do
+		begin = func() func() { return h.on(&m.work, func() error { return m.startTwin(f) }) }
+		end = func() func() { return h.on(&m.work, func() error { return m.stopTwin(f) }) }
 	default:
 		return nil
 	}
@@ -136,11 +158,10 @@ func (h *host) pinSteps() (steps []step) {
 	var pins scenario.Faults
 	begins, ends := map[int64][]planned{}, map[int64][]planned{}
 	var moments []int64
-	for i, f := range h.setup.Plan.Faults {
-		if past := h.past.planned[i]; f.Do == scenario.Pin && h.Operators.holds(f.Operator) && (past == nil || past.ToMS == 0) {
-			pin := planned{Fault: f, place: i, resumed: past != nil}
-			pins, moments = append(pins, f), append(moments, f.FromMS, f.ToMS)
-			begins[f.FromMS], ends[f.ToMS] = append(begins[f.FromMS], pin), append(ends[f.ToMS], pin)
+	for _, f := range h.unfinishedFaults() {
+		if f.Do == scenario.Pin {
+			pins, moments = append(pins, f.Fault), append(moments, f.FromMS, f.ToMS)
+			begins[f.FromMS], ends[f.ToMS] = append(begins[f.FromMS], f), append(ends[f.ToMS], f)
 		}
 	}
 	slices.Sort(moments)
@@ -165,6 +186,7 @@ func (h *host) pinSteps() (steps []step) {
 	return steps
 }
 
+// began writes into the journal when a fault really began.
 func (h *host) began(f planned, at time.Time) error {
 	if f.resumed {
 		return nil

@@ -40,6 +40,7 @@ func (p *process) follow() {
 	}
 }
 
+// listen passes on what has changed at the node. It starts afresh if the node was down, or our clock jumped.
 func (p *process) listen() {
 	node, now, slot := p.node(), p.instant(), p.ownSlot()
 	offset := now.Wall.Sub(origin) - now.Mono

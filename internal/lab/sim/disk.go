@@ -18,6 +18,7 @@ type volume struct {
 	signed chain.Judge
 }
 
+// fork returns a copy, which answers for nothing that was signed from this one.
 func (v *volume) fork() *volume { return &volume{Disk: v.Clone(), vault: v.vault} }
 
 // backup is a disk as it was up to some moment.

@@ -32,7 +32,7 @@ type handover struct {
 	Rollbacks     float64       // share of the lost disks that bring back the vault from before the handover
 }
 
-// drawHandover has its own dice, so that it shifts no other draw.
+// drawHandover has a stream of its own, so that it shifts no other draw.
 func (a *author) drawHandover(former []uint32) *handover {
 	random := rand.New(scenario.Stream(a.plan.Seed, "handover"))
 	epoch := milliseconds(a.plan.SlotMS * int64(a.plan.SlotsPerEpoch))
@@ -147,6 +147,7 @@ func (p *process) release() {
 	}
 }
 
+// awaitNews books the moment at which the operator hears of the certificates.
 func (m *machine) awaitNews() {
 	lag := callPause
 	if m.chance(0.5) {

@@ -60,12 +60,16 @@ func (m *machine) send(out engine.Send, frame wire.Frame) {
 	if m.cutOff(to.id, scenario.DirectionOut) || to.cutOff(m.id, scenario.DirectionIn) || m.chance(loss) {
 		return
 	}
-	for copies := 1; copies == 1 || copies == 2 && m.chance(w.Duplication); copies++ {
+	carry := func() {
 		delay := m.delayBy(scenario.Slow) + w.Delay/10 + m.upTo(w.Delay)
 		if m.chance(w.Holdups) {
 			delay += m.upTo(w.Holdup)
 		}
 		m.after(delay, func() { to.receive(engine.Received{From: m.id, Frame: out.Frame}) })
+	}
+	carry()
+	if m.chance(w.Duplication) {
+		carry()
 	}
 }
 

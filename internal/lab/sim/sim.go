@@ -52,6 +52,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	return result
 }
 
+// simulation is one seed's run.
 type simulation struct {
 	*script
 	world    *chain.World

@@ -52,7 +52,7 @@ type Counts struct {
 	Handovers              int // of validators
 	RequiredOfHeirs        int
 	Baits                  int
-	Later                  Tally // the duties that are not counted above
+	Later                  Tally // the extra duties, which are not counted above
 	Faults, Lies, Refusals Tally // refusals are the signer's
 }
 

@@ -112,9 +112,10 @@ func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
 	return origin.Add(s.world.Start(slot + 1))
 }
 
-func (p *process) checkWindow(deed string, k duty.Kind, s duty.Slot) {
+// checkWindow wants a partial made, or released, between its slot's start and its deadline by the operator's own clock.
+func (p *process) checkWindow(verb string, k duty.Kind, s duty.Slot) {
 	if into := p.wall().Sub(origin) - p.world.Start(s); into < 0 || !p.wall().Before(p.dueAt(k, s)) {
-		p.violate(OutsideWindow, "operator %d %s a partial for slot %d when its own clock was %v into that slot", p.id, deed, s, into)
+		p.violate(OutsideWindow, "operator %d %s a partial for slot %d when its own clock was %v into that slot", p.id, verb, s, into)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // From firstBusySeed on, each even seed has every kind of duty. The others only attest and propose, at a fraction of the cost.
 const firstBusySeed = 1_000_000_000
 
-// addLaterDuties has its own dice, so that it shifts no other draw.
+// addLaterDuties turns on the duties that cannot be slashed. It has a stream of its own, so that it shifts no other draw.
 func addLaterDuties(s *scenario.Scenario) {
 	random := rand.New(scenario.Stream(s.Seed, "later duties"))
 	s.SlotMS = max(s.SlotMS, 2*s.DeadlineMS)

@@ -32,6 +32,7 @@ func (r *run) newTerm(keys record.Validator, from duty.Epoch) (*term, error) {
 	return t, nil
 }
 
+// outnumbered reports whether more than f members were Byzantine, which is beyond the promises.
 func (t *term) outnumbered() bool { return t.byzantine > tolerance(t.Operators) }
 
 func (r *run) loadHeirs(dir string) error {

@@ -1,0 +1,65 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+)
+
+// inParallel does something for each operator, on all cores, and stops at the first error.
+func inParallel(ctx context.Context, operators Range, do func(id uint32) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var workers sync.WaitGroup
+	turns := make(chan struct{}, 2*runtime.GOMAXPROCS(0)) // twice, since they wait for the disk too
+	for id := range operators.each {
+		if turns <- struct{}{}; ctx.Err() != nil {
+			break
+		}
+		workers.Go(func() {
+			if err := do(id); err != nil {
+				fail(fmt.Errorf("operator %d: %w", id, err))
+			}
+			<-turns
+		})
+	}
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+// unlessDone stops waiting for a long computation when ctx ends, since the program is about to.
+func unlessDone[T any](ctx context.Context, compute func() (T, error)) (none T, _ error) {
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = compute()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
+	}
+}
+
+// queue runs jobs one after another, without holding up the one goroutine that adds them.
+type queue struct{ last chan struct{} }
+
+func (q *queue) add(job func()) {
+	before, done := *q, make(chan struct{})
+	q.last = done
+	go func() {
+		defer close(done)
+		before.wait()
+		job()
+	}()
+}
+
+func (q *queue) wait() {
+	if q.last != nil {
+		<-q.last
+	}
+}
