@@ -58,7 +58,7 @@ type adversary struct {
 	slot    duty.Slot
 	lies    lies
 	actions []engine.Action
-	agenda  []letter // sorted by time
+	outbox  []pendingFrame // sorted by time
 
 	head     duty.Slot
 	rosters  map[roster][]duty.Duty
@@ -71,7 +71,7 @@ type adversary struct {
 
 	memory    memory
 	badPoints []bls.Point
-	tape      []wire.Frame
+	recorded  []wire.Frame
 	flood     floodState
 }
 
@@ -83,8 +83,8 @@ type roster struct {
 
 var issuedKinds = []duty.Kind{duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage}
 
-// letter is a frame that waits for its moment.
-type letter struct {
+// pendingFrame is a frame that waits for its moment.
+type pendingFrame struct {
 	engine.Send
 	at   time.Time
 	lies lies
@@ -100,7 +100,7 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 		plotByID: map[wire.Instance]*plot{},
 		fetched:  map[duty.Query]*value{},
 		digests:  map[duty.Message]*bls.Digest{},
-		memory:   memory{deeds: map[duty.ValidatorIndex][]*deed{}},
+		memory:   memory{signings: map[duty.ValidatorIndex][]*signing{}},
 	}
 	if a.floodPause <= 0 {
 		a.floodPause = 2 * time.Millisecond
@@ -127,17 +127,17 @@ func (a *adversary) Step(now engine.Instant, event engine.Event) []engine.Action
 		a.onFetched(event)
 	}
 	if a.lies == 0 {
-		return a.behave(now, event)
+		return a.stepHonestly(now, event)
 	}
-	a.idle(now, event, frame)
+	a.stepMuted(now, event, frame)
 	a.plan()
 	a.floodIfDue()
 	a.postDue()
 	return a.actions
 }
 
-// behave is the honest engine, but remembers what it decides.
-func (a *adversary) behave(now engine.Instant, event engine.Event) []engine.Action {
+// stepHonestly is the honest engine, but remembers what it decides.
+func (a *adversary) stepHonestly(now engine.Instant, event engine.Event) []engine.Action {
 	actions := a.honest.Step(now, event)
 	for _, action := range actions {
 		if sign, ok := action.(engine.Sign); ok {
@@ -149,8 +149,8 @@ func (a *adversary) behave(now engine.Instant, event engine.Event) []engine.Acti
 	return actions
 }
 
-// idle keeps the honest engine ready to take over. It is spared the votes and partials, and is not heard.
-func (a *adversary) idle(now engine.Instant, event engine.Event, frame wire.Frame) {
+// stepMuted keeps the honest engine ready to take over. It is spared the votes and partials, and is not heard.
+func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire.Frame) {
 	switch frame.(type) {
 	case *wire.Consensus, *wire.Partials:
 		event = engine.Tick{}
@@ -181,8 +181,8 @@ func (a *adversary) Wake() time.Time {
 	if a.lies.has(flood) {
 		consider(a.flood.next)
 	}
-	if len(a.agenda) > 0 {
-		consider(a.agenda[0].at)
+	if len(a.outbox) > 0 {
+		consider(a.outbox[0].at)
 	}
 	return wake
 }
@@ -193,7 +193,7 @@ func (a *adversary) keepTime(now time.Time) {
 	if current := parseLies(a.how(now)); current != a.lies {
 		a.lies, a.planned = current, false
 		if current == 0 {
-			a.agenda = nil
+			a.outbox = nil
 			a.dropPlots(func(*plot) bool { return true })
 		}
 	}
@@ -229,7 +229,7 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.falsifyHistory(r.From, a.slot+1)
 	}
 	if a.lies.has(replay|garbage|mixed) && !a.inGang(r.From) && len(r.Frame) <= wire.SmallFrame {
-		a.tape = keepLast(a.tape, frame, tapeLength)
+		a.recorded = keepLast(a.recorded, frame, framesRecorded)
 	}
 	return frame
 }
@@ -246,24 +246,24 @@ func (a *adversary) inGang(id cluster.OperatorID) bool {
 
 // post sends bytes at a moment, which may be now, and counts them as the lies that they are.
 func (a *adversary) post(l lies, at time.Time, to cluster.OperatorID, frame []byte) {
-	place := len(a.agenda)
-	for place > 0 && a.agenda[place-1].at.After(at) {
+	place := len(a.outbox)
+	for place > 0 && a.outbox[place-1].at.After(at) {
 		place--
 	}
-	a.agenda = slices.Insert(a.agenda, place, letter{engine.Send{To: to, Frame: frame}, at, l})
+	a.outbox = slices.Insert(a.outbox, place, pendingFrame{engine.Send{To: to, Frame: frame}, at, l})
 }
 
 func (a *adversary) postDue() {
 	due := 0
-	for ; due < len(a.agenda) && !a.agenda[due].at.After(a.now); due++ {
-		a.actions = append(a.actions, a.agenda[due].Send)
-		a.told(a.agenda[due].lies)
+	for ; due < len(a.outbox) && !a.outbox[due].at.After(a.now); due++ {
+		a.actions = append(a.actions, a.outbox[due].Send)
+		a.countLies(a.outbox[due].lies)
 	}
-	a.agenda = slices.Delete(a.agenda, 0, due)
+	a.outbox = slices.Delete(a.outbox, 0, due)
 }
 
-// told counts one lie of each kind in l.
-func (a *adversary) told(l lies) {
+// countLies counts one lie of each kind in l.
+func (a *adversary) countLies(l lies) {
 	for bit, name := range lieNames {
 		if l.has(1<<bit) && a.count != nil {
 			a.count(name)

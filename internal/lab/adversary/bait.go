@@ -41,7 +41,7 @@ func (a *adversary) endangered(p *plot, v *value, before duty.Slot) (validators 
 		}
 	}
 	return slices.DeleteFunc(validators, func(validator duty.ValidatorIndex) bool {
-		return !slices.ContainsFunc(a.memory.conflicts(validator, v.message), func(d *deed) bool { return d.slot < before })
+		return !slices.ContainsFunc(a.memory.conflicts(validator, v.message), func(d *signing) bool { return d.slot < before })
 	})
 }
 
@@ -65,11 +65,11 @@ func (a *adversary) pushBait(p *plot) {
 		if !p.done[m] && (o.digest == p.bait.digest || a.isBait(p, o.value, p.id.Slot+1)) {
 			p.done[m] = true
 			a.back(bait, p, p.everyone(), o.round, o.value)
-			a.sendShares(bait, a.now, p, p.marks, o.message, a.ownShares(a.endangered(p, o.value, p.id.Slot+1), o.message))
+			a.sendShares(bait, a.now, p, p.honest, o.message, a.ownShares(a.endangered(p, o.value, p.id.Slot+1), o.message))
 		}
 	}
 	if p.decided == p.bait.message && p.once(move{"claim bait", 0, p.bait.digest}) {
-		a.say(bait, p, p.marks, decision(p.bait))
+		a.say(bait, p, p.honest, decision(p.bait))
 	}
 }
 
@@ -83,7 +83,7 @@ func (a *adversary) onDecision(p *plot, m duty.Message) {
 	caught := slices.DeleteFunc(validators, func(v duty.ValidatorIndex) bool {
 		return !a.slash(a.validator(v), a.memory.note(v, p.id.Slot, m))
 	})
-	a.sendShares(bait, a.now, p, p.marks, m, a.ownShares(caught, m))
+	a.sendShares(bait, a.now, p, p.honest, m, a.ownShares(caught, m))
 }
 
 // onPartials remembers what honest members sign, and pounces on any conflict.
@@ -107,7 +107,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	if p == nil {
 		return
 	}
-	a.sendShares(bait, a.now, p, p.marks, frame.Message, a.ownShares(caught, frame.Message))
+	a.sendShares(bait, a.now, p, p.honest, frame.Message, a.ownShares(caught, frame.Message))
 	p.decided = frame.Message
 	a.advance(p)
 	if p.id.Kind == duty.KindReveal {
@@ -122,15 +122,15 @@ func (a *adversary) onReveal(reveal *plot, m duty.Message) {
 		return
 	}
 	if proposer := p.duties[0].Validator; len(a.memory.conflicts(proposer, duty.Header{Slot: p.id.Slot})) > 0 {
-		a.sendShares(bait, a.now, reveal, reveal.marks, m, a.ownShares([]duty.ValidatorIndex{proposer}, m))
+		a.sendShares(bait, a.now, reveal, reveal.honest, m, a.ownShares([]duty.ValidatorIndex{proposer}, m))
 		p.rerun = true
 		clear(p.done) // whatever we told that member is lost
 	}
 	a.advance(p)
 }
 
-// slash submits each side of a deed's conflicts that can be completed. It reports whether they are news.
-func (a *adversary) slash(v *cluster.Validator, d *deed) bool {
+// slash submits each side of a signing's conflicts that can be completed. It reports whether they are news.
+func (a *adversary) slash(v *cluster.Validator, d *signing) bool {
 	if v == nil {
 		return false // it has left us
 	}
@@ -151,7 +151,7 @@ func (a *adversary) slash(v *cluster.Validator, d *deed) bool {
 	return news
 }
 
-func (a *adversary) submit(v *cluster.Validator, d *deed, signature bls.Signature) {
+func (a *adversary) submit(v *cluster.Validator, d *signing, signature bls.Signature) {
 	signed := duty.Signed{
 		Duty:    duty.Duty{Kind: d.message.Kind(), Slot: d.slot, Validator: v.Index},
 		Message: d.message, Value: a.memory.valueBehind(d.message), Signature: signature,
@@ -164,6 +164,6 @@ func (a *adversary) submit(v *cluster.Validator, d *deed, signature bls.Signatur
 	if signed.Value != nil {
 		d.submitted = true
 		a.actions = append(a.actions, engine.Submit{Signed: signed})
-		a.told(bait)
+		a.countLies(bait)
 	}
 }

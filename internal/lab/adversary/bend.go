@@ -14,7 +14,7 @@ func (a *adversary) takePart(p *plot) {
 	if p.id.Kind.Agreed() {
 		if p.lies.has(stall) && p.once(move{what: "sign of life"}) {
 			// A vote that can never count. It earns a leader its whole round, and makes the collectors wait.
-			a.say(stall, p, p.marks, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
+			a.say(stall, p, p.honest, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
 		}
 		a.changeRounds(p)
 		a.lead(p, "lead", p.own, func(r qbft.Round, v *value, grounds []qbft.Report) {
@@ -54,9 +54,9 @@ func (a *adversary) castVotes(p *plot, o proposal) {
 	}
 	// The heads are split, and a value that an honest member chose does more harm than a made-up one:
 	// with the gang's votes it draws in whoever has yet to vote. Each half is drawn its own way.
-	half := len(p.marks) / 2
-	cast(o.value, p.marks[:half])
-	cast(p.own, p.marks[half:])
+	half := len(p.honest) / 2
+	cast(o.value, p.honest[:half])
+	cast(p.own, p.honest[half:])
 }
 
 // changeRounds follows the honest into each round. A forger asks for the second at once, to have a signature to spoil.
@@ -75,17 +75,17 @@ func (a *adversary) falseClaim(p *plot) *value {
 	case p.own == nil:
 		return nil
 	case p.lies.has(invalidValue):
-		return p.own.spoilt(a.dice(p.id, "flaw").IntN(len(flaws)))
+		return p.own.spoilt(a.gangRandom(p.id, "flaw").IntN(len(flaws)))
 	case p.lies.has(equivocate | stall):
-		return p.underdog()
+		return p.leastBacked()
 	}
 	return nil
 }
 
-// underdog returns the value that the fewest honest members voted for. One is enough to bear the gang out.
-func (p *plot) underdog() *value {
+// leastBacked returns the value that the fewest honest members voted for. One is enough to bear the gang out.
+func (p *plot) leastBacked() *value {
 	if len(p.proposals) == 0 {
-		return p.own.twin(1)
+		return p.own.variant(1)
 	}
 	support := func(o proposal) int { return p.backers(qbft.Prepare, o.round, o.value) }
 	return slices.MinFunc(p.proposals, func(a, b proposal) int { return support(a) - support(b) }).value
@@ -114,18 +114,18 @@ func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbf
 		tell(v, p.everyone())
 		return
 	}
-	if len(p.friends) > 0 {
-		tell(v, p.friends)
+	if len(p.accomplices) > 0 {
+		tell(v, p.accomplices)
 	}
 	if p.lies.has(invalidValue) {
-		v = v.spoilt(a.dice(p.id, "flaw").IntN(len(flaws) + 2))
+		v = v.spoilt(a.gangRandom(p.id, "flaw").IntN(len(flaws) + 2))
 	}
 	if !p.lies.has(equivocate) {
-		tell(v, p.marks)
+		tell(v, p.honest)
 		return
 	}
-	for k := range p.marks {
-		tell(v.twin(k), p.marks[k:k+1])
+	for k := range p.honest {
+		tell(v.variant(k), p.honest[k:k+1])
 	}
 }
 
@@ -135,13 +135,13 @@ func (a *adversary) bend(p *plot, to []qbft.Member, m qbft.Message) {
 	if p.lies.has(withhold) {
 		// Just enough prepare, so that one decides alone, or one alone is prepared.
 		favoured := p.enough()
-		if m.Type == qbft.Commit || m.Type == qbft.Decided || m.Type == qbft.Prepare && a.dice(p.id, "prepared alone").IntN(3) == 0 {
+		if m.Type == qbft.Commit || m.Type == qbft.Decided || m.Type == qbft.Prepare && a.gangRandom(p.id, "prepared alone").IntN(3) == 0 {
 			favoured = favoured[:1]
 		}
 		to = p.among(to, favoured)
 	}
 	// A sound proposal or Prepare at times draws the honest in, before the proof that they need fails them.
-	if p.lies.has(badSignature) && m.Type >= qbft.Propose+qbft.Type(a.dice(p.id, "sound until").IntN(3)) {
+	if p.lies.has(badSignature) && m.Type >= qbft.Propose+qbft.Type(a.gangRandom(p.id, "sound until").IntN(3)) {
 		m, told = p.withBadProof(m), told|badSignature
 	}
 	at := a.now
@@ -163,7 +163,7 @@ func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
 	if p.lies.has(stall) {
 		at = a.lastMoment(p, a.due(p))
 	}
-	if m == nil || len(to) == 0 || slices.Equal(to, p.friends) {
+	if m == nil || len(to) == 0 || slices.Equal(to, p.accomplices) {
 		return
 	}
 	a.sendShares(p.lies&bending, at, p, to, m, a.ownShares(p.validators(), m))
@@ -172,7 +172,7 @@ func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
 // among returns those of the addressees that are favoured or in the gang.
 func (p *plot) among(to, favoured []qbft.Member) []qbft.Member {
 	return slices.DeleteFunc(slices.Clone(to), func(m qbft.Member) bool {
-		return !slices.Contains(favoured, m) && !slices.Contains(p.friends, m)
+		return !slices.Contains(favoured, m) && !slices.Contains(p.accomplices, m)
 	})
 }
 
@@ -187,7 +187,7 @@ func (a *adversary) due(p *plot) time.Time {
 // lastMoment returns when to send what must arrive by end. The links' delays are not
 // known, so the margin varies: at times a message is just in time for some members only.
 func (a *adversary) lastMoment(p *plot, end time.Time) time.Time {
-	margin := a.roundEnd(p, qbft.MaxRound, end).Sub(end) / time.Duration(4<<a.dice(p.id, "margin").IntN(4))
+	margin := a.roundEnd(p, qbft.MaxRound, end).Sub(end) / time.Duration(4<<a.gangRandom(p.id, "margin").IntN(4))
 	due := a.due(p)
 	return a.now.Add(max(0, min(end.Sub(a.now), due.Sub(a.now))-margin))
 }

@@ -42,14 +42,14 @@ func (a *adversary) floodIfDue() {
 		unknown := p.id
 		unknown.Committee[7]++
 		for _, frame := range append(frames, &wire.Consensus{Instance: unknown, Message: vote}) {
-			a.send(flood, a.now, p, p.marks, frame)
+			a.send(flood, a.now, p, p.honest, frame)
 		}
 	}
 	if len(a.flood.bulk) < bulkFrames {
 		a.flood.bulk = append(a.flood.bulk, a.newBulk())
 	}
 	b := a.flood.bulk[a.random.IntN(len(a.flood.bulk))]
-	a.sendBytes(flood, a.now, b.plot, b.plot.marks, b.bytes)
+	a.sendBytes(flood, a.now, b.plot, b.plot.honest, b.bytes)
 }
 
 // decoy is a plot for any instance of a slot, which most likely has no duty.
@@ -69,9 +69,9 @@ func (a *adversary) newBulk() bulkFrame {
 	var frame wire.Frame
 	switch made := len(a.flood.bulk); {
 	case made == bulkFrames-1:
-		frame = p.frame(decision(junk(make([]byte, hugeValue))))
+		frame = p.frame(decision(rawValue(make([]byte, hugeValue))))
 	case made%3 == 0:
-		frame = p.frame(decision(junk(make([]byte, wire.SmallFrame-1024))))
+		frame = p.frame(decision(rawValue(make([]byte, wire.SmallFrame-1024))))
 	case made%3 == 1:
 		frame = &wire.Answer{Slot: a.slot, Floors: make([]wire.Floor, wire.MaxItems)}
 	default: // reveals, since a run's record would keep any other partials

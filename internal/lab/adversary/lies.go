@@ -58,11 +58,11 @@ func (a *adversary) liesFor(id wire.Instance) lies {
 	if !a.lies.has(mixed) {
 		return a.lies
 	}
-	return a.lies&^mixed | 1<<a.dice(id, "mixed").IntN(slices.Index(lieNames, "flood"))
+	return a.lies&^mixed | 1<<a.gangRandom(id, "mixed").IntN(slices.Index(lieNames, "flood"))
 }
 
-// dice returns randomness that is the same for every member of the gang that asks the same question about the same instance.
-func (a *adversary) dice(id wire.Instance, question string) *rand.Rand {
+// gangRandom returns randomness that is the same for every member of the gang that asks the same question about the same instance.
+func (a *adversary) gangRandom(id wire.Instance, question string) *rand.Rand {
 	sum := sha256.Sum256(append(id.Name(a.Cluster.Network), question...))
 	return rand.New(rand.NewPCG(a.seed, binary.LittleEndian.Uint64(sum[:])))
 }

@@ -8,20 +8,20 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// How much is remembered: the last deeds of each validator, and the last blocks of any.
+// How much is remembered: the last signings of each validator, and the last blocks of any.
 const (
-	deedsKept  = 16
-	blocksKept = 8
+	signingsKept = 16
+	blocksKept   = 8
 )
 
 // memory is what honest members were seen to sign, or to agree on.
 type memory struct {
-	deeds  map[duty.ValidatorIndex][]*deed
-	blocks [][]byte // a header's signature can be submitted only with its block
+	signings map[duty.ValidatorIndex][]*signing
+	blocks   [][]byte // a header's signature can be submitted only with its block
 }
 
-// deed is one message of one validator, with those honest partials on it that came our way.
-type deed struct {
+// signing is one message of one validator, with those honest partials on it that came our way.
+type signing struct {
 	slot      duty.Slot
 	message   duty.Message
 	partials  []bls.Partial
@@ -29,34 +29,34 @@ type deed struct {
 	submitted bool
 }
 
-// deed returns nil if no honest member was seen to sign the message.
-func (m *memory) deed(v duty.ValidatorIndex, message duty.Message) *deed {
-	if i := slices.IndexFunc(m.deeds[v], func(d *deed) bool { return d.message == message }); i >= 0 {
-		return m.deeds[v][i]
+// signing returns nil if no honest member was seen to sign the message.
+func (m *memory) signing(v duty.ValidatorIndex, message duty.Message) *signing {
+	if i := slices.IndexFunc(m.signings[v], func(d *signing) bool { return d.message == message }); i >= 0 {
+		return m.signings[v][i]
 	}
 	return nil
 }
 
-func (m *memory) note(v duty.ValidatorIndex, slot duty.Slot, message duty.Message) *deed {
-	d := m.deed(v, message)
+func (m *memory) note(v duty.ValidatorIndex, slot duty.Slot, message duty.Message) *signing {
+	d := m.signing(v, message)
 	if d == nil {
-		d = &deed{slot: slot, message: message}
+		d = &signing{slot: slot, message: message}
 		if kind := message.Kind(); kind.Slashable() || kind == duty.KindReveal { // the rest would only crowd these out
-			m.deeds[v] = keepLast(m.deeds[v], d, deedsKept)
+			m.signings[v] = keepLast(m.signings[v], d, signingsKept)
 		}
 	}
 	return d
 }
 
-func (d *deed) add(partial bls.Partial) {
+func (d *signing) add(partial bls.Partial) {
 	if !slices.ContainsFunc(d.partials, func(p bls.Partial) bool { return p.X == partial.X }) {
 		d.partials = append(d.partials, partial)
 	}
 }
 
-// conflicts returns the deeds that would get a validator slashed together with a message.
-func (m *memory) conflicts(v duty.ValidatorIndex, message duty.Message) (found []*deed) {
-	for _, d := range m.deeds[v] {
+// conflicts returns the signings that would get a validator slashed together with a message.
+func (m *memory) conflicts(v duty.ValidatorIndex, message duty.Message) (found []*signing) {
+	for _, d := range m.signings[v] {
 		if d.message != message && (offends(d.message, message) || offends(message, d.message)) {
 			found = append(found, d)
 		}

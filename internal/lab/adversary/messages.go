@@ -28,41 +28,41 @@ func propose(r qbft.Round, v *value, grounds []qbft.Report) qbft.Message {
 	return qbft.Message{Type: qbft.Propose, Round: r, Value: v.bytes, Reports: grounds}
 }
 
-// tale is what a liar reports: that it always voted for a value, and saw it prepared in a round.
-// The zero tale admits to nothing, which leaves the next leader free.
-type tale struct {
+// claim is what a liar reports: that it always voted for a value, and saw it prepared in a round.
+// The zero claim admits to nothing, which leaves the next leader free.
+type claim struct {
 	prepared qbft.Round
 	digest   qbft.Digest
 }
 
-func (t tale) report(signer qbft.Member, r qbft.Round) qbft.Report {
+func (t claim) report(signer qbft.Member, r qbft.Round) qbft.Report {
 	voted := slices.Repeat([]qbft.Digest{t.digest}, int(r)-1)
 	return qbft.Report{Signer: signer, Round: r, Prepared: t.prepared, Digest: t.digest, Voted: voted}
 }
 
-func (p *plot) report(signer qbft.Member, r qbft.Round, t tale) qbft.Report {
+func (p *plot) report(signer qbft.Member, r qbft.Round, t claim) qbft.Report {
 	return p.voters.Sign(p.keys[signer], t.report(signer, r))
 }
 
 // roundChange is the one for the round's leader. Without a value it admits to nothing.
 // With one, it claims that value was prepared as lately as can be.
 func (p *plot) roundChange(r qbft.Round, claimed *value) qbft.Message {
-	m, t := qbft.Message{Type: qbft.RoundChange, Round: r}, tale{}
+	m, t := qbft.Message{Type: qbft.RoundChange, Round: r}, claim{}
 	if claimed != nil {
-		m.Value, t = claimed.bytes, tale{r - 1, claimed.digest}
+		m.Value, t = claimed.bytes, claim{r - 1, claimed.digest}
 	}
 	m.Reports = []qbft.Report{p.report(p.self, r, t)}
 	return m
 }
 
-// grounds are the honest reports for a round, and the same tale from each of the gang.
-func (p *plot) grounds(r qbft.Round, t tale) (reports []qbft.Report) {
+// grounds are the honest reports for a round, and the same claim from each of the gang.
+func (p *plot) grounds(r qbft.Round, t claim) (reports []qbft.Report) {
 	for _, v := range p.votes {
 		if v.Type == qbft.RoundChange && v.Round == r {
 			reports = append(reports, v.Reports...)
 		}
 	}
-	for _, member := range append(slices.Clone(p.friends), p.self) {
+	for _, member := range append(slices.Clone(p.accomplices), p.self) {
 		reports = append(reports, t.report(member, r))
 	}
 	return reports
@@ -79,17 +79,17 @@ func (p *plot) signed(reports []qbft.Report) []qbft.Report {
 }
 
 // justify returns a value and sound grounds for it, if it has heard enough.
-// The gang tells whichever tale justifies the wanted value or, failing that, any other.
+// The gang tells whichever claim justifies the wanted value or, failing that, any other.
 func (p *plot) justify(r qbft.Round, wanted *value) (*value, []qbft.Report) {
 	if r == 1 {
 		return wanted, nil
 	}
-	if reports := p.grounds(r, tale{}); p.voters.Free(reports) {
+	if reports := p.grounds(r, claim{}); p.voters.Free(reports) {
 		return wanted, p.signed(reports)
 	}
 	for _, o := range slices.Concat([]proposal{{value: wanted}}, p.proposals, p.reported) {
 		for prepared := qbft.Round(1); prepared < r; prepared++ {
-			if reports := p.grounds(r, tale{prepared, o.digest}); p.voters.Bound(reports, o.digest) {
+			if reports := p.grounds(r, claim{prepared, o.digest}); p.voters.Bound(reports, o.digest) {
 				return o.value, p.signed(reports)
 			}
 		}
@@ -116,15 +116,15 @@ func (f forgery) grounds(p *plot, r qbft.Round, v *value) (reports []qbft.Report
 	size := p.voters.Quorum()
 	switch f {
 	case tooFewReports:
-		reports = p.grounds(r, tale{})
+		reports = p.grounds(r, claim{})
 		return p.signed(reports[max(0, len(reports)-size+1):])
 	case hearsay:
-		return p.signed(p.grounds(r, tale{r - 1, v.digest}))
+		return p.signed(p.grounds(r, claim{r - 1, v.digest}))
 	case oneReportRepeated:
-		return slices.Repeat([]qbft.Report{p.report(p.self, r, tale{})}, size)
+		return slices.Repeat([]qbft.Report{p.report(p.self, r, claim{})}, size)
 	case othersNames:
 		for signer := range qbft.Member(size) {
-			reports = append(reports, p.voters.Sign(p.keys[p.self], tale{}.report(signer, r)))
+			reports = append(reports, p.voters.Sign(p.keys[p.self], claim{}.report(signer, r)))
 		}
 	}
 	return reports
@@ -139,7 +139,7 @@ func (p *plot) withBadProof(m qbft.Message) qbft.Message {
 		signature := &m.Reports[len(m.Reports)-1].Signature
 		signature[len(signature)/2] ^= 1
 	case m.Type == qbft.Propose:
-		m.Reports = []qbft.Report{tale{}.report(p.self, m.Round)}
+		m.Reports = []qbft.Report{claim{}.report(p.self, m.Round)}
 	default:
 		m.Digest[0] ^= 1
 	}

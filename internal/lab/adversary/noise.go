@@ -13,8 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
-// tapeLength is how many honest frames are kept to be replayed or mangled.
-const tapeLength = 256
+// framesRecorded is how many honest frames are kept to be replayed or mangled.
+const framesRecorded = 256
 
 // makeNoise answers each stage of an instance with a volley of replays or garbage.
 func (a *adversary) makeNoise(p *plot) {
@@ -25,10 +25,10 @@ func (a *adversary) makeNoise(p *plot) {
 	if !p.lies.has(replay|garbage) || !p.once(stage) {
 		return
 	}
-	for k := range p.marks {
-		to := p.marks[k : k+1]
-		if p.lies.has(replay) && len(a.tape) > 0 {
-			a.send(replay, a.now, p, to, a.fromTape())
+	for k := range p.honest {
+		to := p.honest[k : k+1]
+		if p.lies.has(replay) && len(a.recorded) > 0 {
+			a.send(replay, a.now, p, to, a.pickRecorded())
 			a.send(replay, a.now, p, to, a.transplant(p))
 		}
 		if p.lies.has(garbage) {
@@ -38,14 +38,14 @@ func (a *adversary) makeNoise(p *plot) {
 	}
 }
 
-// fromTape favours the latest frames, which are for instances that still run.
-func (a *adversary) fromTape() wire.Frame {
-	return a.tape[len(a.tape)-1-a.random.IntN(1+a.random.IntN(len(a.tape)))]
+// pickRecorded favours the latest frames, which are for instances that still run.
+func (a *adversary) pickRecorded() wire.Frame {
+	return a.recorded[len(a.recorded)-1-a.random.IntN(1+a.random.IntN(len(a.recorded)))]
 }
 
 // transplant passes off what was said in another instance or round, or by another member, as said here.
 func (a *adversary) transplant(p *plot) wire.Frame {
-	switch old := a.fromTape().(type) {
+	switch old := a.pickRecorded().(type) {
 	case *wire.Partials:
 		if old.Instance.Kind == p.id.Kind && p.decided != nil {
 			return &wire.Partials{Instance: p.id, Message: p.decided, Shares: old.Shares}
@@ -60,13 +60,13 @@ func (a *adversary) transplant(p *plot) wire.Frame {
 		case way == 1:
 			m.Round++
 		case way == 2 && len(m.Value) > 0:
-			m = decision(junk(m.Value))
+			m = decision(rawValue(m.Value))
 		case way == 3 && p.own != nil:
 			r := qbft.Round(2)
 			for !p.leads(r) {
 				r++
 			}
-			m = propose(r, p.own, a.taped(old.Instance, r))
+			m = propose(r, p.own, a.recordedReports(old.Instance, r))
 		}
 		return p.frame(m)
 	default:
@@ -74,9 +74,9 @@ func (a *adversary) transplant(p *plot) wire.Frame {
 	}
 }
 
-// taped returns an old instance's genuine reports for a round, one for each signer.
-func (a *adversary) taped(id wire.Instance, round qbft.Round) (reports []qbft.Report) {
-	for _, frame := range a.tape {
+// recordedReports returns an old instance's genuine reports for a round, one for each signer.
+func (a *adversary) recordedReports(id wire.Instance, round qbft.Round) (reports []qbft.Report) {
+	for _, frame := range a.recorded {
 		if m, ok := frame.(*wire.Consensus); ok && m.Instance == id && m.Round == round {
 			for _, r := range m.Reports {
 				if !slices.ContainsFunc(reports, func(o qbft.Report) bool { return o.Signer == r.Signer }) {
@@ -91,8 +91,8 @@ func (a *adversary) taped(id wire.Instance, round qbft.Round) (reports []qbft.Re
 // garbage is mostly a sound frame gone wrong, which gets further into a parser than noise does.
 func (a *adversary) garbage(p *plot) []byte {
 	frame := p.frame(p.roundChange(2, nil))
-	if len(a.tape) > 0 && a.random.IntN(4) > 0 {
-		frame = a.fromTape()
+	if len(a.recorded) > 0 && a.random.IntN(4) > 0 {
+		frame = a.pickRecorded()
 	}
 	b := wire.Encode(a.now, frame)
 	at := 1 + a.random.IntN(len(b)-1)
@@ -128,7 +128,7 @@ func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
 		return
 	}
 	var floors []wire.Floor
-	high := a.dice(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
+	high := a.gangRandom(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
 	for _, v := range a.Cluster.Validators() {
 		if v.X(asker) != 0 {
 			f := wire.FloorOf(v, slashing.Floor{})

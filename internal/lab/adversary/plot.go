@@ -14,15 +14,15 @@ import (
 
 // plot is the liar's part in one instance. It checks no signature: the honest do not forge them.
 type plot struct {
-	id         wire.Instance
-	born       duty.Slot
-	committee  *cluster.Committee
-	voters     qbft.Committee
-	self       qbft.Member
-	keys       []ed25519.PrivateKey // by member; nil for the honest
-	marks      []qbft.Member        // the honest members, in an order that the gang agrees on
-	friends    []qbft.Member        // the rest of the gang
-	collectors []qbft.Member        // the marks that collect partials
+	id          wire.Instance
+	born        duty.Slot
+	committee   *cluster.Committee
+	voters      qbft.Committee
+	self        qbft.Member
+	keys        []ed25519.PrivateKey // by member; nil for the honest
+	honest      []qbft.Member        // the honest members, in an order that the gang agrees on
+	accomplices []qbft.Member        // the rest of the gang
+	collectors  []qbft.Member        // the honest members that collect partials
 
 	lies    lies
 	duties  []duty.Duty // those that our own beacon node issued
@@ -59,11 +59,11 @@ func (p *plot) once(m move) bool {
 	return fresh
 }
 
-func (p *plot) everyone() []qbft.Member { return slices.Concat(p.marks, p.friends) }
+func (p *plot) everyone() []qbft.Member { return slices.Concat(p.honest, p.accomplices) }
 
 // enough returns the fewest honest members that make a quorum with the gang.
 func (p *plot) enough() []qbft.Member {
-	return p.marks[:max(1, p.voters.Quorum()-1-len(p.friends))]
+	return p.honest[:max(1, p.voters.Quorum()-1-len(p.accomplices))]
 }
 
 func (p *plot) proposed(r qbft.Round) *value {
@@ -79,14 +79,14 @@ func (a *adversary) newPlot(id wire.Instance) *plot {
 		id: id, born: a.slot, committee: committee, voters: engine.Voters(a.Cluster, id),
 		self: qbft.Member(committee.Position(a.Self)), keys: make([]ed25519.PrivateKey, len(committee.Members)), done: map[move]bool{},
 	}
-	for _, place := range a.dice(id, "marks").Perm(len(committee.Members)) {
+	for _, place := range a.gangRandom(id, "marks").Perm(len(committee.Members)) {
 		member := committee.Members[place]
 		switch p.keys[place] = a.gang[member].Identity; {
 		case member == a.Self:
 		case a.inGang(member):
-			p.friends = append(p.friends, qbft.Member(place))
+			p.accomplices = append(p.accomplices, qbft.Member(place))
 		default:
-			p.marks = append(p.marks, qbft.Member(place))
+			p.honest = append(p.honest, qbft.Member(place))
 			if slices.Contains(engine.Collectors(committee, id), member) {
 				p.collectors = append(p.collectors, qbft.Member(place))
 			}
@@ -168,13 +168,13 @@ func (a *adversary) advanceAll() {
 
 // advance makes every move that a plot is ready for. It is safe to call at any time.
 func (a *adversary) advance(p *plot) {
-	if len(p.marks) == 0 || !p.heard && (len(p.duties) == 0 || a.opensLater(p)) {
+	if len(p.honest) == 0 || !p.heard && (len(p.duties) == 0 || a.opensLater(p)) {
 		return
 	}
 	p.lies = a.liesFor(p.id)
 	a.findOwnValue(p)
 	if p.rerun && p.bait == nil && p.own != nil {
-		p.bait = p.own.twin(len(p.committee.Members))
+		p.bait = p.own.variant(len(p.committee.Members))
 	}
 	if p.bait != nil {
 		a.pushBait(p)
@@ -185,7 +185,7 @@ func (a *adversary) advance(p *plot) {
 		return
 	}
 	if p.lies.has(silent) && p.once(move{what: "silence"}) {
-		a.told(silent)
+		a.countLies(silent)
 	}
 	if p.lies.has(voting) {
 		a.takePart(p)
@@ -228,7 +228,7 @@ func (a *adversary) findOwnValue(p *plot) {
 		p.own, p.began[1] = p.proposals[0].value, a.now // an honest member's is as good as any
 		return
 	}
-	if p.query.Kind == 0 && !a.pose(p) {
+	if p.query.Kind == 0 && !a.prepareQuery(p) {
 		return
 	}
 	own, asked := a.fetched[p.query]
@@ -241,8 +241,8 @@ func (a *adversary) findOwnValue(p *plot) {
 	}
 }
 
-// pose works out a plot's query, and reports whether the time for it has come.
-func (a *adversary) pose(p *plot) bool {
+// prepareQuery works out a plot's query, and reports whether the time for it has come.
+func (a *adversary) prepareQuery(p *plot) bool {
 	switch {
 	case p.id.Kind.WaitsForHead() && (len(p.duties) == 0 || a.opened):
 		p.query = duty.Query{Kind: p.id.Kind, Slot: p.id.Slot}
@@ -252,7 +252,7 @@ func (a *adversary) pose(p *plot) bool {
 		if v == nil {
 			return false
 		}
-		reveal, ok := a.complete(v, a.memory.deed(v.Index, d.As(duty.KindReveal).OnlyMessage(a.Chain, duty.Wishes{})))
+		reveal, ok := a.complete(v, a.memory.signing(v.Index, d.As(duty.KindReveal).OnlyMessage(a.Chain, duty.Wishes{})))
 		if !ok {
 			return false
 		}

@@ -28,8 +28,8 @@ func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) 
 	return shares
 }
 
-// complete returns the validator's signature on a deed, if the gang's shares fill the gap to the threshold.
-func (a *adversary) complete(v *cluster.Validator, d *deed) (signature bls.Signature, ok bool) {
+// complete returns the validator's signature on a signing, if the gang's shares fill the gap to the threshold.
+func (a *adversary) complete(v *cluster.Validator, d *signing) (signature bls.Signature, ok bool) {
 	if v == nil || d == nil {
 		return signature, false
 	}
@@ -60,7 +60,7 @@ func (a *adversary) sendBadPartials(p *plot, m duty.Message) {
 			shares[i].Point = a.tainted(d.Validator, m)
 		}
 	}
-	a.sendShares(badPartial, a.now, p, p.marks, m, shares)
+	a.sendShares(badPartial, a.now, p, p.honest, m, shares)
 }
 
 // orderThirteen is a point of the curve, outside the subgroup, of the smallest order that there is.

@@ -9,13 +9,13 @@ import (
 // spamRounds asks for every round there is, and then tries one trick to make honest
 // members decide different values. One is all it gets, since a cheat is not heard again.
 func (a *adversary) spamRounds(p *plot) {
-	dice := a.dice(p.id, "trick")
-	fake := forgery(dice.IntN(int(forgeries)))
+	random := a.gangRandom(p.id, "trick")
+	fake := forgery(random.IntN(int(forgeries)))
 	first := qbft.Round(1) // the first round that the gang leads
-	for !p.voters.Led(first) || slices.Contains(p.marks, p.voters.Leader(first)) {
+	for !p.voters.Led(first) || slices.Contains(p.honest, p.voters.Leader(first)) {
 		first++
 	}
-	trick := dice.IntN(6)
+	trick := random.IntN(6)
 	if claims := trick == 3 && first > 1; !claims && p.once(move{what: "spam"}) {
 		a.askForRounds(roundSpam, p)
 	}
@@ -28,12 +28,12 @@ func (a *adversary) spamRounds(p *plot) {
 		a.usurp(p)
 	case !p.once(move{what: "forgery"}):
 	case trick == 2:
-		for k := range p.marks {
-			a.say(roundSpam, p, p.marks[k:k+1], decision(p.own.twin(k)))
+		for k := range p.honest {
+			a.say(roundSpam, p, p.honest[k:k+1], decision(p.own.variant(k)))
 		}
 	default:
 		for r := qbft.Round(2); r <= qbft.MaxRound; r++ {
-			a.say(roundSpam, p, p.everyone(), p.roundChange(r, p.own.twin(1)))
+			a.say(roundSpam, p, p.everyone(), p.roundChange(r, p.own.variant(1)))
 		}
 	}
 }
@@ -59,21 +59,21 @@ func (a *adversary) split(p *plot) {
 	if v == nil || !p.once(move{what: "split"}) {
 		return
 	}
-	half := len(p.marks) / 2
-	for k, camp := range [][]qbft.Member{slices.Concat(p.marks[:half], p.friends), p.marks[half:]} {
+	half := len(p.honest) / 2
+	for k, camp := range [][]qbft.Member{slices.Concat(p.honest[:half], p.accomplices), p.honest[half:]} {
 		if leads {
-			a.open(p, 1, v.twin(k), noReports, camp)
+			a.proposeEarly(p, 1, v.variant(k), noReports, camp)
 		}
-		a.back(roundSpam, p, camp, 1, v.twin(k))
+		a.back(roundSpam, p, camp, 1, v.variant(k))
 	}
 }
 
 // flatter tells each member that the gang voted as it did, and has decided so.
 func (a *adversary) flatter(p *plot) {
-	for k, member := range p.marks {
+	for k, member := range p.honest {
 		if v := p.choiceOf(member); v != nil && p.once(move{what: "flatter", round: qbft.Round(k)}) {
-			a.back(roundSpam, p, p.marks[k:k+1], 1, v)
-			a.say(roundSpam, p, p.marks[k:k+1], decision(v))
+			a.back(roundSpam, p, p.honest[k:k+1], 1, v)
+			a.say(roundSpam, p, p.honest[k:k+1], decision(v))
 		}
 	}
 }
@@ -84,16 +84,16 @@ func (a *adversary) usurp(p *plot) {
 	for _, o := range p.proposals {
 		switch {
 		case !p.once(move{what: "usurp", round: o.round}):
-		case p.voters.Led(o.round) && !slices.Contains(p.marks, p.voters.Leader(o.round)):
-			a.back(roundSpam, p, p.marks, o.round, o.value)
+		case p.voters.Led(o.round) && !slices.Contains(p.honest, p.voters.Leader(o.round)):
+			a.back(roundSpam, p, p.honest, o.round, o.value)
 		default:
 			a.say(roundSpam, p, p.enough(), p.vote(qbft.Prepare, o.round, o.value))
-			a.say(roundSpam, p, p.marks[:1], p.vote(qbft.Commit, o.round, o.value))
+			a.say(roundSpam, p, p.honest[:1], p.vote(qbft.Commit, o.round, o.value))
 		}
 	}
 	for r := qbft.Round(2); r <= qbft.MaxRound; r++ {
-		if p.leads(r) && p.proposed(r) == nil && len(p.grounds(r, tale{})) >= p.voters.Quorum() {
-			a.open(p, r, p.own.twin(1), hearsay, p.everyone())
+		if p.leads(r) && p.proposed(r) == nil && len(p.grounds(r, claim{})) >= p.voters.Quorum() {
+			a.proposeEarly(p, r, p.own.variant(1), hearsay, p.everyone())
 			a.usurp(p)
 		}
 	}
@@ -104,10 +104,10 @@ func (a *adversary) usurp(p *plot) {
 // is given the Commits that it lacked for the first value, just before it would hear of the second.
 func (a *adversary) ambush(p *plot, first qbft.Round, fake forgery) {
 	second := first + qbft.Round(len(p.committee.Members))
-	leads, victim, rest := p.voters.Leader(first) == p.self, p.marks[:1], p.marks[1:]
+	leads, victim, rest := p.voters.Leader(first) == p.self, p.honest[:1], p.honest[1:]
 	backed := func(t qbft.Type, r qbft.Round, v *value) bool { return p.backers(t, r, v) >= len(p.enough()) }
 	if leads && p.proposed(first) == nil {
-		a.open(p, first, p.own, fake, slices.Concat(p.enough(), p.friends))
+		a.proposeEarly(p, first, p.own, fake, slices.Concat(p.enough(), p.accomplices))
 	}
 	lure := p.proposed(first)
 	if lure == nil {
@@ -117,7 +117,7 @@ func (a *adversary) ambush(p *plot, first qbft.Round, fake forgery) {
 		a.say(roundSpam, p, p.enough(), p.vote(qbft.Prepare, first, lure))
 	}
 	if leads && p.proposed(second) == nil && backed(qbft.Commit, first, lure) {
-		a.open(p, second, lure.twin(1), fake, slices.Concat(rest, p.friends))
+		a.proposeEarly(p, second, lure.variant(1), fake, slices.Concat(rest, p.accomplices))
 	}
 	other := p.proposed(second)
 	if other == nil {
@@ -131,8 +131,8 @@ func (a *adversary) ambush(p *plot, first qbft.Round, fake forgery) {
 	}
 }
 
-// open proposes without waiting for the round to come.
-func (a *adversary) open(p *plot, r qbft.Round, v *value, fake forgery, to []qbft.Member) {
+// proposeEarly proposes without waiting for the round to come.
+func (a *adversary) proposeEarly(p *plot, r qbft.Round, v *value, fake forgery, to []qbft.Member) {
 	p.proposals = append(p.proposals, proposal{r, v})
 	a.memory.seeValue(p.id.Kind, v.bytes)
 	a.say(roundSpam, p, to, propose(r, v, fake.grounds(p, r, v)))

@@ -13,20 +13,20 @@ type value struct {
 	bytes   []byte
 	digest  qbft.Digest
 	message duty.Message   // nil if the bytes are no value
-	edits   map[int]*value // its twins and, below zero, its spoilt forms
+	edits   map[int]*value // its variants and, below zero, its spoilt forms
 }
 
 func valueOf(v duty.Value) *value {
-	made := junk(v.Bytes())
+	made := rawValue(v.Bytes())
 	made.message = v.Message()
 	return made
 }
 
-// junk makes a value of bytes that need not parse.
-func junk(b []byte) *value { return &value{bytes: b, digest: qbft.DigestOf(b)} }
+// rawValue makes a value of bytes that need not parse.
+func rawValue(b []byte) *value { return &value{bytes: b, digest: qbft.DigestOf(b)} }
 
-// twin returns the k-th of a row of values that are all as valid as this one, which is the 0th.
-func (v *value) twin(k int) *value {
+// variant returns the k-th of a row of values that are all as valid as this one, which is the 0th.
+func (v *value) variant(k int) *value {
 	if k == 0 {
 		return v
 	}
@@ -51,9 +51,9 @@ var flaws = []struct {
 func (v *value) spoilt(way int) *value {
 	switch way {
 	case len(flaws):
-		return junk(v.bytes[:min(len(v.bytes), 100)])
+		return rawValue(v.bytes[:min(len(v.bytes), 100)])
 	case len(flaws) + 1:
-		return junk(nil)
+		return rawValue(nil)
 	}
 	return v.edit(-1-way, flaws[way].attestation, flaws[way].block)
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// whole reports whether a message came with all that a network needs: for a block, its blobs or its builder's payload.
-func (r *run) whole(m duty.Message) bool {
+// complete reports whether a message came with all that a network needs: for a block, its blobs or its builder's payload.
+func (r *run) complete(m duty.Message) bool {
 	if _, isBlock := m.(duty.Header); !isBlock || !r.scenario.HasExtras() {
 		return true
 	}
@@ -23,7 +23,7 @@ func (r *run) checkBlocks() (blinded, blobs int) {
 	for _, v := range r.validators {
 		for _, s := range v.submissions {
 			header, isBlock := s.message.(duty.Header)
-			if !isBlock || !r.whole(header) || v.byzantine > tolerance(v.Operators) {
+			if !isBlock || !r.complete(header) || v.byzantine > tolerance(v.Operators) {
 				continue
 			}
 			b := r.blocks[header.Root()]

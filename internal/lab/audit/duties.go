@@ -145,7 +145,7 @@ func (r *run) landing(v *validator, d record.Duty) (m duty.Message, latency int6
 		opening = r.slots[d.Slot].BlockAtMS
 	}
 	for _, s := range v.submissions {
-		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DueMS(d.Slot) && r.whole(s.message) {
+		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DueMS(d.Slot) && r.complete(s.message) {
 			return s.message, max(s.firstMS()-opening, 0)
 		}
 	}
@@ -193,7 +193,7 @@ func (r *run) fate(v *validator, d record.Duty) string {
 	switch {
 	case came == nil:
 		return "never reached the chain"
-	case !r.whole(came.message):
+	case !r.complete(came.message):
 		return "came without its blobs or payload"
 	}
 	return fmt.Sprintf("came %d ms late", came.firstMS()-r.cluster.DueMS(d.Slot))

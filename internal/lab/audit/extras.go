@@ -15,8 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// body names a beacon committee or a sync subnet, by the kind of sum that it makes.
-type body struct {
+// committeeID names a beacon committee or a sync subnet, by the kind of sum that it makes.
+type committeeID struct {
 	kind  ethspec.Kind
 	slot  duty.Slot
 	index uint64
@@ -24,11 +24,13 @@ type body struct {
 
 // task is one extra duty. A sync message is for no subnet in particular, and has index 0.
 type task struct {
-	body
+	committeeID
 	validator duty.ValidatorIndex
 }
 
-func syncTask(s duty.Slot, v *validator) task { return task{body{ethspec.SyncMessage, s, 0}, v.Index} }
+func syncTask(s duty.Slot, v *validator) task {
+	return task{committeeID{ethspec.SyncMessage, s, 0}, v.Index}
+}
 
 // arrival is an extra as the chain received it.
 type arrival struct {
@@ -65,7 +67,9 @@ func (r *run) loadExtras(dir string) (err error) {
 		}
 	}
 	return errors.Join(
-		record.Selections.Each(dir, func(s record.Selection) { r.proofs[task{body{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof }),
+		record.Selections.Each(dir, func(s record.Selection) {
+			r.proofs[task{committeeID{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof
+		}),
 		record.Extras.Each(dir, func(line record.Extra) {
 			if e, err := r.network.Read(line.Kind, line.Signed); err == nil {
 				r.arrivals = append(r.arrivals, arrival{e, line.AtMS, line.Subscribed})
@@ -88,9 +92,9 @@ func (r *run) keyOf(index duty.ValidatorIndex) bls.PublicKey {
 
 // verifyExtras drops the false selection proofs, and keeps the first valid arrival for each task.
 func (r *run) verifyExtras() {
-	committees := map[body]record.Committee{}
+	committees := map[committeeID]record.Committee{}
 	for _, c := range r.committees {
-		committees[body{c.Kind, c.Slot, c.Index}] = c
+		committees[committeeID{c.Kind, c.Slot, c.Index}] = c
 	}
 	selection := func(t task, proof bls.Signature) ethspec.Claim {
 		return ethspec.Claim{Key: r.keyOf(t.validator), Root: r.network.Selection(t.kind, t.slot, t.index), Signature: proof}
@@ -99,7 +103,7 @@ func (r *run) verifyExtras() {
 	claims, sums := make([][]ethspec.Claim, len(r.arrivals)), ethspec.SumClaims{}
 	for i, a := range r.arrivals {
 		claims[i] = []ethspec.Claim{{Key: cmp.Or(a.Key, r.keyOf(a.Validator)), Root: a.Root, Signature: a.Signature}}
-		if c := committees[a.task().body]; a.Kind == ethspec.Aggregate || a.Kind == ethspec.Contribution {
+		if c := committees[a.task().committeeID]; a.Kind == ethspec.Aggregate || a.Kind == ethspec.Contribution {
 			claims[i] = append(claims[i], selection(a.task(), a.Proof), sums.Of(a.Extra, c.Members, r.keyOf))
 		}
 	}
@@ -117,13 +121,13 @@ func (r *run) verifyExtras() {
 		case slices.ContainsFunc(claims[i], func(c ethspec.Claim) bool { return !valid[c] }):
 		case a.Kind == ethspec.Registration:
 			r.registrations = append(r.registrations, a)
-		case !seen && a.Sum.Length == committees[a.task().body].Length:
+		case !seen && a.Sum.Length == committees[a.task().committeeID].Length:
 			r.first[a.task()] = a
 		}
 	}
 }
 
-func (a arrival) task() task { return task{body{a.Kind, a.Slot, a.Committee}, a.Validator} }
+func (a arrival) task() task { return task{committeeID{a.Kind, a.Slot, a.Committee}, a.Validator} }
 
 // judgeExtras holds each kind to rule 4 by itself, and sync messages to rule 5 too.
 func (r *run) judgeExtras() {
@@ -138,10 +142,10 @@ func (r *run) judgeExtras() {
 	tallies := map[ethspec.Kind]*tally{ethspec.SyncMessage: {}, ethspec.Aggregate: {}, ethspec.Contribution: {}}
 	r.judgeSeats(tallies)
 	report := &record.ExtrasReport{
-		SyncMessages:  r.account("sync messages", tallies[ethspec.SyncMessage]),
-		Aggregates:    r.account("aggregates", tallies[ethspec.Aggregate]),
-		Contributions: r.account("contributions", tallies[ethspec.Contribution]),
-		Registrations: r.account("registrations", r.judgeRegistrations()),
+		SyncMessages:  r.judgeKind("sync messages", tallies[ethspec.SyncMessage]),
+		Aggregates:    r.judgeKind("aggregates", tallies[ethspec.Aggregate]),
+		Contributions: r.judgeKind("contributions", tallies[ethspec.Contribution]),
+		Registrations: r.judgeKind("registrations", r.judgeRegistrations()),
 	}
 	report.BlindedBlocks, report.Blobs = r.checkBlocks()
 	r.result.Report.Extras = report
@@ -162,7 +166,7 @@ func (r *run) judgeSeats(tallies map[ethspec.Kind]*tally) {
 					}
 				}
 			}
-			if t := (task{body{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
+			if t := (task{committeeID{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
 				judged[t] = true
 				r.judgeSum(tallies[t.kind], v, t, c.Length)
 			}
@@ -222,8 +226,8 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t task, possible bool) (lan
 	return landed, troubled(conditions) > 0 || r.seesLate(v, t.slot)
 }
 
-// account holds one kind to rule 4, and returns its figures for the report.
-func (r *run) account(name string, t *tally) record.Group {
+// judgeKind holds one kind to rule 4, and returns its figures for the report.
+func (r *run) judgeKind(name string, t *tally) record.Group {
 	r.checkLiveness("eligible "+name, t.eligible)
 	r.checkLiveness("stressed "+name, t.stressed)
 	return record.Group{

@@ -25,7 +25,7 @@ type run struct {
 	validators []*validator // in the record's order
 	byIndex    map[duty.ValidatorIndex]*validator
 	duties     []record.Duty // in order of slot, without repeats
-	looks      map[uint32][]look
+	looks      map[uint32][]storeLook
 	result     *Result
 }
 

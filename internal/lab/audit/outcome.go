@@ -61,7 +61,7 @@ func (r *run) cause(v *validator, d record.Duty, repeat, eligible bool) Cause {
 		return AskedTwice
 	case !eligible:
 		return TooManyDown
-	case came != nil && !r.whole(came.message):
+	case came != nil && !r.complete(came.message):
 		return Incomplete
 	case came != nil:
 		return Late

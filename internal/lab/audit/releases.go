@@ -63,19 +63,19 @@ func (r *run) cameLate(p *signed) string {
 	return ""
 }
 
-// look is what an operator's store held just after a kill.
-type look struct {
+// storeLook is what an operator's store held just after a kill.
+type storeLook struct {
 	atMS   int64
 	floors map[duty.ValidatorIndex]record.Floor
 }
 
 func (r *run) loadStores(dir string) error {
-	r.looks = map[uint32][]look{}
+	r.looks = map[uint32][]storeLook{}
 	return record.Stores.Each(dir, func(store record.Store) {
 		if r.byzantine[store.Operator] {
 			return
 		}
-		l := look{store.AtMS, make(map[duty.ValidatorIndex]record.Floor, len(store.Floors))}
+		l := storeLook{store.AtMS, make(map[duty.ValidatorIndex]record.Floor, len(store.Floors))}
 		for _, floor := range store.Floors {
 			l.floors[floor.Validator] = floor
 		}

@@ -60,7 +60,7 @@ func (r *run) loadSignatures(dir string) error {
 		}
 		file := files[i-1]
 		errs[i] = file.Each(func(p record.Partial) {
-			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && v.seats(p.From) {
+			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && v.hasMember(p.From) {
 				v.add(claim{p.From, p.Message, string(p.Signature)}, receipt{p.AtMS, file.Receiver})
 			}
 		})

@@ -54,7 +54,7 @@ func (r *run) loadHeirs(dir string) error {
 	return nil
 }
 
-func (v *validator) seats(operator uint32) bool {
+func (v *validator) hasMember(operator uint32) bool {
 	return slices.ContainsFunc(v.terms, func(t *term) bool { return slices.Contains(t.Operators, operator) })
 }
 

@@ -18,15 +18,15 @@ type timeline struct {
 	chain     *duty.Chain
 	slots     map[duty.Slot]record.Slot  // the measured ones
 	faults    map[uint32]scenario.Faults // by operator
-	setbacks  map[uint32][]setback       // by operator
+	outages   map[uint32][]outage        // by operator
 	byzantine map[uint32]bool            // at any time
 }
 
-// setback is a kill, a pause or a wrong clock, after which an operator has to catch up.
-type setback struct {
-	fromMS int64
-	back   duty.Slot // the format's k: the slot that holds the moment one second after its end
-	moot   duty.Slot // from here on the source has moved far enough that it needs no peers
+// outage is a kill, a pause or a wrong clock, after which an operator has to catch up.
+type outage struct {
+	fromMS      int64
+	backSlot    duty.Slot // the format's k: the slot that holds the moment one second after its end
+	recoveredBy duty.Slot // from here on the source has moved far enough that it needs no peers
 }
 
 func newTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) (*timeline, error) {
@@ -35,7 +35,7 @@ func newTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.F
 	}
 	t := &timeline{
 		cluster: cluster, chain: cluster.Chain(), byzantine: faults.Byzantine(),
-		slots: map[duty.Slot]record.Slot{}, faults: map[uint32]scenario.Faults{}, setbacks: map[uint32][]setback{},
+		slots: map[duty.Slot]record.Slot{}, faults: map[uint32]scenario.Faults{}, outages: map[uint32][]outage{},
 	}
 	for _, s := range slots {
 		if s.Slot >= cluster.FirstSlot && s.Slot < t.endSlot() {
@@ -52,7 +52,7 @@ func newTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.F
 		t.faults[f.Operator] = append(t.faults[f.Operator], f)
 	}
 	for _, f := range faults.Doing(scenario.Kill, scenario.Pause, scenario.Clock) {
-		t.setbacks[f.Operator] = append(t.setbacks[f.Operator], t.newSetback(f))
+		t.outages[f.Operator] = append(t.outages[f.Operator], t.newOutage(f))
 	}
 	return t, nil
 }
@@ -69,14 +69,14 @@ func Able(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) 
 	}, nil
 }
 
-func (t *timeline) newSetback(f scenario.Fault) setback {
+func (t *timeline) newOutage(f scenario.Fault) outage {
 	back := duty.Slot(max(f.ToMS+graceMS-t.cluster.GenesisMS, 0) / t.cluster.SlotMS)
 	epoch := t.chain.EpochOf(back)
-	moot := max(t.chain.FirstSlot(epoch+1), t.cluster.FirstSlot)
-	for moot < t.endSlot() && t.slots[moot].SourceEpoch+1 < epoch {
-		moot = t.chain.FirstSlot(t.chain.EpochOf(moot) + 1)
+	recovered := max(t.chain.FirstSlot(epoch+1), t.cluster.FirstSlot)
+	for recovered < t.endSlot() && t.slots[recovered].SourceEpoch+1 < epoch {
+		recovered = t.chain.FirstSlot(t.chain.EpochOf(recovered) + 1)
 	}
-	return setback{f.FromMS, back, moot}
+	return outage{f.FromMS, back, recovered}
 }
 
 // endSlot is the first slot after the measured ones.
@@ -132,8 +132,8 @@ func (t *timeline) condition(operator uint32, s, lastChance duty.Slot) condition
 	if slices.ContainsFunc(t.around(operator, s), unhealthy) {
 		return faulty
 	}
-	for _, b := range t.setbacks[operator] {
-		if b.fromMS <= t.cluster.DueMS(s) && lastChance <= b.back && s < b.moot {
+	for _, b := range t.outages[operator] {
+		if b.fromMS <= t.cluster.DueMS(s) && lastChance <= b.backSlot && s < b.recoveredBy {
 			return recovering
 		}
 	}

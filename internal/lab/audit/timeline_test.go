@@ -67,7 +67,7 @@ func TestRecoveryNeedsOnlyTheSourceOfItsOwnEpoch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := line.newSetback(scenario.Fault{ToMS: at(1, 0)}); got.moot != firstSlot+slotsPerEpoch {
-		t.Errorf("recovers by itself in slot %d", got.moot)
+	if got := line.newOutage(scenario.Fault{ToMS: at(1, 0)}); got.recoveredBy != firstSlot+slotsPerEpoch {
+		t.Errorf("recovers by itself in slot %d", got.recoveredBy)
 	}
 }

@@ -93,10 +93,10 @@ func (s *server) syncDuties(c *call) error {
 
 func headRoot(c *call) error { return c.sendState(object{"root": c.view.Head().Block}) }
 
-var errNoVotes = &problem{http.StatusNotFound, "the node has no such votes"}
+var errNoVotes = &apiError{http.StatusNotFound, "the node has no such votes"}
 
-// sumQuery reads the request for an aggregate or a contribution.
-func (c *call) sumQuery(committeeName, rootName string) (slot duty.Slot, committee uint64, root duty.Root, err error) {
+// aggregateQuery reads the request for an aggregate or a contribution.
+func (c *call) aggregateQuery(committeeName, rootName string) (slot duty.Slot, committee uint64, root duty.Root, err error) {
 	number, errSlot := c.number("slot")
 	committee, errCommittee := c.number(committeeName)
 	if err := root.UnmarshalText([]byte(c.request.URL.Query().Get(rootName))); err != nil {
@@ -106,7 +106,7 @@ func (c *call) sumQuery(committeeName, rootName string) (slot duty.Slot, committ
 }
 
 func (s *server) aggregate(c *call) error {
-	slot, committee, root, err := c.sumQuery("committee_index", "attestation_data_root")
+	slot, committee, root, err := c.aggregateQuery("committee_index", "attestation_data_root")
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (s *server) aggregate(c *call) error {
 }
 
 func (s *server) contribution(c *call) error {
-	slot, subnet, head, err := c.sumQuery("subcommittee_index", "beacon_block_root")
+	slot, subnet, head, err := c.aggregateQuery("subcommittee_index", "beacon_block_root")
 	if err != nil {
 		return err
 	}

@@ -75,10 +75,10 @@ func (s *server) node(serve func(*call) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		operator, err := strconv.ParseUint(cmp.Or(r.PathValue("operator"), "0"), 10, 32)
 		if err != nil || operator > uint64(s.Plan.Operators) {
-			return &problem{http.StatusNotFound, "no such operator"}
+			return &apiError{http.StatusNotFound, "no such operator"}
 		}
 		if !s.hasStarted() {
-			return &problem{http.StatusNotFound, "chain genesis info is not yet known"}
+			return &apiError{http.StatusNotFound, "chain genesis info is not yet known"}
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
 		if err != nil {
@@ -141,7 +141,7 @@ func (c *call) number(name string) (uint64, error) {
 	return n, nil
 }
 
-func (s *server) count(bait bool) {
+func (s *server) countBait(bait bool) {
 	if bait {
 		s.baits.Add(1)
 	}
@@ -189,7 +189,7 @@ func (s *server) attesterDuties(c *call) error {
 		return err
 	}
 	duties, bait := c.view.AttesterDuties(epoch, validators)
-	s.count(bait)
+	s.countBait(bait)
 	data := make([]attesterDuty, len(duties))
 	for i, d := range duties {
 		position := s.world.draw(s.world.shuffleOf(d.Slot, c.view.at)).position(d.Validator)
@@ -204,7 +204,7 @@ func (s *server) proposerDuties(c *call) error {
 		return err
 	}
 	duties, bait := c.view.ProposerDuties(duty.Epoch(epoch))
-	s.count(bait)
+	s.countBait(bait)
 	data := make([]proposerDuty, len(duties))
 	for i, d := range duties {
 		data[i] = s.proposerDuty(d)
@@ -226,6 +226,6 @@ func (s *server) attestationData(c *call) error {
 		return err
 	}
 	data, bait := c.view.Attestation(duty.Slot(slot))
-	s.count(bait)
+	s.countBait(bait)
 	return c.sendData(data)
 }

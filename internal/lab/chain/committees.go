@@ -39,13 +39,13 @@ func (w *World) syncPeriod() duty.Epoch { return duty.Epoch(cmp.Or(w.plan.SyncPe
 // syncCommittee returns our seats in an epoch. Like Ethereum's they are drawn a period ahead, and with replacement.
 func (w *World) syncCommittee(e duty.Epoch) (members []ethspec.Member) {
 	period := e / w.syncPeriod()
-	n := w.roll.activated((max(period, 1) - 1) * w.syncPeriod())
+	n := w.active.activated((max(period, 1) - 1) * w.syncPeriod())
 	if n == 0 || w.plan.SyncCommittee == 0 {
 		return nil
 	}
 	random := w.random("sync committee", uint64(period))
 	for _, position := range random.Perm(ethspec.SyncCommitteeSize)[:w.plan.SyncCommittee] {
-		if v := duty.ValidatorIndex(random.IntN(n)); !w.roll.hasLeft(v, e) {
+		if v := duty.ValidatorIndex(random.IntN(n)); !w.active.hasLeft(v, e) {
 			members = append(members, ethspec.Member{Position: position, Validator: v})
 		}
 	}

@@ -27,8 +27,8 @@ type task struct {
 	committee uint64
 }
 
-// enterExtras judges and records extras. A registration is only recorded: the builder checks it when it matters.
-func (l *ledger) enterExtras(queue []extra) {
+// judgeExtras judges and records extras. A registration is only recorded: the builder checks it when it matters.
+func (l *ledger) judgeExtras(queue []extra) {
 	var all []ethspec.Claim
 	claims, sums := make([][]ethspec.Claim, len(queue)), ethspec.SumClaims{}
 	for i, e := range queue {
@@ -105,8 +105,8 @@ func (l *ledger) withPool(use func(*Pool)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if in, open := l.collect(); open {
-		l.enter(in.submissions)
-		l.enterExtras(in.syncMessages)
+		l.judgeSubmissions(in.submissions)
+		l.judgeExtras(in.syncMessages)
 		_ = l.receive(func(q *inbox) { q.extras = append(in.extras, q.extras...) }) // cannot finish while we hold mu
 	}
 	use(l.pool)

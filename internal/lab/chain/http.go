@@ -15,15 +15,15 @@ const (
 // object is a JSON object.
 type object = map[string]any
 
-// problem is the Beacon API's error message.
-type problem struct {
+// apiError is the Beacon API's error message.
+type apiError struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
 }
 
-func (p *problem) Error() string { return p.Message }
+func (p *apiError) Error() string { return p.Message }
 
-func badRequest(err error) error { return &problem{http.StatusBadRequest, err.Error()} }
+func badRequest(err error) error { return &apiError{http.StatusBadRequest, err.Error()} }
 
 // handler serves a request, or returns an error before it has written anything.
 type handler func(http.ResponseWriter, *http.Request) error
@@ -33,9 +33,9 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		return
 	}
-	p, ok := errors.AsType[*problem](err)
+	p, ok := errors.AsType[*apiError](err)
 	if !ok {
-		p = &problem{http.StatusInternalServerError, err.Error()}
+		p = &apiError{http.StatusInternalServerError, err.Error()}
 	}
 	w.Header().Set("Content-Type", contentJSON)
 	w.WriteHeader(p.Code)

@@ -19,12 +19,12 @@ const (
 // Judge keeps all that each validator ever signed, and holds each new message against all of it. On purpose it
 // shares no rule with the operators' slashing protection or with the audit. The zero value is ready for use.
 type Judge struct {
-	pasts   map[duty.ValidatorIndex][]deed
-	slashed []duty.ValidatorIndex // sorted
+	histories map[duty.ValidatorIndex][]signedMessage
+	slashed   []duty.ValidatorIndex // sorted
 }
 
-// deed is what matters about a signed message.
-type deed struct {
+// signedMessage is what matters about a signed message.
+type signedMessage struct {
 	root           duty.Root
 	proposal       bool
 	slot           duty.Slot
@@ -33,21 +33,21 @@ type deed struct {
 
 // Hear takes a message that a validator is proven to have signed, and returns its offence, or "" if there is none.
 func (j *Judge) Hear(validator duty.ValidatorIndex, m duty.Message) Offence {
-	var now deed
+	var now signedMessage
 	switch m := m.(type) {
 	case duty.Attestation:
-		now = deed{root: m.Root(), source: m.Source.Epoch, target: m.Target.Epoch}
+		now = signedMessage{root: m.Root(), source: m.Source.Epoch, target: m.Target.Epoch}
 	case duty.Header:
-		now = deed{root: m.Root(), proposal: true, slot: m.Slot}
+		now = signedMessage{root: m.Root(), proposal: true, slot: m.Slot}
 	default:
 		return ""
 	}
-	past := j.pasts[validator]
+	past := j.histories[validator]
 	if !slices.Contains(past, now) {
-		if j.pasts == nil {
-			j.pasts = map[duty.ValidatorIndex][]deed{}
+		if j.histories == nil {
+			j.histories = map[duty.ValidatorIndex][]signedMessage{}
 		}
-		j.pasts[validator] = append(past, now)
+		j.histories[validator] = append(past, now)
 	}
 	for _, earlier := range past {
 		if offence := conflict(earlier, now); offence != "" {
@@ -63,7 +63,7 @@ func (j *Judge) Hear(validator duty.ValidatorIndex, m duty.Message) Offence {
 // Slashed returns the validators with an offence, in order.
 func (j *Judge) Slashed() []duty.ValidatorIndex { return slices.Clone(j.slashed) }
 
-func conflict(a, b deed) Offence {
+func conflict(a, b signedMessage) Offence {
 	switch {
 	case a.root == b.root || a.proposal != b.proposal:
 		return ""

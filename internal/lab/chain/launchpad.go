@@ -67,7 +67,7 @@ func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
 func (s *server) routeLaunchpad(mux *http.ServeMux) {
 	for route, serve := range map[string]func(*call) error{
 		"POST /lab/deposits":   s.deposit,
-		"POST /lab/validators": s.add,
+		"POST /lab/validators": s.addValidators,
 		"POST /lab/elsewhere":  s.setElsewhere,
 		"GET /lab/validators":  s.overview,
 	} {
@@ -90,7 +90,7 @@ func (s *server) deposit(c *call) error {
 	return s.admit(c, accounts)
 }
 
-func (s *server) add(c *call) error {
+func (s *server) addValidators(c *call) error {
 	var keys []bls.PublicKey
 	if err := json.Unmarshal(c.body, &keys); err != nil {
 		return badRequest(err)
@@ -127,7 +127,7 @@ func (s *server) setElsewhere(c *call) error {
 func (s *server) overview(c *call) error {
 	o := Overview{Slot: c.view.slot, Epoch: c.view.epoch(), Validators: []Standing{}}
 	for v := range s.registry.size() {
-		activation, _ := s.world.roll.term(v)
+		activation, _ := s.world.active.activeEpochs(v)
 		o.Validators = append(o.Validators, Standing{
 			Index: v, PublicKey: s.registry.key(v), Status: s.status(v, o.Epoch), Activation: activation,
 			Elsewhere: s.registry.liveElsewhere(v, o.Epoch+1), Slashed: s.ledger.slashed(v), Score: s.ledger.score(v),

@@ -110,8 +110,8 @@ func TestAValidatorComesAndGoes(t *testing.T) {
 
 func TestOnlyActiveValidatorsHaveDuties(t *testing.T) {
 	calm, w := worldOf(""), worldOf("")
-	w.roll.join(firstEpoch + 2)
-	w.roll.leave(42, firstEpoch+4)
+	w.active.join(firstEpoch + 2)
+	w.active.leave(42, firstEpoch+4)
 	asked := map[duty.Epoch]int{}
 	for s := w.first; w.measured(s); s++ {
 		if w.epochOf(s) < firstEpoch+2 && !slices.Equal(w.Owed(s), calm.Owed(s)) {

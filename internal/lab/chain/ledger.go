@@ -101,7 +101,7 @@ func (l *ledger) settle(last duty.Slot) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if in, open := l.collect(); open {
-		l.enterAll(in, last)
+		l.judgeAndClose(in, last)
 	}
 }
 
@@ -113,23 +113,23 @@ func (l *ledger) complete() error {
 	l.queueMu.Unlock()
 	in, _ := l.collect()
 	current, _ := l.chain.SlotAt(time.Now())
-	l.enterAll(in, current)
+	l.judgeAndClose(in, current)
 	return errors.Join(l.failure, l.slots.Close(), l.duties.Close(), l.submissions.Close(), l.committees.Close(), l.extras.Close(), l.blocks.Close())
 }
 
-func (l *ledger) enterAll(in inbox, last duty.Slot) {
-	l.enter(in.submissions)
-	l.enterExtras(append(in.syncMessages, in.extras...))
+func (l *ledger) judgeAndClose(in inbox, last duty.Slot) {
+	l.judgeSubmissions(in.submissions)
+	l.judgeExtras(append(in.syncMessages, in.extras...))
 	for s := l.nextToClose(); s <= last && l.world.measured(s); s++ {
-		l.close(s)
+		l.closeSlot(s)
 	}
 }
 
 // verifyingCores leaves half of them free for requests.
 func verifyingCores() int { return runtime.GOMAXPROCS(0) / 2 }
 
-// enter verifies, judges and records attestations and blocks, in order of arrival.
-func (l *ledger) enter(queue []submission) {
+// judgeSubmissions verifies, judges and records attestations and blocks, in order of arrival.
+func (l *ledger) judgeSubmissions(queue []submission) {
 	slices.SortStableFunc(queue, func(a, b submission) int { return a.at.Compare(b.at) })
 	claims, roots := make([]ethspec.Claim, len(queue)), map[duty.Message]duty.Root{}
 	for i, s := range queue {
@@ -211,8 +211,8 @@ func asSubmitted(d duty.Duty) duty.Duty {
 	return duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: d.CommitteeIndex}
 }
 
-// close ends the next slot, after which nothing lands in it, and records it with its duties.
-func (l *ledger) close(s duty.Slot) {
+// closeSlot ends the next slot, after which nothing lands in it, and records it with its duties.
+func (l *ledger) closeSlot(s duty.Slot) {
 	owed, blockAt := l.world.Owed(s), l.chain.Start(l.world.first).Add(l.world.BlockAt(s))
 	stats := l.tally(s, owed, blockAt)
 	delete(l.rosters, s)
@@ -226,7 +226,7 @@ func (l *ledger) close(s duty.Slot) {
 	for _, d := range owed {
 		kind, _ := record.KindOf(d.Kind)
 		// A scenario's record has the keys of its own validators only, so it leaves out the duties of any that join.
-		if founders := l.world.roll.founders; founders == 0 || int(d.Validator) < founders {
+		if founders := l.world.active.founders; founders == 0 || int(d.Validator) < founders {
 			lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})
 		} else if d.Kind == duty.KindProposal {
 			latecomer = true
@@ -295,5 +295,5 @@ func (l *ledger) slashed(v duty.ValidatorIndex) bool {
 func (l *ledger) voted(v duty.ValidatorIndex, e duty.Epoch) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.judge.pasts[v], func(d deed) bool { return !d.proposal && d.target == e })
+	return slices.ContainsFunc(l.judge.histories[v], func(d signedMessage) bool { return !d.proposal && d.target == e })
 }

@@ -36,11 +36,11 @@ type topic struct {
 type ballot struct {
 	message duty.Message
 	votes   map[duty.ValidatorIndex]bls.Signature
-	sums    map[selection]ethspec.Sum // until there is a new vote
+	sums    map[subset]ethspec.Sum // until there is a new vote
 }
 
-// selection is the part of a ballot that a node has seen.
-type selection struct {
+// subset is the part of a ballot that a node has seen.
+type subset struct {
 	committee uint64
 	lacksOne  bool
 }
@@ -70,7 +70,7 @@ func (p *Pool) Add(s duty.Slot, v duty.ValidatorIndex, m duty.Message, signature
 		t.kind = ethspec.Aggregate
 	}
 	if ballots[t] == nil {
-		ballots[t] = &ballot{m, map[duty.ValidatorIndex]bls.Signature{}, map[selection]ethspec.Sum{}}
+		ballots[t] = &ballot{m, map[duty.ValidatorIndex]bls.Signature{}, map[subset]ethspec.Sum{}}
 	}
 	ballots[t].votes[v] = signature
 	clear(ballots[t].sums)
@@ -116,7 +116,7 @@ func (p *Pool) sum(operator uint32, s duty.Slot, index uint64, t topic) (ethspec
 	if slot == nil || slot.ballots[t] == nil {
 		return ethspec.Sum{}, nil
 	}
-	b, seen := slot.ballots[t], selection{index, (uint64(operator)+uint64(s))%4 == 0}
+	b, seen := slot.ballots[t], subset{index, (uint64(operator)+uint64(s))%4 == 0}
 	if sum, ready := b.sums[seen]; ready {
 		return sum, b.message
 	}

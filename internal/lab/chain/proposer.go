@@ -74,7 +74,7 @@ func (s *server) produceBlock(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.count(bait)
+	s.countBait(bait)
 	var data interface{ MarshalSSZ() ([]byte, error) } = block.Contents()
 	blinded := false
 	if c.request.URL.Query().Get("builder_boost_factor") != "0" && s.world.builderBidsMost(q.Slot) {

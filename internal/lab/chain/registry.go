@@ -16,7 +16,7 @@ import (
 
 const stakeGwei = 32_000_000_000
 
-// account is what the chain knows about a validator, but for its term.
+// account is what the chain knows about a validator, but for when it is active.
 type account struct {
 	key          bls.PublicKey
 	credentials  duty.Root
@@ -24,22 +24,22 @@ type account struct {
 	feeRecipient duty.Address // what beacon nodes were set up with, for a founder
 }
 
-// stint is a run of epochs in which some other client attests for a validator.
-type stint struct{ first, last duty.Epoch }
+// epochRange is a run of epochs in which some other client attests for a validator.
+type epochRange struct{ first, last duty.Epoch }
 
 // registry holds the validators: the plan's, and those that came later.
 type registry struct {
-	roll *roll
+	active *activeSet
 
 	mu        sync.RWMutex
 	accounts  []account // by index
 	indices   map[bls.PublicKey]duty.ValidatorIndex
-	elsewhere map[duty.ValidatorIndex][]stint
+	elsewhere map[duty.ValidatorIndex][]epochRange
 }
 
-func newRegistry(cfg Config, roll *roll) (*registry, error) {
-	r := &registry{roll: roll, indices: map[bls.PublicKey]duty.ValidatorIndex{}, elsewhere: map[duty.ValidatorIndex][]stint{}}
-	for index := range duty.ValidatorIndex(roll.founders) {
+func newRegistry(cfg Config, active *activeSet) (*registry, error) {
+	r := &registry{active: active, indices: map[bls.PublicKey]duty.ValidatorIndex{}, elsewhere: map[duty.ValidatorIndex][]epochRange{}}
+	for index := range duty.ValidatorIndex(active.founders) {
 		v := cfg.Cluster.Validator(index)
 		if v == nil {
 			return nil, fmt.Errorf("the cluster file lacks validator %d of the plan: make both in the same run", index)
@@ -91,13 +91,13 @@ func (r *registry) admit(a account, from duty.Epoch) duty.ValidatorIndex {
 		r.accounts[v].gwei += a.gwei
 		return v
 	}
-	r.roll.join(from)
+	r.active.join(from)
 	r.indices[a.key] = duty.ValidatorIndex(len(r.accounts))
 	r.accounts = append(r.accounts, a)
 	return r.indices[a.key]
 }
 
-// setElsewhere starts or ends a stint. Either way the validator was live in this epoch.
+// setElsewhere starts or ends a run of epochs on another client. Either way the validator was live in this epoch.
 func (r *registry) setElsewhere(v duty.ValidatorIndex, live bool, now duty.Epoch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -105,14 +105,14 @@ func (r *registry) setElsewhere(v duty.ValidatorIndex, live bool, now duty.Epoch
 		r.elsewhere[v][i].last = min(r.elsewhere[v][i].last, now)
 	}
 	if live {
-		r.elsewhere[v] = append(r.elsewhere[v], stint{now, ethspec.Never})
+		r.elsewhere[v] = append(r.elsewhere[v], epochRange{now, ethspec.Never})
 	}
 }
 
 func (r *registry) liveElsewhere(v duty.ValidatorIndex, e duty.Epoch) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return slices.ContainsFunc(r.elsewhere[v], func(s stint) bool { return s.first <= e && e <= s.last })
+	return slices.ContainsFunc(r.elsewhere[v], func(s epochRange) bool { return s.first <= e && e <= s.last })
 }
 
 // Deposit is one entry of the launchpad's deposit_data.json, whose hex has no 0x.

@@ -59,10 +59,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[bls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	var err error
-	if s.registry, err = newRegistry(cfg, s.world.roll); err != nil {
+	if s.registry, err = newRegistry(cfg, s.world.active); err != nil {
 		return err
 	}
-	if s.draft, err = record.DraftCluster(s.describe()); err != nil {
+	if s.draft, err = record.DraftCluster(s.clusterFile()); err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
@@ -187,8 +187,8 @@ func (s *server) sendStats(w http.ResponseWriter) error {
 	return sendJSON(w, stats)
 }
 
-// describe returns all of cluster.json but the genesis.
-func (s *server) describe() record.Cluster {
+// clusterFile returns all of cluster.json but the genesis.
+func (s *server) clusterFile() record.Cluster {
 	cfg := s.Config
 	c := record.Cluster{
 		FirstSlot:             s.world.first,

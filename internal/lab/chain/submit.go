@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-var errNotJSON = &problem{http.StatusUnsupportedMediaType, "send this as JSON"}
+var errNotJSON = &apiError{http.StatusUnsupportedMediaType, "send this as JSON"}
 
 func (s *server) submitAttestations(c *call) error {
 	if c.hasSSZ() {

@@ -19,8 +19,8 @@ const withdrawalDelay = 256
 // status returns the Beacon API's word for a validator's standing. A founder is never shown as slashed: a scenario
 // still counts its duties after more than f liars have had their way.
 func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
-	activation, exit := s.world.roll.term(v)
-	slashed := int(v) >= s.world.roll.founders && s.ledger.slashed(v)
+	activation, exit := s.world.active.activeEpochs(v)
+	slashed := int(v) >= s.world.active.founders && s.ledger.slashed(v)
 	switch {
 	case now < activation:
 		return "pending_queued"
@@ -38,7 +38,7 @@ func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
 
 func (s *server) describeValidator(v duty.ValidatorIndex, status string) object {
 	a := s.registry.account(v)
-	activation, exit := s.world.roll.term(v)
+	activation, exit := s.world.active.activeEpochs(v)
 	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(a.gwei), "status": status, "validator": object{
 		"pubkey":                       a.key,
 		"withdrawal_credentials":       a.credentials,
@@ -89,7 +89,7 @@ func (s *server) validator(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	} else if !known {
-		return &problem{http.StatusNotFound, "no such validator"}
+		return &apiError{http.StatusNotFound, "no such validator"}
 	}
 	return c.sendState(s.describeValidator(v, s.status(v, c.view.epoch())))
 }
@@ -136,6 +136,6 @@ func (s *server) submitExit(c *call) error {
 	if status := s.status(v, now); status != "active_ongoing" {
 		return badRequest(fmt.Errorf("validator %d is %s", v, status))
 	}
-	s.world.roll.leave(v, now+Lookahead)
+	s.world.active.leave(v, now+Lookahead)
 	return nil
 }

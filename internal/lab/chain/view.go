@@ -140,7 +140,7 @@ func (v View) AttesterDuties(e duty.Epoch, validators []duty.ValidatorIndex) (du
 	for _, validator := range validators {
 		own := len(duties)
 		for k, sh := range distinct {
-			if uint64(validator) >= uint64(len(draws[k].places)) || w.roll.hasLeft(validator, e) {
+			if uint64(validator) >= uint64(len(draws[k].places)) || w.active.hasLeft(validator, e) {
 				continue
 			}
 			d := draws[k].attestation(validator)

@@ -30,11 +30,11 @@ type World struct {
 	perEpoch duty.Slot
 
 	reshuffles []time.Duration
-	stalls     []span             // no_finality
+	noFinality []span             // no_finality
 	surrounds  []span             // of any operator
 	faults     map[uint32][]fault // those that touch an operator's beacon node
 	draws      map[shuffle]draw   // of the founders
-	roll       *roll
+	active     *activeSet
 }
 
 // span is the time from one moment up to, but not including, another.
@@ -62,7 +62,7 @@ type draw struct {
 	first      duty.Slot
 	slots      uint64
 	committees uint64   // in each slot
-	least      uint64   // length of a committee, which others fill
+	minLength  uint64   // length of a committee, which others fill
 	places     []uint32 // by validator
 }
 
@@ -76,12 +76,12 @@ func NewWorld(plan *scenario.Plan) *World {
 		perEpoch: duty.Slot(plan.SlotsPerEpoch),
 		faults:   map[uint32][]fault{},
 		draws:    map[shuffle]draw{},
-		roll:     &roll{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
+		active:   &activeSet{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
 	}
 	for _, f := range plan.Faults {
 		w.add(f)
 	}
-	for s := w.first; w.measured(s) && w.roll.founders > 0; s++ {
+	for s := w.first; w.measured(s) && w.active.founders > 0; s++ {
 		for _, known := range append([]time.Duration{math.MinInt64}, w.reshuffles...) {
 			sh := w.shuffleOf(s, known)
 			w.draws[sh] = w.draw(sh)
@@ -96,7 +96,7 @@ func (w *World) add(f scenario.Fault) {
 	case scenario.Reshuffle:
 		w.reshuffles = append(w.reshuffles, during.from)
 	case scenario.NoFinality:
-		w.stalls = append(w.stalls, during)
+		w.noFinality = append(w.noFinality, during)
 	case scenario.BeaconDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait:
 		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, f.Do, f.With, milliseconds(f.LagMS)})
 	}
@@ -167,7 +167,7 @@ func (w *World) Head(s duty.Slot) duty.Root { return w.root(canonical, uint64(s)
 
 // Source returns the epoch of the source checkpoint for votes in an epoch.
 func (w *World) Source(e duty.Epoch) duty.Epoch {
-	for e > 0 && slices.ContainsFunc(w.stalls, func(s span) bool { return s.holds(w.Start(w.firstSlotOf(e))) }) {
+	for e > 0 && slices.ContainsFunc(w.noFinality, func(s span) bool { return s.holds(w.Start(w.firstSlotOf(e))) }) {
 		e--
 	}
 	return max(e, 1) - 1
@@ -184,7 +184,7 @@ func (w *World) Owed(s duty.Slot) []duty.Duty {
 	}
 	draw := w.draw(w.shuffleOf(s, w.Start(s)))
 	for v := range duty.ValidatorIndex(len(draw.places)) {
-		if d := draw.attestation(v); d.Slot == s && !w.roll.hasLeft(v, w.epochOf(s)) {
+		if d := draw.attestation(v); d.Slot == s && !w.active.hasLeft(v, w.epochOf(s)) {
 			owed = append(owed, d)
 		}
 	}
@@ -204,7 +204,7 @@ func (w *World) shuffleOf(s duty.Slot, known time.Duration) shuffle {
 }
 
 func (w *World) draw(sh shuffle) draw {
-	n := w.roll.activated(sh.epoch)
+	n := w.active.activated(sh.epoch)
 	if d, ready := w.draws[sh]; ready && len(d.places) == n {
 		return d
 	}
@@ -223,7 +223,7 @@ func (d draw) attestation(v duty.ValidatorIndex) duty.Duty {
 	return duty.Duty{
 		Kind: duty.KindAttestation, Slot: d.first + duty.Slot(place%d.slots), Validator: v,
 		CommitteeIndex: place / d.slots % d.committees, CommitteesAtSlot: d.committees,
-		CommitteeLength: max((uint64(len(d.places))-place%all+all-1)/all, d.least),
+		CommitteeLength: max((uint64(len(d.places))-place%all+all-1)/all, d.minLength),
 	}
 }
 
@@ -234,7 +234,7 @@ func (d draw) position(v duty.ValidatorIndex) int {
 
 // committeesPerSlot is the specification's get_committee_count_per_slot.
 func (w *World) committeesPerSlot(e duty.Epoch) uint64 {
-	return min(max(uint64(w.roll.activated(e))/uint64(w.perEpoch)/128, 1), 64)
+	return min(max(uint64(w.active.activated(e))/uint64(w.perEpoch)/128, 1), 64)
 }
 
 // hasShare spreads a share of the slots evenly, so that even a short run has that share.
@@ -247,12 +247,12 @@ func (w *World) builderBidsMost(s duty.Slot) bool { return w.hasShare(s, w.plan.
 
 // proposal returns a slot's proposal as far as is known at a moment, and whether it falls to one of our validators.
 func (w *World) proposal(s duty.Slot, known time.Duration) (duty.Duty, bool) {
-	n := w.roll.activated(w.epochOf(s))
+	n := w.active.activated(w.epochOf(s))
 	if !w.hasShare(s, w.plan.ProposalShare) || n == 0 {
 		return duty.Duty{}, false
 	}
 	proposer := duty.ValidatorIndex(w.random("proposer", uint64(s), uint64(w.shuffleOf(s, known).reshuffles)).IntN(n))
-	return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: proposer}, !w.roll.hasLeft(proposer, w.epochOf(s))
+	return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: proposer}, !w.active.hasLeft(proposer, w.epochOf(s))
 }
 
 // owes reports whether anything is owed in a slot. Nodes go on asking under an unknown fork, but must get nothing.

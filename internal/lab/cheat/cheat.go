@@ -53,7 +53,7 @@ func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Ope
 	return func(cfg mesh.Config, handler mesh.Handler) (_ mesh.Links, err error) {
 		c := &cheat{
 			Desk: cfg.Guests.(*desk.Desk), self: cluster.OperatorID(cfg.Self), identity: cfg.Identity, how: how, log: log,
-			byTicket: map[deed.Digest]trick{}, byItem: map[deed.Digest]ruse{},
+			byTicket: map[deed.Digest]trick{}, byItem: map[deed.Digest]attempt{},
 		}
 		cfg.Guests = c
 		c.Links, err = open(cfg, handler)
@@ -71,11 +71,11 @@ type cheat struct {
 
 	mu       sync.Mutex
 	byTicket map[deed.Digest]trick
-	byItem   map[deed.Digest]ruse
+	byItem   map[deed.Digest]attempt
 }
 
-// ruse is a trick in one attempt.
-type ruse struct {
+// attempt is a trick in one attempt.
+type attempt struct {
 	trick
 	double *ceremony.Part // deals a secret of its own, if we are a dealer
 }
@@ -83,13 +83,13 @@ type ruse struct {
 // Serve implements mesh.Guests.
 func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	if talk, err := parley.Over(conn); err == nil {
-		talk.Conn = &mouth{Conn: talk.Conn, cheat: c}
+		talk.Conn = &poolConn{Conn: talk.Conn, cheat: c}
 		_ = c.Attend(talk, deed.Key(key)) // pools do hang up on a cheat
 	}
 }
 
-// plot chooses what to do to an item.
-func (c *cheat) plot(it ceremony.Item) trick {
+// chooseTrick chooses what to do to an item.
+func (c *cheat) chooseTrick(it ceremony.Item) trick {
 	secret, _ := bls.GenerateKey(rand.Reader) // never fails
 	double, _ := ceremony.NewPart(it, c.self, c.identity, secret)
 	c.mu.Lock()
@@ -98,11 +98,11 @@ func (c *cheat) plot(it ceremony.Item) trick {
 		c.byTicket[it.Ticket] = tricks[len(c.byTicket)%len(tricks)]
 		c.log.Info("cheating", "by", c.byTicket[it.Ticket])
 	}
-	c.byItem[it.Digest()] = ruse{c.byTicket[it.Ticket], double}
+	c.byItem[it.Digest()] = attempt{c.byTicket[it.Ticket], double}
 	return c.byTicket[it.Ticket]
 }
 
-func (c *cheat) inItem(item deed.Digest) ruse {
+func (c *cheat) inItem(item deed.Digest) attempt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.byItem[item]

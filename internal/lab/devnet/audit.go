@@ -13,7 +13,7 @@ import (
 
 // Audit judges the record in dir, writes its reports, prints the verdict, and reports whether the promises held.
 func Audit(ctx context.Context, dir string, out io.Writer) (held bool, err error) {
-	result, err := unlessDone(ctx, func() (*audit.Result, error) { return audit.Judge(dir) })
+	result, err := interruptible(ctx, func() (*audit.Result, error) { return audit.Judge(dir) })
 	if err != nil {
 		return false, err
 	}

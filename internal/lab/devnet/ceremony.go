@@ -26,8 +26,8 @@ const (
 	poolPatience = time.Minute
 )
 
-// foundPool makes a pool, has every prepared operator serve it, and plans the scenario's committees.
-func foundPool(ctx context.Context, job Job, network cluster.Network) (_ *pool.Pool, err error) {
+// createPool makes a pool, has every prepared operator serve it, and plans the scenario's committees.
+func createPool(ctx context.Context, job Job, network cluster.Network) (_ *pool.Pool, err error) {
 	dir, password := filepath.Join(job.Dir, poolDir), rand.Text()
 	if err := writePassword(dir, password); err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func foundPool(ctx context.Context, job Job, network cluster.Network) (_ *pool.P
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
 func createKeys(ctx context.Context, job Job, network cluster.Network) (err error) {
 	began := time.Now()
-	p, err := foundPool(ctx, job, network)
+	p, err := createPool(ctx, job, network)
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,8 @@ const (
 	pollInterval = 250 * time.Millisecond
 	// leastLead lets operators learn genesis, fetch duties and catch up with their peers before slot 0.
 	leastLead = 3 * time.Second
-	// leadOfValidator is added to that, since the lists of duties and the peers' answers grow with the network.
-	leadOfValidator = 40 * time.Microsecond
+	// leadPerValidator is added to that, since the lists of duties and the peers' answers grow with the network.
+	leadPerValidator = 40 * time.Microsecond
 	// linger keeps the chain up while the operators stop.
 	linger = 300 * time.Millisecond
 )
@@ -76,17 +76,17 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	result, err := conduct(ctx, s, chain.NewClient(listener.Addr().String()), out)
+	result, err := runSlots(ctx, s, chain.NewClient(listener.Addr().String()), out)
 	if err != nil {
 		return err
 	}
 	return chainFile.Save(recordDir, result)
 }
 
-// conduct takes the chain from genesis to its end.
-func conduct(ctx context.Context, s *setup, client *chain.Client, out io.Writer) (result chainResult, err error) {
+// runSlots takes the chain from genesis to its end.
+func runSlots(ctx context.Context, s *setup, client *chain.Client, out io.Writer) (result chainResult, err error) {
 	ready := time.Now()
-	lead := max(leastLead, millis(s.Plan.SlotMS)) + time.Duration(s.Plan.Validators)*leadOfValidator
+	lead := max(leastLead, millis(s.Plan.SlotMS)) + time.Duration(s.Plan.Validators)*leadPerValidator
 	zero, err := client.Start(ctx, ready.Add(lead))
 	if err != nil {
 		return result, err
@@ -150,8 +150,8 @@ type rollCall struct {
 	ready map[uint32]bool
 }
 
-// readiness is a host's word that its operators have all their links.
-type readiness struct {
+// hostIdentity names a host. It opens the host's journal, and the host sends it to the chain once its operators have all their links.
+type hostIdentity struct {
 	Run       duty.Root `json:"run"`
 	Operators Range     `json:"operators"`
 }
@@ -161,10 +161,10 @@ func newRollCall(s *setup) *rollCall {
 }
 
 func (r *rollCall) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	var word readiness
-	err := json.NewDecoder(io.LimitReader(request.Body, 1<<10)).Decode(&word)
+	var host hostIdentity
+	err := json.NewDecoder(io.LimitReader(request.Body, 1<<10)).Decode(&host)
 	if err == nil {
-		err = r.hear(word)
+		err = r.hear(host)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -173,16 +173,16 @@ func (r *rollCall) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	_, _ = io.WriteString(w, "{}")
 }
 
-func (r *rollCall) hear(word readiness) error {
-	if word.Run != r.setup.ID {
-		return fmt.Errorf("this chain belongs to another run than operators %v", word.Operators)
+func (r *rollCall) hear(host hostIdentity) error {
+	if host.Run != r.setup.ID {
+		return fmt.Errorf("this chain belongs to another run than operators %v", host.Operators)
 	}
-	if err := word.Operators.within(r.setup.Plan); err != nil {
+	if err := host.Operators.within(r.setup.Plan); err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for id := range word.Operators.each {
+	for id := range host.Operators.each {
 		if !r.ready[id] {
 			if r.ready[id] = true; len(r.ready) == r.setup.Plan.Operators {
 				close(r.complete)

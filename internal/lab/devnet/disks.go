@@ -50,7 +50,7 @@ func (m *member) damage(f planned) error {
 		if m.diskLost {
 			return nil
 		}
-		return m.lookAtStore()
+		return m.recordStore()
 	}
 	var left faults.Folder
 	var err error
@@ -68,8 +68,8 @@ func (m *member) damage(f planned) error {
 	return errors.Join(m.ledger().Forget(), left.Write(m.data()), os.RemoveAll(m.scratch("backup", f.place)))
 }
 
-// lookAtStore records what the store holds while the operator is down: the fence would hide a missing fsync.
-func (m *member) lookAtStore() error {
+// recordStore records what the store holds while the operator is down: the fence would hide a missing fsync.
+func (m *member) recordStore() error {
 	folder, err := disk.OS(m.data())
 	if err != nil {
 		return err

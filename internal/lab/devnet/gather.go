@@ -41,7 +41,7 @@ func Gather(dir string, folders []string, outside string) error {
 		return err
 	}
 	g := &gathering{dir: dir, setup: s, byzantine: s.Plan.Faults.Byzantine(), run: record.Run{NoPartials: s.NoPartials, OwnReasons: map[string]int{}}}
-	seats := loadOf(s.Plan).seats
+	seats := workloadOf(s.Plan).seats
 	g.busiest = uint32(slices.Index(seats, slices.Max(seats)))
 	for _, folder := range folders {
 		if err := g.add(folder); err != nil {

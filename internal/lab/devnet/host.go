@@ -38,7 +38,7 @@ type HostConfig struct {
 	Programs  Programs
 	Out       io.Writer
 
-	onceUp func(context.Context) error // if set, it runs when all operators do, and before their links are counted
+	whenAllUp func(context.Context) error // if set, it runs when all operators do, and before their links are counted
 }
 
 // Programs are the paths of the two binaries.
@@ -83,7 +83,7 @@ func install(ctx context.Context, cfg HostConfig, s *setup) error {
 	if err := os.MkdirAll(cfg.Data, 0o700); err != nil {
 		return err
 	}
-	if err := loadOf(s.Plan).needs(cfg.Operators, s.NoPartials).Check(cfg.Data); err != nil {
+	if err := workloadOf(s.Plan).needs(cfg.Operators, s.NoPartials).Check(cfg.Data); err != nil {
 		return err
 	}
 	err := inParallel(ctx, cfg.Operators, func(id uint32) error {
@@ -107,17 +107,17 @@ func copyFolder(from, to string) error {
 // host is one machine's part of a run, while it lasts.
 type host struct {
 	HostConfig
-	setup    *setup
-	group    *machine.Group
-	journal  *journal
-	past     *history // of this run, before a power cut
-	members  map[uint32]*member
-	zero     time.Time // when measured slot 0 begins; set before the timetable runs
-	chores   queue     // measuring
-	pinning  queue
-	watchers sync.WaitGroup
-	running  atomic.Bool // the set-up is over
-	fail     context.CancelCauseFunc
+	setup     *setup
+	group     *machine.Group
+	journal   *journal
+	past      *history // of this run, before a power cut
+	members   map[uint32]*member
+	zero      time.Time // when measured slot 0 begins; set before the timetable runs
+	measuring queue     // measuring
+	pinning   queue
+	watchers  sync.WaitGroup
+	running   atomic.Bool // the set-up is over
+	fail      context.CancelCauseFunc
 }
 
 func runHost(ctx context.Context, cfg HostConfig, s *setup, group *machine.Group) (err error) {
@@ -162,7 +162,7 @@ func (h *host) check(err error) {
 	}
 }
 
-func (h *host) identity() readiness { return readiness{Run: h.setup.ID, Operators: h.Operators} }
+func (h *host) identity() hostIdentity { return hostIdentity{Run: h.setup.ID, Operators: h.Operators} }
 
 // open checks that the record folder is this host's, and makes its members, all of them down.
 func (h *host) open() error {
@@ -179,8 +179,8 @@ func (h *host) open() error {
 		return err
 	}
 	h.members = map[uint32]*member{}
-	for id, threads := range loadOf(h.setup.Plan).threads(h.Operators, runtime.NumCPU()) {
-		h.members[id] = &member{host: h, id: id, threads: threads, before: before[id], kills: 1, twins: map[int]*life{}}
+	for id, threads := range workloadOf(h.setup.Plan).threads(h.Operators, runtime.NumCPU()) {
+		h.members[id] = &member{host: h, id: id, threads: threads, before: before[id], kills: 1, twins: map[int]*process{}}
 	}
 	return errors.Join(os.MkdirAll(h.path(logsDir), 0o755), os.MkdirAll(h.path(scratchDir), 0o700))
 }
@@ -210,7 +210,7 @@ func (h *host) notePowerCut(ctx context.Context) error {
 		m := h.members[id]
 		cut := scenario.Fault{Operator: id, Do: scenario.Kill, FromMS: lastMS, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}
 		// The real cut has settled what was synced, and the ledger may be behind it.
-		return errors.Join(h.journal.write(entry{Began: &happening{unplanned, cut}}), m.awaitFolder(ctx), m.ledger().Forget(), m.lookAtStore())
+		return errors.Join(h.journal.write(entry{Began: &faultBegan{unplanned, cut}}), m.awaitFolder(ctx), m.ledger().Forget(), m.recordStore())
 	})
 }
 
@@ -230,7 +230,7 @@ func (h *host) run(ctx context.Context) error {
 	if endMeasured(); err != nil {
 		return err
 	}
-	h.chores.wait() // so that the operators' answers do not count as their work
+	h.measuring.wait() // so that the operators' answers do not count as their work
 	return h.journal.write(entry{Counters: h.askCounters(ctx)})
 }
 
@@ -244,10 +244,10 @@ func (h *host) setUp(ctx context.Context) error {
 		return err
 	}
 	say(h.Out, "Starting %d operators", len(h.members))
-	if err := inParallel(ctx, h.Operators, func(id uint32) error { return h.members[id].release() }); err != nil {
+	if err := inParallel(ctx, h.Operators, func(id uint32) error { return h.members[id].endKill() }); err != nil {
 		return err
 	}
-	if err := h.runOnceUp(ctx); err != nil {
+	if err := h.runWhenAllUp(ctx); err != nil {
 		return err
 	}
 	zero, err := h.awaitStart(ctx)
@@ -280,7 +280,7 @@ func (h *host) askCounters(ctx context.Context) map[uint32]counted {
 
 // stop ends every operator, once the work under way is done.
 func (h *host) stop() {
-	h.chores.wait()
+	h.measuring.wait()
 	h.pinning.wait()
 	var members sync.WaitGroup
 	for _, m := range h.members {

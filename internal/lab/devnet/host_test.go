@@ -138,7 +138,7 @@ func TestHostCarriesOnAfterAPowerCut(t *testing.T) {
 		os.WriteFile(filepath.Join(r.Record, heartbeatFile), strconv.AppendInt(nil, lastBeat, 10), 0o644))
 	begun := r.setup.Plan.Faults[0]
 	begun.FromMS, begun.ToMS = lastBeat-100, 0
-	happened := r.run(t, -200*time.Millisecond, entry{Began: &happening{0, begun}})
+	happened := r.run(t, -200*time.Millisecond, entry{Began: &faultBegan{0, begun}})
 	cuts := happened.Where(func(f scenario.Fault) bool { return f.Disk == scenario.DiskPowerLoss && f.FromMS == lastBeat-r.zeroMS })
 	if len(cuts) != 4 || len(happened) != 5 || len(ok(record.Stores.Load(r.Dir))) != 4 {
 		t.Errorf("recorded %+v", happened)

@@ -29,11 +29,11 @@ const (
 // entry is a line of a host's journal: one thing that it did, written at once, so that a
 // host that loses power knows afterwards how far it had got. Times are Unix milliseconds.
 type entry struct {
-	Host     *readiness         `json:"host,omitempty"` // the first line
+	Host     *hostIdentity      `json:"host,omitempty"` // the first line
 	ZeroMS   int64              `json:"zero_ms,omitempty"`
-	Began    *happening         `json:"began,omitempty"`
-	Ended    *ending            `json:"ended,omitempty"`
-	Started  *start             `json:"started,omitempty"` // ends all of that operator's kills
+	Began    *faultBegan        `json:"began,omitempty"`
+	Ended    *faultEnded        `json:"ended,omitempty"`
+	Started  *operatorStarted   `json:"started,omitempty"` // ends all of that operator's kills
 	Store    *record.Store      `json:"store,omitempty"`
 	Crash    string             `json:"crash,omitempty"`
 	Stall    string             `json:"stall,omitempty"`
@@ -45,17 +45,17 @@ type entry struct {
 // unplanned stands for the place in the plan of a real power cut.
 const unplanned = -1
 
-type happening struct {
+type faultBegan struct {
 	Planned int            `json:"planned"` // its place among the plan's faults
 	Fault   scenario.Fault `json:"fault"`   // ToMS is 0 while it lasts
 }
 
-type ending struct {
+type faultEnded struct {
 	Planned int   `json:"planned"`
 	AtMS    int64 `json:"at_ms"`
 }
 
-type start struct {
+type operatorStarted struct {
 	Operator uint32 `json:"operator"`
 	AtMS     int64  `json:"at_ms"`
 }
@@ -76,7 +76,7 @@ type counted struct {
 
 // history is what a journal says.
 type history struct {
-	host     *readiness
+	host     *hostIdentity
 	zeroMS   int64
 	faults   []*scenario.Fault
 	planned  map[int]*scenario.Fault // those of faults that the plan has, by their place in it

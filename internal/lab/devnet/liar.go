@@ -18,8 +18,8 @@ import (
 	"github.com/splitkey/splitkey/internal/signer"
 )
 
-// plot is what a liar knows beyond its own folder.
-type plot struct {
+// liarBriefing is what a liar knows beyond its own folder.
+type liarBriefing struct {
 	Gang  map[cluster.OperatorID]string // the folders of the run's Byzantine operators
 	Seed  uint64
 	Tally string // the file that counts lies
@@ -27,22 +27,22 @@ type plot struct {
 	SpareCeremonies bool
 }
 
-func (h *host) plot() *plot {
-	p := &plot{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareCeremonies: h.setup.Plan.SpareCeremonies}
+func (h *host) liarBriefing() *liarBriefing {
+	p := &liarBriefing{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareCeremonies: h.setup.Plan.SpareCeremonies}
 	for id := range h.setup.Plan.Faults.Byzantine() {
 		p.Gang[cluster.OperatorID(id)] = record.OperatorDir(h.Dir, id) // the prepared folder has those of other hosts too
 	}
 	return p
 }
 
-// corrupt puts the adversary around an operator's engine, and a cheat around its desk.
-func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable, log *slog.Logger) error {
+// wrap puts the adversary around an operator's engine, and a cheat around its desk.
+func (p *liarBriefing) wrap(seams *operator.Seams, timetable *faults.Timetable, log *slog.Logger) error {
 	tally, err := faults.OpenTally(p.Tally)
 	if err != nil {
 		return err
 	}
 	gang := map[cluster.OperatorID]adversary.Accomplice{}
-	if err := p.gather(gang); err != nil {
+	if err := p.readShares(gang); err != nil {
 		return err
 	}
 	// The timetable keeps the devnet's time, which a liar's own clock may not.
@@ -58,7 +58,7 @@ func (p *plot) corrupt(seams *operator.Seams, timetable *faults.Timetable, log *
 		seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
 	}
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
-		l := liar{gatherShares: func() { _ = p.gather(gang) }} // they were readable a moment ago, and the old shares stay
+		l := liar{gatherShares: func() { _ = p.readShares(gang) }} // they were readable a moment ago, and the old shares stay
 		l.gatherShares()
 		l.Machine = adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: p.Seed, How: how, Lie: func(string) { tally.Add(1) }})
 		return l
@@ -79,8 +79,8 @@ func (l liar) Step(now engine.Instant, event engine.Event) []engine.Action {
 	return l.Machine.Step(now, event)
 }
 
-// gather adds what the gang's vaults hold now. A liar erases nothing.
-func (p *plot) gather(gang map[cluster.OperatorID]adversary.Accomplice) error {
+// readShares adds what the gang's vaults hold now. A liar erases nothing.
+func (p *liarBriefing) readShares(gang map[cluster.OperatorID]adversary.Accomplice) error {
 	for id, dir := range p.Gang {
 		keys, err := readVault(dir)
 		if err != nil {

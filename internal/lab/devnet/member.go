@@ -37,26 +37,26 @@ type member struct {
 
 	// Signals are sent on time. All else happens in order on this queue, which owns the next two fields.
 	work     queue
-	twins    map[int]*life // by their fault's place in the plan
-	diskLost bool          // since it last ran
+	twins    map[int]*process // by their fault's place in the plan
+	diskLost bool             // since it last ran
 
-	mu      sync.Mutex
-	current *life // nil while it is down
-	kills   int   // in force. Its first start ends one too
-	pauses  int
-	lives   []*life
+	mu        sync.Mutex
+	current   *process // nil while it is down
+	kills     int      // in force. Its first start ends one too
+	pauses    int
+	processes []*process
 }
 
-// life is one process of an operator.
-type life struct {
+// process is one process of an operator.
+type process struct {
 	*machine.Process
-	doomed   atomic.Bool   // we ended it
-	setUpCPU time.Duration // what it used before the measured slots
+	endedByUs atomic.Bool   // we ended it
+	setUpCPU  time.Duration // what it used before the measured slots
 }
 
-func (l *life) end(signal syscall.Signal) {
-	l.doomed.Store(true)
-	l.Signal(signal)
+func (p *process) end(signal syscall.Signal) {
+	p.endedByUs.Store(true)
+	p.Signal(signal)
 }
 
 func (m *member) dir() string  { return record.OperatorDir(m.host.Data, m.id) }
@@ -80,22 +80,22 @@ func (m *member) kill(f planned) (then func()) {
 		victim.end(syscall.SIGKILL)
 	}
 	at := time.Now()
-	return m.host.on(&m.work, func() error {
+	return m.host.enqueue(&m.work, func() error {
 		if victim != nil {
 			<-victim.Exited()
 		}
 		if f.resumed {
 			return nil
 		}
-		return errors.Join(m.host.began(f, at), m.unpublish(), m.damage(f))
+		return errors.Join(m.host.noteBegan(f, at), m.unpublish(), m.damage(f))
 	})
 }
 
-// revive ends a kill.
-func (m *member) revive() (then func()) { return m.host.on(&m.work, m.release) }
+// restart ends a kill.
+func (m *member) restart() (then func()) { return m.host.enqueue(&m.work, m.endKill) }
 
-// release ends a kill, and starts the operator if it was the last in force.
-func (m *member) release() error {
+// endKill ends a kill, and starts the operator if it was the last in force.
+func (m *member) endKill() error {
 	m.mu.Lock()
 	m.kills--
 	down := m.kills > 0
@@ -127,16 +127,16 @@ func (m *member) release() error {
 	m.diskLost = false
 	go m.publishURL(started)
 	return errors.Join(
-		m.host.journal.write(entry{Started: &start{m.id, at.UnixMilli()}}),
+		m.host.journal.write(entry{Started: &operatorStarted{m.id, at.UnixMilli()}}),
 		faults.Swap(filepath.Join(m.dir(), pidFile), fmt.Appendln(nil, started.PID())),
 	)
 }
 
 // publishURL says where the operator's status is, once it has chosen a port.
-func (m *member) publishURL(l *life) {
+func (m *member) publishURL(p *process) {
 	for {
 		select {
-		case <-l.Exited():
+		case <-p.Exited():
 			return
 		case <-time.After(pollInterval):
 		}
@@ -161,7 +161,7 @@ func (m *member) pause(f planned) (then func()) {
 		m.current.Signal(syscall.SIGSTOP)
 	}
 	at := time.Now()
-	return m.host.on(&m.work, func() error { return m.host.began(f, at) })
+	return m.host.enqueue(&m.work, func() error { return m.host.noteBegan(f, at) })
 }
 
 func (m *member) resume(f planned) (then func()) {
@@ -171,7 +171,7 @@ func (m *member) resume(f planned) (then func()) {
 	if m.pauses--; m.pauses == 0 && m.current != nil {
 		m.current.Signal(syscall.SIGCONT)
 	}
-	return m.host.on(&m.work, func() error { return m.host.ended(f, at) })
+	return m.host.enqueue(&m.work, func() error { return m.host.noteEnded(f, at) })
 }
 
 func (m *member) startTwin(f planned) error {
@@ -185,7 +185,7 @@ func (m *member) startTwin(f planned) error {
 		return err
 	}
 	m.twins[f.place] = twin
-	return m.host.began(f, at)
+	return m.host.noteBegan(f, at)
 }
 
 func (m *member) stopTwin(f planned) error {
@@ -196,11 +196,11 @@ func (m *member) stopTwin(f planned) error {
 	twin.Usage() // its peak of memory dies with it
 	twin.end(syscall.SIGKILL)
 	<-twin.Exited()
-	return errors.Join(m.host.ended(f, time.Now()), os.RemoveAll(m.scratch("twin", f.place)))
+	return errors.Join(m.host.noteEnded(f, time.Now()), os.RemoveAll(m.scratch("twin", f.place)))
 }
 
 // spawn starts a process of the operator from dir. name is that of its log.
-func (m *member) spawn(dir, name string, ledger faults.Ledger) (_ *life, err error) {
+func (m *member) spawn(dir, name string, ledger faults.Ledger) (_ *process, err error) {
 	cmd, err := m.command(dir, ledger)
 	if err != nil {
 		return nil, err
@@ -217,16 +217,16 @@ func (m *member) spawn(dir, name string, ledger faults.Ledger) (_ *life, err err
 	if dir != m.dir() {
 		owner = machine.Nobody // a twin is another process, and has no right to pinned cores
 	}
-	process, err := m.host.group.Start(cmd, owner)
+	child, err := m.host.group.Start(cmd, owner)
 	if err != nil {
 		return nil, fmt.Errorf("starting operator %s: %w", name, err)
 	}
-	l := &life{Process: process}
+	p := &process{Process: child}
 	m.mu.Lock()
-	m.lives = append(m.lives, l)
+	m.processes = append(m.processes, p)
 	m.mu.Unlock()
-	m.host.watchers.Go(func() { m.host.watch(l, name, logPath) })
-	return l, nil
+	m.host.watchers.Go(func() { m.host.watchForCrash(p, name, logPath) })
+	return p, nil
 }
 
 // command returns the real program for an operator that needs no seam, and ours for one that does.
@@ -248,17 +248,17 @@ func (m *member) command(dir string, ledger faults.Ledger) (*exec.Cmd, error) {
 func (m *member) stop() {
 	m.work.wait()
 	m.mu.Lock()
-	lives, paused := slices.Clone(m.lives), m.pauses > 0
+	processes, paused := slices.Clone(m.processes), m.pauses > 0
 	m.mu.Unlock()
-	for _, l := range lives {
+	for _, p := range processes {
 		if paused {
-			l.end(syscall.SIGKILL)
+			p.end(syscall.SIGKILL)
 		}
-		l.end(syscall.SIGTERM)
+		p.end(syscall.SIGTERM)
 	}
-	for _, l := range lives {
-		insist := time.AfterFunc(stopGrace, func() { l.Signal(syscall.SIGKILL) })
-		<-l.Exited()
+	for _, p := range processes {
+		insist := time.AfterFunc(stopGrace, func() { p.Signal(syscall.SIGKILL) })
+		<-p.Exited()
 		insist.Stop()
 	}
 	m.host.check(m.unpublish())
@@ -266,10 +266,10 @@ func (m *member) stop() {
 
 // resetCPU leaves out of the measure all that was used until now.
 func (m *member) resetCPU() {
-	for _, l := range m.allLives() {
-		used := l.Usage().CPU
+	for _, p := range m.allProcesses() {
+		used := p.Usage().CPU
 		m.mu.Lock()
-		l.setUpCPU = used
+		p.setUpCPU = used
 		m.mu.Unlock()
 	}
 }
@@ -277,19 +277,19 @@ func (m *member) resetCPU() {
 // measure returns what all of the operator's processes have used.
 func (m *member) measure() usage {
 	total := m.before
-	for _, l := range m.allLives() {
-		used := l.Usage()
+	for _, p := range m.allProcesses() {
+		used := p.Usage()
 		m.mu.Lock()
-		total.CPUSeconds += (used.CPU - l.setUpCPU).Seconds()
+		total.CPUSeconds += (used.CPU - p.setUpCPU).Seconds()
 		m.mu.Unlock()
 		total.PeakRSS = max(total.PeakRSS, used.PeakRSS)
 	}
 	return total
 }
 
-// allLives lets the system be asked about them without the lock, which a signal must never wait for.
-func (m *member) allLives() []*life {
+// allProcesses lets the system be asked about them without the lock, which a signal must never wait for.
+func (m *member) allProcesses() []*process {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.Clone(m.lives)
+	return slices.Clone(m.processes)
 }

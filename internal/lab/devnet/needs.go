@@ -17,16 +17,16 @@ const (
 	spareFiles      = 32
 )
 
-// load is what the plan asks of each operator, by id.
-type load struct {
+// workload is what the plan asks of each operator, by id.
+type workload struct {
 	plan         *scenario.Plan
 	seats, peers []int64
 	partials     []int64 // that it receives in an epoch
 }
 
-func loadOf(plan *scenario.Plan) load {
+func workloadOf(plan *scenario.Plan) workload {
 	n := plan.Operators + 1
-	l := load{plan, make([]int64, n), make([]int64, n), make([]int64, n)}
+	l := workload{plan, make([]int64, n), make([]int64, n), make([]int64, n)}
 	linked := map[[2]uint32]bool{}
 	for _, members := range plan.Committees {
 		for _, id := range members {
@@ -44,7 +44,7 @@ func loadOf(plan *scenario.Plan) load {
 }
 
 // needs returns what a range of operators takes of its machine.
-func (l load) needs(operators Range, noPartials bool) machine.Needs {
+func (l workload) needs(operators Range, noPartials bool) machine.Needs {
 	faults := faultsOf(l.plan, operators)
 	needs := machine.Needs{
 		OpenFilesEach: spareFiles + 4*int64(operators.size()), // the launcher's, or the chain's
@@ -96,7 +96,7 @@ func mostCoresPinned(faults scenario.Faults) (most int) {
 
 // threads returns each operator's GOMAXPROCS: its share of the cores, by seats. Spare threads
 // cost CPU, but an operator far busier than the rest must not queue behind a single one.
-func (l load) threads(operators Range, cores int) map[uint32]int {
+func (l workload) threads(operators Range, cores int) map[uint32]int {
 	const farBusier, useful = 4, 8
 	var all int64
 	for id := range operators.each {

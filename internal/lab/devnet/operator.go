@@ -27,7 +27,7 @@ type briefing struct {
 	Zero      time.Time     // when measured slot 0 begins, if the host knows yet
 	Record    string        // the folder for its partials; empty to leave them out
 	Ledger    faults.Ledger // empty for a twin, which no kill touches
-	Plot      *plot         // for a liar
+	Plot      *liarBriefing // for a liar
 }
 
 // needsSeams reports whether an operator cannot run as the plain `splitkey run`.
@@ -48,7 +48,7 @@ func (h *host) briefing(id uint32, ledger faults.Ledger) briefing {
 		b.Record = h.Record
 	}
 	if len(own.Doing(scenario.Lie)) > 0 {
-		b.Plot = h.plot()
+		b.Plot = h.liarBriefing()
 	}
 	return b
 }
@@ -90,7 +90,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 		Links: links,
 	}
 	if b.Plot != nil {
-		if err := b.Plot.corrupt(&seams, b.Timetable, config.Logger(log)); err != nil {
+		if err := b.Plot.wrap(&seams, b.Timetable, config.Logger(log)); err != nil {
 			return err
 		}
 	}

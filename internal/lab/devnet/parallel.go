@@ -28,8 +28,8 @@ func inParallel(ctx context.Context, operators Range, do func(id uint32) error) 
 	return context.Cause(ctx)
 }
 
-// unlessDone stops waiting for a long computation when ctx ends, since the program is about to.
-func unlessDone[T any](ctx context.Context, compute func() (T, error)) (none T, _ error) {
+// interruptible stops waiting for a long computation when ctx ends, since the program is about to.
+func interruptible[T any](ctx context.Context, compute func() (T, error)) (none T, _ error) {
 	var value T
 	done := make(chan error, 1)
 	go func() {

@@ -63,15 +63,15 @@ func Prepare(ctx context.Context, job Job, chainAddress string, hosts []Placemen
 			addresses[id-1] = net.JoinHostPort(host.Host, strconv.Itoa(basePort+int(id)))
 		}
 	}
-	lock, err := claim(job.Dir)
+	lock, err := lockOutput(job.Dir)
 	if err != nil {
 		return err
 	}
 	return errors.Join(prepare(ctx, job, chainAddress, addresses), lock.Close())
 }
 
-// claim locks dir for a new record, if it is new, empty, or holds a record that is not being written.
-func claim(dir string) (io.Closer, error) {
+// lockOutput locks dir for a new record, if it is new, empty, or holds a record that is not being written.
+func lockOutput(dir string) (io.Closer, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -85,7 +85,7 @@ func claim(dir string) (io.Closer, error) {
 	return disk.Lock(filepath.Join(dir, marker))
 }
 
-// prepare replaces all that a claimed folder holds.
+// prepare replaces all that a locked folder holds.
 func prepare(ctx context.Context, job Job, chainAddress string, addresses []string) error {
 	began, plan := time.Now(), job.Plan
 	if err := wipe(job.Dir); err != nil {
@@ -98,7 +98,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
 		order.Committees = plan.Committees
 	}
-	keys, err := unlessDone(ctx, func() (*dealer.Keys, error) { return dealer.Deal(order, rand.Reader) })
+	keys, err := interruptible(ctx, func() (*dealer.Keys, error) { return dealer.Deal(order, rand.Reader) })
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func TestPrepareReplacesOnlyARecordThatIsNotInUse(t *testing.T) {
 		t.Fatal("wrote into somebody's folder")
 	}
 	must(t, os.Remove(stray), prepare(), os.WriteFile(stray, nil, 0o644))
-	lock := ok(claim(job.Dir))
+	lock := ok(lockOutput(job.Dir))
 	if prepare() == nil {
 		t.Error("wrote over a run under way")
 	}
@@ -50,8 +50,8 @@ func TestEveryOperatorMustBeOnOneHost(t *testing.T) {
 func TestChainStartsOnlyWhenAllOfItsOwnHostsAreReady(t *testing.T) {
 	s := &setup{Plan: plan("{validators: 3, operators: 8}")}
 	roll := newRollCall(s)
-	must(t, roll.hear(readiness{Operators: Range{1, 4}}), roll.hear(readiness{Operators: Range{1, 4}}))
-	if roll.hear(readiness{Run: [32]byte{1}, Operators: Range{5, 8}}) == nil {
+	must(t, roll.hear(hostIdentity{Operators: Range{1, 4}}), roll.hear(hostIdentity{Operators: Range{1, 4}}))
+	if roll.hear(hostIdentity{Run: [32]byte{1}, Operators: Range{5, 8}}) == nil {
 		t.Error("heard a host of another run")
 	}
 	select {
@@ -59,13 +59,13 @@ func TestChainStartsOnlyWhenAllOfItsOwnHostsAreReady(t *testing.T) {
 		t.Error("complete with half of the operators")
 	default:
 	}
-	must(t, roll.hear(readiness{Operators: Range{5, 8}}), roll.hear(readiness{Operators: Range{5, 8}}))
+	must(t, roll.hear(hostIdentity{Operators: Range{5, 8}}), roll.hear(hostIdentity{Operators: Range{5, 8}}))
 	<-roll.complete
 }
 
 func TestOnlyBusyOrPinnedOperatorsGetMoreThreads(t *testing.T) {
 	p := plan("{validators: 2000, operators: 100, operator_skew: 1, events: [{at: 0, who: {ids: [90]}, do: pin, cores: 3}]}")
-	threads := loadOf(p).threads(everyone(p), 8)
+	threads := workloadOf(p).threads(everyone(p), 8)
 	if threads[1] < 2 || threads[50] != 1 || threads[90] != 3 {
 		t.Errorf("busiest %d, ordinary %d, pinned %d", threads[1], threads[50], threads[90])
 	}

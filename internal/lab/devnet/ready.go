@@ -18,9 +18,9 @@ const (
 	progressInterval = 3 * time.Second
 )
 
-// runOnceUp waits until every operator answers, and then calls the hook, if there is one.
-func (h *host) runOnceUp(ctx context.Context) error {
-	if h.onceUp == nil {
+// runWhenAllUp waits until every operator answers, and then calls the hook, if there is one.
+func (h *host) runWhenAllUp(ctx context.Context) error {
+	if h.whenAllUp == nil {
 		return nil
 	}
 	up := make([]bool, h.Operators.Last+1)
@@ -32,7 +32,7 @@ func (h *host) runOnceUp(ctx context.Context) error {
 			return err
 		}
 	}
-	return h.onceUp(ctx)
+	return h.whenAllUp(ctx)
 }
 
 // awaitStart tells the chain once every link of the host's operators is up, and returns when slot 0 begins.

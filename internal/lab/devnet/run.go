@@ -16,12 +16,12 @@ const runPatience = 2 * time.Minute
 
 // Run prepares a job, runs it on this machine, and gathers its record.
 func Run(ctx context.Context, job Job, programs Programs) (err error) {
-	lock, err := claim(job.Dir)
+	lock, err := lockOutput(job.Dir)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := loadOf(job.Plan).needs(everyone(job.Plan), job.NoPartials).Check(job.Dir); err != nil {
+	if err := workloadOf(job.Plan).needs(everyone(job.Plan), job.NoPartials).Check(job.Dir); err != nil {
 		return err
 	}
 	ports, err := machine.ReservePorts(1 + job.Plan.Operators)
@@ -71,7 +71,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	}
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Patience: runPatience, Programs: programs, Out: job.Out}
 	if job.Ceremony {
-		cfg.onceUp = func(ctx context.Context) error {
+		cfg.whenAllUp = func(ctx context.Context) error {
 			if err := createKeys(ctx, job, s.network()); err != nil {
 				return err
 			}

@@ -40,14 +40,14 @@ func (h *host) follow(ctx context.Context, steps []step) error {
 	}
 	var threads sync.WaitGroup
 	for _, lane := range lanes {
-		threads.Go(func() { h.take(ctx, lane) })
+		threads.Go(func() { h.followLane(ctx, lane) })
 	}
 	threads.Wait()
 	return context.Cause(ctx)
 }
 
-// take sends all the signals of one moment before it begins any of the slow work.
-func (h *host) take(ctx context.Context, steps []step) {
+// followLane sends all the signals of one moment before it begins any of the slow work.
+func (h *host) followLane(ctx context.Context, steps []step) {
 	machine.Hurry()
 	for len(steps) > 0 && machine.SleepUntil(ctx, h.zero.Add(millis(steps[0].atMS))) == nil {
 		var later []func()
@@ -60,28 +60,28 @@ func (h *host) take(ctx context.Context, steps []step) {
 	}
 }
 
-// on returns the slow part of a step: it adds a job to a queue, and the job's error ends the run.
-func (h *host) on(q *queue, job func() error) (then func()) {
+// enqueue returns the slow part of a step: it adds a job to a queue, and the job's error ends the run.
+func (h *host) enqueue(q *queue, job func() error) (then func()) {
 	return func() { q.add(func() { h.check(job()) }) }
 }
 
-// at returns a step that sends no signal, and only adds a job to a queue.
-func (h *host) at(ms int64, q *queue, job func() error) step {
-	return step{atMS: ms, do: func() func() { return h.on(q, job) }}
+// jobAt returns a step that sends no signal, and only adds a job to a queue.
+func (h *host) jobAt(ms int64, q *queue, job func() error) step {
+	return step{atMS: ms, do: func() func() { return h.enqueue(q, job) }}
 }
 
 // timetable returns the steps that are still to be taken. The last is at the end of the run.
 func (h *host) timetable() []step {
 	plan := h.setup.Plan
-	steps := []step{h.at(plan.EndMS(), &h.chores, h.measure)}
-	steps = append(steps, h.at(-measuringLeadMS, &h.chores, func() error {
+	steps := []step{h.jobAt(plan.EndMS(), &h.measuring, h.measure)}
+	steps = append(steps, h.jobAt(-measuringLeadMS, &h.measuring, func() error {
 		for _, m := range h.members {
 			m.resetCPU()
 		}
 		return nil
 	}))
 	for ms := plan.SlotMS; ms < plan.EndMS(); ms += plan.SlotMS {
-		steps = append(steps, h.at(ms-measuringLeadMS, &h.chores, h.measure))
+		steps = append(steps, h.jobAt(ms-measuringLeadMS, &h.measuring, h.measure))
 	}
 	for _, f := range h.unfinishedFaults() {
 		steps = append(steps, h.stepsOf(f)...)
@@ -96,7 +96,7 @@ func (h *host) restartSteps() (steps []step) {
 		return nil
 	}
 	for _, m := range h.members {
-		steps = append(steps, step{operator: m.id, atMS: nowMS, last: true, do: m.revive})
+		steps = append(steps, step{operator: m.id, atMS: nowMS, last: true, do: m.restart})
 	}
 	return steps
 }
@@ -129,17 +129,17 @@ func (h *host) stepsOf(f planned) (steps []step) {
 	var begin, end func() func()
 	switch f.Do {
 	case scenario.Kill:
-		begin, end = func() func() { return m.kill(f) }, m.revive
+		begin, end = func() func() { return m.kill(f) }, m.restart
 		// A process's peak of memory dies with it, so it is read just before.
-		steps = append(steps, h.at(f.FromMS-measuringLeadMS, &m.work, func() error { m.measure(); return nil }))
+		steps = append(steps, h.jobAt(f.FromMS-measuringLeadMS, &m.work, func() error { m.measure(); return nil }))
 		if f.Disk == scenario.DiskStale && !f.resumed {
-			steps = append(steps, h.at(f.FromMS-h.setup.Plan.MS(f.StaleSlots), &m.work, func() error { return m.backUp(f) }))
+			steps = append(steps, h.jobAt(f.FromMS-h.setup.Plan.MS(f.StaleSlots), &m.work, func() error { return m.backUp(f) }))
 		}
 	case scenario.Pause:
 		begin, end = func() func() { return m.pause(f) }, func() func() { return m.resume(f) }
 	case scenario.Twin:
-		begin = func() func() { return h.on(&m.work, func() error { return m.startTwin(f) }) }
-		end = func() func() { return h.on(&m.work, func() error { return m.stopTwin(f) }) }
+		begin = func() func() { return h.enqueue(&m.work, func() error { return m.startTwin(f) }) }
+		end = func() func() { return h.enqueue(&m.work, func() error { return m.stopTwin(f) }) }
 	default:
 		return nil
 	}
@@ -169,16 +169,16 @@ func (h *host) pinSteps() (steps []step) {
 		if ms == h.setup.Plan.EndMS() {
 			break
 		}
-		steps = append(steps, h.at(ms, &h.pinning, func() error {
+		steps = append(steps, h.jobAt(ms, &h.pinning, func() error {
 			before := time.Now()
 			if err := h.group.Reserve(coresPinned(pins, ms)); err != nil {
 				return err
 			}
 			for _, pin := range begins[ms] {
-				h.check(h.began(pin, time.Now()))
+				h.check(h.noteBegan(pin, time.Now()))
 			}
 			for _, pin := range ends[ms] {
-				h.check(h.ended(pin, before))
+				h.check(h.noteEnded(pin, before))
 			}
 			return nil
 		}))
@@ -186,15 +186,15 @@ func (h *host) pinSteps() (steps []step) {
 	return steps
 }
 
-// began writes into the journal when a fault really began.
-func (h *host) began(f planned, at time.Time) error {
+// noteBegan writes into the journal when a fault really began.
+func (h *host) noteBegan(f planned, at time.Time) error {
 	if f.resumed {
 		return nil
 	}
 	f.FromMS, f.ToMS = at.UnixMilli(), 0
-	return h.journal.write(entry{Began: &happening{f.place, f.Fault}})
+	return h.journal.write(entry{Began: &faultBegan{f.place, f.Fault}})
 }
 
-func (h *host) ended(f planned, at time.Time) error {
-	return h.journal.write(entry{Ended: &ending{f.place, at.UnixMilli()}})
+func (h *host) noteEnded(f planned, at time.Time) error {
+	return h.journal.write(entry{Ended: &faultEnded{f.place, at.UnixMilli()}})
 }

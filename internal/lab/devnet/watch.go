@@ -21,23 +21,23 @@ func (h *host) watchForStalls(ctx context.Context) {
 	})
 }
 
-// watch raises the alarm if a process ends that we did not end. That spoils the set-up,
+// watchForCrash raises the alarm if a process ends that we did not end. That spoils the set-up,
 // but a run goes on to its end, so that the record shows what followed.
-func (h *host) watch(l *life, name, logPath string) {
-	if <-l.Exited(); l.doomed.Load() {
+func (h *host) watchForCrash(p *process, name, logPath string) {
+	if <-p.Exited(); p.endedByUs.Load() {
 		return
 	}
 	time.Sleep(4 * heartbeat) // if the power is going, it takes us too
-	crash := fmt.Sprintf("operator %s stopped by itself (%v): see %s", name, l.State(), logPath)
-	say(h.Out, "FAILURE: %s\n%s", crash, lastWords(logPath))
+	crash := fmt.Sprintf("operator %s stopped by itself (%v): see %s", name, p.State(), logPath)
+	say(h.Out, "FAILURE: %s\n%s", crash, logExcerpt(logPath))
 	if !h.running.Load() {
 		h.fail(fmt.Errorf("operator %s stopped before slot 0", name))
 	}
 	h.check(h.journal.write(entry{Crash: crash}))
 }
 
-// lastWords returns the start of a log's panic if it has one, and else its end.
-func lastWords(logPath string) string {
+// logExcerpt returns the start of a log's panic if it has one, and else its end.
+func logExcerpt(logPath string) string {
 	const shown = 12
 	text, _ := os.ReadFile(logPath)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")

@@ -16,8 +16,8 @@ const beaconDelay = 10 * time.Millisecond
 
 var errNoAnswer = errors.New("no answer")
 
-// following is what a process has heard from its beacon node, as package beacon keeps it.
-type following struct {
+// beaconState is what a process has heard from its beacon node, as package beacon keeps it.
+type beaconState struct {
 	head     chain.HeadEvent
 	roots    map[dutyList]duty.Root
 	syncFrom duty.Epoch    // the first whose sync duties it has not been told
@@ -45,7 +45,7 @@ func (p *process) listen() {
 	node, now, slot := p.node(), p.instant(), p.ownSlot()
 	offset := now.Wall.Sub(origin) - now.Mono
 	if node.Down() || (offset-p.offset).Abs() > p.chain.SlotLength {
-		p.following = following{}
+		p.beaconState = beaconState{}
 	}
 	if p.offset = offset; node.Down() {
 		return

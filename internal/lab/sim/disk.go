@@ -62,7 +62,7 @@ func (p *process) onDisk(work, done func()) {
 			return
 		}
 		if p.chance(0.5) {
-			p.spring(inDiskOperation, length-1)
+			p.trigger(inDiskOperation, length-1)
 		}
 		p.later(length, resume)
 	}

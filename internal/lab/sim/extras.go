@@ -18,8 +18,8 @@ import (
 // From firstBusySeed on, each even seed has every kind of duty. The others only attest and propose, at a fraction of the cost.
 const firstBusySeed = 1_000_000_000
 
-// addLaterDuties turns on the duties that cannot be slashed. It has a stream of its own, so that it shifts no other draw.
-func addLaterDuties(s *scenario.Scenario) {
+// addExtras turns on the duties that cannot be slashed. It has a stream of its own, so that it shifts no other draw.
+func addExtras(s *scenario.Scenario) {
 	random := rand.New(scenario.Stream(s.Seed, "later duties"))
 	s.SlotMS = max(s.SlotMS, 2*s.DeadlineMS)
 	s.Aggregation, s.CommitteeLength = true, pick(random, 16, 32, 64)
@@ -55,8 +55,8 @@ func (p *process) fetchSum(q duty.Query) (duty.Value, error) {
 	return nil, errNoAnswer
 }
 
-// witnessLater takes a valid signature that cannot be slashed.
-func (s *simulation) witnessLater(done duty.Signed) {
+// witnessExtra takes a valid signature that cannot be slashed.
+func (s *simulation) witnessExtra(done duty.Signed) {
 	d := done.Duty
 	if origin.Add(s.now).After(s.dueAt(d.Kind, d.Slot)) {
 		return
@@ -76,28 +76,28 @@ func taskOf(d duty.Duty) duty.Duty {
 	return task
 }
 
-// judgeLaterDuties wants each sync message whose committee was able until the deadline. If it
+// judgeExtras wants each sync message whose committee was able until the deadline. If it
 // was until the slot's end, it wants the registration too, and the sum of any vote that landed.
-func (s *simulation) judgeLaterDuties() {
+func (s *simulation) judgeExtras() {
 	ableEarly, ableLate := s.eligibility(s.plan.DeadlineMS), s.eligibility(s.plan.SlotMS)
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
-		for _, d := range s.owedLater(slot) {
+		for _, d := range s.extrasOwed(slot) {
 			able := ableLate
 			if d.Kind == duty.KindSyncMessage {
 				able = ableEarly
 			}
-			s.counts.Later.add(d.Kind.String()+" owed", 1)
+			s.counts.Extras.add(d.Kind.String()+" owed", 1)
 			if s.landed[taskOf(d)] {
-				s.counts.Later.add(d.Kind.String()+" landed", 1)
+				s.counts.Extras.add(d.Kind.String()+" landed", 1)
 			}
 			if s.require(d, able) {
-				s.counts.Later.add(d.Kind.String()+" required", 1)
+				s.counts.Extras.add(d.Kind.String()+" required", 1)
 			}
 		}
 	}
 }
 
-func (s *simulation) owedLater(slot duty.Slot) (owed []duty.Duty) {
+func (s *simulation) extrasOwed(slot duty.Slot) (owed []duty.Duty) {
 	for _, d := range s.syncDuties(s.chain.EpochOf(slot)) {
 		if d.Slot == slot {
 			owed = append(owed, d)

@@ -33,7 +33,7 @@ type handover struct {
 }
 
 // drawHandover has a stream of its own, so that it shifts no other draw.
-func (a *author) drawHandover(former []uint32) *handover {
+func (a *scriptWriter) drawHandover(former []uint32) *handover {
 	random := rand.New(scenario.Stream(a.plan.Seed, "handover"))
 	epoch := milliseconds(a.plan.SlotMS * int64(a.plan.SlotsPerEpoch))
 	h := &handover{

@@ -47,7 +47,7 @@ func (s *simulation) violate(c Check, format string, args ...any) {
 }
 
 func (s *simulation) judge() {
-	byzantine := traitors(s.happened.Byzantine())
+	byzantine := byzantineSet(s.happened.Byzantine())
 	s.judgeSlashable(byzantine)
 	if s.consensusOff {
 		s.counts.ConsensusOff++
@@ -56,15 +56,15 @@ func (s *simulation) judge() {
 	}
 	s.judgeDuties()
 	if s.plan.HasExtras() {
-		s.judgeLaterDuties()
+		s.judgeExtras()
 	}
 }
 
-// traitors are the operators that were Byzantine at any time. Losing a disk
+// byzantineSet are the operators that were Byzantine at any time. Losing a disk
 // under a wrong clock makes one, so by chance a committee can have more than f.
-type traitors map[uint32]bool
+type byzantineSet map[uint32]bool
 
-func (t traitors) among(ids []cluster.OperatorID) (n int) {
+func (t byzantineSet) among(ids []cluster.OperatorID) (n int) {
 	for _, id := range ids {
 		if t[uint32(id)] {
 			n++
@@ -73,7 +73,7 @@ func (t traitors) among(ids []cluster.OperatorID) (n int) {
 	return n
 }
 
-func (s *simulation) judgeSlashable(byzantine traitors) {
+func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 	var judge chain.Judge
 	for _, b := range s.ballots {
 		terms, c := []*cluster.Validator{s.keys.Cluster.Validator(b.validator)}, s.successions[b.validator]
@@ -104,14 +104,14 @@ func (s *simulation) judgeSlashable(byzantine traitors) {
 }
 
 // excuses reports whether a threshold of old shares was free of any promise, because an old vault came back. That is not promised against.
-func (c *succession) excuses(b *ballot, byzantine traitors) bool {
+func (c *succession) excuses(b *ballot, byzantine byzantineSet) bool {
 	return !slices.ContainsFunc(b.signers[0], func(id cluster.OperatorID) bool {
 		_, released := c.releases[id]
 		return released && !byzantine[uint32(id)] && !slices.Contains(b.forgetful, id)
 	})
 }
 
-func (s *simulation) judgeAgreement(byzantine traitors) {
+func (s *simulation) judgeAgreement(byzantine byzantineSet) {
 	firsts := map[wire.Instance]decision{}
 	for _, d := range s.decisions {
 		c := d.committee

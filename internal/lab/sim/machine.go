@@ -21,14 +21,14 @@ type machine struct {
 	volume     *volume
 	backups    []backup // one from before each write
 	main, twin *process
-	shelved    *process // the snapshot that will be resumed
+	suspended  *process // the snapshot that will be resumed
 
 	active  []*fault
-	lurking []fault // in ambush
+	waiting []fault // in ambush
 }
 
-// strike begins a fault, or puts it in ambush.
-func (s *simulation) strike(f fault) {
+// inject begins a fault, or puts it in ambush.
+func (s *simulation) inject(f fault) {
 	if f.Operator == 0 {
 		s.counts.Faults.add(string(f.Do), 1)
 		return
@@ -36,15 +36,15 @@ func (s *simulation) strike(f fault) {
 	if m := s.machineOf(cluster.OperatorID(f.Operator)); f.ambush == onTime {
 		m.begin(&f)
 	} else {
-		m.lurking = append(m.lurking, f)
+		m.waiting = append(m.waiting, f)
 	}
 }
 
-// spring begins the first fault that waits for this moment, within a time.
-func (m *machine) spring(moment ambush, within time.Duration) {
-	if i := slices.IndexFunc(m.lurking, func(f fault) bool { return f.ambush == moment }); i >= 0 {
-		f := m.lurking[i]
-		m.lurking = slices.Delete(m.lurking, i, i+1)
+// trigger begins the first fault that waits for this moment, within a time.
+func (m *machine) trigger(moment ambush, within time.Duration) {
+	if i := slices.IndexFunc(m.waiting, func(f fault) bool { return f.ambush == moment }); i >= 0 {
+		f := m.waiting[i]
+		m.waiting = slices.Delete(m.waiting, i, i+1)
 		m.after(m.upTo(within), func() { m.begin(&f) })
 	}
 }
@@ -52,7 +52,7 @@ func (m *machine) spring(moment ambush, within time.Duration) {
 func (m *machine) begin(f *fault) {
 	f.FromMS, f.ToMS = m.now.Milliseconds(), m.now.Milliseconds()+f.ToMS-f.FromMS
 	// A snapshot needs a process to take, and must stand still for longer than a sound clock may be off.
-	f.snapshot = f.snapshot && m.main != nil && m.shelved == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
+	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
 	m.log("operator %d: %s until %.3f %+v", m.id, f.name(), milliseconds(f.ToMS).Seconds(), f.Details)
 	m.counts.Faults.add(f.name(), 1)
 	if f.ambush == inDiskOperation {
@@ -64,8 +64,8 @@ func (m *machine) begin(f *fault) {
 
 	switch {
 	case f.snapshot:
-		m.shelved, m.main, m.volume = m.main, nil, m.volume.fork()
-		m.shelved.shelve()
+		m.suspended, m.main, m.volume = m.main, nil, m.volume.fork()
+		m.suspended.suspend()
 		m.revive()
 	case f.Do == scenario.Kill:
 		m.main.kill()
@@ -82,9 +82,9 @@ func (m *machine) end(f *fault) {
 	switch {
 	case f.snapshot:
 		m.main.kill()
-		m.main, m.volume, m.shelved = m.shelved, m.shelved.volume, nil
+		m.main, m.volume, m.suspended = m.suspended, m.suspended.volume, nil
 		m.rollBack()
-		if m.main.unshelve(); m.dead() {
+		if m.main.resume(); m.dead() {
 			m.main.kill()
 			m.main = nil
 		}
@@ -117,7 +117,7 @@ func (m *machine) revive() {
 func (m *machine) shutDown() {
 	m.main.kill()
 	m.twin.kill()
-	m.shelved.kill()
+	m.suspended.kill()
 }
 
 func (m *machine) damageDisk(d scenario.Details) {

@@ -12,7 +12,7 @@ import (
 
 // plotAmnesia has f honest members miss a vote, and then some that cast it forget it. With the liars these
 // are a threshold that remembers nothing, and the beacon nodes ask them for a vote that conflicts.
-func (a *author) plotAmnesia(set []uint32) {
+func (a *scriptWriter) plotAmnesia(set []uint32) {
 	slot, epoch := a.plan.SlotMS, a.plan.SlotMS*int64(a.plan.SlotsPerEpoch)
 	start := a.Int64N(int64(a.plan.Slots/a.plan.SlotsPerEpoch-1)) * epoch
 	start += slot * pick(a.Rand, 0, a.Int64N(int64(a.plan.SlotsPerEpoch)))
@@ -37,7 +37,7 @@ func (a *author) plotAmnesia(set []uint32) {
 }
 
 // plotSecondBlock restarts a member that has just signed a block, without its disk and in time to sign another.
-func (a *author) plotSecondBlock(set []uint32) {
+func (a *scriptWriter) plotSecondBlock(set []uint32) {
 	world := chain.NewWorld(a.plan)
 	var starts []int64
 	for i := range duty.Slot(a.plan.Slots) {
@@ -62,7 +62,7 @@ func (a *author) plotSecondBlock(set []uint32) {
 }
 
 // plotBlackout cuts the power of a whole committee as it signs, and asks it to sign again.
-func (a *author) plotBlackout(set []uint32) {
+func (a *scriptWriter) plotBlackout(set []uint32) {
 	kill := a.during(scenario.Kill, a.moment(), a.Int64N(a.plan.SlotMS))
 	kill.Disk, kill.ambush = scenario.DiskPowerLoss, pick(a.Rand, inDiskOperation, afterRelease)
 	a.add(kill, set...)
@@ -71,26 +71,26 @@ func (a *author) plotBlackout(set []uint32) {
 	a.add(bait, set...)
 }
 
-// plotHaste sets a whole committee's clocks ahead alike, so that they would sign for slots yet to come.
+// plotClocksAhead sets a whole committee's clocks ahead alike, so that they would sign for slots yet to come.
 // Its disks are lost once the clocks are right again, and then those slots do come.
-func (a *author) plotHaste(set []uint32) {
+func (a *scriptWriter) plotClocksAhead(set []uint32) {
 	slot := a.plan.SlotMS
-	haste := a.during(scenario.Clock, a.moment()/2, 2*slot+a.Int64N(2*slot))
-	haste.OffsetMS = 2*slot + a.Int64N(6*slot)
+	ahead := a.during(scenario.Clock, a.moment()/2, 2*slot+a.Int64N(2*slot))
+	ahead.OffsetMS = 2*slot + a.Int64N(6*slot)
 	gap := 1 + a.Int64N(slot)
 	if a.oneIn(2) { // by less than a slot, so that blocks seem only late, and until just after a signature
-		haste.OffsetMS, gap = slot*3/4, 10
-		haste.ToMS = (haste.ToMS/slot+1)*slot - haste.OffsetMS + a.plan.DeadlineMS*5/8
-		haste.FromMS = max(haste.ToMS-10*slot, 0)
+		ahead.OffsetMS, gap = slot*3/4, 10
+		ahead.ToMS = (ahead.ToMS/slot+1)*slot - ahead.OffsetMS + a.plan.DeadlineMS*5/8
+		ahead.FromMS = max(ahead.ToMS-10*slot, 0)
 	}
-	a.add(haste, set...)
-	kill := a.during(scenario.Kill, haste.ToMS+gap, a.Int64N(500))
+	a.add(ahead, set...)
+	kill := a.during(scenario.Kill, ahead.ToMS+gap, a.Int64N(500))
 	a.loseDisk(&kill)
 	a.add(kill, set...)
 }
 
 // leaveOut keeps f honest members from signing in the slot that begins at start, and returns the other honest ones.
-func (a *author) leaveOut(set []uint32, start int64) []uint32 {
+func (a *scriptWriter) leaveOut(set []uint32, start int64) []uint32 {
 	honest, f := shuffled(a.Rand, a.honest(set)), len(set)/3
 	absence := a.during(pick(a.Rand, scenario.Isolate, scenario.BeaconDown), start, a.plan.DeadlineMS)
 	if absence.Do == scenario.Isolate {
@@ -101,7 +101,7 @@ func (a *author) leaveOut(set []uint32, start int64) []uint32 {
 }
 
 // enlist has a committee's Byzantine members lie for the whole run, unless an earlier plot has them.
-func (a *author) enlist(set []uint32, how string) {
+func (a *scriptWriter) enlist(set []uint32, how string) {
 	lie := a.during(scenario.Lie, 0, a.plan.EndMS())
 	lie.How = how
 	for _, id := range a.byzantine {

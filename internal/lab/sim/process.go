@@ -22,7 +22,7 @@ const (
 	floodPause = 250 * time.Millisecond
 )
 
-// process is one run of `splitkey run`. It does what package operator does, on the simulation's agenda.
+// process is one run of `splitkey run`. It does what package operator does, on the simulation's timers.
 type process struct {
 	*machine
 	volume  *volume
@@ -34,15 +34,15 @@ type process struct {
 	signer  *signer.Signer
 	lies    bool
 
-	born      time.Duration // on the monotonic clock
-	shelvedAt time.Duration
-	killed    bool
-	backlog   []func() // what came due while it stood still
-	alarm     time.Duration
+	born        time.Duration // on the monotonic clock
+	suspendedAt time.Duration
+	killed      bool
+	backlog     []func() // what came due while it stood still
+	alarm       time.Duration
 
 	signQueue []signer.Request
 	abandon   func() // ends the work on the disk; nil if there is none
-	following
+	beaconState
 }
 
 func (m *machine) launch(v *volume) *process {
@@ -56,7 +56,7 @@ func (m *machine) launch(v *volume) *process {
 		p.awaitChain()
 		p.onDisk(func() { store, err = slashing.Open(v.Disk, owner) }, func() {
 			p.store = must(store, err)
-			p.lookAround()
+			p.tryStart()
 		})
 	})
 	return p
@@ -65,13 +65,13 @@ func (m *machine) launch(v *volume) *process {
 const startupPause = 250 * time.Millisecond
 
 func (p *process) awaitChain() {
-	if p.lookAround(); p.engine == nil {
+	if p.tryStart(); p.engine == nil {
 		p.later(startupPause, p.awaitChain)
 	}
 }
 
-// lookAround starts the engine, once the beacon node has answered and the store is open.
-func (p *process) lookAround() {
+// tryStart starts the engine, once the beacon node has answered and the store is open.
+func (p *process) tryStart() {
 	if p.engine != nil {
 		return
 	}
@@ -200,7 +200,7 @@ func (p *process) whenAwake(do func()) {
 	}
 }
 
-func (p *process) frozen() bool { return p == p.shelved || p.under(scenario.Pause) }
+func (p *process) frozen() bool { return p == p.suspended || p.under(scenario.Pause) }
 
 // thaw lets a process that stood still catch up. Its goroutines wake in any order.
 func (p *process) thaw() {
@@ -213,8 +213,8 @@ func (p *process) thaw() {
 }
 
 // A snapshot's monotonic clock stands still with it.
-func (p *process) shelve()   { p.shelvedAt = p.now }
-func (p *process) unshelve() { p.born += p.now - p.shelvedAt }
+func (p *process) suspend() { p.suspendedAt = p.now }
+func (p *process) resume()  { p.born += p.now - p.suspendedAt }
 
 func (p *process) kill() {
 	if p != nil {

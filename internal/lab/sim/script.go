@@ -40,8 +40,8 @@ func (s *script) String() string {
 		len(s.plan.Committees), operatorSets(s.plan), s.plan.Slots, s.plan.SlotsPerEpoch, s.consensusOff, s.weather, s.handover)
 }
 
-// author draws a script.
-type author struct {
+// scriptWriter draws a script.
+type scriptWriter struct {
 	*script
 	*rand.Rand
 	sets      [][]uint32
@@ -49,7 +49,7 @@ type author struct {
 }
 
 func drawScript(seed uint64) *script {
-	a := &author{script: new(script), Rand: rand.New(scenario.Stream(seed, "script"))}
+	a := &scriptWriter{script: new(script), Rand: rand.New(scenario.Stream(seed, "script"))}
 	a.plan = must(a.drawScenario(seed).Plan())
 	a.sets = operatorSets(a.plan)
 	for _, f := range a.plan.Faults {
@@ -66,7 +66,7 @@ func drawScript(seed uint64) *script {
 		a.recruit(a.plan.OperatorIDs())
 	}
 	for range pick(a.Rand, 0, 0, 1, 2, 3) {
-		pick(a.Rand, a.plotAmnesia, pick(a.Rand, a.plotAmnesia, a.plotSecondBlock, a.plotBlackout, a.plotHaste))(target)
+		pick(a.Rand, a.plotAmnesia, pick(a.Rand, a.plotAmnesia, a.plotSecondBlock, a.plotBlackout, a.plotClocksAhead))(target)
 	}
 	a.scatterLies()
 	a.scatterTrouble()
@@ -82,7 +82,7 @@ func drawScript(seed uint64) *script {
 }
 
 // drawScenario draws the committees and the chain's own troubles, which fix who owes what and when.
-func (a *author) drawScenario(seed uint64) *scenario.Scenario {
+func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 	s := scenario.Default()
 	s.Seed, s.BlockKB = seed, 2
 	largest := pick(a.Rand, 4, 4, 4, 4, 4, 4, 4, 4, 7, 7, 7, 7, 7, 7, 10, 13)
@@ -104,13 +104,13 @@ func (a *author) drawScenario(seed uint64) *scenario.Scenario {
 		s.Events = append(s.Events, scenario.Event{At: float64(a.IntN(s.Slots)), For: &length, Do: scenario.NoFinality})
 	}
 	if seed >= firstBusySeed && seed%2 == 0 {
-		addLaterDuties(s)
+		addExtras(s)
 	}
 	return s
 }
 
 // recruit makes candidates Byzantine, as long as no committee has more than f.
-func (a *author) recruit(candidates []uint32) {
+func (a *scriptWriter) recruit(candidates []uint32) {
 	for _, id := range shuffled(a.Rand, candidates) {
 		full := func(set []uint32) bool { return slices.Contains(set, id) && len(set)-len(a.honest(set)) >= len(set)/3 }
 		if !slices.Contains(a.byzantine, id) && !slices.ContainsFunc(a.sets, full) {
@@ -120,7 +120,7 @@ func (a *author) recruit(candidates []uint32) {
 }
 
 // scatterLies gives a part to each Byzantine operator that has none in a plot.
-func (a *author) scatterLies() {
+func (a *scriptWriter) scatterLies() {
 	shared := pick(a.Rand, scenario.Lies...)
 	for _, id := range a.byzantine {
 		if a.liar(id) {
@@ -146,7 +146,7 @@ var troubles = []scenario.Action{
 }
 
 // scatterTrouble strikes one operator, a few or all of them, with no regard for f.
-func (a *author) scatterTrouble() {
+func (a *scriptWriter) scatterTrouble() {
 	kinds := shuffled(a.Rand, troubles)[:1+a.IntN(5)]
 	for range pick(a.Rand, 0, 2, 4, 8, 12) {
 		who := shuffled(a.Rand, a.plan.OperatorIDs())
@@ -160,7 +160,7 @@ func (a *author) scatterTrouble() {
 	}
 }
 
-func (a *author) detail(f *fault) {
+func (a *scriptWriter) detail(f *fault) {
 	slot, deadline := a.plan.SlotMS, a.plan.DeadlineMS
 	switch f.Do {
 	case scenario.Kill:
@@ -185,7 +185,7 @@ func (a *author) detail(f *fault) {
 }
 
 // loseDisk makes a kill one after which the operator has forgotten something.
-func (a *author) loseDisk(f *fault) {
+func (a *scriptWriter) loseDisk(f *fault) {
 	f.Disk = pick(a.Rand, scenario.DiskStale, scenario.DiskStale, scenario.DiskStale, scenario.DiskEmpty, scenario.DiskCorrupt)
 	if f.Disk == scenario.DiskStale {
 		f.StaleSlots = pick(a.Rand, 1, 2, a.Float64()*float64(a.plan.Slots))
@@ -193,30 +193,30 @@ func (a *author) loseDisk(f *fault) {
 	}
 }
 
-func (a *author) during(do scenario.Action, fromMS, lengthMS int64) fault {
+func (a *scriptWriter) during(do scenario.Action, fromMS, lengthMS int64) fault {
 	return fault{Fault: scenario.Fault{Do: do, FromMS: fromMS, ToMS: fromMS + max(lengthMS, 1)}}
 }
 
-func (a *author) add(f fault, who ...uint32) {
+func (a *scriptWriter) add(f fault, who ...uint32) {
 	for _, f.Operator = range who {
 		a.faults = append(a.faults, f)
 	}
 }
 
 // moment favours the busy part of a slot.
-func (a *author) moment() int64 {
+func (a *scriptWriter) moment() int64 {
 	return a.Int64N(int64(a.plan.Slots))*a.plan.SlotMS + a.Int64N(pick(a.Rand, 200, a.plan.DeadlineMS, a.plan.SlotMS))
 }
 
-func (a *author) length() int64 {
+func (a *scriptWriter) length() int64 {
 	return 1 + a.Int64N(pick(a.Rand, 1500, a.plan.SlotMS, 3*a.plan.SlotMS, 6*a.plan.SlotMS))
 }
 
-func (a *author) honest(set []uint32) []uint32 {
+func (a *scriptWriter) honest(set []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(set), func(id uint32) bool { return slices.Contains(a.byzantine, id) })
 }
 
-func (a *author) oneIn(n int) bool { return a.IntN(n) == 0 }
+func (a *scriptWriter) oneIn(n int) bool { return a.IntN(n) == 0 }
 
 func operatorSets(plan *scenario.Plan) [][]uint32 {
 	return slices.CompactFunc(slices.SortedFunc(slices.Values(plan.Committees), slices.Compare), slices.Equal)

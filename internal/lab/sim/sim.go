@@ -40,8 +40,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result = Result{seed, s.counts, s.violations}
 	}()
 	s.setUp(seed)
-	for end := s.world.Start(s.endSlot()); s.agenda[0].at < end; {
-		next := heap.Pop(&s.agenda).(appointment)
+	for end := s.world.Start(s.endSlot()); s.timers[0].at < end; {
+		next := heap.Pop(&s.timers).(timer)
 		s.now = next.at
 		next.do()
 	}
@@ -66,11 +66,11 @@ type simulation struct {
 
 	random *rand.Rand
 	now    time.Duration
-	agenda agenda
+	timers timerHeap
 	booked uint64
 
 	evidence
-	arithmetic
+	curveCache
 	trace      io.Writer
 	counts     Counts
 	violations []Violation
@@ -92,11 +92,11 @@ func (s *simulation) setUp(seed uint64) {
 	s.keys = must(dealer.Deal(order, scenario.Stream(seed, "keys")))
 	s.chain = s.world.Chain(origin, order.Network)
 	s.pool = s.world.NewPool()
-	s.evidence, s.arithmetic = newEvidence(), newArithmetic(s.chain)
+	s.evidence, s.curveCache = newEvidence(), newCurveCache(s.chain)
 
 	s.now = s.world.Start(s.world.FirstSlot() - 2)
 	s.log("seed %d: %v", seed, s.script)
-	s.at(s.world.Start(s.endSlot()), nil) // the agenda is never empty
+	s.at(s.world.Start(s.endSlot()), nil) // so that there is always a next timer
 	cards := must(s.keys.Cards(s.plan.Validators))
 	for i := range s.plan.Operators {
 		id := cluster.OperatorID(i + 1)
@@ -109,7 +109,7 @@ func (s *simulation) setUp(seed uint64) {
 		s.prepareHandover(cards)
 	}
 	for _, f := range s.faults {
-		s.at(milliseconds(f.FromMS), func() { s.strike(f) })
+		s.at(milliseconds(f.FromMS), func() { s.inject(f) })
 	}
 }
 
@@ -126,7 +126,7 @@ func (s *simulation) machineOf(id cluster.OperatorID) *machine { return s.machin
 
 func (s *simulation) at(t time.Duration, do func()) {
 	s.booked++
-	heap.Push(&s.agenda, appointment{max(t, s.now), s.booked, do})
+	heap.Push(&s.timers, timer{max(t, s.now), s.booked, do})
 }
 
 func (s *simulation) after(d time.Duration, do func()) { s.at(s.now+d, do) }
@@ -144,25 +144,25 @@ func (s *simulation) log(format string, args ...any) {
 	}
 }
 
-// appointment is something that will happen. Those of one moment happen in the order of their booking.
-type appointment struct {
+// timer is something that will happen. Those of one moment happen in the order of their booking.
+type timer struct {
 	at     time.Duration
 	number uint64
 	do     func()
 }
 
-// agenda is a heap of appointments.
-type agenda []appointment
+// timerHeap has the earliest timer first.
+type timerHeap []timer
 
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(x any)   { *a = append(*a, x.(appointment)) }
+func (a timerHeap) Len() int      { return len(a) }
+func (a timerHeap) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *timerHeap) Push(x any)   { *a = append(*a, x.(timer)) }
 
-func (a agenda) Less(i, j int) bool {
+func (a timerHeap) Less(i, j int) bool {
 	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].number < a[j].number
 }
 
-func (a *agenda) Pop() any {
+func (a *timerHeap) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
 	return last

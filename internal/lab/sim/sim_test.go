@@ -33,7 +33,7 @@ func TestPromisesHoldWithEveryDuty(t *testing.T) {
 		}
 	}
 	for _, kind := range []string{"sync message", "aggregate", "contribution", "registration"} {
-		if total.Later[kind+" required"] == 0 {
+		if total.Extras[kind+" required"] == 0 {
 			t.Errorf("no %s had to land:\n%v", kind, total)
 		}
 	}

@@ -52,7 +52,7 @@ type Counts struct {
 	Handovers              int // of validators
 	RequiredOfHeirs        int
 	Baits                  int
-	Later                  Tally // the extra duties, which are not counted above
+	Extras                 Tally // the extra duties, which are not counted above
 	Faults, Lies, Refusals Tally // refusals are the signer's
 }
 
@@ -66,7 +66,7 @@ func (c *Counts) Add(other Counts) {
 	c.Baits += other.Baits
 	c.RequiredOfHeirs += other.RequiredOfHeirs
 	c.Handovers += other.Handovers
-	c.Later.merge(other.Later)
+	c.Extras.merge(other.Extras)
 	c.Faults.merge(other.Faults)
 	c.Lies.merge(other.Lies)
 	c.Refusals.merge(other.Refusals)
@@ -75,7 +75,7 @@ func (c *Counts) Add(other Counts) {
 func (c Counts) String() string {
 	return fmt.Sprintf("seeds     %d, of which %d with consensus off\nduties    %d, of which %d landed and %d had to\n"+
 		"later     %v\nbaits     %d\nhandovers %d, after which %d duties had to land\nfaults    %v\nlies      %v\nrefusals  %v",
-		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Later, c.Baits, c.Handovers, c.RequiredOfHeirs, c.Faults, c.Lies, c.Refusals)
+		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Extras, c.Baits, c.Handovers, c.RequiredOfHeirs, c.Faults, c.Lies, c.Refusals)
 }
 
 // Tally counts by kind.

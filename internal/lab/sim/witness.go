@@ -24,7 +24,7 @@ type evidence struct {
 	decisions []decision
 	ballots   []*ballot
 	ballotFor map[statement]*ballot
-	partials  map[bls.Point]provenance
+	partials  map[bls.Point]signerState
 	landed    map[duty.Duty]bool // by taskOf
 }
 
@@ -50,14 +50,14 @@ type ballot struct {
 	onChain   bool
 }
 
-// provenance is how an honest signer stood when it made a partial.
-type provenance struct {
+// signerState is how an honest signer stood when it made a partial.
+type signerState struct {
 	term      *cluster.Validator
 	forgetful bool
 }
 
 func newEvidence() evidence {
-	return evidence{ballotFor: map[statement]*ballot{}, partials: map[bls.Point]provenance{}, landed: map[duty.Duty]bool{}}
+	return evidence{ballotFor: map[statement]*ballot{}, partials: map[bls.Point]signerState{}, landed: map[duty.Duty]bool{}}
 }
 
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
@@ -86,8 +86,8 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 			continue
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
-		p.genuine[bls.Partial{X: v.X(p.id), Point: r.Partial}] = pedigree{p.subjectOf(v.Index, r.Message), v.Generation}
-		p.partials[r.Partial] = provenance{v, v.Generation == 0 && v.Ceiling == cluster.Floor{} && promised}
+		p.genuine[bls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
+		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.Ceiling == cluster.Floor{} && promised}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
 }
@@ -125,7 +125,7 @@ func (p *process) witnessRelease(f *wire.Partials) {
 	if k := f.Instance.Kind; k != duty.KindAttestation && k != duty.KindProposal {
 		return
 	}
-	p.spring(afterRelease, p.weather.Delay)
+	p.trigger(afterRelease, p.weather.Delay)
 	durable, err := slashing.Read(p.volume.Durable())
 	for _, share := range f.Shares {
 		made := p.partials[share.Point]
@@ -161,7 +161,7 @@ func (s *simulation) witnessSubmission(done duty.Signed) {
 	}
 	if k := m.Kind(); k != duty.KindAttestation && k != duty.KindProposal {
 		s.log("chain: has validator %d's %v of slot %d", v.Index, k, done.Duty.Slot)
-		s.witnessLater(done)
+		s.witnessExtra(done)
 		return
 	}
 	if b := s.ballot(v.Index, m); !b.onChain {

@@ -12,8 +12,8 @@ import (
 // The duties of this epoch and the next are public already, and must not change.
 const Lookahead = 2
 
-// roll says in which epochs each validator is active. It is the only part of a World that changes.
-type roll struct {
+// activeSet says in which epochs each validator is active. It is the only part of a World that changes.
+type activeSet struct {
 	founders int // the plan's validators, which are active from genesis
 
 	mu     sync.RWMutex
@@ -21,7 +21,7 @@ type roll struct {
 	exits  map[duty.ValidatorIndex]duty.Epoch
 }
 
-func (r *roll) join(from duty.Epoch) {
+func (r *activeSet) join(from duty.Epoch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if n := len(r.joined); n > 0 {
@@ -31,7 +31,7 @@ func (r *roll) join(from duty.Epoch) {
 }
 
 // leave keeps an exit that the validator has already.
-func (r *roll) leave(v duty.ValidatorIndex, from duty.Epoch) {
+func (r *activeSet) leave(v duty.ValidatorIndex, from duty.Epoch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if _, leaving := r.exits[v]; !leaving {
@@ -40,14 +40,14 @@ func (r *roll) leave(v duty.ValidatorIndex, from duty.Epoch) {
 }
 
 // activated returns how many validators became active by an epoch. They are the first so many.
-func (r *roll) activated(e duty.Epoch) int {
+func (r *activeSet) activated(e duty.Epoch) int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.founders + sort.Search(len(r.joined), func(i int) bool { return r.joined[i] > e })
 }
 
-// term returns the first epoch in which a known validator is active, and the first in which it no longer is.
-func (r *roll) term(v duty.ValidatorIndex) (activation, exit duty.Epoch) {
+// activeEpochs returns the first epoch in which a known validator is active, and the first in which it no longer is.
+func (r *activeSet) activeEpochs(v duty.ValidatorIndex) (activation, exit duty.Epoch) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if i := int(v) - r.founders; i >= 0 {
@@ -59,7 +59,7 @@ func (r *roll) term(v duty.ValidatorIndex) (activation, exit duty.Epoch) {
 	return activation, ethspec.Never
 }
 
-func (r *roll) hasLeft(v duty.ValidatorIndex, e duty.Epoch) bool {
-	_, exit := r.term(v)
+func (r *activeSet) hasLeft(v duty.ValidatorIndex, e duty.Epoch) bool {
+	_, exit := r.activeEpochs(v)
 	return exit <= e
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/splitkey/splitkey/internal/engine"
 )
 
-// arithmetic remembers the results of curve arithmetic, which every member would otherwise repeat.
-type arithmetic struct {
+// curveCache remembers the results of curve arithmetic, which every member would otherwise repeat.
+type curveCache struct {
 	domains    *duty.Chain
 	digests    map[duty.Root]*bls.Digest
 	combiner   *engine.Combiner
-	genuine    map[bls.Partial]pedigree  // made by a signer
-	signatures map[subject]bls.Signature // verified
+	genuine    map[bls.Partial]partialOrigin // made by a signer
+	signatures map[subject]bls.Signature     // verified
 }
 
 // subject is a signing root, and whose signature on it is meant.
@@ -24,25 +24,25 @@ type subject struct {
 	root      duty.Root
 }
 
-// pedigree is what a partial signs, and with a share of which generation.
-type pedigree struct {
+// partialOrigin is what a partial signs, and with a share of which generation.
+type partialOrigin struct {
 	subject
 	generation uint32
 }
 
-func newArithmetic(c *duty.Chain) arithmetic {
-	return arithmetic{c, map[duty.Root]*bls.Digest{}, new(engine.Combiner), map[bls.Partial]pedigree{}, map[subject]bls.Signature{}}
+func newCurveCache(c *duty.Chain) curveCache {
+	return curveCache{c, map[duty.Root]*bls.Digest{}, new(engine.Combiner), map[bls.Partial]partialOrigin{}, map[subject]bls.Signature{}}
 }
 
-func (a *arithmetic) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
+func (a *curveCache) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
 	return subject{v, a.domains.SigningRoot(m)}
 }
 
 // combine is a Combiner's work. Any threshold of genuine partials gives the same signature, so that is worked out once.
-func (a *arithmetic) combine(job engine.Combine) engine.Combined {
+func (a *curveCache) combine(job engine.Combine) engine.Combined {
 	about := subject{job.Validator.Index, job.Root}
 	partials := slices.Concat(job.Trusted, job.Suspect)
-	doubtful := func(p bls.Partial) bool { return a.genuine[p] != pedigree{about, job.Validator.Generation} }
+	doubtful := func(p bls.Partial) bool { return a.genuine[p] != partialOrigin{about, job.Validator.Generation} }
 	signature, known := a.signatures[about]
 	if known && len(partials) >= job.Validator.Committee().Threshold() && !slices.ContainsFunc(partials, doubtful) {
 		return engine.Combined{Duty: job.Duty, Signature: &signature}
@@ -54,14 +54,14 @@ func (a *arithmetic) combine(job engine.Combine) engine.Combined {
 	return result
 }
 
-func (a *arithmetic) digest(root duty.Root) *bls.Digest {
+func (a *curveCache) digest(root duty.Root) *bls.Digest {
 	if a.digests[root] == nil {
 		a.digests[root] = bls.Hash(root[:])
 	}
 	return a.digests[root]
 }
 
-func (a *arithmetic) verify(v *cluster.Validator, m duty.Message, signature bls.Signature) bool {
+func (a *curveCache) verify(v *cluster.Validator, m duty.Message, signature bls.Signature) bool {
 	about := a.subjectOf(v.Index, m)
 	if known, ok := a.signatures[about]; ok {
 		return signature == known

@@ -16,20 +16,20 @@ import (
 // lengthSize is that of the length before each message.
 const lengthSize = 4
 
-// mouth is the desk's connection to a pool. The desk reads one request, and writes all of its answers at once.
-type mouth struct {
+// poolConn is the desk's connection to a pool. The desk reads one request, and writes all of its answers at once.
+type poolConn struct {
 	net.Conn
 	cheat   *cheat
 	request []byte
 }
 
-func (m *mouth) Read(b []byte) (int, error) {
+func (m *poolConn) Read(b []byte) (int, error) {
 	n, err := m.Conn.Read(b)
 	m.request = append(m.request, b[:n]...)
 	return n, err
 }
 
-func (m *mouth) Write(b []byte) (int, error) {
+func (m *poolConn) Write(b []byte) (int, error) {
 	var r parley.Request
 	if err := json.Unmarshal(m.request[lengthSize:], &r); err != nil {
 		return 0, err
@@ -54,25 +54,25 @@ func (m *mouth) Write(b []byte) (int, error) {
 func (c *cheat) bend(r parley.Request, honest []byte) ([]byte, error) {
 	switch r.Step {
 	case parley.Open.Name:
-		return each(r, honest, func(o parley.Opening, _ *parley.Admission) trick { return c.plot(o.Item) })
+		return bendEach(r, honest, func(o parley.Opening, _ *parley.Admission) trick { return c.chooseTrick(o.Item) })
 	case parley.Exchange.Name:
-		return each(r, honest, func(a parley.Awaited, _ *ceremony.Report) trick { return c.inItem(a.Item).trick })
+		return bendEach(r, honest, func(a parley.Awaited, _ *ceremony.Report) trick { return c.inItem(a.Item).trick })
 	case parley.Answer.Name:
-		return each(r, honest, c.answer)
+		return bendEach(r, honest, c.answer)
 	case parley.Unseal.Name:
-		return each(r, honest, c.unseal)
+		return bendEach(r, honest, c.unseal)
 	case parley.Store.Name:
-		return each(r, honest, c.store)
+		return bendEach(r, honest, c.store)
 	case parley.Release.Name:
-		return each(r, honest, c.release)
+		return bendEach(r, honest, c.release)
 	case parley.Commit.Name:
-		return each(r, honest, c.commit)
+		return bendEach(r, honest, c.commit)
 	}
 	return honest, nil
 }
 
-// each has bend change every answer in place, and refuses the question if that is the trick which bend returns.
-func each[Q, A any](r parley.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
+// bendEach has bend change every answer in place, and refuses the question if that is the trick which bend returns.
+func bendEach[Q, A any](r parley.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
 	var results []parley.Result[A]
 	if err := json.Unmarshal(honest, &results); err != nil {
 		return nil, err
