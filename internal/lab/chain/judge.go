@@ -23,7 +23,7 @@ type Judge struct {
 	slashed   []duty.ValidatorIndex // sorted
 }
 
-// signedMessage is what matters about a signed message.
+// signedMessage keeps only what the slashing rules look at.
 type signedMessage struct {
 	root           duty.Root
 	proposal       bool

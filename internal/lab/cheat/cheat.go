@@ -74,7 +74,7 @@ type cheat struct {
 	byItem   map[deed.Digest]attempt
 }
 
-// attempt is a trick in one attempt.
+// attempt is what a cheat does in one attempt at a validator.
 type attempt struct {
 	trick
 	double *ceremony.Part // deals a secret of its own, if we are a dealer

@@ -47,10 +47,10 @@ type member struct {
 	processes []*process
 }
 
-// process is one process of an operator.
+// process is one start of an operator, or of its twin.
 type process struct {
 	*machine.Process
-	endedByUs atomic.Bool   // we ended it
+	endedByUs atomic.Bool   // so its exit is no crash
 	setUpCPU  time.Duration // what it used before the measured slots
 }
 
@@ -91,7 +91,7 @@ func (m *member) kill(f planned) (then func()) {
 	})
 }
 
-// restart ends a kill.
+// restart is the step that ends a kill.
 func (m *member) restart() (then func()) { return m.host.enqueue(&m.work, m.endKill) }
 
 // endKill ends a kill, and starts the operator if it was the last in force.

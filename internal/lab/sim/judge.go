@@ -60,7 +60,7 @@ func (s *simulation) judge() {
 	}
 }
 
-// byzantineSet are the operators that were Byzantine at any time. Losing a disk
+// byzantineSet holds the operators that were Byzantine at any time. Losing a disk
 // under a wrong clock makes one, so by chance a committee can have more than f.
 type byzantineSet map[uint32]bool
 
