@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // parseGrace lets a submission that arrived just before the deadline reach the queue before its slot is closed.
@@ -106,12 +107,7 @@ func (s *server) now() time.Duration { return time.Since(s.start) }
 
 // sleepUntil reports false if ctx ended first.
 func (s *server) sleepUntil(ctx context.Context, t time.Duration) bool {
-	select {
-	case <-time.After(t - s.now()):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return wait.Sleep(ctx, t-s.now())
 }
 
 func (s *server) hasStarted() bool {

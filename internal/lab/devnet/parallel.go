@@ -4,27 +4,24 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync"
+
+	"github.com/splitkey/splitkey/internal/fanout"
 )
 
 // inParallel does something for each operator, on all cores, and stops at the first error.
 func inParallel(ctx context.Context, operators Range, do func(id uint32) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var workers sync.WaitGroup
-	turns := make(chan struct{}, 2*runtime.GOMAXPROCS(0)) // twice, since they wait for the disk too
-	for id := range operators.each {
-		if turns <- struct{}{}; ctx.Err() != nil {
-			break
+	workers := 2 * runtime.GOMAXPROCS(0) // twice, since they wait for the disk too
+	fanout.Over(workers, operators.size(), func(i int) {
+		if ctx.Err() != nil {
+			return
 		}
-		workers.Go(func() {
-			if err := do(id); err != nil {
-				fail(fmt.Errorf("operator %d: %w", id, err))
-			}
-			<-turns
-		})
-	}
-	workers.Wait()
+		id := operators.First + uint32(i)
+		if err := do(id); err != nil {
+			fail(fmt.Errorf("operator %d: %w", id, err))
+		}
+	})
 	return context.Cause(ctx)
 }
 

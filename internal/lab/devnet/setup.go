@@ -24,7 +24,7 @@ import (
 // What the lab keeps in a prepared folder, out of the operators' sight.
 const (
 	setupFile   record.Document[setup] = "lab/setup.json"
-	clusterFile                        = "lab/cluster.json" // the whole public file
+	clusterFile string                 = "lab/cluster.json" // the whole public file
 )
 
 // setup is what the parts of one run agree on.

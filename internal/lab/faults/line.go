@@ -3,6 +3,8 @@ package faults
 import (
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // frameOverhead is what a waiting frame costs besides its bytes, so that tiny frames fill a line too.
@@ -85,10 +87,7 @@ func (l *line) advance() (next delayed, more bool) {
 	l.bytes -= len(l.waiting[0].frame) + frameOverhead
 	l.waiting[0] = delayed{}
 	l.waiting = l.waiting[1:]
-	select {
-	case l.room <- struct{}{}:
-	default:
-	}
+	wait.Signal(l.room)
 	if len(l.waiting) == 0 {
 		return delayed{}, false
 	}
