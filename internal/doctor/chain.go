@@ -20,8 +20,8 @@ type reading struct {
 	err             error
 }
 
-// read asks a node by itself, so that a spare cannot hide its fault.
-func (e *exam) read(ctx context.Context, url string) (r reading) {
+// readNode asks a node by itself, so that a spare cannot hide its fault.
+func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	node, err := beacon.New(url)
 	if err != nil {
 		return reading{err: err}
@@ -45,7 +45,7 @@ func (e *exam) beaconNodes(ctx context.Context) (sound []reading) {
 		e.note(Failure, "Set beacon to a node's URL.", "none is named")
 	}
 	readings := make([]reading, len(e.Config.Beacon))
-	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.read(ctx, e.Config.Beacon[i]) })
+	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.readNode(ctx, e.Config.Beacon[i]) })
 	sound = slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.err != nil })
 	for _, r := range readings {
 		switch {
@@ -93,7 +93,7 @@ func (e *exam) clock(readings []reading) {
 	if len(e.findings) == before && len(readings) > 0 {
 		e.note(Sound, "", "it shows the same slot as the beacon node")
 	}
-	if adrift() {
+	if clockUnsynchronised() {
 		e.note(Warning, fix, "the kernel says that no time service keeps it")
 	}
 }

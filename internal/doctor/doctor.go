@@ -47,11 +47,12 @@ type Patient struct {
 	PasswordFile string // in place of the configured one
 }
 
+// exam is one run of the checks.
 type exam struct {
 	Patient
 	card     deed.Card
 	live     *status.Overview // nil unless it runs
-	check    string
+	check    string           // the name of the one under way
 	findings []Finding
 }
 
@@ -71,7 +72,7 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 		e.note(Failure, "Put the operator's own card back, from a backup or from a pool that has it.", "%v", err)
 		return e.findings
 	}
-	e.live = e.ask(ctx)
+	e.live = e.askOperator(ctx)
 	e.configuration(ctx)
 	e.check = "beacon node"
 	readings := e.beaconNodes(ctx)
@@ -88,7 +89,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 
 func (e *exam) path(name string) string { return filepath.Join(e.Dir, name) }
 
-func (e *exam) ask(ctx context.Context) *status.Overview {
+// askOperator returns nil unless the operator runs.
+func (e *exam) askOperator(ctx context.Context) *status.Overview {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if client, err := status.Find(e.path(operator.StatusFile)); err == nil {
@@ -101,9 +103,9 @@ func (e *exam) ask(ctx context.Context) *status.Overview {
 
 func (e *exam) configuration(ctx context.Context) {
 	before := len(e.findings)
-	e.secret(e.path(ledger.File), "Restore it from a backup.")
+	e.secretFile(e.path(ledger.File), "Restore it from a backup.")
 	if path := cmp.Or(e.PasswordFile, e.Config.PasswordPath(e.Dir)); path != "" {
-		e.secret(path, "Name the file that holds the password, with password_file.")
+		e.secretFile(path, "Name the file that holds the password, with password_file.")
 	}
 	if len(deed.Files(e.path(operator.PoolsDir))) == 0 {
 		e.note(Warning, "Take a pool's charter with `splitkey serve`.", "it serves no pool")
@@ -123,7 +125,8 @@ func (e *exam) configuration(ctx context.Context) {
 	}
 }
 
-func (e *exam) secret(path, ifMissing string) {
+// secretFile checks that a file is there, and private.
+func (e *exam) secretFile(path, ifMissing string) {
 	if _, err := os.Stat(path); err != nil {
 		e.note(Failure, ifMissing, "%v", err)
 	} else if disk.Exposed(path) {

@@ -32,8 +32,9 @@ func (e *exam) disk() {
 		e.judgeSyncs(times)
 	}
 	var fs unix.Statfs_t
-	if err := unix.Statfs(dir, &fs); err == nil && fs.Bavail*uint64(fs.Bsize) < leastFree {
-		e.note(Warning, "Free some space: on a full disk, signing stops.", "only %d MiB are free", fs.Bavail*uint64(fs.Bsize)>>20)
+	err := unix.Statfs(dir, &fs)
+	if free := fs.Bavail * uint64(fs.Bsize); err == nil && free < leastFree {
+		e.note(Warning, "Free some space: on a full disk, signing stops.", "only %d MiB are free", free>>20)
 	}
 	if e.live != nil && e.live.StoreFailing {
 		e.note(Failure, outcome.DiskFailed.Advice().Fix, "%s", outcome.DiskFailed.Advice().Meaning)
@@ -86,10 +87,11 @@ func (e *exam) limits() {
 		limit, whose = e.live.FileLimit, "the operator"
 		needed += 2 * uint64(e.live.Links.Peers) // while one link replaces another
 	}
+	found := fmt.Sprintf("%s may open %d files, and needs %d", whose, limit, needed)
 	if limit < needed {
-		e.note(Failure, "Raise LimitNOFILE in the systemd unit, or `ulimit -n`.", "%s may open %d files, and needs %d", whose, limit, needed)
+		e.note(Failure, "Raise LimitNOFILE in the systemd unit, or `ulimit -n`.", "%s", found)
 	} else {
-		e.note(Sound, "", "%s may open %d files, and needs %d", whose, limit, needed)
+		e.note(Sound, "", "%s", found)
 	}
 	if e.live != nil && e.live.Validators >= e.card.Capacity {
 		e.note(Warning, "Raise it with `splitkey card`, if the machine has room.", "its %d seats fill its card's capacity, so it takes no more", e.live.Validators)

@@ -12,7 +12,7 @@ import (
 
 var aggregateTraits = traits{
 	name:         "aggregate",
-	domain:       6,
+	domain:       aggregateDomain,
 	phase:        aggregating,
 	leaderless:   true,
 	needs:        KindSelection,

@@ -10,7 +10,7 @@ import (
 
 var attestationTraits = traits{
 	name:         "attestation",
-	domain:       1,
+	domain:       attesterDomain,
 	slashable:    true,
 	waitsForHead: true,
 	leaderless:   true,
@@ -102,12 +102,4 @@ func attestationOf(data *phase0.AttestationData) Attestation {
 		Source: Checkpoint{Epoch(data.Source.Epoch), Root(data.Source.Root)},
 		Target: Checkpoint{Epoch(data.Target.Epoch), Root(data.Target.Root)},
 	}
-}
-
-// must unwraps the encoding or hashing of a fixed-size container, which no input can make fail.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

@@ -100,8 +100,8 @@ func TestRootsAndSignaturesOfARealChain(t *testing.T) {
 		m := capturedMessages(t, c, want.File)[want.Kind]
 		checked[m.Kind()] = true
 		root := c.SigningRoot(m)
-		if c.Domain(m.Kind(), m.SignedIn(c)) != want.Domain || m.Root() != want.ObjectRoot || root != want.SigningRoot {
-			t.Errorf("%s of %s: domain %v, root %v, signing root %v", want.Kind, want.File, c.Domain(m.Kind(), m.SignedIn(c)), m.Root(), root)
+		if c.domain(m.Kind(), m.SignedIn(c)) != want.Domain || m.Root() != want.ObjectRoot || root != want.SigningRoot {
+			t.Errorf("%s of %s: domain %v, root %v, signing root %v", want.Kind, want.File, c.domain(m.Kind(), m.SignedIn(c)), m.Root(), root)
 		}
 		// A block holds the sum of its attesters' signatures, which the sum of their keys verifies.
 		var signers blst.P1

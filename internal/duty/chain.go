@@ -3,7 +3,6 @@
 package duty
 
 import (
-	"crypto/sha256"
 	"sync/atomic"
 	"time"
 
@@ -64,9 +63,6 @@ func (c *Chain) EpochOf(s Slot) Epoch { return Epoch(uint64(s) / c.SlotsPerEpoch
 
 // FirstSlot returns the slot that starts an epoch.
 func (c *Chain) FirstSlot(e Epoch) Slot { return Slot(uint64(e) * c.SlotsPerEpoch) }
-
-// merkle is the root of an SSZ container of two 32-byte fields.
-func merkle(left, right Root) Root { return sha256.Sum256(append(left[:], right[:]...)) }
 
 // MarshalText writes 0x hex.
 func (r Root) MarshalText() ([]byte, error) { return hextext.Encode(r[:]), nil }

@@ -12,7 +12,7 @@ import (
 
 var contributionTraits = traits{
 	name:         "contribution",
-	domain:       9,
+	domain:       contributionDomain,
 	phase:        aggregating,
 	leaderless:   true,
 	needs:        KindSyncSelection,

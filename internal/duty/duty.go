@@ -25,16 +25,19 @@ const (
 
 // traits is all that the pipeline needs to know about a kind.
 type traits struct {
-	name         string
-	domain       uint32
-	phase        phase
+	name   string
+	domain domainType
+	phase  phase
+
+	// Each of these is explained at the method that reads it.
 	slashable    bool
 	waitsForHead bool
 	leaderless   bool
-	forEveryNode bool
+	forEveryNode bool // it is submitted without being agreed on
 	needs        Kind
 	sumsUp       Kind
 	part         func(Duty) uint64
+
 	parseMessage func([]byte) (Message, error)
 	parseValue   func([]byte) (Value, error)        // for kinds that are agreed on
 	onlyMessage  func(*Chain, Duty, Wishes) Message // for kinds that are not
@@ -154,8 +157,8 @@ type Query struct {
 	FeeRecipient Address
 	Reveal       bls.Signature
 	Graffiti     Graffiti
-	Builder      bool // a blinded block will do
-	Fork         string
+	Builder      bool   // a blinded block will do
+	Fork         string // its name, which says how many proofs a blob has
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex

@@ -12,8 +12,6 @@ const (
 	Fulu    = "fulu"
 )
 
-const exitDomain = 4
-
 // Fork is a version of the chain's rules, from an epoch on.
 type Fork struct {
 	Name    string // empty for one that we do not sign for
@@ -54,37 +52,4 @@ func (c *Chain) CheckFork(e Epoch) error {
 		return fmt.Errorf("from epoch %d the chain is at fork %v, which this version of splitkey does not sign for", f.Epoch, f.Version)
 	}
 	return nil
-}
-
-// Domain is the specification's get_domain for a kind of duty.
-func (c *Chain) Domain(k Kind, e Epoch) Root {
-	if kinds[k].domain == builderDomain {
-		return computeDomain(builderDomain, c.GenesisForkVersion, Root{})
-	}
-	return computeDomain(kinds[k].domain, c.ForkAt(e).Version, c.GenesisValidatorsRoot)
-}
-
-// SigningRoot is the specification's compute_signing_root: the bytes that BLS signs.
-func (c *Chain) SigningRoot(m Message) Root {
-	return merkle(m.Root(), c.Domain(m.Kind(), m.SignedIn(c)))
-}
-
-// ExitRoot is the signing root of a voluntary exit.
-func (c *Chain) ExitRoot(epoch Epoch, index ValidatorIndex) Root {
-	return merkle(merkle(leaf(epoch), leaf(index)), computeDomain(exitDomain, c.CapellaVersion, c.GenesisValidatorsRoot))
-}
-
-// DepositRoot is the signing root of a deposit message. It can be signed before genesis, and is valid on every fork.
-func DepositRoot(message Root, genesisForkVersion Version) Root {
-	const depositDomain = 3
-	return merkle(message, computeDomain(depositDomain, genesisForkVersion, Root{}))
-}
-
-func computeDomain(purpose uint32, v Version, genesisValidatorsRoot Root) Root {
-	var version Root
-	copy(version[:], v[:])
-	forkData := merkle(version, genesisValidatorsRoot)
-	domain := leaf(uint64(purpose))
-	copy(domain[4:], forkData[:28])
-	return domain
 }

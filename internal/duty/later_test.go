@@ -158,7 +158,7 @@ func TestARegistrationIsWhatBuildersExpect(t *testing.T) {
 	c := &Chain{GenesisValidatorsRoot: Root{1}}
 	c.SetForks([]Fork{{Name: Fulu, Version: Version{6}}})
 	const onMainnet = "0x00000001f5a5fd42d16a20302798ef6ed309979b43003d2320d9f0e8ea9831a9"
-	if got := c.Domain(KindRegistration, 5); got.String() != onMainnet {
+	if got := c.domain(KindRegistration, 5); got.String() != onMainnet {
 		t.Errorf("the builder domain is %v", got)
 	}
 }

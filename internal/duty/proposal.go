@@ -24,7 +24,7 @@ const (
 
 var proposalTraits = traits{
 	name:         "proposal",
-	domain:       0,
+	domain:       proposerDomain,
 	phase:        proposing,
 	slashable:    true,
 	needs:        KindReveal,

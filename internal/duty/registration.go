@@ -12,9 +12,6 @@ import (
 // of a newer one, so a changed fee recipient or gas limit takes this long at most to count.
 const registrationEpochs = 16
 
-// builderDomain is the specification's DOMAIN_APPLICATION_BUILDER.
-const builderDomain = 1 << 24
-
 var registrationTraits = traits{
 	name:         "registration",
 	domain:       builderDomain,

@@ -8,7 +8,7 @@ import (
 
 var revealTraits = traits{
 	name:         "reveal",
-	domain:       2,
+	domain:       randaoDomain,
 	phase:        proposing,
 	parseMessage: parseReveal,
 	onlyMessage:  func(c *Chain, d Duty, _ Wishes) Message { return Reveal{c.EpochOf(d.Slot)} },

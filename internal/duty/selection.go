@@ -14,16 +14,16 @@ const SelectionLead = 2
 
 var selectionTraits = traits{
 	name:         "selection",
-	domain:       5,
+	domain:       selectionDomain,
 	phase:        aggregating,
 	parseMessage: parseSelection,
 	onlyMessage:  func(_ *Chain, d Duty, _ Wishes) Message { return Selection{d.Slot} },
 }
 
-// The same signature, made SelectionLead slots before. Duty.Slot is when it is made.
+// An early selection is the same signature, made SelectionLead slots before. Duty.Slot is when it is made.
 var earlySelectionTraits = traits{
 	name:         "early selection",
-	domain:       5,
+	domain:       selectionDomain,
 	phase:        idling,
 	parseMessage: parseSelection,
 	onlyMessage:  func(_ *Chain, d Duty, _ Wishes) Message { return Selection{d.Slot + SelectionLead} },
@@ -73,10 +73,4 @@ func (c *Chain) Selects(d Duty, proof bls.Signature) bool {
 	}
 	hash := sha256.Sum256(proof[:])
 	return wanted > 0 && binary.LittleEndian.Uint64(hash[:])%max(1, members/wanted) == 0
-}
-
-// leaf is the root of a number.
-func leaf[T ~uint64](n T) (root Root) {
-	binary.LittleEndian.PutUint64(root[:], uint64(n))
-	return root
 }

@@ -11,7 +11,7 @@ const SyncSubnets = 4
 
 var syncMessageTraits = traits{
 	name:         "sync message",
-	domain:       7,
+	domain:       syncMessageDomain,
 	waitsForHead: true,
 	leaderless:   true,
 	parseMessage: func(b []byte) (Message, error) { return parseSyncMessage(b) },
@@ -58,7 +58,7 @@ func parseSyncMessage(b []byte) (SyncMessage, error) {
 
 var syncSelectionTraits = traits{
 	name:         "sync selection",
-	domain:       8,
+	domain:       syncSelectionDomain,
 	phase:        aggregating,
 	part:         func(d Duty) uint64 { return d.CommitteeIndex },
 	parseMessage: parseSyncSelection,

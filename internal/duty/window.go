@@ -12,7 +12,7 @@ const (
 	attesting   phase = iota // from the slot's start until aggregation starts
 	proposing                // from the slot's start, and on a real chain half as long
 	aggregating              // the rest of the slot
-	idling                   // its second half, when the aggregates are out of the way
+	idling                   // the second half of that rest, when the aggregates are out of the way
 )
 
 // Unhurried reports whether nobody waits for the signature within its slot.
@@ -39,7 +39,7 @@ func (c *Chain) DueAt(d Duty) time.Time {
 }
 
 // InWindow reports whether a slot's duties of one kind may be signed at t.
-// To open is only our own pace: a peer whose clock is a little ahead is not refused.
+// It allows any time from the slot's start, even before the window opens, so that a peer whose clock is a little ahead is not refused.
 func (c *Chain) InWindow(k Kind, s Slot, t time.Time) bool {
 	current, ok := c.SlotAt(t)
 	return ok && current == s && t.Before(c.DueAt(Duty{Kind: k, Slot: s}))

@@ -58,6 +58,7 @@ func reply(w http.ResponseWriter, body any) {
 	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }
 
+// verdict answers a health check.
 func verdict(w http.ResponseWriter, problems []string) {
 	if len(problems) > 0 {
 		http.Error(w, strings.Join(problems, "\n"), http.StatusServiceUnavailable)

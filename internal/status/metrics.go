@@ -32,11 +32,11 @@ func (e exposition) family(name, help string) sample {
 	if strings.HasSuffix(name, "_total") {
 		kind = "counter"
 	}
-	e.head(name, kind, help)
+	e.describe(name, kind, help)
 	return e.series(name)
 }
 
-func (e exposition) head(name, kind, help string) {
+func (e exposition) describe(name, kind, help string) {
 	fmt.Fprintf(e, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
 }
 
@@ -46,10 +46,17 @@ func (e exposition) series(name string) sample {
 		for i := 0; i < len(labels); i += 2 {
 			pairs = append(pairs, labels[i]+`="`+labelEscaper.Replace(labels[i+1])+`"`)
 		}
-		if so, isBool := value.(bool); isBool {
-			value = map[bool]int{true: 1}[so]
+		series := name
+		if len(pairs) > 0 {
+			series += "{" + strings.Join(pairs, ",") + "}"
 		}
-		fmt.Fprintln(e, strings.TrimSuffix(name+"{"+strings.Join(pairs, ",")+"}", "{}"), value)
+		switch value {
+		case true:
+			value = 1
+		case false:
+			value = 0
+		}
+		fmt.Fprintln(e, series, value)
 	}
 }
 
@@ -70,41 +77,50 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
 	e.duties(totals)
+	e.phases(totals)
 	e.peers(s.Report, peers, totals)
+	e.beacons(s.Report)
+	e.process()
+}
 
-	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(s.Counters.BeaconErrors)
+func (e exposition) beacons(r Report) {
+	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(r.Counters.BeaconErrors)
 	healthy := e.family("splitkey_beacon_node_healthy", "1 if the beacon node is up and in sync.")
-	for i, node := range s.Beacons {
+	for i, node := range r.Beacons {
 		healthy(node.Problem == "", "node", node.Address, "place", fmt.Sprint(i+1)) // two may be on one host
 	}
 	head := e.family("splitkey_beacon_node_head_slot", "The beacon node's latest block.")
-	for i, node := range s.Beacons {
+	for i, node := range r.Beacons {
 		head(node.Head, "node", node.Address, "place", fmt.Sprint(i+1))
 	}
-	e.process()
 }
 
 // duties writes every series from the start, so that increase() sees the first miss.
 func (e exposition) duties(totals outcome.Totals) {
 	ended := e.family("splitkey_duties_total", "Duties, by how they ended for this operator.")
 	for kind := duty.KindAttestation; kind.Known(); kind++ {
+		if !kind.Submitted() {
+			continue
+		}
 		for _, o := range []outcome.Outcome{outcome.Submitted, outcome.Signed, outcome.Missed} {
-			if kind.Submitted() {
-				ended(totals.Endings[outcome.Ending{Kind: kind, Outcome: o}], "kind", kind.String(), "outcome", string(o))
-			}
+			ended(totals.Endings[outcome.Ending{Kind: kind, Outcome: o}], "kind", kind.String(), "outcome", string(o))
 		}
 	}
 	missed := e.family("splitkey_duties_missed_total", "Duties in which we did not do our part, by the reason.")
 	for _, advice := range outcome.Catalogue {
 		missed(totals.Reasons[advice.Reason], "reason", string(advice.Reason))
 	}
+}
+
+func (e exposition) phases(totals outcome.Totals) {
 	const name = "splitkey_phase_seconds"
-	e.head(name, "histogram", "The time that attestations spent in each phase.")
+	e.describe(name, "histogram", "The time that attestations spent in each phase.")
 	for i, h := range totals.Phases {
 		phase, count := string(outcome.Phases[i]), 0
 		for k, n := range h.Buckets {
+			count += n
 			bound := "+Inf"
-			if count += n; k < len(outcome.Bounds) {
+			if k < len(outcome.Bounds) {
 				bound = fmt.Sprint(outcome.Bounds[k].Seconds())
 			}
 			e.series(name+"_bucket")(count, "phase", phase, "le", bound)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/beacon"
@@ -76,6 +77,7 @@ type Snapshot struct {
 	Cluster *cluster.Cluster
 }
 
+// These bound the lists in an answer.
 const (
 	mostMisses     = 20
 	mostPeers      = 200
@@ -110,6 +112,7 @@ func (p Peer) String() string {
 	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us", p.Name, p.ID, p.Address, state, p.Absent, p.Late, p.Duties)
 }
 
+// badness ranks liars first, then those that fail now, and within each by the share of duties failed.
 func (p Peer) badness() float64 {
 	share := float64(p.Absent+p.Late) / float64(p.Duties+1)
 	switch {
@@ -146,10 +149,10 @@ func (s Snapshot) risk(peers []Peer) Risk {
 			failing[p.ID] = true
 		}
 	}
-	mute, epoch := s.mute(), s.Chain.EpochOf(s.Slot)
+	cannotSign, epoch := s.cannotSign(), s.Chain.EpochOf(s.Slot)
 	for _, v := range s.Cluster.Validators() {
 		_, fenced := slices.BinarySearch(s.Waiting, v.Index)
-		failing[s.Operator] = mute || fenced
+		failing[s.Operator] = cannotSign || fenced
 		sound := func(id cluster.OperatorID) bool { return !failing[id] }
 		spare := v.Committee().F()
 		for _, id := range v.Operators {
@@ -157,15 +160,19 @@ func (s Snapshot) risk(peers []Peer) Risk {
 				spare--
 			}
 		}
-		if spare > 0 && !fenced || s.Cluster.During(v.Index, epoch) != v {
+		if spare > 0 && !fenced {
 			continue
+		}
+		if s.Cluster.During(v.Index, epoch) != v {
+			continue // another committee has the validator in this epoch
 		}
 		if spare < 0 {
 			risk.Stopped++
 		} else if spare == 0 {
 			risk.Brink++
 		}
-		at, _ := slices.BinarySearchFunc(risk.Validators, spare+1, func(v Validator, spare int) int { return v.Spare - spare })
+		// The list stays sorted and short as it grows: v goes behind all that are no better off, and pushes out the last.
+		at := sort.Search(len(risk.Validators), func(i int) bool { return risk.Validators[i].Spare > spare })
 		if at < mostValidators {
 			listed := Validator{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), sound), spare, fenced}
 			risk.Validators = slices.Insert(risk.Validators[:min(len(risk.Validators), mostValidators-1)], at, listed)
@@ -174,17 +181,18 @@ func (s Snapshot) risk(peers []Peer) Risk {
 	return risk
 }
 
-// mute reports whether we can sign for no validator at all.
-func (r Report) mute() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
+// cannotSign reports whether we can sign for no validator at all.
+func (r Report) cannotSign() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
 
 func (r Report) hasBeaconNode() bool {
 	return slices.ContainsFunc(r.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
 }
 
+// problems lists why the operator is not ready.
 func (r Report) problems() []string {
 	problems := []string{}
-	note := func(so bool, format string, args ...any) {
-		if so {
+	note := func(holds bool, format string, args ...any) {
+		if holds {
 			problems = append(problems, fmt.Sprintf(format, args...))
 		}
 	}

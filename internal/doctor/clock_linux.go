@@ -2,8 +2,8 @@ package doctor
 
 import "golang.org/x/sys/unix"
 
-// adrift reports whether the clock is known to be left to itself.
-func adrift() bool {
+// clockUnsynchronised reports whether the clock is known to be kept by no time service.
+func clockUnsynchronised() bool {
 	state, err := unix.Adjtimex(new(unix.Timex)) // with no mode set, it only reads
 	return err == nil && state == unix.TIME_ERROR
 }

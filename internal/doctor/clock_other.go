@@ -1,0 +1,6 @@
+//go:build !linux
+
+package doctor
+
+// clockUnsynchronised needs Linux.
+func clockUnsynchronised() bool { return false }
