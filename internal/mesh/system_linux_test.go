@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -106,11 +107,21 @@ func TestPausedPeerKeepsItsLinks(t *testing.T) {
 }
 
 // deafen has the kernel discard every packet for a socket, as a partition does.
-func deafen(socket syscall.Conn) {
+func deafen(socket syscall.Conn) (err error) {
 	program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	must(0, must(socket.SyscallConn()).Control(func(fd uintptr) {
-		must(0, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
 	}))
+	return err
+}
+
+// needPartitions skips where the kernel keeps socket filters from ordinary users. Root never skips.
+func needPartitions(t testing.TB) {
+	probe := must(listen("127.0.0.1:0"))
+	defer probe.Close()
+	if err := deafen(probe.(syscall.Conn)); errors.Is(err, unix.EPERM) && os.Geteuid() != 0 {
+		t.Skip("on this kernel only root may filter a TCP socket, which is how we make a partition")
+	}
 }
 
 func undeafen(socket syscall.Conn) {
@@ -123,7 +134,7 @@ func undeafen(socket syscall.Conn) {
 func partition(a, b *node) (heal func()) {
 	sockets := []syscall.Conn{a.linksTo(b.cfg.Self)[0].socket, b.linksTo(a.cfg.Self)[0].socket, b.door.(syscall.Conn)}
 	for _, s := range sockets {
-		deafen(s)
+		must(0, deafen(s))
 	}
 	return func() {
 		for _, s := range sockets {
@@ -134,6 +145,7 @@ func partition(a, b *node) (heal func()) {
 
 func TestPartitionIsNoticedAndMendedForBothSides(t *testing.T) {
 	t.Parallel()
+	needPartitions(t)
 	a, b := newNode(t, 1), newNode(t, 2)
 	join(a, b)
 	heal := partition(a, b)
@@ -148,6 +160,7 @@ func TestPartitionIsNoticedAndMendedForBothSides(t *testing.T) {
 
 // BenchmarkHeal reports the longest wait for traffic after partitions of many lengths.
 func BenchmarkHeal(b *testing.B) {
+	needPartitions(b)
 	for _, patience := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
 		b.Run(patience.String(), func(b *testing.B) {
 			var pairs sync.WaitGroup
