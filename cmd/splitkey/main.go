@@ -6,12 +6,9 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/operator"
 	"github.com/splitkey/splitkey/internal/release"
 )
 
@@ -43,37 +40,9 @@ func newCommand() *cobra.Command {
 	return root
 }
 
-// group returns a command that only holds others. It has an action so that a misspelt one is an error, and not a help text.
-func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+// commandGroup returns a command that only holds others. It has an action so that a misspelt one is an error, and not a help text.
+func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	cmd.AddCommand(commands...)
-	return cmd
-}
-
-func require(cmd *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		cmd.Flags().Lookup(name).Usage += " (required)"
-		_ = cmd.MarkFlagRequired(name) // fails only if there is no such flag
-	}
-}
-
-func runCommand(o *options) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "run",
-		Short: "Do the duties of all of this operator's committees, until stopped",
-		Long:  "Do the duties of all of this operator's committees, until stopped.\n\n" + settingsHelp,
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			operator.RelaxTimers()
-			config, err := o.config(cmd)
-			if err != nil {
-				return err
-			}
-			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
-			defer stop()
-			return operator.Run(ctx, o.dir, config, o.password, config.Logger(cmd.ErrOrStderr()), operator.Seams{})
-		},
-	}
-	settingFlags(cmd)
 	return cmd
 }

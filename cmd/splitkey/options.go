@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -75,14 +73,4 @@ func findChain(ctx context.Context, urls []string, network *cluster.Network) (*b
 		return nil, nil, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
 	}
 	return node, chain, nil
-}
-
-// withUsage says which arguments are wanted, and not only how many.
-func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if check(cmd, args) != nil {
-			return fmt.Errorf("usage: %s", cmd.UseLine())
-		}
-		return nil
-	}
 }

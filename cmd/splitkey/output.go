@@ -43,16 +43,15 @@ func confirm(cmd *cobra.Command, action, phrase string) error {
 // progress says every few seconds how far long work has come. Quick work prints nothing.
 type progress struct {
 	latest atomic.Pointer[string]
-	end    func()
+	ended  chan struct{}
 }
 
 func startProgress(cmd *cobra.Command) *progress {
-	start, ended := time.Now(), make(chan struct{})
-	p := &progress{end: func() { ended <- struct{}{} }}
+	start, p := time.Now(), &progress{ended: make(chan struct{})}
 	go func() {
 		for {
 			select {
-			case <-ended:
+			case <-p.ended:
 				return
 			case <-time.After(3 * time.Second):
 				if line := p.latest.Load(); line != nil {
@@ -63,6 +62,9 @@ func startProgress(cmd *cobra.Command) *progress {
 	}()
 	return p
 }
+
+// end returns once nothing more will be printed.
+func (p *progress) end() { p.ended <- struct{}{} }
 
 func (p *progress) show(step string, done, total int) {
 	p.latest.Store(new(fmt.Sprintf("%s; %d of %d done", step, done, total)))
@@ -83,8 +85,9 @@ func inParallel(cmd *cobra.Command, step string, workers, count int, do func(i i
 	var failed atomic.Bool
 	fanout.Over(min(workers, runtime.GOMAXPROCS(0)), count, func(i int) {
 		if !failed.Load() {
-			faults[i] = do(i)
-			failed.CompareAndSwap(false, faults[i] != nil)
+			if faults[i] = do(i); faults[i] != nil {
+				failed.Store(true)
+			}
 			finished()
 		}
 	})

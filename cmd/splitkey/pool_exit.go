@@ -24,7 +24,7 @@ func exitCommand(o *poolOptions) *cobra.Command {
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
 	}
-	keys := selection(cmd)
+	keys := validatorArgs(cmd)
 	save := cmd.Flags().String("save", "", "send nothing, and write the exits to this new `FILE` for pool broadcast")
 	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -40,7 +40,7 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 				return err
 			}
 		}
-		return o.with(cmd, func(ctx context.Context, p openPool) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			staying, err := p.staying(ctx, *keys)
 			if err != nil || len(staying) == 0 {
 				return err

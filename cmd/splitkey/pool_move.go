@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/pool"
 )
 
@@ -37,14 +36,10 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return o.with(cmd, func(ctx context.Context, p openPool) error {
-			var ids []cluster.OperatorID
-			for _, name := range append(args, *names...) {
-				card, err := p.Operator(name)
-				if err != nil {
-					return err
-				}
-				ids = append(ids, card.ID)
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			ids, err := p.operatorIDs(append(args, *names...))
+			if err != nil {
+				return err
 			}
 			outcome, err := p.Replace(ctx, ids[0], ids[1:]...)
 			if outcome != nil {
@@ -63,11 +58,11 @@ func resizeCommand(o *poolOptions) *cobra.Command {
 		Long:    "Give validators a committee of another size, with as many of its members as the labels allow." + aboutResharing,
 		Example: "  splitkey pool resize --all --size 7 --guardian /media/usb/guardian.vault",
 	}
-	keys, size := selection(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
-	require(cmd, "size")
+	keys, size := validatorArgs(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
+	requireFlags(cmd, "size")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.with(cmd, func(ctx context.Context, p openPool) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			outcome, err := p.Resize(ctx, *keys, *size)
 			return p.reportResharing(outcome, err, fmt.Sprintf("Each has %d members already.", *size))
 		})
@@ -81,10 +76,10 @@ func refreshCommand(o *poolOptions) *cobra.Command {
 		Short: "Give the same members new shares",
 		Long:  "Make new shares, with which a leaked old one does not combine. A member that lost its share gets one again." + aboutResharing,
 	}
-	keys := selection(cmd)
+	keys := validatorArgs(cmd)
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.with(cmd, func(ctx context.Context, p openPool) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			outcome, err := p.Refresh(ctx, *keys)
 			return p.reportResharing(outcome, err, "None is without new shares that are yet to take over.")
 		})

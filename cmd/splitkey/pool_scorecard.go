@@ -17,7 +17,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.with(cmd, func(ctx context.Context, p openPool) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			p.Progress("asking the operators", 0, len(p.Operators()))
 			card := p.Scorecard(ctx)
 			if err := ctx.Err(); err != nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,7 +27,7 @@ func poolStatusCommand(o *poolOptions) *cobra.Command {
 	load := cmd.Flags().Bool("load", false, "ask nobody, and print the load on each operator and the worst correlated failure")
 	cmd.MarkFlagsMutuallyExclusive("json", "load")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.with(cmd, func(ctx context.Context, p openPool) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if *load {
 				_, err := fmt.Fprint(cmd.OutOrStdout(), p.Assess())
 				return err
@@ -38,11 +37,7 @@ func poolStatusCommand(o *poolOptions) *cobra.Command {
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}
-			if *asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
-			}
-			p.printStatus(status)
-			return nil
+			return show(cmd, *asJSON, status, p.printStatus)
 		})
 	}
 	return cmd
@@ -67,7 +62,7 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 	return strings.Join(names, ", ")
 }
 
-func (p openPool) printStatus(status pool.Status) {
+func (p openPool) printStatus(cmd *cobra.Command, status pool.Status) {
 	names, notes, ready := p.names(), map[string]int{}, 0
 	for _, v := range status.Validators {
 		for note, ids := range map[string][]cluster.OperatorID{
@@ -88,14 +83,14 @@ func (p openPool) printStatus(status pool.Status) {
 			ready++
 		}
 		if len(status.Validators) <= mostListed {
-			say(p.cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(v.Members), names.list(v.Members))
+			say(cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(v.Members), names.list(v.Members))
 		}
 	}
-	say(p.cmd, "%d of %s can sign, and %d more are planned.", ready, counted(len(status.Validators), "validator"), status.Planned)
+	say(cmd, "%d of %s can sign, and %d more are planned.", ready, counted(len(status.Validators), "validator"), status.Planned)
 	for _, note := range slices.Sorted(maps.Keys(notes)) {
-		say(p.cmd, "%s: %s", counted(notes[note], "validator"), note)
+		say(cmd, "%s: %s", counted(notes[note], "validator"), note)
 	}
 	if len(notes) == 0 {
-		say(p.cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
+		say(cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
 }

@@ -20,7 +20,7 @@ import (
 type floors = map[bls.PublicKey]slashing.Floor
 
 func slashingCommand(o *options) *cobra.Command {
-	return group("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
+	return commandGroup("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
 }
 
 func slashingImportCommand(o *options) *cobra.Command {
@@ -42,7 +42,7 @@ So you are asked first if it reaches into the future, or if no beacon node can t
 			return err
 		}
 		owner := slashing.Owner{Network: card.Network.GenesisValidatorsRoot, Identity: card.Identity}
-		return o.alone(func() error {
+		return o.whileStopped(func() error {
 			if !*yes {
 				if err := o.confirmIfFuture(cmd, card.Network, highestOf(history)); err != nil {
 					return err
@@ -125,51 +125,56 @@ It covers nothing later: stop the committee, not only this operator, before anot
 	}
 	diskOnly := cmd.Flags().Bool("disk-only", false, "write only what the disk says, with no beacon node; that can be too little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		config, err := o.config(cmd)
-		if err != nil {
-			return err
-		}
-		l, err := o.openLedger(config)
-		if err != nil {
-			return err
-		}
-		network := l.Contents().Card.Network
-		// The file may be an earlier export, which must not be lowered, or something else by a slip of the hand.
-		history := floors{}
-		if _, err := os.Stat(args[0]); err == nil {
-			if history, err = readHistory(args[0], network); err != nil {
-				return fmt.Errorf("%w; it was left as it is", err)
-			}
-		}
-		if err := o.addStore(history); errors.Is(err, slashing.ErrCorrupt) && !*diskOnly {
-			cmd.PrintErrln("The slashing store is corrupt, so the history goes by the clock alone.")
-		} else if err != nil {
-			return err
-		}
-		var fence slashing.Floor
-		if !*diskOnly {
-			if fence, err = fenceNow(cmd.Context(), config, network); err != nil {
-				return err
-			}
-		}
-		for key, v := range l.Contents().Validators {
-			history[key] = history[key].Max(v.Newest().Floor)
-		}
-		for key := range history {
-			history[key] = history[key].Max(fence)
-		}
-		data, err := interchange.Marshal(history, network.GenesisValidatorsRoot)
-		if err == nil {
-			err = disk.Save(args[0], data)
-		}
-		if err == nil {
-			say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.", counted(len(history), "validator"), args[0])
-		}
-		return err
+		return o.exportHistory(cmd, args[0], *diskOnly)
 	}
 	return cmd
 }
 
+func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) error {
+	config, err := o.config(cmd)
+	if err != nil {
+		return err
+	}
+	l, err := o.openLedger(config)
+	if err != nil {
+		return err
+	}
+	network := l.Contents().Card.Network
+	// The file may be an earlier export, which must not be lowered, or something else by a slip of the hand.
+	history := floors{}
+	if _, err := os.Stat(path); err == nil {
+		if history, err = readHistory(path, network); err != nil {
+			return fmt.Errorf("%w; it was left as it is", err)
+		}
+	}
+	if err := o.addStore(history); errors.Is(err, slashing.ErrCorrupt) && !diskOnly {
+		cmd.PrintErrln("The slashing store is corrupt, so the history goes by the clock alone.")
+	} else if err != nil {
+		return err
+	}
+	var fence slashing.Floor
+	if !diskOnly {
+		if fence, err = fenceNow(cmd.Context(), config, network); err != nil {
+			return err
+		}
+	}
+	for key, v := range l.Contents().Validators {
+		history[key] = history[key].Max(v.Newest().Floor)
+	}
+	for key := range history {
+		history[key] = history[key].Max(fence)
+	}
+	data, err := interchange.Marshal(history, network.GenesisValidatorsRoot)
+	if err == nil {
+		err = disk.Save(path, data)
+	}
+	if err == nil {
+		say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.", counted(len(history), "validator"), path)
+	}
+	return err
+}
+
+// addStore raises a history to what the slashing store says.
 func (o *options) addStore(history floors) error {
 	fs, err := disk.OS(o.path(operator.DataDir))
 	if err != nil {

@@ -30,7 +30,8 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 		}
 		shown := startProgress(cmd)
 		err = file.Verify(shown.counter("checking validators", len(file.Validators)))
-		if shown.end(); err != nil {
+		shown.end()
+		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		describeCharter(cmd, file.Charter)

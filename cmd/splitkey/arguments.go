@@ -1,0 +1,82 @@
+package main
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/crypto/sha3"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/duty"
+)
+
+func requireFlags(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cmd.Flags().Lookup(name).Usage += " (required)"
+		_ = cmd.MarkFlagRequired(name) // fails only if there is no such flag
+	}
+}
+
+// withUsage says which arguments are wanted, and not only how many.
+func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if check(cmd, args) != nil {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+// validatorArgs adds --all to a command whose arguments are validators' keys, and returns where they will be. With --all the list is empty.
+func validatorArgs(cmd *cobra.Command) *[]bls.PublicKey {
+	all, keys := cmd.Flags().Bool("all", false, "all of the pool's validators"), new([]bls.PublicKey)
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if *all == (len(args) > 0) {
+			return errors.New("give either the validators' public keys or --all")
+		}
+		*keys = make([]bls.PublicKey, len(args))
+		for i, arg := range args {
+			// The launchpad's files have no 0x.
+			if (*keys)[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(arg, "0x"))) != nil {
+				return fmt.Errorf("argument %d is no validator's public key, which has 96 hex digits", i+1)
+			}
+		}
+		return nil
+	}
+	return keys
+}
+
+// addressFlag takes an execution-layer account.
+type addressFlag struct{ into *duty.Address }
+
+func (addressFlag) Type() string { return "ADDRESS" }
+
+func (a addressFlag) String() string {
+	if *a.into == (duty.Address{}) {
+		return ""
+	}
+	return a.into.String()
+}
+
+// Set holds an address in mixed case to its EIP-55 checksum: a slip in this one cannot be undone.
+func (a addressFlag) Set(text string) error {
+	if err := a.into.UnmarshalText([]byte(text)); err != nil {
+		return err
+	}
+	digits, keccak := text[2:], sha3.NewLegacyKeccak256()
+	if digits == strings.ToLower(digits) || digits == strings.ToUpper(digits) {
+		return nil
+	}
+	keccak.Write([]byte(strings.ToLower(digits)))
+	sum := hex.EncodeToString(keccak.Sum(nil))
+	for i, digit := range digits {
+		if unicode.IsLetter(digit) && unicode.IsUpper(digit) != (sum[i] >= '8') {
+			return errors.New("its checksum is wrong, so it has a typing error")
+		}
+	}
+	return nil
+}

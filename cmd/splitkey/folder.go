@@ -1,0 +1,50 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/operator"
+)
+
+// checkUnused keeps a second init from touching anything.
+func (o *options) checkUnused(names ...string) error {
+	for _, name := range names {
+		if o.has(name) {
+			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir", o.path(name))
+		}
+	}
+	return nil
+}
+
+// whileStopped holds the folder's lock for what must not be done while the operator runs.
+func (o *options) whileStopped(do func() error) error {
+	lock, err := operator.Lock(o.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(do(), lock.Close())
+}
+
+// operatorsCard returns the card of the operator whose folder this is.
+func (o *options) operatorsCard() (deed.Card, error) {
+	if !o.has(operator.CardFile) && !o.has(ledger.File) {
+		return deed.Card{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
+	}
+	card, err := deed.LoadCard(o.path(operator.CardFile))
+	if err != nil {
+		return card, fmt.Errorf("%w; `splitkey card` writes it again", err)
+	}
+	return card, nil
+}
+
+func (o *options) openLedger(config operator.Config) (*ledger.Ledger, error) {
+	password, err := o.password(config.PasswordPath(o.dir))
+	if err != nil {
+		return nil, err
+	}
+	return operator.OpenLedger(o.dir, password)
+}

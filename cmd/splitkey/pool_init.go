@@ -1,0 +1,85 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+func poolInitCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Make a pool: its two keys, and a charter to hand to operators",
+		Long: `Make a pool's folder. The pool key creates and exits validators. Moving shares takes the guardian key as well,
+so keep that on another disk, under another password. The withdrawal address can never be changed.`,
+		Example: `  splitkey pool init --dir tidewell --name tidewell --beacon http://localhost:5052 \
+    --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault`,
+		Args: cobra.NoArgs,
+	}
+	f := pool.Founding{Cost: keystore.Strong}
+	cmd.Flags().StringVar(&f.Charter.Name, "name", "", "what operators will call this pool")
+	cmd.Flags().Var(addressFlag{&f.Charter.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
+	cmd.Flags().Var(addressFlag{&f.Charter.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
+	cmd.Flags().StringVar(&f.Charter.Graffiti, "graffiti", "", "what blocks say")
+	o.guardianFlags(cmd)
+	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := cmp.Or(o.checkUnused(pool.CharterFile), o.checkNewGuardian()); err != nil {
+			return err
+		}
+		if len(o.beacons) == 0 {
+			return errors.New("name a beacon node with --beacon, so that the pool knows its network")
+		}
+		_, chain, err := findChain(cmd.Context(), o.beacons, nil)
+		if err != nil {
+			return err
+		}
+		f.Charter.Network, f.GuardianFile = cluster.NetworkOf(chain), o.guardian
+		if f.Password, err = o.newPassword(); err != nil {
+			return err
+		}
+		if f.GuardianPassword, err = o.guardianPassword(keystore.ChoosePassword); err != nil {
+			return err
+		}
+		if bytes.Equal(f.Password.Reveal(), f.GuardianPassword.Reveal()) {
+			return errors.New("the guardian needs a password of its own, or whoever steals one key has both")
+		}
+		charter, err := pool.Init(o.dir, f)
+		if err != nil {
+			return err
+		}
+		describeCharter(cmd, charter)
+		say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(pool.CharterFile), o.guardian)
+		config, err := yaml.Marshal(poolConfig{o.beacons})
+		return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
+	}
+	return cmd
+}
+
+// checkNewGuardian makes sure that the guardian key will be this pool's alone, and in no backup of its folder.
+func (o *poolOptions) checkNewGuardian() error {
+	dir, _ := filepath.Abs(o.dir)
+	file, _ := filepath.Abs(o.guardian)
+	within, _ := filepath.Rel(dir, file)
+	switch info, err := os.Stat(o.guardian); {
+	case filepath.IsLocal(within):
+		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: name a file elsewhere with --guardian", o.guardian)
+	case strings.HasSuffix(o.guardian, "/") || err == nil && info.IsDir():
+		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder", filepath.Join(o.guardian, "guardian.vault"))
+	case err == nil:
+		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: name a new file with --guardian", o.guardian)
+	}
+	return nil
+}
