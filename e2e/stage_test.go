@@ -222,7 +222,7 @@ func (s *stage) connect(caller net.Conn, address string) {
 
 // readVault returns what an operator's disk holds now.
 func readVault(t *testing.T, dir string) *ledger.Contents {
-	l, err := operator.OpenLedger(dir, must(operator.ReadPassword(filepath.Join(dir, "password"))))
+	l, err := operator.OpenLedger(dir, must(keystore.ReadPassword(filepath.Join(dir, "password"), "password")))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -127,6 +127,15 @@ func (c Config) check() error {
 	return nil
 }
 
+// Logger returns the log that the configuration asks for.
+func (c Config) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}
+
 // Save writes the configuration file.
 func (c Config) Save(path string) error {
 	data, err := yaml.Marshal(c)

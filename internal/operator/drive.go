@@ -133,6 +133,7 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 	}
 }
 
+// post returns once the engine's goroutine has taken the event, or the operator is stopping.
 func (o *operator) post(event engine.Event) {
 	select {
 	case o.events <- event:

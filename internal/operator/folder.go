@@ -15,11 +15,6 @@ import (
 // Unlock returns the password of an operator's vault, given the file that its configuration names, if any.
 type Unlock func(configured string) (keystore.Password, error)
 
-// ReadPassword is the Unlock that goes by the configuration alone.
-func ReadPassword(configured string) (keystore.Password, error) {
-	return keystore.ReadPassword(configured, "operator's password")
-}
-
 // PasswordPath returns the path of the configured password file, or "".
 func (c Config) PasswordPath(dir string) string {
 	if c.PasswordFile == "" || filepath.IsAbs(c.PasswordFile) {
@@ -45,8 +40,8 @@ func OpenLedger(dir string, password keystore.Password) (*ledger.Ledger, error) 
 func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, RunDir)) }
 
 // openLedger holds the ledger against the card, which was read first so that the beacon node could be asked meanwhile.
-func (o *operator) openLedger(dir string, password keystore.Password) (err error) {
-	if o.ledger, err = OpenLedger(dir, password); err != nil {
+func (o *operator) openLedger(password keystore.Password) (err error) {
+	if o.ledger, err = OpenLedger(o.dir, password); err != nil {
 		return err
 	}
 	if own := o.ledger.Contents().Card; own.Member() != o.card.Member() || own.Network != o.card.Network {

@@ -12,13 +12,13 @@ import (
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
-// openLinks holds the company's lock, so that a guest who calls at once waits until there are links.
-func (o *operator) openLinks(dir string) (_ io.Closer, err error) {
-	o.company.mu.Lock()
-	defer o.company.mu.Unlock()
+// openLinks holds the peer list's lock, so that a guest who calls at once waits until there are links.
+func (o *operator) openLinks() (_ io.Closer, err error) {
+	o.peerList.mu.Lock()
+	defer o.peerList.mu.Unlock()
 	contents := o.ledger.Contents()
-	o.company.keep(contents)
-	o.desk = desk.New(desk.Config{Ledger: o.ledger, Pools: filepath.Join(dir, PoolsDir), Host: o, Log: o.log})
+	o.peerList.load(contents)
+	o.desk = desk.New(desk.Config{Ledger: o.ledger, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log})
 	o.links, err = o.seams.Links(mesh.Config{
 		Self:     mesh.ID(o.card.ID),
 		Identity: contents.Identity,

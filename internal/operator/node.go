@@ -3,14 +3,17 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/wait"
 )
 
@@ -27,6 +30,16 @@ func (o *operator) Trouble(err error) {
 	if node, _, _ := strings.Cut(err.Error(), ": "); o.complaints.allow(node) {
 		o.log.Warn("trouble with a beacon node; we keep trying", "error", err)
 	}
+}
+
+// Misnamed implements beacon.Listener. One wrong answer must not stop a validator for good, so its index is looked up again.
+func (o *operator) Misnamed(keys []bls.PublicKey) {
+	o.Trouble(fmt.Errorf("the index that we have for %v is another key's; we will look it up again", keys[0]))
+	o.driver.Load().workers.Go(func() {
+		if err := o.ledger.Update(func(c *ledger.Contents) bool { return c.ForgetIndices(keys) }); err != nil {
+			o.log.Error("a wrong index stays", "error", err)
+		}
+	})
 }
 
 // Notice implements beacon.Listener.
@@ -50,10 +63,12 @@ func (d *driver) askSlot(ctx context.Context, ask engine.AskSlot) {
 		d.complain(ctx, err) // the engine asks again
 		return
 	}
-	if slots.Latest != slots.Earliest && d.seams.Now().Sub(d.chain.Start(slots.Latest)).Abs() > d.config.MaxClockSkew || slots.Latest > slots.Earliest+1 {
+	// Sound clocks are a slot apart for a moment, as one begins.
+	spread := slots.Latest - slots.Earliest
+	if spread > 1 || spread == 1 && d.seams.Now().Sub(d.chain.Start(slots.Latest)).Abs() > d.config.MaxClockSkew {
 		d.Trouble(clocksDiffer(slots))
 	}
-	d.post(engine.BeaconSlot{Slot: slots.Latest, Spread: slots.Latest - slots.Earliest, Ask: ask})
+	d.post(engine.BeaconSlot{Slot: slots.Latest, Spread: spread, Ask: ask})
 }
 
 func (d *driver) submit(ctx context.Context, done []duty.Signed) {
@@ -63,7 +78,7 @@ func (d *driver) submit(ctx context.Context, done []duty.Signed) {
 			due = at
 		}
 	}
-	d.insist(ctx, due, func(ctx context.Context) error {
+	d.sendUntilDue(ctx, due, func(ctx context.Context) error {
 		err := d.node.Submit(ctx, done)
 		d.book.Delivered(done, d.seams.Now(), err)
 		return err
@@ -71,25 +86,27 @@ func (d *driver) submit(ctx context.Context, done []duty.Signed) {
 }
 
 func (d *driver) subscribe(ctx context.Context, aggregators []duty.Duty) {
-	d.insist(ctx, d.chain.Start(aggregators[0].Slot), func(ctx context.Context) error { return d.node.Subscribe(ctx, aggregators) })
+	d.sendUntilDue(ctx, d.chain.Start(aggregators[0].Slot), func(ctx context.Context) error { return d.node.Subscribe(ctx, aggregators) })
 }
 
-// insist sends at least once, and again until it is due: we may be the committee's only sound collector.
-// It waits a moment, so that what comes meanwhile makes one batch, and no longer: a node may hang, or be busy with a block or a builder.
-func (d *driver) insist(ctx context.Context, due time.Time, send func(context.Context) error) {
-	moment, done := context.WithTimeout(ctx, d.chain.Deadline/40)
+// sendUntilDue sends at least once, and again until it is due: we may be the committee's only sound collector.
+// It returns once the first try has ended or a moment has passed, so that what comes meanwhile makes one batch.
+// To wait longer would not do: a node may hang, or be busy with a block or a builder.
+func (d *driver) sendUntilDue(ctx context.Context, due time.Time, send func(context.Context) error) {
+	firstTry, tried := context.WithTimeout(ctx, d.chain.Deadline/40)
 	d.workers.Go(func() {
 		for pause := d.chain.Deadline / 10; ; {
 			limited, cancel := context.WithTimeout(ctx, d.chain.Deadline)
 			err := send(limited)
 			cancel()
-			done()
-			if d.complain(ctx, err); err == nil || !d.seams.Now().Add(pause).Before(due) || !wait.Sleep(ctx, pause) {
+			tried()
+			d.complain(ctx, err)
+			if err == nil || !d.seams.Now().Add(pause).Before(due) || !wait.Sleep(ctx, pause) {
 				return
 			}
 		}
 	})
-	<-moment.Done()
+	<-firstTry.Done()
 }
 
 // complain reports an error, unless we are stopping.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ type Seams struct {
 	Machine func(honest *engine.Engine, cfg engine.Config) engine.Machine
 }
 
-func (s *Seams) fill() {
+func (s *Seams) fillDefaults() {
 	if s.Now == nil {
 		s.Now = time.Now
 	}
@@ -47,41 +48,42 @@ func (s *Seams) fill() {
 	}
 }
 
+// operator is what exists from the start. What needs the chain, and so a beacon node's answer, is in driver.
 type operator struct {
-	dir     string
-	config  Config
-	card    deed.Card
-	ledger  *ledger.Ledger
-	desk    *desk.Desk
-	company company
-	seams   Seams
-	log     *slog.Logger
-	node    *beacon.Client
-	store   *slashing.Store
-	links   mesh.Links
-	done    <-chan struct{}
-	events  chan engine.Event
-	reseat  chan struct{} // the ledger has changed
+	dir      string
+	config   Config
+	card     deed.Card
+	ledger   *ledger.Ledger
+	desk     *desk.Desk
+	peerList peerList
+	seams    Seams
+	log      *slog.Logger
+	node     *beacon.Client
+	store    *slashing.Store
+	links    mesh.Links
+	done     <-chan struct{}
+	events   chan engine.Event
+	reseat   chan struct{} // the ledger has changed
 
-	driver       atomic.Pointer[driver] // nil until the engine runs, and its frames are dropped until then
-	inService    atomic.Pointer[cluster.Cluster]
+	driver       atomic.Pointer[driver]          // nil until the engine runs, and its frames are dropped until then
+	inService    atomic.Pointer[cluster.Cluster] // the seats last handed to the engine
 	blockSenders atomic.Pointer[engine.ExpectBlocks]
 	statusMu     sync.Mutex
-	status       engine.Status
-	complaints   throttle
+	status       engine.Status // as of the engine's last step
+	complaints   throttle      // of beacon nodes
 }
 
 // Run runs the operator whose folder is dir, until ctx ends.
 func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slog.Logger, seams Seams) (err error) {
-	seams.fill()
+	seams.fillDefaults()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
 	var chores sync.WaitGroup
 	defer func() {
 		stop()
 		chores.Wait()
-		for i := len(opened) - 1; i >= 0; i-- {
-			err = errors.Join(err, opened[i].Close())
+		for _, closer := range slices.Backward(opened) {
+			err = errors.Join(err, closer.Close())
 		}
 	}()
 	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
@@ -103,32 +105,33 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	if err != nil {
 		return err
 	}
-	startup, isOpen, found := engine.NewStartup(o.instant()), make(chan struct{}), make(chan error, 1)
+	startup := engine.NewStartup(o.instant())
+	folderOpen, chainFound := make(chan struct{}), make(chan error, 1)
 	o.node.Require(o.card.Network)
 	var chain *duty.Chain
 	go func() {
 		var err error
-		chain, err = o.awaitChain(ctx, startup, isOpen)
-		found <- err
+		chain, err = o.awaitChain(ctx, startup, folderOpen)
+		chainFound <- err
 	}()
 
-	if err := o.openLedger(dir, password); err != nil {
+	if err := o.openLedger(password); err != nil {
 		return err
 	}
 	collectOnlyWhenFull()
-	for _, open := range []func(dir string) (io.Closer, error){o.openStore, o.openLinks, o.serveStatus} {
-		closer, err := open(dir)
+	for _, open := range []func() (io.Closer, error){o.openStore, o.openLinks, o.serveStatus} {
+		closer, err := open()
 		if err != nil {
 			return err
 		}
 		opened = append(opened, closer)
 	}
-	close(isOpen)
+	close(folderOpen)
 	chores.Go(func() { o.desk.Run(ctx) })
 	chores.Go(func() { o.followLedger(ctx) })
 	log.Info("started", "operator", o.card.ID, "validators", o.ledger.Contents().Count().Validators, "listen", o.config.Listen)
 
-	if err := <-found; err != nil {
+	if err := <-chainFound; err != nil {
 		return err
 	}
 	if chain != nil {
@@ -140,8 +143,8 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 
 func (o *operator) running() bool { return o.driver.Load() != nil }
 
-func (o *operator) openStore(dir string) (io.Closer, error) {
-	fs, err := o.seams.FS(filepath.Join(dir, DataDir))
+func (o *operator) openStore() (io.Closer, error) {
+	fs, err := o.seams.FS(filepath.Join(o.dir, DataDir))
 	if err != nil {
 		return nil, err
 	}

@@ -15,65 +15,50 @@ import (
 // ceremonyFrames is how many more small frames a second a peer may send while a ceremony runs.
 const ceremonyFrames = 64
 
-// company is whom we link to: the ledger's peers, and for a time those of the ceremonies under way.
-type company struct {
-	mu       sync.Mutex // held until the links have the list
-	cards    map[cluster.OperatorID]deed.Card
-	seats    map[cluster.OperatorID]int // shared with us
-	meetings []*[]deed.Card
+// peerList is whom we link to: the ledger's peers, and for a time those of the ceremonies under way.
+type peerList struct {
+	mu         sync.Mutex // held until the links have the list
+	cards      map[cluster.OperatorID]deed.Card
+	seats      map[cluster.OperatorID]int // shared with us
+	ceremonies []*[]deed.Card             // the members of each
 }
 
-// keep takes the peers from a state of the ledger. The caller holds company.mu.
-func (c *company) keep(contents *ledger.Contents) {
-	c.cards, c.seats = contents.Peers, contents.SharedSeats()
+// load takes the peers from a state of the ledger. The caller holds l.mu.
+func (l *peerList) load(contents *ledger.Contents) {
+	l.cards, l.seats = contents.Peers, contents.SharedSeats()
 }
 
-// peers lists the company for the links. Those who sit with us no more are passive.
+// peers returns the list as the links take it. Those who sit with us no more are passive.
 func (o *operator) peers() []mesh.Peer {
-	c := &o.company
-	cards, met := map[cluster.OperatorID]deed.Card{}, map[cluster.OperatorID]bool{}
-	maps.Copy(cards, c.cards)
-	for _, meeting := range slices.Backward(c.meetings) { // one that is ending must not shadow a new one
-		for _, card := range *meeting {
+	l := &o.peerList
+	cards, inCeremony := map[cluster.OperatorID]deed.Card{}, map[cluster.OperatorID]bool{}
+	maps.Copy(cards, l.cards)
+	for _, ceremony := range slices.Backward(l.ceremonies) { // one that is ending must not shadow a new one
+		for _, card := range *ceremony {
 			known, listed := cards[card.ID]
-			if met[card.ID] = true; !listed || known.Identity == card.Identity && known.Edition < card.Edition {
+			inCeremony[card.ID] = true
+			if !listed || known.Identity == card.Identity && known.Edition < card.Edition {
 				cards[card.ID] = card
 			}
 		}
 	}
 	peers := make([]mesh.Peer, 0, len(cards))
 	for id, card := range cards {
-		budget := o.budget(c.seats[id])
-		if met[id] {
+		budget := o.budget(l.seats[id])
+		if inCeremony[id] {
 			budget.FramesPerSecond += ceremonyFrames
 			budget.BytesPerSecond += ceremonyFrames * wire.SmallFrame
 		}
 		peers = append(peers, mesh.Peer{
-			ID: mesh.ID(id), Address: card.Address, Identity: card.Identity[:], Budget: budget, Passive: c.seats[id] == 0 && !met[id],
+			ID: mesh.ID(id), Address: card.Address, Identity: card.Identity[:], Budget: budget, Passive: l.seats[id] == 0 && !inCeremony[id],
 		})
 	}
 	return peers
 }
 
-// relink tells the links of a change. The caller holds company.mu.
+// relink tells the links of a change. The caller holds peerList.mu.
 func (o *operator) relink() {
 	if err := o.links.SetPeers(o.peers()); err != nil {
 		o.log.Error("the links keep their former peers", "error", err)
-	}
-}
-
-// Meet implements desk.Host.
-func (o *operator) Meet(cards []deed.Card) (leave func()) {
-	c := &o.company
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.meetings = append(c.meetings, &cards)
-	o.relink()
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.keep(o.ledger.Contents()) // a peer that the ceremony has just seated must not lose its link meanwhile
-		c.meetings = slices.DeleteFunc(c.meetings, func(m *[]deed.Card) bool { return m == &cards })
-		o.relink()
 	}
 }

@@ -3,8 +3,6 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -93,13 +91,4 @@ func (o Override) node() *yaml.Node {
 
 func textNode(text string) *yaml.Node {
 	return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
-}
-
-// Logger returns the log that the configuration asks for.
-func (c Config) Logger(w io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(w, options))
-	}
-	return slog.New(slog.NewTextHandler(w, options))
 }

@@ -13,7 +13,7 @@ import (
 
 // awaitChain waits until a beacon node has named its chain and the folder is open. It runs beside the opening,
 // since the fence can be no earlier than the node's first answer allows. It returns no chain if ctx ends first.
-func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, opened <-chan struct{}) (chain *duty.Chain, err error) {
+func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, folderOpen <-chan struct{}) (chain *duty.Chain, err error) {
 	const pause = 250 * time.Millisecond
 	for isOpen := false; ; {
 		if !startup.Heard() {
@@ -32,8 +32,8 @@ func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, open
 			return chain, o.config.SetDeadlines(chain)
 		}
 		select {
-		case <-opened:
-			isOpen, opened = true, nil
+		case <-folderOpen:
+			isOpen, folderOpen = true, nil
 		case <-time.After(pause):
 		case <-ctx.Done():
 			return nil, nil

@@ -7,16 +7,13 @@ import (
 	"io"
 	"path/filepath"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/engine"
 	"github.com/splitkey/splitkey/internal/outcome"
-	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/status"
 )
 
-func (o *operator) serveStatus(dir string) (io.Closer, error) {
-	return status.Serve(o.config.StatusListen, filepath.Join(dir, StatusFile), o)
+func (o *operator) serveStatus() (io.Closer, error) {
+	return status.Serve(o.config.StatusListen, filepath.Join(o.dir, StatusFile), o)
 }
 
 // outcomes returns an empty book until the engine runs.
@@ -43,9 +40,9 @@ func (o *operator) Observe() status.Snapshot {
 	if s.Ready {
 		s.Cluster = o.inService.Load()
 	}
-	o.company.mu.Lock()
-	s.Cards, s.Seats = o.company.cards, o.company.seats
-	o.company.mu.Unlock()
+	o.peerList.mu.Lock()
+	s.Cards, s.Seats = o.peerList.cards, o.peerList.seats
+	o.peerList.mu.Unlock()
 	o.statusMu.Lock()
 	s.Status = o.status
 	o.statusMu.Unlock()
@@ -59,15 +56,6 @@ func (o *operator) Vouch(context.Context) error {
 	}
 	o.post(engine.Vouch{})
 	return nil
-}
-
-// Testify implements desk.Host.
-func (o *operator) Testify(pool deed.Key) map[cluster.OperatorID]parley.Testimony {
-	seen := map[cluster.OperatorID]parley.Testimony{}
-	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
-		seen[id] = parley.Testimony{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
-	}
-	return seen
 }
 
 // settle books the duties that are over, and has one line in the log speak for all the misses among them.

@@ -94,7 +94,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 			return err
 		}
 	}
-	if err := operator.Run(ctx, dir, config, operator.ReadPassword, config.Logger(log), seams); err != nil || stopped.Err() != nil {
+	if err := operator.Run(ctx, dir, config, readPassword, config.Logger(log), seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)

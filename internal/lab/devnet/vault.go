@@ -30,9 +30,13 @@ func writePassword(dir, password string) error {
 	return disk.Save(filepath.Join(dir, passwordFile), []byte(password))
 }
 
+func readPassword(path string) (keystore.Password, error) {
+	return keystore.ReadPassword(path, "operator's password")
+}
+
 // readVault returns what an operator's vault holds now, whether or not it runs.
 func readVault(dir string) (*ledger.Contents, error) {
-	password, err := operator.ReadPassword(filepath.Join(dir, passwordFile))
+	password, err := readPassword(filepath.Join(dir, passwordFile))
 	if err != nil {
 		return nil, err
 	}
