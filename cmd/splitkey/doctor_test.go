@@ -17,9 +17,11 @@ func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
 	s.ok(doctor+" --json", `{"check":"clock","verdict":"ok"`)
 	s.ok(doctor+" --status-listen :9000", "open to all")
 	s.ok(doctor+" --beacon BEACON --beacon http://127.0.0.1:1", "Another node serves meanwhile")
-	s.fails(doctor+" --beacon http://127.0.0.1:1", "Fix: Check the URL")
-	s.fails(doctor+" --deadline 1h", "slots last only")
-	s.fails(doctor+" --password-file nowhere", "Name the file")
+	s.refuses(doctor, []mistake{
+		{"--beacon http://127.0.0.1:1", "Fix: Check the URL"},
+		{"--deadline 1h", "slots last only"},
+		{"--password-file nowhere", "Name the file"},
+	})
 	s.fails("status --dir a", "start it with `splitkey run`")
 
 	taken, err := net.Listen("tcp", "127.0.0.1:0")

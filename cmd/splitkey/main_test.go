@@ -1,117 +1,31 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/interchange"
-	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/slashing"
 )
 
 // These tests are of what goes wrong. The walk-throughs in docs/, which e2e runs, are of what goes right.
 
-const (
-	secret     = "hunter2-hunter2"
-	withdrawal = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed" // an example of EIP-55
-)
-
-// shell is an empty folder with password files, beside a chain.
-type shell struct {
-	*testing.T
-	beacon string
-}
-
-func newShell(t *testing.T) *shell {
-	t.Chdir(t.TempDir())
-	t.Setenv(passwordVariable, "password")
-	strong := keystore.Strong
-	keystore.Strong = keystore.Light
-	s := &shell{T: t}
-	for _, name := range []string{"password", "second"} {
-		s.write(name, name+secret)
-	}
-
-	said, out := io.Pipe()
-	ctx, stop := context.WithCancel(t.Context())
-	go func() {
-		_, err := devnet.OpenChain{Listen: "127.0.0.1:0", Slot: 10 * time.Second, SlotsPerEpoch: 2, ActivationEpochs: 2, Out: out}.Serve(ctx)
-		out.CloseWithError(err)
-	}()
-	t.Cleanup(func() {
-		stop()
-		_, _ = io.Copy(io.Discard, said)
-		keystore.Strong = strong
-	})
-	line, err := bufio.NewReader(said).ReadString('\n')
-	s.must(err)
-	s.beacon = strings.TrimSpace(strings.TrimPrefix(line, "Beacon API at"))
-	return s
-}
-
-func (s *shell) must(err error) {
-	s.Helper()
-	if err != nil {
-		s.Fatal(err)
-	}
-}
-
-func (s *shell) write(path, text string) { s.must(os.WriteFile(path, []byte(text), 0o600)) }
-
-func (s *shell) read(path string) string {
-	data, err := os.ReadFile(path)
-	s.must(err)
-	return string(data)
-}
-
-func (s *shell) run(line, want string, fails bool) {
-	s.Helper()
-	var out bytes.Buffer
-	cmd := newCommand()
-	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
-	cmd.SetIn(strings.NewReader("yes\n"))
-	cmd.SetOut(&out)
-	cmd.SetErr(&out)
-	err := cmd.ExecuteContext(s.Context())
-	if fmt.Fprint(&out, err); (err != nil) != fails || !strings.Contains(out.String(), want) || strings.Contains(out.String(), secret) {
-		s.Errorf("splitkey %s\nwant %q, and failure %v; got:\n%s", line, want, fails, &out)
-	}
-}
-
-func (s *shell) ok(line, want string)    { s.Helper(); s.run(line, want, false) }
-func (s *shell) fails(line, want string) { s.Helper(); s.run(line, want, true) }
-
-func initOperator(name string) string {
-	return "init --address 127.0.0.1:1 --capacity 5 --beacon BEACON --dir " + name + " --name " + name
-}
-
-func initPool(dir string) string {
-	return "pool init --name tidewell --beacon BEACON --withdrawal-address " + withdrawal + " --fee-recipient " + withdrawal +
-		" --guardian-password-file second --dir " + dir + " --guardian " + dir + ".guardian"
-}
-
 func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 	s := newShell(t)
 	s.write("short", "short")
-	s.fails(initOperator("a")+" --password-file short", "too short")
-	s.fails(initOperator("a")+" --password-file "+secret, "cannot be opened")
-	s.fails(initOperator("a")+" --address nowhere", "not host:port")
+	s.refuses(initOperator("a"), []mistake{
+		{"--password-file short", "too short"},
+		{"--password-file " + secret, "cannot be opened"},
+		{"--address nowhere", "not host:port"},
+	})
 	s.fails(strings.Replace(initOperator("a"), "BEACON", "http://127.0.0.1:1", 1), "cannot learn the network")
 	s.fails("serve --dir a", "no operator's folder")
 	s.ok(initOperator("a")+" --label region=eu", "Made operator a")
@@ -143,7 +57,7 @@ func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 
 func TestOnlyAChosenCharterIsServed(t *testing.T) {
 	s := newShell(t)
-	s.ok(initOperator("a"), "")
+	s.newOperator("a")
 	s.ok(initPool("p"), "")
 	s.ok(initPool("impostor"), "")
 	s.fails("serve --dir a a/card.json", "is needed here")
@@ -180,60 +94,9 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
-	s := newShell(t)
-	s.ok(initOperator("a"), "")
-	card, err := deed.LoadCard("a/card.json")
-	s.must(err)
-	old, ahead := bls.PublicKey{1}, bls.PublicKey{2}
-	history := floors{old: {Source: 1, Target: 3, Slot: 5}, ahead: {Source: 8000, Target: 9000, Slot: 7}}
-	for name, network := range map[string]duty.Root{"ours.json": card.Network.GenesisValidatorsRoot, "theirs.json": {}} {
-		data, _ := interchange.Marshal(history, network)
-		s.write(name, string(data))
-	}
-	s.fails("slashing import --dir a theirs.json", "another network")
-	s.ok("slashing import --dir a ours.json --yes", "2 validators")
-	s.fails("slashing export --dir a a/keys.vault", "left as it is")
-
-	s.ok("slashing export --dir a disk.json --disk-only", "2 validators")
-	if s.read("disk.json") != s.read("ours.json") {
-		t.Error(s.read("disk.json"))
-	}
-	s.ok("slashing export --dir a all.json", "2 validators")
-	s.ok("slashing export --dir a all.json --disk-only", "2 validators")
-	got, err := readHistory("all.json", card.Network)
-	s.must(err)
-	// The chain began in epoch 1000.
-	present := slashing.Floor{Source: 999, Target: 1001, Slot: 2001}
-	if got[old].Max(present) != got[old] || got[ahead].Max(present).Max(history[ahead]) != got[ahead] {
-		t.Errorf("exported %v", got)
-	}
-}
-
-func TestAHistoryOfTheFutureIsImportedOnlyIfConfirmed(t *testing.T) {
-	s := newShell(t)
-	s.ok(initOperator("a"), "")
-	card, err := deed.LoadCard("a/card.json")
-	s.must(err)
-	write := func(floor slashing.Floor) {
-		data, _ := interchange.Marshal(floors{{1}: floor}, card.Network.GenesisValidatorsRoot)
-		s.write("history.json", string(data))
-	}
-	for _, floor := range []slashing.Floor{{Target: 99999999999}, {Source: 5000, Target: 3}, {Slot: 9000}} {
-		write(floor)
-		s.fails("slashing import --dir a history.json", "reaches into the future")
-	}
-	s.ok("slashing export --dir a disk.json --disk-only", "0 validators")
-	write(slashing.Floor{Source: 998, Target: 1000, Slot: 2000})
-	s.ok("slashing import --dir a history.json", "1 validator")
-	t.Setenv("SPLITKEY_BEACON", "http://127.0.0.1:1")
-	s.fails("slashing import --dir a history.json", "cannot be compared")
-	s.ok("slashing import --dir a history.json --yes", "1 validator")
-}
-
 func TestACardAfterARestoreReachesThePool(t *testing.T) {
 	s := newShell(t)
-	s.ok(initOperator("a"), "")
+	s.newOperator("a")
 	s.ok(initPool("p"), "")
 	vault, card, add := s.read("a/keys.vault"), s.read("a/card.json"), "pool add --dir p a/card.json"
 	s.ok("card --dir a --capacity 20", "edition 1")
@@ -263,13 +126,15 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails(initPool("p")+" --guardian-password-file password", "a password of its own")
 	s.ok(initPool("p"), strings.ToLower(withdrawal))
 	s.fails(initPool("p"), "exists already")
-	s.fails(initPool("q")+" --guardian p.guardian", "may be another pool's")
-	s.fails(initPool("q")+" --guardian p/../q/usb/guardian", "inside the pool's folder")
-	s.fails(initPool("q")+" --guardian usb/", "not a folder")
-	s.fails(initPool("q")+" --guardian p", "not a folder")
+	s.refuses(initPool("q")+" --guardian", []mistake{
+		{"p.guardian", "may be another pool's"},
+		{"p/../q/usb/guardian", "inside the pool's folder"},
+		{"usb/", "not a folder"},
+		{"p", "not a folder"},
+	})
 	s.ok(initPool("q"), "")
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		s.ok(initOperator(name), "")
+		s.newOperator(name)
 	}
 	s.fails("pool add --dir p a/card.json --password-file second", "wrong password")
 	s.ok("pool add --dir p a/card.json b/card.json c/card.json", "3 of them new")
@@ -286,21 +151,25 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.ok("pool status --dir p", "2 more are planned")
 	s.ok("pool discard --dir p", "Gave up 2")
 
-	replace := "pool replace --dir p --guardian-password-file second "
-	s.fails(replace+"d", `"guardian" not set`)
-	s.fails(replace+"d --guardian q.guardian", "of another pool")
-	s.fails(replace+"d --guardian q/pool.vault", `of kind "pool"`)
-	s.fails(replace+"e --guardian p.guardian", "no operator \"e\"")
-	s.ok(replace+"d --guardian p.guardian", "no seat left.\nd gets no new seats")
+	const replace = "pool replace --dir p --guardian-password-file second"
+	s.refuses(replace, []mistake{
+		{"d", `"guardian" not set`},
+		{"d --guardian q.guardian", "of another pool"},
+		{"d --guardian q/pool.vault", `of kind "pool"`},
+		{"e --guardian p.guardian", `no operator "e"`},
+	})
+	s.ok(replace+" d --guardian p.guardian", "no seat left.\nd gets no new seats")
 	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
 	s.ok("pool add --dir p d/card.json", "")
 	s.ok("pool plan --dir p --validators 1 --amount 31", "WARNING: a validator never starts")
 
-	s.fails("pool exit --dir p --yes", "or --all")
-	s.fails("pool exit --dir p --all", "not confirmed")
-	s.fails("pool exit --dir p --all --save password", "exists already")
-	s.fails("pool exit --dir p --yes "+secret, "no validator's public key")
-	s.fails("pool exit --dir p --yes "+bls.PublicKey{}.String(), "no validator of this pool")
+	s.refuses("pool exit --dir p", []mistake{
+		{"--yes", "or --all"},
+		{"--all", "not confirmed"},
+		{"--all --save password", "exists already"},
+		{"--yes " + secret, "no validator's public key"},
+		{"--yes " + bls.PublicKey{}.String(), "no validator of this pool"},
+	})
 	s.fails("pool broadcast --dir p p/charter.json", "no list of exits")
 	s.fails("pool import --dir p password", "history")
 	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")

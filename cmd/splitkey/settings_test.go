@@ -101,9 +101,11 @@ func TestABadSettingNamesItsSource(t *testing.T) {
 		t.Errorf("init must write what it was given, and no default:\n%s", file)
 	}
 	t.Setenv(dirVariable, "a")
-	s.fails("run --deadline soon", `--deadline: "soon" is no DURATION`)
-	s.fails("run --log-level loud", "--log-level: ")
-	s.fails("run --graffiti-of 0x12=hello", "--graffiti-of: ")
+	s.refuses("run", []mistake{
+		{"--deadline soon", `--deadline: "soon" is no DURATION`},
+		{"--log-level loud", "--log-level: "},
+		{"--graffiti-of 0x12=hello", "--graffiti-of: "},
+	})
 	t.Setenv("SPLITKEY_MAX_CLOCK_SKEW", "1ms")
 	s.fails("run", "SPLITKEY_MAX_CLOCK_SKEW: max_clock_skew is 1ms")
 }

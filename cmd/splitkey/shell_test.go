@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
+)
+
+const (
+	secret     = "hunter2-hunter2"
+	withdrawal = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed" // an example of EIP-55
+)
+
+// shell is an empty folder with password files, beside a chain.
+type shell struct {
+	*testing.T
+	beacon string
+}
+
+func newShell(t *testing.T) *shell {
+	t.Chdir(t.TempDir())
+	t.Setenv(passwordVariable, "password")
+	strong := keystore.Strong
+	keystore.Strong = keystore.Light
+	s := &shell{T: t}
+	for _, name := range []string{"password", "second"} {
+		s.write(name, name+secret)
+	}
+
+	said, out := io.Pipe()
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		_, err := devnet.OpenChain{Listen: "127.0.0.1:0", Slot: 10 * time.Second, SlotsPerEpoch: 2, ActivationEpochs: 2, Out: out}.Serve(ctx)
+		out.CloseWithError(err)
+	}()
+	t.Cleanup(func() {
+		stop()
+		_, _ = io.Copy(io.Discard, said)
+		keystore.Strong = strong
+	})
+	line, err := bufio.NewReader(said).ReadString('\n')
+	s.must(err)
+	s.beacon = strings.TrimSpace(strings.TrimPrefix(line, "Beacon API at"))
+	return s
+}
+
+func (s *shell) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *shell) write(path, text string) { s.must(os.WriteFile(path, []byte(text), 0o600)) }
+
+func (s *shell) read(path string) string {
+	data, err := os.ReadFile(path)
+	s.must(err)
+	return string(data)
+}
+
+func (s *shell) run(line, want string, fails bool) {
+	s.Helper()
+	var out bytes.Buffer
+	cmd := newCommand()
+	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
+	cmd.SetIn(strings.NewReader("yes\n"))
+	cmd.SetOut(&out)
+	cmd.SetErr(&out)
+	err := cmd.ExecuteContext(s.Context())
+	if fmt.Fprint(&out, err); (err != nil) != fails || !strings.Contains(out.String(), want) || strings.Contains(out.String(), secret) {
+		s.Errorf("splitkey %s\nwant %q, and failure %v; got:\n%s", line, want, fails, &out)
+	}
+}
+
+func (s *shell) ok(line, want string)    { s.Helper(); s.run(line, want, false) }
+func (s *shell) fails(line, want string) { s.Helper(); s.run(line, want, true) }
+
+// mistake is a command's last arguments, and what it must say as it fails.
+type mistake struct{ args, want string }
+
+func (s *shell) refuses(command string, mistakes []mistake) {
+	s.Helper()
+	for _, m := range mistakes {
+		s.fails(command+" "+m.args, m.want)
+	}
+}
+
+func initOperator(name string) string {
+	return "init --address 127.0.0.1:1 --capacity 5 --beacon BEACON --dir " + name + " --name " + name
+}
+
+func (s *shell) newOperator(name string) deed.Card {
+	s.Helper()
+	s.ok(initOperator(name), "")
+	card, err := deed.LoadCard(name + "/card.json")
+	s.must(err)
+	return card
+}
+
+func initPool(dir string) string {
+	return "pool init --name tidewell --beacon BEACON --withdrawal-address " + withdrawal + " --fee-recipient " + withdrawal +
+		" --guardian-password-file second --dir " + dir + " --guardian " + dir + ".guardian"
+}
