@@ -118,7 +118,7 @@ func deafen(socket syscall.Conn) (err error) {
 // needPartitions skips where the kernel keeps socket filters from ordinary users. Root never skips.
 func needPartitions(t testing.TB) {
 	probe := must(listen("127.0.0.1:0"))
-	defer probe.Close()
+	defer func() { _ = probe.Close() }()
 	if err := deafen(probe.(syscall.Conn)); errors.Is(err, unix.EPERM) && os.Geteuid() != 0 {
 		t.Skip("on this kernel only root may filter a TCP socket, which is how we make a partition")
 	}
