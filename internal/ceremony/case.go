@@ -30,13 +30,13 @@ type Evidence struct {
 // that an honest member was dealt. Nothing that the other parties say gets an honest one struck off.
 type Case struct {
 	Item
-	Name   deed.Digest
+	Name   deed.Digest // the item's digest
 	Faults []Fault
 
-	dealers []dealerState // by place
-	holding []bool        // by member: it has, or still may get, a good deal from every dealer that counts
-	records []*deed.Record
-	signed  []deed.Signature
+	dealers []dealerState    // by place
+	holding []bool           // by member: it has, or still may get, a good deal from every dealer that counts
+	records []*deed.Record   // by member, once it has stored its share
+	signed  []deed.Signature // its receipt for that
 }
 
 type dealerState struct {

@@ -27,9 +27,9 @@ type Part struct {
 // intake is what we have from one dealer.
 type intake struct {
 	dealing Dealing
-	share   *bls.SecretKey // nil until we have a good one
-	appeal  deed.Digest
-	key     hpke.PrivateKey
+	share   *bls.SecretKey  // nil until we have a good one
+	appeal  deed.Digest     // the statement of our appeal against it, if we made one
+	key     hpke.PrivateKey // which opens the answer to that
 }
 
 // Report is what a member has from each dealer, and its appeals against the rest.
@@ -148,17 +148,30 @@ func (p *Part) Finish(dealers []int) (deed.Record, *bls.SecretKey, error) {
 	if len(dealers) != p.needed() {
 		return deed.Record{}, nil, fmt.Errorf("it takes %d dealers, not %d", p.needed(), len(dealers))
 	}
-	var (
-		xs     []int
-		shares []*bls.SecretKey
-		seen   []deed.Digest
-	)
+	var seen []deed.Digest
 	for i, dealer := range dealers {
 		if dealer < 0 || dealer >= len(p.received) || i > 0 && dealer <= dealers[i-1] || p.received[dealer].share == nil {
 			return deed.Record{}, nil, errors.New("we have no good deal from each of these dealers")
 		}
-		in := &p.received[dealer]
-		xs, shares, seen = append(xs, dealer+1), append(shares, in.share), append(seen, in.dealing.sighting().Dealing)
+		seen = append(seen, p.received[dealer].dealing.sighting().Dealing)
+	}
+	share, keys, err := p.mix(dealers)
+	if err != nil {
+		return deed.Record{}, nil, err
+	}
+	if p.Previous != nil && keys[0] != p.Previous.PublicKey {
+		return deed.Record{}, nil, errors.New("the former members' shares do not make the validator's key")
+	}
+	return p.record(keys, deed.Hash("transcript", p.digest, dealers, seen)), share, nil
+}
+
+// mix returns our share, and the validator's key followed by the share keys.
+// Those of a new key are the sums of the deals, and those of a resharing are interpolated from them.
+func (p *Part) mix(dealers []int) (*bls.SecretKey, []bls.PublicKey, error) {
+	var xs []int
+	var shares []*bls.SecretKey
+	for _, dealer := range dealers {
+		xs, shares = append(xs, dealer+1), append(shares, p.received[dealer].share)
 	}
 	mixSecrets, mixKeys := bls.SumSecrets, bls.SumKeys
 	if p.Previous != nil {
@@ -174,11 +187,5 @@ func (p *Part) Finish(dealers []int) (deed.Record, *bls.SecretKey, error) {
 		}
 		keys[x], err = mixKeys(column)
 	}
-	if err == nil && p.Previous != nil && keys[0] != p.Previous.PublicKey {
-		err = errors.New("the former members' shares do not make the validator's key")
-	}
-	if err != nil {
-		return deed.Record{}, nil, err
-	}
-	return p.record(keys, deed.Hash("transcript", p.digest, dealers, seen)), share, nil
+	return share, keys, err
 }

@@ -30,8 +30,9 @@ type part struct {
 	arrived map[cluster.OperatorID]*ceremony.Deal // under the desk's lock
 }
 
+// openItems deals in each item that is sound, not done yet, and within our capacity.
 func (v *visit) openItems(openings []parley.Opening) ([]parley.Admission, []error) {
-	_, refusals := each(v.Desk, openings, func(o parley.Opening) (parley.None, error) { return parley.None{}, v.checkItem(&o.Item) })
+	_, refusals := inParallel(v.Desk, openings, func(o parley.Opening) (parley.None, error) { return parley.None{}, v.checkItem(&o.Item) })
 	var previous []*deed.Certificate
 	for i, o := range openings {
 		if refusals[i] == nil && o.Previous != nil {
@@ -51,14 +52,14 @@ func (v *visit) openItems(openings []parley.Opening) ([]parley.Admission, []erro
 			admissions[i].Known = &done.Certificate
 			continue
 		}
-		if secrets[i], refusals[i] = v.shareToDeal(c, o.Previous); refusals[i] == nil && o.Members.Place(v.self.ID) >= 0 {
+		if secrets[i], refusals[i] = v.shareToDeal(c, o.Previous); refusals[i] == nil && o.Members.Has(v.self.ID) {
 			refusals[i] = room.take(&o.Item)
 		}
 		if refusals[i] == nil {
 			joined = append(joined, i)
 		}
 	}
-	each(v.Desk, joined, func(i int) (none parley.None, _ error) {
+	inParallel(v.Desk, joined, func(i int) (none parley.None, _ error) {
 		admissions[i].Deals, refusals[i] = v.join(openings[i], secrets[i])
 		return none, nil
 	})
@@ -96,7 +97,7 @@ func (v *visit) shareToDeal(c *ledger.Contents, previous *deed.Certificate) (*bl
 	}
 	switch validator := c.Validators[previous.PublicKey]; {
 	case validator.Newest().Generation != previous.Generation:
-		return nil, errors.New("it has been reshared since")
+		return nil, errReshared
 	case validator.Watch.State != ledger.Clear:
 		return nil, errWatched
 	case previous.Floor.Target > epoch:
@@ -129,48 +130,12 @@ func (v *visit) join(o parley.Opening, secret *bls.SecretKey) (deals bool, err e
 	return p.Deals(), nil
 }
 
-// room keeps count of our capacity through one request.
-type room struct {
-	capacity  int
-	taken     map[ledger.Ticket]bls.PublicKey
-	certified map[ledger.Ticket]*ledger.Seat
-}
-
-func newRoom(c *ledger.Contents) *room { return &room{c.Card.Capacity, c.Taken(), c.Certified()} }
-
-func ticketOf(it *ceremony.Item) ledger.Ticket {
-	return ledger.Ticket{Pool: it.Pool, Number: it.Ticket}
-}
-
-// done returns the seat that has made an item needless.
-func (r *room) done(it *ceremony.Item) *ledger.Seat {
-	if seat := r.certified[ticketOf(it)]; seat != nil && (it.Previous == nil || seat.Generation > it.Previous.Generation) {
-		return seat
-	}
-	return nil
-}
-
-func (r *room) take(it *ceremony.Item) error {
-	var key bls.PublicKey
-	if it.Previous != nil {
-		key = it.Previous.PublicKey
-	}
-	switch other, taken := r.taken[ticketOf(it)]; {
-	case taken && other != key && other != bls.PublicKey{}: // an attempt at a new key gives way to what the guardian asks
-		return errors.New("its ticket is another validator's")
-	case !taken && len(r.taken) >= r.capacity:
-		return fmt.Errorf("our capacity of %d validators is used up", r.capacity)
-	}
-	r.taken[ticketOf(it)] = key
-	return nil
-}
-
 // exchange gathers deals for at most so long, however they trickle in, and reports on them.
 func (v *visit) exchange(wait time.Duration) func([]parley.Awaited) ([]ceremony.Report, []error) {
 	return func(awaited []parley.Awaited) ([]ceremony.Report, []error) {
 		v.gather(awaited, time.Now().Add(wait))
 		claimed := make(map[deed.Digest]bool, len(awaited))
-		return each(v.Desk, awaited, func(a parley.Awaited) (ceremony.Report, error) {
+		return inParallel(v.Desk, awaited, func(a parley.Awaited) (ceremony.Report, error) {
 			p, arrived := v.claim(a.Item, claimed)
 			if p == nil {
 				return ceremony.Report{}, errNotOpen
@@ -197,6 +162,7 @@ func (v *visit) claim(name deed.Digest, claimed map[deed.Digest]bool) (*part, ma
 	return p, maps.Clone(p.arrived)
 }
 
+// gather asks each dealer for its deals, again and again, until all have come or the time is up.
 func (v *visit) gather(awaited []parley.Awaited, until time.Time) {
 	type want struct {
 		item deed.Digest
@@ -205,7 +171,7 @@ func (v *visit) gather(awaited []parley.Awaited, until time.Time) {
 	wants := map[cluster.OperatorID][]*want{}
 	for _, a := range awaited {
 		for _, dealer := range a.Dealers {
-			if p := v.open[a.Item]; p != nil && dealer != v.self.ID && dealer != ceremony.Staker && p.Dealers().Place(dealer) >= 0 {
+			if p := v.open[a.Item]; p != nil && dealer != v.self.ID && dealer != ceremony.Staker && p.Dealers().Has(dealer) {
 				wants[dealer] = append(wants[dealer], &want{item: a.Item})
 			}
 		}
@@ -234,7 +200,7 @@ func (v *visit) gather(awaited []parley.Awaited, until time.Time) {
 func (d *Desk) trade(from cluster.OperatorID, m *message) {
 	var reply message
 	d.mu.Lock()
-	for _, name := range m.Want[:min(len(m.Want), dealsInFrame)] {
+	for _, name := range atMost(m.Want, dealsInFrame) {
 		if p := d.parts[name]; p != nil {
 			if deal, owed := p.DealFor(from); owed {
 				reply.Deals = append(reply.Deals, deal)
@@ -242,9 +208,9 @@ func (d *Desk) trade(from cluster.OperatorID, m *message) {
 		}
 	}
 	for _, deal := range m.Deals {
-		if p := d.parts[deal.Item]; p != nil && p.arrived[from] == nil && p.Dealers().Place(from) >= 0 {
-			deal.Keys = slices.Clone(deal.Keys[:min(len(deal.Keys), len(p.Members)+2)]) // enough to show that there are too many
-			deal.Share = slices.Clone(deal.Share[:min(len(deal.Share), bls.SecretKeySize+1)])
+		if p := d.parts[deal.Item]; p != nil && p.arrived[from] == nil && p.Dealers().Has(from) {
+			deal.Keys = slices.Clone(atMost(deal.Keys, len(p.Members)+2)) // enough to show that there are too many
+			deal.Share = slices.Clone(atMost(deal.Share, bls.SecretKeySize+1))
 			p.arrived[from] = &deal
 		}
 	}
@@ -266,89 +232,4 @@ func (v *visit) unseal(s ceremony.Sealed) ([]byte, error) {
 		return p.Unseal(s)
 	}
 	return nil, errNotOpen
-}
-
-// store makes our shares, and signs for each once it is on disk.
-func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
-	pending, refusals := each(v.Desk, choices, func(choice parley.Choice) (p ledger.Pending, err error) {
-		if v.open[choice.Item] == nil {
-			return p, errNotOpen
-		}
-		p.Record, p.Share, err = v.open[choice.Item].Finish(choice.Dealers)
-		return p, err
-	})
-	var r *room
-	var attempts attempts
-	v.durably(refusals, func(c *ledger.Contents, i int) error {
-		if r == nil {
-			r, attempts = newRoom(c), attemptsOf(c)
-		}
-		it, p := &v.open[choices[i].Item].Item, pending[i]
-		if _, served := c.Validators[p.PublicKey]; r.done(it) != nil || served && it.Previous == nil {
-			return errors.New("we serve this validator already")
-		}
-		if err := r.take(it); err != nil {
-			return err
-		}
-		attempts.add(c, p)
-		for _, m := range it.Parties() {
-			if card, met := v.met[m.ID]; met && card.Edition >= c.Peers[m.ID].Edition {
-				c.Peers[m.ID] = card
-			}
-		}
-		return nil
-	})
-	receipts := make([]parley.Receipt, len(choices))
-	for i, p := range pending {
-		if refusals[i] == nil {
-			receipts[i] = parley.Receipt{Record: p.Record, Signature: deed.Sign(v.identity, p.Digest())}
-		}
-	}
-	return receipts, refusals
-}
-
-// attempts lists the pending shares of each validator, oldest first.
-type attempts map[ledger.Ticket][]deed.Digest
-
-func attemptsOf(c *ledger.Contents) attempts {
-	a := attempts{}
-	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(x, y deed.Digest) int { return c.Pending[x].Attempt - c.Pending[y].Attempt }) {
-		p := c.Pending[digest]
-		a[ledger.TicketOf(&p.Record)] = append(a[ledger.TicketOf(&p.Record)], digest)
-	}
-	return a
-}
-
-// add stores a share. No deposit leaves the pool until we have confirmed the certificate, so an earlier attempt at a new key
-// can go. A resharing's certificate needs no more of us, and a pool with an old book may yet find it, so a few of those stay.
-func (a attempts) add(c *ledger.Contents, p ledger.Pending) {
-	ticket, digest, keep := ledger.TicketOf(&p.Record), p.Digest(), 0
-	if p.Generation > 0 {
-		keep = 7
-	}
-	earlier := slices.DeleteFunc(a[ticket], func(d deed.Digest) bool { return d == digest })
-	for ; len(earlier) > keep || len(earlier) > 0 && c.Pending[earlier[0]].Generation == 0; earlier = earlier[1:] {
-		delete(c.Pending, earlier[0])
-	}
-	if len(earlier) > 0 {
-		p.Attempt = c.Pending[earlier[len(earlier)-1]].Attempt + 1
-	}
-	c.Pending[digest], a[ticket] = p, append(earlier, digest)
-}
-
-func (v *visit) discard(tickets []deed.Digest) ([]parley.None, []error) {
-	refusals := make([]error, len(tickets))
-	var attempts attempts
-	v.durably(refusals, func(c *ledger.Contents, i int) error {
-		if attempts == nil {
-			attempts = attemptsOf(c)
-		}
-		for _, digest := range attempts[ledger.Ticket{Pool: v.pool.Key, Number: tickets[i]}] {
-			if c.Pending[digest].Generation == 0 {
-				delete(c.Pending, digest)
-			}
-		}
-		return nil
-	})
-	return make([]parley.None, len(tickets)), refusals
 }

@@ -57,9 +57,9 @@ type Desk struct {
 	clearBy map[bls.PublicKey]map[cluster.OperatorID]bool // who says that a watched key is clear; Run's alone
 
 	mu     sync.Mutex
-	parts  map[deed.Digest]*part
-	dealt  map[deed.Digest]bool // lately: to deal twice in one item would look like cheating
-	guests []*visit             // oldest first
+	parts  map[deed.Digest]*part // the open items of all visits
+	dealt  map[deed.Digest]bool  // lately: to deal twice in one item would look like cheating
+	visits []*visit              // oldest first
 }
 
 // New returns a desk, which needs Run to hear its peers.
@@ -153,9 +153,9 @@ func (d *Desk) learn(certificates []*deed.Certificate) error {
 	return err
 }
 
-// each answers questions one by one, for work that takes curve arithmetic. It leaves
+// inParallel answers questions side by side, for work that takes curve arithmetic. It leaves
 // the processors to the duties, once there can be any: one always, and all of them while attestations are being made.
-func each[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
+func inParallel[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
 	answers, refusals := make([]A, len(questions)), make([]error, len(questions))
 	workers := runtime.GOMAXPROCS(0)
 	if d.Host.Chain() != nil {
@@ -168,6 +168,7 @@ func each[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]A, []e
 	return answers, refusals
 }
 
+// giveWay waits until this slot's attestations are due, or half of it is over.
 func (d *Desk) giveWay() {
 	chain, now := d.Host.Chain(), d.Host.Now()
 	if chain == nil || len(d.Ledger.Contents().Validators) == 0 {

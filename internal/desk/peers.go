@@ -92,7 +92,8 @@ func (b *inbox) drain() (letters []letter) {
 
 // Frame takes a frame that starts with Tag. It never waits.
 func (d *Desk) Frame(from cluster.OperatorID, frame []byte) {
-	d.inbox.put(letter{from, frame}, 512<<10+256*len(d.Ledger.Contents().Validators))
+	const allowance, forEachValidator = 512 << 10, 256 // bytes
+	d.inbox.put(letter{from, frame}, allowance+forEachValidator*len(d.Ledger.Contents().Validators))
 }
 
 // Linked is told of each new link. The peer may be back from an old backup.
@@ -110,15 +111,7 @@ func (d *Desk) hear(letters []letter) {
 		} else if !parley.Dense(l.frame) && json.Unmarshal(l.frame[1:], &m) == nil {
 			d.trade(l.from, &m)
 			d.compare(c, l.from, m.Standings)
-			for _, cert := range m.Certificates[:min(len(m.Certificates), certificatesInFrame)] {
-				if cert == nil {
-					break
-				}
-				// The terms, which Weigh holds against our own, name the keys that Verify checks by.
-				if fresh, _ := c.Weigh(cert); fresh && cert.Verify() == nil {
-					news = append(news, cert)
-				}
-			}
+			news = append(news, verifiedNews(c, m.Certificates)...)
 			cleared = append(cleared, d.countClear(c, l.from, m.Clear)...)
 		}
 	}
@@ -131,6 +124,23 @@ func (d *Desk) hear(letters []letter) {
 	d.endWatch(cleared)
 }
 
+// verifiedNews returns those of a frame's certificates that are news to us, and signed.
+func verifiedNews(c *ledger.Contents, certificates []*deed.Certificate) (news []*deed.Certificate) {
+	for _, cert := range atMost(certificates, certificatesInFrame) {
+		if cert == nil {
+			break
+		}
+		// The terms, which Weigh holds against our own, name the keys that Verify checks by.
+		if fresh, _ := c.Weigh(cert); fresh && cert.Verify() == nil {
+			news = append(news, cert)
+		}
+	}
+	return news
+}
+
+// atMost cuts short a list that came from a peer.
+func atMost[T any](list []T, n int) []T { return list[:min(len(list), n)] }
+
 // concerned returns who may have, or have had, a share of a validator.
 func concerned(v ledger.Validator) []cluster.OperatorID {
 	return append(v.Newest().Members.IDs(), v.Former...)
@@ -139,12 +149,13 @@ func concerned(v ledger.Validator) []cluster.OperatorID {
 // compare answers a peer's standings.
 func (d *Desk) compare(c *ledger.Contents, from cluster.OperatorID, standings []standing) {
 	var reply message
+	var newer []*deed.Certificate
 	var awaited map[bls.PublicKey][]cluster.OperatorID
-	for _, theirs := range standings[:min(len(standings), standingsInFrame)] {
+	for _, theirs := range atMost(standings, standingsInFrame) {
 		v, known := c.Validators[theirs.Key]
 		switch ours := standingOf(c, theirs.Key); {
 		case ours.Generations > theirs.Generations:
-			reply.Certificates = append(reply.Certificates, &v.Newest().Certificate)
+			newer = append(newer, &v.Newest().Certificate)
 		case ours.Generations < theirs.Generations:
 			if awaited == nil {
 				awaited = pendingWith(c)
@@ -156,10 +167,10 @@ func (d *Desk) compare(c *ledger.Contents, from cluster.OperatorID, standings []
 			reply.Clear = append(reply.Clear, theirs.Key)
 		}
 	}
-	for chunk := range slices.Chunk(reply.Certificates, certificatesInFrame) {
+	for chunk := range slices.Chunk(newer, certificatesInFrame) {
 		d.send(from, message{Certificates: chunk})
 	}
-	if reply.Certificates = nil; len(reply.Standings)+len(reply.Clear) > 0 {
+	if len(reply.Standings)+len(reply.Clear) > 0 {
 		d.send(from, reply)
 	}
 }
@@ -190,8 +201,7 @@ func (d *Desk) worthTelling(c *ledger.Contents, reshared bool) map[bls.PublicKey
 func (d *Desk) tell(c *ledger.Contents, whom map[bls.PublicKey][]cluster.OperatorID, only map[cluster.OperatorID]bool) {
 	byPeer := map[cluster.OperatorID][]standing{}
 	for key, ids := range whom {
-		slices.Sort(ids)
-		for _, id := range slices.Compact(ids) {
+		for _, id := range cluster.Union(ids) {
 			if id != d.self.ID && (only == nil || only[id]) {
 				byPeer[id] = append(byPeer[id], standingOf(c, key))
 			}
@@ -204,6 +214,7 @@ func (d *Desk) tell(c *ledger.Contents, whom map[bls.PublicKey][]cluster.Operato
 	}
 }
 
+// announce tells all whom they concern how far we now know these validators.
 func (d *Desk) announce(keys []bls.PublicKey) {
 	c, whom := d.Ledger.Contents(), map[bls.PublicKey][]cluster.OperatorID{}
 	for _, key := range keys {
@@ -232,7 +243,7 @@ func (d *Desk) askEvery() time.Duration {
 func (d *Desk) countClear(c *ledger.Contents, from cluster.OperatorID, keys []bls.PublicKey) (cleared []bls.PublicKey) {
 	for _, key := range keys {
 		v, known := c.Validators[key]
-		if !known || v.Watch.State == ledger.Clear || v.Newest().Members.Place(from) < 0 {
+		if !known || v.Watch.State == ledger.Clear || !v.Newest().Members.Has(from) {
 			continue
 		}
 		if d.clearBy[key] == nil {

@@ -24,7 +24,7 @@ func (v *visit) validator(c *ledger.Contents, key bls.PublicKey) (ledger.Validat
 
 // release promises, once that is on disk, to stop signing in favour of one heir and no other.
 func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
-	releases, refusals := each(v.Desk, handovers, func(h parley.Handover) (deed.Release, error) {
+	releases, refusals := inParallel(v.Desk, handovers, func(h parley.Handover) (deed.Release, error) {
 		if !v.guardian {
 			return deed.Release{}, errNoGuardian
 		}
@@ -65,11 +65,14 @@ func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
 	return releases, refusals
 }
 
-var errWatched = errors.New("the key is still watched for running elsewhere")
+var (
+	errWatched  = errors.New("the key is still watched for running elsewhere")
+	errReshared = errors.New("it has been reshared since")
+)
 
 // commit puts certificates in force. Only then, and only if every member has signed for its share, do we sign the deposit.
 func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []error) {
-	verified, refusals := each(v.Desk, certificates, func(cert deed.Certificate) (*deed.Certificate, error) {
+	verified, refusals := inParallel(v.Desk, certificates, func(cert deed.Certificate) (*deed.Certificate, error) {
 		if err := v.pool.Allows(cert.Terms); err != nil {
 			return nil, err
 		}
@@ -81,24 +84,11 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 	refuseAll(refusals, v.learn(slices.DeleteFunc(slices.Clone(verified), func(c *deed.Certificate) bool { return c == nil })))
 
 	c := v.Ledger.Contents()
-	answers, more := each(v.Desk, verified, func(cert *deed.Certificate) (a parley.Committed, _ error) {
+	answers, more := inParallel(v.Desk, verified, func(cert *deed.Certificate) (parley.Committed, error) {
 		if cert == nil {
-			return a, nil
+			return parley.Committed{}, nil // refused above
 		}
-		if news, err := c.Weigh(cert); err != nil || news {
-			return a, err
-		}
-		seat := c.Validators[cert.PublicKey].Newest()
-		if seat.Generation != cert.Generation {
-			return a, errors.New("it has been reshared since")
-		}
-		if seat.Floor.Max(cert.Floor) != seat.Floor {
-			return a, fmt.Errorf("we sign with it from epoch %d already", seat.Floor.Target)
-		}
-		if a.Holds = seat.Share != nil; a.Holds && !cert.Imported() && !slices.Contains(cert.Receipts, deed.Signature{}) {
-			a.Deposit = signPartial(seat.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
-		}
-		return a, nil
+		return v.confirm(c, cert)
 	})
 	for i := range refusals {
 		refusals[i] = errors.Join(refusals[i], more[i])
@@ -106,17 +96,36 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 	return answers, refusals
 }
 
+// confirm says whether what is on our disk is this certificate, with a share.
+func (v *visit) confirm(c *ledger.Contents, cert *deed.Certificate) (a parley.Committed, _ error) {
+	if unsaved, err := c.Weigh(cert); err != nil || unsaved {
+		return a, err
+	}
+	seat := c.Validators[cert.PublicKey].Newest()
+	if seat.Generation != cert.Generation {
+		return a, errReshared
+	}
+	if !seat.Floor.Covers(cert.Floor) {
+		return a, fmt.Errorf("we sign with it from epoch %d already", seat.Floor.Target)
+	}
+	if a.Holds = seat.Share != nil; a.Holds && !cert.Imported() && cert.FullyHeld() {
+		a.Deposit = signPartial(seat.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
+	}
+	return a, nil
+}
+
 func signPartial(share *bls.SecretKey, root duty.Root) []byte {
 	partial := share.SignPartial(bls.Hash(root[:]))
 	return partial[:]
 }
 
+// list gives pages of this pool's validators of which we hold a share, and of its new keys of which one is pending.
 func (v *visit) list(numbers []int) ([]parley.Page, []error) {
 	var keys []parley.Inquiry
 	c := v.Ledger.Contents()
-	for key, validator := range c.Validators {
+	for _, validator := range c.Validators {
 		if validator.Held() && validator.Newest().Pool == v.pool.Key {
-			keys = append(keys, parley.Inquiry{PublicKey: key, Generations: validator.Newest().Generation + 1, Dealt: validator.Newest().Dealt()})
+			keys = append(keys, parley.Listed(&validator.Newest().Record))
 		}
 	}
 	for _, p := range c.Pending {
@@ -134,6 +143,7 @@ func (v *visit) list(numbers []int) ([]parley.Page, []error) {
 	})(numbers)
 }
 
+// survey says what we hold of each validator, and shows what the pool may have forgotten.
 func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
 	c := v.Ledger.Contents()
 	pending := map[bls.PublicKey][]uint32{}
@@ -163,7 +173,7 @@ func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
 func (v *visit) exit(orders []parley.ExitOrder) ([]parley.ExitPartial, []error) {
 	c, chain := v.Ledger.Contents(), v.Host.Chain()
 	v.Log.Warn("a pool asks for voluntary exits", "pool", v.pool.Name, "validators", len(orders))
-	return each(v.Desk, orders, func(o parley.ExitOrder) (parley.ExitPartial, error) {
+	return inParallel(v.Desk, orders, func(o parley.ExitOrder) (parley.ExitPartial, error) {
 		if chain == nil {
 			return nil, errNoChain
 		}

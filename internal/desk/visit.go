@@ -15,7 +15,7 @@ import (
 const (
 	// visitPatience is how long a pool may stay silent, while it waits for its slowest operator.
 	visitPatience = 30 * time.Minute
-	visitsOfAPool = 4
+	mostVisits    = 4 // of one pool at a time
 )
 
 var errNoGuardian = errors.New("moving a share takes the pool's guardian key as well")
@@ -27,10 +27,10 @@ type visit struct {
 	key      deed.Key
 	pool     deed.Charter
 	greeted  bool
-	guardian bool
+	guardian bool // the pool's guardian has signed for this connection
 
 	met    map[cluster.OperatorID]deed.Card // other visits read it, under the desk's lock
-	leaves []func()
+	leaves []func()                         // they end the links to those
 	open   map[deed.Digest]*part
 }
 
@@ -59,9 +59,9 @@ func (d *Desk) Attend(conn *parley.Conn, pool deed.Key) error {
 func (v *visit) begin() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.guests = append(v.guests, v)
-	same := slices.DeleteFunc(slices.Clone(v.guests), func(other *visit) bool { return other.key != v.key })
-	for _, old := range same[:max(0, len(same)-visitsOfAPool)] {
+	v.visits = append(v.visits, v)
+	same := slices.DeleteFunc(slices.Clone(v.visits), func(other *visit) bool { return other.key != v.key })
+	for _, old := range same[:max(0, len(same)-mostVisits)] {
 		go func() { _ = old.conn.Close() }()
 	}
 }
@@ -77,7 +77,7 @@ func (v *visit) end() {
 	}
 	// Only now may another visit give these ids to others.
 	v.mu.Lock()
-	v.guests = slices.DeleteFunc(v.guests, func(other *visit) bool { return other == v })
+	v.visits = slices.DeleteFunc(v.visits, func(other *visit) bool { return other == v })
 	v.mu.Unlock()
 }
 
@@ -145,6 +145,7 @@ func (v *visit) durably(refusals []error, change func(c *ledger.Contents, i int)
 	}))
 }
 
+// refuseAll gives err, which may be nil, to each question that is not refused yet.
 func refuseAll(refusals []error, err error) {
 	for i := range refusals {
 		if refusals[i] == nil {
@@ -163,7 +164,7 @@ func (v *visit) greet(g parley.Greeting) (none parley.None, _ error) {
 
 // meet links to the operators that the pool's items will name.
 func (v *visit) meet(cards []deed.Card) ([]parley.None, []error) {
-	nones, refusals := each(v.Desk, cards, func(card deed.Card) (none parley.None, _ error) {
+	nones, refusals := inParallel(v.Desk, cards, func(card deed.Card) (none parley.None, _ error) {
 		if card.Network != v.self.Network {
 			return none, errors.New("that operator is on another network")
 		}
@@ -187,29 +188,28 @@ func (v *visit) meet(cards []deed.Card) ([]parley.None, []error) {
 func (v *visit) introduce(cards []deed.Card, refusals []error) (admitted []deed.Card) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	byID, idOf := map[cluster.OperatorID]deed.Card{}, map[deed.Key]cluster.OperatorID{}
+	byID, identities := map[cluster.OperatorID]deed.Card{}, map[deed.Key]bool{}
 	know := func(card deed.Card) {
 		if known, ok := byID[card.ID]; !ok || card.Edition > known.Edition {
-			byID[card.ID], idOf[card.Identity] = card, card.ID
+			byID[card.ID], identities[card.Identity] = card, true
 		}
 	}
 	know(v.self)
 	for _, card := range v.Ledger.Contents().Peers {
 		know(card)
 	}
-	for _, other := range v.guests {
+	for _, other := range v.visits {
 		for _, card := range other.met {
 			know(card)
 		}
 	}
 	for i, card := range cards {
 		known, idTaken := byID[card.ID]
-		_, identityTaken := idOf[card.Identity]
 		switch {
 		case refusals[i] != nil || card.Member() == v.self.Member():
 		case len(v.met) >= parley.MaxQuestions:
 			refusals[i] = errors.New("too many cards")
-		case (idTaken || identityTaken) && known.Member() != card.Member():
+		case (idTaken || identities[card.Identity]) && known.Member() != card.Member():
 			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", card.Name)
 		default:
 			know(card)

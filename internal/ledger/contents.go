@@ -41,6 +41,9 @@ type Validator struct {
 // Newest returns the newest generation that we know of.
 func (v Validator) Newest() *Seat { return &v.Seats[len(v.Seats)-1] }
 
+// Held reports whether we have a share of it, of any generation.
+func (v Validator) Held() bool { return v.Seats[0].Share != nil }
+
 // Seat is one generation of a validator. Its share may sign what Floor admits, if the floor that this leaves is not above Ceiling.
 type Seat struct {
 	deed.Certificate

@@ -100,33 +100,35 @@ func (c *Contents) Weigh(cert *deed.Certificate) (news bool, err error) {
 	case cert.Digest() != ours.Digest():
 		return false, errors.New("we have another certificate for this generation")
 	default: // an import may be tried again with a later floor, as long as nothing was signed
-		return v.Watch.State != Clear && cert.Floor != ours.Floor && cert.Floor.Max(ours.Floor) == cert.Floor, nil
+		return v.Watch.State != Clear && cert.Floor != ours.Floor && cert.Floor.Covers(ours.Floor), nil
 	}
 }
 
 // Learn takes in verified certificates, and reports whether any was news.
 func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (changed bool) {
-	var strange []bls.PublicKey
+	var added []bls.PublicKey
 	for _, cert := range certificates {
-		if news, _ := c.Weigh(cert); news {
-			if _, known := c.Validators[cert.PublicKey]; !known {
-				strange = append(strange, cert.PublicKey)
-			}
-			changed = true
-			c.Change(cert.PublicKey, func(v *Validator) {
-				v.succeed(Seat{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
-				if cert.Imported() && cert.Generation == 0 && (!beforeGenesis || cert.Floor.Target > 0) {
-					v.Watch = Watch{Watching, max(cert.Floor.Target, WatchEpochs) - WatchEpochs}
-				}
-			})
+		if news, _ := c.Weigh(cert); !news {
+			continue
 		}
+		if _, known := c.Validators[cert.PublicKey]; !known {
+			added = append(added, cert.PublicKey)
+		}
+		changed = true
+		c.Change(cert.PublicKey, func(v *Validator) {
+			v.succeed(Seat{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
+			fromGenesis := beforeGenesis && cert.Floor.Target == 0 // it can have run nowhere yet
+			if cert.Imported() && cert.Generation == 0 && !fromGenesis {
+				v.Watch = Watch{Watching, max(cert.Floor.Target, WatchEpochs) - WatchEpochs}
+			}
+		})
 	}
 	certified := c.Certified()
 	maps.DeleteFunc(c.Pending, func(_ deed.Digest, p Pending) bool {
 		seat := certified[TicketOf(&p.Record)]
 		return seat != nil && seat.Generation >= p.Generation
 	})
-	for _, key := range strange {
+	for _, key := range added {
 		if v, kept := c.Validators[key]; kept && !v.Held() {
 			delete(c.Validators, key) // its certificate was of use only to settle a pending share
 		}
@@ -134,6 +136,7 @@ func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (
 	return changed
 }
 
+// succeed makes heir the newest seat, and ends the older ones where it begins. One of the same generation only brings a later floor.
 func (v *Validator) succeed(heir Seat) {
 	if len(v.Seats) > 0 && v.Newest().Generation == heir.Generation {
 		v.Newest().Certificate = heir.Certificate
@@ -144,7 +147,5 @@ func (v *Validator) succeed(heir Seat) {
 		v.Seats[i].Lower(heir.Floor)
 	}
 	v.Seats = append(slices.DeleteFunc(v.Seats, func(s Seat) bool { return s.Share == nil }), heir)
-	v.Former = slices.DeleteFunc(append(v.Former, heir.Former.IDs()...), func(id cluster.OperatorID) bool { return heir.Members.Place(id) >= 0 })
-	slices.Sort(v.Former)
-	v.Former = slices.Compact(v.Former)
+	v.Former = slices.DeleteFunc(cluster.Union(v.Former, heir.Former.IDs()), heir.Members.Has)
 }

@@ -36,7 +36,7 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.TermID]*bls.Secret
 		for i := range v.Seats {
 			switch s := &v.Seats[i]; {
 			case s.Share == nil || !v.Indexed || v.Watch.State != Clear:
-			case s.Members.Place(c.Card.ID) < 0 || slices.ContainsFunc(s.Members, c.stranger):
+			case !s.Members.Has(c.Card.ID) || slices.ContainsFunc(s.Members, c.stranger):
 				strange = fmt.Errorf("validator %d: its members are not the operators whose cards we have", v.Index)
 			default:
 				term := s.Term(v.Index)
@@ -48,6 +48,7 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.TermID]*bls.Secret
 	return seats, shares, errors.Join(strange, err)
 }
 
+// stranger reports whether a member is neither us nor a peer whose card we have.
 func (c *Contents) stranger(m deed.Member) bool {
 	return m != c.Card.Member() && (m.ID == c.Card.ID || m.Identity != c.Peers[m.ID].Identity)
 }
@@ -102,6 +103,3 @@ func (c *Contents) Count() (n Count) {
 	}
 	return n
 }
-
-// Held reports whether we have a share of it, of any generation.
-func (v Validator) Held() bool { return v.Seats[0].Share != nil }

@@ -101,6 +101,11 @@ type Inquiry struct {
 	Dealt       uint64 `json:",omitempty"` // in a Page: which dealing of the last
 }
 
+// Listed returns what a member that holds a record's share has in its Page.
+func Listed(r *deed.Record) Inquiry {
+	return Inquiry{PublicKey: r.PublicKey, Generations: r.Generation + 1, Dealt: r.Dealt()}
+}
+
 // Holding is what an operator has of a validator.
 type Holding struct {
 	Generations []uint32 // of its shares

@@ -32,10 +32,10 @@ type Failure struct {
 func (f *Failure) add(weight, size int, members uint) {
 	lost := bits.OnesCount(members)
 	f.Touched += weight
-	if lost > faults(size) {
+	if lost > cluster.Tolerated(size) {
 		f.Stopped += weight
 	}
-	if lost > 2*faults(size) {
+	if lost > 2*cluster.Tolerated(size) {
 		f.Exposed += weight
 	}
 }
@@ -68,8 +68,7 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Report {
 		}
 	}
 
-	// Two causes do the sum of what each does, except in the committees that both touch.
-	alone, overlap := make([]Failure, len(causes)), map[[2]int]Failure{}
+	harm := damage{alone: make([]Failure, len(causes)), overlap: map[[2]int]Failure{}}
 	for _, members := range committees {
 		hit := map[int]uint{}
 		for k, id := range members {
@@ -81,31 +80,48 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Report {
 				}
 			}
 		}
-		present := slices.Sorted(maps.Keys(hit))
-		for i, a := range present {
-			alone[a].add(1, len(members), hit[a])
-			for _, b := range present[i+1:] {
-				both := overlap[[2]int{a, b}]
-				both.add(1, len(members), hit[a]|hit[b])
-				both.add(-1, len(members), hit[a])
-				both.add(-1, len(members), hit[b])
-				overlap[[2]int{a, b}] = both
-			}
+		harm.add(len(members), hit)
+	}
+	report.One, report.Two = harm.worst(causes)
+	return report
+}
+
+// damage is what each cause does, by its number. Two causes do the sum of what each does, except in the committees that both touch.
+type damage struct {
+	alone   []Failure
+	overlap map[[2]int]Failure // what to add to that sum
+}
+
+// add counts a committee, given as bits the members that each cause would take from it.
+func (d damage) add(size int, hit map[int]uint) {
+	present := slices.Sorted(maps.Keys(hit))
+	for i, a := range present {
+		d.alone[a].add(1, size, hit[a])
+		for _, b := range present[i+1:] {
+			both := d.overlap[[2]int{a, b}]
+			both.add(1, size, hit[a]|hit[b])
+			both.add(-1, size, hit[a])
+			both.add(-1, size, hit[b])
+			d.overlap[[2]int{a, b}] = both
 		}
 	}
+}
+
+// worst returns the worst that one cause does, and that two do.
+func (d damage) worst(causes []string) (one, two Failure) {
 	for a := range causes {
-		if alone[a].worseThan(report.One) {
-			report.One = alone[a]
-			report.One.Causes = []string{causes[a]}
+		if d.alone[a].worseThan(one) {
+			one = d.alone[a]
+			one.Causes = []string{causes[a]}
 		}
 		for b := a + 1; b < len(causes); b++ {
-			if both := alone[a].plus(alone[b]).plus(overlap[[2]int{a, b}]); both.worseThan(report.Two) {
-				report.Two = both
-				report.Two.Causes = []string{causes[a], causes[b]}
+			if both := d.alone[a].plus(d.alone[b]).plus(d.overlap[[2]int{a, b}]); both.worseThan(two) {
+				two = both
+				two.Causes = []string{causes[a], causes[b]}
 			}
 		}
 	}
-	return report
+	return one, two
 }
 
 func (f Failure) String() string {

@@ -82,9 +82,15 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 		return nil, fmt.Errorf("of the members %v, only %v are known", keep, r.ids(staying))
 	}
 	preferredFirst := func(list []int) []int {
-		others := func(o int) bool { return !slices.Contains(preferred, ops[o].ID) }
-		first := slices.DeleteFunc(slices.Clone(list), others)
-		return append(first, slices.DeleteFunc(list, func(o int) bool { return !others(o) })...)
+		var first, rest []int
+		for _, o := range list {
+			if slices.Contains(preferred, ops[o].ID) {
+				first = append(first, o)
+			} else {
+				rest = append(rest, o)
+			}
+		}
+		return append(first, rest...)
 	}
 	candidates := preferredFirst(joining)
 	if len(staying) > size {
@@ -107,7 +113,7 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 }
 
 func errNoCommittee(size int) error {
-	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a label: add operators that differ from the others in every label", size, faults(size))
+	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a label: add operators that differ from the others in every label", size, cluster.Tolerated(size))
 }
 
 // byRank lists the operators, with equals in random order.

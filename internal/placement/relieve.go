@@ -52,7 +52,7 @@ func (r *roster) chain(start int, committees, seats [][]int) *move {
 	for queue := []*move{{committee: -1, to: start}}; len(queue) > 0; queue = queue[1:] {
 		last := queue[0]
 		for _, c := range seats[last.to] {
-			others := last.leaves(c, committees[c])
+			others := last.remaining(c, committees[c])
 			admitted := func(o int) bool { return r.admits(others, len(committees[c]), o) }
 			if i := slices.IndexFunc(free, admitted); i >= 0 {
 				return &move{c, last.to, free[i], last}
@@ -69,8 +69,8 @@ func (r *roster) chain(start int, committees, seats [][]int) *move {
 	return nil
 }
 
-// leaves returns who is in a committee once the chain so far has been applied, and its last operator has left.
-func (last *move) leaves(committee int, members []int) []int {
+// remaining returns who is in a committee once the chain so far has been applied, and its last operator has left.
+func (last *move) remaining(committee int, members []int) []int {
 	members = slices.Clone(members)
 	for m := last; m != nil; m = m.after {
 		if m.committee == committee {

@@ -16,9 +16,6 @@ const (
 	searches    = 100
 )
 
-// faults returns a committee's f.
-func faults(size int) int { return (size - 1) / 3 }
-
 // label is what some operators have in common, such as provider=acme.
 type label struct{ key, value string }
 
@@ -84,7 +81,7 @@ func (r *roster) admits(members []int, size, o int) bool {
 				sharing++
 			}
 		}
-		if sharing > faults(size) {
+		if sharing > cluster.Tolerated(size) {
 			return false
 		}
 	}
@@ -104,6 +101,7 @@ func (r *roster) complete(members []int, size int, candidates []int, rng *rand.R
 	return nil
 }
 
+// search backtracks, and takes one of the steps for each candidate that it looks at.
 func (r *roster) search(members []int, size int, candidates []int, steps *int) []int {
 	if len(members) == size {
 		return members
@@ -140,10 +138,11 @@ func (r *roster) couldSeat(sizes []int) error {
 	return nil
 }
 
+// haveSeats counts the free seats, and for each label those that can be used if no value may have more than f of a committee.
 func (r *roster) haveSeats(sizes []int) error {
 	needed, mostForALabel, free := 0, 0, 0
 	for _, size := range sizes {
-		needed, mostForALabel = needed+size, mostForALabel+faults(size)
+		needed, mostForALabel = needed+size, mostForALabel+cluster.Tolerated(size)
 	}
 	room := func(o int) int { return min(r.ops[o].room(), len(sizes)) }
 	for o := range r.ops {

@@ -51,11 +51,6 @@ type keyList struct {
 	incomplete bool // it did not answer, or listed more than we take: it may hold any key
 }
 
-// listedAs returns what a member that holds a certificate's share has in its list.
-func listedAs(c *deed.Certificate) parley.Inquiry {
-	return parley.Inquiry{PublicKey: c.PublicKey, Generations: c.Generation + 1, Dealt: c.Dealt()}
-}
-
 func (t *talk) fetchLists() (lists []*keyList) {
 	for id, card := range t.book.Operators {
 		if t.askRetired || !t.book.Retired[id] {
@@ -87,7 +82,7 @@ func (l *keyList) addPage(page parley.Page, err error) {
 func (t *talk) fetchCertificates(lists []*keyList) []*deed.Certificate {
 	inBook := map[bls.PublicKey]parley.Inquiry{}
 	for _, c := range t.Validators() {
-		inBook[c.PublicKey] = listedAs(c)
+		inBook[c.PublicKey] = parley.Listed(&c.Record)
 	}
 	shown := map[*keyList]*[]*deed.Certificate{} // a slice each, since answers are heard side by side
 	canvass(t, parley.Survey, lists, func(l *keyList, ask asker[parley.Inquiry, parley.Holding]) {
@@ -127,7 +122,7 @@ func (p *Pool) preferLiveDealings(found []*deed.Certificate, lists []*keyList) {
 		}
 	}
 	holders := func(c *deed.Certificate) int {
-		return len(filter(c.Members, func(m deed.Member) bool { return slices.Contains(listedBy[listedAs(c)], m.ID) }))
+		return len(filter(c.Members, func(m deed.Member) bool { return slices.Contains(listedBy[parley.Listed(&c.Record)], m.ID) }))
 	}
 	byKey := p.entriesByKey()
 	for _, rival := range found {

@@ -31,9 +31,9 @@ type Keeper struct {
 	Log     *slog.Logger
 	Trouble func(error) // hears of a failure, which is tried again
 
-	epoch  duty.Epoch             // of the last round
-	asked  map[bls.PublicKey]bool // looked up in that epoch
-	vigils map[bls.PublicKey]vigil
+	epoch        duty.Epoch             // of the last round
+	asked        map[bls.PublicKey]bool // looked up in that epoch
+	observations map[bls.PublicKey]observation
 }
 
 // Run does a round after each change of the ledger, and one in each slot while anything is left to wait for.
@@ -76,24 +76,24 @@ func (k *Keeper) Round(ctx context.Context) (waiting bool, err error) {
 	}
 	var unknown []bls.PublicKey
 	var outlived bool
-	vigils := map[bls.PublicKey]vigil{}
+	observations := map[bls.PublicKey]observation{}
 	for key, v := range k.Ledger.Contents().Validators {
 		watched := v.Held() && v.Watch.State == ledger.Watching
 		if watched {
-			vigils[key] = k.vigils[key].keptOn(v.Watch)
+			observations[key] = k.observations[key].continuedFor(v.Watch)
 		}
 		unindexed := v.Held() && !v.Indexed
-		if !k.asked[key] && (unindexed || watched && !vigils[key].active) {
+		if !k.asked[key] && (unindexed || watched && !observations[key].active) {
 			unknown = append(unknown, key)
 		}
 		outlived = outlived || v.Outlived(k.epoch)
 		waiting = waiting || watched || unindexed || len(v.Seats) > 1
 	}
-	k.vigils = vigils
+	k.observations = observations
 
 	ctx, cancel := context.WithTimeout(ctx, 4*k.Chain.SlotLength)
 	defer cancel()
-	if outlived || len(vigils) > 0 {
+	if outlived || len(observations) > 0 {
 		// Our clock alone may be wrong. A share erased too soon is lost, and an epoch yet to come looks quiet.
 		reached, err := k.Node.CurrentSlot(ctx)
 		if err != nil || k.Chain.EpochOf(reached.Earliest) != k.epoch {
@@ -117,7 +117,7 @@ func (k *Keeper) erase() error {
 	return err
 }
 
-// lookUp stores the indices of keys. Only if the node is known to be in our epoch does it begin any vigil.
+// lookUp stores the indices of keys. Only if the node is known to be in our epoch does it begin any observation.
 func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) error {
 	if len(keys) == 0 {
 		return nil
@@ -139,10 +139,10 @@ func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) 
 		k.Log.Info("the chain knows more of our validators", "count", added)
 	}
 	for _, key := range keys {
-		vigil, watched := k.vigils[key]
+		seen, watched := k.observations[key]
 		k.asked[key] = inStep || !watched
 		if watched && inStep && found[key].Status.Active() {
-			k.vigils[key] = vigil.begun(k.epoch)
+			k.observations[key] = seen.begun(k.epoch)
 		}
 	}
 	return clash

@@ -8,34 +8,35 @@ import (
 	"github.com/splitkey/splitkey/internal/ledger"
 )
 
-// vigil is what this process has seen of a watched key. It is not saved: a restart begins it anew.
-type vigil struct {
+// observation is what this process has seen of a watched key. It is not saved: a restart begins it anew.
+type observation struct {
 	of     ledger.Watch
 	active bool       // a validator with no duties is quiet wherever its key runs, so until then no epoch counts
 	from   duty.Epoch // the epochs from this one
 	until  duty.Epoch // up to, but not including, this one were quiet
 }
 
-// keptOn starts afresh if the key was imported again.
-func (v vigil) keptOn(w ledger.Watch) vigil {
-	if v.of != w {
-		return vigil{of: w}
+// continuedFor starts afresh if the key was imported again.
+func (o observation) continuedFor(w ledger.Watch) observation {
+	if o.of != w {
+		return observation{of: w}
 	}
-	return v
+	return o
 }
 
-func (v vigil) begun(now duty.Epoch) vigil {
-	first := max(now, v.of.Epoch)
-	return vigil{v.of, true, first, first}
+// begun starts the count, now that the validator has duties.
+func (o observation) begun(now duty.Epoch) observation {
+	first := max(now, o.of.Epoch)
+	return observation{o.of, true, first, first}
 }
 
 // quietIn takes one more quiet epoch. After one that we missed, the count starts again.
-func (v vigil) quietIn(epoch duty.Epoch) vigil {
-	if epoch > v.until {
-		v.from = epoch
+func (o observation) quietIn(epoch duty.Epoch) observation {
+	if epoch > o.until {
+		o.from = epoch
 	}
-	v.until = max(v.until, epoch+1)
-	return v
+	o.until = max(o.until, epoch+1)
+	return o
 }
 
 // watch asks about the epoch before this one, which is the last that is whole. It is asked
@@ -44,8 +45,8 @@ func (k *Keeper) watch(ctx context.Context) error {
 	keys, last := map[duty.ValidatorIndex]bls.PublicKey{}, max(k.epoch, 1)-1
 	var indices []duty.ValidatorIndex
 	validators := k.Ledger.Contents().Validators
-	for key, vigil := range k.vigils {
-		if v := validators[key]; v.Indexed && vigil.active && vigil.from < k.epoch {
+	for key, seen := range k.observations {
+		if v := validators[key]; v.Indexed && seen.active && seen.from < k.epoch {
 			keys[v.Index], indices = key, append(indices, v.Index)
 		}
 	}
@@ -62,21 +63,22 @@ func (k *Keeper) watch(ctx context.Context) error {
 			verdicts[key] = ledger.Watch{State: ledger.LiveElsewhere, Epoch: last}
 			continue
 		}
-		vigil := k.vigils[key].quietIn(last)
-		if k.vigils[key] = vigil; vigil.until-vigil.from >= ledger.WatchEpochs {
+		seen := k.observations[key].quietIn(last)
+		k.observations[key] = seen
+		if seen.until-seen.from >= ledger.WatchEpochs {
 			verdicts[key] = ledger.Watch{State: ledger.Clear}
 		}
 	}
-	return k.pronounce(verdicts)
+	return k.saveVerdicts(verdicts)
 }
 
-func (k *Keeper) pronounce(verdicts map[bls.PublicKey]ledger.Watch) error {
+func (k *Keeper) saveVerdicts(verdicts map[bls.PublicKey]ledger.Watch) error {
 	if len(verdicts) == 0 {
 		return nil
 	}
 	err := k.Ledger.Update(func(c *ledger.Contents) bool {
 		for key, verdict := range verdicts {
-			if c.Validators[key].Watch == k.vigils[key].of { // else it was cleared or imported again meanwhile
+			if c.Validators[key].Watch == k.observations[key].of { // else it was cleared or imported again meanwhile
 				c.Change(key, func(v *ledger.Validator) { v.Watch = verdict })
 			}
 		}
