@@ -26,74 +26,6 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-func put[Q, A any](conn *parley.Conn, step parley.Step[Q, A], wait time.Duration, q Q) (a A, _ error) {
-	results, err := step.Ask(conn, []Q{q}, time.Minute, wait)
-	if err != nil {
-		return a, err
-	}
-	return results[0].Answer, results[0].Err()
-}
-
-func (w *world) visit(of id, key deed.Key, guardian ed25519.PrivateKey, cards ...deed.Card) *parley.Conn {
-	conn := must(w.nodes[of].call(key))
-	w.Cleanup(func() { _ = conn.Close() })
-	g := parley.Greeting{Version: parley.Version}
-	if guardian != nil {
-		g.Guardian = deed.Sign(guardian, conn.Binding)
-	}
-	w.ok(ask(conn, parley.Greet, g))
-	for _, card := range cards {
-		w.ok(ask(conn, parley.Meet, card))
-	}
-	return conn
-}
-
-func (w *world) openEverywhere(it ceremony.Item, guardian ed25519.PrivateKey) map[id]*parley.Conn {
-	conns := map[id]*parley.Conn{}
-	for _, m := range it.Parties() {
-		conns[m.ID] = w.visit(m.ID, it.Pool, guardian, w.pool.Operators()...)
-		w.ok(ask(conns[m.ID], parley.Open, parley.Opening{Item: it}))
-	}
-	return conns
-}
-
-// planned returns the item of the book's first plan. Any member is told the same when the pool opens it.
-func (w *world) planned() ceremony.Item {
-	type plan struct {
-		deed.Terms
-		Ticket  deed.Digest
-		Members []id
-	}
-	var b struct{ Validators []struct{ Plan plan } }
-	w.ok(json.Unmarshal(w.book(), &b))
-	p := b.Validators[0].Plan
-	it := ceremony.Item{Terms: p.Terms, Ticket: p.Ticket}
-	for _, m := range p.Members {
-		it.Members = append(it.Members, w.nodes[m].card.Member())
-	}
-	return it
-}
-
-// finish takes open parts to a certificate that only the pool key has sealed, and commits it.
-func (w *world) finish(it ceremony.Item, conns map[id]*parley.Conn, floor slashing.Floor) (*deed.Certificate, error) {
-	c := &deed.Certificate{Floor: floor}
-	for _, m := range it.Members {
-		_, _ = put(conns[m.ID], parley.Exchange, 5*time.Second, parley.Awaited{Item: it.Digest(), Dealers: it.Members.IDs()})
-		r, err := put(conns[m.ID], parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0, 1, 2, 3}})
-		if err != nil {
-			return nil, err
-		}
-		c.Record, c.Receipts = r.Record, append(c.Receipts, r.Signature)
-	}
-	c.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
-	for _, conn := range conns {
-		if err := ask(conn, parley.Commit, *c); err != nil {
-			return nil, err
-		}
-	}
-	return c, nil
-}
-
 // harvest asks honest members, in an odd order, and returns the secret of each dealer that it learns.
 func harvest(it ceremony.Item, conns map[id]*parley.Conn) (xs []int, secrets []*bls.SecretKey) {
 	awaited := parley.Awaited{Item: it.Digest(), Dealers: it.Dealers().IDs()}
@@ -140,7 +72,7 @@ func TestStepsOutOfOrderDiscloseNoLiveKey(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
 	it := ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: c.Members, Previous: c}
-	if xs, shares := harvest(it, w.openEverywhere(it, w.secret("pool.guardian", "guardian"))); len(xs) > 0 {
+	if xs, shares := harvest(it, w.openEverywhere(it, consentOf(w.secret("pool.guardian", "guardian")))); len(xs) > 0 {
 		t.Errorf("the pool knows %d shares; the whole key: %v", len(xs), must(bls.CombineSecrets(xs, shares)).PublicKey() == c.PublicKey)
 	}
 }
@@ -162,7 +94,7 @@ func TestAThiefSetsNoFloorOnANewKey(t *testing.T) {
 func TestAThiefSetsNoFloorOnAnImport(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	keys := oneKey()
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
 	c := *w.pool.Validators()[0] // it is in cluster.json
 	c.Floor.Target = 1 << 60
@@ -210,18 +142,30 @@ func TestAnIDThatAnotherPoolGaveUpIsFree(t *testing.T) {
 	}
 }
 
-func TestAShortRequestTakesLittleMemory(t *testing.T) {
-	w := newWorld(t, 4, 10)
+// takesLittleMemory sends operator 1 a request, and measures until await returns. Its callers must not be parallel.
+func (w *world) takesLittleMemory(body []byte, await func(io.Reader)) {
 	conn := w.visit(1, w.pool.Charter().Key, nil)
-	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), bytes.Repeat([]byte("{},"), 1<<19), []byte("{}]}"))
 	var before, after runtime.MemStats
+	runtime.GC()
 	runtime.ReadMemStats(&before)
 	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	_, _ = io.Copy(io.Discard, conn)
+	await(conn)
 	runtime.ReadMemStats(&after)
 	if used := after.TotalAlloc - before.TotalAlloc; used > 50*uint64(len(body)) {
-		t.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB); the limit on the wire is 128 MiB", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
+		w.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB)", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
 	}
+}
+
+func TestAShortRequestTakesLittleMemory(t *testing.T) {
+	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), bytes.Repeat([]byte("{},"), 1<<19), []byte("{}]}"))
+	newWorld(t, 4, 10).takesLittleMemory(body, func(conn io.Reader) { _, _ = io.Copy(io.Discard, conn) })
+}
+
+func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
+	w := newWorld(t, 4, 10)
+	terms := must(json.Marshal(w.pool.Charter().Terms()))
+	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), terms[:len(terms)-1], []byte(`,"releases":[`), bytes.Repeat([]byte("{}     ,"), 1<<19), []byte("{}]}]}"))
+	w.takesLittleMemory(body, func(conn io.Reader) { _, _ = io.ReadFull(conn, make([]byte, 4)) })
 }
 
 func TestOneMissedCallStripsNobody(t *testing.T) {
@@ -252,28 +196,13 @@ func TestOneMissedCallStripsNobody(t *testing.T) {
 
 func TestAnOldBookGivesAnEvictedOperatorNoShare(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.create(four)
-	old := w.book()
-	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w, old := afterAnEviction(t)
 	w.epoch.Add(1)
 	w.reopen(old)
 	o := must(w.pool.Refresh(t.Context(), nil))
 	if c := w.pool.Validators()[0]; c.Members.Place(4) >= 0 {
 		t.Errorf("a refresh moved the key to %v, generation %d, and says: %d done %v", c.Members.IDs(), c.Generation, o.Done, o)
 	}
-}
-
-// failRelease runs a replacement in which only these members are reached for the release.
-func (w *world) failRelease(reached ...id) {
-	w.hooks(nil, func(of id, toPool bool, b []byte) error {
-		if !toPool && bytes.Contains(b, []byte(`"Step":"release"`)) && !slices.Contains(reached, of) {
-			return errors.New("connection reset")
-		}
-		return nil
-	})
-	must(w.pool.Replace(w.Context(), 4, 5))
-	w.hooks(nil, nil)
 }
 
 func TestABackupWithAnHeirCatchesUp(t *testing.T) {
@@ -332,7 +261,7 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 		cards = append(cards, must(deed.Card{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identities[fake])))
 		fakes, w.nodes[fake] = append(fakes, cards[len(cards)-1].Member()), &node{w: w}
 	}
-	conn := w.visit(1, deed.KeyOf(key), guardian, cards...)
+	conn := w.visit(1, deed.KeyOf(key), consentOf(guardian), cards...)
 	sign := func(c *deed.Certificate) {
 		for _, m := range c.Members {
 			if m.ID != 1 {
@@ -375,7 +304,7 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 func TestASecondImportKeepsItsHistory(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	keys := oneKey()
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
 	keys[0].History = slashing.Floor{Source: 19, Target: 21}
 	o, err := w.pool.Import(t.Context(), keys, 4, 30, pool.Wish{})
@@ -389,17 +318,10 @@ func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	it := w.planned()
-	w.hooks(nil, func(_ id, toPool bool, b []byte) error {
-		if !toPool && bytes.Contains(b, []byte(`"Step":"commit"`)) {
-			return errors.New("connection reset")
-		}
-		return nil
-	})
+	w.cut("commit", four...)
 	must(w.pool.Create(t.Context()))
 	w.hooks(nil, nil)
-	for _, m := range four {
-		w.ok(ask(w.visit(m, it.Pool, nil), parley.Discard, it.Ticket))
-	}
+	w.dropPending(it.Ticket, four...)
 	must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Create(t.Context())); o.Err() != nil {
 		t.Errorf("even after a discard: %v", o)

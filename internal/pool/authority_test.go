@@ -9,53 +9,17 @@ import (
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/deposit"
-	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/pool"
 )
-
-func ask[Q, A any](conn *parley.Conn, step parley.Step[Q, A], question Q) error {
-	_, err := put(conn, step, 0, question)
-	return err
-}
-
-func (w *world) refused(want string, err error) {
-	w.Helper()
-	if err == nil || !strings.Contains(err.Error(), want) {
-		w.Errorf("got %v, want %q", err, want)
-	}
-}
-
-func (w *world) secret(file, kind string) ed25519.PrivateKey {
-	path := filepath.Join(w.dir, file)
-	_, seed, err := keystore.Open(must(disk.OS(filepath.Dir(path))), filepath.Base(path), kind, password)
-	w.ok(err)
-	return ed25519.NewKeyFromSeed(seed)
-}
-
-// greet calls operator 1 with a pool's key, and shows it every card.
-func (w *world) greet(key deed.Key, consent func(*parley.Conn) deed.Signature) *parley.Conn {
-	conn := must(w.nodes[1].call(key))
-	w.ok(ask(conn, parley.Greet, parley.Greeting{Version: parley.Version, Guardian: consent(conn)}))
-	for _, n := range w.nodes {
-		w.ok(ask(conn, parley.Meet, n.card))
-	}
-	return conn
-}
-
-func noConsent(*parley.Conn) deed.Signature { return deed.Signature{} }
 
 func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c, key := w.create(four)[0], w.pool.Charter().Key
 	stolen, guardian := w.secret("pool/"+pool.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
-	var thieves deed.Committee
-	for _, thief := range []id{5, 6, 7, 8} {
-		thieves = append(thieves, w.nodes[thief].card.Member())
-	}
+	thieves := w.committee(5, 6, 7, 8)
 	move := parley.Opening{Item: ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: thieves, Previous: c}}
 
 	var overheard deed.Signature
@@ -77,12 +41,8 @@ func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	}
 	heir.Seal(stolen, stolen)
 
-	for _, consent := range []func(*parley.Conn) deed.Signature{
-		noConsent,
-		func(*parley.Conn) deed.Signature { return overheard },
-		func(conn *parley.Conn) deed.Signature { return deed.Sign(stolen, conn.Binding) },
-	} {
-		conn := w.greet(key, consent)
+	for _, shown := range []consent{nil, func(*parley.Conn) deed.Signature { return overheard }, consentOf(stolen)} {
+		conn := w.greet(key, shown)
 		w.refused("guardian", ask(conn, parley.Open, move))
 		w.refused("guardian", ask(conn, parley.Release, parley.Handover{Heir: *deed.NewHeir(heir.Record, heir.Receipts, stolen)}))
 		w.refused("guardian", ask(conn, parley.Commit, heir))
@@ -96,7 +56,7 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 2)
 	c := w.create(four)[0]
-	conn := w.greet(w.pool.Charter().Key, noConsent)
+	conn := w.greet(w.pool.Charter().Key, nil)
 
 	item := ceremony.Item{Terms: c.Terms, Ticket: deed.Digest{1}, Members: c.Members}
 	elsewhere := item
@@ -111,7 +71,7 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	_, err := w.nodes[1].call(other.Key)
 	w.refused("refused", err)
 	w.ok(deed.Save(filepath.Join(w.dir, "served", "other.json"), other))
-	theirs := w.greet(other.Key, noConsent)
+	theirs := w.greet(other.Key, nil)
 	w.refused("no share", ask(theirs, parley.Exit, parley.ExitOrder{PublicKey: c.PublicKey}))
 	w.refused("another pool", ask(theirs, parley.Open, parley.Opening{Item: item}))
 
@@ -132,7 +92,7 @@ func TestAMemberReleasesToOneHeirOnly(t *testing.T) {
 			h.Receipts = append(h.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, h.Record.Digest()))
 		}
 		h.Heir, h.Ceiling.Target = *deed.NewHeir(h.Record, h.Receipts, guardian), 11
-		return ask(w.greet(c.Pool, func(conn *parley.Conn) deed.Signature { return deed.Sign(guardian, conn.Binding) }), parley.Release, h)
+		return ask(w.greet(c.Pool, consentOf(guardian)), parley.Release, h)
 	}
 	w.ok(release(1))
 	w.nodes[1].kill()

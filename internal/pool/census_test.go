@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/json"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,99 +21,14 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-// snapshot returns what restores the whole folder, cluster file too.
-func (w *world) snapshot() func() {
-	path := filepath.Join(w.dir, "pool", pool.ClusterFile)
-	book := w.book()
-	file, err := os.ReadFile(path)
-	return func() {
-		if _ = os.Remove(path); err == nil {
-			w.ok(os.WriteFile(path, file, 0o600))
-		}
-		w.reopen(book)
-	}
-}
-
-// tamper lets one operator change its answers. A nil from lie leaves the request to the honest desk.
-func (w *world) tamper(liar id, lie func(step string, qs []json.RawMessage) []json.RawMessage) {
-	dial := w.pool.Dial
-	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
-		up, err := dial(ctx, card)
-		if err != nil || card.ID != liar {
-			return up, err
-		}
-		ours, theirs := net.Pipe()
-		down := &parley.Conn{Conn: theirs}
-		go func() {
-			defer func() { _ = up.Close() }()
-			for {
-				r, err := down.Next(time.Minute)
-				if err != nil {
-					return
-				}
-				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
-				_ = step.Serve(down, r, func(qs []json.RawMessage) (as []json.RawMessage, errs []error) {
-					if as = lie(r.Step, qs); as != nil {
-						return as, make([]error, len(qs))
-					}
-					results, err := step.Ask(up, qs, time.Minute, r.Wait)
-					if err != nil {
-						_ = theirs.Close()
-						return make([]json.RawMessage, len(qs)), make([]error, len(qs))
-					}
-					for _, result := range results {
-						as, errs = append(as, result.Answer), append(errs, result.Err())
-					}
-					return as, errs
-				})
-			}
-		}()
-		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
-	}
-}
-
-func toEach(qs []json.RawMessage, a any) []json.RawMessage {
-	return slices.Repeat([]json.RawMessage{must(json.Marshal(a))}, len(qs))
-}
-
-func (w *world) inService(c *deed.Certificate) (ids []id) {
-	for _, m := range c.Members {
-		if v, ok := w.nodes[m.ID].stored().Validators[c.PublicKey]; ok && v.Held() && v.Newest().Digest() == c.Digest() {
-			ids = append(ids, m.ID)
-		}
-	}
-	return ids
-}
-
-func (w *world) everyone() (ids []id) {
-	for m := range w.nodes {
-		ids = append(ids, m)
-	}
-	return ids
-}
-
-func overlap(a, b *deed.Certificate) bool {
-	return slices.ContainsFunc(a.Members, func(m deed.Member) bool { return b.Members.Place(m.ID) >= 0 })
-}
-
 // No liar: the commit reached one member, which is down during the second import. The other three answer the census.
 func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40, 10)
 	for range 10 { // until the two draws are disjoint
-		keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+		keys := oneKey()
 		restore := w.snapshot()
-		find := func() *deed.Certificate {
-			for _, c := range w.pool.Validators() {
-				if c.PublicKey == keys[0].Secret.PublicKey() {
-					return c
-				}
-			}
-			return nil
-		}
-		w.cut("commit", w.everyone()...)
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
-		first := find()
+		first := w.uncommitted(keys)
 		one := w.nodes[first.Members[0].ID]
 		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
 		w.ok(ask(w.visit(one.card.ID, first.Pool, nil), parley.Commit, *first)) // the one commit that got through
@@ -123,18 +36,14 @@ func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		w.hooks(nil, nil)
 		restore()
-		o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
-		second := find()
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		second := w.certificateOf(first.PublicKey)
 		one.start()
 		if second == nil || second.Digest() == first.Digest() || overlap(first, second) {
 			continue
 		}
-		for i := 0; i < 100 && len(w.inService(first)) < 4; i++ {
-			time.Sleep(100 * time.Millisecond)
-		}
-		if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
-			t.Errorf("import: %d done, error %v; %v serve the key from epoch %d, and %v from %d", o.Done, o.Err(), a, first.Floor.Target, b, second.Floor.Target)
-		}
+		w.awaitService(first, 4, 10*time.Second)
+		w.notBoth(first, second)
 		return
 	}
 }
@@ -144,21 +53,13 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 	t.Parallel()
 	for range 10 {
 		w := newWorld(t, 40, 10)
-		keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
-		w.cut("commit", w.everyone()...)
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
-		w.hooks(nil, nil)
-		first := w.pool.Validators()[0] // it is in cluster.json, and the liar may have had its commit
+		keys := oneKey()
+		first := w.uncommitted(keys) // it is in cluster.json, and the liar may have had its commit
 		ids := first.Members.IDs()
-		w.ok(ask(w.visit(ids[0], first.Pool, nil), parley.Discard, first.Ticket)) // stands for an old disk
-		w.tamper(ids[1], func(step string, qs []json.RawMessage) []json.RawMessage {
-			if step == "survey" {
-				return toEach(qs, parley.Holding{})
-			}
-			return nil
-		})
-		gaveUp := must(w.pool.Discard(t.Context()))
-		o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		w.dropPending(first.Ticket, ids[0])
+		w.deny(ids[1], "survey")
+		must(w.pool.Discard(t.Context()))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
 		if len(w.pool.Validators()) == 0 || overlap(first, w.pool.Validators()[0]) {
 			continue
 		}
@@ -166,12 +67,8 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 		w.ok(ask(w.visit(ids[1], first.Pool, nil), parley.Commit, *first)) // the liar takes the certificate in, and tells its peers
 		w.nodes[ids[1]].kill()
 		w.nodes[ids[1]].start()
-		for i := 0; i < 100 && len(w.inService(first)) < 3; i++ {
-			time.Sleep(100 * time.Millisecond)
-		}
-		if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
-			t.Errorf("gave up %d; import: %d done; %v and %v both serve the key from epoch 100", gaveUp, o.Done, a, b)
-		}
+		w.awaitService(first, 3, 10*time.Second)
+		w.notBoth(first, second)
 		return
 	}
 }
@@ -183,9 +80,7 @@ func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 		ours := must(bls.GenerateKey(rand.Reader))
 		it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
 		it.Gwei, it.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Charter().Withdrawal))
-		for _, m := range four {
-			it.Members = append(it.Members, w.nodes[m].card.Member())
-		}
+		it.Members = w.committee(four...)
 		if ask(w.visit(1, it.Pool, nil, w.pool.Operators()...), parley.Open, parley.Opening{Item: it}) != nil {
 			return
 		}
@@ -215,7 +110,7 @@ func TestAnOldBookLearnsOfAWhollyNewCommittee(t *testing.T) {
 	must(w.pool.Create(t.Context()))
 	exits, o, err := w.pool.SignExits(t.Context(), nil)
 	w.ok(err)
-	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(exits) == 0 {
+	if file := w.clusterFile(); len(exits) == 0 {
 		t.Errorf("cluster.json went from generation 4 to %d; no exit: %v", file.Validators[0].Generation, o.Failed)
 	}
 }
@@ -230,7 +125,7 @@ func TestARefittedPlanIsRecognised(t *testing.T) {
 	w.reopen(old)
 	o := must(w.pool.Create(t.Context()))
 	exits, all, _ := w.pool.SignExits(t.Context(), nil)
-	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(exits) == 0 {
+	if file := w.clusterFile(); len(exits) == 0 {
 		t.Errorf("%d deposit is out; cluster.json has %d; exit --all signs none, error %v; create says %v", len(w.deposits()), len(file.Validators), all.Err(), o)
 	}
 }
@@ -255,12 +150,12 @@ func TestASeatlessLiarIsAskedLittle(t *testing.T) {
 	w.create(four)
 	page := parley.Page{Pages: 1 << 20, Keys: slices.Repeat([]parley.Inquiry{{Generations: 1}}, 170)}
 	var asked atomic.Int64
-	w.tamper(5, func(step string, qs []json.RawMessage) []json.RawMessage {
+	w.tamper(5, func(step string, questions int) any {
 		if step == "list" || step == "survey" {
-			asked.Add(int64(len(qs)))
+			asked.Add(int64(questions))
 		}
 		if step == "list" {
-			return toEach(qs, page)
+			return page
 		}
 		return nil
 	})
@@ -290,24 +185,14 @@ func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
 func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
-	w.cut("commit", four...)
-	must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
-	w.hooks(nil, nil)
-	c := w.pool.Validators()[0]
-	for _, m := range four {
-		w.ok(ask(w.visit(m, c.Pool, nil), parley.Discard, c.Ticket))
-	}
-	must(w.pool.Discard(t.Context()))
+	keys := oneKey()
+	c := w.importAndLose(keys)
 	lying := true
-	w.tamper(4, func(step string, qs []json.RawMessage) []json.RawMessage {
-		switch {
-		case lying && step == "list":
-			return toEach(qs, parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: c.PublicKey, Generations: 1}}})
-		case lying && step == "survey":
-			return toEach(qs, parley.Holding{Newer: c})
+	w.tamper(4, func(step string, _ int) any {
+		if !lying {
+			return nil
 		}
-		return nil
+		return showing(c, step)
 	})
 	must(w.pool.Status(t.Context()))
 	lying = false
@@ -322,7 +207,7 @@ func TestARestoredFolderFindsItsValidatorsAtTheOperators(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	restore := w.snapshot()
 	w.create(four)
-	w.done(w.pool.Import(t.Context(), []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}, 4, 0, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), oneKey(), 4, 0, pool.Wish{}))
 	restore()
 	if s := must(w.pool.Status(t.Context())); len(s.Validators) != 2 {
 		t.Errorf("found %d of 2", len(s.Validators))
@@ -334,14 +219,11 @@ func TestMembersReleaseToNoHeirThatTheGuardianDidNotSign(t *testing.T) {
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
 	heir := deed.Heir{Record: c.Record}
-	heir.Record.Generation, heir.Record.Former, heir.Record.Members = 1, c.Members, nil
-	for _, thief := range []id{5, 6, 7, 8} {
-		heir.Record.Members = append(heir.Record.Members, w.nodes[thief].card.Member())
-	}
+	heir.Record.Generation, heir.Record.Former, heir.Record.Members = 1, c.Members, w.committee(5, 6, 7, 8)
 	for _, m := range heir.Record.Members {
 		heir.Receipts = append(heir.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, heir.Record.Digest()))
 	}
-	conn := w.visit(1, c.Pool, w.secret("pool.guardian", "guardian"))
+	conn := w.visit(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
 	w.refused("did not approve", ask(conn, parley.Release, parley.Handover{Heir: heir, Ceiling: slashing.Floor{Target: 12}}))
 }
 
@@ -371,15 +253,7 @@ func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 			}
 			return dial(ctx, card)
 		}
-		w.tamper(1, func(step string, qs []json.RawMessage) []json.RawMessage {
-			switch step {
-			case "list":
-				return toEach(qs, parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: real.PublicKey, Generations: 1}}})
-			case "survey":
-				return toEach(qs, parley.Holding{Newer: &forged})
-			}
-			return nil
-		})
+		w.tamper(1, func(step string, _ int) any { return showing(&forged, step) })
 		must(w.pool.Status(t.Context()))
 		if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
 			t.Errorf("the book has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)

@@ -1,67 +1,13 @@
 package pool_test
 
 import (
-	"context"
-	"encoding/json"
-	"net"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/pool"
 )
-
-// lie puts what tell returns, unless that is nil, in the place of the liars' answers to the pool.
-func (w *world) lie(liars []id, tell func(liar id, step string, question, answer json.RawMessage) any) {
-	dial := w.pool.Dial
-	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
-		up, err := dial(ctx, card)
-		if err != nil || !slices.Contains(liars, card.ID) {
-			return up, err
-		}
-		ours, theirs := net.Pipe()
-		down := &parley.Conn{Conn: theirs}
-		go func() {
-			defer func() { _ = up.Close() }()
-			for {
-				r, err := down.Next(time.Minute)
-				if err != nil {
-					return
-				}
-				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
-				_ = step.Serve(down, r, func(qs []json.RawMessage) (as []json.RawMessage, errs []error) {
-					results, _ := step.Ask(up, qs, time.Minute, r.Wait)
-					for i, result := range results {
-						a, err := result.Answer, result.Err()
-						if told := tell(card.ID, r.Step, qs[i], a); told != nil {
-							a, err = must(json.Marshal(told)), nil
-						}
-						as, errs = append(as, a), append(errs, err)
-					}
-					return as, errs
-				})
-			}
-		}()
-		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
-	}
-}
-
-// claim has the liars list one key, and say the same whenever they are asked about it.
-func (w *world) claim(key bls.PublicKey, h parley.Holding, liars ...id) {
-	w.lie(liars, func(_ id, step string, question, _ json.RawMessage) any {
-		var about parley.Inquiry
-		switch {
-		case step == parley.List.Name:
-			return parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: key, Generations: 1}}}
-		case step == parley.Survey.Name && json.Unmarshal(question, &about) == nil && about.PublicKey == key:
-			return h
-		}
-		return nil
-	})
-}
 
 func TestALiarPutsNoCertificateInTheBook(t *testing.T) {
 	t.Parallel()

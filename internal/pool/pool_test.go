@@ -2,7 +2,7 @@ package pool_test
 
 import (
 	"bytes"
-	"encoding/json"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,11 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"crypto/rand"
-
 	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/pool"
 	"github.com/splitkey/splitkey/internal/slashing"
@@ -23,21 +19,9 @@ import (
 
 var four, seven = []id{1, 2, 3, 4}, []id{1, 2, 3, 4, 5, 6, 7}
 
-func (w *world) deposits() (all []deposit.Data) {
-	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", pool.DepositsDir, "*", "deposit_data.json"))) {
-		var lot []deposit.Data
-		w.ok(json.Unmarshal(must(os.ReadFile(path)), &lot))
-		for _, d := range lot {
-			w.ok(d.Verify())
-		}
-		all = append(all, lot...)
-	}
-	return all
-}
-
 func (w *world) verifyClusterFile() {
 	w.Helper()
-	w.ok(must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))).Verify(func() {}))
+	w.ok(w.clusterFile().Verify(func() {}))
 }
 
 func blamed(o *pool.Outcome) (ids []id) {

@@ -90,12 +90,7 @@ func (h *history) command() {
 	if dial := h.pool.Dial; h.rng.IntN(2) == 0 {
 		defer func() { h.pool.Dial = dial }()
 		h.Log("1 denies all")
-		h.tamper(1, func(step string, qs []json.RawMessage) []json.RawMessage {
-			if step == parley.List.Name || step == parley.Survey.Name || step == parley.Discard.Name {
-				return toEach(qs, struct{}{})
-			}
-			return nil
-		})
+		h.deny(1, parley.List.Name, parley.Survey.Name, parley.Discard.Name)
 	}
 	var o *pool.Outcome
 	var err error

@@ -3,14 +3,11 @@ package pool_test
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -20,20 +17,10 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/pool"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
-
-func (w *world) cut(step string, whom ...id) {
-	w.hooks(nil, func(of id, toPool bool, b []byte) error {
-		if !toPool && bytes.Contains(b, []byte(`"Step":"`+step+`"`)) && slices.Contains(whom, of) {
-			return errors.New("connection reset")
-		}
-		return nil
-	})
-}
 
 // forge has the liars answer Store with a record of their choice. They say yes to any Commit.
 func (w *world) forge(liars []id, change func(deed.Record) deed.Record, commit func(id, deed.Certificate) parley.Committed) {
@@ -96,7 +83,7 @@ func TestACapturedCommitteeRedirectsNoStake(t *testing.T) {
 func TestAnOldBookImportsNoKeyToASecondCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40, 10)
-	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	keys := oneKey()
 	restore := w.snapshot()
 	for range 10 { // a draw that overlaps the first committee fails; of 600 operators, 97% do not
 		restore()
@@ -122,9 +109,7 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	ours, thiefs := must(bls.GenerateKey(rand.Reader)), must(bls.GenerateKey(rand.Reader))
 	stolen := w.secret("pool/"+pool.KeyFile, "pool")
 	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: deed.Hash("import", ours.PublicKey())}
-	for _, m := range four {
-		it.Members = append(it.Members, w.nodes[m].card.Member())
-	}
+	it.Members = w.committee(four...)
 	deals, c, conns := must(it.Split(thiefs, stolen)), deed.Certificate{}, []*parley.Conn{}
 	for place, m := range four {
 		conn := w.visit(m, it.Pool, nil, w.pool.Operators()...)
@@ -155,7 +140,7 @@ func TestDiscardForgetsNoFundedValidator(t *testing.T) {
 	w.reopen(backup)
 	count := must(w.pool.Discard(t.Context()))
 	must(w.pool.Create(t.Context()))
-	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(w.pool.Validators()) == 0 {
+	if file := w.clusterFile(); len(w.pool.Validators()) == 0 {
 		t.Errorf("gave up %d; its deposit is out (%d) and it runs; the book has 0 validators, cluster.json %d", count, len(w.deposits()), len(file.Validators))
 	}
 }
@@ -168,7 +153,7 @@ func TestAnOldBookDropsNothingFromTheClusterFile(t *testing.T) {
 	w.create(four, four)
 	w.reopen(backup) // as the message for a damaged book says
 	o := must(w.pool.Create(t.Context()))
-	if file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile))); len(file.Validators) != 3 {
+	if file := w.clusterFile(); len(file.Validators) != 3 {
 		t.Errorf("cluster.json had 3 validators, and has %d; the command says %q, error %v", len(file.Validators), o, o.Err())
 	}
 }
@@ -191,10 +176,7 @@ func TestADepositThatAnEarlierCommandBeganComesWithAWarning(t *testing.T) {
 
 func TestRefreshWithAnOldBookClaimsNoSuccess(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.create(four)
-	old := w.book()
-	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w, old := afterAnEviction(t)
 	before := w.pool.Validators()[0]
 	w.epoch.Add(100)
 	w.reopen(old)
@@ -205,10 +187,7 @@ func TestRefreshWithAnOldBookClaimsNoSuccess(t *testing.T) {
 
 func TestAnOldBookSeatsNoEvictedOperator(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.create(four)
-	old := w.book()
-	w.done(w.pool.Replace(t.Context(), 4, 5))
+	w, old := afterAnEviction(t)
 	w.epoch.Add(1)
 	w.reopen(old)
 	must(w.pool.Replace(t.Context(), 3))
@@ -233,16 +212,11 @@ func TestAReplacedOperatorLosesItsPlannedSeats(t *testing.T) {
 func TestMembersConfirmNoFloorThatTheyIgnore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
+	keys := oneKey()
 	key := keys[0].Secret.PublicKey()
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
 	w.epoch.Store(14)
-	for _, n := range w.nodes {
-		w.ok(n.current().Ledger.Update(func(c *ledger.Contents) bool {
-			c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
-			return true
-		}))
-	}
+	w.clearWatches()
 	w.cut("survey", four...) // or: the watch ends between the survey and the commit
 	o := must(w.pool.Import(t.Context(), keys, 4, 30, pool.Wish{}))
 	if floor := w.nodes[1].stored().Validators[key].Newest().Floor; o.Err() == nil && floor.Target < 30 {
@@ -250,34 +224,11 @@ func TestMembersConfirmNoFloorThatTheyIgnore(t *testing.T) {
 	}
 }
 
-func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
-	w := newWorld(t, 4, 10)
-	conn := w.visit(1, w.pool.Charter().Key, nil)
-	terms := must(json.Marshal(w.pool.Charter().Terms()))
-	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), terms[:len(terms)-1], []byte(`,"releases":[`), bytes.Repeat([]byte("{}     ,"), 1<<19), []byte("{}]}]}"))
-	var before, after runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&before)
-	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	_, _ = io.ReadFull(conn, make([]byte, 4))
-	runtime.ReadMemStats(&after)
-	if used := after.TotalAlloc - before.TotalAlloc; used > 50*uint64(len(body)) {
-		t.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB)", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
-	}
-}
-
 func TestAnImportWhoseSharesAreGoneCanBeRedone(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	keys := []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}}
-	w.cut("commit", four...)
-	must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
-	w.hooks(nil, nil)
-	c := w.pool.Validators()[0]
-	for _, m := range four {
-		w.ok(ask(w.visit(m, c.Pool, nil), parley.Discard, c.Ticket))
-	}
-	must(w.pool.Discard(t.Context()))
+	keys := oneKey()
+	w.importAndLose(keys)
 	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{})); o.Err() != nil {
 		t.Errorf("even after a discard: %v", o)
 	}
@@ -334,9 +285,7 @@ func TestAThiefsAttemptDoesNotBlockANewcomer(t *testing.T) {
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
 	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: c.Ticket} // the ticket is in cluster.json
-	for _, m := range []id{5, 6, 7, 8} {
-		it.Members = append(it.Members, w.nodes[m].card.Member())
-	}
+	it.Members = w.committee(5, 6, 7, 8)
 	deals := must(it.Split(must(bls.GenerateKey(rand.Reader)), w.secret("pool/"+pool.KeyFile, "pool")))
 	conn := w.visit(5, it.Pool, nil, w.pool.Operators()...)
 	_ = ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[0]})

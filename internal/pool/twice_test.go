@@ -2,8 +2,6 @@ package pool_test
 
 import (
 	"bytes"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/ledger"
@@ -21,25 +18,6 @@ import (
 	"github.com/splitkey/splitkey/internal/pool"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
-
-func oneKey() []pool.Whole { return []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}} }
-
-func (w *world) certificateOf(key bls.PublicKey) *deed.Certificate {
-	for _, c := range w.pool.Validators() {
-		if c.PublicKey == key {
-			return c
-		}
-	}
-	return nil
-}
-
-// uncommitted imports a key whose certificate reaches nobody.
-func (w *world) uncommitted(keys []pool.Whole) *deed.Certificate {
-	w.cut("commit", w.everyone()...)
-	must(w.pool.Import(w.Context(), keys, 4, 100, pool.Wish{}))
-	w.hooks(nil, nil)
-	return w.certificateOf(keys[0].Secret.PublicKey())
-}
 
 // tellAndKill lets one commit through to a member, which dies before it can pass that on.
 func (w *world) tellAndKill(m id, c *deed.Certificate) {
@@ -49,16 +27,6 @@ func (w *world) tellAndKill(m id, c *deed.Certificate) {
 	w.hooks(nil, nil)
 }
 
-func (w *world) notBoth(first, second *deed.Certificate) {
-	w.Helper()
-	for i := 0; i < 50 && len(w.inService(first)) < 3; i++ {
-		time.Sleep(100 * time.Millisecond)
-	}
-	if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
-		w.Errorf("%v serve the key from epoch %d, and %v from %d", a, first.Floor.Target, b, second.Floor.Target)
-	}
-}
-
 // No backup, and a current cluster file. One liar, one old disk, and two members that are down for a while.
 func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 	t.Parallel()
@@ -66,16 +34,8 @@ func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 		w, keys := newWorld(t, 40, 10), oneKey()
 		first := w.uncommitted(keys)
 		ids := first.Members.IDs()
-		w.ok(ask(w.visit(ids[0], first.Pool, nil), parley.Discard, first.Ticket)) // stands for an old disk
-		w.tamper(ids[1], func(step string, qs []json.RawMessage) []json.RawMessage {
-			if step == "survey" {
-				return toEach(qs, parley.Holding{})
-			}
-			if step == "discard" {
-				return toEach(qs, parley.None{})
-			}
-			return nil
-		})
+		w.dropPending(first.Ticket, ids[0])
+		w.deny(ids[1], "survey", "discard")
 		w.nodes[ids[2]].kill()
 		w.nodes[ids[3]].kill()
 		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})) // fails, and has made a plan of it
@@ -88,6 +48,7 @@ func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 		w.ok(ask(w.visit(ids[1], first.Pool, nil), parley.Commit, *first))
 		w.nodes[ids[2]].start()
 		w.nodes[ids[3]].start()
+		w.awaitService(first, 3, 5*time.Second)
 		w.notBoth(first, second)
 		return
 	}
@@ -116,6 +77,7 @@ func TestAnImportAsksRetiredOperatorsToo(t *testing.T) {
 		}
 		w.nodes[8].start()
 		if second.Digest() != first.Digest() {
+			w.awaitService(first, 3, 5*time.Second)
 			w.notBoth(first, second)
 		}
 		return
@@ -153,16 +115,14 @@ func TestAnOldBookDropsTheDeadDealing(t *testing.T) {
 	w, keys := newWorld(t, 5, 10), oneKey()
 	first := w.uncommitted(keys)
 	old := w.book()
-	for _, m := range first.Members[:2] {
-		w.ok(ask(w.visit(m.ID, first.Pool, nil), parley.Discard, first.Ticket)) // stands for an old disk
-	}
+	w.dropPending(first.Ticket, first.Members[:2].IDs()...)
 	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
 	w.epoch.Store(110)
 	w.clearWatches()
 	w.reopen(old)
 	s := must(w.pool.Status(t.Context()))
 	if o := must(w.pool.Replace(t.Context(), first.Members[0].ID)); o.Err() != nil {
-		file := must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile)))
+		file := w.clusterFile()
 		t.Errorf("status: %d signing; %d hold the shares that cluster.json now lists; replace: %v", s.Validators[0].Signing, len(w.signers(file.Validators[0])), o)
 	}
 }
@@ -174,9 +134,7 @@ func TestAnotherKeyWithItsTicketHidesNoValidator(t *testing.T) {
 	restore := w.snapshot()
 	funded := w.create(four)[0]
 	it := ceremony.Item{Terms: funded.Terms, Ticket: funded.Ticket}
-	for m := id(5); m <= 8; m++ {
-		it.Members = append(it.Members, w.nodes[m].card.Member())
-	}
+	it.Members = w.committee(5, 6, 7, 8)
 	must(w.finish(it, w.openEverywhere(it, nil), funded.Floor))
 	for range 30 {
 		restore()
@@ -195,28 +153,20 @@ func TestALateLieBlocksNoImportForGood(t *testing.T) {
 	first := w.uncommitted(keys)
 	restore()
 	lists := 0
-	w.tamper(4, func(step string, qs []json.RawMessage) []json.RawMessage {
+	w.tamper(4, func(step string, _ int) any {
 		if step == "list" {
 			lists++
 		}
-		switch {
-		case lists == 2 && step == "list":
-			return toEach(qs, parley.Page{Pages: 1, Keys: []parley.Inquiry{{PublicKey: first.PublicKey, Generations: 1}}})
-		case lists == 2 && step == "survey":
-			return toEach(qs, parley.Holding{Newer: first})
+		if lists != 2 {
+			return nil
 		}
-		return nil
+		return showing(first, step)
 	})
 	must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
 	must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})); o.Err() != nil {
 		t.Error(o)
 	}
-}
-
-func (w *world) restoreWithoutDeposits(restore func()) {
-	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
-	restore()
 }
 
 func TestAResharingWarnsOfADepositThatMayBeSent(t *testing.T) {
@@ -293,19 +243,6 @@ func TestAnImportRefusesWhenListsAreCutShort(t *testing.T) {
 	}
 }
 
-func (w *world) clearWatches() {
-	for _, n := range w.nodes {
-		if p := n.current(); p != nil {
-			w.ok(p.Ledger.Update(func(c *ledger.Contents) bool {
-				for key := range c.Validators {
-					c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
-				}
-				return true
-			}))
-		}
-	}
-}
-
 func TestTheClusterFileStandsInForSilentMembers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
@@ -335,9 +272,7 @@ func TestOtherMembersUnderAPlansTicketGetNoDeposit(t *testing.T) {
 	w := newWorld(t, 8, 10)
 	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	it := w.planned()
-	for i := range it.Members {
-		it.Members[i] = w.nodes[id(5+i)].card.Member()
-	}
+	it.Members = w.committee(5, 6, 7, 8)
 	thiefs := must(w.finish(it, w.openEverywhere(it, nil), slashing.Floor{}))
 	must(w.pool.Create(t.Context()))
 	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", pool.DepositsDir, "*", "*.json"))) {
@@ -363,6 +298,7 @@ func TestASecondDealingRevivesNoDeadCommittee(t *testing.T) {
 		newer()
 		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
 		if third := w.certificateOf(first.PublicKey); third.Digest() != second.Digest() {
+			w.awaitService(third, 3, 5*time.Second)
 			w.notBoth(third, second)
 		}
 		return

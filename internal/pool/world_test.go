@@ -96,17 +96,24 @@ func newWorld(t *testing.T, operators, capacity int) *world {
 	w.ok(deed.Save(filepath.Join(w.dir, "served", "tidewell.json"), charter))
 	w.pool = w.open("pool", true)
 	for i := range id(operators) {
-		_, identity, _ := ed25519.GenerateKey(nil)
-		card := must(deed.Card{ID: i + 1, Name: fmt.Sprint("op", i+1), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
-		w.nodes[card.ID] = &node{w: w, card: card, disk: memdisk.New()}
-		must(ledger.Create(w.nodes[card.ID].disk, password, keystore.Light, ledger.NewContents(identity, card)))
-		w.ok(w.pool.Add(card))
+		w.addNode(i+1, capacity)
 	}
 	for _, n := range w.nodes {
 		n.start()
-		t.Cleanup(n.kill)
 	}
 	return w
+}
+
+// addNode gives the pool an operator, which is not started.
+func (w *world) addNode(m id, capacity int) *node {
+	_, identity, _ := ed25519.GenerateKey(nil)
+	card := must(deed.Card{ID: m, Name: fmt.Sprint("op", m), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
+	n := &node{w: w, card: card, disk: memdisk.New()}
+	must(ledger.Create(n.disk, password, keystore.Light, ledger.NewContents(identity, card)))
+	w.nodes[m] = n
+	w.ok(w.pool.Add(card))
+	w.Cleanup(n.kill)
+	return n
 }
 
 func (w *world) found(name string) deed.Charter {
@@ -326,13 +333,7 @@ func (w *world) join(m id, capacity int) {
 	for _, p := range up {
 		p.running.Wait()
 	}
-	_, identity, _ := ed25519.GenerateKey(nil)
-	card := must(deed.Card{ID: m, Name: fmt.Sprint("op", m), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
-	w.nodes[m] = &node{w: w, card: card, disk: memdisk.New()}
-	must(ledger.Create(w.nodes[m].disk, password, keystore.Light, ledger.NewContents(identity, card)))
-	w.ok(w.pool.Add(card))
-	w.Cleanup(w.nodes[m].kill)
-	for _, n := range append(nodes, w.nodes[m]) {
+	for _, n := range append(nodes, w.addNode(m, capacity)) {
 		n.start()
 	}
 }

@@ -1,0 +1,161 @@
+package pool_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/ledger"
+	"github.com/splitkey/splitkey/internal/pool"
+)
+
+func (w *world) refused(want string, err error) {
+	w.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		w.Errorf("got %v, want %q", err, want)
+	}
+}
+
+func (w *world) everyone() (ids []id) {
+	for m := range w.nodes {
+		ids = append(ids, m)
+	}
+	return ids
+}
+
+func (w *world) committee(ids ...id) (c deed.Committee) {
+	for _, m := range ids {
+		c = append(c, w.nodes[m].card.Member())
+	}
+	return c
+}
+
+func (w *world) clusterFile() *deed.Cluster {
+	return must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile)))
+}
+
+func (w *world) deposits() (all []deposit.Data) {
+	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", pool.DepositsDir, "*", "deposit_data.json"))) {
+		var lot []deposit.Data
+		w.ok(json.Unmarshal(must(os.ReadFile(path)), &lot))
+		for _, d := range lot {
+			w.ok(d.Verify())
+		}
+		all = append(all, lot...)
+	}
+	return all
+}
+
+// snapshot returns what restores the whole folder, cluster file too.
+func (w *world) snapshot() func() {
+	path := filepath.Join(w.dir, "pool", pool.ClusterFile)
+	book := w.book()
+	file, err := os.ReadFile(path)
+	return func() {
+		if _ = os.Remove(path); err == nil {
+			w.ok(os.WriteFile(path, file, 0o600))
+		}
+		w.reopen(book)
+	}
+}
+
+func (w *world) restoreWithoutDeposits(restore func()) {
+	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
+	restore()
+}
+
+// afterAnEviction returns a world in which operator 5 has taken the seat of 4, and the book from before that.
+func afterAnEviction(t *testing.T) (w *world, old []byte) {
+	w = newWorld(t, 5, 10)
+	w.create(four)
+	old = w.book()
+	w.done(w.pool.Replace(t.Context(), 4, 5))
+	return w, old
+}
+
+// failRelease runs a replacement in which only these members are reached for the release.
+func (w *world) failRelease(reached ...id) {
+	w.cut("release", slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })...)
+	must(w.pool.Replace(w.Context(), 4, 5))
+	w.hooks(nil, nil)
+}
+
+func oneKey() []pool.Whole { return []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}} }
+
+func (w *world) certificateOf(key bls.PublicKey) *deed.Certificate {
+	for _, c := range w.pool.Validators() {
+		if c.PublicKey == key {
+			return c
+		}
+	}
+	return nil
+}
+
+// uncommitted imports a key whose certificate reaches nobody.
+func (w *world) uncommitted(keys []pool.Whole) *deed.Certificate {
+	w.cut("commit", w.everyone()...)
+	must(w.pool.Import(w.Context(), keys, 4, 100, pool.Wish{}))
+	w.hooks(nil, nil)
+	return w.certificateOf(keys[0].Secret.PublicKey())
+}
+
+// importAndLose imports a key to the first four operators, which then all lose their shares.
+func (w *world) importAndLose(keys []pool.Whole) *deed.Certificate {
+	w.cut("commit", four...)
+	must(w.pool.Import(w.Context(), keys, 4, 0, pool.Wish{}))
+	w.hooks(nil, nil)
+	c := w.pool.Validators()[0]
+	w.dropPending(c.Ticket, four...)
+	must(w.pool.Discard(w.Context()))
+	return c
+}
+
+func (w *world) clearWatches() {
+	for _, n := range w.nodes {
+		if p := n.current(); p != nil {
+			w.ok(p.Ledger.Update(func(c *ledger.Contents) bool {
+				for key := range c.Validators {
+					c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
+				}
+				return true
+			}))
+		}
+	}
+}
+
+func (w *world) inService(c *deed.Certificate) (ids []id) {
+	for _, m := range c.Members {
+		if v, ok := w.nodes[m.ID].stored().Validators[c.PublicKey]; ok && v.Held() && v.Newest().Digest() == c.Digest() {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func overlap(a, b *deed.Certificate) bool {
+	return slices.ContainsFunc(a.Members, func(m deed.Member) bool { return b.Members.Place(m.ID) >= 0 })
+}
+
+// awaitService gives so many members time to hear of a certificate, which they may never do.
+func (w *world) awaitService(c *deed.Certificate, members int, limit time.Duration) {
+	const pause = 100 * time.Millisecond
+	for waited := time.Duration(0); waited < limit && len(w.inService(c)) < members; waited += pause {
+		time.Sleep(pause)
+	}
+}
+
+// notBoth fails if two committees of four can each sign with one key.
+func (w *world) notBoth(first, second *deed.Certificate) {
+	w.Helper()
+	if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
+		w.Errorf("%v serve the key from epoch %d, and %v from %d", a, first.Floor.Target, b, second.Floor.Target)
+	}
+}
