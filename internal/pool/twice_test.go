@@ -304,3 +304,29 @@ func TestASecondDealingRevivesNoDeadCommittee(t *testing.T) {
 		return
 	}
 }
+
+func TestASecondDealingRefusesWhileOthersMayHoldTheKey(t *testing.T) {
+	t.Parallel()
+	w, keys := newWorld(t, 4, 10), oneKey()
+	lost := w.importAndLose(keys)
+	refuses := func(why string) {
+		t.Helper()
+		o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+		if !strings.Contains(o.String(), why) || len(w.nodes[1].shares(lost.PublicKey)) > 0 {
+			t.Errorf("%d done, and it says %q, not %q", o.Done, o, why)
+		}
+	}
+	w.join(5, 10)
+	w.join(6, 10)
+
+	honest := w.pool.Dial
+	w.claim(lost.PublicKey, parley.Holding{}, 5)
+	refuses("other operators hold some")
+	w.pool.Dial = honest
+
+	w.nodes[5].kill()
+	w.nodes[6].kill()
+	refuses("--first-time")
+	w.pool.FirstTime = true
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+}
