@@ -1,5 +1,5 @@
 // Package cluster says who sits where: the operators, the validators, and the committees
-// that hold their shares. All of it is public, and none of it changes once loaded.
+// that hold their shares. All of it is public, and none of it changes once built.
 package cluster
 
 import (

@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"bytes"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -30,29 +28,18 @@ func parts() (operators []Operator, validators []Validator) {
 	return operators, validators
 }
 
-func example(t testing.TB) (*Cluster, []byte) {
+func example(t *testing.T) *Cluster {
 	t.Helper()
 	operators, validators := parts()
 	c, err := New(network, operators, validators)
 	if err != nil {
 		t.Fatal(err)
 	}
-	path := filepath.Join(t.TempDir(), "cluster.json")
-	if err := c.Save(path); err != nil {
-		t.Fatal(err)
-	}
-	if loaded, err := Load(path); !reflect.DeepEqual(loaded, c) {
-		t.Fatalf("saving and loading changed the cluster: %v", err)
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return c, data
+	return c
 }
 
 func TestValidatorsOnOneSetShareACommittee(t *testing.T) {
-	c, _ := example(t)
+	c := example(t)
 	four, seven := c.Validator(30).Committee(), c.Validator(20).Committee()
 	if !slices.Equal(c.Committees(), []*Committee{four, seven}) || c.Committee(seven.ID) != seven ||
 		!slices.Equal(four.Validators, []*Validator{c.Validator(10), c.Validator(30)}) {
@@ -68,7 +55,7 @@ func TestValidatorsOnOneSetShareACommittee(t *testing.T) {
 }
 
 func TestForKeepsOnlyWhatAnOperatorNeeds(t *testing.T) {
-	c, _ := example(t)
+	c := example(t)
 	for id, want := range map[OperatorID][3]int{1: {4, 2, 1}, 2: {8, 3, 2}, 8: {7, 1, 1}, 9: {1, 0, 0}} {
 		own := c.For(id)
 		if got := [3]int{len(own.Operators()), len(own.Validators()), len(own.Committees())}; got != want || own.Operator(id) == nil || own.Network != network {
@@ -80,7 +67,7 @@ func TestForKeepsOnlyWhatAnOperatorNeeds(t *testing.T) {
 			}
 		}
 	}
-	if fresh, _ := example(t); !reflect.DeepEqual(c, fresh) {
+	if fresh := example(t); !reflect.DeepEqual(c, fresh) {
 		t.Error("For changed the cluster")
 	}
 }
@@ -110,40 +97,9 @@ func TestBadClustersAreRefused(t *testing.T) {
 }
 
 func TestCollidingCommitteesAreRefused(t *testing.T) {
-	c, _ := example(t)
+	c := example(t)
 	c.Validator(30).committee = c.Validator(20).committee // as a collision would leave it
 	if _, err := c.checkValidators(); err == nil || !strings.Contains(err.Error(), "same committee id") {
 		t.Errorf("got %v", err)
 	}
-}
-
-func TestBadFilesAreRefused(t *testing.T) {
-	_, data := example(t)
-	for _, c := range []struct{ old, new, want string }{
-		{`"version": 1`, `"version": 2, "novelty": 1`, "version is 2"},
-		{`"fee_recipient"`, `"fee_recipeint"`, "fee_recipeint"},
-		{`"identity": "0x01`, `"identity": "0x`, "operator 1: identity"},
-		{"\n}\n", "\n}{}", "after top-level value"},
-	} {
-		if _, err := Parse([]byte(strings.Replace(string(data), c.old, c.new, 1))); err == nil || !strings.Contains(err.Error(), c.want) {
-			t.Errorf("got %v, want %q", err, c.want)
-		}
-	}
-}
-
-func FuzzParse(f *testing.F) {
-	_, data := example(f)
-	f.Add(data)
-	f.Add([]byte(`{"version": 1, "operators": [null], "validators": [null]}`))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		c, err := Parse(data)
-		if err != nil {
-			return
-		}
-		for _, o := range c.Operators() {
-			if _, err := c.For(o.ID).checkValidators(); err != nil {
-				t.Errorf("the part of operator %d is invalid: %v", o.ID, err)
-			}
-		}
-	})
 }

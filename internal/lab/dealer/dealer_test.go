@@ -20,7 +20,7 @@ func order(committees ...[]uint32) Order {
 	return o
 }
 
-func deal(t *testing.T, seed byte) *Keys {
+func deal(t testing.TB, seed byte) *Keys {
 	t.Helper()
 	keys, err := Deal(order([]uint32{4, 2, 3, 1}, []uint32{1, 2, 3, 4, 5, 6, 7}, []uint32{1, 2, 3, 4}), rand.NewChaCha8([32]byte{seed}))
 	if err != nil {

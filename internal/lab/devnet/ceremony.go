@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/operator"
 	"github.com/splitkey/splitkey/internal/pool"
@@ -92,7 +93,7 @@ func createKeys(ctx context.Context, job Job, network cluster.Network) (err erro
 	if err != nil {
 		return err
 	}
-	return public.Save(filepath.Join(job.Dir, clusterFile))
+	return dealer.SaveCluster(filepath.Join(job.Dir, clusterFile), public)
 }
 
 func showProgress(out io.Writer) func(step string, done, total int) {

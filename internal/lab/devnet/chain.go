@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -51,7 +51,7 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	public, err := cluster.Load(filepath.Join(dir, clusterFile))
+	public, err := dealer.LoadCluster(filepath.Join(dir, clusterFile))
 	if err != nil {
 		return err
 	}

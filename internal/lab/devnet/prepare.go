@@ -118,7 +118,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	}
 	return errors.Join(
 		os.WriteFile(filepath.Join(job.Dir, record.ScenarioFile), text, 0o644),
-		keys.Cluster.Save(filepath.Join(job.Dir, clusterFile)),
+		dealer.SaveCluster(filepath.Join(job.Dir, clusterFile), keys.Cluster),
 		setupFile.Save(job.Dir, s),
 	)
 }

@@ -1,4 +1,4 @@
-package cluster
+package dealer
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/splitkey/splitkey/internal/cluster"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/hextext"
 )
@@ -14,33 +15,33 @@ import (
 const fileVersion = 1
 
 type file struct {
-	Version    int            `json:"version"`
-	Network    Network        `json:"network"`
-	Operators  []fileOperator `json:"operators"`
-	Validators []Validator    `json:"validators"`
+	Version    int                 `json:"version"`
+	Network    cluster.Network     `json:"network"`
+	Operators  []fileOperator      `json:"operators"`
+	Validators []cluster.Validator `json:"validators"`
 }
 
 type fileOperator struct {
-	ID       OperatorID `json:"id"`
-	Address  string     `json:"address"`
-	Identity string     `json:"identity"`
+	ID       cluster.OperatorID `json:"id"`
+	Address  string             `json:"address"`
+	Identity string             `json:"identity"`
 }
 
-// Load reads a cluster file.
-func Load(path string) (*Cluster, error) {
+// LoadCluster reads what SaveCluster wrote.
+func LoadCluster(path string) (*cluster.Cluster, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}
-	c, err := Parse(data)
+	c, err := parseCluster(data)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
 	return c, nil
 }
 
-// Parse reads a cluster file's contents. An unknown key is an error.
-func Parse(data []byte) (*Cluster, error) {
+// parseCluster reads a cluster file's contents. An unknown key is an error.
+func parseCluster(data []byte) (*cluster.Cluster, error) {
 	// The version comes first: a later one may have keys that this one does not know.
 	var head struct{ Version int }
 	if err := json.Unmarshal(data, &head); err != nil {
@@ -55,23 +56,23 @@ func Parse(data []byte) (*Cluster, error) {
 	if err := decoder.Decode(&f); err != nil {
 		return nil, err
 	}
-	operators := make([]Operator, len(f.Operators))
+	operators := make([]cluster.Operator, len(f.Operators))
 	for i, o := range f.Operators {
-		operators[i] = Operator{o.ID, o.Address, make([]byte, ed25519.PublicKeySize)}
+		operators[i] = cluster.Operator{ID: o.ID, Address: o.Address, Identity: make([]byte, ed25519.PublicKeySize)}
 		if err := hextext.Decode(operators[i].Identity, []byte(o.Identity)); err != nil {
 			return nil, fmt.Errorf("operator %d: identity %w", o.ID, err)
 		}
 	}
-	return New(f.Network, operators, f.Validators)
+	return cluster.New(f.Network, operators, f.Validators)
 }
 
-// Save writes a cluster file, atomically and durably.
-func (c *Cluster) Save(path string) error {
-	f := file{fileVersion, c.Network, make([]fileOperator, len(c.operators)), make([]Validator, len(c.validators))}
-	for i, o := range c.operators {
+// SaveCluster writes who sits where in a test network, atomically and durably.
+func SaveCluster(path string, c *cluster.Cluster) error {
+	f := file{fileVersion, c.Network, make([]fileOperator, len(c.Operators())), make([]cluster.Validator, len(c.Validators()))}
+	for i, o := range c.Operators() {
 		f.Operators[i] = fileOperator{o.ID, o.Address, string(hextext.Encode(o.Identity))}
 	}
-	for i, v := range c.validators {
+	for i, v := range c.Validators() {
 		f.Validators[i] = *v
 	}
 	data, err := json.MarshalIndent(f, "", "\t")
