@@ -71,7 +71,7 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, f
 	switch {
 	case err != nil:
 		cmd.PrintErrf("The history cannot be compared with the present: %v\n", err)
-	case now.Max(floor) == now:
+	case now.Covers(floor):
 		return nil
 	default:
 		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.Target-1, now.Slot-1)

@@ -75,7 +75,7 @@ func (e *entry) whyUndecided() (Reason, error) {
 	switch members := len(e.Trace.Members); {
 	case e.alone():
 		return CutOff, nil
-	case e.count(Absent, Late) > tolerated(members):
+	case e.count(Absent, Late) > cluster.Tolerated(members):
 		return NoQuorum, nil
 	case e.Trace.Fetched == 0 && e.Failure.Beacon != nil:
 		return BeaconNode, e.Failure.Beacon
@@ -91,14 +91,11 @@ func (e *entry) whyUnsigned() Reason {
 		return DiskSlow
 	case e.alone():
 		return CutOff
-	case len(e.Failure.Lacking) > tolerated(len(e.Trace.Members)):
+	case len(e.Failure.Lacking) > cluster.Tolerated(len(e.Trace.Members)):
 		return TooFewPartials
 	}
 	return TooLate
 }
-
-// tolerated returns f for a committee of 3f+1.
-func tolerated(members int) int { return (members - 1) / 3 }
 
 // cutoff is when the last quarter of a duty's time begins. An attester votes by half time, whether or not the block came.
 func (e *entry) cutoff() time.Duration { return e.due - (e.due-e.opens)/4 }

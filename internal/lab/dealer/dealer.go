@@ -99,7 +99,7 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}
 		s.Generation = uint32(generation)
 		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
-		f := (len(members) - 1) / 3
+		f := cluster.Tolerated(len(members))
 		if s.secrets, err = bls.Split(key, len(members), 2*f+1, random); err != nil {
 			return nil, fmt.Errorf("validator %d: %w", index, err)
 		}

@@ -67,7 +67,7 @@ func (h history) covers(other history) error {
 		return fmt.Errorf("%s is empty", other.name)
 	}
 	for key, least := range other.floors {
-		if floor := h.floors[key]; floor.Max(least) != floor {
+		if floor := h.floors[key]; !floor.Covers(least) {
 			return fmt.Errorf("for %v, %s has %+v, which does not cover the %+v of %s", key, h.name, floor, least, other.name)
 		}
 	}
