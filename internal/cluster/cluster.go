@@ -99,6 +99,7 @@ type Cluster struct {
 
 	operators  []Operator
 	validators []*Validator
+	indices    []duty.ValidatorIndex // of validators: a search through the pointers would miss the cache at each step
 	committees []*Committee
 	byID       map[CommitteeID]*Committee
 	seats      map[OperatorID][]*Committee
@@ -139,7 +140,7 @@ func assemble(network Network, operators []Operator, validators []Validator) *Cl
 		v := &validators[i]
 		v.committee = c.committeeOf(v)
 		v.committee.Validators = append(v.committee.Validators, v)
-		c.validators = append(c.validators, v)
+		c.validators, c.indices = append(c.validators, v), append(c.indices, v.Index)
 	}
 	return c
 }
@@ -176,11 +177,9 @@ func (c *Cluster) Validators() []*Validator { return c.validators }
 
 // Terms returns a validator once for each of its terms, oldest first.
 func (c *Cluster) Terms(index duty.ValidatorIndex) []*Validator {
-	first, _ := slices.BinarySearchFunc(c.validators, index, func(v *Validator, index duty.ValidatorIndex) int {
-		return cmp.Compare(v.Index, index)
-	})
+	first, _ := slices.BinarySearch(c.indices, index)
 	end := first
-	for end < len(c.validators) && c.validators[end].Index == index {
+	for end < len(c.indices) && c.indices[end] == index {
 		end++
 	}
 	return c.validators[first:end]
