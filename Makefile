@@ -5,11 +5,16 @@ FUZZ   ?= 50000x
 
 # Have blst pick its instructions at run time, so that one build runs on any x86-64.
 export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
+# Without a C compiler, have Go say so, and not that blst lacks a symbol.
+export CGO_ENABLED := 1
 
-.PHONY: build demo test test-scenarios test-clockless endurance lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test test-scenarios test-clockless endurance lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
+
+help: ## this list
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile
 
 demo: build ## a small network with a crash and a liar
 	bin/devnet run scenarios/demo.yaml --out runs/demo
@@ -35,7 +40,7 @@ test-clockless:
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
 
-lint:
+lint: ## golangci-lint
 	go run $(LINTER) run
 
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
@@ -71,5 +76,5 @@ fuzz: ## every fuzz target, on FUZZ inputs each
 		go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ) "./$$(dirname "$$file")" || exit 1; \
 	done
 
-clean:
+clean: ## remove bin/ and runs/
 	rm -rf bin runs

@@ -139,6 +139,9 @@ func validatorsCommand() *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	wait := cmd.Flags().Duration("wait", 0, "first wait up to this long for each active validator to land a new attestation; exit 1 if one does not")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *wait > 0 && !*asJSON {
+			cmd.PrintErrf("Waiting up to %v for each validator to attest.\n", *wait)
+		}
 		o, idle, err := awaitAttestations(cmd.Context(), client(), *wait)
 		if err != nil {
 			return err

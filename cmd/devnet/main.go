@@ -70,6 +70,15 @@ func newCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), elsewhereCommand(), validatorsCommand(),
 		prepareCommand(), depotCommand(), hostCommand(), gatherCommand(), operatorCommand())
+	for _, cmd := range root.Commands() {
+		check := cmd.Args
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if err := check(cmd, args); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, cmd.UseLine())
+			}
+			return nil
+		}
+	}
 	return root
 }
 

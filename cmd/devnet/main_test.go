@@ -22,6 +22,7 @@ func TestWhatCannotRunExitsTwoAndSaysWhy(t *testing.T) {
 		"validaters":            {"run", bad, "--out", out},
 		`"out"`:                 {"run", good},
 		"not an earlier record": {"run", good, "--out", dir},
+		"run SCENARIO --out":    {"run"},
 		"cannot be judged":      {"audit", dir},
 		"such as alpha=1-75":    {"prepare", good, "--out", out, "--chain", "hub:1", "--host", "alpha"},
 		"operator 7 is on 0":    {"prepare", good, "--out", out, "--chain", "hub:1", "--host", "alpha=1-6"},

@@ -10,6 +10,7 @@ func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
 	s := newShell(t)
 	const doctor = "doctor --dir a --listen 127.0.0.1:0"
 	s.fails(doctor, "--dir must name an operator's folder")
+	s.fails(doctor, "make one with `splitkey init`")
 	s.ok(initOperator("a"), "Made operator a")
 	before, err := os.ReadDir("a")
 	s.must(err)

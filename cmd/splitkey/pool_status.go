@@ -90,7 +90,7 @@ func (p openPool) printStatus(cmd *cobra.Command, status pool.Status) {
 	for _, note := range slices.Sorted(maps.Keys(notes)) {
 		say(cmd, "%s: %s", counted(notes[note], "validator"), note)
 	}
-	if len(notes) == 0 {
+	if len(notes) == 0 && len(status.Validators) > 0 {
 		say(cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
 }

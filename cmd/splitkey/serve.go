@@ -100,7 +100,7 @@ func (o *options) ceaseToServe(cmd *cobra.Command, name string) error {
 		err = errors.Join(fs.Remove(file), fs.SyncDir())
 	}
 	if err == nil {
-		say(cmd, "Requests from %s are now refused. Its validators keep running here until it replaces this operator.", name)
+		say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, until it replaces this operator.", name)
 	}
 	return err
 }

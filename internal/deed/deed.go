@@ -78,7 +78,7 @@ func parse[T any](data []byte, kind string) (*T, error) {
 	case err != nil || h.Kind == "":
 		return nil, fmt.Errorf("this is no %s, or it is damaged: get a new copy", kind)
 	case h.Kind != kind:
-		return nil, fmt.Errorf("this is a %.40q, and a %q is needed here", h.Kind, kind)
+		return nil, fmt.Errorf("the file's kind is %.40q, and %q is needed here", h.Kind, kind)
 	case h.Version != Version:
 		return nil, fmt.Errorf("this %s has version %d, and this release reads only version %d", kind, h.Version, Version)
 	}

@@ -5,6 +5,7 @@ package doctor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -63,6 +64,10 @@ func (e *exam) note(v Verdict, fix, format string, args ...any) {
 // Examine runs every check that the folder allows.
 func (p Patient) Examine(ctx context.Context) []Finding {
 	e := &exam{Patient: p, check: "configuration"}
+	if errors.Is(p.ConfigError, os.ErrNotExist) {
+		e.note(Failure, "Name the operator's folder with --dir, or make one with `splitkey init`.", "%v", p.ConfigError)
+		return e.findings
+	}
 	if p.ConfigError != nil {
 		e.note(Failure, "Mend that setting. `splitkey run --help` lists them all.", "%v", p.ConfigError)
 		return e.findings

@@ -26,7 +26,7 @@ type Guests interface {
 var (
 	errUnreachable   = errors.New("no operator answers")
 	errOtherIdentity = errors.New("the operator there has another identity than its card")
-	errNotAdmitted   = errors.New("the operator does not serve this pool")
+	errNotAdmitted   = errors.New("the operator does not serve this pool: its owner must accept the charter with `splitkey serve`")
 )
 
 const (

@@ -112,7 +112,7 @@ func (k *Keeper) erase() error {
 		return true
 	})
 	if err == nil {
-		k.Log.Info("erased the shares whose heirs have taken over; destroy older backups of "+ledger.File, "epoch", k.epoch)
+		k.Log.Info("erased the shares that new ones have replaced; destroy older backups of "+ledger.File, "epoch", k.epoch)
 	}
 	return err
 }

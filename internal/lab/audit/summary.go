@@ -24,6 +24,7 @@ func (r *Result) Summary() string {
 	say("Duties      %s", landedOf(report.Landed, report.Duties))
 	say("  eligible  %s%s", landedOf(report.LandedEligible, report.Eligible), waits(report.Latency, report.Eligible))
 	say("  stressed  %s%s", landedOf(report.LandedStressed, report.Stressed), waits(report.StressedLatency, report.Stressed))
+	say("            (eligible: at most f members were faulty or recovering; stressed: eligible, and at least one was)")
 	say("  proposals %s", landedOf(report.LandedProposals, report.Proposals))
 	if eligible := report.EligibleProposals; eligible > 0 {
 		say("   eligible %s%s", landedOf(report.LandedEligibleProposals, eligible), waits(report.ProposalLatency, eligible))
@@ -46,8 +47,8 @@ func (r *Result) Summary() string {
 	if report.SlashedOnChain > report.Slashable {
 		say("            (a validator with more than f Byzantine members is beyond the promises, and can be slashed)")
 	}
-	say("Stores      %d looks after a kill, held against %d partials", report.StoreLooks, report.StorePartials)
-	say("Attacks     %d lies told, %d baits served", report.LiesTold, report.BaitsServed)
+	say("Stores      %d read after a kill, and checked against %d released partials", report.StoreLooks, report.StorePartials)
+	say("Attacks     %d lies told, %d slashable duties offered as bait", report.LiesTold, report.BaitsServed)
 	say("Cost        %.1f ms of CPU a duty, or %.2f units (one signature check: %.3f ms)", report.CPUMSPerDuty, report.UnitsPerDuty, report.UnitMS)
 	say("Memory      at most %.0f MiB an honest operator, %.0f MiB the busiest", report.HonestRSSMBMax, report.BusiestRSSMB)
 	say("Lab         %.1f s of CPU for the chain, %.0f s of set-up", report.ChainCPUS, report.SetupS)

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"runtime/debug"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/status"
 )
 
 // runPatience is how long a run on one machine may go without a new link before it gives up.
@@ -76,6 +80,9 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 				return err
 			}
 			debug.FreeOSMemory()
+			if first, err := status.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile)); err == nil {
+				say(job.Out, "Operator 1's status page, while this runs: %s", first.URL())
+			}
 			return startChain()
 		}
 	} else if err := startChain(); err != nil {
