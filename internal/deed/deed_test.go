@@ -95,7 +95,7 @@ func TestVerify(t *testing.T) {
 func TestAForeignFileIsNamed(t *testing.T) {
 	for data, want := range map[string]string{
 		`[]`: "no operator's card",
-		`{"splitkey": "cluster file", "version": 1}`:            `this is a "cluster file"`,
+		`{"splitkey": "cluster file", "version": 1}`:            `the file's kind is "cluster file"`,
 		`{"splitkey": "operator's card", "version": 2, "x": 1}`: "version 2",
 		`{"splitkey": "operator's card", "version": 1, "x": 1}`: "damaged",
 	} {
