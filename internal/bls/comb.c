@@ -60,6 +60,12 @@ void comb_fill(comb *c, const affine *base) {
 			times_z(&c->blocks[b][m], &c->blocks[b - 1][m]);
 }
 
+// wipe clears what would give the scalar away. Single values left in registers, or on blst's stack, are out of its reach.
+static void wipe(void *secret, size_t size) {
+	memset(secret, 0, size);
+	__asm__ volatile("" : : "r"(secret) : "memory"); // or the compiler would leave it out
+}
+
 // mask_of returns all ones for 1 and zero for 0, in a way that the compiler cannot make a branch of.
 static uint64_t mask_of(uint64_t bit) {
 	uint64_t mask = -bit;
@@ -140,11 +146,11 @@ static void fold(affine *points, int count) {
 		blst_fp2_sub(&p->y, &slope, &p->y);
 		p->x = x;
 	}
-}
-
-static void wipe(void *secret, size_t size) {
-	memset(secret, 0, size);
-	__asm__ volatile("" : : "r"(secret) : "memory"); // or the compiler would leave it out
+	wipe(runs, sizeof runs);
+	wipe(products, sizeof products);
+	wipe(&inverse, sizeof inverse);
+	wipe(&slope, sizeof slope);
+	wipe(&x, sizeof x);
 }
 
 // comb_multiply adds 2^i Z^b times the base if bit i of part b of the scalar is set, and else subtracts it, for each i below DIGITS.
