@@ -31,6 +31,7 @@ test: ## unit tests, the simulation, and the small scenarios as real processes
 	@go test -parallel 8 $(others)
 
 test-scenarios:
+	@echo "The scenarios keep real time, and print nothing for some minutes."
 	go test -count=1 -timeout 20m ./e2e/
 
 test-clockless:

@@ -26,6 +26,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [key-faults.md](key-faults.md) | liars, kills and power cuts in the middle of ceremonies |
 | [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |
 | [endurance.md](endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
+| [newcomer.md](newcomer.md) | a first trial from the README alone, as an ordinary user, and what it stumbled over |
 | [ten-minutes.md](ten-minutes.md) | fitting the tests onto two cores |
 | **Speed** | |
 | [comparing-designs.md](comparing-designs.md) | the method, and the sum of the gains |
