@@ -79,7 +79,7 @@ func (p openPool) printStatus(cmd *cobra.Command, status pool.Status) {
 		if v.Unfinished {
 			notes["the last command is unfinished, and must be run again"]++
 		}
-		if 3*v.Signing > 2*len(v.Members) {
+		if v.Signing > 2*cluster.Tolerated(len(v.Members)) {
 			ready++
 		}
 		if len(status.Validators) <= mostListed {
