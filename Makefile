@@ -8,7 +8,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test test-scenarios test-clockless endurance lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test test-scenarios test-clockless race endurance lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -38,6 +38,9 @@ test-clockless:
 	@$(IN_PAUSES) go test -timeout 20m $(clockless)
 	@$(IN_PAUSES) go list -export -test $(others) >/dev/null # compiles the other tests
 
+race: ## the beacon client, the ledger, the status port and the upkeep, under the race detector
+	go test -race $(addprefix ./internal/,beacon ledger status upkeep)
+
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
 
@@ -45,12 +48,7 @@ lint: ## golangci-lint
 	go run $(LINTER) run
 
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
-	bench/busiest.sh
-	bench/restart.sh
-	bench/proposals.sh
-	bench/sizes.sh >runs/bench/sizes.csv
-	bench/run.sh
-	bench/plots.sh runs/bench
+	bench/all.sh
 
 interop: build ## Prysm's client on our chain, then our operators on Prysm's, for 13 minutes; needs Prysm's programs and geth on PATH
 	rm -rf runs/interop runs/interop-simulated
