@@ -35,6 +35,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [collectors.md](collectors.md) | all members against f + 1 |
 | [checking-partials.md](checking-partials.md) | pairings against consistency checks |
 | [signing-from-a-table.md](signing-from-a-table.md) | many shares on one message, in constant time |
+| [a-cheaper-table.md](a-cheaper-table.md) | halving a partial's cost again, and where the rest of clusters' CPU goes |
 | [wasted-pairings.md](wasted-pairings.md) | what really slowed the whale |
 | [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
 | [million.md](million.md) | from 40,000 validators to a million |

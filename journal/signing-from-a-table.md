@@ -1,5 +1,7 @@
 # Signing from a table
 
+This is the first table. [A cheaper one](a-cheaper-table.md) has replaced it.
+
 **Problem.** On clusters, where validators share their votes, half of an operator's profile was blst, most of it the partial signatures. A slot's
 attestations all multiply one point, each by another share, and blst starts afresh each time.
 
