@@ -99,3 +99,49 @@ vote whose partial no peer received. The separate script found no conflict among
 
 No clock was moved, so this says nothing about the fence under a wrong clock. The wait at a start changed again in `2d07075`,
 which this run does not cover.
+
+## The third check
+
+By now an operator had a vault, a ledger, more kinds of duty and a table to sign from. A third tester who wrote none of the code repeated
+the run and the control, once each, on `21a2ca4f54d77ba80c90ae08c03af6e32ae90c01`. The scenario, the set-up and the kinds of cut and partition were the same.
+The seeds were new: `--seed 3202`, and new draws of the faults. The audit exited 0, and so did the independent checker of [review.md](review.md), with the same counts.
+That checker refuses a fault that the scenario does not list, so its copy of the scenario had the cuts and partitions added.
+
+| | |
+|---|---|
+| Power cuts, counted by machine | 182 on 13 machines; 101 during one of 13 partitions, of 1 to 94 s and 367 s in all |
+| Cuts of each honest operator | 8 to 26 (the liar: 1) |
+| Down for | 0.5 to 5.0 s, median 1.4 s |
+| All duties landed | 25,503 of 36,240 |
+| Lies told, baits served | 258,091 and 671 |
+
+| Promise | Verdict | |
+|---|---|---|
+| 1. Nothing slashable | held | 0 slashable validators; no conflict among 103,752 distinct honest partials |
+| 2. Stored before released | held | 181 honest stores read after a cut; 79,014 released partials held against them, none missing; no floor lower than at the look before |
+| 3. Duties land in time | held | 17,583 of 17,583 eligible, 11,116 of 11,116 stressed; p50 244 ms, p99 400 ms, max 745 ms |
+| 4. Too few shares never sign | held, as far as a record shows | for all 600 validators, a threshold of the public shares gives the key, and one fewer does not |
+
+The cuts fell from under 100 ms before a slot to under 600 ms into it, 162 of them in its first 400 ms. Of the 181 honest operators cut, 45 had got none of
+that slot's attestation partials to a peer, 111 some, and 25 all. In 105 the store held a vote whose partial no peer received. After the cut of all 13,
+no attestation landed in the one slot left in that epoch, and all landed in the next. No operator logged an error. The false warning during the surround bait came 16 times.
+
+The separate script got two more questions.
+
+- A collector's own partial can leave inside the whole signature, and no peer records it. So for every signature that the chain accepted, we read each member's
+  next store: never did more than f of them lack it.
+- Was anything signed late? Every honest partial had reached a peer by 24 ms after its deadline. The chain did get 156 signatures late: 9 by at most 10 ms, and 147 by
+  1 to 19 s, 133 of these repeats. All were of the liar's committees, and the liar submits old signatures when it sees a conflict. The record does not say who submitted.
+
+**The control** had 18 cuts, and the audit exited 1: all 3,250 partials checked were missing from their stores, and too few stores held 865 signatures.
+The independent checker passed it, since it reads no stores. Promise 2 thus rests on the audit and the separate script, whose counts agree.
+
+We had rehearsed both at full length on `5f394dd`, with other seeds. There were 191 cuts and 15 partitions, none of 86,060 partials was missing, and 18,097 of 18,097 eligible duties landed.
+That control failed too, with 3,176 of 3,176 missing.
+
+**Not checked here:**
+
+- Ceremonies and resharings, and so that no key is ever whole: on several machines the keys come from a dealer. [key-faults.md](key-faults.md) cuts the power during those.
+- Aggregates, sync messages and registrations, which this scenario does not ask for.
+- Wrong clocks, old or empty disks, and torn writes.
+- The `splitkey` binary itself, as before. Both judges also see a store through the project's own reader.
