@@ -21,6 +21,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [judging-every-duty.md](judging-every-duty.md) | the simulated chain's extra duties, and Prysm's client as its witness |
 | [interop.md](interop.md) | real operators on a chain of Prysm and geth, and who judges them |
 | [review.md](review.md) | independent reviews of the promises, and their findings |
+| [last-check.md](last-check.md) | each promise, held against records of the final code |
 | [key-review.md](key-review.md) | the independent review of ceremonies and authority |
 | [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
 | [key-faults.md](key-faults.md) | liars, kills and power cuts in the middle of ceremonies |
