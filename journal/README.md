@@ -28,6 +28,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |
 | [endurance.md](endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
 | [newcomer.md](newcomer.md) | a first trial from the README alone, as an ordinary user, and what it stumbled over |
+| [last-read.md](last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
 | [ten-minutes.md](ten-minutes.md) | fitting the tests onto two cores |
 | **Speed** | |
 | [comparing-designs.md](comparing-designs.md) | the method, and the sum of the gains |
@@ -40,6 +41,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [wasted-pairings.md](wasted-pairings.md) | what really slowed the whale |
 | [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
 | [million.md](million.md) | from 40,000 validators to a million |
+| [last-benchmark.md](last-benchmark.md) | `make bench` on the final code, and what makes a slow run slow |
 | **Plumbing** | |
 | [pages.md](pages.md) | the status page and the report: bounded in size, and what looking at them showed |
 | [links.md](links.md) | 510 links a process |

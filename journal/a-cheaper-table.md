@@ -31,7 +31,19 @@ The table now costs less than a plain signature. So the signer always makes it, 
 Beside that, validators are now looked up in a slice of indices, not through pointers (`b244a07`): from 2.0% of the profile to 1.2%.
 
 Four runs of each, interleaved, of eight 4 s slots on a busy machine: **3.11, 3.09, 3.28, 2.97 ms a duty before, and 3.03, 2.53, 2.57, 2.29 after**.
-The unit itself wandered from 0.86 to 1.35 ms, so these runs say nothing about the target. [docs/performance.md](../docs/performance.md) has the full-length figures.
+The unit itself wandered from 0.86 to 1.35 ms, so these runs say nothing about the target.
+
+Then on a machine of their own, `2a6b20b` and `21a2ca4` alternated on the new seeds 211 to 213, with six slots of clusters and two of calm. Every eligible duty landed.
+
+| | | CPU a duty, ms | p99, ms | Largest operator, MiB |
+|---|---|---|---|---|
+| clusters | before | 3.71, 3.29, 3.20 | 205, 178, 164 | 106, 84, 71 |
+| | **after** | **3.00, 2.79, 2.61** | 188, 155, 140 | 107, 86, 71 |
+| calm | before | 7.05, 8.15, 8.27 | 311, 381, 332 | 46, 48, 47 |
+| | after | 7.54, 7.90, 6.24 | 327, 363, 260 | 47, 47, 49 |
+
+Clusters gains 15 to 19% on each seed. That is more than the timers' 10%; perhaps a shorter queue also leaves fewer partials late. Calm, with nine signatures for each table, shows no change beyond its noise.
+At [full length](../docs/performance.md), clusters takes 2.1 units (2.2 at worst), which meets the target.
 
 **The price** is 180 lines of C where there were 60, with an addition formula of our own. The tests compare it with blst's plain multiplication on some 1,000 keys, most of them chosen at the edges.
 
