@@ -29,15 +29,16 @@ echo scenario,version,seed,per_mille,ms >"$out/latency.csv"
 table heading /dev/null
 for file in "${files[@]}"; do
 	name=$(basename "$file" .yaml)
-	{
-		grep -v "^\(${SLOTS:+slots}\|${SLOT_MS:+slot_ms}\):" "$file"
-		printf '%s\n' ${SLOTS:+"slots: $SLOTS"} ${SLOT_MS:+"slot_ms: $SLOT_MS"}
-	} >"$out/$name.as-run.yaml"
 	reports=()
 	for seed in ${SEEDS:-1 2 3}; do
 		dir=$out/$name-$seed
 		rm -f "$dir/report.json"
-		"$root/bin/devnet" run "$out/$name.as-run.yaml" --out "$dir" --seed "$seed" --keys dealer --no-partials >"$dir.log" 2>&1 || failed=1
+		# A copy for each seed, since proposals.sh runs several at once.
+		{
+			grep -v "^\(${SLOTS:+slots}\|${SLOT_MS:+slot_ms}\):" "$file"
+			printf '%s\n' ${SLOTS:+"slots: $SLOTS"} ${SLOT_MS:+"slot_ms: $SLOT_MS"}
+		} >"$dir.yaml"
+		"$root/bin/devnet" run "$dir.yaml" --out "$dir" --seed "$seed" --keys dealer --no-partials >"$dir.log" 2>&1 || failed=1
 		if [[ -f $dir/report.json ]]; then
 			reports+=("$dir/report.json")
 			table '.[0] | run($title)' --arg title "$name $seed" "$dir/report.json"
