@@ -18,7 +18,7 @@ set output "latency.svg"
 # A line for each run, on a scale that gives each further nine the same room.
 runs(scenario, version) = sprintf("< awk -F, '$1 == \"%s\" && $2 == \"%s\" { if ($4 == 1) print \"\"; print }' latency.csv", scenario, version)
 tail(per_mille) = -log10(1 - per_mille / 1000.0)
-has_before = system("grep -c ,before, latency.csv || true") > 0
+versions = system("grep -c ,before, latency.csv || true") > 0 ? "now before" : "now"
 set multiplot layout 2,2
 set xlabel "ms from a duty's opening to the chain"
 set xrange [0:*]
@@ -28,8 +28,7 @@ do for [scenario in "calm storm clusters whale"] {
 	if (system("grep -c ^".scenario.", latency.csv || true") == 0) { continue }
 	if (scenario eq "storm") { set key bottom right } else { unset key }
 	set title scenario.(scenario eq "storm" || scenario eq "whale" ? ", stressed duties" : "")
-	plot runs(scenario, "now") using 5:(tail($4)) with lines lw 1.5 lc rgb now title "now", \
-		for [i = 1:has_before] runs(scenario, "before") using 5:(tail($4)) with lines lw 1.5 lc rgb before title "before"
+	plot for [version in versions] runs(scenario, version) using 5:(tail($4)) with lines lw 1.5 lc rgb (version eq "now" ? now : before) title version
 }
 unset multiplot
 

@@ -2,7 +2,7 @@
 
 **Problem.** `make bench` had never run from end to end, the busiest operator's 25% was open, and nobody knew why one storm run in three took 950 ms.
 
-**What was run.** `make bench` once, in a fresh clone of `21a2ca4`, the final code. Beside it ran only a log of `/proc/stat`, once a second, and a few short scripts that read records.
+**What was run.** `make bench` once, for 115 minutes, in a fresh clone of `21a2ca4`, the final code. Beside it ran only a log of `/proc/stat`, once a second, and a few short scripts that read records.
 [docs/performance.md](../docs/performance.md) has the figures. **It failed in one part**, the proposals, through a fault in its own script: see below.
 
 ## What makes a slow run slow
