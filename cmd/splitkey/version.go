@@ -5,9 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/ledger"
 	"github.com/splitkey/splitkey/internal/mesh"
 	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/release"
@@ -24,7 +23,11 @@ Two releases that print the same formats can run side by side, and take over eac
 		Run: func(cmd *cobra.Command, _ []string) {
 			say(cmd, "splitkey %s, built with %s for %s/%s", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			say(cmd, "speaks: links %d, pool requests %d", mesh.Version, parley.Version)
-			say(cmd, "stores: vault %s, ledger %d, slashing store %d, cards and certificates %d", keystore.Version, ledger.Version, slashing.Version, deed.Version)
+			say(cmd, "stores: vault %s, slashing store %d", keystore.Version, slashing.Version)
+			say(cmd, "records:")
+			for _, format := range codec.Schemas() {
+				say(cmd, "  %s %d", format.Kind, format.Version)
+			}
 		},
 	}
 }

@@ -135,11 +135,11 @@ func SecretKeyFromBytes(b []byte) (*SecretKey, error) {
 // Bytes returns the secret, big-endian.
 func (k *SecretKey) Bytes() []byte { return k.scalar.Serialize() }
 
-// GobEncode lets a vault hold the key. No other encoding shows it.
-func (k *SecretKey) GobEncode() ([]byte, error) { return k.Bytes(), nil }
+// AppendBinary lets a vault hold the key. No text encoding shows it.
+func (k *SecretKey) AppendBinary(b []byte) ([]byte, error) { return append(b, k.Bytes()...), nil }
 
-// GobDecode reads what GobEncode wrote.
-func (k *SecretKey) GobDecode(b []byte) error {
+// UnmarshalBinary reads what AppendBinary wrote.
+func (k *SecretKey) UnmarshalBinary(b []byte) error {
 	read, err := SecretKeyFromBytes(b)
 	if err == nil {
 		*k = *read
@@ -172,9 +172,3 @@ func (SecretKey) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redacted
 
 // LogValue hides the key from slog.
 func (SecretKey) LogValue() slog.Value { return slog.StringValue(redacted) }
-
-// GobEncode writes the bytes as they are, which gob by itself would do one by one.
-func (k PublicKey) GobEncode() ([]byte, error) { return k[:], nil }
-
-// GobDecode reads what GobEncode wrote.
-func (k *PublicKey) GobDecode(b []byte) error { return hextext.Fill(k[:], b) }

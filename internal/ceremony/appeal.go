@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
@@ -13,24 +14,31 @@ import (
 // let a liar strip an honest member of its share. So the dealer sends the deal again through the pool, sealed to a key
 // made for this one appeal. If it is still bad, the member discloses that key, and the pool sees who lied.
 type Appeal struct {
-	Item         deed.Digest
-	From, Dealer cluster.OperatorID
-	Key          []byte
-	Signature    deed.Signature
+	Item      deed.Digest        `codec:"1,session"`
+	From      cluster.OperatorID `codec:"2,from"`
+	Dealer    cluster.OperatorID `codec:"3,dealer"`
+	Key       []byte             `codec:"4,key"`
+	Signature deed.Signature     `codec:"5,signature"`
+	Unknown   codec.Unknown
 }
 
-func (a *Appeal) statement() deed.Digest { return deed.Hash("appeal", a.Item, a.From, a.Dealer, a.Key) }
+func (a Appeal) statement() deed.Digest {
+	a.Signature = deed.Signature{}
+	return deed.Hash(ComplaintFormat, a)
+}
 
 // Sealed is a dealer's answer to an appeal.
 type Sealed struct {
-	Appeal    Appeal
-	Dealing   Dealing
-	Box       []byte
-	Signature deed.Signature
+	Appeal    Appeal         `codec:"1,complaint"`
+	Dealing   Dealing        `codec:"2,dealing"`
+	Box       []byte         `codec:"3,box"`
+	Signature deed.Signature `codec:"4,signature"`
+	Unknown   codec.Unknown
 }
 
-func (s *Sealed) statement() deed.Digest {
-	return deed.Hash("sealed", s.Appeal.statement(), s.Dealing, s.Box)
+func (s Sealed) statement() deed.Digest {
+	s.Appeal.Signature, s.Signature = deed.Signature{}, deed.Signature{}
+	return deed.Hash(justificationFormat, s)
 }
 
 // boxSize is that of a sealed share: a public key, the share, and a tag.

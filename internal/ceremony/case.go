@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
@@ -20,10 +21,11 @@ type Fault struct {
 
 // Evidence is what a dealer signed in an item: two dealings, or an answer to an appeal that is bad.
 type Evidence struct {
-	Item      Item
-	Sightings []Sighting `json:",omitempty"`
-	Answer    *Sealed    `json:",omitempty"`
-	Disclosed []byte     `json:",omitempty"` // opens the answer
+	Item      Item       `codec:"1,session"`
+	Sightings []Sighting `codec:"2,sightings"`
+	Answer    *Sealed    `codec:"3,justification"`
+	Disclosed []byte     `codec:"4,disclosed_key"` // opens the answer
+	Unknown   codec.Unknown
 }
 
 // Case is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share

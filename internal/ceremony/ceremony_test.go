@@ -3,13 +3,13 @@ package ceremony
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
@@ -284,18 +284,13 @@ func FuzzWhatOthersSay(f *testing.F) {
 	deal, _ := s.parts[1].DealFor(3)
 	report := must(s.parts[3].Report([]id{1}))
 	for _, seed := range []any{deal, report, report.Appeals[0], must(s.parts[1].Answer(report.Appeals[0]))} {
-		f.Add(must(json.Marshal(seed)))
+		f.Add([]byte(codec.Marshal(seed)))
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		var (
-			d      Deal
-			r      Report
-			a      Appeal
-			sealed Sealed
-		)
-		for _, into := range []any{&d, &r, &a, &sealed} {
-			_ = json.Unmarshal(data, into)
-		}
+		d, _ := codec.Unmarshal[Deal](data)
+		r, _ := codec.Unmarshal[Report](data)
+		a, _ := codec.Unmarshal[Appeal](data)
+		sealed, _ := codec.Unmarshal[Sealed](data)
 		_ = s.parts[3].Receive(1, d)
 		_, _ = s.parts[1].Answer(a)
 		_, _ = s.parts[3].Unseal(sealed)

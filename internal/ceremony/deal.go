@@ -8,36 +8,41 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
 // Dealing is what a dealer broadcasts. It commits to its polynomial by the public keys
 // of the values at 0, 1, ..., n, which says what Feldman's commitment to the coefficients does.
 type Dealing struct {
-	Keys      []bls.PublicKey
-	Proof     bls.Proof // that the dealer knows the value at 0, so that it cannot cancel the others' out
-	Signature deed.Signature
+	Keys      []bls.PublicKey `codec:"1,commitment"`
+	Proof     bls.Proof       `codec:"2,proof"` // that the dealer knows the value at 0, so that it cannot cancel the others' out
+	Signature deed.Signature  `codec:"3,signature"`
+	Unknown   codec.Unknown
 }
 
 // Deal is a dealing with one member's share of it. It travels only over the link between the two.
 type Deal struct {
-	Item deed.Digest
-	Dealing
-	Share []byte
+	Item    deed.Digest `codec:"1,session"`
+	Dealing `codec:"2,dealing"`
+	Share   []byte `codec:"3,share"`
+	Unknown codec.Unknown
 }
 
 // Sighting is a short proof that a dealer broadcast a dealing. Zero stands for none.
 type Sighting struct {
-	Dealing   deed.Digest
-	Signature deed.Signature
+	Dealing   deed.Digest    `codec:"1,dealing_digest"`
+	Signature deed.Signature `codec:"2,signature"`
 }
 
 func (d *Dealing) sighting() Sighting {
-	return Sighting{deed.Hash("dealing", d.Keys, d.Proof), d.Signature}
+	unsigned := *d
+	unsigned.Signature = deed.Signature{}
+	return Sighting{deed.Hash(dealingFormat, unsigned), d.Signature}
 }
 
 func (s Sighting) statement(item deed.Digest) deed.Digest {
-	return deed.Hash("sighting", item, s.Dealing)
+	return deed.Hash(broadcastFormat, broadcast{item, s.Dealing})
 }
 
 func (s Sighting) signedBy(dealer deed.Member, item deed.Digest) bool {
@@ -63,7 +68,7 @@ func (it *Item) Split(secret *bls.SecretKey, dealer ed25519.PrivateKey) ([]Deal,
 	d.Signature = deed.Sign(dealer, d.sighting().statement(item))
 	deals := make([]Deal, len(shares))
 	for place, share := range shares {
-		deals[place] = Deal{item, d, share.Bytes()}
+		deals[place] = Deal{Item: item, Dealing: d, Share: share.Bytes()}
 	}
 	return deals, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
@@ -21,15 +22,16 @@ const Staker cluster.OperatorID = 0
 
 // Item is one attempt at one validator's shares.
 type Item struct {
-	deed.Terms
-	Ticket   deed.Digest
-	Attempt  deed.Digest // random, so that nothing said in one attempt counts in another
-	Members  deed.Committee
-	Previous *deed.Certificate `json:",omitempty"` // for a resharing
+	deed.Terms `codec:"1,parameters"`
+	Ticket     deed.Digest       `codec:"2,ticket"`
+	Attempt    deed.Digest       `codec:"3,attempt"` // random, so that nothing said in one attempt counts in another
+	Members    deed.Committee    `codec:"4,members"`
+	Previous   *deed.Certificate `codec:"5,previous"` // for a resharing
+	Unknown    codec.Unknown
 }
 
 // Digest names the item in all that is said about it. Parties that were given different items thus cannot talk.
-func (it *Item) Digest() deed.Digest { return deed.Hash("item", it) }
+func (it *Item) Digest() deed.Digest { return deed.Hash(sessionFormat, *it) }
 
 // Dealers returns who deals.
 func (it *Item) Dealers() deed.Committee {
@@ -79,7 +81,7 @@ func (it *Item) Check(charter deed.Charter) error {
 
 // ImportTicket comes from the key, so that to import a key twice is to import it once.
 func ImportTicket(key bls.PublicKey) deed.Digest {
-	ticket := deed.Hash("import", key)
+	ticket := deed.Hash(importTicketFormat, importedKey{key})
 	copy(ticket[:], importMark)
 	return ticket
 }

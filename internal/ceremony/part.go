@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
@@ -34,8 +35,9 @@ type intake struct {
 
 // Report is what a member has from each dealer, and its appeals against the rest.
 type Report struct {
-	Sightings []Sighting // by dealer
-	Appeals   []Appeal   `json:",omitempty"`
+	Sightings []Sighting `codec:"1,sightings"` // by dealer
+	Appeals   []Appeal   `codec:"2,complaints"`
+	Unknown   codec.Unknown
 }
 
 // NewPart joins a checked item. To deal in a resharing it needs our share, and without one we only receive.
@@ -162,7 +164,7 @@ func (p *Part) Finish(dealers []int) (deed.Record, *bls.SecretKey, error) {
 	if p.Previous != nil && keys[0] != p.Previous.PublicKey {
 		return deed.Record{}, nil, errors.New("the former members' shares do not make the validator's key")
 	}
-	return p.record(keys, deed.Hash("transcript", p.digest, dealers, seen)), share, nil
+	return p.record(keys, deed.Hash(transcriptFormat, transcript{p.digest, dealers, seen})), share, nil
 }
 
 // mix returns our share, and the validator's key followed by the share keys.

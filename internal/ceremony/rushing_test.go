@@ -46,7 +46,7 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Record, *
 		all = append(all, place)
 		deal, _ := s.parts[m.ID].DealFor(1)
 		if m.ID == liar {
-			deal = Deal{s.Name, d, values[1].Bytes()}
+			deal = Deal{Item: s.Name, Dealing: d, Share: values[1].Bytes()}
 		}
 		_ = s.parts[1].Receive(m.ID, deal)
 	}

@@ -27,8 +27,8 @@ func Union(lists ...[]OperatorID) []OperatorID {
 
 // Network names the chain that the validators are on.
 type Network struct {
-	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
-	GenesisForkVersion    duty.Version `json:"genesis_fork_version"`
+	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root" codec:"1,genesis_validators_root"`
+	GenesisForkVersion    duty.Version `json:"genesis_fork_version" codec:"2,genesis_fork_version"`
 }
 
 // NetworkOf returns the network of a chain.

@@ -10,9 +10,9 @@ import (
 // Floor parts what a validator signs in two. Votes under it have a source of at most Source and a target below Target,
 // and blocks a slot below Slot; those over it have at least each. So nothing under it conflicts with anything over it.
 type Floor struct {
-	Source duty.Epoch `json:"source"`
-	Target duty.Epoch `json:"target"`
-	Slot   duty.Slot  `json:"slot"`
+	Source duty.Epoch `json:"source" codec:"1,source"`
+	Target duty.Epoch `json:"target" codec:"2,target"`
+	Slot   duty.Slot  `json:"slot" codec:"3,slot"`
 }
 
 // Term is the time for which one sharing of a key is in office. Its zero value is for ever.

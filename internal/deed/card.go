@@ -9,12 +9,12 @@ import (
 	"regexp"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 )
 
-const (
-	cardKind  = "operator's card"
-	maxLabels = 16
-)
+const maxLabels = 16
+
+var operatorRecordFormat = codec.Define[Card]("operator record", 1)
 
 // Names and labels come from strangers, and end up in terminals and file names.
 var (
@@ -31,21 +31,21 @@ func checkName(what, name string) error {
 
 // Card is what an operator hands to pools.
 type Card struct {
-	Heading
-	ID        cluster.OperatorID `json:"id"`
-	Name      string             `json:"name"`
-	Identity  Key                `json:"identity"`
-	Network   cluster.Network    `json:"network"`
-	Address   string             `json:"address"`  // host:port, as peers and pools reach it
-	Capacity  int                `json:"capacity"` // the most validators that it will serve, for all pools together
-	Labels    map[string]string  `json:"labels,omitempty"`
-	Edition   int                `json:"edition"` // a higher one replaces a lower
-	Signature Signature          `json:"signature"`
+	ID        cluster.OperatorID `codec:"1,id"`
+	Name      string             `codec:"2,name"`
+	Identity  Key                `codec:"3,identity"`
+	Network   cluster.Network    `codec:"4,network"`
+	Address   string             `codec:"5,address"`  // host:port, as peers and pools reach it
+	Capacity  int                `codec:"6,capacity"` // the most validators that it will serve, for all pools together
+	Labels    map[string]string  `codec:"7,labels"`
+	Edition   int                `codec:"8,sequence_number"` // a higher one replaces a lower
+	Signature Signature          `codec:"9,signature"`
+	Unknown   codec.Unknown
 }
 
-// Sign returns the card with its heading, identity and signature. With no id it gets one from the identity.
+// Sign returns the card with its identity and signature. With no id it gets one from the identity.
 func (c Card) Sign(identity ed25519.PrivateKey) (Card, error) {
-	c.Heading, c.Identity = NewHeading(cardKind), KeyOf(identity)
+	c.Identity = KeyOf(identity)
 	if c.ID == 0 {
 		c.ID = cluster.OperatorID(max(1, binary.BigEndian.Uint32(c.Identity[:])))
 	}
@@ -55,7 +55,7 @@ func (c Card) Sign(identity ed25519.PrivateKey) (Card, error) {
 
 func (c Card) digest() Digest {
 	c.Signature = Signature{}
-	return Hash("card", c)
+	return Hash(operatorRecordFormat, c)
 }
 
 // Verify returns why a card is malformed, or not as its operator signed it.
@@ -91,4 +91,7 @@ func (c Card) Operator() cluster.Operator {
 }
 
 // LoadCard reads and verifies a card.
-func LoadCard(path string) (Card, error) { return loadVerified[Card](path, cardKind) }
+func LoadCard(path string) (Card, error) { return loadVerified(path, operatorRecordFormat) }
+
+// MarshalJSON writes the text form, which is the file.
+func (c Card) MarshalJSON() ([]byte, error) { return operatorRecordFormat.EncodeText(&c), nil }

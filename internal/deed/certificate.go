@@ -10,15 +10,37 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
+// The statements that are signed about a validator.
+var (
+	recordFormat          = codec.Define[Record]("validator record", 1)
+	pendingReshareFormat  = codec.Define[Heir]("pending reshare", 1)
+	handoverFormat        = codec.Define[handoverStatement]("handover", 1)
+	certificateFormat     = codec.Define[Certificate]("certificate", 1)
+	importWatermarkFormat = codec.Define[importWatermark]("import low watermark", 1)
+)
+
+// handoverStatement binds a former member's promise to the record of the next generation.
+type handoverStatement struct {
+	Successor Digest  `codec:"1,record_digest"`
+	Promise   Release `codec:"2,promise"`
+}
+
+// importWatermark is the choice that the owner of an imported key proves.
+type importWatermark struct {
+	Record       Digest         `codec:"1,record_digest"`
+	LowWatermark slashing.Floor `codec:"2,low_watermark"`
+}
+
 // Member is an operator in a committee.
 type Member struct {
-	ID       cluster.OperatorID `json:"id"`
-	Identity Key                `json:"identity"`
+	ID       cluster.OperatorID `codec:"1,id"`
+	Identity Key                `codec:"2,identity"`
 }
 
 // Committee lists members. The one at place k holds the share at x = k+1.
@@ -65,18 +87,19 @@ func (c Committee) Check() error {
 
 // Record is the outcome of one ceremony for one validator. A member signs it only once its share is on disk.
 type Record struct {
-	Terms
-	Ticket     Digest          `json:"ticket"` // the same in every attempt to make this validator, so that only one counts
-	PublicKey  bls.PublicKey   `json:"pubkey"`
-	Generation uint32          `json:"generation"` // how often it has been reshared
-	Members    Committee       `json:"members"`
-	Shares     []bls.PublicKey `json:"shares"`
-	Former     Committee       `json:"former_members,omitempty"` // of the generation before
-	Transcript Digest          `json:"transcript"`               // of all that the dealers broadcast
+	Terms      `codec:"1,parameters"`
+	Ticket     Digest          `codec:"2,ticket"` // the same in every attempt to make this validator, so that only one counts
+	PublicKey  bls.PublicKey   `codec:"3,pubkey"`
+	Generation uint32          `codec:"4,generation"` // how often it has been reshared
+	Members    Committee       `codec:"5,members"`
+	Shares     []bls.PublicKey `codec:"6,share_pubkeys"`
+	Former     Committee       `codec:"7,former_members"` // of the generation before
+	Transcript Digest          `codec:"8,transcript"`     // of all that the dealers broadcast
+	Unknown    codec.Unknown
 }
 
 // Digest is what a member's receipt signs.
-func (r *Record) Digest() Digest { return Hash("record", r) }
+func (r *Record) Digest() Digest { return Hash(recordFormat, *r) }
 
 // Dealt tells apart two dealings of one key and generation, of which an import can have several.
 func (r *Record) Dealt() uint64 { return binary.BigEndian.Uint64(r.Transcript[:]) }
@@ -110,19 +133,28 @@ func (r *Record) CheckReceipts(receipts []Signature) error {
 
 // Heir is a resharing whose members hold their shares, as the guardian has approved it. Former members may release to it.
 type Heir struct {
-	Record    Record      `json:"record"`
-	Receipts  []Signature `json:"receipts"`
-	Signature Signature   `json:"guardian_signature"`
+	Record    Record      `codec:"1,record"`
+	Receipts  []Signature `codec:"2,receipts"`
+	Signature Signature   `codec:"3,guardian_signature"`
+	Unknown   codec.Unknown
 }
 
 // NewHeir approves a record.
 func NewHeir(r Record, receipts []Signature, guardian ed25519.PrivateKey) *Heir {
-	return &Heir{r, receipts, Sign(guardian, Hash("heir", r.Digest()))}
+	h := &Heir{Record: r, Receipts: receipts}
+	h.Signature = Sign(guardian, h.digest())
+	return h
+}
+
+// digest is what the guardian signs. The receipts are left out: each is a signature itself.
+func (h Heir) digest() Digest {
+	h.Receipts, h.Signature = nil, Signature{}
+	return Hash(pendingReshareFormat, h)
 }
 
 // Verify checks the signatures against the keys that the record itself names.
 func (h *Heir) Verify() error {
-	if !h.Record.Guardian.Signed(Hash("heir", h.Record.Digest()), h.Signature) {
+	if !h.Record.Guardian.Signed(h.digest(), h.Signature) {
 		return errors.New("the pool's guardian did not approve these members")
 	}
 	return h.Record.CheckReceipts(h.Receipts)
@@ -135,25 +167,30 @@ func (r *Record) Follows(c *Certificate) bool {
 
 // Release is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
 type Release struct {
-	From      cluster.OperatorID `json:"from"`
-	Ceiling   slashing.Floor     `json:"ceiling"`
-	Signature Signature          `json:"signature"`
+	From      cluster.OperatorID `codec:"1,from"`
+	Ceiling   slashing.Floor     `codec:"2,signing_limit"`
+	Signature Signature          `codec:"3,signature"`
+	Unknown   codec.Unknown
 }
 
 // Digest is what a release to the record with this digest signs.
-func (r Release) Digest(heir Digest) Digest { return Hash("release", heir, r.From, r.Ceiling) }
+func (r Release) Digest(heir Digest) Digest {
+	r.Signature = Signature{}
+	return Hash(handoverFormat, handoverStatement{heir, r})
+}
 
 // Certificate puts a record in force.
 type Certificate struct {
-	Record
-	Receipts []Signature `json:"receipts"` // by place
-	Releases []Release   `json:"releases,omitempty"`
+	Record   `codec:"1,record"`
+	Receipts []Signature `codec:"2,receipts"` // by place
+	Releases []Release   `codec:"3,handovers"`
 	// Floor lies above all that the key signed before. Its Target is the first epoch of these members.
-	Floor             slashing.Floor `json:"floor"`
-	Signature         Signature      `json:"signature"`
-	GuardianSignature Signature      `json:"guardian_signature,omitzero"` // for a resharing
+	Floor             slashing.Floor `codec:"4,low_watermark"`
+	Signature         Signature      `codec:"5,signature"`
+	GuardianSignature Signature      `codec:"6,guardian_signature"` // for a resharing
 	// Owner shows, for an import, that whoever has the whole key chose the floor. A thief of the pool key could lower it, or raise it out of reach.
-	Owner bls.Proof `json:"owner_proof,omitzero"`
+	Owner   bls.Proof `codec:"7,owner_proof"`
+	Unknown codec.Unknown
 }
 
 // FullyHeld reports whether every member has signed for its share.
@@ -161,7 +198,7 @@ func (c *Certificate) FullyHeld() bool { return !slices.Contains(c.Receipts, Sig
 
 // owned is what an import's owner proves.
 func (c *Certificate) owned() []byte {
-	digest := Hash("import's floor", c.Digest(), c.Floor)
+	digest := Hash(importWatermarkFormat, importWatermark{c.Digest(), c.Floor})
 	return digest[:]
 }
 
@@ -181,8 +218,9 @@ func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	}
 }
 
-func (c *Certificate) sealed() Digest {
-	return Hash("certificate", c.Digest(), c.Receipts, c.Releases, c.Floor)
+func (c Certificate) sealed() Digest {
+	c.Signature, c.GuardianSignature, c.Owner = Signature{}, Signature{}, bls.Proof{}
+	return Hash(certificateFormat, c)
 }
 
 // Seal signs for the pool. Only a resharing needs the guardian.

@@ -7,42 +7,42 @@ import (
 	"unicode/utf8"
 
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-const (
-	charterKind = "pool's charter"
-	maxGraffiti = 32
-)
+const maxGraffiti = 32
+
+var poolDefinitionFormat = codec.Define[Charter]("pool definition", 1)
 
 // Charter is what a pool hands to operators, and what an operator agrees to when it serves the pool.
 type Charter struct {
-	Heading
-	Name       string          `json:"name"`
-	Network    cluster.Network `json:"network"`
-	Key        Key             `json:"key"`      // asks for everything
-	Guardian   Key             `json:"guardian"` // is kept apart, and must join in whatever moves a share
-	Withdrawal duty.Address    `json:"withdrawal_address"`
+	Name       string          `codec:"1,name"`
+	Network    cluster.Network `codec:"2,network"`
+	Key        Key             `codec:"3,pool_key"`     // asks for everything
+	Guardian   Key             `codec:"4,guardian_key"` // is kept apart, and must join in whatever moves a share
+	Withdrawal duty.Address    `codec:"5,withdrawal_address"`
 
 	// What a validator gets unless its plan says otherwise.
-	FeeRecipient duty.Address `json:"fee_recipient"`
-	Graffiti     string       `json:"graffiti,omitempty"`
+	FeeRecipient duty.Address `codec:"6,fee_recipient"`
+	Graffiti     string       `codec:"7,graffiti"`
 
-	Signature         Signature `json:"signature"`
-	GuardianSignature Signature `json:"guardian_signature"`
+	Signature         Signature `codec:"8,signature"`
+	GuardianSignature Signature `codec:"9,guardian_signature"`
+	Unknown           codec.Unknown
 }
 
-// Sign returns the charter with its heading, keys and signatures.
+// Sign returns the charter with its keys and signatures.
 func (c Charter) Sign(key, guardian ed25519.PrivateKey) (Charter, error) {
-	c.Heading, c.Key, c.Guardian = NewHeading(charterKind), KeyOf(key), KeyOf(guardian)
+	c.Key, c.Guardian = KeyOf(key), KeyOf(guardian)
 	c.Signature, c.GuardianSignature = Sign(key, c.digest()), Sign(guardian, c.digest())
 	return c, c.Verify()
 }
 
 func (c Charter) digest() Digest {
 	c.Signature, c.GuardianSignature = Signature{}, Signature{}
-	return Hash("charter", c)
+	return Hash(poolDefinitionFormat, c)
 }
 
 // Verify returns why a charter is malformed, or not as its pool signed it.
@@ -59,22 +59,26 @@ func (c Charter) Verify() error {
 }
 
 // LoadCharter reads and verifies a charter.
-func LoadCharter(path string) (Charter, error) { return loadVerified[Charter](path, charterKind) }
+func LoadCharter(path string) (Charter, error) { return loadVerified(path, poolDefinitionFormat) }
 
 // PeekCharter reads a charter, and does not verify it.
-func PeekCharter(path string) (*Charter, error) { return Load[Charter](path, charterKind) }
+func PeekCharter(path string) (*Charter, error) { return Load(path, poolDefinitionFormat) }
+
+// MarshalJSON writes the text form, which is the file.
+func (c Charter) MarshalJSON() ([]byte, error) { return poolDefinitionFormat.EncodeText(&c), nil }
 
 // Terms are what stays the same through a validator's life, whoever holds its shares.
 type Terms struct {
-	Network      duty.Root    `json:"network"` // the genesis validators root
-	Pool         Key          `json:"pool"`
-	Guardian     Key          `json:"guardian"`
-	FeeRecipient duty.Address `json:"fee_recipient"`
-	Graffiti     string       `json:"graffiti,omitempty"`
+	Network      duty.Root    `codec:"1,network"` // the genesis validators root
+	Pool         Key          `codec:"2,pool_key"`
+	Guardian     Key          `codec:"3,guardian_key"`
+	FeeRecipient duty.Address `codec:"4,fee_recipient"`
+	Graffiti     string       `codec:"5,graffiti"`
 
 	// The deposit. An imported validator has none.
-	Credentials deposit.Credentials `json:"withdrawal_credentials,omitzero"`
-	Gwei        uint64              `json:"gwei,omitzero"`
+	Credentials deposit.Credentials `codec:"6,withdrawal_credentials"`
+	Gwei        uint64              `codec:"7,gwei"`
+	Unknown     codec.Unknown
 }
 
 // Imported reports whether the key was whole once.

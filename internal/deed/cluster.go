@@ -8,33 +8,37 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/fanout"
 )
 
-const clusterKind = "cluster file"
+var clusterFormat = codec.Define[Cluster]("cluster file", 1)
 
 // Cluster is a pool's public file: who holds each of its validators, as the members and the pool have signed it.
 type Cluster struct {
-	Heading
-	Charter    Charter        `json:"charter"`
-	Operators  []Card         `json:"operators"`
-	Validators []*Certificate `json:"validators"`
-	Signature  Signature      `json:"signature"`
+	Charter    Charter        `codec:"1,pool_definition"`
+	Operators  []Card         `codec:"2,operators"`
+	Validators []*Certificate `codec:"3,validators"`
+	Signature  Signature      `codec:"4,signature"`
+	Unknown    codec.Unknown
 }
 
-// Sign gives the file its heading and the pool's signature.
-func (c *Cluster) Sign(key ed25519.PrivateKey) {
-	c.Heading = NewHeading(clusterKind)
-	c.Signature = Sign(key, c.digest())
-}
+// Sign gives the file the pool's signature.
+func (c *Cluster) Sign(key ed25519.PrivateKey) { c.Signature = Sign(key, c.digest()) }
 
-func (c *Cluster) digest() Digest { return Hash("cluster", c.Charter, c.Operators, c.Validators) }
+func (c Cluster) digest() Digest {
+	c.Signature = Signature{}
+	return Hash(clusterFormat, c)
+}
 
 // Signed reports whether the file is as the pool that it names has signed it.
 func (c *Cluster) Signed() bool { return c.Charter.Key.Signed(c.digest(), c.Signature) }
 
 // LoadCluster reads a cluster file, and does not verify it.
-func LoadCluster(path string) (*Cluster, error) { return Load[Cluster](path, clusterKind) }
+func LoadCluster(path string) (*Cluster, error) { return Load(path, clusterFormat) }
+
+// MarshalJSON writes the text form, which is the file.
+func (c Cluster) MarshalJSON() ([]byte, error) { return clusterFormat.EncodeText(&c), nil }
 
 // Verify checks every signature, and that each validator's share keys are a sharing of its key.
 // It calls checked, from any goroutine, after each validator.

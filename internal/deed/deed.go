@@ -3,7 +3,6 @@
 package deed
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
@@ -11,11 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/disk"
 )
-
-// Version is that of every file of this package.
-const Version = 1
 
 type (
 	// Key is an Ed25519 public key.
@@ -29,14 +26,9 @@ type (
 // KeyOf returns a private key's public half.
 func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed25519.PublicKey)) }
 
-// Hash returns the digest of a statement's JSON. The label keeps one kind of statement from passing for another.
-func Hash(label string, statement ...any) Digest {
-	h := sha256.New()
-	fmt.Fprintf(h, "splitkey %s v%d\n", label, Version)
-	if err := json.NewEncoder(h).Encode(statement); err != nil {
-		panic(err) // statements hold no type that JSON cannot
-	}
-	return Digest(h.Sum(nil))
+// Hash returns the digest of a statement's record. The record's kind and version keep one statement from passing for another.
+func Hash[T any](format codec.Format[T], statement T) Digest {
+	return sha256.Sum256(format.Encode(&statement))
 }
 
 // Sign signs a digest.
@@ -49,48 +41,21 @@ func (k Key) Signed(d Digest, s Signature) bool {
 	return s != Signature{} && ed25519.Verify(k[:], d[:], s[:])
 }
 
-// Heading opens every file, and says what it is.
-type Heading struct {
-	Kind    string `json:"splitkey"`
-	Version int    `json:"version"`
-}
-
-// NewHeading returns this release's heading for a kind of file.
-func NewHeading(kind string) Heading { return Heading{kind, Version} }
-
-// Load reads a file of one kind, and leaves the checking of its signatures to the caller.
-func Load[T any](path, kind string) (*T, error) {
+// Load reads a file of one format, and leaves the checking of its signatures to the caller.
+func Load[T any](path string, format codec.Format[T]) (*T, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the %s: %w", kind, err)
+		return nil, fmt.Errorf("cannot read the %s: %w", format.Kind, err)
 	}
-	read, err := parse[T](data, kind)
+	read, err := format.DecodeText(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return read, nil
 }
 
-func parse[T any](data []byte, kind string) (*T, error) {
-	// The heading comes first: a later version may have keys that this one does not know.
-	var h Heading
-	switch err := json.Unmarshal(data, &h); {
-	case err != nil || h.Kind == "":
-		return nil, fmt.Errorf("this is no %s, or it is damaged: get a new copy", kind)
-	case h.Kind != kind:
-		return nil, fmt.Errorf("the file's kind is %.40q, and %q is needed here", h.Kind, kind)
-	case h.Version != Version:
-		return nil, fmt.Errorf("this %s has version %d, and this release reads only version %d", kind, h.Version, Version)
-	}
-	read, decoder := new(T), json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(read); err != nil {
-		return nil, fmt.Errorf("this %s is damaged, so get a new copy: %w", kind, err)
-	}
-	return read, nil
-}
-
-// Save writes a file as JSON, atomically and durably.
+// Save writes a file as JSON, atomically and durably. The contents are in one of Ethereum's formats,
+// or have a MarshalJSON that writes the text form of a record.
 func Save(path string, contents any) error {
 	data, err := json.MarshalIndent(contents, "", "\t")
 	if err != nil {
@@ -110,9 +75,9 @@ func Files(dir string) (paths []string) {
 	return paths
 }
 
-func loadVerified[T interface{ Verify() error }](path, kind string) (T, error) {
+func loadVerified[T interface{ Verify() error }](path string, format codec.Format[T]) (T, error) {
 	var none T
-	read, err := Load[T](path, kind)
+	read, err := Load(path, format)
 	if err != nil {
 		return none, err
 	}

@@ -85,7 +85,7 @@ func TestVerify(t *testing.T) {
 		{"members", "two seats", func(_ F, c C) { c.Members[0] = c.Members[1] }},
 		{"members", "address in the pool's charter", func(_ F, c C) { c.Gwei, c.Credentials[0] = 32e9, 1 }},
 	} {
-		read := must(parse[Cluster](must(json.Marshal(sample(c.stage, c.change))), clusterKind))
+		read := must(clusterFormat.DecodeText(must(json.Marshal(sample(c.stage, c.change)))))
 		if err := read.Verify(func() {}); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
@@ -94,12 +94,13 @@ func TestVerify(t *testing.T) {
 
 func TestAForeignFileIsNamed(t *testing.T) {
 	for data, want := range map[string]string{
-		`[]`: "no operator's card",
-		`{"splitkey": "cluster file", "version": 1}`:            `the file's kind is "cluster file"`,
-		`{"splitkey": "operator's card", "version": 2, "x": 1}`: "version 2",
-		`{"splitkey": "operator's card", "version": 1, "x": 1}`: "damaged",
+		`[]`: "no operator record",
+		`{"splitkey": "operator's card", "version": 1}`:                "written by an older build",
+		`{"splitkey_format": "cluster file", "version": 1}`:            `its kind is "cluster file"`,
+		`{"splitkey_format": "operator record", "version": 2, "x": 1}`: "version 2",
+		`{"splitkey_format": "operator record", "version": 1, "x": 1}`: "damaged",
 	} {
-		if _, err := parse[Card]([]byte(data), cardKind); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := operatorRecordFormat.DecodeText([]byte(data)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", data, err, want)
 		}
 	}
@@ -108,7 +109,7 @@ func TestAForeignFileIsNamed(t *testing.T) {
 func FuzzCluster(f *testing.F) {
 	f.Add(must(json.Marshal(sample("", nil))))
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		if file, err := parse[Cluster](data, clusterKind); err == nil {
+		if file, err := clusterFormat.DecodeText(data); err == nil {
 			file.Sign(poolKey)
 			_ = file.Verify(func() {})
 			for _, c := range file.Validators {

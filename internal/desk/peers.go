@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -9,9 +8,9 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/wait"
 )
 
@@ -24,33 +23,36 @@ const (
 	certificatesInFrame = 4
 )
 
+// MessageFormat is that of a frame, after its Tag.
+var MessageFormat = codec.Define[message]("key manager message", 1)
+
 // message is a frame between two desks.
 type message struct {
-	Want         []deed.Digest       `json:",omitempty"` // items whose deal the sender lacks
-	Deals        []ceremony.Deal     `json:",omitempty"`
-	Standings    []standing          `json:",omitempty"`
-	Certificates []*deed.Certificate `json:",omitempty"`
-	Clear        []bls.PublicKey     `json:",omitempty"` // imported keys for which the sender's watch is over
+	Want         []deed.Digest       `codec:"1,wanted_deals"` // items whose deal the sender lacks
+	Deals        []ceremony.Deal     `codec:"2,deals"`
+	Standings    []standing          `codec:"3,standings"`
+	Certificates []*deed.Certificate `codec:"4,certificates"`
+	Clear        []bls.PublicKey     `codec:"5,doppelganger_checks_passed"` // imported keys for which the sender's watch is over
+	Unknown      codec.Unknown
 }
 
 // standing is how far the sender's knowledge of a validator goes. Whichever side knows more then tells the other.
 type standing struct {
-	Key         bls.PublicKey
-	Generations uint32 // how many it knows of
-	Watched     bool   `json:",omitempty"`
+	Key         bls.PublicKey `codec:"1,pubkey"`
+	Generations uint32        `codec:"2,generations"` // how many it knows of
+	Watched     bool          `codec:"3,doppelganger_check_open"`
+	Unknown     codec.Unknown
 }
 
 func standingOf(c *ledger.Contents, key bls.PublicKey) standing {
 	if v, known := c.Validators[key]; known {
-		return standing{key, v.Newest().Generation + 1, v.Watch.State != ledger.Clear}
+		return standing{Key: key, Generations: v.Newest().Generation + 1, Watched: v.Watch.State != ledger.Clear}
 	}
 	return standing{Key: key}
 }
 
 func (d *Desk) send(to cluster.OperatorID, m message) {
-	if body, err := json.Marshal(m); err == nil {
-		d.Host.Send(to, append([]byte{Tag}, body...))
-	}
+	d.Host.Send(to, MessageFormat.Append([]byte{Tag}, &m))
 }
 
 // letter is a frame from a peer, or with none, word that a link to it has come up.
@@ -105,11 +107,10 @@ func (d *Desk) hear(letters []letter) {
 	var news []*deed.Certificate
 	var cleared []bls.PublicKey
 	for _, l := range letters {
-		var m message
 		if l.frame == nil {
 			linked[l.from] = true
-		} else if !parley.Dense(l.frame) && json.Unmarshal(l.frame[1:], &m) == nil {
-			d.trade(l.from, &m)
+		} else if m, err := MessageFormat.Decode(l.frame[1:]); err == nil {
+			d.trade(l.from, m)
 			d.compare(c, l.from, m.Standings)
 			news = append(news, verifiedNews(c, m.Certificates)...)
 			cleared = append(cleared, d.countClear(c, l.from, m.Clear)...)

@@ -20,12 +20,3 @@ func Decode(into, text []byte) error {
 	copy(into, b)
 	return nil
 }
-
-// Fill copies plain bytes into a value that has just their length. It is Decode for binary formats.
-func Fill(value, b []byte) error {
-	if len(b) != len(value) {
-		return fmt.Errorf("must be %d bytes, not %d", len(value), len(b))
-	}
-	copy(value, b)
-	return nil
-}

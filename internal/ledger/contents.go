@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/slashing"
@@ -19,23 +20,26 @@ type Contents struct {
 	Peers      map[cluster.OperatorID]deed.Card // all that sit, or sat, with us
 	Validators map[bls.PublicKey]Validator
 	Pending    map[deed.Digest]Pending // by the record's digest
+	Unknown    codec.Unknown           // of the first record in the vault
 }
 
 // Pending is a share that we have signed for, and whose certificate has not come, though it may exist.
 type Pending struct {
-	deed.Record
-	Share   *bls.SecretKey
-	Attempt int // counts those at this validator
+	deed.Record `codec:"1,record"`
+	Share       *bls.SecretKey `codec:"2,share"`
+	Attempt     int            `codec:"3,attempt"` // counts those at this validator
+	Unknown     codec.Unknown
 }
 
 // Validator is a validator that we serve, or have served.
 type Validator struct {
 	// Seats are by generation. The last is the newest that we know of; the others stay only until their share is erased.
-	Seats   []Seat
-	Former  []cluster.OperatorID // all who have left: one may come back from a backup, and must be told
-	Index   duty.ValidatorIndex
-	Indexed bool // the chain has given it that index
-	Watch   Watch
+	Seats   []Seat               `codec:"1,generations"`
+	Former  []cluster.OperatorID `codec:"2,former_members"` // all who have left: one may come back from a backup, and must be told
+	Index   duty.ValidatorIndex  `codec:"3,validator_index"`
+	Indexed bool                 `codec:"4,index_known"` // the chain has given it that index
+	Watch   Watch                `codec:"5,doppelganger_check"`
+	Unknown codec.Unknown
 }
 
 // Newest returns the newest generation that we know of.
@@ -46,10 +50,11 @@ func (v Validator) Held() bool { return v.Seats[0].Share != nil }
 
 // Seat is one generation of a validator. Its share may sign what Floor admits, if the floor that this leaves is not above Ceiling.
 type Seat struct {
-	deed.Certificate
-	Share   *bls.SecretKey  // nil if we have none
-	Ceiling *slashing.Floor // nil until we release it, or hear of its heir's certificate
-	Heir    *deed.Heir      // the one that we released it to
+	deed.Certificate `codec:"1,certificate"`
+	Share            *bls.SecretKey  `codec:"2,share"`           // nil if we have none
+	Ceiling          *slashing.Floor `codec:"3,signing_limit"`   // nil until we release it, or hear of its heir's certificate
+	Heir             *deed.Heir      `codec:"4,pending_reshare"` // the one that we released it to
+	Unknown          codec.Unknown
 }
 
 // Lower brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.
@@ -62,12 +67,12 @@ func (s *Seat) Lower(ceiling slashing.Floor) {
 
 // Watch keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
 type Watch struct {
-	State WatchState
+	State WatchState `codec:"1,state"`
 	// Epoch is, while Watching, the first epoch that counts; and for LiveElsewhere, the one in which it was seen.
-	Epoch duty.Epoch
+	Epoch duty.Epoch `codec:"2,epoch"`
 }
 
-// WatchState is how far the watch on a key has come.
+// WatchState is how far the watch on a key has come. The vault stores its numbers.
 type WatchState uint8
 
 const (

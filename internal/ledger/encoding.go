@@ -2,29 +2,45 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/gob"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
-// Version is that of the contents. Raise it with any change to their types: gob drops a field
-// that it does not know, so an older release would forget it at its next save.
-const Version = 1
+// The vault holds a sequence of records: the head, an entry for each validator, and then each pending share.
+// As one record, a large share database would be in memory twice at each save.
+var (
+	headFormat    = codec.Define[head]("share database", 1)
+	entryFormat   = codec.Define[entry]("share database entry", 1)
+	pendingFormat = codec.Define[Pending]("pending share", 1)
+)
 
-// The contents are a stream of gobs: the version, all but the validators, and then an entry for each of those.
-// As one gob, a large ledger would be copied several times over at each save.
+// head is all but the validators and the pending shares, and says how many of each follow.
+type head struct {
+	Identity   ed25519.PrivateKey               `codec:"1,identity"`
+	Self       deed.Card                        `codec:"2,operator_record"`
+	Peers      map[cluster.OperatorID]deed.Card `codec:"3,peers"`
+	Validators int                              `codec:"4,entry_count"`
+	Pending    int                              `codec:"5,pending_share_count"`
+	Unknown    codec.Unknown
+}
+
 type entry struct {
-	Key       bls.PublicKey
-	Validator Validator
+	Key       bls.PublicKey `codec:"1,pubkey"`
+	Validator Validator     `codec:"2,validator"`
 }
 
 // size is, as a rule, a little more than encode writes.
 func (c *Contents) size() int {
-	const seatSize, memberSize = 512, 160
+	const seatSize, memberSize = 768, 160
 	size := 4096 + seatSize*(len(c.Peers)+len(c.Validators)+len(c.Pending))
 	for _, members := range c.SharedSeats() {
 		size += memberSize * members
@@ -32,39 +48,52 @@ func (c *Contents) size() int {
 	return size
 }
 
+// encode writes the same bytes for the same contents.
 func (c *Contents) encode(w io.Writer) error {
-	encoder, rest := gob.NewEncoder(w), *c
-	rest.Validators = nil
-	if err := errors.Join(encoder.Encode(Version), encoder.Encode(&rest)); err != nil {
-		return err
-	}
+	record := headFormat.Append(make([]byte, 0, 32<<10), &head{c.Identity, c.Card, c.Peers, len(c.Validators), len(c.Pending), c.Unknown})
+	_, err := w.Write(record)
+	defer func() { clear(record[:cap(record)]) }()
 	var e entry
-	for e.Key, e.Validator = range c.Validators {
-		if err := encoder.Encode(&e); err != nil {
-			return err
+	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), func(a, b bls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		if e = (entry{key, c.Validators[key]}); err == nil {
+			record = entryFormat.Append(record[:0], &e)
+			_, err = w.Write(record)
 		}
 	}
-	return nil
+	var p Pending
+	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(a, b deed.Digest) int { return bytes.Compare(a[:], b[:]) }) {
+		if p = c.Pending[digest]; err == nil {
+			record = pendingFormat.Append(record[:0], &p)
+			_, err = w.Write(record)
+		}
+	}
+	return err
 }
 
 func decode(data []byte) (*Contents, error) {
-	c, decoder := NewContents(nil, deed.Card{}), gob.NewDecoder(bytes.NewReader(data))
-	var version int
-	if err := decoder.Decode(&version); err != nil {
-		return nil, err
-	} else if version != Version {
-		return nil, fmt.Errorf("its ledger has version %d, and this release reads only version %d", version, Version)
-	}
-	if err := decoder.Decode(c); err != nil {
+	h, data, err := headFormat.DecodeFirst(data)
+	if err != nil {
 		return nil, err
 	}
-	for {
-		var e entry
-		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
-			return c, nil
-		} else if err != nil {
-			return nil, err
+	c := NewContents(h.Identity, h.Self)
+	c.Unknown = h.Unknown
+	maps.Copy(c.Peers, h.Peers)
+	for i := range h.Validators {
+		var e *entry
+		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
+			return nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
 		}
 		c.Validators[e.Key] = e.Validator
 	}
+	for i := range h.Pending {
+		var p *Pending
+		if p, data, err = pendingFormat.DecodeFirst(data); err != nil {
+			return nil, fmt.Errorf("pending share %d of %d: %w", i+1, h.Pending, err)
+		}
+		c.Pending[p.Digest()] = *p
+	}
+	if len(data) > 0 || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
+		return nil, errors.New("the share database does not hold the records that its head counts: restore it from a backup")
+	}
+	return c, nil
 }

@@ -2,26 +2,139 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/gob"
+	"crypto/ed25519"
 	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
+	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/samples"
+	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-func TestALaterVersionIsRefusedByName(t *testing.T) {
-	var later bytes.Buffer
-	encoder, fs := gob.NewEncoder(&later), memdisk.New()
-	password := keystore.PasswordOf("for tests only")
-	if err := errors.Join(encoder.Encode(99), encoder.Encode(Contents{})); err != nil {
+// open puts contents into a vault, and opens that.
+func open(t *testing.T, contents []byte) (*Ledger, *memdisk.Disk, error) {
+	fs := memdisk.New()
+	if _, err := keystore.Create(fs, File, kind, password, keystore.Light, contents); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := keystore.Create(fs, File, kind, password, keystore.Light, later.Bytes()); err != nil {
+	l, err := Open(fs, password)
+	return l, fs, err
+}
+
+var password = keystore.PasswordOf("for tests only")
+
+func encoded(t *testing.T, c *Contents) []byte {
+	var b bytes.Buffer
+	if err := c.encode(&b); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(fs, password); !errors.Is(err, keystore.ErrVersion) || !strings.Contains(err.Error(), "version 99") {
-		t.Errorf("got %v", err)
+	return b.Bytes()
+}
+
+func TestAnotherVersionIsRefusedByName(t *testing.T) {
+	later := headFormat
+	later.Version = 99
+	gob, err := os.ReadFile(filepath.Join("testdata", "older-build.gob"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, contents := range map[string][]byte{"version 99": later.Encode(&head{}), "written by an older build": gob} {
+		if _, _, err := open(t, contents); !errors.Is(err, keystore.ErrVersion) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// sampleContents has a validator in each state of the doppelganger check. The first one has been handed over.
+func sampleContents(t *testing.T) *Contents {
+	identity := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+	self, err := deed.Card{ID: 7, Name: "alice", Address: "host:1", Capacity: 9}.Sign(identity)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, pending := NewContents(identity, self), samples.Fill[Pending]()
+	c.Peers[8], c.Pending[pending.Digest()] = samples.Fill[deed.Card](), pending
+	handedOver := samples.Fill[Seat]()
+	handedOver.Floor, handedOver.Ceiling = slashing.Floor{Source: 1, Target: 2, Slot: 64}, &slashing.Floor{Source: 10, Target: 12, Slot: 384}
+	c.Validators[bls.PublicKey{1}] = Validator{
+		Seats: []Seat{handedOver, {Certificate: handedOver.Certificate}}, Former: []cluster.OperatorID{4}, Index: 70, Indexed: true,
+		Watch: Watch{State: LiveElsewhere, Epoch: 11},
+	}
+	c.Validators[bls.PublicKey{2}] = Validator{Seats: []Seat{{Share: pending.Share}}, Watch: Watch{State: Watching, Epoch: 13}}
+	c.Validators[bls.PublicKey{3}] = Validator{Seats: []Seat{{Share: pending.Share}}, Watch: Watch{State: Clear}}
+	return c
+}
+
+func TestSampleRecords(t *testing.T) {
+	samples.CheckFilled(t, headFormat)
+	samples.CheckFilled(t, pendingFormat)
+	samples.Check(t, entryFormat, entry{bls.PublicKey{1}, sampleContents(t).Validators[bls.PublicKey{1}]})
+}
+
+func TestSampleVaultContents(t *testing.T) {
+	want := sampleContents(t)
+	l, _, err := open(t, samples.Same(t, "vault-contents.cborseq", encoded(t, want)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := l.Contents(); !reflect.DeepEqual(got, want) || got.Card.Verify() != nil {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestContentsWithARecordTooFewOrTooManyAreRefused(t *testing.T) {
+	whole, pending := encoded(t, sampleContents(t)), samples.Fill[Pending]()
+	last := pendingFormat.Encode(&pending)
+	for _, contents := range [][]byte{bytes.TrimSuffix(whole, last), slices.Concat(whole, last)} {
+		if _, _, err := open(t, contents); err == nil {
+			t.Errorf("%d bytes passed for %d", len(contents), len(whole))
+		}
+	}
+}
+
+// A Byzantine pool can make this list as long as it likes.
+func TestAVaultWithAVeryLongListOpens(t *testing.T) {
+	c := sampleContents(t)
+	c.Change(bls.PublicKey{1}, func(v *Validator) { v.Former = make([]cluster.OperatorID, 200_000) })
+	if _, _, err := open(t, encoded(t, c)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFieldsOfALaterReleaseSurviveASave(t *testing.T) {
+	c, key := sampleContents(t), bls.PublicKey{1}
+	c.Unknown, c.Card.Unknown = samples.LaterField, samples.LaterField
+	c.Card, _ = c.Card.Sign(c.Identity) // it is verified below
+	c.Change(key, func(v *Validator) {
+		for _, unknown := range []*codec.Unknown{&v.Unknown, &v.Seats[0].Unknown, &v.Seats[0].Certificate.Unknown, &v.Seats[0].Record.Unknown} {
+			*unknown = samples.LaterField
+		}
+	})
+	change := func(c *Contents) bool {
+		c.Change(key, func(v *Validator) { v.Seats[0].Lower(slashing.Floor{Target: 5}) })
+		return true
+	}
+	l, fs, err := open(t, encoded(t, c))
+	if err == nil {
+		err = l.Update(change)
+	}
+	if err == nil {
+		l, err = Open(fs, password)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if change(c); !reflect.DeepEqual(l.Contents(), c) || l.Contents().Card.Verify() != nil {
+		t.Errorf("got %+v, want %+v", l.Contents(), c)
 	}
 }

@@ -5,11 +5,9 @@
 package parley
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +16,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
@@ -31,6 +30,19 @@ const (
 	maxRefusal = 300
 )
 
+// The two records of a conversation. The questions and answers inside them have the version of the steps.
+var (
+	RequestFormat  = codec.Define[Request]("pool request", 1)
+	ResponseFormat = codec.Define[Response]("operator response", 1)
+)
+
+var consentFormat = codec.Define[consent]("guardian consent", 1)
+
+// consent is what the guardian signs to let shares move on one connection.
+type consent struct {
+	Exporter []byte `codec:"1,tls_exporter"`
+}
+
 // Conn is one conversation. Its requests take turns.
 type Conn struct {
 	net.Conn
@@ -42,7 +54,7 @@ type Conn struct {
 func Over(conn *tls.Conn) (*Conn, error) {
 	state := conn.ConnectionState()
 	secret, err := state.ExportKeyingMaterial("EXPORTER-splitkey-guardian", nil, 32)
-	return &Conn{conn, deed.Hash("guardian's consent", secret)}, err
+	return &Conn{conn, deed.Hash(consentFormat, consent{secret})}, err
 }
 
 // Step is a kind of request: a list of questions Q, each of which gets its own answer A.
@@ -50,8 +62,9 @@ type Step[Q, A any] struct{ Name string }
 
 // Result answers one question, or says why not.
 type Result[A any] struct {
-	Answer  A
-	Refusal string `json:",omitempty"`
+	Answer  A      `codec:"1,answer"`
+	Refusal string `codec:"2,refusal"`
+	Unknown codec.Unknown
 }
 
 // Err returns the refusal, made fit to print.
@@ -70,9 +83,16 @@ func (r Result[A]) Err() error {
 
 // Request is a step as the operator reads it.
 type Request struct {
-	Step      string
-	Wait      time.Duration // how long it may wait for other operators
-	Questions []json.RawMessage
+	Step      string        `codec:"1,step"`
+	Wait      time.Duration `codec:"2,wait_ns"` // how long it may wait for other operators
+	Questions []codec.Raw   `codec:"3,questions"`
+	Unknown   codec.Unknown
+}
+
+// Response has a result for each question of a request. A refusal comes with no answer.
+type Response struct {
+	Results []Result[codec.Raw] `codec:"1,results"`
+	Unknown codec.Unknown
 }
 
 // Ask puts questions to the operator. For each request that they take, it has so long for its own work and so long to wait for others.
@@ -80,46 +100,41 @@ func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (resul
 	for len(results) < len(questions) {
 		r, size := Request{Step: s.Name, Wait: wait}, 0
 		for _, q := range questions[len(results):] {
-			encoded, err := json.Marshal(q)
-			if err != nil {
-				return nil, err
-			}
-			r.Questions, size = append(r.Questions, encoded), size+len(encoded)+1
+			encoded := codec.Marshal(q)
+			r.Questions, size = append(r.Questions, encoded), size+len(encoded)
 			if len(r.Questions) == MaxQuestions || size > maxRequest-maxEach {
 				break
 			}
 		}
-		if err := cmp.Or(c.SetDeadline(time.Now().Add(work+wait)), c.write(r)); err != nil {
+		if err := cmp.Or(c.SetDeadline(time.Now().Add(work+wait)), c.write(RequestFormat.Encode(&r))); err != nil {
 			return nil, err
 		}
-		var answers []json.RawMessage
-		if err := c.read(&answers, len(r.Questions)*maxEach); err != nil {
-			return nil, err
-		}
-		if len(answers) != len(r.Questions) {
-			return nil, fmt.Errorf("it gave %d answers to %d questions", len(answers), len(r.Questions))
-		}
-		decoded, err := decode[Result[A]](answers)
+		response, err := read(c, ResponseFormat, len(r.Questions)*maxEach)
 		if err != nil {
 			return nil, err
 		}
-		results = append(results, decoded...)
+		if len(response.Results) != len(r.Questions) {
+			return nil, fmt.Errorf("it gave %d answers to %d questions", len(response.Results), len(r.Questions))
+		}
+		for _, encoded := range response.Results {
+			result := Result[A]{Refusal: encoded.Refusal}
+			if result.Refusal == "" {
+				if result.Answer, err = decode[A](encoded.Answer); err != nil {
+					return nil, err
+				}
+			}
+			results = append(results, result)
+		}
 	}
 	return results, nil
 }
 
-func decode[T any](encoded []json.RawMessage) ([]T, error) {
-	if len(encoded) > MaxQuestions {
-		return nil, errors.New("a request has too many questions")
+func decode[T any](encoded codec.Raw) (decoded T, err error) {
+	if len(encoded) > maxEach {
+		return decoded, errors.New("a question or answer is too long")
 	}
-	decoded := make([]T, len(encoded))
-	for i := range encoded {
-		if len(encoded[i]) > maxEach {
-			return nil, errors.New("a question or answer is too long")
-		}
-		if err := json.Unmarshal(encoded[i], &decoded[i]); err != nil {
-			return nil, err
-		}
+	if decoded, err = codec.Unmarshal[T](encoded); err != nil {
+		return decoded, fmt.Errorf("a question or answer is malformed: %w", err)
 	}
 	return decoded, nil
 }
@@ -129,53 +144,54 @@ func (c *Conn) Next(patience time.Duration) (r Request, err error) {
 	if err := c.SetDeadline(time.Now().Add(patience)); err != nil {
 		return r, err
 	}
-	return r, c.read(&r, maxRequest+maxEach)
+	request, err := read(c, RequestFormat, maxRequest+maxEach)
+	if err != nil {
+		return r, err
+	}
+	if len(request.Questions) > MaxQuestions {
+		return r, errors.New("a request has too many questions")
+	}
+	return *request, nil
 }
 
 // Serve answers a request for this step. An error from answer stands for one question's refusal.
 func (s Step[Q, A]) Serve(c *Conn, r Request, answer func([]Q) ([]A, []error)) error {
-	questions, err := decode[Q](r.Questions)
-	if err != nil {
-		return err
+	var questions []Q
+	for _, encoded := range r.Questions {
+		question, err := decode[Q](encoded)
+		if err != nil {
+			return err
+		}
+		questions = append(questions, question)
 	}
 	answers, refusals := answer(questions)
-	results := make([]Result[A], len(questions))
+	results := make([]Result[codec.Raw], len(questions))
 	for i := range results {
 		if refusals[i] != nil {
 			results[i].Refusal = refusals[i].Error()
 		} else {
-			results[i].Answer = answers[i]
+			results[i].Answer = codec.Marshal(answers[i])
 		}
 	}
-	return c.write(results)
+	return c.write(ResponseFormat.Encode(&Response{Results: results}))
 }
 
-func (c *Conn) write(message any) error {
-	data, err := json.Marshal(message)
-	if err == nil {
-		_, err = c.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...))
-	}
+func (c *Conn) write(record []byte) error {
+	_, err := c.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...))
 	return err
 }
 
-func (c *Conn) read(message any, limit int) error {
+func read[T any](c *Conn, format codec.Format[T], limit int) (*T, error) {
 	var size uint32
 	if err := binary.Read(c, binary.BigEndian, &size); err != nil {
-		return err
+		return nil, err
 	}
 	if int(size) > limit {
-		return fmt.Errorf("a message of %d bytes is too long", size)
+		return nil, fmt.Errorf("a message of %d bytes is too long", size)
 	}
 	data, err := io.ReadAll(io.LimitReader(c, int64(size)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if Dense(data) {
-		return errors.New("a message has too many parts for its length")
-	}
-	return json.Unmarshal(data, message)
+	return format.Decode(data)
 }
-
-// Dense reports whether JSON has more parts than any of ours of its length, which is mostly keys and signatures.
-// An empty part takes three bytes, and can take a hundred times that once it is decoded.
-func Dense(data []byte) bool { return bytes.Count(data, []byte(",")) > MaxQuestions+len(data)/8 }

@@ -4,13 +4,14 @@ import (
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
 // Version is that of these steps.
-const Version = 2
+const Version = 3
 
 // The steps of a ceremony, in their order. Up to Store, all that they leave behind ends with the connection.
 var (
@@ -39,50 +40,58 @@ type None struct{}
 
 // Greeting opens a conversation.
 type Greeting struct {
-	Version  int
-	Guardian deed.Signature `json:",omitzero"` // on the connection's binding, if shares are to move
+	Version  int            `codec:"1,steps_version"`
+	Guardian deed.Signature `codec:"2,guardian_signature"` // on the connection's binding, if shares are to move
+	Unknown  codec.Unknown
 }
 
 // Opening asks an operator to take part in an item.
 type Opening struct {
-	ceremony.Item
-	Import *ceremony.Deal `json:",omitempty"`
+	ceremony.Item `codec:"1,session"`
+	Import        *ceremony.Deal `codec:"2,import_deal"`
+	Unknown       codec.Unknown
 }
 
 // Admission says how it takes part.
 type Admission struct {
-	Deals bool
-	Known *deed.Certificate `json:",omitempty"` // not at all: the item is done already, as this shows
+	Deals   bool              `codec:"1,deals"`
+	Known   *deed.Certificate `codec:"2,known_certificate"` // not at all: the item is done already, as this shows
+	Unknown codec.Unknown
 }
 
 // Awaited tells a member from whom to expect a deal.
 type Awaited struct {
-	Item    deed.Digest
-	Dealers []cluster.OperatorID
+	Item    deed.Digest          `codec:"1,session"`
+	Dealers []cluster.OperatorID `codec:"2,dealers"`
+	Unknown codec.Unknown
 }
 
 // Choice tells a member the places of the dealers whose deals count.
 type Choice struct {
-	Item    deed.Digest
-	Dealers []int
+	Item    deed.Digest `codec:"1,session"`
+	Dealers []int       `codec:"2,dealers"`
+	Unknown codec.Unknown
 }
 
 // Receipt says that a member's share is on disk.
 type Receipt struct {
-	Record    deed.Record
-	Signature deed.Signature
+	Record    deed.Record    `codec:"1,record"`
+	Signature deed.Signature `codec:"2,signature"`
+	Unknown   codec.Unknown
 }
 
 // Handover asks a former member to stop, at the ceiling or as soon after as it can, in favour of a record.
 type Handover struct {
-	deed.Heir
-	Ceiling slashing.Floor
+	deed.Heir `codec:"1,pending_reshare"`
+	Ceiling   slashing.Floor `codec:"2,signing_limit"`
+	Unknown   codec.Unknown
 }
 
 // Committed says that a certificate is on disk.
 type Committed struct {
-	Holds   bool   // and so is a share that goes with it
-	Deposit []byte `json:",omitempty"` // its partial signature, once every member has signed for a share
+	Holds   bool   `codec:"1,holds_share"`     // and so is a share that goes with it
+	Deposit []byte `codec:"2,deposit_partial"` // its partial signature, once every member has signed for a share
+	Unknown codec.Unknown
 }
 
 // PageSize is how many keys a page has.
@@ -90,15 +99,17 @@ const PageSize = 128
 
 // Page lists some of the pool's validators of which an operator holds a share.
 type Page struct {
-	Pages int
-	Keys  []Inquiry // with no generations if the share is only pending
+	Pages   int       `codec:"1,pages"`
+	Keys    []Inquiry `codec:"2,keys"` // with no generations if the share is only pending
+	Unknown codec.Unknown
 }
 
 // Inquiry names a validator, and how far the speaker knows it.
 type Inquiry struct {
-	PublicKey   bls.PublicKey
-	Generations uint32 // how many it knows of
-	Dealt       uint64 `json:",omitempty"` // in a Page: which dealing of the last
+	PublicKey   bls.PublicKey `codec:"1,pubkey"`
+	Generations uint32        `codec:"2,generations"` // how many it knows of
+	Dealt       uint64        `codec:"3,dealing"`     // in a Page: which dealing of the last
+	Unknown     codec.Unknown
 }
 
 // Listed returns what a member that holds a record's share has in its Page.
@@ -108,25 +119,33 @@ func Listed(r *deed.Record) Inquiry {
 
 // Holding is what an operator has of a validator.
 type Holding struct {
-	Generations []uint32 // of its shares
-	Pending     []uint32 // of those whose certificate it lacks
-	Watching    bool     // it does not sign yet, since the key may run elsewhere
-	SeenLive    bool     // it does not sign, since the key did
+	Generations []uint32 `codec:"1,generations"`                // of its shares
+	Pending     []uint32 `codec:"2,pending_generations"`        // of those whose certificate it lacks
+	Watching    bool     `codec:"3,doppelganger_check_running"` // it does not sign yet, since the key may run elsewhere
+	SeenLive    bool     `codec:"4,doppelganger_found"`         // it does not sign, since the key did
 
 	// What the pool may have forgotten.
-	Newer *deed.Certificate `json:",omitempty"`
-	Heir  *deed.Heir        `json:",omitempty"`
+	Newer   *deed.Certificate `codec:"5,newer_certificate"`
+	Heir    *deed.Heir        `codec:"6,pending_reshare"`
+	Unknown codec.Unknown
 }
 
 // Testimony is how another member has done of late, in this pool's attestations. Nothing proves it.
-type Testimony struct{ Duties, Absent, Late, Lies uint32 }
+type Testimony struct {
+	Duties  uint32 `codec:"1,duties"`
+	Absent  uint32 `codec:"2,absent"`
+	Late    uint32 `codec:"3,late"`
+	Lies    uint32 `codec:"4,faults"`
+	Unknown codec.Unknown
+}
 
 // ExitOrder asks for a voluntary exit.
 type ExitOrder struct {
-	PublicKey  bls.PublicKey
-	Generation uint32
-	Index      duty.ValidatorIndex
-	Epoch      duty.Epoch
+	PublicKey  bls.PublicKey       `codec:"1,pubkey"`
+	Generation uint32              `codec:"2,generation"`
+	Index      duty.ValidatorIndex `codec:"3,validator_index"`
+	Epoch      duty.Epoch          `codec:"4,epoch"`
+	Unknown    codec.Unknown
 }
 
 // ExitPartial is a member's part of its signature.

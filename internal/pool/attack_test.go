@@ -1,13 +1,11 @@
 package pool_test
 
 import (
-	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/pool"
@@ -36,7 +35,8 @@ func harvest(it ceremony.Item, conns map[id]*parley.Conn) (xs []int, secrets []*
 		for _, a := range report.Appeals {
 			sealed, _ := put(conns[a.Dealer], parley.Answer, 0, a)
 			if disclosed, _ := put(conns[m.ID], parley.Unseal, 0, sealed); disclosed != nil {
-				info := deed.Hash("appeal", a.Item, a.From, a.Dealer, a.Key)
+				a.Signature = deed.Signature{}
+				info := deed.Hash(ceremony.ComplaintFormat, a)
 				key := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(disclosed))
 				share := must(bls.SecretKeyFromBytes(must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info[:], sealed.Box))))
 				at[a.Dealer], points[a.Dealer] = append(at[a.Dealer], place+1), append(points[a.Dealer], share)
@@ -156,16 +156,27 @@ func (w *world) takesLittleMemory(body []byte, await func(io.Reader)) {
 	}
 }
 
+// commitRequest returns a request with one question so many times.
+func commitRequest(question codec.Raw, times int) []byte {
+	return parley.RequestFormat.Encode(&parley.Request{Step: parley.Commit.Name, Questions: slices.Repeat([]codec.Raw{question}, times)})
+}
+
+const emptyMap = 0xa0 // in CBOR
+
 func TestAShortRequestTakesLittleMemory(t *testing.T) {
-	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), bytes.Repeat([]byte("{},"), 1<<19), []byte("{}]}"))
-	newWorld(t, 4, 10).takesLittleMemory(body, func(conn io.Reader) { _, _ = io.Copy(io.Discard, conn) })
+	newWorld(t, 4, 10).takesLittleMemory(commitRequest(codec.Raw{emptyMap}, 1<<19), func(conn io.Reader) { _, _ = io.Copy(io.Discard, conn) })
 }
 
 func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
 	w := newWorld(t, 4, 10)
-	terms := must(json.Marshal(w.pool.Charter().Terms()))
-	body := slices.Concat([]byte(`{"Step":"commit","Questions":[`), terms[:len(terms)-1], []byte(`,"releases":[`), bytes.Repeat([]byte("{}     ,"), 1<<19), []byte("{}]}]}"))
-	w.takesLittleMemory(body, func(conn io.Reader) { _, _ = io.ReadFull(conn, make([]byte, 4)) })
+	for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}} {
+		padded := codec.Marshal(struct {
+			Record    deed.Record      `codec:"1,record"`
+			Receipts  []deed.Signature `codec:"2,receipts"`
+			Handovers []codec.Raw      `codec:"3,handovers"`
+		}{Handovers: slices.Repeat([]codec.Raw{{emptyMap}}, size.handovers)})
+		w.takesLittleMemory(commitRequest(padded, size.questions), func(conn io.Reader) { _, _ = io.ReadFull(conn, make([]byte, 4)) })
+	}
 }
 
 func TestOneMissedCallStripsNobody(t *testing.T) {

@@ -11,43 +11,47 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
 )
 
-const bookKind = "pool's book"
+var registryFormat = codec.Define[book]("pool registry", 1)
 
 // book is all that a pool knows. It is saved before anything in it is told to an operator.
 type book struct {
-	deed.Heading
-	Pool       deed.Key                         `json:"pool"`
-	Operators  map[cluster.OperatorID]deed.Card `json:"operators"`
-	Retired    map[cluster.OperatorID]bool      `json:"retired,omitempty"` // replaced, and so given no new seat
-	Validators []*entry                         `json:"validators"`
-	Lots       int                              `json:"lots"` // how many files of deposits were written
-	Signature  deed.Signature                   `json:"signature"`
+	Pool       deed.Key                         `codec:"1,pool_key"`
+	Operators  map[cluster.OperatorID]deed.Card `codec:"2,operators"`
+	Retired    map[cluster.OperatorID]bool      `codec:"3,retired"` // replaced, and so given no new seat
+	Validators []*entry                         `codec:"4,validators"`
+	Lots       int                              `codec:"5,deposit_batches"` // how many files of deposits were written
+	Signature  deed.Signature                   `codec:"6,signature"`
+	Unknown    codec.Unknown
 }
 
 // entry is one validator, from its plan onwards.
 type entry struct {
-	Plan        *planned          `json:"plan,omitempty"` // until it has a certificate
-	Certificate *deed.Certificate `json:"certificate,omitempty"`
-	Heir        *deed.Heir        `json:"heir,omitempty"`     // former members may have released to it, so it can only go forward
-	InForce     bool              `json:"in_force,omitempty"` // enough members have confirmed the certificate
+	Plan        *planned          `codec:"1,plan"` // until it has a certificate
+	Certificate *deed.Certificate `codec:"2,certificate"`
+	Heir        *deed.Heir        `codec:"3,pending_reshare"` // former members may have released to it, so it can only go forward
+	InForce     bool              `codec:"4,in_force"`        // enough members have confirmed the certificate
 
-	Deposit   bls.Signature        `json:"deposit_signature,omitzero"`
-	Recovered bool                 `json:"recovered,omitempty"` // the members knew it and the book did not, so its deposit may have been sent
-	Found     bool                 `json:"found,omitempty"`     // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
-	Lot       int                  `json:"lot,omitempty"`       // the number of the file that has its deposit
-	Unerased  []cluster.OperatorID `json:"unerased,omitempty"`  // who has not confirmed that its older shares are gone
+	Deposit   bls.Signature        `codec:"5,deposit_signature"`
+	Recovered bool                 `codec:"6,recovered"`     // the members knew it and the book did not, so its deposit may have been sent
+	Found     bool                 `codec:"7,found"`         // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
+	Lot       int                  `codec:"8,deposit_batch"` // the number of the file that has its deposit
+	Unerased  []cluster.OperatorID `codec:"9,unerased"`      // who has not confirmed that its older shares are gone
 
-	madeNow bool // this process made its key, so that its deposit cannot have been sent
+	madeNow bool `codec:"-"` // this process made its key, so that its deposit cannot have been sent
+	Unknown codec.Unknown
 }
 
 // planned is what a validator is to be, before it has a key.
 type planned struct {
-	deed.Terms
-	Ticket  deed.Digest          `json:"ticket"`
-	Members []cluster.OperatorID `json:"members"`
+	deed.Terms `codec:"1,parameters"`
+	Ticket     deed.Digest          `codec:"2,ticket"`
+	Members    []cluster.OperatorID `codec:"3,members"`
+	Unknown    codec.Unknown
 }
 
 func (e *entry) seated() []cluster.OperatorID {
@@ -87,9 +91,9 @@ func (e *entry) certify(c *deed.Certificate) {
 }
 
 func (p *Pool) loadBook() (err error) {
-	p.book, err = deed.Load[book](p.path(BookFile), bookKind)
+	p.book, err = deed.Load(p.path(BookFile), registryFormat)
 	if _, noCluster := os.Stat(p.path(ClusterFile)); errors.Is(err, fs.ErrNotExist) && noCluster != nil {
-		p.book = &book{Heading: deed.NewHeading(bookKind), Pool: p.charter.Key, Operators: map[cluster.OperatorID]deed.Card{}}
+		p.book = &book{Pool: p.charter.Key, Operators: map[cluster.OperatorID]deed.Card{}}
 		return nil
 	}
 	if err == nil && p.book.Pool != p.charter.Key {
@@ -101,18 +105,21 @@ func (p *Pool) loadBook() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; restore the newest backup of it", err)
 	}
+	if p.book.Operators == nil {
+		p.book.Operators = map[cluster.OperatorID]deed.Card{}
+	}
 	p.adoptPublished()
 	return nil
 }
 
 func (b book) digest() deed.Digest {
 	b.Signature = deed.Signature{}
-	return deed.Hash("book", b)
+	return deed.Hash(registryFormat, b)
 }
 
 func (p *Pool) save() error {
 	p.book.Signature = deed.Sign(p.key, p.book.digest())
-	return deed.Save(p.path(BookFile), p.book)
+	return disk.Save(p.path(BookFile), registryFormat.EncodeText(p.book))
 }
 
 // filter returns, in a new slice, what keep keeps.

@@ -168,7 +168,7 @@ func (h *hearing) settles(c *deed.Certificate) bool {
 	if h.Previous != nil {
 		return c.Succeeds(h.Previous)
 	}
-	plan := planned{h.Terms, h.Ticket, h.Members.IDs()}
+	plan := planned{Terms: h.Terms, Ticket: h.Ticket, Members: h.Members.IDs()}
 	return c.Ticket == h.Ticket && c.Pool == h.Pool && c.Guardian == h.Guardian && plan.madeAs(c) && c.Verify() == nil
 }
 

@@ -1,24 +1,24 @@
 package pool_test
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/desk"
 	"github.com/splitkey/splitkey/internal/parley"
 )
 
 // answerer answers the questions of one request.
-type answerer func(qs []json.RawMessage) ([]json.RawMessage, []error)
+type answerer func(qs []codec.Raw) ([]codec.Raw, []error)
 
 // intercept has answer stand between the pool and the liars. It may pass a request on to the honest desk.
-func (w *world) intercept(liars []id, answer func(liar id, step string, qs []json.RawMessage, honest answerer) ([]json.RawMessage, []error)) {
+func (w *world) intercept(liars []id, answer func(liar id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error)) {
 	dial := w.pool.Dial
 	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
 		up, err := dial(ctx, card)
@@ -34,19 +34,19 @@ func (w *world) intercept(liars []id, answer func(liar id, step string, qs []jso
 				if err != nil {
 					return
 				}
-				step := parley.Step[json.RawMessage, json.RawMessage]{Name: r.Step}
-				honest := func(qs []json.RawMessage) ([]json.RawMessage, []error) {
+				step := parley.Step[codec.Raw, codec.Raw]{Name: r.Step}
+				honest := func(qs []codec.Raw) ([]codec.Raw, []error) {
 					results, err := step.Ask(up, qs, time.Minute, r.Wait)
 					if err != nil {
 						_ = theirs.Close()
 					}
-					as, errs := make([]json.RawMessage, len(qs)), make([]error, len(qs))
+					as, errs := make([]codec.Raw, len(qs)), make([]error, len(qs))
 					for i, result := range results {
 						as[i], errs[i] = result.Answer, result.Err()
 					}
 					return as, errs
 				}
-				_ = step.Serve(down, r, func(qs []json.RawMessage) ([]json.RawMessage, []error) { return answer(card.ID, r.Step, qs, honest) })
+				_ = step.Serve(down, r, func(qs []codec.Raw) ([]codec.Raw, []error) { return answer(card.ID, r.Step, qs, honest) })
 			}
 		}()
 		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil
@@ -56,21 +56,21 @@ func (w *world) intercept(liars []id, answer func(liar id, step string, qs []jso
 // tamper has one operator answer each question of a request with what tell returns, and not act on it.
 // A nil leaves the request to the honest desk.
 func (w *world) tamper(liar id, tell func(step string, questions int) any) {
-	w.intercept([]id{liar}, func(_ id, step string, qs []json.RawMessage, honest answerer) ([]json.RawMessage, []error) {
+	w.intercept([]id{liar}, func(_ id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
 		if told := tell(step, len(qs)); told != nil {
-			return slices.Repeat([]json.RawMessage{must(json.Marshal(told))}, len(qs)), make([]error, len(qs))
+			return slices.Repeat([]codec.Raw{codec.Marshal(told)}, len(qs)), make([]error, len(qs))
 		}
 		return honest(qs)
 	})
 }
 
 // lie has the liars act on every request, and then puts what tell returns, unless that is nil, in the place of an answer.
-func (w *world) lie(liars []id, tell func(liar id, step string, question, answer json.RawMessage) any) {
-	w.intercept(liars, func(liar id, step string, qs []json.RawMessage, honest answerer) ([]json.RawMessage, []error) {
+func (w *world) lie(liars []id, tell func(liar id, step string, question, answer codec.Raw) any) {
+	w.intercept(liars, func(liar id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
 		as, errs := honest(qs)
 		for i, q := range qs {
 			if told := tell(liar, step, q, as[i]); told != nil {
-				as[i], errs[i] = must(json.Marshal(told)), nil
+				as[i], errs[i] = codec.Marshal(told), nil
 			}
 		}
 		return as, errs
@@ -79,9 +79,17 @@ func (w *world) lie(liars []id, tell func(liar id, step string, question, answer
 
 // deny has one operator give an empty answer in these steps, and not act on them.
 func (w *world) deny(liar id, steps ...string) {
+	emptyAnswers := map[string]any{
+		parley.List.Name: parley.Page{}, parley.Survey.Name: parley.Holding{}, parley.Discard.Name: parley.None{}, parley.Commit.Name: parley.Committed{},
+	}
+	for _, step := range steps {
+		if emptyAnswers[step] == nil {
+			w.Fatalf("no empty answer is listed for the step %q", step)
+		}
+	}
 	w.tamper(liar, func(step string, _ int) any {
 		if slices.Contains(steps, step) {
-			return struct{}{}
+			return emptyAnswers[step]
 		}
 		return nil
 	})
@@ -104,12 +112,11 @@ func pageOf(key bls.PublicKey) parley.Page {
 
 // claim has the liars list one key, and say the same whenever they are asked about it.
 func (w *world) claim(key bls.PublicKey, h parley.Holding, liars ...id) {
-	w.lie(liars, func(_ id, step string, question, _ json.RawMessage) any {
-		var about parley.Inquiry
+	w.lie(liars, func(_ id, step string, question, _ codec.Raw) any {
 		switch {
 		case step == parley.List.Name:
 			return pageOf(key)
-		case step == parley.Survey.Name && json.Unmarshal(question, &about) == nil && about.PublicKey == key:
+		case step == parley.Survey.Name && must(codec.Unmarshal[parley.Inquiry](question)).PublicKey == key:
 			return h
 		}
 		return nil
@@ -119,9 +126,24 @@ func (w *world) claim(key bls.PublicKey, h parley.Holding, liars ...id) {
 // cut breaks the pool's connection to these operators when it asks for a step.
 func (w *world) cut(step string, whom ...id) {
 	w.hooks(nil, func(of id, toPool bool, b []byte) error {
-		if !toPool && bytes.Contains(b, []byte(`"Step":"`+step+`"`)) && slices.Contains(whom, of) {
+		if !toPool && asksFor(b, step) && slices.Contains(whom, of) {
 			return errors.New("connection reset")
 		}
 		return nil
 	})
+}
+
+// asksFor reports whether a message on a pool's connection, with its length before it, is a request for a step.
+func asksFor(message []byte, step string) bool {
+	r, err := parley.RequestFormat.Decode(message[4:])
+	return err == nil && r.Step == step
+}
+
+// spoilDeals returns a frame in which every share has three bytes too many.
+func spoilDeals(frame []byte) []byte {
+	m := must(desk.MessageFormat.Decode(frame[1:]))
+	for i, deal := range m.Deals {
+		m.Deals[i].Share = append(make([]byte, 3), deal.Share...)
+	}
+	return desk.MessageFormat.Append([]byte{desk.Tag}, m)
 }

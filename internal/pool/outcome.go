@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
@@ -84,8 +87,9 @@ func (p *Pool) sum(jobs []*job) (*Outcome, error) {
 				b.Validators, counted[f.Operator] = b.Validators+1, true
 			}
 			if f.Evidence != nil && b.Evidence == "" {
-				b.Reason, b.Evidence = f.Err.Error(), p.path(EvidenceDir, fmt.Sprintf("%s-%.4x.json", b.Operator.Name, [32]byte(deed.Hash("evidence", f.Evidence))))
-				if err := deed.Save(b.Evidence, map[string]any{"operator": b.Operator, "fault": b.Reason, "evidence": f.Evidence}); err != nil {
+				file := evidenceFile{Operator: b.Operator, Fault: f.Err.Error(), Evidence: *f.Evidence}
+				b.Reason, b.Evidence = f.Err.Error(), p.path(EvidenceDir, fmt.Sprintf("%s-%.4x.json", b.Operator.Name, [32]byte(deed.Hash(evidenceFormat, file))))
+				if err := disk.Save(b.Evidence, evidenceFormat.EncodeText(&file)); err != nil {
 					return o, err
 				}
 			}
@@ -96,4 +100,14 @@ func (p *Pool) sum(jobs []*job) (*Outcome, error) {
 	}
 	slices.SortFunc(o.Blamed, func(a, b Blame) int { return cmp.Compare(a.Operator.ID, b.Operator.ID) })
 	return o, nil
+}
+
+var evidenceFormat = codec.Define[evidenceFile]("evidence file", 1)
+
+// evidenceFile keeps what a Byzantine operator has signed, for a person to read.
+type evidenceFile struct {
+	Operator deed.Card         `codec:"1,operator_record"`
+	Fault    string            `codec:"2,fault"`
+	Evidence ceremony.Evidence `codec:"3,evidence"`
+	Unknown  codec.Unknown
 }

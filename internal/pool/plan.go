@@ -95,7 +95,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, w Wish) (err error) {
 
 func (p *Pool) plan(terms deed.Terms, ticket deed.Digest, members []cluster.OperatorID) (*entry, error) {
 	_, err := p.committee(members)
-	return &entry{Plan: &planned{terms, ticket, members}}, cmp.Or(err, p.charter.Allows(terms))
+	return &entry{Plan: &planned{Terms: terms, Ticket: ticket, Members: members}}, cmp.Or(err, p.charter.Allows(terms))
 }
 
 func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/beacon"
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -107,11 +108,19 @@ func Init(dir string, f Founding) (deed.Charter, error) {
 	return charter, err
 }
 
+var signingKeyFormat = codec.Define[signingKey]("signing key", 1)
+
+// signingKey is what the vault of the pool's key, or of its guardian's key, holds.
+type signingKey struct {
+	Seed    [ed25519.SeedSize]byte `codec:"1,seed"`
+	Unknown codec.Unknown
+}
+
 // keepKey stores a new key, or returns the one that the file holds.
 func keepKey(path, kind string, password keystore.Password, cost keystore.Cost, key ed25519.PrivateKey) (ed25519.PrivateKey, error) {
 	folder, err := disk.OS(filepath.Dir(path))
 	if err == nil {
-		_, err = keystore.Create(folder, filepath.Base(path), kind, password, cost, key.Seed())
+		_, err = keystore.Create(folder, filepath.Base(path), kind, password, cost, signingKeyFormat.Encode(&signingKey{Seed: [ed25519.SeedSize]byte(key.Seed())}))
 	}
 	if errors.Is(err, keystore.ErrExists) {
 		return loadKey(path, kind, password)
@@ -127,14 +136,15 @@ func loadKey(path, kind string, password keystore.Password) (ed25519.PrivateKey,
 	if err != nil {
 		return nil, err
 	}
-	_, seed, err := keystore.Open(folder, filepath.Base(path), kind, password)
-	if err == nil && len(seed) != ed25519.SeedSize {
-		err = keystore.ErrDamaged
-	}
+	_, contents, err := keystore.Open(folder, filepath.Base(path), kind, password)
 	if err != nil {
 		return nil, fmt.Errorf("the %s key: %w", kind, err)
 	}
-	return ed25519.NewKeyFromSeed(seed), nil
+	key, err := signingKeyFormat.Decode(contents)
+	if err != nil {
+		return nil, fmt.Errorf("the %s key in %s: %w", kind, path, err)
+	}
+	return ed25519.NewKeyFromSeed(key.Seed[:]), nil
 }
 
 // Open unlocks a pool, and holds its folder until Close.

@@ -109,7 +109,7 @@ func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
 	w.nodes[7].kill()
 	w.hooks(func(from, to id, frame []byte) []byte {
 		if from == 1 && to%2 == 0 {
-			return bytes.ReplaceAll(frame, []byte(`"Share":"`), []byte(`"Share":"AAAA`))
+			return spoilDeals(frame)
 		}
 		return frame
 	}, nil)

@@ -1,7 +1,6 @@
 package pool_test
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/duty"
@@ -24,17 +24,14 @@ import (
 
 // forge has the liars answer Store with a record of their choice. They say yes to any Commit.
 func (w *world) forge(liars []id, change func(deed.Record) deed.Record, commit func(id, deed.Certificate) parley.Committed) {
-	w.lie(liars, func(liar id, step string, question, answer json.RawMessage) any {
+	w.lie(liars, func(liar id, step string, question, answer codec.Raw) any {
 		switch step {
 		case parley.Store.Name:
-			var receipt parley.Receipt
-			_ = json.Unmarshal(answer, &receipt)
+			receipt, _ := codec.Unmarshal[parley.Receipt](answer) // a refusal has none
 			record := change(receipt.Record)
 			return parley.Receipt{Record: record, Signature: deed.Sign(w.nodes[liar].stored().Identity, record.Digest())}
 		case parley.Commit.Name:
-			var c deed.Certificate
-			_ = json.Unmarshal(question, &c)
-			return commit(liar, c)
+			return commit(liar, must(codec.Unmarshal[deed.Certificate](question)))
 		}
 		return nil
 	})
@@ -108,7 +105,7 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	ours, thiefs := must(bls.GenerateKey(rand.Reader)), must(bls.GenerateKey(rand.Reader))
 	stolen := w.secret("pool/"+pool.KeyFile, "pool")
-	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: deed.Hash("import", ours.PublicKey())}
+	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
 	it.Members = w.committee(four...)
 	deals, c, conns := must(it.Split(thiefs, stolen)), deed.Certificate{}, []*parley.Conn{}
 	for place, m := range four {
@@ -238,12 +235,14 @@ func TestAnEditedBookIsRefused(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	secret := must(bls.GenerateKey(rand.Reader))
+	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
 	var b map[string]any
 	w.ok(json.Unmarshal(w.book(), &b))
-	var plan map[string]any
-	w.ok(json.Unmarshal(must(json.Marshal(w.pool.Charter().Terms())), &plan))
-	plan["ticket"], plan["members"] = deed.Hash("import", secret.PublicKey()), []id{5, 6, 7, 8}
-	b["validators"], b["retired"] = []any{map[string]any{"plan": plan}}, map[string]bool{"5": true, "6": true, "7": true, "8": true}
+	plan := b["validators"].([]any)[0].(map[string]any)["plan"].(map[string]any)
+	parameters := plan["parameters"].(map[string]any)
+	parameters["gwei"], parameters["withdrawal_credentials"] = 0, deed.Digest{} // as for an import
+	plan["ticket"], plan["members"] = ceremony.ImportTicket(secret.PublicKey()), []id{5, 6, 7, 8}
+	b["retired"] = map[string]bool{"5": true, "6": true, "7": true, "8": true}
 	w.ok(w.pool.Close())
 	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), must(json.Marshal(b)), 0o600))
 	_, err := pool.Open(filepath.Join(w.dir, "pool"), password)
@@ -264,12 +263,12 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 	big := slashing.Floor{Source: 9999999, Target: 9999999, Slot: 999999999}
 	for i := range c.Releases {
 		c.Releases[i].From, c.Releases[i].Ceiling = math.MaxUint32, big
+		// A Byzantine member may pad its handover with as many unknown fields as a reader takes.
+		c.Releases[i].Unknown = codec.Unknown(slices.Concat(codec.Marshal(codec.FirstOptional), codec.Marshal(make([]byte, codec.MaxUnknown-5))))
 	}
 	fits := func(name string, one any) {
-		b := must(json.Marshal(one))
-		many := bytes.Repeat(append(b, ','), 8192)
-		t.Logf("%s: %d bytes, %.2f a comma", name, len(b), float64(len(many))/float64(bytes.Count(many, []byte(","))))
-		if len(b)+2 > 16<<10 || parley.Dense(many) {
+		size := len(codec.Marshal(one))
+		if t.Logf("%s: %d bytes", name, size); size > 16<<10 {
 			t.Errorf("%s does not fit", name)
 		}
 	}
@@ -304,7 +303,7 @@ func TestAMemberThatMissesOneAttemptGetsAnother(t *testing.T) {
 		w.create(members)
 		missed := false
 		w.hooks(nil, func(of id, _ bool, b []byte) error {
-			if of == 1 && bytes.Contains(b, []byte(`"Step":"meet"`)) && !missed {
+			if of == 1 && asksFor(b, "meet") && !missed {
 				missed = true
 				return errors.New("connection reset")
 			}

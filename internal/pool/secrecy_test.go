@@ -5,7 +5,6 @@ import (
 	"crypto/ecdh"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,7 +16,10 @@ import (
 
 	"github.com/splitkey/splitkey/internal/bls"
 	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/desk"
+	"github.com/splitkey/splitkey/internal/parley"
 	"github.com/splitkey/splitkey/internal/pool"
 )
 
@@ -50,26 +52,24 @@ func (g *gathering) listen(w *world) {
 		g.Lock()
 		defer g.Unlock()
 		g.heard[to] = append(g.heard[to], frame...)
-		var m struct{ Deals []ceremony.Deal }
-		w.ok(json.Unmarshal(frame[1:], &m))
-		for _, deal := range m.Deals {
+		for _, deal := range must(desk.MessageFormat.Decode(frame[1:])).Deals {
 			share := must(bls.SecretKeyFromBytes(deal.Share))
 			g.polynomials[deal.Keys[1]], g.secrets[share.PublicKey()] = polynomial{from, deal.Keys}, share
 			g.owed[debt{deal.Signature, to}] = share.PublicKey()
 		}
 		if from == 1 { // so that all of one dealer's deals go through the pool as well
-			return bytes.ReplaceAll(frame, []byte(`"Share":"`), []byte(`"Share":"AAAA`))
+			return spoilDeals(frame)
 		}
 		return frame
 	}, func(_ id, _ bool, b []byte) error {
 		g.Lock()
 		defer g.Unlock()
 		g.heard[thePool] = append(g.heard[thePool], b...) // both ways, and the pool is in every gang
-		var answers []struct{ Answer ceremony.Sealed }
-		_ = json.Unmarshal(b[4:], &answers) // most are something else
-		for _, a := range answers {
-			if a.Answer.Box != nil {
-				g.boxes = append(g.boxes, a.Answer)
+		if response, err := parley.ResponseFormat.Decode(b[4:]); err == nil {
+			for _, result := range response.Results {
+				if box, err := codec.Unmarshal[ceremony.Sealed](result.Answer); err == nil { // most are something else
+					g.boxes = append(g.boxes, box)
+				}
 			}
 		}
 		return nil
@@ -129,6 +129,11 @@ func (g *gathering) known(party id) map[bls.PublicKey]bool {
 	for _, text := range base64Text.FindAll(data, -1) {
 		piece, _ := base64.RawStdEncoding.AppendDecode(nil, text)
 		pieces[string(piece)] = true
+	}
+	for i := range len(data) - 33 {
+		if data[i] == 0x58 && data[i+1] == 32 { // how CBOR starts a string of 32 bytes
+			pieces[string(data[i+2:i+34])] = true
+		}
 	}
 	for piece := range pieces {
 		data = append(data, piece...)

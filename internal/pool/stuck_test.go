@@ -1,7 +1,6 @@
 package pool_test
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -28,7 +27,7 @@ func TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit(t *testing.T) {
 	w := newWorld(t, 7, 1)
 	w.ok(w.pool.Plan([][]id{seven}, pool.Wish{}))
 	w.hooks(nil, func(of id, _ bool, b []byte) error {
-		if of == 3 && bytes.Contains(b, []byte(`"commit"`)) {
+		if of == 3 && asksFor(b, "commit") {
 			w.nodes[3].kill()
 			return errors.New("its power is cut")
 		}

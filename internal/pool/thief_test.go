@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/ceremony"
 	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/deposit"
 	"github.com/splitkey/splitkey/internal/disk"
 	"github.com/splitkey/splitkey/internal/keystore"
 	"github.com/splitkey/splitkey/internal/parley"
@@ -30,9 +31,9 @@ func ask[Q, A any](conn *parley.Conn, step parley.Step[Q, A], question Q) error 
 
 func (w *world) secret(file, kind string) ed25519.PrivateKey {
 	path := filepath.Join(w.dir, file)
-	_, seed, err := keystore.Open(must(disk.OS(filepath.Dir(path))), filepath.Base(path), kind, password)
+	_, record, err := keystore.Open(must(disk.OS(filepath.Dir(path))), filepath.Base(path), kind, password)
 	w.ok(err)
-	return ed25519.NewKeyFromSeed(seed)
+	return ed25519.NewKeyFromSeed(record[len(record)-ed25519.SeedSize:]) // the seed is its last field
 }
 
 // consent is what a caller shows as the guardian's signature on a connection.
@@ -80,15 +81,22 @@ func (w *world) openEverywhere(it ceremony.Item, guardian consent) map[id]*parle
 
 // planned returns the item of the book's first plan. Any member is told the same when the pool opens it.
 func (w *world) planned() ceremony.Item {
-	type plan struct {
-		deed.Terms
-		Ticket  deed.Digest
-		Members []id
+	var b struct {
+		Validators []struct {
+			Plan struct {
+				Parameters struct {
+					Credentials deposit.Credentials `json:"withdrawal_credentials"`
+					Gwei        uint64              `json:"gwei"`
+				} `json:"parameters"`
+				Ticket  deed.Digest `json:"ticket"`
+				Members []id        `json:"members"`
+			} `json:"plan"`
+		} `json:"validators"`
 	}
-	var b struct{ Validators []struct{ Plan plan } }
 	w.ok(json.Unmarshal(w.book(), &b))
-	p := b.Validators[0].Plan
-	it := ceremony.Item{Terms: p.Terms, Ticket: p.Ticket}
+	p, terms := b.Validators[0].Plan, w.pool.Charter().Terms()
+	terms.Credentials, terms.Gwei = p.Parameters.Credentials, p.Parameters.Gwei
+	it := ceremony.Item{Terms: terms, Ticket: p.Ticket}
 	it.Members = w.committee(p.Members...)
 	return it
 }

@@ -191,7 +191,7 @@ func TestADepositThatWasInNoLotComesWithAWarning(t *testing.T) {
 	w.ok(w.pool.Plan([][]id{four, {5, 6, 7, 8}}, pool.Wish{}))
 	var crashed []byte
 	w.hooks(nil, func(of id, toPool bool, b []byte) error {
-		if of == 8 && !toPool && bytes.Contains(b, []byte(`"Step":"commit"`)) {
+		if of == 8 && !toPool && asksFor(b, "commit") {
 			crashed = w.book()
 			return errors.New("connection reset")
 		}

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
-	"encoding/json"
 	"log/slog"
 	"slices"
 	"sync"
@@ -116,11 +115,7 @@ func (c *cheat) inRecord(r deed.Record) trick {
 
 // Send implements mesh.Links.
 func (c *cheat) Send(to mesh.ID, frame []byte) {
-	var m struct {
-		Want  []deed.Digest
-		Deals []ceremony.Deal
-	}
-	if frame[0] == desk.Tag && json.Unmarshal(frame[1:], &m) == nil && len(m.Want)+len(m.Deals) > 0 {
+	if m, err := desk.MessageFormat.Decode(frame[1:]); frame[0] == desk.Tag && err == nil && len(m.Want)+len(m.Deals) > 0 {
 		m.Want = slices.DeleteFunc(m.Want, func(item deed.Digest) bool { return c.inItem(item).trick == accuse })
 		m.Deals = slices.DeleteFunc(m.Deals, func(d ceremony.Deal) bool { return c.inItem(d.Item).trick == withhold })
 		for i, d := range m.Deals {
@@ -131,8 +126,7 @@ func (c *cheat) Send(to mesh.ID, frame []byte) {
 				m.Deals[i], _ = r.double.DealFor(cluster.OperatorID(to))
 			}
 		}
-		body, _ := json.Marshal(m) // it was JSON a moment ago
-		frame = append([]byte{desk.Tag}, body...)
+		frame = desk.MessageFormat.Append([]byte{desk.Tag}, m)
 	}
 	c.Links.Send(to, frame)
 }

@@ -2,11 +2,12 @@ package cheat
 
 import (
 	"encoding/binary"
-	"encoding/json"
+	"errors"
 	"net"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/ceremony"
+	"github.com/splitkey/splitkey/internal/codec"
 	"github.com/splitkey/splitkey/internal/deed"
 	"github.com/splitkey/splitkey/internal/duty"
 	"github.com/splitkey/splitkey/internal/parley"
@@ -30,8 +31,8 @@ func (m *poolConn) Read(b []byte) (int, error) {
 }
 
 func (m *poolConn) Write(b []byte) (int, error) {
-	var r parley.Request
-	if err := json.Unmarshal(m.request[lengthSize:], &r); err != nil {
+	r, err := parley.RequestFormat.Decode(m.request[lengthSize:])
+	if err != nil {
 		return 0, err
 	}
 	m.request = nil
@@ -43,7 +44,7 @@ func (m *poolConn) Write(b []byte) (int, error) {
 		m.cheat.log.Info("cheating", "by", "silence when asked to "+r.Step)
 		return len(b), nil
 	}
-	answers, err := m.cheat.bend(r, b[lengthSize:])
+	answers, err := m.cheat.bend(*r, b[lengthSize:])
 	if err == nil {
 		_, err = m.Conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(answers))), answers...))
 	}
@@ -73,20 +74,26 @@ func (c *cheat) bend(r parley.Request, honest []byte) ([]byte, error) {
 
 // bendEach has bend change every answer in place, and refuses the question if that is the trick which bend returns.
 func bendEach[Q, A any](r parley.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
-	var results []parley.Result[A]
-	if err := json.Unmarshal(honest, &results); err != nil {
+	response, err := parley.ResponseFormat.Decode(honest)
+	if err != nil {
 		return nil, err
 	}
-	for i, question := range r.Questions {
-		var q Q
-		if err := json.Unmarshal(question, &q); err != nil {
+	for i, result := range response.Results {
+		if result.Refusal != "" {
+			continue
+		}
+		question, badQuestion := codec.Unmarshal[Q](r.Questions[i])
+		answer, badAnswer := codec.Unmarshal[A](result.Answer)
+		if err := errors.Join(badQuestion, badAnswer); err != nil {
 			return nil, err
 		}
-		if results[i].Refusal == "" && bend(q, &results[i].Answer) == refuse(r.Step) {
-			results[i] = parley.Result[A]{Refusal: "we will not " + r.Step}
+		if bend(question, &answer) == refuse(r.Step) {
+			response.Results[i] = parley.Result[codec.Raw]{Refusal: "we will not " + r.Step}
+		} else {
+			response.Results[i].Answer = codec.Marshal(answer)
 		}
 	}
-	return json.Marshal(results)
+	return parley.ResponseFormat.Encode(response), nil
 }
 
 func (c *cheat) answer(a ceremony.Appeal, s *ceremony.Sealed) trick {

@@ -1,0 +1,38 @@
+package ceremony
+
+import (
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/codec"
+	"github.com/splitkey/splitkey/internal/deed"
+)
+
+// The statements that are signed or hashed in a DKG session.
+var (
+	sessionFormat   = codec.Define[Item]("DKG session", 1)
+	dealingFormat   = codec.Define[Dealing]("dealing", 1)
+	broadcastFormat = codec.Define[broadcast]("dealing broadcast", 1)
+	// ComplaintFormat gives the digest that a member signs, which is also the context in which the justification is encrypted.
+	ComplaintFormat     = codec.Define[Appeal]("complaint", 1)
+	justificationFormat = codec.Define[Sealed]("justification", 1)
+	transcriptFormat    = codec.Define[transcript]("DKG transcript", 1)
+	// A new version would give every imported key another ticket, and so let a key be imported twice.
+	importTicketFormat = codec.Define[importedKey]("import ticket", 1)
+)
+
+// broadcast is what a dealer signs: its dealing in one session.
+type broadcast struct {
+	Session deed.Digest `codec:"1,session"`
+	Dealing deed.Digest `codec:"2,dealing_digest"`
+}
+
+// transcript lists the dealings that went into a validator's shares.
+type transcript struct {
+	Session  deed.Digest   `codec:"1,session"`
+	Dealers  []int         `codec:"2,dealers"`
+	Dealings []deed.Digest `codec:"3,dealing_digests"`
+}
+
+// importedKey is what an import's ticket is made from.
+type importedKey struct {
+	PublicKey bls.PublicKey `codec:"1,pubkey"`
+}

@@ -1,0 +1,35 @@
+package ceremony
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/lab/samples"
+)
+
+func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
+	session := samples.Check(t, sessionFormat, samples.Fill[Item]()).Digest()
+	samples.CheckFilled(t, broadcastFormat)
+	samples.CheckFilled(t, transcriptFormat)
+	samples.CheckFilled(t, importTicketFormat)
+	ticket := ImportTicket(bls.PublicKey{1})
+	samples.Same(t, "import-ticket.digest", ticket[:])
+
+	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+	signer, s := deed.Member{ID: 1, Identity: deed.KeyOf(key)}, samples.Fill[Sealed]()
+	s.Dealing.Signature = deed.Sign(key, s.Dealing.sighting().statement(session))
+	s.Appeal.Signature = deed.Sign(key, s.Appeal.statement())
+	s.Signature = deed.Sign(key, s.statement())
+	if !samples.Check(t, dealingFormat, s.Dealing).sighting().signedBy(signer, session) {
+		t.Error("the dealing's signature does not hold")
+	}
+	if read := samples.Check(t, ComplaintFormat, s.Appeal); !signer.Identity.Signed(read.statement(), read.Signature) {
+		t.Error("the complaint's signature does not hold")
+	}
+	if read := samples.Check(t, justificationFormat, s); !signer.Identity.Signed(read.statement(), read.Signature) {
+		t.Error("the justification's signature does not hold")
+	}
+}

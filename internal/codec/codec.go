@@ -1,0 +1,174 @@
+// Package codec encodes all that Splitkey stores or signs, as canonical CBOR maps with numbered fields.
+// docs/formats.md has the rules and every schema.
+//
+// A struct's tags are its schema, so that Go's names are no part of any format:
+//
+//	Limit *Watermark `codec:"3,signing_limit"`
+//
+// A field numbered under FirstOptional is required. The field is always written, a nil pointer as null. A reader
+// refuses a record that lacks the field, and also a record with a required field that the reader does not know.
+// A field numbered from FirstOptional is left out when zero. A reader that does not know it keeps it: see Unknown.
+package codec
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// FirstOptional is the lowest number of an optional field.
+const FirstOptional = 100
+
+// MaxUnknown is the most bytes of unknown fields in one struct. Without a limit, a Byzantine
+// member could pad a statement until the certificate that holds the statement fits in no request.
+const MaxUnknown = 512
+
+// Unknown holds the optional fields that a later release added to a struct, as their encoded numbers and values.
+// They are written again unchanged, so a signature over them survives an older release. A struct
+// with no field of this type is closed: it can never gain a field, and a reader refuses any that it does not know.
+type Unknown string
+
+// Raw is an encoded value that is read later, by Unmarshal. An empty one is written as null.
+type Raw []byte
+
+// Schema describes a format.
+type Schema struct {
+	Kind    string
+	Version uint64
+	Type    reflect.Type
+}
+
+// Format is a kind of record that holds a T. Each record starts with the kind and the version, which so are its signing domain.
+type Format[T any] struct{ Schema }
+
+var schemas []Schema
+
+// Define declares a format, in a package's variable. It panics if the kind is taken, or if T has a field with no number.
+func Define[T any](kind string, version uint64) Format[T] {
+	if slices.ContainsFunc(schemas, func(s Schema) bool { return s.Kind == kind }) {
+		panic(fmt.Sprintf("codec: two formats are called %q", kind))
+	}
+	s := Schema{kind, version, reflect.TypeFor[T]()}
+	checkType(s.Type)
+	schemas = append(schemas, s)
+	return Format[T]{s}
+}
+
+// Schemas returns every format that the program defines, by kind.
+func Schemas() []Schema {
+	return slices.SortedFunc(slices.Values(schemas), func(a, b Schema) int { return strings.Compare(a.Kind, b.Kind) })
+}
+
+// headerStart opens every record: a CBOR array of the kind, the version and the value.
+const headerStart = majorArray | 3
+
+// Encode returns a record.
+func (f Format[T]) Encode(value *T) []byte { return f.Append(make([]byte, 0, 512), value) }
+
+// Append adds a record to b.
+func (f Format[T]) Append(b []byte, value *T) []byte {
+	b = appendHead(appendText(append(b, headerStart), f.Kind), majorUnsigned, f.Version)
+	return appendValue(b, reflect.ValueOf(value).Elem())
+}
+
+// Decode reads exactly one record from untrusted bytes. The value shares no memory with them.
+func (f Format[T]) Decode(data []byte) (*T, error) {
+	value, rest, err := f.decodeFirst(wary, data)
+	if err == nil && len(rest) > 0 {
+		return nil, f.damaged(errors.New("more bytes follow its end"))
+	}
+	return value, err
+}
+
+// DecodeFirst reads the first of a sequence of records, and returns the bytes that follow.
+// It is for our own files, and so takes lists of any length: whatever was saved must open again.
+func (f Format[T]) DecodeFirst(data []byte) (_ *T, rest []byte, _ error) {
+	return f.decodeFirst(reader, data)
+}
+
+func (f Format[T]) decodeFirst(outer cbor.DecMode, data []byte) (_ *T, rest []byte, _ error) {
+	if len(data) == 0 {
+		return nil, nil, f.damaged(errMissing)
+	}
+	if data[0] != headerStart {
+		return nil, nil, f.headerless()
+	}
+	var header struct {
+		_       struct{} `cbor:",toarray"`
+		Kind    string
+		Version uint64
+		Value   view
+	}
+	rest, err := outer.UnmarshalFirst(data, &header)
+	if err != nil {
+		return nil, nil, f.damaged(err)
+	}
+	if err := f.checkHeader(header.Kind, header.Version); err != nil {
+		return nil, nil, err
+	}
+	value, record := new(T), data[:len(data)-len(rest)]
+	if err := readValue(header.Value, reflect.ValueOf(value).Elem()); err != nil {
+		return nil, nil, f.damaged(err)
+	}
+	if err := checkCanonical(record, f.Append(make([]byte, 0, len(record)), value)); err != nil {
+		return nil, nil, f.damaged(err)
+	}
+	return value, rest, nil
+}
+
+// Marshal encodes a value with no header, for a record that holds it as Raw.
+func Marshal[T any](value T) Raw {
+	v := reflect.ValueOf(&value).Elem()
+	if v.Kind() == reflect.Interface {
+		return appendValue(nil, addressable(v.Elem()))
+	}
+	return appendValue(nil, v)
+}
+
+// Unmarshal reads what Marshal wrote, as strictly as Decode. The caller limits the length of untrusted data.
+func Unmarshal[T any](data Raw) (value T, err error) {
+	if len(data) == 0 {
+		data = Raw{null}
+	}
+	if err = readValue(view(data), reflect.ValueOf(&value).Elem()); err == nil {
+		err = checkCanonical(data, Marshal(value))
+	}
+	return value, err
+}
+
+// checkCanonical compares what was read with its value's one encoding. The comparison refuses all that a lenient
+// reader would mend: keys out of order, a number in too many bytes, a null for a zero, a key of the wrong length.
+func checkCanonical(read, encodedAgain []byte) error {
+	defer clear(encodedAgain) // it may hold a share
+	if !bytes.Equal(read, encodedAgain) {
+		return errors.New("it is not in the canonical encoding")
+	}
+	return nil
+}
+
+func (s Schema) checkHeader(kind string, version uint64) error {
+	switch {
+	case kind != s.Kind:
+		return fmt.Errorf("its kind is %.40q, and %q is needed here", kind, s.Kind)
+	case version > s.Version:
+		return fmt.Errorf("this %s has version %d, and this release reads only version %d: upgrade Splitkey", s.Kind, version, s.Version)
+	case version < s.Version:
+		return fmt.Errorf("this %s has version %d, and this release reads only version %d: %s", s.Kind, version, s.Version, olderAdvice)
+	}
+	return nil
+}
+
+const olderAdvice = "run the build that wrote it, or make a new one with this build"
+
+func (s Schema) headerless() error {
+	return fmt.Errorf("this is no %s, or it was written by an older build, whose format this build cannot read: %s", s.Kind, olderAdvice)
+}
+
+func (s Schema) damaged(why error) error {
+	return fmt.Errorf("this %s is damaged, so get a new copy: %w", s.Kind, why)
+}

@@ -1,0 +1,43 @@
+package ledger_test
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/ledger"
+)
+
+// BenchmarkLargeVault saves and opens 20,000 shares of new keys, each in a committee of four.
+func BenchmarkLargeVault(b *testing.B) {
+	c, keys, _ := dealt()
+	key := keys.Cluster.Validator(0).PublicKey
+	c.Change(key, func(v *ledger.Validator) {
+		seat := v.Newest()
+		for _, field := range [][]byte{seat.Signature[:], seat.Pool[:], seat.Guardian[:], seat.Transcript[:], seat.Credentials[:], seat.Network[:], seat.FeeRecipient[:]} {
+			ok(rand.Read(field))
+		}
+		seat.Gwei, seat.Receipts = 32e9, slices.Repeat([]deed.Signature{seat.Signature}, 4)
+	})
+	for v := c.Validators[key]; len(c.Validators) < 20_000; c.Validators[key] = v {
+		binary.BigEndian.PutUint32(key[:], uint32(len(c.Validators)))
+	}
+	folder, password := ok(disk.OS(b.TempDir())), keystore.PasswordOf("for tests only")
+	l := ok(ledger.Create(folder, password, keystore.Light, c))
+	size := len(ok(folder.ReadFile(ledger.File)))
+	b.Run("save", func(b *testing.B) {
+		for b.Loop() {
+			ok(0, l.Update(func(*ledger.Contents) bool { return true }))
+		}
+		b.ReportMetric(float64(size), "file-bytes")
+	})
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			ok(ledger.Open(folder, password))
+		}
+	})
+}
