@@ -39,7 +39,7 @@ type everything struct {
 
 var (
 	olderFormat      = Define[older]("x", 2)
-	newerFormat      = Format[newer]{olderFormat.Schema}
+	newerFormat      = Format[newer](olderFormat)
 	everythingFormat = Define[everything]("everything", 1)
 
 	full = everything{
