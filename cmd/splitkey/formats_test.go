@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/parley"
 )
 
-const formatsDocument = "docs/formats.md"
+const formatsDocument, fieldsDocument = "docs/formats.md", "docs/formats-fields.md"
 
 // schemaDocument compares the document's tables with Go's types. It follows the document's links, and so needs no name from Go.
 type schemaDocument struct {
@@ -28,7 +28,7 @@ type schemaDocument struct {
 func (d schemaDocument) rows(heading string) (rows [][]string) {
 	lines := regexp.MustCompile(`(?m)^\| (.*) \|$`).FindAllStringSubmatch(d.sections[heading], -1)
 	if len(lines) == 0 {
-		d.Fatalf("%s has no table under %q", formatsDocument, heading)
+		d.Fatalf("%s has no table under %q", fieldsDocument, heading)
 	}
 	for _, line := range lines[1:] {
 		rows = append(rows, strings.Split(strings.ReplaceAll(line[1], "`", ""), " | "))
@@ -36,7 +36,7 @@ func (d schemaDocument) rows(heading string) (rows [][]string) {
 	return rows
 }
 
-var link = regexp.MustCompile(`\[([^\]]+)\]\(#[^)]+\)`)
+var link = regexp.MustCompile(`\[([^\]]+)\]\([^)]+\)`)
 
 // compareType checks a cell that gives a type, and the table that the cell links to.
 func (d schemaDocument) compareType(where, cell string, t reflect.Type) {
@@ -111,14 +111,16 @@ var stepSchemas = []stepSchema{
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {
-	text, err := fs.ReadFile(repository, formatsDocument)
-	if err != nil {
-		t.Fatal(err)
-	}
 	d := schemaDocument{t, map[string]string{}, map[string]reflect.Type{}}
-	for _, section := range regexp.MustCompile(`\n#+ `).Split(string(text), -1) {
-		heading, body, _ := strings.Cut(section, "\n")
-		d.sections[heading] = body
+	for _, file := range []string{formatsDocument, fieldsDocument} {
+		text, err := fs.ReadFile(repository, file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, section := range regexp.MustCompile(`\n#+ `).Split(string(text), -1) {
+			heading, body, _ := strings.Cut(section, "\n")
+			d.sections[heading] = body
+		}
 	}
 	records, steps := d.rows("The records"), d.rows("The steps")
 	if len(records) != len(codec.Schemas()) || len(steps) != len(stepSchemas) {
