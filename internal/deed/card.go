@@ -93,5 +93,5 @@ func (c Card) Operator() cluster.Operator {
 // LoadCard reads and verifies a card.
 func LoadCard(path string) (Card, error) { return loadVerified(path, operatorRecordFormat) }
 
-// MarshalJSON writes the text form, which is the file.
-func (c Card) MarshalJSON() ([]byte, error) { return operatorRecordFormat.EncodeText(&c), nil }
+// Text returns the text form, which Save writes.
+func (c Card) Text() []byte { return operatorRecordFormat.EncodeText(&c) }

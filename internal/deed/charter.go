@@ -64,8 +64,8 @@ func LoadCharter(path string) (Charter, error) { return loadVerified(path, poolD
 // PeekCharter reads a charter, and does not verify it.
 func PeekCharter(path string) (*Charter, error) { return Load(path, poolDefinitionFormat) }
 
-// MarshalJSON writes the text form, which is the file.
-func (c Charter) MarshalJSON() ([]byte, error) { return poolDefinitionFormat.EncodeText(&c), nil }
+// Text returns the text form, which Save writes.
+func (c Charter) Text() []byte { return poolDefinitionFormat.EncodeText(&c) }
 
 // Terms are what stays the same through a validator's life, whoever holds its shares.
 type Terms struct {

@@ -37,8 +37,8 @@ func (c *Cluster) Signed() bool { return c.Charter.Key.Signed(c.digest(), c.Sign
 // LoadCluster reads a cluster file, and does not verify it.
 func LoadCluster(path string) (*Cluster, error) { return Load(path, clusterFormat) }
 
-// MarshalJSON writes the text form, which is the file.
-func (c Cluster) MarshalJSON() ([]byte, error) { return clusterFormat.EncodeText(&c), nil }
+// Text returns the text form, which Save writes.
+func (c Cluster) Text() []byte { return clusterFormat.EncodeText(&c) }
 
 // Verify checks every signature, and that each validator's share keys are a sharing of its key.
 // It calls checked, from any goroutine, after each validator.

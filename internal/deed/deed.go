@@ -55,8 +55,11 @@ func Load[T any](path string, format codec.Format[T]) (*T, error) {
 }
 
 // Save writes a file as JSON, atomically and durably. The contents are in one of Ethereum's formats,
-// or have a MarshalJSON that writes the text form of a record.
+// or are a record that has a text form.
 func Save(path string, contents any) error {
+	if record, ok := contents.(interface{ Text() []byte }); ok {
+		return disk.Save(path, record.Text())
+	}
 	data, err := json.MarshalIndent(contents, "", "\t")
 	if err != nil {
 		return err

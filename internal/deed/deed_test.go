@@ -3,7 +3,6 @@ package deed
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -85,7 +84,7 @@ func TestVerify(t *testing.T) {
 		{"members", "two seats", func(_ F, c C) { c.Members[0] = c.Members[1] }},
 		{"members", "address in the pool's charter", func(_ F, c C) { c.Gwei, c.Credentials[0] = 32e9, 1 }},
 	} {
-		read := must(clusterFormat.DecodeText(must(json.Marshal(sample(c.stage, c.change)))))
+		read := must(clusterFormat.DecodeText(sample(c.stage, c.change).Text()))
 		if err := read.Verify(func() {}); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
@@ -107,7 +106,7 @@ func TestAForeignFileIsNamed(t *testing.T) {
 }
 
 func FuzzCluster(f *testing.F) {
-	f.Add(must(json.Marshal(sample("", nil))))
+	f.Add(sample("", nil).Text())
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		if file, err := clusterFormat.DecodeText(data); err == nil {
 			file.Sign(poolKey)
