@@ -1,52 +1,74 @@
 # Journal
 
-One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
+**Start with [the story](story.md).** It tells in order what happened, and defines the words that the entries use, such as storm, calm, stressed and eligible.
 
-| | |
+Each entry opens with two lines. The first gives the date and the commit at which its findings were last revised, and its status: it holds, it holds with an exception, or another entry has replaced it.
+The second gives the result. Every hash is a commit of this repository, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
+The entries use today's words and paths. Quoted output, and commands in an account of a past run, are as they were at the time.
+
+## Decisions
+
+One entry for each design decision: the problem, every option tried with its numbers, the choice, what failed, and the wrong guesses.
+
+| Entry | Subject |
 |---|---|
-| [main-job.md](main-job.md) | the job, its number, its target, and the baseline |
+| [main-job](decisions/main-job.md) | the job, its number, its target, and the baseline |
 | **Safety** | |
-| [fence.md](fence.md) | when to catch up, and all that we got wrong about clocks |
-| [slashing-store.md](slashing-store.md) | our own log, against bbolt and Pebble |
-| [rounds.md](rounds.md) | round timers that fit a deadline |
+| [fence](decisions/fence.md) | when a restarted operator catches up, and all that we got wrong about clocks |
+| [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
+| [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | **Keys** | |
-| [ceremony.md](ceremony.md) | making and remaking shares, and settling who lied |
-| [authority.md](authority.md) | who may ask an operator for what |
-| [handover.md](handover.md) | changing a running validator's committee, so that old and new never both sign |
-| [vault.md](vault.md) | secrets at rest, with one password derivation |
-| [placement.md](placement.md) | seating validators within capacities and labels |
-| [exporting-history.md](exporting-history.md) | why an export goes by the clock, and not by the disk |
-| **Checks** | |
-| [simulation.md](simulation.md) | the deterministic simulation, what it found, and the planted bugs |
-| [judging-every-duty.md](judging-every-duty.md) | the simulated chain's extra duties, and Prysm's client as its witness |
-| [interop.md](interop.md) | real operators on a chain of Prysm and geth, and who judges them |
-| [review.md](review.md) | independent reviews of the promises, and their findings |
-| [last-check.md](last-check.md) | each promise, held against records of the final code |
-| [key-review.md](key-review.md) | the independent review of ceremonies and authority |
-| [power-cuts.md](power-cuts.md) | real power cuts in the middle of signing |
-| [key-faults.md](key-faults.md) | liars, kills and power cuts in the middle of ceremonies |
-| [punctual-faults.md](punctual-faults.md) | making the devnet's faults fall on time |
-| [endurance.md](endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
-| [newcomer.md](newcomer.md) | a first trial from the README alone, as an ordinary user, and what it stumbled over |
-| [last-read.md](last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
-| [ten-minutes.md](ten-minutes.md) | fitting the tests onto two cores |
+| [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied |
+| [authority](decisions/authority.md) | who may ask an operator for what |
+| [handover](decisions/handover.md) | changing a running validator's committee, so that old and new never both sign; the doppelganger check |
+| [vault](decisions/vault.md) | secrets at rest, with one password derivation |
+| [placement](decisions/placement.md) | choosing committees within capacities and labels |
+| [exporting-history](decisions/exporting-history.md) | why an EIP-3076 export goes by the clock, and not by the disk |
 | **Speed** | |
-| [comparing-designs.md](comparing-designs.md) | the method, and the sum of the gains |
-| [first-round.md](first-round.md) | a leader against none |
-| [votes.md](votes.md) | signed votes against unsigned |
-| [collectors.md](collectors.md) | all members against f + 1 |
-| [checking-partials.md](checking-partials.md) | pairings against consistency checks |
-| [signing-from-a-table.md](signing-from-a-table.md) | many shares on one message, in constant time |
-| [a-cheaper-table.md](a-cheaper-table.md) | halving a partial's cost again, and where the rest of clusters' CPU goes |
-| [wasted-pairings.md](wasted-pairings.md) | what really slowed the whale |
-| [cost-of-a-message.md](cost-of-a-message.md) | what a frame and a wake-up cost |
-| [million.md](million.md) | from 40,000 validators to a million |
-| [last-benchmark.md](last-benchmark.md) | `make bench` on the final code, and what makes a slow run slow |
-| **Plumbing** | |
-| [pages.md](pages.md) | the status page and the report: bounded in size, and what looking at them showed |
-| [links.md](links.md) | 510 links a process |
-| [duties.md](duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
-| [beacon-client.md](beacon-client.md) | a thin client, and the simulated chain |
-| [failover.md](failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
-| [outcomes.md](outcomes.md) | why a duty was missed and through whose fault, what that costs, and a scorecard that liars cannot use |
-| [settings.md](settings.md) | one table for flags, variables and the file; versions that had not been raised |
+| [first-round](decisions/first-round.md) | a first round with a leader, against one with none |
+| [votes](decisions/votes.md) | signed votes against unsigned |
+| [collectors](decisions/collectors.md) | all members combine a signature, or only f + 1 |
+| [checking-partials](decisions/checking-partials.md) | checking partial signatures by a pairing, or against each other |
+| [signing-from-a-table](decisions/signing-from-a-table.md) | signing one message with many shares, in constant time (replaced by the next) |
+| [a-cheaper-table](decisions/a-cheaper-table.md) | halving a partial signature's cost again |
+| [wasted-pairings](decisions/wasted-pairings.md) | what really slowed the largest operator |
+| [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
+| **The operator** | |
+| [links](decisions/links.md) | 510 links in one process |
+| [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
+| [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
+| [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
+| [outcomes](decisions/outcomes.md) | why a duty was missed and through whose fault, and a scorecard that Byzantine members cannot bend |
+| [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
+| [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
+| **The lab** | |
+| [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
+| [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
+| [ten-minutes](decisions/ten-minutes.md) | fitting the tests onto two cores |
+| **The code** | |
+| [formats](decisions/formats.md) | explicit formats: numbered CBOR fields in place of gob and signed JSON |
+| [layout-and-words](decisions/layout-and-words.md) | the six folders, and the field's own vocabulary |
+
+## Evidence
+
+One entry for each check or measurement: what was run, on which commit, what it found, and what it does not show.
+
+| Entry | Subject |
+|---|---|
+| **The promises** | |
+| [simulation](evidence/simulation.md) | the deterministic simulation, what it found, and the planted bugs |
+| [review](evidence/review.md) | five independent reviews of the promises, and their findings |
+| [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
+| [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
+| [endurance](evidence/endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
+| [last-check](evidence/last-check.md) | each promise, checked against records of `21a2ca4` |
+| **Keys** | |
+| [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
+| [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| **Speed** | |
+| [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |
+| [million](evidence/million.md) | from 40,000 validators to a million |
+| [last-benchmark](evidence/last-benchmark.md) | `make bench` at `21a2ca4`, and what makes a slow run slow |
+| **Readers** | |
+| [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
+| [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |

@@ -1,5 +1,9 @@
 # The status page and the report
 
+**2027-01-04 · commit f97f02a · holds**
+
+**Result:** The status page and the devnet's report use no framework, and their size is bounded. At 30,013 seats the status page is drawn in 216 ms, and a report of a million duties is under 300 kB.
+
 An operator wants to know at a glance why a duty was missed, and whose fault it was. A reader of a devnet run wants the same of a
 whole network. Both pages must stay quick at 30,000 seats and a million duties. The status page is also served by the process
 that holds the shares, and shows text that peers and beacon nodes choose.
@@ -32,7 +36,7 @@ of a machine that was busy with other work. 4,255 of its validators had stopped,
 | An overview | 27 kB; median 24 ms, slowest 42 ms, of 24 |
 | The browser's CPU, asking once a second | 12 ms a second |
 
-24 ms a second is too much to charge an operator for being looked at. The page now asks six times a slot, which on Ethereum halves it.
+An overview each second costs the operator 24 ms a second, which is too much. The page now asks six times a slot, which on Ethereum halves it.
 
 | Report of | Size |
 |---|---|
@@ -44,14 +48,14 @@ No report has been drawn from a real run of million.yaml.
 
 ## What looking showed
 
-Both pages were looked at in Chromium, 375 and 1,280 pixels wide, light and dark, with a liar, dead peers and a beacon node down. No other
+Both pages were looked at in Chromium, 375 and 1,280 pixels wide, light and dark, with a Byzantine member, dead peers and a beacon node down. No other
 browser, and no screen reader, has been tried. None of these had made a test fail:
 
-- **The wrong culprit.** Under "Cannot sign: no beacon node" stood "operator-3 lying". Both were true, but together they blamed a peer for our own fault. That verdict now names nobody else.
+- **The wrong culprit.** Under "Cannot sign: no beacon node" stood "operator-3 lying". Both were true, but together they blamed a peer for our own fault. That message now names nobody else.
 - **A flattering figure.** The whale, which sits in 94% of the committees, showed 39 misses in a slot where the chain lacked 151 attestations. A member that is not a collector signs, and never learns what came of it.
   "Duties done" became "Duties with our part done", and the count of stopped validators went into the verdict.
-- **A buried number.** A storm report was green, with "the chain slashed 23" in small print. Those had more than f Byzantine members, so the verdict was right, but it now says so itself.
-- **A page that jumped.** The timeline's height goes with the committee's size, and moved the lists below it in every slot. It now has a column of its own.
+- **A buried number.** A storm report was green, with "the chain slashed 23" in small print. Those validators had more than f Byzantine members, so the verdict was right, but the verdict now mentions them itself.
+- **A page that jumped.** The timeline's height goes with the committee's size, and moved the lists below it in every slot. The timeline now has a column of its own.
 - **"stoppe / d"** on a phone. The test now looks for labels that break in two.
 
 ## The tests
@@ -60,5 +64,5 @@ browser, and no screen reader, has been tried. None of these had made a test fai
 removed; and serves the longest lists with markup for names. Each page is inspected at 360 and 1,280 pixels, light and dark, for overflow, contrast,
 controls without a name, exceptions, and loads from elsewhere. The three take about 20 s on two busy cores.
 
-They found a crash on a duty with no steps, and a header too wide for a phone once slots have eight digits. Five planted bugs each made them fail:
+The tests found a crash on a duty with no steps, and a header too wide for a phone once slots have eight digits. Five planted bugs each made them fail:
 no policy, a style sheet from elsewhere, faint text, a slider without a name, and the broken label.

@@ -1,5 +1,9 @@
 # Firing many faults at one moment
 
+**2027-01-04 · commit 7e00bb0 · holds**
+
+**Result:** The devnet sends its signals from real-time threads, one for every 64 operators. The last of 100 signals was at most 7 ms late.
+
 A scenario may kill or pause every operator at the peak of a slot. Each signal wakes a process, which competes with
 the launcher for a core, so the last signal can come well after the first.
 
@@ -13,8 +17,8 @@ figure is one run, so the third row shows the quieter machine as much as the cha
 | one real-time thread | 2 ms | 8 ms | 4 ms |
 | a real-time thread for every 64 operators | 0 ms | 7 ms | 3 ms |
 
-We kept the last. We had guessed that nice -20 would be enough. Where real time is not allowed the launcher asks for that instead,
+We kept the last row's method. We had guessed that nice -20 would be enough. Where real time is not allowed the launcher asks for the nice value instead,
 and failing both it runs as it is. In every case the record has the measured times.
 
 A restart is not a signal. Starting 100 processes at once took up to 240 ms on the busy machine, and 110 ms on the quieter one.
-The record at first showed 5 ms, because the time was read before the start. It is now read after.
+The record at first showed 5 ms, because the time was read before the start. The time is now read after the start.

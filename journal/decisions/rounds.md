@@ -1,10 +1,14 @@
 # Rounds that fit a deadline
 
+**2027-01-04 · commit 509eb46 · holds, except that an attestation now begins with a [round with no leader](first-round.md)**
+
+**Result:** A round lasts the time left divided by f + 2, within bounds, so that f faulty leaders and one honest leader fit before the deadline. For a committee of 7 and a deadline of 4 s, that is 500 ms to 1 s.
+
 **Problem.** The QBFT paper keeps members in step with timers that double each round, and promises to finish some time. A
-duty has 4 s, of which the wait for the block can take 2. In what is left, f faulty leaders, an honest one and the partials must fit.
+duty has 4 s, of which the wait for the block can take 2. In what is left, f faulty leaders, an honest one and the partial signatures must fit.
 Members also open the duty at different moments, since the block reaches them at different moments.
 
-These choices were made on paper, by working through the worst timelines. The tests named are what holds them now.
+These choices were made on paper, by working through the worst timelines. The tests that are named check them now.
 
 **How long a round lasts.**
 
@@ -18,23 +22,23 @@ These choices were made on paper, by working through the worst timelines. The te
 `TestEveryDutyLandsWithFDeadAndTheLatestBlock` runs that case for committees of 4 to 13.
 
 **Staying in step.** With equal timers, a member that opened early runs ahead by whole rounds and the others never reach it. If f
-are dead, it is needed. So nobody leaves a round until a quorum has reached it, as in PBFT; until then a timeout only repeats the
-ROUND-CHANGE. It costs one more hop in each failed round.
+members are dead, the quorum needs that member. So nobody leaves a round until a quorum has reached it, as in PBFT; until then a timeout only repeats the
+ROUND-CHANGE. This rule costs one more hop in each failed round.
 
 **A member whose block is late.** The first plan was for it to stay out until its own block came. With one member dead that
-makes the whole committee as late as its latest member, and burns the first round. But validity does not depend on the head. So a member
+makes the whole committee as late as its latest member, and wastes the first round. But validity does not depend on the head. So a member
 that hears a peer begin asks its beacon node at once, judges by that answer, and waits for the block only before it *proposes*
-(`TestMemberWithALateBlockDoesNotHoldUpTheRest`). It costs a second request to the beacon node in such slots.
+(`TestMemberWithALateBlockDoesNotHoldUpTheRest`). The cost is a second request to the beacon node in such slots.
 
-**Rules over stored messages.** Each rule in `qbft/rules.go` looks at what is stored, not at the message that just came. A PREPARE that
-overtakes its proposal then needs no buffer and no second code path, and there is one place where a justification is checked.
+**Rules over stored messages.** Each rule in `internal/core/qbft/rules.go` looks at what is stored, not at the message that just came. A PREPARE that
+overtakes its proposal then needs no buffer and no second code path, and there is one place where the proof behind a proposal is checked.
 
 **Partials carry their message.** That is 128 more bytes in a frame. In return a partial can be judged, and recorded, by someone who
 never saw the decision.
 
 **A wrong guess.** The table assumed that a round's three hops always fit its timer. The review ran committees of 13 with a 300 ms round trip and 1 s left, and with no
-fault at all nothing landed: each 166 ms round was left just before its PREPAREs came (`far-and-late.yaml`). A floor from measured round trips was
-rejected, since our only samples are taken in the rush of a start. Instead the timer starts afresh when a valid proposal arrives. A dead leader costs what it did.
-That let each lying leader double its round, by proposing at the last moment to some members only, and duties were missed at n = 7, 10 and 13. So the
+fault at all nothing landed: each 166 ms round was left just before its PREPAREs came (`far-and-late.yaml`). A minimum taken from measured round trips was
+rejected, since our only samples are taken in the rush of a start. Instead the timer starts afresh when a valid proposal arrives. A dead leader costs no more than before.
+But the fresh timer let each lying leader double its round, by proposing at the last moment to some members only, and duties were missed at n = 7, 10 and 13. So the
 fresh timer is granted only out of time that the first f + 1 leaders can spare. Attestations no longer depend on any of this while heads agree
 ([first-round.md](first-round.md)).

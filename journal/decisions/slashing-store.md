@@ -1,17 +1,21 @@
 # The slashing store is our own log
 
+**2027-01-04 · commit 8e5b86a · holds**
+
+**Result:** The slashing store is our own append-only log, of about 400 lines. At 30,000 seats a commit takes 0.81 ms of CPU, against 1.8 with Pebble and 9.1 with bbolt.
+
 ## The problem
 
-No partial leaves an operator before its floor is synced, so a commit lies on the path of every duty.
-The data is small and simple: three numbers for each validator, which only rise. The demands are not: survive
+No partial signature leaves an operator before its low watermark is synced, so a commit lies on the path of every duty.
+The data is small and simple: three numbers for each validator, which only rise. The demands are not simple: survive
 a power cut at any byte, tell that from corruption, recover from a failed fsync, and run inside a deterministic simulation.
 
 ## What was measured
 
-One workload on three stores: 1,000 commits, each raising a thirtieth of the seats and syncing; then close and
-open again. All three keep their floors in memory, so the databases are only asked to write. bbolt 1.5.1 and
+One workload on three stores: 1,000 commits, each raising the low watermarks of a thirtieth of the seats and syncing; then close and
+open again. All three keep their low watermarks in memory, so the databases are only asked to write. bbolt 1.5.1 and
 Pebble 1.1.5 have their default options. The program is `internal/lab/storebench` at commit `19f6a9f`, with its own
-`go.mod`; the next change to it removed it.
+`go.mod`; `3a911e4` removed it.
 
 Five runs of each, taken in turn, with GOMAXPROCS=1, on ext4 on a virtual disk. The 32-core machine was shared with
 other work (load about 2). Figures are medians, with the range in brackets.
@@ -48,7 +52,7 @@ calls, so tests and the simulation can fail or cut each one. bbolt maps a real f
 
 The two need opposite answers. After a power cut all that was confirmed must stay; after corruption the file is set aside and
 the operator is told. The usual rule, "a bad last record is a torn write", lets a flipped length or a flip in the last
-record drop confirmed floors in silence. So:
+record drop confirmed low watermarks in silence. So:
 
 - Entries have one size and their own checksum. There is no length to flip.
 - Each entry says how many entries were already durable when it was written. Damage below that count is corruption.
@@ -56,7 +60,7 @@ record drop confirmed floors in silence. So:
   An entry with a bad checksum and no zeroed mark is corruption, even the last.
 - The header has its own checksum, checked before the version and the owner, so a flip there is no foreign store.
 
-Of all changes to one byte, the only one that passes as a tear is a mark set to zero in the last write. It costs that entry.
+Of all changes to one byte, the only one that passes as a torn write is a mark set to zero in the last write. That change loses that entry.
 A file cut back, or zeroed from some point to its end, looks like an old disk, and is the fence's job.
 A file system that shows stale blocks after a power cut (ext4 with `data=writeback`) gets its store set aside, which is safe but slow.
 
@@ -69,11 +73,11 @@ in 35 at 30,000, where it makes the p99 above.
 ## Can the tests fail?
 
 Seven bugs were planted in turn, and the store's tests caught each: no fsync; no sync of the folder; appending after a failure;
-no sync after setting a file aside; no compaction; ignoring the durable count; taking all damage for a tear.
+no sync after setting a file aside; no compaction; ignoring the durable count; taking all damage for a torn write.
 
 ## On whole networks
 
-The same Store on bbolt, in real runs ([how it was measured](comparing-designs.md); the loser is at `8e8e4e3`):
+The same store on bbolt, in real runs ([how it was measured](../evidence/comparing-designs.md); the bbolt version is at `8e8e4e3`):
 
 | Scenario | Design | p50, ms | p99, ms (stressed, where there are faults) | CPU a duty, ms | Missed |
 |---|---|---|---|---|---|
@@ -86,5 +90,5 @@ The same Store on bbolt, in real runs ([how it was measured](comparing-designs.m
 | whale | bbolt | 254 (229–263) | 698 (603–1,016) | 5.2 (4.8–5.4) | 0 |
 |  | **our log** | 245 (220–254) | 769 (658–943) | 5.0 (4.8–5.2) | 0 |
 
-Alone, bbolt's commit took 0.1 ms longer than ours at 300 seats, and we expected no difference that a network would show. With 600 of them committing at once, a calm duty costs two thirds more.
+Alone, bbolt's commit took 0.1 ms longer than ours at 300 seats, and we expected no difference that a network would show. With 600 operators committing at once, a calm duty costs two thirds more.
 Where few operators commit many duties at a time, on clusters and whale, the gap is within the noise.

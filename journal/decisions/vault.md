@@ -1,8 +1,12 @@
 # Secrets at rest
 
+**2027-01-04 · commit 375cba2 · holds**
+
+**Result:** All of an operator's secrets are in one encrypted file, under one key derived from the password. It opens in 0.89 s, where 300 separate keystores would take over two minutes.
+
 **Problem.** Shares and the identity lay in plain files. The usual remedy is one EIP-2335 keystore for each key, but each takes about 0.5 s to open
 (the six vectors: 2.7 s). An operator with 300 seats would need over two minutes of CPU at each start, and start-up time is missed duties. Seats also come
-and go while it runs, and an erased share must really leave the folder.
+and go while the operator runs, and an erased share must really leave the folder.
 
 **Choice: one file, one derivation.** A vault holds all of an operator's secrets under one AES-256-GCM key, which Argon2id derives once and which stays in memory.
 A save writes the whole file anew with a fresh nonce, and renames it into place. We did not build an append-only log: it would save the rewrite, but keep
@@ -24,7 +28,7 @@ erased shares until a compaction, and the rewrite is cheap (`BenchmarkSave`, wit
 | 2 GiB, 1 pass | 4.4 s, 5.0 s | RFC 9106's first choice; more than a small operator's machine has free |
 
 We expected four lanes to make four threads much faster. They did not; our guess is that the time goes into getting fresh pages from the kernel.
-The memory is handed back at once, since an operator otherwise lives in some 50 MiB. The cost is written in the file, so it can rise later.
+The memory is handed back at once, since an operator otherwise lives in some 50 MiB. The derivation's cost is written in the file, so it can rise later.
 
 **Telling a wrong password from damage.** An AEAD fails the same way for both, but the remedies differ: try again, or fetch a backup. So the file ends in a plain
 SHA-256. If that holds and the AEAD fails, the password is wrong. The first line names the version and the kind (operator, pool, guardian), and the AEAD covers it.

@@ -1,15 +1,19 @@
 # Votes that are not signed
 
+**2027-01-04 · commit 63df56c · holds**
+
+**Result:** Consensus votes are authenticated by the link, and not signed. A calm duty's CPU fell from 28.7 to 12.7 ms, but other changes share that gain: the signatures were about 2 ms of it.
+
 **Problem.** QBFT signs every vote so that a quorum can be shown to others in a round change. A calm duty pays for some 10 signatures and 25 checks, and changes no round.
 
 | Option | |
 |---|---|
 | Sign each vote, and check it at once | the baseline |
-| Sign, count by link, and check only in a round change | not built. A vote that was counted can then fail as proof, and a member is left prepared with nothing to show. Curing that takes the rule below, which makes the signatures useless |
-| **Sign no vote** | in a round change each member signs a report of what it did itself. A proposal needs a quorum that prepared nothing against it, and f + 1 that voted for it |
+| Sign each vote, count it on the link's word, and check it only in a round change | not built. A vote that was counted can then fail as proof, and a member is left prepared with nothing to show. Curing that takes the rule below, which makes the signatures useless |
+| **Sign no vote** | in a round change each member signs a report of what it did itself. A proposal needs reports from a quorum that prepared nothing against it, and from f + 1 members that voted for it |
 
 The rule went into `model/rounds.pml` (7.7 million states, nine weakenings caught) and the simulation before it was measured. Both designs below have a leader, send
-partials to all members, and check by pairing. [How it was measured.](comparing-designs.md)
+partial signatures to all members, and check by pairing. [How it was measured.](../evidence/comparing-designs.md)
 
 | Scenario | Design | p50, ms | p99, ms (stressed, where there are faults) | CPU a duty, ms | Missed |
 |---|---|---|---|---|---|
@@ -22,16 +26,16 @@ partials to all members, and check by pairing. [How it was measured.](comparing-
 | whale | signed, and checked at once | 474 (434–478) | 1,047 (1,025–1,135) | 21.0 (20.4–21.1) | 0 |
 |  | **not signed** | 250 (241–270) | 616 (531–725) | 8.2 (8.1–9.2) | 0 |
 
-**Choice: not signed.** But **the table overstates it**: the second row also has uncompressed partials, small Lagrange weights, batched pairings and, outside storm, timer slack.
+**Choice: not signed.** But **the table overstates it**: each "not signed" row also has uncompressed partials, small Lagrange weights, batched pairings and, outside storm, timer slack.
 By count, the votes' signatures are about 2 ms of the gap. We did not isolate them.
 
 **What it costs.**
 
 - A decision cannot be proved. A member that has decided goes on voting, and one that lags needs the word of f + 1, not of one.
 - A leader may have to wait for all honest reports, not for any quorum.
-- A liar's equivocation leaves no evidence that a third party could check.
+- A Byzantine member's equivocation leaves no evidence that a third party could check.
 
-**What failed.** A member could now prepare without having seen the proposal, in a round that it did not think underway. Its timer then repeated a report that named that very round as
-prepared, and the leader banned an honest member as a cheat. And 15 tiny ROUND-CHANGEs could draw 15 copies of the decided block from each member. The ported tests found both.
+**What failed.** A member could now prepare without having seen the proposal, in a round that it did not know had begun. Its timer then repeated a report that named that very round as
+prepared, and the leader banned that honest member as Byzantine. And 15 tiny ROUND-CHANGEs could draw 15 copies of the decided block from each member. The ported tests found both.
 
-**Left.** A member that has decided has no timer, so it does not repeat an answer that a link lost. That can cost a duty. It was found by reading, and not reproduced.
+**Left.** A member that has decided has no timer, so it does not repeat an answer that a link lost. That can cost a duty. The gap was found by reading, and not reproduced.

@@ -1,11 +1,15 @@
 # How the designs were compared
 
-**Problem.** At the [baseline](main-job.md), a stressed duty of storm.yaml waited 1.8 s at the 99th percentile, where the network explains 0.6, and a calm
-duty cost 28 ms of CPU. Counting its work named the causes: a round lost to each faulty leader, a pairing at every member, and some 35 votes signed or checked.
+**2027-01-04 · commit 976e338 · holds, except that [last-benchmark](last-benchmark.md) has later figures against the targets**
 
-**Method.** `8e8e4e3` holds the chosen design and, behind switches, each loser; `7b3e142` removes them. Each loser differs from the chosen design in one thing.
-The scenarios kept their size and their events, but ran 4 slots of 5 s (storm 6) with no partials recorded, so that every design could run three times. Rounds
-alternated with the commit before this work, on seeds 1, 2 and 3, on a 32-core AMD EPYC virtual machine that ran nothing else. One signature check took 1.3 ms there (1.8 in two readings of twelve).
+**Result:** Five design changes, each measured against its rival, took storm's stressed p99 from 1,790 to 752 ms, and a calm duty's CPU from 28.7 to 6.8 ms.
+
+**Problem.** At the [baseline](../decisions/main-job.md), a stressed duty of storm.yaml waited 1.8 s at the 99th percentile, where the network explains 0.6, and a calm
+duty cost 28 ms of CPU. Counting a duty's work showed the causes: a round lost to each faulty leader, a pairing at every member, and some 35 votes signed or checked.
+
+**Method.** `8e8e4e3` holds the chosen design and, behind switches, each losing design; `7b3e142` removes those. Each losing design differs from the chosen design in one thing.
+The scenarios kept their size and their events, but ran 4 slots of 5 s (storm 6) with no partial signatures recorded, so that every design could run three times. The runs
+alternated with runs of the commit before this work, on seeds 1, 2 and 3, on a 32-core AMD EPYC virtual machine that ran nothing else. One signature check took 1.3 ms there (1.8 in two readings of twelve).
 Every run was audited. Tables give the median and the range; "missed" is the sum of eligible duties over the three runs.
 
 | Scenario | Design | p50, ms | p99, ms (stressed, where there are faults) | CPU a duty, ms | Missed |
@@ -19,12 +23,12 @@ Every run was audited. Tables give the median and the range; "missed" is the sum
 | whale | before (`2f254f1`) | 474 (434–478) | 1,047 (1,025–1,135) | 21.0 (20.4–21.1) | 0 |
 |  | **after** (`8e8e4e3`) | 245 (220–254) | 769 (658–943) | 5.0 (4.8–5.2) | 0 |
 
-The five choices: [first-round.md](first-round.md), [votes.md](votes.md), [collectors.md](collectors.md), [checking-partials.md](checking-partials.md),
-[slashing-store.md](slashing-store.md). Settings of the process: [cost-of-a-message.md](cost-of-a-message.md).
+The five choices: [first-round.md](../decisions/first-round.md), [votes.md](../decisions/votes.md), [collectors.md](../decisions/collectors.md), [checking-partials.md](../decisions/checking-partials.md),
+[slashing-store.md](../decisions/slashing-store.md). Settings of the process: [cost-of-a-message.md](../decisions/cost-of-a-message.md).
 
 **Against the targets**, as far as short runs can say: storm's stressed p99 (850 ms) is met. Calm's 5.5 units and 400 ms are met in the median, at 5.3 and 358, but not in the worst run.
-Clusters, at 3.7 units for 2.5, and whale, at 769 ms for 600, were **missed** then. [A table for signing](signing-from-a-table.md), [a cheaper one](a-cheaper-table.md) and
-[fewer wasted pairings](wasted-pairings.md) came next, and [docs/performance.md](../docs/performance.md) has the full-length runs.
+Clusters, at 3.7 units for 2.5, and whale, at 769 ms for 600, were **missed** then. [A table for signing](../decisions/signing-from-a-table.md), [a cheaper one](../decisions/a-cheaper-table.md) and
+[fewer wasted pairings](../decisions/wasted-pairings.md) came next, and [docs/performance.md](../../docs/performance.md) has the full-length runs.
 
 **How far to trust it.**
 
@@ -33,7 +37,7 @@ Clusters, at 3.7 units for 2.5, and whale, at 769 ms for 600, were **missed** th
 - The designs ran in a fixed order, the chosen one first.
 - Storm's CPU includes the lab's simulated delays, and its operators run without timer slack.
 - Memory rose: the largest calm operator has 43 to 46 MiB, from 36 to 38.
-- Since then each collector sends its partial to one more member ([collectors.md](collectors.md)): about 5% more frames, not measured.
+- Since then each collector sends its partial to one more member ([collectors.md](../decisions/collectors.md)): about 5% more frames, not measured.
 
-**Wrong guess.** We took the signature check for a steady yardstick. On a shared machine it ranged from 1.0 to 1.6 ms within an hour, and a slow one flatters
-the result. So these tables are in milliseconds.
+**Wrong guess.** We took the signature check for a steady unit of CPU. On a shared machine it ranged from 1.0 to 1.6 ms within an hour, and a slow check makes
+a result in units look better than it is. So these tables are in milliseconds.

@@ -1,6 +1,10 @@
 # A rolling restart, and 2,048 slots
 
-`make endurance` runs both, with real processes and keys from a ceremony. The machine's 32 cores were shared with other work.
+**2027-01-04 · commit bc7a87d · holds**
+
+**Result:** A rolling restart of 20 operators lost none of 5,396 attestations and blocks. In 2,048 slots of faults, memory, goroutines, open files and the slashing store did not grow.
+
+`make endurance` runs both, with real processes and keys from a DKG. The machine's 32 cores were shared with other work.
 
 ## Restarting everyone
 
@@ -13,7 +17,7 @@
 
 ## Does anything grow?
 
-12 operators do every duty for 120 validators, for 2,048 slots of 0.8 s. One lies throughout. There are 96 kills onto bad disks, 32 each of nine other faults, 41 reshuffles,
+12 operators do every duty for 120 validators, for 2,048 slots of 0.8 s. One operator is Byzantine throughout. There are 96 kills onto bad disks, 32 each of nine other faults, 41 reshuffles,
 and ten spells without finality. A restart would hide a leak, so six operators are never killed, and their `/metrics` are read in every slot.
 
 A figure is flat if the run's last quarter is no higher than its second, give or take some slack. To see that this can fail, we planted leaks in a copy: 4 KiB a slot, a goroutine and a file
@@ -29,12 +33,12 @@ every 100 slots, and a store that is rewritten only after a failure.
 | eligible attestations and blocks landed | | 29,671 of 29,671 | 29,671 of 29,671 | 29,671 of 29,671 |
 
 We found no leak, and the machine did not stall in any run. Of all duties 93% landed: the faults often leave a committee with more than f faulty members, and a reshuffle asks some validators twice.
-A leak of under 0.5 KiB a slot would pass, which is 3.5 MiB a day on Ethereum. The run has no ceremony after its start.
+A leak of under 0.5 KiB a slot would pass, which is 3.5 MiB a day on Ethereum. The run has no DKG after its start.
 
 **A wrong test.** Run 1 failed. We had compared the store's peaks in two quarters, and two operators' rose, from 217 to 342 kB and from 197 to 292 kB. But the store is a sawtooth: it
 fills for 570 to 860 slots, and is then rewritten to 4 kB, so a quarter need not hold a peak. The test now wants every sample under the size at which a rewrite is due, and a rewrite in the second half. Run 2 passed that.
-The planted store passes that bound on five of the six operators, the same five that the old test caught. The sixth's was rewritten by its full disks.
+With the planted leak, the store exceeds that bound on five of the six operators, the same five that the old test caught. The sixth operator's store was rewritten after each fault that filled its disk.
 
-**A trial that broke promise 3.** The scenario's first 256 slots, run while the machine's load was 90 to 190, lost 3 of 99 eligible contributions and 3 of 558 aggregates. These have 300 ms for a selection and
-an agreement. Four of the six were in one slot, and in the next the attestations took four times as long as usual. We put it down to the load, and changed nothing: the full runs lost none.
-Runs 1 and 2 had priority over the machine's other work, but the one with planted leaks did not, and at a load of about 50 it lost none of 5,528.
+**A trial that broke promise 3.** The scenario's first 256 slots, run while the machine's load was 90 to 190, lost 3 of 99 eligible contributions and 3 of 558 aggregates. Those duties have 300 ms for a selection and
+an agreement. Four of the six misses were in one slot, and in the next slot the attestations took four times as long as usual. We put it down to the load, and changed nothing: the full runs lost none.
+Runs 1 and 2 had priority over the machine's other work, but the one with planted leaks did not, and at a load of about 50 that run lost none of 5,528.

@@ -1,12 +1,17 @@
 # Running on a real chain
 
+**2027-01-04 · commit 30c8510 · holds**
+
+**Result:** Seven real operators ran 56 validators on a private chain of Prysm and geth for 6 epochs, through kills and an old disk. All 336 attestations and 113 blocks were in the chain, and nobody was slashed.
+
 The simulated chain is our own reading of the specification, so it would share our mistakes. `make interop` puts real operators on a
 private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm was built without its optional `hashtree` library and its web page.
 
-## The run of record
+## The main run
 
 `make interop` at `f22ca08`, on 32 cores that were shared with other tests (load average at times over 100). It exited 0. Most lines of progress are left out,
-and so is its first part, which passed and which [judging-every-duty.md](judging-every-duty.md) describes.
+and so is its first part, which passed and which [judging-every-duty.md](../decisions/judging-every-duty.md) describes.
+In the output, the *judge* and the *witness* are the second and third beacon nodes: see [Who judges](#who-judges).
 
     7 operators run, and `splitkey pool import` has put 28 keys on committees of 7 and 28 on committees of 4
     Ready 34s before genesis: 6 epochs of 3s slots, with 56 of 128 validators ours
@@ -42,7 +47,7 @@ and so is its first part, which passed and which [judging-every-duty.md](judging
 
 The 42 that operator 2 missed are those of the slot in which it started, which lies behind its fence.
 
-It was repeated at `98b88c3`, after the last fixes of the reviews, and exited 0 again:
+The run was repeated at `98b88c3`, after the last fixes of the reviews, and exited 0 again:
 
     ok      finality       epoch 4 is final, of 4 at best
     ok      attestations   336 of 336 (100.0%) of ours are in blocks
@@ -69,14 +74,14 @@ votes it has already merged by itself. We tried this on one epoch, with Prysm's 
 | a second node, with its flags for merging later (they are read as their defaults) | 1, in 29 slots |
 | a third node that does not ask for single attestations | 32, in 28 slots |
 
-So there are three. Three figures come from the nodes' metrics, since the Beacon API lacks them: messages accepted, messages found
+So there are three beacon nodes. Three figures come from the nodes' metrics, since the Beacon API lacks them: messages accepted, messages found
 invalid, and the slasher's work. All else about the chain comes from the API.
 
 The limits were set before the first run with operators, and have not changed: 99% of attestations and of blocks, 95% of sync bits and of
 slots with an aggregate, no invalid message, and finality as early as it can be.
 
-**It can fail.** A unit test spoils each finding in turn. On the real chain we planted a second vote of one validator: the slasher caught it,
-and the run failed. An earlier try, a second client with the proposer's key, showed nothing: its block always came first, and the other node then built none.
+**The check can fail.** A unit test spoils each finding in turn. On the real chain we planted a second vote of one validator: the slasher caught it,
+and the run failed. An earlier try, a second client with the proposer's key, showed nothing: that client's block always came first, and the other node then built none.
 
 ## The other runs
 
@@ -84,18 +89,18 @@ and the run failed. An earlier try, a second client with the proposer's key, sho
 |---|---|---|
 | Prysm's client with our keys (`--control`), 1 epoch | all 100% | the harness works |
 | the same, 6 epochs | **failed**: 85.7% of attestations, epoch 2 final | the whole virtual machine stood still, for 66 s and twice for seconds. A run now says so when it happens, and still fails |
-| operators with dealt keys, 1 epoch, in the same standstill | **failed**: no attestation, 10 of 31 blocks, nobody slashed | all seven fenced themselves at once and sat out the epoch, as [safety.md](../docs/safety.md) says. Prysm's client just went on |
+| operators with dealt keys, 1 epoch, in the same standstill | **failed**: no attestation, 10 of 31 blocks, nobody slashed | all seven fenced themselves at once and sat out the epoch, as [safety.md](../../docs/safety.md) says. Prysm's client just went on |
 | first with the product's commands, 1 epoch | **failed** the exchange of histories; all duties 100% | the harness had left `pools/` out of the old disk |
 | that mended, 1 epoch | all 100% | |
-| 6 epochs at `4b97ae9` | passed, with 114 of 115 blocks | the operators' node had that block, with two blobs, 0.5 s into the slot. The judge's had it at 1.4 s, and its proposer replaced it as late |
+| 6 epochs at `4b97ae9` | passed, with 114 of 115 blocks | the operators' node had that block, with two blobs, 0.5 s into the slot. The judging node had it at 1.4 s, and the next proposer replaced it as late |
 | 2 s slots, 1 epoch | **failed**: 29 of 31 blocks | the busy node took up to 0.6 s to build the first block, of the 0.67 s allowed. In the next slot it refused its own payload's timestamp |
-| 5 epochs, with commands by hand | passed: 280 of 280 attestations, 114 of 114 blocks, 99.4% of sync bits | 10 validators moved between committees of 4 and 7, and 6 were refreshed, at no cost; the old disk was from before their handover. A key that Prysm's client was running was imported, seen live, and refused |
-| 1 epoch at `4666629`, after the review of the ceremony | all 100% | |
+| 5 epochs, with commands by hand | passed: 280 of 280 attestations, 114 of 114 blocks, 99.4% of sync bits | 10 validators moved between committees of 4 and 7, and 6 were refreshed, at no cost; the old disk was from before their handover. A key that Prysm's client was running was imported, seen live by the doppelganger check, and refused |
+| 1 epoch at `4666629`, after the review of the DKG | all 100% | |
 
 No run found an incompatibility in the operator.
 
 Our first check of the imported history proved nothing: an ordinary export covers all that could have been signed by now, whatever was
-imported. It now reads the export of the disk alone.
+imported. The check now reads the export of the disk alone.
 
 ## Choices
 
@@ -106,4 +111,4 @@ imported. It now reads the export of the disk alone.
 
 - Any client but Prysm, or a chain of more than 128 validators. In committees of 4 everyone aggregates, so only sync contributions test the selection.
 - Operators with a beacon node each: all seven share one, so they never disagree about the head.
-- Keys from a ceremony, which need a deposit; builders; liars; more than two blobs a transaction.
+- Keys from a DKG, which need a deposit; builders; Byzantine members; more than two blobs a transaction.

@@ -1,0 +1,65 @@
+# The story
+
+Splitkey runs Ethereum validators so that no machine holds a key. Each key is split over a committee of 3f + 1 operators, of which f may be faulty.
+For each duty the committee agrees on a value by QBFT, and 2f + 1 partial signatures make the validator's signature.
+This page defines the journal's words, and then tells in order what was decided and found. [The index](README.md) lists every entry, and [the glossary](../docs/glossary.md) has the product's words.
+
+## The words
+
+Most figures come from the *devnet*, which runs real operator processes against a simulated chain, under the faults that a *scenario* file lists.
+The *audit* then judges the run's *record* against the [four promises](../docs/safety.md), and exits 0 if they held. The *simulation* runs the same engine in one process, from a seed, with no real time.
+The *lab* is all of these tools. *Full size* is 40,000 validators on 600 operators, about 300 seats each, with slots of 12 s and a deadline of 4 s.
+
+| Scenario | What it is | What it shows |
+|---|---|---|
+| [calm](../scenarios/calm.yaml) | full size, with no fault and no network delay | the cost of the work itself |
+| [storm](../scenarios/storm.yaml) | full size on three continents, with uneven operators: 12 Byzantine, 12 slow, and waves of kills, pauses and isolations | the wait under faults |
+| [clusters](../scenarios/clusters.yaml) | full size, but all validators share 200 committees, as in today's pools | the cost when many duties share their votes |
+| [whale](../scenarios/whale.yaml) | one operator, *the whale*, has about 30,000 seats on two cores, beside a peer that sends bad partial signatures | the largest operator |
+
+| Word | Meaning |
+|---|---|
+| seat | one operator's place in one validator's committee |
+| partial | short for partial signature: one member's signature with its share |
+| Byzantine, faulty, healthy | a Byzantine operator runs the lab's *adversary* (the scenario keyword is `lie`), or runs twice under one identity (a *twin*). A faulty one is Byzantine, or is down, slow, cut off or otherwise harmed. The rest are healthy |
+| recovering | back from a kill, a pause or a wrong clock, and not yet given the chance to catch up |
+| landed | the chain had a valid signature by the duty's deadline. p50 and p99 are percentiles of the wait from the duty's opening to that moment |
+| eligible | a duty whose committee has at most f members that are faulty or recovering. An attestation must also be the validator's first of the epoch. 99% of eligible duties must land |
+| stressed | an eligible duty whose committee has at least one member that is faulty or recovering |
+| unit | the CPU time of one BLS signature check on the same machine, about 1.3 ms |
+| bait, reshuffle | a bait is a slashable duty that a beacon node offers on purpose. A reshuffle is a reorg that draws the epoch's duties again |
+| low watermark | the lowest source, target and slot that an operator may still sign for a validator. The *slashing store* keeps it on disk |
+| fence, catch-up, vouch | a starting operator assumes that it has signed all that it could have: that is its fence. It lowers the fence by asking its peers (the catch-up), or when a person vouches for its disk |
+| collector | one of the f + 1 members that combine a duty's partials and submit the signature |
+| engine, frame, link | the engine is an operator's logic, as a state machine. A frame is one message on the link between two operators |
+| pool, guardian | the pool is the staker's side, which plans validators and coordinates their distributed key generation (DKG). The guardian is the pool's second key, which every resharing needs |
+| certificate, vault | a certificate is the signed statement of a validator's key, committee and generation of shares. The vault is the encrypted file that holds an operator's *share database* |
+| dealer | in a DKG, a party that splits a secret. "Keys from a dealer" means that the lab split whole keys itself, with no DKG |
+
+## What happened
+
+**1. A safe operator, and a slow one.** We first fixed [the job and its number](decisions/main-job.md): storm's stressed p99, with a target of 850 ms.
+We built a [slashing store](decisions/slashing-store.md), [links](decisions/links.md), a [beacon client](decisions/beacon-client.md), [rounds that fit a deadline](decisions/rounds.md) and [the fence](decisions/fence.md),
+and a devnet whose [faults fall on time](decisions/punctual-faults.md). That *baseline*, commit `41c97d5`, took about 1.8 s, and 28 ms of CPU for a calm duty.
+
+**2. Clocks were the weak spot.** [The simulation](evidence/simulation.md) and [independent reviews](evidence/review.md) got test validators slashed, the reviews in six ways. Each way needed wrong clocks and lost disks together, and no Byzantine member.
+The cure was one rule: sign only in a slot that the beacon node has reached. [Real power cuts](evidence/power-cuts.md) then showed that a partial is on disk before it leaves.
+
+**3. Speed.** We [measured five designs against their rivals](evidence/comparing-designs.md): [a first round with no leader](decisions/first-round.md), [unsigned votes](decisions/votes.md), [f + 1 collectors](decisions/collectors.md),
+[partials checked against each other](decisions/checking-partials.md), and our own store. With [two settings of the process](decisions/cost-of-a-message.md), storm came to 752 ms and a calm duty to 6.8 ms.
+Clusters and whale still missed their targets, until [signing from a table](decisions/signing-from-a-table.md), [fewer wasted pairings](decisions/wasted-pairings.md) and later [a cheaper table](decisions/a-cheaper-table.md).
+[A million validators](evidence/million.md) ran on real machines with no change to the operator.
+
+**4. Keys that were never whole.** So far the lab had dealt the keys. Now came [the vault](decisions/vault.md), [placement](decisions/placement.md), [the DKG](decisions/dkg.md), [who may ask for what](decisions/authority.md),
+[the handover](decisions/handover.md) of a running validator, and [the export of a history](decisions/exporting-history.md).
+[Four reviews](evidence/key-review.md) found some fifty faults, most of the later ones in a pool that is restored from a backup. [Kills and power cuts during DKGs](evidence/key-faults.md) found two more.
+
+**5. A real validator.** The engine learnt [every other duty](decisions/duties.md), the lab learnt [to judge those](decisions/judging-every-duty.md), and operators got [spare beacon nodes](decisions/failover.md).
+They then ran on [a chain of Prysm and geth](evidence/interop.md). For the people who run it we added [the reason for each miss](decisions/outcomes.md), [two web pages](decisions/pages.md) and [one table of settings](decisions/settings.md).
+
+**6. Checking it all.** We fitted the tests into [ten minutes](decisions/ten-minutes.md), [searched for leaks](evidence/endurance.md), had [a newcomer](evidence/newcomer.md) try the README, and [read all the code again](evidence/last-read.md).
+At commit `21a2ca4`, [an independent check](evidence/last-check.md) found no broken promise. [The benchmark](evidence/last-benchmark.md) gave storm 699 to 733 ms, and calm missed its p99 of 400 ms.
+One price shows in entry after entry: when many members of a committee stall or restart together, the fence costs them the rest of the epoch.
+
+**7. A house that a stranger can read.** What is stored or signed got [explicit formats](decisions/formats.md), with numbered CBOR fields in place of gob and signed JSON.
+The packages moved into six folders, and private words gave way to [the field's own](decisions/layout-and-words.md).
