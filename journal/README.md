@@ -3,7 +3,8 @@
 **Start with [the story](story.md).** It tells in order what happened, and defines the words that the entries use, such as storm, calm, stressed and eligible.
 
 Each entry opens with two lines. The first gives the date and the commit at which its findings were last revised, and its status: it holds, it holds with an exception, or another entry has replaced it.
-The second gives the result. Every hash is a commit of this repository, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
+The second gives the result. A note on a later change names that change's own commit or entry.
+Every hash is a commit of this repository, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
 The entries use today's words and paths. Quoted output, and commands in an account of a past run, are as they were at the time.
 
 ## Decisions

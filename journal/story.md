@@ -32,7 +32,7 @@ The *lab* is all of these tools. *Full size* is 40,000 validators on 600 operato
 | fence, catch-up, vouch | a starting operator assumes that it has signed all that it could have: that is its fence. It lowers the fence by asking its peers (the catch-up), or when a person vouches for its disk |
 | collector | one of the f + 1 members that combine a duty's partials and submit the signature |
 | engine, frame, link | the engine is an operator's logic, as a state machine. A frame is one message on the link between two operators |
-| pool, guardian | the pool is the staker's side, which plans validators and coordinates their distributed key generation (DKG). The guardian is the pool's second key, which every resharing needs |
+| pool, guardian | the pool is the staker's side, which plans validators and coordinates their distributed key generation (DKG). Resharings and imports run the same protocol. The guardian is the pool's second key, which every resharing needs |
 | certificate, vault | a certificate is the signed statement of a validator's key, committee and generation of shares. The vault is the encrypted file that holds an operator's *share database* |
 | dealer | in a DKG, a party that splits a secret. "Keys from a dealer" means that the lab split whole keys itself, with no DKG |
 
@@ -43,7 +43,7 @@ We built a [slashing store](decisions/slashing-store.md), [links](decisions/link
 and a devnet whose [faults fall on time](decisions/punctual-faults.md). That *baseline*, commit `41c97d5`, took about 1.8 s, and 28 ms of CPU for a calm duty.
 
 **2. Clocks were the weak spot.** [The simulation](evidence/simulation.md) and [independent reviews](evidence/review.md) got test validators slashed, the reviews in six ways. Each way needed wrong clocks and lost disks together, and no Byzantine member.
-The cure was one rule: sign only in a slot that the beacon node has reached. [Real power cuts](evidence/power-cuts.md) then showed that a partial is on disk before it leaves.
+The main cure was one rule: sign only in a slot that the beacon node has reached. [Real power cuts](evidence/power-cuts.md) then showed that a partial is on disk before it leaves.
 
 **3. Speed.** We [measured five designs against their rivals](evidence/comparing-designs.md): [a first round with no leader](decisions/first-round.md), [unsigned votes](decisions/votes.md), [f + 1 collectors](decisions/collectors.md),
 [partials checked against each other](decisions/checking-partials.md), and our own store. With [two settings of the process](decisions/cost-of-a-message.md), storm came to 752 ms and a calm duty to 6.8 ms.

@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 30c8510 · holds**
 
-**Result:** One protocol creates, reshares and imports keys. The pool coordinates it, and shares travel only between operators. It made 40,000 validators on 600 operators in 73 s.
+**Result:** One protocol creates, reshares and imports keys, with the pool as its coordinator. It made 40,000 validators on 600 operators in 73 s.
 
 **The problem.** A trusted dealer sees the whole key. We need keys that were never whole, 40,000 at a time with a different committee for nearly
 each, made by operators that go on signing meanwhile. That takes a distributed key generation (DKG). Any party may crash, and up to f members of a committee may cheat.

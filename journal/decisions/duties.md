@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 30c8510 · holds**
 
-**Result:** Seven more kinds of duty run through the same engine. At full size all of them landed, at 19.6 ms of CPU for each attestation or block, against 5.2 without them. A Byzantine leader can still spoil aggregates: 8 of 288 were lost.
+**Result:** Seven more kinds of duty run through the same engine, which takes a full-size run from 5.2 to 19.6 ms of CPU for each attestation or block. All of them landed, but a Byzantine leader that forges can spoil aggregates: 8 of 288 were lost.
 
 **Problem.** The engine knew attestations and blocks, with one deadline for both. A real validator also aggregates, serves in the sync committee and registers with
 builders, each at its own time. None of that can be slashed, and aggregating earns nothing. So those duties must not slow the attestation, loosen the fence, or grow a second pipeline.

@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 3344539 · holds**
 
-**Result:** An operator asks the beacon node with the newest head first, and the next node after 1/48 of a slot. With a hanging node all attestations still landed, in 61 to 68 ms. Every node's clock counts for the fence.
+**Result:** An operator asks the next beacon node after 1/48 of a slot, and every node's clock counts for the fence. With a hanging node all attestations still landed, in a median of 61 to 68 ms.
 
 An operator whose node dies is a faulty member until the node is back. With a spare it should miss nothing, even if the first node
 fails with our request in its hands. A dead node is easy, since the connection breaks. A hanging one looks like a slow one.

@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 2d07075 · holds**
 
-**Result:** Every start counts as a rollback: the operator assumes that it has signed all that it could have, until its peers show otherwise. It signs only in a slot that its beacon node has reached. Six wrong beliefs about clocks each got test validators slashed first.
+**Result:** A starting operator assumes that it has signed all that it could have, until its peers show otherwise, and signs only in a slot that its beacon node has reached. Six wrong beliefs about clocks each got test validators slashed on the way to that rule.
 
 **Problem.** One restored disk and f Byzantine members are enough to slash a validator. The rule that prevents it was settled before any code, and
 [safety.md](../../docs/safety.md) states it. A starting operator puts up a *fence*: it assumes that it has signed all that it could have by now. In the *catch-up* it asks the other

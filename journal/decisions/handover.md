@@ -5,7 +5,7 @@
 **Result:** Old shares sign only under a signing limit that their holders have stored, and new shares sign only over it. The simulation handed over 8,951 validators in 1,600 seeds with no violation.
 
 A resharing leaves two sets of shares of one key. Each set alone makes signatures, and the two committees may have no member in common, so
-no slashing store sees both. The two must never both sign for an epoch, with no restart, and with up to f Byzantine members in each.
+no slashing store sees both. The two must never both sign for an epoch. That must hold with up to f Byzantine members in each committee, and the change must need no restart.
 
 ## The argument
 

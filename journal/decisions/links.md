@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 97347a1 · holds**
 
-**Result:** Operators link by TCP and TLS 1.3 with pinned Ed25519 keys. A process with 510 links takes 21 MiB, and 35 MiB once every link has carried a block. DKG shares cross these links with no further encryption.
+**Result:** Operators link by TCP and TLS 1.3 with pinned Ed25519 keys, which is also all that protects a DKG's shares in transit. A process with 510 links takes 21 MiB, and 35 MiB once every link has carried a block.
 
 **Problem.** At full size (40,000 validators on 600 operators) an operator has about 510 links and uses some 100 of them in a slot. The links must fit,
 with everything else, in 80 MiB (50 later), cost nothing while idle, and still be replaced quickly when they die
@@ -27,8 +27,8 @@ a time. Two runs each on a shared AMD EPYC machine. Peak RSS is that of the whol
 
 - Record size matters most: Go's TLS keeps for good a buffer that fits the longest record it has received, and in time
   every link carries a block. A hostile peer can still send full records; that costs some 60 KiB on its own link.
-- No post-quantum share: votes and partial signatures are worthless a slot later. For the shares of a DKG, see [below](#shares-on-a-link).
-- Wrong guess: tickets made no difference, as our dialler never asks for one. They stay off, since nothing resumes.
+- No post-quantum key exchange: votes and partial signatures are worthless a slot later. For the shares of a DKG, see [below](#shares-on-a-link).
+- Wrong guess: TLS session tickets made no difference, as our dialler never asks for one. They stay off, since nothing resumes.
 
 A 200-byte frame in and one out cost 67-96 µs together, with the process asleep before each. The profile is system calls
 and the runtime waking its monitor thread for them. Reading and writing the socket with `syscall.RawSyscall` gave 36-42 µs

@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 30c8510 · holds**
 
-**Result:** Four reviews found some fifty faults, none in the cryptography. The worst let a pool that was restored from a backup give one imported key to two committees. One such way remains.
+**Result:** Four reviews found some fifty faults, none in the cryptography. The worst let a pool that was restored from a backup give one imported key to two committees, and one way to do that remains.
 
 A reviewer who had written none of it attacked the DKG in these roles: up to f members, the pool, another pool, a thief of the pool key or of the guardian, and a stranger. Each finding came with a test
 that failed; they are now `internal/pool/coordinator/attack_test.go`, `internal/keys/dkg/rushing_test.go` and `internal/base/p2p/stranger_test.go`. The reviewer found no way to a slashable pair or to

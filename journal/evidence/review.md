@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 83ccd95 · holds**
 
-**Result:** Five independent reviews made 34 findings. Six got validators slashed, each with a committee's clocks wrong together and disks lost, and all six are fixed. R19, R20, P3, P4, P8 and P10 stay open, and R12 and R23 in part.
+**Result:** Five independent reviews made 34 findings; six of them got validators slashed, each with a committee's clocks wrong together and disks lost. All six are fixed, while R19, R20, P3, P4, P8 and P10 stay open, and R12 and R23 in part.
 
 An independent reviewer, who wrote none of the code, listed what the project's requirements and the documents promise, recorded runs under faults, and
 checked the records against each promise. Four more reviews follow, in order. Findings are numbered R and, in the fifth review, P.
@@ -243,7 +243,7 @@ a resharing during a run, and the timing of the signing table, which was only re
 ## The check after those fixes
 
 On `0ef1bd9`, after the last fixes, the 31 runs passed both checkers again: 7,399 of 7,399 duties, and nothing slashable. `make key-faults` passed too; its runs of 316 seats missed 22 of 35,798 and 16 of 34,420 eligible duties.
-Two changed tests of the engine and one of the pool caught four planted bugs of four, and the new checking script of the [power cuts in DKGs](key-faults.md) caught 21 removed shares of 21. The [endurance run's](endurance.md) old test of the store was wrong: it failed two healthy stores. The new test catches the same five that grew.
+Two changed tests of the engine and one of the pool caught four planted bugs of four, and the new checking script of the [power cuts in DKGs](key-faults.md) caught 21 removed shares of 21. The [endurance run's](endurance.md) old test of the store was wrong: it failed two stores that did not leak. The new test catches the same five that grew.
 **One rewritten test was looser.** The test of a replacement among Byzantine members no longer required the rescue of a committee of 4 with a Byzantine and a dead member, and allowed 24 slots for a move, not 11. The old test is back beside it (`30c8510`), and passes.
 No test required the log's warning of a missed duty any more; since `83ccd95` one does again.
 

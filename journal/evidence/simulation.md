@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit aa224e5 · holds**
 
-**Result:** The production engine runs on a seeded clock, network and disk, so that any failure can be replayed. It found a slashing under wrong clocks and several causes of missed duties. With those fixed, 10,000 seeds (1,135,200 duties) show no violation.
+**Result:** The production engine runs on a seeded clock, network and disk, which showed a slashing under wrong clocks and several causes of missed duties. With those fixed, 10,000 seeds (1,135,200 duties) show no violation.
 
 **Problem.** A slashing needs several faults lined up within milliseconds: a member that misses a vote, another that
 forgets it, Byzantine members, and a beacon node that asks again. A devnet run takes real time, and cannot be replayed.
