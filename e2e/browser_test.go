@@ -24,8 +24,8 @@ type browser struct {
 	faults  []string // exceptions, breaches of the policy, and loads from elsewhere
 }
 
-// browserPatience is far more than a busy machine takes.
-const browserPatience = 90 * time.Second
+// browserTimeout is far more than a busy machine takes.
+const browserTimeout = 90 * time.Second
 
 func newBrowser(t *testing.T) *browser {
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
@@ -50,7 +50,7 @@ func newBrowser(t *testing.T) *browser {
 	_, _ = theirIn.Close(), theirOut.Close()
 	t.Cleanup(func() {
 		_, _ = in.Close(), out.Close() // at which it tidies up and exits
-		defer time.AfterFunc(browserPatience, func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }).Stop()
+		defer time.AfterFunc(browserTimeout, func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }).Stop()
 		_ = cmd.Wait()
 	})
 
@@ -76,7 +76,7 @@ func (b *browser) call(method, params string, result any) {
 	b.calls++
 	_, err := fmt.Fprintf(b.out, `{"id":%d,"sessionId":%q,"method":%q,"params":%s}`+"\x00", b.calls, b.session, method, params)
 	b.must(err)
-	b.must(b.in.SetReadDeadline(time.Now().Add(browserPatience)))
+	b.must(b.in.SetReadDeadline(time.Now().Add(browserTimeout)))
 	for {
 		text, err := b.replies.ReadString(0)
 		b.must(err)
@@ -129,7 +129,7 @@ func (b *browser) eval(script string) string {
 func (b *browser) see(selector string, wants ...string) {
 	b.Helper()
 	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join(" ").replace(/\s+/g, " ")`, selector)
-	for limit := time.Now().Add(browserPatience); ; time.Sleep(100 * time.Millisecond) {
+	for limit := time.Now().Add(browserTimeout); ; time.Sleep(100 * time.Millisecond) {
 		text := b.eval(script)
 		if !slices.ContainsFunc(wants, func(want string) bool { return !strings.Contains(text, want) }) {
 			return

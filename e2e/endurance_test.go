@@ -151,8 +151,8 @@ func TestEnduranceOf2000Slots(t *testing.T) {
 }
 
 // scrape returns an operator's metrics by series, or none if it does not answer in time.
-func (r *run) scrape(id uint32, patience time.Duration) map[string]float64 {
-	client := http.Client{Timeout: patience}
+func (r *run) scrape(id uint32, timeout time.Duration) map[string]float64 {
+	client := http.Client{Timeout: timeout}
 	response, err := client.Get(r.await(fmt.Sprintf("operators/%d/url", id)) + "/metrics")
 	if err != nil {
 		return nil

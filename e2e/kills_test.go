@@ -37,7 +37,7 @@ type killing struct {
 	kills   int
 }
 
-func TestKillsAtEveryStepOfACeremony(t *testing.T) {
+func TestKillsAtEveryStepOfADKG(t *testing.T) {
 	t.Parallel()
 	var stages sync.WaitGroup // they mostly wait, so they share one place among the parallel tests
 	cases := map[string][]string{"the pool": {"pool"}, "a member": {"2"}}
@@ -66,7 +66,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 		}
 	}
 	if victims[0] == "pool" {
-		for _, file := range []string{pool.BookFile, pool.ClusterFile} {
+		for _, file := range []string{pool.RegistryFile, pool.ClusterFile} {
 			if !k.create(blow{lastOfCreation, file}) || !k.move(blow{lastOfMove, file}) {
 				t.Errorf("the pool was not killed before it saved %s", file)
 			}
@@ -84,7 +84,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 }
 
 func (k *killing) create(b blow) (struck bool) {
-	k.withPool(func(p *pool.Pool) error { return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, pool.Wish{}) })
+	k.withPool(func(p *pool.Pool) error { return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, pool.ValidatorOptions{}) })
 	struck = k.survive(b, "create")
 	for _, path := range depositFiles(k.path("pool")) {
 		if !k.sent[path] {
@@ -109,7 +109,7 @@ func (k *killing) move(b blow) (struck bool) {
 }
 
 func (k *killing) published() []*deed.Certificate {
-	return must(deed.LoadCluster(k.path("pool", pool.ClusterFile))).Validators
+	return must(deed.LoadClusterFile(k.path("pool", pool.ClusterFile))).Validators
 }
 
 // survive runs a command through a blow, if it gets that far, and looks at the disks. The same command must then finish the work.
@@ -155,25 +155,25 @@ func (k *killing) checkDisks(b blow) {
 	deposits, vaults := readDeposits(k.T, k.path("pool")), map[cluster.OperatorID]*ledger.Contents{}
 	for _, name := range stageOperators {
 		vault := readVault(k.T, k.path(name))
-		vaults[vault.Card.ID] = vault
+		vaults[vault.Record.ID] = vault
 	}
 	now, _ := k.chain.SlotAt(time.Now())
 	for _, d := range deposits {
-		var heir *deed.Certificate
+		var successor *deed.Certificate
 		for _, vault := range vaults {
-			for _, seat := range vault.Validators[d.PublicKey].Seats {
-				if seat.Generation == 0 {
-					k.first[d.PublicKey] = seat.Certificate
+			for _, held := range vault.Validators[d.PublicKey].Generations {
+				if held.Generation == 0 {
+					k.first[d.PublicKey] = held.Certificate
 				} else {
-					heir = &seat.Certificate
+					successor = &held.Certificate
 				}
 			}
 		}
 		first := k.first[d.PublicKey]
-		inUse := []*deed.Certificate{heir}
-		if heir == nil {
+		inUse := []*deed.Certificate{successor}
+		if successor == nil {
 			inUse[0] = &first
-		} else if now < heir.Floor.Slot {
+		} else if now < successor.LowWatermark.Slot {
 			inUse = append(inUse, &first)
 		}
 		for _, c := range inUse {
@@ -182,7 +182,7 @@ func (k *killing) checkDisks(b blow) {
 			}
 			for place, m := range c.Members {
 				vault, confirmed := vaults[m.ID], c.Generation == 0 // a deposit takes more than a pending share
-				if c.Receipts[place] != (deed.Signature{}) && !holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Seats == nil {
+				if c.Receipts[place] != (deed.Signature{}) && !holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Generations == nil {
 					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d", b, m.ID, c.Generation)
 				}
 			}

@@ -86,9 +86,9 @@ func TestStatusPageWithHostileNames(t *testing.T) {
 	o.Beacons = []beacon.Health{{Address: markup, Problem: markup}}
 	miss := outcome.Duty{Slot: 12_345_678, Kind: "attestation", Validator: 2_000_000, Outcome: outcome.Missed, Reason: outcome.NoQuorum, Detail: markup}
 	for id := range cluster.OperatorID(200) {
-		o.Peers = append(o.Peers, status.Peer{ID: id + 1, Name: markup, Seats: 30_000, Conduct: outcome.Lying, Record: outcome.Record{Duties: 9, Absent: 1, Late: 9, Lies: 100_000}})
+		o.Peers = append(o.Peers, status.Peer{ID: id + 1, Name: markup, Seats: 30_000, Conduct: outcome.Lying, ConductCounts: outcome.ConductCounts{Duties: 9, Absent: 1, Late: 9, Lies: 100_000}})
 		if id < 100 {
-			o.Risk.Validators = append(o.Risk.Validators, status.Validator{Index: 2_000_000 + duty.ValidatorIndex(id), Members: 13, Failing: []cluster.OperatorID{1, 2, 3, 4}, Fenced: true})
+			o.Risk.Validators = append(o.Risk.Validators, status.ValidatorAtRisk{Index: 2_000_000 + duty.ValidatorIndex(id), Members: 13, Failing: []cluster.OperatorID{1, 2, 3, 4}, Fenced: true})
 		}
 		if id < 13 {
 			miss.Members = append(miss.Members, outcome.Member{ID: id + 1, Conduct: outcome.Late, HeardMS: 3999, PartialMS: 3999})

@@ -29,7 +29,7 @@ var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the s
 type replacement struct {
 	*run
 	before   record.Cluster
-	after    *deed.Cluster
+	after    *deed.ClusterFile
 	deposits []deposit.Data // by index
 	liars    map[uint32]bool
 }
@@ -66,7 +66,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
 	faults, err := record.Faults.Load(r.dir)
 	r.must(err)
-	r.after, err = deed.LoadCluster(filepath.Join(dir, pool.ClusterFile))
+	r.after, err = deed.LoadClusterFile(filepath.Join(dir, pool.ClusterFile))
 	r.must(err)
 	r.liars, r.deposits = scenario.Faults(faults).Byzantine(), readDeposits(t, dir)
 	for liar := range r.liars {
@@ -106,12 +106,12 @@ func (r *replacement) checkMoves(missed map[duty.ValidatorIndex][]duty.Slot) {
 			allowed = 1
 			// Two epochs of the new members must lie within the run.
 			last := r.before.FirstSlot + duty.Slot(r.before.Slots-2*r.before.SlotsPerEpoch)
-			if c.Generation != 1 || c.Members.Place(1) >= 0 || c.Floor.Slot > last {
-				r.Errorf("validator %d, of %v, is in generation %d, on %v from slot %d; the last is %d", i, v.Operators, c.Generation, c.Members.IDs(), c.Floor.Slot, last)
+			if c.Generation != 1 || c.Members.Place(1) >= 0 || c.LowWatermark.Slot > last {
+				r.Errorf("validator %d, of %v, is in generation %d, on %v from slot %d; the last is %d", i, v.Operators, c.Generation, c.Members.IDs(), c.LowWatermark.Slot, last)
 			}
 		}
 		if len(missed[v.Index]) > allowed {
-			r.Errorf("validator %d, on %v and from slot %d on %v, missed slots %v", i, v.Operators, c.Floor.Slot, c.Members.IDs(), missed[v.Index])
+			r.Errorf("validator %d, on %v and from slot %d on %v, missed slots %v", i, v.Operators, c.LowWatermark.Slot, c.Members.IDs(), missed[v.Index])
 		}
 	}
 	text, _ := json.MarshalIndent(tally, "", "")
@@ -120,13 +120,13 @@ func (r *replacement) checkMoves(missed map[duty.ValidatorIndex][]duty.Slot) {
 
 // checkAdditions makes sure that a cheat failed only its own committees, and that the rest attest.
 func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
-	var book struct {
+	var registry struct {
 		Validators []struct{ Plan *struct{ Members []uint32 } }
 	}
-	text, err := os.ReadFile(filepath.Join(r.dir, "pool", pool.BookFile))
+	text, err := os.ReadFile(filepath.Join(r.dir, "pool", pool.RegistryFile))
 	r.must(err)
-	r.must(json.Unmarshal(text, &book))
-	for _, v := range book.Validators {
+	r.must(json.Unmarshal(text, &registry))
+	for _, v := range registry.Validators {
 		if v.Plan != nil && !slices.ContainsFunc(v.Plan.Members, func(id uint32) bool { return r.liars[id] }) {
 			r.Errorf("the honest operators %v did not make their validator", v.Plan.Members)
 		}
@@ -139,19 +139,19 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 			r.Errorf("the new validator on %v never attested", members)
 		}
 	}
-	r.Logf("of %d validators planned, %d got a deposit, and %d attest", len(book.Validators)-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
+	r.Logf("of %d validators planned, %d got a deposit, and %d attest", len(registry.Validators)-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
 }
 
 // checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.
 func (r *replacement) checkErasure() {
-	for _, card := range r.after.Operators {
-		if r.liars[uint32(card.ID)] {
+	for _, operatorRecord := range r.after.Operators {
+		if r.liars[uint32(operatorRecord.ID)] {
 			continue
 		}
-		vault := readVault(r.T, record.OperatorDir(r.dir, uint32(card.ID)))
+		vault := readVault(r.T, record.OperatorDir(r.dir, uint32(operatorRecord.ID)))
 		for i, v := range r.before.Validators {
 			if c := r.after.Validators[i]; c.Generation > 0 && r.tolerates(v.Operators) && holds(vault, v.PublicKey, v.Shares) {
-				r.Errorf("operator %d kept its old share of validator %d", card.ID, i)
+				r.Errorf("operator %d kept its old share of validator %d", operatorRecord.ID, i)
 			}
 		}
 	}

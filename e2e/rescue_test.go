@@ -60,7 +60,7 @@ func TestReplacingRescuesACommitteeWithALiarAndADeadMember(t *testing.T) {
 		t.Error("the liar told no lie")
 	}
 
-	after, err := deed.LoadCluster(filepath.Join(dir, pool.ClusterFile))
+	after, err := deed.LoadClusterFile(filepath.Join(dir, pool.ClusterFile))
 	r.must(err)
 	missed, _ := (&replacement{run: r, before: before, after: after}).attendance()
 	moved, lost := 0, 0
@@ -68,16 +68,16 @@ func TestReplacingRescuesACommitteeWithALiarAndADeadMember(t *testing.T) {
 		c, allowed := after.Validators[i], 0
 		if slices.Contains(v.Operators, 1) {
 			moved, allowed = moved+1, 1
-			if end := before.FirstSlot + duty.Slot(before.Slots); c.Generation != 1 || c.Members.Place(1) >= 0 || c.Floor.Slot+4 > end {
-				t.Errorf("validator %d: generation %d, on %v from slot %d of %d", i, c.Generation, c.Members.IDs(), c.Floor.Slot, end)
+			if end := before.FirstSlot + duty.Slot(before.Slots); c.Generation != 1 || c.Members.Place(1) >= 0 || c.LowWatermark.Slot+4 > end {
+				t.Errorf("validator %d: generation %d, on %v from slot %d of %d", i, c.Generation, c.Members.IDs(), c.LowWatermark.Slot, end)
 			}
 		}
 		// A committee of four with both has more than f faulty members, until it is rid of the dead one.
 		slots := slices.DeleteFunc(missed[v.Index], func(s duty.Slot) bool {
-			return len(v.Operators) == 4 && allowed == 1 && slices.Contains(v.Operators, 2) && s < c.Floor.Slot
+			return len(v.Operators) == 4 && allowed == 1 && slices.Contains(v.Operators, 2) && s < c.LowWatermark.Slot
 		})
 		if lost += len(slots); len(slots) > allowed {
-			t.Errorf("validator %d, on %v and from slot %d on %v, missed slots %v", i, v.Operators, c.Floor.Slot, c.Members.IDs(), slots)
+			t.Errorf("validator %d, on %v and from slot %d on %v, missed slots %v", i, v.Operators, c.LowWatermark.Slot, c.Members.IDs(), slots)
 		}
 	}
 	t.Logf("%d seats were moved, and %d attestations lost", moved, lost)

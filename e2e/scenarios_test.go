@@ -13,8 +13,8 @@ import (
 
 const faults = "../scenarios/faults/"
 
-// afterACeremony are the scenarios whose operators make their own keys.
-var afterACeremony = []string{"tiny", "twin", "kill-power-loss", "two-of-seven-equivocate"}
+// afterADKG are the scenarios whose operators make their own keys.
+var afterADKG = []string{"tiny", "twin", "kill-power-loss", "two-of-seven-equivocate"}
 
 // beyondTheAudit holds what a scenario must show besides exit 0.
 var beyondTheAudit = map[string]func(*run, record.Report){
@@ -105,7 +105,7 @@ func TestScenarios(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				var flags []string
-				if slices.Contains(afterACeremony, name) {
+				if slices.Contains(afterADKG, name) {
 					flags = []string{"--keys", "ceremony"}
 				}
 				r := start(t, path, flags...)

@@ -74,25 +74,25 @@ func newStage(t *testing.T, watched string) *stage {
 	})
 	network := cluster.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
 	password := keystore.PasswordOf(stagePassword)
-	charter := must(pool.Init(s.path("pool"), pool.Founding{
-		Charter:      deed.Charter{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
+	definition := must(pool.Init(s.path("pool"), pool.Founding{
+		Definition:   deed.PoolDefinition{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
 		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: keystore.Light,
 	}))
 	s.ok(disk.Save(s.path("password"), []byte(stagePassword)))
 	for id := 1; id <= 5; id++ {
 		name, listen := fmt.Sprint(id), ports.Addresses[id]
-		card := deed.Card{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, Address: listen, Capacity: 100}
+		record := deed.OperatorRecord{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, Address: listen, Capacity: 100}
 		if name == watched {
-			card.Address = s.eavesdrop(listen)
+			record.Address = s.eavesdrop(listen)
 		}
 		_, identity, _ := ed25519.GenerateKey(nil)
-		card = must(card.Sign(identity))
-		must(ledger.Create(must(disk.OS(s.path(name))), password, keystore.Light, ledger.NewContents(identity, card)))
+		record = must(record.Sign(identity))
+		must(ledger.Create(must(disk.OS(s.path(name))), password, keystore.Light, ledger.NewContents(identity, record)))
 		s.ok(disk.Save(s.path(name, "password"), []byte(stagePassword)))
 		s.ok(operator.Config{Listen: listen, Beacon: operator.URLs{"http://" + s.address}, PasswordFile: "password"}.Save(s.path(name, operator.ConfigFile)))
-		s.ok(deed.Save(s.path(name, operator.CardFile), card))
-		s.ok(deed.Save(s.path(name, operator.PoolsDir, "tidewell.json"), charter))
-		s.withPool(func(p *pool.Pool) error { return p.Add(card) })
+		s.ok(deed.Save(s.path(name, operator.RecordFile), record))
+		s.ok(deed.Save(s.path(name, operator.PoolsDir, "tidewell.json"), definition))
+		s.withPool(func(p *pool.Pool) error { return p.Add(record) })
 	}
 	s.revive()
 	return s
@@ -139,7 +139,7 @@ func (s *stage) revive() {
 			if err != nil {
 				return false
 			}
-			report, _ := client.Report(s.Context())
+			report, _ := client.Status(s.Context())
 			return report.Ready && report.Operator == cluster.OperatorID(name[0]-'0')
 		})
 	}
@@ -222,7 +222,7 @@ func (s *stage) connect(caller net.Conn, address string) {
 
 // readVault returns what an operator's disk holds now.
 func readVault(t *testing.T, dir string) *ledger.Contents {
-	l, err := operator.OpenLedger(dir, must(keystore.ReadPassword(filepath.Join(dir, "password"), "password")))
+	l, err := operator.OpenShareDB(dir, must(keystore.ReadPassword(filepath.Join(dir, "password"), "password")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -232,8 +232,8 @@ func readVault(t *testing.T, dir string) *ledger.Contents {
 // holds reports whether a vault has, in force or pending, the secret behind one of a validator's share keys.
 func holds(vault *ledger.Contents, key bls.PublicKey, shareKeys []bls.PublicKey) bool {
 	var shares []*bls.SecretKey
-	for _, seat := range vault.Validators[key].Seats {
-		shares = append(shares, seat.Share)
+	for _, held := range vault.Validators[key].Generations {
+		shares = append(shares, held.Share)
 	}
 	for _, p := range vault.Pending {
 		shares = append(shares, p.Share)

@@ -154,16 +154,16 @@ func validatorsCommand() *cobra.Command {
 		if idle > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%d active validators landed no attestation within %v.\n", idle, *wait)
 		}
-		return verdict(idle == 0 && !slices.ContainsFunc(o.Validators, func(v chain.Standing) bool { return v.Slashed }), err)
+		return verdict(idle == 0 && !slices.ContainsFunc(o.Validators, func(v chain.ValidatorResult) bool { return v.Slashed }), err)
 	}
 	return cmd
 }
 
 // awaitAttestations returns how many of the validators that are or will be active landed nothing in that time.
-func awaitAttestations(ctx context.Context, client *chain.Client, patience time.Duration) (o chain.Overview, idle int, err error) {
+func awaitAttestations(ctx context.Context, client *chain.Client, timeout time.Duration) (o chain.Overview, idle int, err error) {
 	before, err := client.Overview(ctx)
 	o = before
-	for end := time.Now().Add(patience); err == nil && time.Now().Before(end); {
+	for end := time.Now().Add(timeout); err == nil && time.Now().Before(end); {
 		if o, err = nextOverview(ctx, client); err != nil {
 			break
 		}

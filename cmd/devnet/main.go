@@ -95,7 +95,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if job.Ceremony = *keys == "ceremony"; !job.Ceremony && *keys != "dealer" {
+		if job.DKG = *keys == "ceremony"; !job.DKG && *keys != "dealer" {
 			return fmt.Errorf("--keys is ceremony or dealer, not %q", *keys)
 		}
 		programs, err := findPrograms()

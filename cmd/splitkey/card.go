@@ -12,13 +12,13 @@ import (
 	"github.com/splitkey/splitkey/internal/operator"
 )
 
-func cardFlags(cmd *cobra.Command, card *deed.Card) {
-	cmd.Flags().StringVar(&card.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach this one")
-	cmd.Flags().IntVar(&card.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
-	cmd.Flags().StringToStringVar(&card.Labels, "label", nil, "a `NAME=VALUE` that this operator may share with others and fail with, such as provider=acme; repeat it")
+func recordFlags(cmd *cobra.Command, record *deed.OperatorRecord) {
+	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach this one")
+	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
+	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` that this operator may share with others and fail with, such as provider=acme; repeat it")
 }
 
-func cardCommand(o *options) *cobra.Command {
+func recordCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "card",
 		Short: "Change the address, capacity or labels on the card",
@@ -27,23 +27,23 @@ A label with no value is removed. With no flag, the card is written again as it 
 		Example: "  splitkey card --dir alice --capacity 800 --label region=us",
 		Args:    cobra.NoArgs,
 	}
-	var asked deed.Card
-	cardFlags(cmd, &asked)
-	cmd.Flags().IntVar(&asked.Edition, "edition", 0, "raise the edition to this, if a pool has a later card than this folder")
-	amend := func(card deed.Card) deed.Card {
-		card.Address = cmp.Or(asked.Address, card.Address)
+	var asked deed.OperatorRecord
+	recordFlags(cmd, &asked)
+	cmd.Flags().IntVar(&asked.Sequence, "edition", 0, "raise the edition to this, if a pool has a later card than this folder")
+	amend := func(record deed.OperatorRecord) deed.OperatorRecord {
+		record.Address = cmp.Or(asked.Address, record.Address)
 		if cmd.Flags().Changed("capacity") {
-			card.Capacity = asked.Capacity
+			record.Capacity = asked.Capacity
 		}
 		if len(asked.Labels) > 0 {
 			labels := map[string]string{}
-			maps.Copy(labels, card.Labels)
+			maps.Copy(labels, record.Labels)
 			maps.Copy(labels, asked.Labels)
 			maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
-			card.Labels = labels
+			record.Labels = labels
 		}
-		card.Edition = max(card.Edition, asked.Edition)
-		return card
+		record.Sequence = max(record.Sequence, asked.Sequence)
+		return record
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := o.config(cmd)
@@ -51,10 +51,10 @@ A label with no value is removed. With no flag, the card is written again as it 
 			return err
 		}
 		return o.whileStopped(func() error {
-			card, err := o.reissueCard(config, amend)
+			record, err := o.reissueRecord(config, amend)
 			if err == nil {
 				say(cmd, "Wrote edition %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
-					card.Edition, o.path(operator.CardFile), card.Address, card.Capacity, config.Listen, operator.ConfigFile)
+					record.Sequence, o.path(operator.RecordFile), record.Address, record.Capacity, config.Listen, operator.ConfigFile)
 			}
 			return err
 		})
@@ -62,27 +62,27 @@ A label with no value is removed. With no flag, the card is written again as it 
 	return cmd
 }
 
-// reissueCard signs a new edition if amend changes anything, and writes the card either way.
-func (o *options) reissueCard(config operator.Config, amend func(deed.Card) deed.Card) (card deed.Card, err error) {
-	l, err := o.openLedger(config)
+// reissueRecord signs a new edition if amend changes anything, and writes the card either way.
+func (o *options) reissueRecord(config operator.Config, amend func(deed.OperatorRecord) deed.OperatorRecord) (record deed.OperatorRecord, err error) {
+	l, err := o.openShareDB(config)
 	if err != nil {
-		return card, err
+		return record, err
 	}
 	// The vault may be a backup, and older than the card that the pools have.
-	last := l.Contents().Card
-	if written, err := deed.LoadCard(o.path(operator.CardFile)); err == nil && written.Member() == last.Member() && written.Edition > last.Edition {
+	last := l.Contents().Record
+	if written, err := deed.LoadOperatorRecord(o.path(operator.RecordFile)); err == nil && written.Member() == last.Member() && written.Sequence > last.Sequence {
 		last = written
 	}
-	if card = amend(last); !reflect.DeepEqual(card, last) {
-		card.Edition = max(card.Edition, last.Edition+1)
-		if card, err = card.Sign(l.Contents().Identity); err != nil {
-			return card, err
+	if record = amend(last); !reflect.DeepEqual(record, last) {
+		record.Sequence = max(record.Sequence, last.Sequence+1)
+		if record, err = record.Sign(l.Contents().Identity); err != nil {
+			return record, err
 		}
 	}
-	if card.Edition != l.Contents().Card.Edition {
-		if err := l.Update(func(c *ledger.Contents) bool { c.Card = card; return true }); err != nil {
-			return card, err
+	if record.Sequence != l.Contents().Record.Sequence {
+		if err := l.Update(func(c *ledger.Contents) bool { c.Record = record; return true }); err != nil {
+			return record, err
 		}
 	}
-	return card, deed.Save(o.path(operator.CardFile), card)
+	return record, deed.Save(o.path(operator.RecordFile), record)
 }

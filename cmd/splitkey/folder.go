@@ -29,22 +29,22 @@ func (o *options) whileStopped(do func() error) error {
 	return errors.Join(do(), lock.Close())
 }
 
-// operatorsCard returns the card of the operator whose folder this is.
-func (o *options) operatorsCard() (deed.Card, error) {
-	if !o.has(operator.CardFile) && !o.has(ledger.File) {
-		return deed.Card{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
+// operatorsRecord returns the card of the operator whose folder this is.
+func (o *options) operatorsRecord() (deed.OperatorRecord, error) {
+	if !o.has(operator.RecordFile) && !o.has(ledger.File) {
+		return deed.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
 	}
-	card, err := deed.LoadCard(o.path(operator.CardFile))
+	record, err := deed.LoadOperatorRecord(o.path(operator.RecordFile))
 	if err != nil {
-		return card, fmt.Errorf("%w; `splitkey card` writes it again", err)
+		return record, fmt.Errorf("%w; `splitkey card` writes it again", err)
 	}
-	return card, nil
+	return record, nil
 }
 
-func (o *options) openLedger(config operator.Config) (*ledger.Ledger, error) {
+func (o *options) openShareDB(config operator.Config) (*ledger.DB, error) {
 	password, err := o.password(config.PasswordPath(o.dir))
 	if err != nil {
 		return nil, err
 	}
-	return operator.OpenLedger(o.dir, password)
+	return operator.OpenShareDB(o.dir, password)
 }

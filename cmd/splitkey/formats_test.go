@@ -105,9 +105,9 @@ func schemaOf[Q, A any](s parley.Step[Q, A]) stepSchema {
 }
 
 var stepSchemas = []stepSchema{
-	schemaOf(parley.Greet), schemaOf(parley.Meet), schemaOf(parley.Open), schemaOf(parley.Exchange), schemaOf(parley.Answer),
-	schemaOf(parley.Unseal), schemaOf(parley.Store), schemaOf(parley.Release), schemaOf(parley.Commit), schemaOf(parley.List),
-	schemaOf(parley.Survey), schemaOf(parley.Testify), schemaOf(parley.Exit), schemaOf(parley.Discard),
+	schemaOf(parley.Greet), schemaOf(parley.Meet), schemaOf(parley.Open), schemaOf(parley.Exchange), schemaOf(parley.Justify),
+	schemaOf(parley.OpenJustification), schemaOf(parley.Store), schemaOf(parley.Handover), schemaOf(parley.Commit), schemaOf(parley.List),
+	schemaOf(parley.Survey), schemaOf(parley.ListPeerStats), schemaOf(parley.Exit), schemaOf(parley.Discard),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

@@ -25,18 +25,18 @@ The settings that are given here, by flag or variable, are written to config.yam
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
 		Args: cobra.NoArgs,
 	}
-	var card deed.Card
-	cardFlags(cmd, &card)
-	cmd.Flags().StringVar(&card.Name, "name", "", "what pools will call this operator")
-	cmd.Flags().Uint32Var((*uint32)(&card.ID), "id", 0, "its number, which no operator that it sits with may have (default: taken from its identity)")
+	var record deed.OperatorRecord
+	recordFlags(cmd, &record)
+	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
+	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "its number, which no operator that it sits with may have (default: taken from its identity)")
 	settingFlags(cmd)
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
 	requireFlags(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := o.checkUnused(ledger.File, operator.CardFile, operator.ConfigFile); err != nil {
+		if err := o.checkUnused(ledger.File, operator.RecordFile, operator.ConfigFile); err != nil {
 			return err
 		}
-		config, err := firstConfig(cmd, card.Address)
+		config, err := firstConfig(cmd, record.Address)
 		if err != nil {
 			return err
 		}
@@ -48,15 +48,15 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err != nil {
 			return err
 		}
-		card.Network = cluster.NetworkOf(chain)
-		if card, err = card.Sign(identity); err != nil {
+		record.Network = cluster.NetworkOf(chain)
+		if record, err = record.Sign(identity); err != nil {
 			return err
 		}
-		if err := o.createOperator(ledger.NewContents(identity, card), config); err != nil {
+		if err := o.createOperator(ledger.NewContents(identity, record), config); err != nil {
 			return err
 		}
-		say(cmd, "Made operator %s, number %d, with identity %v.", card.Name, card.ID, card.Identity)
-		say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.CardFile), o.path(ledger.File))
+		say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
+		say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.RecordFile), o.path(ledger.File))
 		return nil
 	}
 	return cmd
@@ -88,6 +88,6 @@ func (o *options) createOperator(contents *ledger.Contents, config operator.Conf
 		if _, err := ledger.Create(fs, password, keystore.Strong, contents); err != nil {
 			return err
 		}
-		return errors.Join(config.Save(o.path(operator.ConfigFile)), deed.Save(o.path(operator.CardFile), contents.Card))
+		return errors.Join(config.Save(o.path(operator.ConfigFile)), deed.Save(o.path(operator.RecordFile), contents.Record))
 	})
 }

@@ -29,7 +29,7 @@ func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 	s.fails(strings.Replace(initOperator("a"), "BEACON", "http://127.0.0.1:1", 1), "cannot learn the network")
 	s.fails("serve --dir a", "no operator's folder")
 	s.ok(initOperator("a")+" --label region=eu", "Made operator a")
-	vault, card := s.read("a/keys.vault"), s.read("a/card.json")
+	vault, record := s.read("a/keys.vault"), s.read("a/card.json")
 	s.fails(initOperator("a"), "exists already")
 	s.fails("run --dir a --password-file second", "wrong password")
 	s.fails("card --dir a --capacity 9 --password-file second", "wrong password")
@@ -39,12 +39,12 @@ func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 	s.write("a/card.json", "{")
 	s.fails("serve --dir a", "`splitkey card` writes it again")
 	s.ok("card --dir a --capacity 5", "edition 0")
-	if s.read("a/keys.vault") != vault || s.read("a/card.json") != card {
+	if s.read("a/keys.vault") != vault || s.read("a/card.json") != record {
 		t.Error("the vault or the card has changed")
 	}
 	s.ok("card --dir a --label region= --label provider=acme", "edition 1")
-	if card := s.read("a/card.json"); strings.Contains(card, "region") || !strings.Contains(card, "acme") {
-		t.Error(card)
+	if record := s.read("a/card.json"); strings.Contains(record, "region") || !strings.Contains(record, "acme") {
+		t.Error(record)
 	}
 
 	lock, err := operator.Lock("a")
@@ -55,7 +55,7 @@ func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 	s.fails("run --dir a", "damaged")
 }
 
-func TestOnlyAChosenCharterIsServed(t *testing.T) {
+func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s := newShell(t)
 	s.newOperator("a")
 	s.ok(initPool("p"), "")
@@ -68,17 +68,17 @@ func TestOnlyAChosenCharterIsServed(t *testing.T) {
 	s.fails("serve --dir a impostor/charter.json", "is not the same")
 
 	// A thief has the pool key, and brings a name and a guardian of its own.
-	charter, err := deed.LoadCharter("p/charter.json")
+	definition, err := deed.LoadPoolDefinition("p/charter.json")
 	s.must(err)
 	key := newKey()
 	publish := func(name string, network cluster.Network) {
-		charter.Name, charter.Network = name, network
-		signed, err := charter.Sign(key, newKey())
+		definition.Name, definition.Network = name, network
+		signed, err := definition.Sign(key, newKey())
 		s.must(err)
 		s.must(deed.Save(name+".json", signed))
 	}
-	publish("victim", charter.Network)
-	publish("thief", charter.Network)
+	publish("victim", definition.Network)
+	publish("thief", definition.Network)
 	publish("abroad", cluster.Network{})
 	s.ok("serve --dir a victim.json", "now serves")
 	s.fails("serve --dir a thief.json", "is not the same")
@@ -94,18 +94,18 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-func TestACardAfterARestoreReachesThePool(t *testing.T) {
+func TestARecordAfterARestoreReachesThePool(t *testing.T) {
 	s := newShell(t)
 	s.newOperator("a")
 	s.ok(initPool("p"), "")
-	vault, card, add := s.read("a/keys.vault"), s.read("a/card.json"), "pool add --dir p a/card.json"
+	vault, record, add := s.read("a/keys.vault"), s.read("a/card.json"), "pool add --dir p a/card.json"
 	s.ok("card --dir a --capacity 20", "edition 1")
 	s.write("a/keys.vault", vault)
 	s.ok("card --dir a --address 127.0.0.1:2", "edition 2 of a/card.json: 127.0.0.1:2, capacity 20")
 	s.ok(add, "")
 
 	s.write("a/keys.vault", vault)
-	s.write("a/card.json", card)
+	s.write("a/card.json", record)
 	for _, address := range []string{"127.0.0.1:3", "127.0.0.1:4"} { // editions 1 and 2
 		s.ok("card --dir a --address "+address, "")
 		s.fails(add, "`splitkey card --edition 3`")
@@ -193,8 +193,8 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	}
 	good, unsigned := sign(1, 32e9, duty.Version{}), sign(1, 32e9, duty.Version{})
 	unsigned.Signature = sign(2, 32e9, duty.Version{}).Signature
-	record := deed.Record{PublicKey: good.PublicKey, Terms: deed.Terms{Credentials: good.Credentials, Gwei: good.Gwei}}
-	file := &deed.Cluster{Validators: []*deed.Certificate{{Record: record}}}
+	sharing := deed.Sharing{PublicKey: good.PublicKey, ValidatorParameters: deed.ValidatorParameters{Credentials: good.Credentials, Gwei: good.Gwei}}
+	file := &deed.ClusterFile{Validators: []*deed.Certificate{{Sharing: sharing}}}
 	for i, deposits := range [][]deposit.Data{
 		{good}, nil, {}, {good, good}, {unsigned}, {sign(2, 32e9, duty.Version{})}, {sign(1, 31e9, duty.Version{})}, {sign(1, 32e9, duty.Version{1})},
 	} {

@@ -32,7 +32,7 @@ type poolConfig struct {
 type poolOptions struct {
 	*options
 	beacons              []string
-	patience             time.Duration
+	timeout              time.Duration
 	without              []string
 	guardian             string
 	guardianPasswordFile string
@@ -49,7 +49,7 @@ func poolCommand(common *options) *cobra.Command {
 			o.beacons = fromEnvironment("beacon", operator.URLList)
 		}
 	}
-	cmd.PersistentFlags().DurationVar(&o.patience, "patience", pool.DefaultPatience, "how long an operator may take over a small request")
+	cmd.PersistentFlags().DurationVar(&o.timeout, "patience", pool.DefaultTimeout, "how long an operator may take over a small request")
 	return cmd
 }
 
@@ -89,7 +89,7 @@ type openPool struct {
 
 // withPool unlocks the pool for some work. The first interrupt lets that work save what it has done.
 func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, openPool) error) (err error) {
-	if !o.has(pool.CharterFile) {
+	if !o.has(pool.DefinitionFile) {
 		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`", filepath.Clean(o.dir))
 	}
 	p := openPool{cmd: cmd}
@@ -120,18 +120,18 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
 	shown := startProgress(cmd)
 	defer shown.end()
-	p.node.Require(p.Charter().Network)
-	p.Beacon, p.Patience, p.Progress = p.node, o.patience, shown.show
+	p.node.Require(p.Definition().Network)
+	p.Beacon, p.Timeout, p.Progress = p.node, o.timeout, shown.show
 	return work(ctx, p)
 }
 
 func (p openPool) operatorIDs(names []string) (ids []cluster.OperatorID, _ error) {
 	for _, name := range names {
-		card, err := p.Operator(name)
+		record, err := p.Operator(name)
 		if err != nil {
 			return nil, err
 		}
-		ids = append(ids, card.ID)
+		ids = append(ids, record.ID)
 	}
 	return ids, nil
 }

@@ -15,35 +15,35 @@ func addCommand(o *poolOptions) *cobra.Command {
 		Short: "Take in operators' cards, or newer editions of them",
 		Args:  withUsage(cobra.MinimumNArgs(1)),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
-			cards := make([]deed.Card, len(paths))
+			records := make([]deed.OperatorRecord, len(paths))
 			for i, path := range paths {
-				if cards[i], err = deed.LoadCard(path); err != nil {
+				if records[i], err = deed.LoadOperatorRecord(path); err != nil {
 					return err
 				}
 			}
 			return o.withPool(cmd, func(_ context.Context, p openPool) error {
 				before := len(p.Operators())
-				if err := checkEditions(p.Operators(), cards); err != nil {
+				if err := checkSequences(p.Operators(), records); err != nil {
 					return err
 				}
-				if err := p.Add(cards...); err != nil {
+				if err := p.Add(records...); err != nil {
 					return err
 				}
 				after := len(p.Operators())
-				say(cmd, "Read %s. The pool has %s, %d of them new.", counted(len(cards), "card"), counted(after, "operator"), after-before)
+				say(cmd, "Read %s. The pool has %s, %d of them new.", counted(len(records), "card"), counted(after, "operator"), after-before)
 				return nil
 			})
 		},
 	}
 }
 
-// checkEditions refuses a card that would change nothing at the pool, or nothing at its operator's peers.
-func checkEditions(held, cards []deed.Card) error {
-	for _, card := range cards {
+// checkSequences refuses a card that would change nothing at the pool, or nothing at its operator's peers.
+func checkSequences(held, records []deed.OperatorRecord) error {
+	for _, record := range records {
 		for _, old := range held {
-			if old.Member() == card.Member() && old.Edition >= card.Edition && old.Signature != card.Signature {
+			if old.Member() == record.Member() && old.Sequence >= record.Sequence && old.Signature != record.Signature {
 				return fmt.Errorf("this card of %s is edition %d, and the pool has another of edition %d, so no card was added; if this one is to count, ask %[1]s to run `splitkey card --edition %[4]d`",
-					card.Name, card.Edition, old.Edition, old.Edition+1)
+					record.Name, record.Sequence, old.Sequence, old.Sequence+1)
 			}
 		}
 	}

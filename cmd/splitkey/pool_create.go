@@ -14,7 +14,7 @@ import (
 // mostPlanned is far above any pool, and keeps a slip of the hand from filling the memory.
 const mostPlanned = 1 << 20
 
-func wishFlags(cmd *cobra.Command, w *pool.Wish) {
+func validatorOptionFlags(cmd *cobra.Command, w *pool.ValidatorOptions) {
 	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the charter's)")
 	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "what their blocks say (default: the charter's)")
 }
@@ -28,12 +28,12 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
-	var wish pool.Wish
+	var options pool.ValidatorOptions
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
-	cmd.Flags().BoolVar(&wish.Compounding, "compounding", false, "withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
-	wishFlags(cmd, &wish)
+	cmd.Flags().BoolVar(&options.Compounding, "compounding", false, "withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
+	validatorOptionFlags(cmd, &options)
 	requireFlags(cmd, "validators")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*counts) != len(*sizes) || slices.Min(*counts) < 1 || slices.Max(*counts) > mostPlanned || *ether == 0 {
@@ -43,11 +43,11 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 		for i, count := range *counts {
 			wanted = append(wanted, slices.Repeat([]int{(*sizes)[i]}, count)...)
 		}
-		wish.Gwei = uint64(*ether) * deposit.GweiPerEther
+		options.Gwei = uint64(*ether) * deposit.GweiPerEther
 		return o.withPool(cmd, func(_ context.Context, p openPool) error {
 			committees, err := p.Seat(wanted)
 			if err == nil {
-				err = p.Plan(committees, wish)
+				err = p.Plan(committees, options)
 			}
 			if err != nil {
 				return err

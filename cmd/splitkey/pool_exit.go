@@ -67,7 +67,7 @@ func confirmExits(cmd *cobra.Command, which string) error {
 // staying returns those of these validators, or of all, that have not begun to leave.
 func (p openPool) staying(ctx context.Context, keys []bls.PublicKey) ([]bls.PublicKey, error) {
 	if len(keys) == 0 {
-		status, err := p.Status(ctx) // the book may be old, and lack some
+		status, err := p.Summary(ctx) // the book may be old, and lack some
 		if err != nil {
 			return nil, err
 		}

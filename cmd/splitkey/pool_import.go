@@ -25,13 +25,13 @@ If they have refused, stop the other client and import the key again.`,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json",
 		Args:    withUsage(cobra.MinimumNArgs(1)),
 	}
-	var wish pool.Wish
+	var options pool.ValidatorOptions
 	passwordFile := cmd.Flags().String("keystore-password-file", "", "a private `FILE` with the keystores' password (default: ask)")
 	history := cmd.Flags().String("history", "", "the `FILE` with all that the keys have signed, in the format of EIP-3076")
 	noHistory := cmd.Flags().Bool("no-history", false, "the keys have never signed, or their history is lost")
 	first := cmd.Flags().Uint64("first-epoch", 0, "the first epoch in which they may sign (default: as soon as they have been watched)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
-	wishFlags(cmd, &wish)
+	validatorOptionFlags(cmd, &options)
 	cmd.MarkFlagsOneRequired("history", "no-history")
 	cmd.MarkFlagsMutuallyExclusive("history", "no-history")
 	firstTime := cmd.Flags().Bool("first-time", false, "go on though operators do not answer: no copy of this pool has ever begun to import these keys")
@@ -49,7 +49,7 @@ If they have refused, stop the other client and import the key again.`,
 				return err
 			}
 			p.FirstTime = *firstTime
-			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), wish)
+			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
 				say(cmd, "Imported %s, to sign from epoch %d unless seen live elsewhere; `splitkey pool status` tells.", validators, outcome.Epoch)
 				p.sayMembers(keys)
@@ -61,7 +61,7 @@ If they have refused, stop the other client and import the key again.`,
 }
 
 // sayMembers shows who got the shares. The book chose them, and whoever can write the folder can change that.
-func (p openPool) sayMembers(keys []pool.Whole) {
+func (p openPool) sayMembers(keys []pool.WholeKey) {
 	if len(keys) > mostListed {
 		say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
 		return
@@ -79,29 +79,29 @@ func (p openPool) sayMembers(keys []pool.Whole) {
 }
 
 // decrypt opens keystores, and gives each key its part of the history, if a file is named.
-func (p openPool) decrypt(ctx context.Context, paths []string, password keystore.Password, historyFile string) (_ []pool.Whole, err error) {
-	var history floors
+func (p openPool) decrypt(ctx context.Context, paths []string, password keystore.Password, historyFile string) (_ []pool.WholeKey, err error) {
+	var history watermarks
 	if historyFile != "" {
-		if history, err = readHistory(historyFile, p.Charter().Network); err != nil {
+		if history, err = readHistory(historyFile, p.Definition().Network); err != nil {
 			return nil, err
 		}
 	}
-	keys := make([]pool.Whole, len(paths))
+	keys := make([]pool.WholeKey, len(paths))
 	const atOnce = 4 // each takes 256 MiB
 	return keys, inParallel(p.cmd, "opening keystores", atOnce, len(paths), func(i int) error {
 		data, err := os.ReadFile(paths[i])
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		secret, err := eip2335.Decrypt(data, password)
+		secret, err := eip2335.DecryptKeystore(data, password)
 		if err != nil {
 			return fmt.Errorf("%s: %w", paths[i], err)
 		}
-		floor, listed := history[secret.PublicKey()]
+		watermark, listed := history[secret.PublicKey()]
 		if historyFile != "" && !listed {
 			return fmt.Errorf("%s says nothing of the key in %s: export it from the client that ran that key, or import the key apart with --no-history", historyFile, paths[i])
 		}
-		keys[i] = pool.Whole{Secret: secret, History: floor}
+		keys[i] = pool.WholeKey{Secret: secret, History: watermark}
 		return nil
 	})
 }

@@ -29,14 +29,14 @@ so keep that on another disk, under another password. The withdrawal address can
 		Args: cobra.NoArgs,
 	}
 	f := pool.Founding{Cost: keystore.Strong}
-	cmd.Flags().StringVar(&f.Charter.Name, "name", "", "what operators will call this pool")
-	cmd.Flags().Var(addressFlag{&f.Charter.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
-	cmd.Flags().Var(addressFlag{&f.Charter.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
-	cmd.Flags().StringVar(&f.Charter.Graffiti, "graffiti", "", "what blocks say")
+	cmd.Flags().StringVar(&f.Definition.Name, "name", "", "what operators will call this pool")
+	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
+	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
+	cmd.Flags().StringVar(&f.Definition.Graffiti, "graffiti", "", "what blocks say")
 	o.guardianFlags(cmd)
 	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := cmp.Or(o.checkUnused(pool.CharterFile), o.checkNewGuardian()); err != nil {
+		if err := cmp.Or(o.checkUnused(pool.DefinitionFile), o.checkNewGuardian()); err != nil {
 			return err
 		}
 		if len(o.beacons) == 0 {
@@ -46,22 +46,22 @@ so keep that on another disk, under another password. The withdrawal address can
 		if err != nil {
 			return err
 		}
-		f.Charter.Network, f.GuardianFile = cluster.NetworkOf(chain), o.guardian
+		f.Definition.Network, f.GuardianFile = cluster.NetworkOf(chain), o.guardian
 		if f.Password, err = o.newPassword(); err != nil {
 			return err
 		}
 		if f.GuardianPassword, err = o.guardianPassword(keystore.ChoosePassword); err != nil {
 			return err
 		}
-		if bytes.Equal(f.Password.Reveal(), f.GuardianPassword.Reveal()) {
+		if bytes.Equal(f.Password.Plaintext(), f.GuardianPassword.Plaintext()) {
 			return errors.New("the guardian needs a password of its own, or whoever steals one key has both")
 		}
-		charter, err := pool.Init(o.dir, f)
+		definition, err := pool.Init(o.dir, f)
 		if err != nil {
 			return err
 		}
-		describeCharter(cmd, charter)
-		say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(pool.CharterFile), o.guardian)
+		describeDefinition(cmd, definition)
+		say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(pool.DefinitionFile), o.guardian)
 		config, err := yaml.Marshal(poolConfig{o.beacons})
 		return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
 	}

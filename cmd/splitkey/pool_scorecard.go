@@ -19,19 +19,19 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			p.Progress("asking the operators", 0, len(p.Operators()))
-			card := p.Scorecard(ctx)
+			record := p.Scorecard(ctx)
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return show(cmd, *asJSON, card, printScorecard)
+			return show(cmd, *asJSON, record, printScorecard)
 		})
 	}
 	return cmd
 }
 
-func printScorecard(cmd *cobra.Command, card pool.Scorecard) {
+func printScorecard(cmd *cobra.Command, record pool.Scorecard) {
 	rows, unknown := []string{"OPERATOR\tSEATS\tABSENT OR LATE\t"}, 0
-	for i, s := range card.Operators {
+	for i, s := range record.Operators {
 		failed, note := fmt.Sprintf("%.1f%%", 100*s.Failed), ""
 		if s.Witnessed == 0 {
 			failed, unknown = "unknown", unknown+1
@@ -47,12 +47,12 @@ func printScorecard(cmd *cobra.Command, card pool.Scorecard) {
 		}
 	}
 	table(cmd, rows)
-	if rest := len(card.Operators) + 1 - len(rows); rest > 0 {
+	if rest := len(record.Operators) + 1 - len(rows); rest > 0 {
 		say(cmd, "and %d that did no worse; --json lists all.", rest)
 	}
 	switch {
-	case card.Replace != "":
-		say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", card.Replace)
+	case record.Replace != "":
+		say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", record.Replace)
 	case unknown > 0:
 		say(cmd, "\nNothing is shown against any operator, but of %d too few members have anything to say.", unknown)
 	default:

@@ -33,7 +33,7 @@ func poolStatusCommand(o *poolOptions) *cobra.Command {
 				return err
 			}
 			p.Progress("asking the operators", 0, len(p.Validators()))
-			status, err := p.Status(ctx)
+			status, err := p.Summary(ctx)
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}
@@ -47,8 +47,8 @@ type operatorNames map[cluster.OperatorID]string
 
 func (p openPool) names() operatorNames {
 	names := operatorNames{}
-	for _, card := range p.Operators() {
-		names[card.ID] = card.Name
+	for _, record := range p.Operators() {
+		names[record.ID] = record.Name
 	}
 	return names
 }
@@ -62,14 +62,14 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 	return strings.Join(names, ", ")
 }
 
-func (p openPool) printStatus(cmd *cobra.Command, status pool.Status) {
+func (p openPool) printStatus(cmd *cobra.Command, status pool.Summary) {
 	names, notes, ready := p.names(), map[string]int{}, 0
 	for _, v := range status.Validators {
 		for note, ids := range map[string][]cluster.OperatorID{
 			"%s does not answer":                                 v.Silent,
 			"%s has no share, which a refresh would give it":     v.Shareless,
-			"%s is still watching the chain":                     v.Watching,
-			"%s SAW THE KEY LIVE ELSEWHERE, and refuses to sign": v.SeenLive,
+			"%s is still watching the chain":                     v.DoppelgangerChecking,
+			"%s SAW THE KEY LIVE ELSEWHERE, and refuses to sign": v.DoppelgangerDetected,
 			"%s has not confirmed that its old share is erased":  v.Unerased,
 		} {
 			for _, id := range ids {

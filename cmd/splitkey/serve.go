@@ -27,7 +27,7 @@ validators that it has, until the pool replaces it.`,
 	}
 	stop := cmd.Flags().String("stop", "", "cease to serve the pool with this `NAME`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		card, err := o.operatorsCard()
+		record, err := o.operatorsRecord()
 		switch {
 		case err != nil:
 			return err
@@ -41,52 +41,52 @@ validators that it has, until the pool replaces it.`,
 			return err
 		}
 		if len(args) > 0 {
-			return o.serve(cmd, card, served, args[0])
+			return o.serve(cmd, record, served, args[0])
 		}
-		say(cmd, "%s serves %s.", card.Name, counted(len(served), "pool"))
-		for _, charter := range served {
-			describeCharter(cmd, charter)
+		say(cmd, "%s serves %s.", record.Name, counted(len(served), "pool"))
+		for _, definition := range served {
+			describeDefinition(cmd, definition)
 		}
 		return nil
 	}
 	return cmd
 }
 
-func (o *options) served() (charters []deed.Charter, _ error) {
+func (o *options) served() (definitions []deed.PoolDefinition, _ error) {
 	for _, path := range deed.Files(o.path(operator.PoolsDir)) {
-		charter, err := deed.LoadCharter(path)
+		definition, err := deed.LoadPoolDefinition(path)
 		if err != nil {
 			return nil, fmt.Errorf("%w; that pool is not served until you remove the file and serve it again", err)
 		}
-		charters = append(charters, charter)
+		definitions = append(definitions, definition)
 	}
-	return charters, nil
+	return definitions, nil
 }
 
-func (o *options) serve(cmd *cobra.Command, card deed.Card, served []deed.Charter, path string) error {
-	charter, err := deed.LoadCharter(path)
+func (o *options) serve(cmd *cobra.Command, record deed.OperatorRecord, served []deed.PoolDefinition, path string) error {
+	definition, err := deed.LoadPoolDefinition(path)
 	if err != nil {
 		return err
 	}
-	if charter.Network != card.Network {
-		return fmt.Errorf("%s is on network %v, and this operator on %v", charter.Name, charter.Network.GenesisValidatorsRoot, card.Network.GenesisValidatorsRoot)
+	if definition.Network != record.Network {
+		return fmt.Errorf("%s is on network %v, and this operator on %v", definition.Name, definition.Network.GenesisValidatorsRoot, record.Network.GenesisValidatorsRoot)
 	}
 	for _, other := range served {
-		if other == charter {
-			say(cmd, "%s serves %s already.", card.Name, charter.Name)
+		if other == definition {
+			say(cmd, "%s serves %s already.", record.Name, definition.Name)
 			return nil
 		}
 		// A thief with the pool's key would ask for just this, with a guardian of its own.
-		if strings.EqualFold(other.Name, charter.Name) || other.Key == charter.Key {
+		if strings.EqualFold(other.Name, definition.Name) || other.Key == definition.Key {
 			return fmt.Errorf("this charter has the name or the key of %s, which is served already, but is not the same: "+
 				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
 		}
 	}
-	if err := deed.Save(filepath.Join(o.path(operator.PoolsDir), charter.Name+".json"), charter); err != nil {
+	if err := deed.Save(filepath.Join(o.path(operator.PoolsDir), definition.Name+".json"), definition); err != nil {
 		return err
 	}
-	say(cmd, "%s now serves:", card.Name)
-	describeCharter(cmd, charter)
+	say(cmd, "%s now serves:", record.Name)
+	describeDefinition(cmd, definition)
 	return nil
 }
 
@@ -105,7 +105,7 @@ func (o *options) ceaseToServe(cmd *cobra.Command, name string) error {
 	return err
 }
 
-func describeCharter(cmd *cobra.Command, c deed.Charter) {
+func describeDefinition(cmd *cobra.Command, c deed.PoolDefinition) {
 	say(cmd, "pool %s\n  pool key            %v\n  guardian key        %v\n  withdrawal address  %v\n  fee recipient       %v\n  network             %v",
 		c.Name, c.Key, c.Guardian, c.Withdrawal, c.FeeRecipient, c.Network.GenesisValidatorsRoot)
 }

@@ -100,12 +100,12 @@ func initOperator(name string) string {
 	return "init --address 127.0.0.1:1 --capacity 5 --beacon BEACON --dir " + name + " --name " + name
 }
 
-func (s *shell) newOperator(name string) deed.Card {
+func (s *shell) newOperator(name string) deed.OperatorRecord {
 	s.Helper()
 	s.ok(initOperator(name), "")
-	card, err := deed.LoadCard(name + "/card.json")
+	record, err := deed.LoadOperatorRecord(name + "/card.json")
 	s.must(err)
-	return card
+	return record
 }
 
 func initPool(dir string) string {

@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-type floors = map[bls.PublicKey]slashing.Floor
+type watermarks = map[bls.PublicKey]slashing.Watermark
 
 func slashingCommand(o *options) *cobra.Command {
 	return commandGroup("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
@@ -33,18 +33,18 @@ So you are asked first if it reaches into the future, or if no beacon node can t
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not compare the history with the present, and do not ask")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		card, err := o.operatorsCard()
+		record, err := o.operatorsRecord()
 		if err != nil {
 			return err
 		}
-		history, err := readHistory(args[0], card.Network)
+		history, err := readHistory(args[0], record.Network)
 		if err != nil {
 			return err
 		}
-		owner := slashing.Owner{Network: card.Network.GenesisValidatorsRoot, Identity: card.Identity}
+		owner := slashing.Owner{Network: record.Network.GenesisValidatorsRoot, Identity: record.Identity}
 		return o.whileStopped(func() error {
 			if !*yes {
-				if err := o.confirmIfFuture(cmd, card.Network, highestOf(history)); err != nil {
+				if err := o.confirmIfFuture(cmd, record.Network, highestOf(history)); err != nil {
 					return err
 				}
 			}
@@ -54,15 +54,15 @@ So you are asked first if it reaches into the future, or if no beacon node can t
 	return cmd
 }
 
-func highestOf(history floors) (highest slashing.Floor) {
-	for _, floor := range history {
-		highest = highest.Max(floor)
+func highestOf(history watermarks) (highest slashing.Watermark) {
+	for _, watermark := range history {
+		highest = highest.Max(watermark)
 	}
 	return highest
 }
 
 // confirmIfFuture asks before a floor that would keep a validator from signing, perhaps for ever.
-func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, floor slashing.Floor) error {
+func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, watermark slashing.Watermark) error {
 	config, err := o.config(cmd)
 	if err != nil {
 		return err
@@ -71,27 +71,27 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, f
 	switch {
 	case err != nil:
 		cmd.PrintErrf("The history cannot be compared with the present: %v\n", err)
-	case now.Covers(floor):
+	case now.Covers(watermark):
 		return nil
 	default:
 		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.Target-1, now.Slot-1)
 	}
-	return confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", floor.Source, floor.Target, floor.Slot), "forbid")
+	return confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
 }
 
-func readHistory(path string, network cluster.Network) (floors, error) {
+func readHistory(path string, network cluster.Network) (watermarks, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	history, err := interchange.Parse(data, network.GenesisValidatorsRoot)
+	history, err := interchange.ParseInterchange(data, network.GenesisValidatorsRoot)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return history, nil
 }
 
-func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, history floors) error {
+func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, history watermarks) error {
 	fs, err := disk.OS(o.path(operator.DataDir))
 	if err != nil {
 		return err
@@ -103,8 +103,8 @@ func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, histor
 	if name := store.SetAside(); name != "" {
 		cmd.PrintErrf("The slashing store was corrupt, and was set aside as %s. Check the disk, and do not vouch for it.\n", name)
 	}
-	for key, floor := range history {
-		store.Raise(key, floor)
+	for key, watermark := range history {
+		store.Raise(key, watermark)
 	}
 	if err := errors.Join(store.Commit(), store.Close()); err != nil {
 		return err
@@ -135,13 +135,13 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	if err != nil {
 		return err
 	}
-	l, err := o.openLedger(config)
+	l, err := o.openShareDB(config)
 	if err != nil {
 		return err
 	}
-	network := l.Contents().Card.Network
+	network := l.Contents().Record.Network
 	// The file may be an earlier export, which must not be lowered, or something else by a slip of the hand.
-	history := floors{}
+	history := watermarks{}
 	if _, err := os.Stat(path); err == nil {
 		if history, err = readHistory(path, network); err != nil {
 			return fmt.Errorf("%w; it was left as it is", err)
@@ -152,19 +152,19 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	} else if err != nil {
 		return err
 	}
-	var fence slashing.Floor
+	var fence slashing.Watermark
 	if !diskOnly {
 		if fence, err = fenceNow(cmd.Context(), config, network); err != nil {
 			return err
 		}
 	}
 	for key, v := range l.Contents().Validators {
-		history[key] = history[key].Max(v.Newest().Floor)
+		history[key] = history[key].Max(v.Newest().LowWatermark)
 	}
 	for key := range history {
 		history[key] = history[key].Max(fence)
 	}
-	data, err := interchange.Marshal(history, network.GenesisValidatorsRoot)
+	data, err := interchange.MarshalInterchange(history, network.GenesisValidatorsRoot)
 	if err == nil {
 		err = disk.Save(path, data)
 	}
@@ -175,23 +175,23 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 }
 
 // addStore raises a history to what the slashing store says.
-func (o *options) addStore(history floors) error {
+func (o *options) addStore(history watermarks) error {
 	fs, err := disk.OS(o.path(operator.DataDir))
 	if err != nil {
 		return err
 	}
 	stored, err := slashing.Read(fs)
-	for key, floor := range stored {
-		history[key] = history[key].Max(floor)
+	for key, watermark := range stored {
+		history[key] = history[key].Max(watermark)
 	}
 	return err
 }
 
 // fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is later.
-func fenceNow(ctx context.Context, config operator.Config, network cluster.Network) (slashing.Floor, error) {
+func fenceNow(ctx context.Context, config operator.Config, network cluster.Network) (slashing.Watermark, error) {
 	node, chain, err := findChain(ctx, config.Beacon, &network)
 	if err != nil {
-		return slashing.Floor{}, err
+		return slashing.Watermark{}, err
 	}
 	nodes, err := node.CurrentSlot(ctx)
 	ours, _ := chain.SlotAt(time.Now().Add(config.MaxClockSkew))

@@ -9,18 +9,18 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-func (s *shell) writeHistory(path string, history floors, network cluster.Network) {
-	data, err := interchange.Marshal(history, network.GenesisValidatorsRoot)
+func (s *shell) writeHistory(path string, history watermarks, network cluster.Network) {
+	data, err := interchange.MarshalInterchange(history, network.GenesisValidatorsRoot)
 	s.must(err)
 	s.write(path, string(data))
 }
 
 func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	s := newShell(t)
-	card := s.newOperator("a")
+	record := s.newOperator("a")
 	old, ahead := bls.PublicKey{1}, bls.PublicKey{2}
-	history := floors{old: {Source: 1, Target: 3, Slot: 5}, ahead: {Source: 8000, Target: 9000, Slot: 7}}
-	s.writeHistory("ours.json", history, card.Network)
+	history := watermarks{old: {Source: 1, Target: 3, Slot: 5}, ahead: {Source: 8000, Target: 9000, Slot: 7}}
+	s.writeHistory("ours.json", history, record.Network)
 	s.writeHistory("theirs.json", history, cluster.Network{})
 	s.fails("slashing import --dir a theirs.json", "another network")
 	s.ok("slashing import --dir a ours.json --yes", "2 validators")
@@ -32,10 +32,10 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	}
 	s.ok("slashing export --dir a all.json", "2 validators")
 	s.ok("slashing export --dir a all.json --disk-only", "2 validators")
-	got, err := readHistory("all.json", card.Network)
+	got, err := readHistory("all.json", record.Network)
 	s.must(err)
 	// The chain began in epoch 1000.
-	present := slashing.Floor{Source: 999, Target: 1001, Slot: 2001}
+	present := slashing.Watermark{Source: 999, Target: 1001, Slot: 2001}
 	if got[old].Max(present) != got[old] || got[ahead].Max(present).Max(history[ahead]) != got[ahead] {
 		t.Errorf("exported %v", got)
 	}
@@ -43,14 +43,16 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 
 func TestAHistoryOfTheFutureIsImportedOnlyIfConfirmed(t *testing.T) {
 	s := newShell(t)
-	card := s.newOperator("a")
-	write := func(floor slashing.Floor) { s.writeHistory("history.json", floors{{1}: floor}, card.Network) }
-	for _, floor := range []slashing.Floor{{Target: 99999999999}, {Source: 5000, Target: 3}, {Slot: 9000}} {
-		write(floor)
+	record := s.newOperator("a")
+	write := func(watermark slashing.Watermark) {
+		s.writeHistory("history.json", watermarks{{1}: watermark}, record.Network)
+	}
+	for _, watermark := range []slashing.Watermark{{Target: 99999999999}, {Source: 5000, Target: 3}, {Slot: 9000}} {
+		write(watermark)
 		s.fails("slashing import --dir a history.json", "reaches into the future")
 	}
 	s.ok("slashing export --dir a disk.json --disk-only", "0 validators")
-	write(slashing.Floor{Source: 998, Target: 1000, Slot: 2000})
+	write(slashing.Watermark{Source: 998, Target: 1000, Slot: 2000})
 	s.ok("slashing import --dir a history.json", "1 validator")
 	t.Setenv("SPLITKEY_BEACON", "http://127.0.0.1:1")
 	s.fails("slashing import --dir a history.json", "cannot be compared")

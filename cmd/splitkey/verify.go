@@ -24,7 +24,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 	}
 	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := deed.LoadCluster(args[0])
+		file, err := deed.LoadClusterFile(args[0])
 		if err != nil {
 			return err
 		}
@@ -34,7 +34,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		describeCharter(cmd, file.Charter)
+		describeDefinition(cmd, file.Definition)
 		say(cmd, "The cluster file is sound: %s, %s.", counted(len(file.Validators), "validator"), counted(len(file.Operators), "operator"))
 		if *deposits == "" {
 			return nil
@@ -47,7 +47,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 	return cmd
 }
 
-func verifyDeposits(cmd *cobra.Command, file *deed.Cluster, path string) error {
+func verifyDeposits(cmd *cobra.Command, file *deed.ClusterFile, path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -59,16 +59,16 @@ func verifyDeposits(cmd *cobra.Command, file *deed.Cluster, path string) error {
 	if len(deposits) == 0 {
 		return errors.New("it holds no deposit")
 	}
-	unused := map[bls.PublicKey]deed.Terms{}
+	unused := map[bls.PublicKey]deed.ValidatorParameters{}
 	for _, v := range file.Validators {
-		unused[v.PublicKey] = v.Terms
+		unused[v.PublicKey] = v.ValidatorParameters
 	}
 	for _, d := range deposits {
-		terms, listed := unused[d.PublicKey]
+		parameters, listed := unused[d.PublicKey]
 		if !listed {
 			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
 		}
-		if d.Credentials != terms.Credentials || d.Gwei != terms.Gwei || d.GenesisForkVersion != file.Charter.Network.GenesisForkVersion {
+		if d.Credentials != parameters.Credentials || d.Gwei != parameters.Gwei || d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
 			return fmt.Errorf("the deposit of %v has other credentials, another amount or another network than its members signed for", d.PublicKey)
 		}
 		delete(unused, d.PublicKey)
@@ -76,6 +76,6 @@ func verifyDeposits(cmd *cobra.Command, file *deed.Cluster, path string) error {
 	if err := inParallel(cmd, "checking deposits", len(deposits), len(deposits), func(i int) error { return deposits[i].Verify() }); err != nil {
 		return err
 	}
-	say(cmd, "The deposit data is sound: %s, with withdrawals to %v.", counted(len(deposits), "deposit"), file.Charter.Withdrawal)
+	say(cmd, "The deposit data is sound: %s, with withdrawals to %v.", counted(len(deposits), "deposit"), file.Definition.Withdrawal)
 	return nil
 }

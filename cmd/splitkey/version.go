@@ -23,7 +23,7 @@ Two releases that print the same formats can run side by side, and take over eac
 		Run: func(cmd *cobra.Command, _ []string) {
 			say(cmd, "splitkey %s, built with %s for %s/%s", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			say(cmd, "speaks: links %d, pool requests %d", mesh.Version, parley.Version)
-			say(cmd, "stores: vault %s, slashing store %d", keystore.Version, slashing.Version)
+			say(cmd, "stores: vault %s, slashing store %d", keystore.Version, slashing.StoreVersion)
 			say(cmd, "records:")
 			for _, format := range codec.Schemas() {
 				say(cmd, "  %s %d", format.Kind, format.Version)

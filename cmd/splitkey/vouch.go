@@ -30,7 +30,7 @@ func vouchCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := client.Report(cmd.Context())
+			report, err := client.Status(cmd.Context())
 			if err != nil {
 				return err
 			}

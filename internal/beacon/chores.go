@@ -17,7 +17,7 @@ import (
 const reviewSlots = 32
 
 // unusual is every status but ongoing. Asked for these, a node mostly answers with an empty list.
-var unusual = []Status{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
+var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
 
 // prepare tells every node the validators' fee recipients. A node forgets them after two epochs, and when it restarts.
 func (f *follower) prepare(ctx context.Context) error {
@@ -30,10 +30,10 @@ func (f *follower) prepare(ctx context.Context) error {
 
 // repeat does a chore now, whenever it is signalled, and every so many slots once the slot's attestations are out of the way.
 // After a failure it tries again in the next slot, and then ever more slowly.
-func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, chore func(context.Context) error) {
+func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, periodicJob func(context.Context) error) {
 	for backoff := duty.Slot(1); ; {
 		bounded, cancel := context.WithTimeout(ctx, 2*f.chain.SlotLength)
-		err := chore(bounded)
+		err := periodicJob(bounded)
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -58,7 +58,7 @@ func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan st
 // reviewer reports what a person should know of forks and validators.
 type reviewer struct {
 	*follower
-	statuses map[duty.ValidatorIndex]Status // the unusual ones, as last reported
+	statuses map[duty.ValidatorIndex]ValidatorStatus // the unusual ones, as last reported
 	begun    bool
 }
 
@@ -94,12 +94,12 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 	for _, v := range r.client.validators.Load().validators {
 		keys = append(keys, v.PublicKey)
 	}
-	standings, err := r.client.lookUp(ctx, keys, object{"statuses": unusual})
+	states, err := r.client.lookUp(ctx, keys, object{"statuses": unusual})
 	if err != nil {
 		return err
 	}
-	statuses, changed := map[duty.ValidatorIndex]Status{}, map[Status][]duty.ValidatorIndex{}
-	for _, s := range standings {
+	statuses, changed := map[duty.ValidatorIndex]ValidatorStatus{}, map[ValidatorStatus][]duty.ValidatorIndex{}
+	for _, s := range states {
 		if s.Status == ongoing {
 			continue
 		}

@@ -38,7 +38,7 @@ func TestBadAttestationData(t *testing.T) {
 	}
 }
 
-var testValidators = []Validator{{Index: 1, PublicKey: bls.PublicKey{1}}}
+var testValidators = []FollowedValidator{{Index: 1, PublicKey: bls.PublicKey{1}}}
 
 func dutyJSON(key byte, validator, slot uint64) string {
 	return fmt.Sprintf(`{"pubkey":"%v","validator_index":"%d","slot":"%d"}`, bls.PublicKey{key}, validator, slot)

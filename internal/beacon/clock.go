@@ -74,10 +74,10 @@ func (c *Client) readClocks(ctx context.Context) error {
 	}
 	first := time.Now()
 	for n, call := range awaited {
-		patience, cancel := context.WithDeadline(ctx, first.Add(call.moments*c.hedgeDelay()))
+		timeout, cancel := context.WithDeadline(ctx, first.Add(call.moments*c.hedgeDelay()))
 		select {
 		case <-call.done:
-		case <-patience.Done():
+		case <-timeout.Done():
 			if !isClosed(call.done) {
 				n.update(func(h *health) { h.problem, h.clockOverdue = errOvertaken, true })
 			}

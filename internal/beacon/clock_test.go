@@ -54,7 +54,7 @@ func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 
 // A node once gave validator 2's key a wrong index, which the ledger has kept. This is an honest node's list after that.
 func TestOneWrongIndexSpoilsOnlyItsOwnValidator(t *testing.T) {
-	s := dutySource{validatorSet: newValidatorSet([]Validator{{Index: 1, PublicKey: bls.PublicKey{1}}, {Index: 7, PublicKey: bls.PublicKey{2}}})}
+	s := dutySource{validatorSet: newValidatorSet([]FollowedValidator{{Index: 1, PublicKey: bls.PublicKey{1}}, {Index: 7, PublicKey: bls.PublicKey{2}}})}
 	list, err := s.parse(listID{duty.KindAttestation, 0}, 0, 7, []byte(`{"data":[`+dutyJSON(1, 1, 3)+","+dutyJSON(9, 7, 4)+"]}"))
 	if len(list.duties) != 1 || len(list.misnamed) != 1 || list.misnamed[0] != (bls.PublicKey{2}) {
 		t.Errorf("validator 1 lost its duty too: %v", err)

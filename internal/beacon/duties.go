@@ -48,23 +48,23 @@ type assignment struct {
 }
 
 // fetch returns a list. patience is the longest that a node may be silent.
-func (s dutySource) fetch(ctx context.Context, id listID, patience time.Duration) (dutyList, error) {
+func (s dutySource) fetch(ctx context.Context, id listID, timeout time.Duration) (dutyList, error) {
 	first, last := s.chain.FirstSlot(id.epoch), s.chain.FirstSlot(id.epoch+1)-1
 	if id.kind != duty.KindSyncMessage || (id.epoch+1)%s.chain.SyncPeriod != 0 {
-		return s.fetchSlots(ctx, id, first, last, patience)
+		return s.fetchSlots(ctx, id, first, last, timeout)
 	}
 	// A sync message goes into the next slot's block, so a period's last one is the next committee's.
-	list, err := s.fetchSlots(ctx, id, first, last-1, patience)
+	list, err := s.fetchSlots(ctx, id, first, last-1, timeout)
 	if err != nil {
 		return dutyList{}, err
 	}
-	next, err := s.fetchSlots(ctx, listID{id.kind, id.epoch + 1}, last, last, patience)
+	next, err := s.fetchSlots(ctx, listID{id.kind, id.epoch + 1}, last, last, timeout)
 	return dutyList{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...), misnamed: list.misnamed}, err
 }
 
-func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.Slot, patience time.Duration) (dutyList, error) {
+func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.Slot, timeout time.Duration) (dutyList, error) {
 	role := map[duty.Kind]string{duty.KindAttestation: "attester", duty.KindProposal: "proposer", duty.KindSyncMessage: "sync"}[id.kind]
-	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/%s/%d", role, id.epoch), patience: patience}
+	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/%s/%d", role, id.epoch), timeout: timeout}
 	if id.kind != duty.KindProposal {
 		r.body, r.limit = s.indices, maxAnswer+maxDutyBytes*int64(len(s.validators))
 	}

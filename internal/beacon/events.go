@@ -32,16 +32,16 @@ func (f *follower) stream(ctx context.Context, n *node) {
 		pause := f.pause
 		opened := func() {
 			if time.Since(lastOpened) < f.chain.SlotLength {
-				pause = f.patience // each opening restarts all fetches, so a flapping stream must leave them time
+				pause = f.timeout // each opening restarts all fetches, so a flapping stream must leave them time
 			}
 			lastOpened = time.Now()
 			f.onLoop(ctx, func() { f.onConnect(ctx, n) })
 		}
-		bounded, cancel := context.WithTimeout(ctx, f.patience)
+		bounded, cancel := context.WithTimeout(ctx, f.timeout)
 		err := f.client.admit(bounded, n)
 		cancel()
 		if err == nil {
-			err = n.streamHeads(ctx, f.patience, silence, opened, func(h head) { f.hear(ctx, n, h) })
+			err = n.streamHeads(ctx, f.timeout, silence, opened, func(h head) { f.hear(ctx, n, h) })
 		}
 		if ctx.Err() != nil {
 			return
@@ -59,7 +59,7 @@ func (f *follower) stream(ctx context.Context, n *node) {
 
 // hear passes a head on, unless the node has not checked it or has lost our trust since the stream opened.
 func (f *follower) hear(ctx context.Context, n *node, h head) {
-	bounded, cancel := context.WithTimeout(ctx, f.patience)
+	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	err := f.client.admit(bounded, n)
 	if err == nil && h.Optimistic {
@@ -75,14 +75,14 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 
 // streamHeads reports head events until the stream fails, and returns why it did.
 // It waits patience for the stream to open, and silence for each sign of life after that.
-func (n *node) streamHeads(ctx context.Context, patience, silence time.Duration, opened func(), report func(head)) error {
-	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", patience: patience}
+func (n *node) streamHeads(ctx context.Context, timeout, silence time.Duration, opened func(), report func(head)) error {
+	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", timeout: timeout}
 	stream, err := n.open(ctx, r)
 	if err != nil {
 		return err
 	}
 	defer stream.close()
-	stream.patience = silence
+	stream.timeout = silence
 	opened()
 	return n.failed(r, readHeads(stream, report))
 }

@@ -83,7 +83,7 @@ func questionFor(q duty.Query) (request, parser) {
 	case duty.KindContribution:
 		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v", q.Slot, q.CommitteeIndex, q.About), parseContribution
 	case duty.KindProposal:
-		r := at("/eth/v3/validator/blocks/%d?randao_reveal=%v", q.Slot, q.Reveal)
+		r := at("/eth/v3/validator/blocks/%d?randao_reveal=%v", q.Slot, q.RandaoReveal)
 		if q.Graffiti != (duty.Graffiti{}) {
 			r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
 		}

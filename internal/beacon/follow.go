@@ -33,7 +33,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		now:        now,
 		listener:   l,
 		// Together under a slot, so that a node that hung is asked again within a slot of its return.
-		patience:     chain.SlotLength * 3 / 4,
+		timeout:      chain.SlotLength * 3 / 4,
 		pause:        chain.SlotLength / 16,
 		inbox:        make(chan func()),
 		prepareAgain: make(chan struct{}, 1),
@@ -46,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 	}
 	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.prepareAgain, f.prepare) })
 	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
-	alarm := time.NewTimer(f.patience)
+	alarm := time.NewTimer(f.timeout)
 	defer alarm.Stop()
 	for {
 		select {
@@ -73,7 +73,7 @@ type follower struct {
 	dutySource
 	now      func() time.Time
 	listener Listener
-	patience time.Duration // with a request that gets no answer
+	timeout  time.Duration // with a request that gets no answer
 	pause    time.Duration // before trying again
 
 	workers      sync.WaitGroup
@@ -114,7 +114,7 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 	clear(f.lists)
 	wait.Signal(f.prepareAgain)
 	f.workers.Go(func() {
-		bounded, cancel := context.WithTimeout(ctx, f.patience)
+		bounded, cancel := context.WithTimeout(ctx, f.timeout)
 		defer cancel()
 		if err := n.checkSync(bounded); err != nil {
 			f.trouble(ctx, err) // the next event will do
@@ -219,12 +219,12 @@ func (f *follower) beginFetch(ctx context.Context, id listID, state *listState) 
 	state.fetching, state.headMeanwhile = true, nil
 	source := f.dutySource
 	f.workers.Go(func() {
-		list, err := source.fetch(ctx, id, f.patience)
+		list, err := source.fetch(ctx, id, f.timeout)
 		if ctx.Err() != nil {
 			return
 		}
 		f.onLoop(ctx, func() { f.onFetched(id, state, list, err) })
-		bounded, cancel := context.WithTimeout(ctx, f.patience)
+		bounded, cancel := context.WithTimeout(ctx, f.timeout)
 		defer cancel()
 		slot, _ := f.chain.SlotAt(f.now())
 		if err := source.announce(bounded, list, slot); err != nil {

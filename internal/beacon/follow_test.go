@@ -86,7 +86,7 @@ func TestValidatorsChangeWithoutAGap(t *testing.T) {
 		r.expect(1.21, 0)
 		r.at(2.2, func() {
 			r.hung = func(path string) bool { return strings.Contains(path, "duties") }
-			r.client.SetValidators(append([]Validator{{Index: 2, PublicKey: bls.PublicKey{2}}}, testValidators...))
+			r.client.SetValidators(append([]FollowedValidator{{Index: 2, PublicKey: bls.PublicKey{2}}}, testValidators...))
 		})
 		r.expect(3.2, 0, 1)
 		r.at(3.3, func() {

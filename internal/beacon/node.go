@@ -69,7 +69,7 @@ type request struct {
 	accept      string
 	fork        string        // whose types the body has
 	limit       int64         // of the answer's size
-	patience    time.Duration // the longest silence before or within the answer
+	timeout     time.Duration // the longest silence before or within the answer
 }
 
 // failed says which call an error belongs to.
@@ -94,13 +94,13 @@ func refusedWith(err error, status int) bool {
 // watchedResponse is one whose body gives up when the node falls silent.
 type watchedResponse struct {
 	*http.Response
-	patience time.Duration
+	timeout  time.Duration
 	watchdog *time.Timer
 	cancel   context.CancelCauseFunc
 }
 
 func (a *watchedResponse) Read(p []byte) (int, error) {
-	a.watchdog.Reset(a.patience)
+	a.watchdog.Reset(a.timeout)
 	return a.Body.Read(p)
 }
 
@@ -119,8 +119,8 @@ func (n *node) open(ctx context.Context, r request) (*watchedResponse, error) {
 		method = http.MethodPost
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	a := &watchedResponse{patience: cmp.Or(r.patience, requestTimeout), cancel: cancel}
-	a.watchdog = time.AfterFunc(a.patience, func() { cancel(errSilent) })
+	a := &watchedResponse{timeout: cmp.Or(r.timeout, requestTimeout), cancel: cancel}
+	a.watchdog = time.AfterFunc(a.timeout, func() { cancel(errSilent) })
 
 	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))
 	if err == nil {

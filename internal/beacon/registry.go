@@ -14,37 +14,37 @@ import (
 // idsAtOnce keeps an answer, at some 500 bytes a validator, well under maxAnswer.
 const idsAtOnce = 500
 
-// Status is the Beacon API's word for where a validator is in its life, such as pending_queued or active_ongoing.
-type Status string
+// ValidatorStatus is the Beacon API's word for where a validator is in its life, such as pending_queued or active_ongoing.
+type ValidatorStatus string
 
-const ongoing Status = "active_ongoing"
+const ongoing ValidatorStatus = "active_ongoing"
 
 // Leaving reports whether the validator has begun its exit, or finished it.
-func (s Status) Leaving() bool {
+func (s ValidatorStatus) Leaving() bool {
 	return s != "" && s != ongoing && !strings.HasPrefix(string(s), "pending")
 }
 
 // Active reports whether the validator has duties. One that is exiting or slashed still does.
-func (s Status) Active() bool { return strings.HasPrefix(string(s), "active") }
+func (s ValidatorStatus) Active() bool { return strings.HasPrefix(string(s), "active") }
 
-// Standing is what the chain's registry says of a validator.
-type Standing struct {
+// ValidatorState is what the chain's registry says of a validator.
+type ValidatorState struct {
 	Index  duty.ValidatorIndex
-	Status Status
+	Status ValidatorStatus
 }
 
 // Validators looks keys up in the head state. Those that the chain does not know yet are left out.
-func (c *Client) Validators(ctx context.Context, keys []bls.PublicKey) (map[bls.PublicKey]Standing, error) {
+func (c *Client) Validators(ctx context.Context, keys []bls.PublicKey) (map[bls.PublicKey]ValidatorState, error) {
 	return c.lookUp(ctx, keys, object{})
 }
 
-func (c *Client) lookUp(ctx context.Context, keys []bls.PublicKey, filter object) (map[bls.PublicKey]Standing, error) {
+func (c *Client) lookUp(ctx context.Context, keys []bls.PublicKey, filter object) (map[bls.PublicKey]ValidatorState, error) {
 	type entry struct {
 		Index     duty.ValidatorIndex `json:"index,string"`
-		Status    Status
+		Status    ValidatorStatus
 		Validator struct{ Pubkey bls.PublicKey }
 	}
-	known := map[bls.PublicKey]Standing{}
+	known := map[bls.PublicKey]ValidatorState{}
 	for chunk := range slices.Chunk(keys, idsAtOnce) {
 		filter["ids"] = chunk
 		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
@@ -59,7 +59,7 @@ func (c *Client) lookUp(ctx context.Context, keys []bls.PublicKey, filter object
 			return nil, err
 		}
 		for _, e := range entries {
-			known[e.Validator.Pubkey] = Standing{e.Index, e.Status}
+			known[e.Validator.Pubkey] = ValidatorState{e.Index, e.Status}
 		}
 	}
 	return known, nil

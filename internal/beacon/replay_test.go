@@ -122,7 +122,7 @@ func TestPrysmProposal(t *testing.T) {
 	c := replay(t, capturedExchange(t, "GET_eth_v3_validator_blocks"), submission)
 	signed := decode[fulu.SignedBlockContents](submission.Req).SignedBlock
 	d := duty.Duty{Kind: duty.KindProposal, Slot: 65, Validator: 58}
-	q := (&duty.Chain{SlotsPerEpoch: 32}).NewQuery(d, duty.Wishes{FeeRecipient: duty.Address{1}}, bls.Signature(signed.Message.Body.RANDAOReveal), duty.Root{})
+	q := (&duty.Chain{SlotsPerEpoch: 32}).NewQuery(d, duty.ProposerConfig{FeeRecipient: duty.Address{1}}, bls.Signature(signed.Message.Body.RANDAOReveal), duty.Root{})
 	value := ok(c.Fetch(t.Context(), q))
 	if err := c.Submit(t.Context(), []duty.Signed{{Duty: d, Value: value, Signature: bls.Signature(signed.Signature)}}); err != nil {
 		t.Fatal(err)
@@ -138,12 +138,12 @@ func TestPrysmDuties(t *testing.T) {
 	proposers := capturedExchange(t, "GET_eth_v1_validator_duties_proposer")
 	c := replay(t, attesters, proposers)
 	fetch := func(e exchange, kind duty.Kind) dutyList {
-		var keys []Validator
+		var keys []FollowedValidator
 		for _, d := range ok(parseData[[]struct {
 			Key   bls.PublicKey       `json:"pubkey"`
 			Index duty.ValidatorIndex `json:"validator_index,string"`
 		}](e.Resp)) {
-			keys = append(keys, Validator{Index: d.Index, PublicKey: d.Key})
+			keys = append(keys, FollowedValidator{Index: d.Index, PublicKey: d.Key})
 		}
 		return ok(dutySource{c, &duty.Chain{SlotsPerEpoch: 32}, newValidatorSet(keys)}.fetch(t.Context(), listID{kind, 0}, 0))
 	}
@@ -158,9 +158,9 @@ func TestPrysmDuties(t *testing.T) {
 }
 
 // capturedValidators returns the four whose requests were captured.
-func capturedValidators(t *testing.T) (validators []Validator) {
+func capturedValidators(t *testing.T) (validators []FollowedValidator) {
 	for _, a := range ok(parseData[[]assignment](capturedExchange(t, "POST_eth_v1_validator_duties_sync").Resp)) {
-		validators = append(validators, Validator{a.Validator, a.PublicKey, duty.Address{1}})
+		validators = append(validators, FollowedValidator{a.Validator, a.PublicKey, duty.Address{1}})
 	}
 	return validators
 }
@@ -213,7 +213,7 @@ func TestPrysmAggregatesAndContributions(t *testing.T) {
 			Signature bls.Signature
 		}](submission.Req)[0]
 		about := ok(url.Parse(offered.URI)).Query().Get(test.about)
-		c, q := replay(t, offered, submission), (&duty.Chain{SlotsPerEpoch: 32}).NewQuery(test.Duty, duty.Wishes{}, sent.Message.Proof, decode[duty.Root](encode(about)))
+		c, q := replay(t, offered, submission), (&duty.Chain{SlotsPerEpoch: 32}).NewQuery(test.Duty, duty.ProposerConfig{}, sent.Message.Proof, decode[duty.Root](encode(about)))
 		if err := c.Submit(t.Context(), []duty.Signed{{Duty: test.Duty, Value: ok(c.Fetch(t.Context(), q)), Signature: sent.Signature}}); err != nil {
 			t.Error(err)
 		}
@@ -232,7 +232,7 @@ func TestPrysmValidators(t *testing.T) {
 	}
 	lookUp.Req = encode(object{"ids": keys})
 	c := replay(t, lookUp, exchange{Method: "GET", URI: "/eth/v1/beacon/states/head/finality_checkpoints", Resp: captured(t, "finality.json")})
-	if known := ok(c.Validators(t.Context(), keys)); len(known) != 4 || known[keys[3]] != (Standing{58, ongoing}) {
+	if known := ok(c.Validators(t.Context(), keys)); len(known) != 4 || known[keys[3]] != (ValidatorState{58, ongoing}) {
 		t.Errorf("got %v", known)
 	}
 	if epoch := ok(c.Justified(t.Context())); epoch != 4 {

@@ -54,7 +54,7 @@ type fakeNode struct {
 	network             duty.Root
 	forks               []fork
 	syncSize            int
-	status              Status
+	status              ValidatorStatus
 	branch              uint64
 	ahead, blockDelay   time.Duration
 	syncing, optimistic bool

@@ -9,8 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/wait"
 )
 
-// Validator is one whose duties we do.
-type Validator struct {
+// FollowedValidator is one whose duties we do.
+type FollowedValidator struct {
 	Index        duty.ValidatorIndex
 	PublicKey    bls.PublicKey
 	FeeRecipient duty.Address
@@ -18,13 +18,13 @@ type Validator struct {
 
 // validatorSet never changes.
 type validatorSet struct {
-	validators  map[duty.ValidatorIndex]Validator
+	validators  map[duty.ValidatorIndex]FollowedValidator
 	indices     []byte // the body of a request for their duties
 	preparation []byte // and of one that names their fee recipients
 }
 
-func newValidatorSet(validators []Validator) *validatorSet {
-	s := &validatorSet{validators: make(map[duty.ValidatorIndex]Validator, len(validators))}
+func newValidatorSet(validators []FollowedValidator) *validatorSet {
+	s := &validatorSet{validators: make(map[duty.ValidatorIndex]FollowedValidator, len(validators))}
 	for _, v := range validators {
 		s.validators[v.Index] = v
 	}
@@ -39,7 +39,7 @@ func newValidatorSet(validators []Validator) *validatorSet {
 
 // SetValidators says whose duties Follow reports, before it starts or while it runs. It does not wait.
 // After a change every list is fetched again, and until then the listener's lists stand.
-func (c *Client) SetValidators(validators []Validator) {
+func (c *Client) SetValidators(validators []FollowedValidator) {
 	set := newValidatorSet(validators)
 	if maps.Equal(set.validators, c.validators.Load().validators) {
 		return

@@ -10,11 +10,11 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
-// Appeal says that a member has no good deal from a dealer. That alone could be either one's fault, and to guess would
+// Complaint says that a member has no good deal from a dealer. That alone could be either one's fault, and to guess would
 // let a liar strip an honest member of its share. So the dealer sends the deal again through the pool, sealed to a key
 // made for this one appeal. If it is still bad, the member discloses that key, and the pool sees who lied.
-type Appeal struct {
-	Item      deed.Digest        `codec:"1,session"`
+type Complaint struct {
+	Session   deed.Digest        `codec:"1,session"`
 	From      cluster.OperatorID `codec:"2,from"`
 	Dealer    cluster.OperatorID `codec:"3,dealer"`
 	Key       []byte             `codec:"4,key"`
@@ -22,22 +22,22 @@ type Appeal struct {
 	Unknown   codec.Unknown
 }
 
-func (a Appeal) statement() deed.Digest {
+func (a Complaint) statement() deed.Digest {
 	a.Signature = deed.Signature{}
 	return deed.Hash(ComplaintFormat, a)
 }
 
-// Sealed is a dealer's answer to an appeal.
-type Sealed struct {
-	Appeal    Appeal         `codec:"1,complaint"`
+// Justification is a dealer's answer to an appeal.
+type Justification struct {
+	Complaint Complaint      `codec:"1,complaint"`
 	Dealing   Dealing        `codec:"2,dealing"`
 	Box       []byte         `codec:"3,box"`
 	Signature deed.Signature `codec:"4,signature"`
 	Unknown   codec.Unknown
 }
 
-func (s Sealed) statement() deed.Digest {
-	s.Appeal.Signature, s.Signature = deed.Signature{}, deed.Signature{}
+func (s Justification) statement() deed.Digest {
+	s.Complaint.Signature, s.Signature = deed.Signature{}, deed.Signature{}
 	return deed.Hash(justificationFormat, s)
 }
 
@@ -46,7 +46,7 @@ const boxSize = 32 + bls.SecretKeySize + 16
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-func (a *Appeal) seal(share []byte) ([]byte, error) {
+func (a *Complaint) seal(share []byte) ([]byte, error) {
 	key, err := kem.NewPublicKey(a.Key)
 	if err != nil {
 		return nil, err
@@ -56,8 +56,8 @@ func (a *Appeal) seal(share []byte) ([]byte, error) {
 }
 
 // open returns nothing if the box does not open.
-func (s *Sealed) open(key hpke.PrivateKey) []byte {
-	context := s.Appeal.statement()
+func (s *Justification) open(key hpke.PrivateKey) []byte {
+	context := s.Complaint.statement()
 	share, _ := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), context[:], s.Box)
 	return share
 }

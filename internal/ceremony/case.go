@@ -21,24 +21,24 @@ type Fault struct {
 
 // Evidence is what a dealer signed in an item: two dealings, or an answer to an appeal that is bad.
 type Evidence struct {
-	Item      Item       `codec:"1,session"`
-	Sightings []Sighting `codec:"2,sightings"`
-	Answer    *Sealed    `codec:"3,justification"`
-	Disclosed []byte     `codec:"4,disclosed_key"` // opens the answer
-	Unknown   codec.Unknown
+	Session       Session        `codec:"1,session"`
+	Sightings     []Sighting     `codec:"2,sightings"`
+	Justification *Justification `codec:"3,justification"`
+	Disclosed     []byte         `codec:"4,disclosed_key"` // opens the answer
+	Unknown       codec.Unknown
 }
 
-// Case is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share
+// Coordinator is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share
 // that an honest member was dealt. Nothing that the other parties say gets an honest one struck off.
-type Case struct {
-	Item
+type Coordinator struct {
+	Session
 	Name   deed.Digest // the item's digest
 	Faults []Fault
 
-	dealers []dealerState    // by place
-	holding []bool           // by member: it has, or still may get, a good deal from every dealer that counts
-	records []*deed.Record   // by member, once it has stored its share
-	signed  []deed.Signature // its receipt for that
+	dealers  []dealerState    // by place
+	holding  []bool           // by member: it has, or still may get, a good deal from every dealer that counts
+	sharings []*deed.Sharing  // by member, once it has stored its share
+	signed   []deed.Signature // its receipt for that
 }
 
 type dealerState struct {
@@ -46,27 +46,27 @@ type dealerState struct {
 	seen    Sighting // the first that anyone showed us
 }
 
-// NewCase opens a case in which every party counts.
-func NewCase(it Item) *Case {
+// NewCoordinator opens a case in which every party counts.
+func NewCoordinator(it Session) *Coordinator {
 	n := len(it.Members)
-	return &Case{
-		Item: it, Name: it.Digest(),
+	return &Coordinator{
+		Session: it, Name: it.Digest(),
 		dealers: slices.Repeat([]dealerState{{dealing: true}}, len(it.Dealers())),
-		holding: slices.Repeat([]bool{true}, n), records: make([]*deed.Record, n), signed: make([]deed.Signature, n),
+		holding: slices.Repeat([]bool{true}, n), sharings: make([]*deed.Sharing, n), signed: make([]deed.Signature, n),
 	}
 }
 
 // Excuse lets a member that has no share to deal still receive one.
-func (c *Case) Excuse(id cluster.OperatorID) {
+func (c *Coordinator) Excuse(id cluster.OperatorID) {
 	if place := c.Dealers().Place(id); place >= 0 {
 		c.dealers[place].dealing = false
 	}
 }
 
 // Strike takes an operator out of the case, as a dealer and as a member.
-func (c *Case) Strike(id cluster.OperatorID, why error) { c.convict(id, why, nil) }
+func (c *Coordinator) Strike(id cluster.OperatorID, why error) { c.convict(id, why, nil) }
 
-func (c *Case) convict(id cluster.OperatorID, why error, evidence *Evidence) {
+func (c *Coordinator) convict(id cluster.OperatorID, why error, evidence *Evidence) {
 	c.Excuse(id)
 	if place := c.Members.Place(id); place >= 0 {
 		c.holding[place] = false
@@ -77,7 +77,7 @@ func (c *Case) convict(id cluster.OperatorID, why error, evidence *Evidence) {
 }
 
 // Dealing returns the dealers that count so far.
-func (c *Case) Dealing() (ids []cluster.OperatorID) {
+func (c *Coordinator) Dealing() (ids []cluster.OperatorID) {
 	for place, m := range c.Dealers() {
 		if c.dealers[place].dealing {
 			ids = append(ids, m.ID)
@@ -87,7 +87,7 @@ func (c *Case) Dealing() (ids []cluster.OperatorID) {
 }
 
 // Holding returns the members that count so far.
-func (c *Case) Holding() (ids []cluster.OperatorID) {
+func (c *Coordinator) Holding() (ids []cluster.OperatorID) {
 	for place, m := range c.Members {
 		if c.holding[place] {
 			ids = append(ids, m.ID)
@@ -97,7 +97,7 @@ func (c *Case) Holding() (ids []cluster.OperatorID) {
 }
 
 // Lost returns why the case can no longer succeed.
-func (c *Case) Lost() error {
+func (c *Coordinator) Lost() error {
 	holders := len(c.Members)
 	if c.Previous != nil {
 		holders = c.Members.Threshold()
@@ -112,28 +112,28 @@ func (c *Case) Lost() error {
 }
 
 // Hear takes a member's report, and returns its appeals against dealers that count.
-func (c *Case) Hear(from cluster.OperatorID, r Report) (appeals []Appeal) {
+func (c *Coordinator) Hear(from cluster.OperatorID, r DealReview) (complaints []Complaint) {
 	if len(r.Sightings) != len(c.dealers) {
 		c.Strike(from, errors.New("its report is malformed"))
 		return nil
 	}
 	for place, dealer := range c.Dealers() {
-		appeal := slices.IndexFunc(r.Appeals, func(a Appeal) bool { return a.Dealer == dealer.ID })
+		complaint := slices.IndexFunc(r.Complaints, func(a Complaint) bool { return a.Dealer == dealer.ID })
 		switch seen := r.Sightings[place]; {
 		case !c.dealers[place].dealing:
 		case seen != Sighting{} && c.note(place, seen):
-		case appeal >= 0 && dealer.ID != Staker && c.answerable(from, r.Appeals[appeal]):
-			appeals = append(appeals, r.Appeals[appeal])
+		case complaint >= 0 && dealer.ID != Staker && c.answerable(from, r.Complaints[complaint]):
+			complaints = append(complaints, r.Complaints[complaint])
 		default:
 			c.Strike(from, fmt.Errorf("it shows neither a dealing of operator %d nor an appeal against it", dealer.ID))
 			return nil
 		}
 	}
-	return appeals
+	return complaints
 }
 
 // note reports whether a sighting is genuine. Two that differ convict the dealer.
-func (c *Case) note(place int, seen Sighting) bool {
+func (c *Coordinator) note(place int, seen Sighting) bool {
 	dealer, first := c.Dealers()[place], &c.dealers[place].seen
 	switch {
 	case seen == *first && seen != Sighting{}:
@@ -142,26 +142,26 @@ func (c *Case) note(place int, seen Sighting) bool {
 	case *first == Sighting{}:
 		*first = seen
 	case first.Dealing != seen.Dealing:
-		c.convict(dealer.ID, errors.New("it signed two different dealings"), &Evidence{Item: c.Item, Sightings: []Sighting{*first, seen}})
+		c.convict(dealer.ID, errors.New("it signed two different dealings"), &Evidence{Session: c.Session, Sightings: []Sighting{*first, seen}})
 	}
 	return true
 }
 
 // answerable reports whether an honest dealer would answer an appeal, so that silence can be held against it.
-func (c *Case) answerable(from cluster.OperatorID, a Appeal) bool {
+func (c *Coordinator) answerable(from cluster.OperatorID, a Complaint) bool {
 	_, err := a.seal(nil)
-	return err == nil && a.Item == c.Name && a.From == from && c.Members[c.Members.Place(from)].Identity.Signed(a.statement(), a.Signature)
+	return err == nil && a.Session == c.Name && a.From == from && c.Members[c.Members.Place(from)].Identity.Signed(a.statement(), a.Signature)
 }
 
-// HearAnswer takes a dealer's answer to an appeal, and reports whether to pass it on.
-func (c *Case) HearAnswer(a Appeal, s Sealed) bool {
+// HearJustification takes a dealer's answer to an appeal, and reports whether to pass it on.
+func (c *Coordinator) HearJustification(a Complaint, s Justification) bool {
 	place := c.Dealers().Place(a.Dealer)
-	if s.Appeal.statement() != a.statement() || !c.Dealers()[place].Identity.Signed(s.statement(), s.Signature) {
+	if s.Complaint.statement() != a.statement() || !c.Dealers()[place].Identity.Signed(s.statement(), s.Signature) {
 		c.Strike(a.Dealer, errors.New("it did not sign its answer to an appeal"))
 	} else if len(s.Box) != boxSize {
-		c.convict(a.Dealer, errBadShare, &Evidence{Item: c.Item, Answer: &s})
+		c.convict(a.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &s})
 	} else if err := c.checkDealing(c.Name, place, &s.Dealing); err != nil {
-		c.convict(a.Dealer, err, &Evidence{Item: c.Item, Answer: &s})
+		c.convict(a.Dealer, err, &Evidence{Session: c.Session, Justification: &s})
 	} else {
 		c.note(place, s.Dealing.sighting())
 	}
@@ -169,17 +169,17 @@ func (c *Case) HearAnswer(a Appeal, s Sealed) bool {
 }
 
 // HearDisclosure takes the key with which a member says that an answer, which HearAnswer passed, is bad.
-func (c *Case) HearDisclosure(s Sealed, disclosed []byte) {
+func (c *Coordinator) HearDisclosure(s Justification, disclosed []byte) {
 	key, err := kem.NewPrivateKey(disclosed)
-	if err != nil || !bytes.Equal(key.PublicKey().Bytes(), s.Appeal.Key) || s.Dealing.share(c.Members.Place(s.Appeal.From), s.open(key)) != nil {
-		c.Strike(s.Appeal.From, fmt.Errorf("it accused operator %d falsely", s.Appeal.Dealer))
+	if err != nil || !bytes.Equal(key.PublicKey().Bytes(), s.Complaint.Key) || s.Dealing.share(c.Members.Place(s.Complaint.From), s.open(key)) != nil {
+		c.Strike(s.Complaint.From, fmt.Errorf("it accused operator %d falsely", s.Complaint.Dealer))
 		return
 	}
-	c.convict(s.Appeal.Dealer, errBadShare, &Evidence{Item: c.Item, Answer: &s, Disclosed: disclosed})
+	c.convict(s.Complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &s, Disclosed: disclosed})
 }
 
 // Choose returns the places of the dealers whose deals make the shares. The case must not be lost.
-func (c *Case) Choose() (dealers []int) {
+func (c *Coordinator) Choose() (dealers []int) {
 	for place, d := range c.dealers {
 		if d.dealing && len(dealers) < c.needed() {
 			dealers = append(dealers, place)
@@ -189,7 +189,7 @@ func (c *Case) Choose() (dealers []int) {
 }
 
 // HearReceipt takes a member's word that its share of a record is on disk.
-func (c *Case) HearReceipt(from cluster.OperatorID, r deed.Record, receipt deed.Signature) {
+func (c *Coordinator) HearReceipt(from cluster.OperatorID, r deed.Sharing, receipt deed.Signature) {
 	place := c.Members.Place(from)
 	if !c.Members[place].Identity.Signed(r.Digest(), receipt) {
 		c.Strike(from, errors.New("it did not sign its record"))
@@ -199,14 +199,14 @@ func (c *Case) HearReceipt(from cluster.OperatorID, r deed.Record, receipt deed.
 		c.Strike(from, errors.New("it signed a record of something else"))
 		return
 	}
-	c.records[place], c.signed[place] = &r, receipt
+	c.sharings[place], c.signed[place] = &r, receipt
 }
 
 // Close returns the record that enough members signed, and their receipts. Honest members all sign the same
 // one, and a threshold has some of them in it, so the pool need not redo their arithmetic.
-func (c *Case) Close() (*deed.Record, []deed.Signature, error) {
-	digests, votes := make([]deed.Digest, len(c.records)), map[deed.Digest]int{}
-	for place, r := range c.records {
+func (c *Coordinator) Close() (*deed.Sharing, []deed.Signature, error) {
+	digests, votes := make([]deed.Digest, len(c.sharings)), map[deed.Digest]int{}
+	for place, r := range c.sharings {
 		if r != nil {
 			digests[place] = r.Digest()
 			votes[digests[place]]++
@@ -217,7 +217,7 @@ func (c *Case) Close() (*deed.Record, []deed.Signature, error) {
 		return nil, nil, errors.New("too few members signed the same record")
 	}
 	receipts := slices.Clone(c.signed)
-	for place, r := range c.records {
+	for place, r := range c.sharings {
 		if r != nil && digests[place] != digests[agreed] {
 			receipts[place] = deed.Signature{}
 			c.Strike(c.Members[place].ID, errors.New("it signed another record than the rest"))
@@ -226,5 +226,5 @@ func (c *Case) Close() (*deed.Record, []deed.Signature, error) {
 	if c.Previous == nil && slices.Contains(receipts, deed.Signature{}) {
 		return nil, nil, errors.New("not every member has stored its share")
 	}
-	return c.records[agreed], receipts, nil
+	return c.sharings[agreed], receipts, nil
 }

@@ -38,20 +38,20 @@ func committee(ids ...id) (c deed.Committee) {
 
 // stage is one item, with every party's part of it.
 type stage struct {
-	*Case
-	parts map[id]*Part
+	*Coordinator
+	parts map[id]*Participant
 
 	// What the liar does.
 	withhold func(to id) bool
-	report   func(*Report)
-	answer   func(*Sealed)
-	disclose func(Sealed) []byte
+	report   func(*DealReview)
+	answer   func(*Justification)
+	disclose func(Justification) []byte
 }
 
-func newStage(it Item, shares map[id]*bls.SecretKey) *stage {
-	s := &stage{Case: NewCase(it), parts: map[id]*Part{}}
+func newStage(it Session, shares map[id]*bls.SecretKey) *stage {
+	s := &stage{Coordinator: NewCoordinator(it), parts: map[id]*Participant{}}
 	for _, m := range it.Parties() {
-		s.parts[m.ID] = must(NewPart(it, m.ID, identity(m.ID), shares[m.ID]))
+		s.parts[m.ID] = must(NewParticipant(it, m.ID, identity(m.ID), shares[m.ID]))
 	}
 	return s
 }
@@ -70,8 +70,8 @@ func (s *stage) redeal(change func(place int, d *Deal)) {
 	s.parts[liar].received[own].dealing = s.parts[liar].dealt[0].Dealing
 }
 
-func (s *stage) run() (*deed.Record, map[id]*bls.SecretKey, error) {
-	var appeals []Appeal
+func (s *stage) run() (*deed.Sharing, map[id]*bls.SecretKey, error) {
+	var complaints []Complaint
 	dealers := s.Dealing()
 	for _, m := range s.Members {
 		p := s.parts[m.ID]
@@ -83,25 +83,25 @@ func (s *stage) run() (*deed.Record, map[id]*bls.SecretKey, error) {
 		if m.ID == liar && s.disclose != nil {
 			p.received[0] = intake{} // to accuse the first dealer
 		}
-		r := must(p.Report(dealers))
+		r := must(p.Review(dealers))
 		if m.ID == liar && s.report != nil {
 			s.report(&r)
 		}
-		appeals = append(appeals, s.Hear(m.ID, r)...)
+		complaints = append(complaints, s.Hear(m.ID, r)...)
 	}
-	for _, a := range appeals {
-		sealed, err := s.parts[a.Dealer].Answer(a)
+	for _, a := range complaints {
+		justification, err := s.parts[a.Dealer].Justify(a)
 		if a.Dealer == liar && s.answer != nil {
-			s.answer(&sealed)
+			s.answer(&justification)
 		}
 		if err != nil {
 			s.Strike(a.Dealer, err)
-		} else if !s.HearAnswer(a, sealed) {
+		} else if !s.HearJustification(a, justification) {
 			continue
 		} else if a.From == liar && s.disclose != nil {
-			s.HearDisclosure(sealed, s.disclose(sealed))
-		} else if disclosed := must(s.parts[a.From].Unseal(sealed)); disclosed != nil {
-			s.HearDisclosure(sealed, disclosed)
+			s.HearDisclosure(justification, s.disclose(justification))
+		} else if disclosed := must(s.parts[a.From].OpenJustification(justification)); disclosed != nil {
+			s.HearDisclosure(justification, disclosed)
 		}
 	}
 	if err := s.Lost(); err != nil {
@@ -109,22 +109,22 @@ func (s *stage) run() (*deed.Record, map[id]*bls.SecretKey, error) {
 	}
 	shares := map[id]*bls.SecretKey{}
 	for _, member := range s.Holding() {
-		record, share, err := s.parts[member].Finish(s.Choose())
+		sharing, share, err := s.parts[member].Finish(s.Choose())
 		if err != nil {
 			return nil, nil, err
 		}
 		shares[member] = share
-		s.HearReceipt(member, record, deed.Sign(identity(member), record.Digest()))
+		s.HearReceipt(member, sharing, deed.Sign(identity(member), sharing.Digest()))
 	}
-	record, _, err := s.Close()
-	return record, shares, err
+	sharing, _, err := s.Close()
+	return sharing, shares, err
 }
 
-func newKey(members ...id) Item {
-	return Item{Terms: deed.Terms{Gwei: 1}, Members: committee(members...)}
+func newKey(members ...id) Session {
+	return Session{ValidatorParameters: deed.ValidatorParameters{Gwei: 1}, Members: committee(members...)}
 }
 
-func checkShares(t *testing.T, r *deed.Record, shares map[id]*bls.SecretKey) {
+func checkShares(t *testing.T, r *deed.Sharing, shares map[id]*bls.SecretKey) {
 	t.Helper()
 	if err := bls.CheckSharing(r.PublicKey, r.Shares, r.Members.Threshold()); err != nil {
 		t.Fatal(err)
@@ -157,12 +157,12 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 		"nothing":             {func(*stage) {}, "", false},
 		"withholds on a link": {func(s *stage) { s.withhold = func(to id) bool { return to == 3 } }, "", false},
 		"withholds for good": {func(s *stage) {
-			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(s *Sealed) { *s = Sealed{} }
+			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(s *Justification) { *s = Justification{} }
 		}, "did not sign its answer", false},
 		"one bad share": {func(s *stage) { s.parts[liar].dealt[2].Share = other().Bytes() }, "does not fit", true},
 		"a box that does not open": {func(s *stage) {
 			s.withhold = func(to id) bool { return to == 3 }
-			s.answer = func(s *Sealed) { s.Box[40]++; s.Signature = deed.Sign(identity(liar), s.statement()) }
+			s.answer = func(s *Justification) { s.Box[40]++; s.Signature = deed.Sign(identity(liar), s.statement()) }
 		}, "does not fit", true},
 		"a long commitment":  {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = append(d.Keys, d.Keys[0]) }) }, "points, not", true},
 		"a short commitment": {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = nil }) }, "points, not", true},
@@ -182,20 +182,20 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 			}))
 			own.dealt[2] = must(s.Split(secret, identity(liar)))[2]
 		}, "two different", true},
-		"a forged sighting": {func(s *stage) { s.report = func(r *Report) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
-		"a short report":    {func(s *stage) { s.report = func(r *Report) { r.Sightings = nil } }, "malformed", false},
+		"a forged sighting": {func(s *stage) { s.report = func(r *DealReview) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
+		"a short report":    {func(s *stage) { s.report = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
 		"an appeal that cannot be answered": {func(s *stage) {
-			s.report = func(r *Report) {
-				a := Appeal{Item: s.Name, From: liar, Dealer: 1, Key: make([]byte, 32)}
+			s.report = func(r *DealReview) {
+				a := Complaint{Session: s.Name, From: liar, Dealer: 1, Key: make([]byte, 32)}
 				a.Signature = deed.Sign(identity(liar), a.statement())
-				r.Sightings[0], r.Appeals = Sighting{}, []Appeal{a}
+				r.Sightings[0], r.Complaints = Sighting{}, []Complaint{a}
 			}
 		}, "neither a dealing", false},
 		"a false accusation": {func(s *stage) {
-			s.disclose = func(Sealed) []byte { return must(s.parts[liar].received[0].key.Bytes()) }
+			s.disclose = func(Justification) []byte { return must(s.parts[liar].received[0].key.Bytes()) }
 		}, "falsely", false},
 		"a false key": {func(s *stage) {
-			s.disclose = func(Sealed) []byte { return must(must(kem.GenerateKey()).Bytes()) }
+			s.disclose = func(Justification) []byte { return must(must(kem.GenerateKey()).Bytes()) }
 		}, "falsely", false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -205,17 +205,17 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 				t.Fatal(err)
 			}
 			refresh := newKey(1, 2, 3, 5)
-			refresh.Previous = &deed.Certificate{Record: *first}
-			for _, it := range []Item{newKey(1, 2, 3, 4), refresh} {
+			refresh.Previous = &deed.Certificate{Sharing: *first}
+			for _, it := range []Session{newKey(1, 2, 3, 4), refresh} {
 				s := newStage(it, shares)
 				c.cheat(s)
-				record, shares, err := s.run()
+				sharing, shares, err := s.run()
 				if failed := c.blame != "" && it.Previous == nil; failed != (err != nil) {
 					t.Fatalf("resharing %v: %v, with %v", it.Previous != nil, err, s.Faults)
 				} else if !failed {
-					checkShares(t, record, shares)
+					checkShares(t, sharing, shares)
 				}
-				if it.Previous != nil && record.PublicKey != first.PublicKey {
+				if it.Previous != nil && sharing.PublicKey != first.PublicKey {
 					t.Error("the key has changed")
 				}
 				named := c.blame == ""
@@ -237,20 +237,20 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 
 func TestAPoolCannotDrawOutAShare(t *testing.T) {
 	s := newStage(newKey(1, 2, 3, 4), nil)
-	appeal := must(s.parts[3].Report([]id{1})).Appeals[0]
-	forged := appeal
+	complaint := must(s.parts[3].Review([]id{1})).Complaints[0]
+	forged := complaint
 	forged.Key = must(kem.GenerateKey()).PublicKey().Bytes()
-	if _, err := s.parts[1].Answer(forged); err == nil {
+	if _, err := s.parts[1].Justify(forged); err == nil {
 		t.Error("a dealer sealed a share to the pool's key")
 	}
-	sealed := must(s.parts[1].Answer(appeal))
-	spoilt := sealed
-	spoilt.Box = slices.Concat(sealed.Box, []byte{0})
-	if key, err := s.parts[3].Unseal(spoilt); key != nil || err == nil {
+	justification := must(s.parts[1].Justify(complaint))
+	spoilt := justification
+	spoilt.Box = slices.Concat(justification.Box, []byte{0})
+	if key, err := s.parts[3].OpenJustification(spoilt); key != nil || err == nil {
 		t.Error("a member disclosed its key over a box that the pool spoilt")
 	}
 	for range 2 {
-		if key, _ := s.parts[3].Unseal(sealed); key != nil {
+		if key, _ := s.parts[3].OpenJustification(justification); key != nil {
 			t.Error("a member disclosed the key to a good share")
 		}
 	}
@@ -282,20 +282,20 @@ func FuzzWhatOthersSay(f *testing.F) {
 	it := newKey(1, 2, 3, 4)
 	s := newStage(it, nil)
 	deal, _ := s.parts[1].DealFor(3)
-	report := must(s.parts[3].Report([]id{1}))
-	for _, seed := range []any{deal, report, report.Appeals[0], must(s.parts[1].Answer(report.Appeals[0]))} {
+	report := must(s.parts[3].Review([]id{1}))
+	for _, seed := range []any{deal, report, report.Complaints[0], must(s.parts[1].Justify(report.Complaints[0]))} {
 		f.Add([]byte(codec.Marshal(seed)))
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		d, _ := codec.Unmarshal[Deal](data)
-		r, _ := codec.Unmarshal[Report](data)
-		a, _ := codec.Unmarshal[Appeal](data)
-		sealed, _ := codec.Unmarshal[Sealed](data)
+		r, _ := codec.Unmarshal[DealReview](data)
+		a, _ := codec.Unmarshal[Complaint](data)
+		justification, _ := codec.Unmarshal[Justification](data)
 		_ = s.parts[3].Receive(1, d)
-		_, _ = s.parts[1].Answer(a)
-		_, _ = s.parts[3].Unseal(sealed)
-		c := NewCase(it)
+		_, _ = s.parts[1].Justify(a)
+		_, _ = s.parts[3].OpenJustification(justification)
+		c := NewCoordinator(it)
 		c.Hear(3, r)
-		c.HearAnswer(report.Appeals[0], sealed)
+		c.HearJustification(report.Complaints[0], justification)
 	})
 }

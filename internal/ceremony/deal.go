@@ -23,7 +23,7 @@ type Dealing struct {
 
 // Deal is a dealing with one member's share of it. It travels only over the link between the two.
 type Deal struct {
-	Item    deed.Digest `codec:"1,session"`
+	Session deed.Digest `codec:"1,session"`
 	Dealing `codec:"2,dealing"`
 	Share   []byte `codec:"3,share"`
 	Unknown codec.Unknown
@@ -41,19 +41,21 @@ func (d *Dealing) sighting() Sighting {
 	return Sighting{deed.Hash(dealingFormat, unsigned), d.Signature}
 }
 
-func (s Sighting) statement(item deed.Digest) deed.Digest {
-	return deed.Hash(broadcastFormat, broadcast{item, s.Dealing})
+func (s Sighting) statement(session deed.Digest) deed.Digest {
+	return deed.Hash(broadcastFormat, broadcast{session, s.Dealing})
 }
 
-func (s Sighting) signedBy(dealer deed.Member, item deed.Digest) bool {
-	return dealer.Identity.Signed(s.statement(item), s.Signature)
+func (s Sighting) signedBy(dealer deed.Member, session deed.Digest) bool {
+	return dealer.Identity.Signed(s.statement(session), s.Signature)
 }
 
-func proofContext(item deed.Digest, dealer deed.Key) []byte { return append(item[:], dealer[:]...) }
+func proofContext(session deed.Digest, dealer deed.Key) []byte {
+	return append(session[:], dealer[:]...)
+}
 
 // Split deals a secret to an item's members, by place.
-func (it *Item) Split(secret *bls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
-	item := it.Digest()
+func (it *Session) Split(secret *bls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
+	session := it.Digest()
 	shares, err := bls.Split(secret, len(it.Members), it.Members.Threshold(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -62,13 +64,13 @@ func (it *Item) Split(secret *bls.SecretKey, dealer ed25519.PrivateKey) ([]Deal,
 	for _, share := range shares {
 		d.Keys = append(d.Keys, share.PublicKey())
 	}
-	if d.Proof, err = secret.Prove(proofContext(item, deed.KeyOf(dealer)), rand.Reader); err != nil {
+	if d.Proof, err = secret.Prove(proofContext(session, deed.KeyOf(dealer)), rand.Reader); err != nil {
 		return nil, err
 	}
-	d.Signature = deed.Sign(dealer, d.sighting().statement(item))
+	d.Signature = deed.Sign(dealer, d.sighting().statement(session))
 	deals := make([]Deal, len(shares))
 	for place, share := range shares {
-		deals[place] = Deal{Item: item, Dealing: d, Share: share.Bytes()}
+		deals[place] = Deal{Session: session, Dealing: d, Share: share.Bytes()}
 	}
 	return deals, nil
 }
@@ -76,10 +78,10 @@ func (it *Item) Split(secret *bls.SecretKey, dealer ed25519.PrivateKey) ([]Deal,
 var errUnsigned = errors.New("it sent a dealing that it had not signed")
 
 // checkDealing returns what is wrong with the dealing of the dealer at a place.
-func (it *Item) checkDealing(item deed.Digest, place int, d *Dealing) error {
+func (it *Session) checkDealing(session deed.Digest, place int, d *Dealing) error {
 	dealer := it.Dealers()[place]
 	switch {
-	case !d.sighting().signedBy(dealer, item):
+	case !d.sighting().signedBy(dealer, session):
 		return errUnsigned
 	case len(d.Keys) != len(it.Members)+1:
 		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(it.Members)+1)
@@ -87,7 +89,7 @@ func (it *Item) checkDealing(item deed.Digest, place int, d *Dealing) error {
 		return errors.New("its commitment has a point that is not a valid public key")
 	case it.Previous != nil && d.Keys[0] != it.Previous.Shares[place]:
 		return errors.New("it dealt something else than its share")
-	case !d.Proof.Holds(d.Keys[0], proofContext(item, dealer.Identity)):
+	case !d.Proof.Holds(d.Keys[0], proofContext(session, dealer.Identity)):
 		return errors.New("its proof of knowledge is false")
 	}
 	return bls.CheckSharing(d.Keys[0], d.Keys[1:], it.Members.Threshold())

@@ -8,12 +8,12 @@ import (
 
 // The statements that are signed or hashed in a DKG session.
 var (
-	sessionFormat   = codec.Define[Item]("DKG session", 1)
+	sessionFormat   = codec.Define[Session]("DKG session", 1)
 	dealingFormat   = codec.Define[Dealing]("dealing", 1)
 	broadcastFormat = codec.Define[broadcast]("dealing broadcast", 1)
 	// ComplaintFormat gives the digest that a member signs, which is also the context in which the justification is encrypted.
-	ComplaintFormat     = codec.Define[Appeal]("complaint", 1)
-	justificationFormat = codec.Define[Sealed]("justification", 1)
+	ComplaintFormat     = codec.Define[Complaint]("complaint", 1)
+	justificationFormat = codec.Define[Justification]("justification", 1)
 	transcriptFormat    = codec.Define[transcript]("DKG transcript", 1)
 	// A new version would give every imported key another ticket, and so let a key be imported twice.
 	importTicketFormat = codec.Define[importedKey]("import ticket", 1)

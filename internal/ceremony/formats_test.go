@@ -11,7 +11,7 @@ import (
 )
 
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
-	session := samples.Check(t, sessionFormat, samples.Fill[Item]()).Digest()
+	session := samples.Check(t, sessionFormat, samples.Fill[Session]()).Digest()
 	samples.CheckFilled(t, broadcastFormat)
 	samples.CheckFilled(t, transcriptFormat)
 	samples.CheckFilled(t, importTicketFormat)
@@ -19,14 +19,14 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.Same(t, "import-ticket.digest", ticket[:])
 
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	signer, s := deed.Member{ID: 1, Identity: deed.KeyOf(key)}, samples.Fill[Sealed]()
+	signer, s := deed.Member{ID: 1, Identity: deed.KeyOf(key)}, samples.Fill[Justification]()
 	s.Dealing.Signature = deed.Sign(key, s.Dealing.sighting().statement(session))
-	s.Appeal.Signature = deed.Sign(key, s.Appeal.statement())
+	s.Complaint.Signature = deed.Sign(key, s.Complaint.statement())
 	s.Signature = deed.Sign(key, s.statement())
 	if !samples.Check(t, dealingFormat, s.Dealing).sighting().signedBy(signer, session) {
 		t.Error("the dealing's signature does not hold")
 	}
-	if read := samples.Check(t, ComplaintFormat, s.Appeal); !signer.Identity.Signed(read.statement(), read.Signature) {
+	if read := samples.Check(t, ComplaintFormat, s.Complaint); !signer.Identity.Signed(read.statement(), read.Signature) {
 		t.Error("the complaint's signature does not hold")
 	}
 	if read := samples.Check(t, justificationFormat, s); !signer.Identity.Signed(read.statement(), read.Signature) {

@@ -20,21 +20,21 @@ import (
 // Staker is the id of an import's one dealer. No operator has it.
 const Staker cluster.OperatorID = 0
 
-// Item is one attempt at one validator's shares.
-type Item struct {
-	deed.Terms `codec:"1,parameters"`
-	Ticket     deed.Digest       `codec:"2,ticket"`
-	Attempt    deed.Digest       `codec:"3,attempt"` // random, so that nothing said in one attempt counts in another
-	Members    deed.Committee    `codec:"4,members"`
-	Previous   *deed.Certificate `codec:"5,previous"` // for a resharing
-	Unknown    codec.Unknown
+// Session is one attempt at one validator's shares.
+type Session struct {
+	deed.ValidatorParameters `codec:"1,parameters"`
+	Ticket                   deed.Digest       `codec:"2,ticket"`
+	Attempt                  deed.Digest       `codec:"3,attempt"` // random, so that nothing said in one attempt counts in another
+	Members                  deed.Committee    `codec:"4,members"`
+	Previous                 *deed.Certificate `codec:"5,previous"` // for a resharing
+	Unknown                  codec.Unknown
 }
 
 // Digest names the item in all that is said about it. Parties that were given different items thus cannot talk.
-func (it *Item) Digest() deed.Digest { return deed.Hash(sessionFormat, *it) }
+func (it *Session) Digest() deed.Digest { return deed.Hash(sessionFormat, *it) }
 
 // Dealers returns who deals.
-func (it *Item) Dealers() deed.Committee {
+func (it *Session) Dealers() deed.Committee {
 	switch {
 	case it.Previous != nil:
 		return it.Previous.Members
@@ -45,7 +45,7 @@ func (it *Item) Dealers() deed.Committee {
 }
 
 // Parties returns the members, then the former members that leave.
-func (it *Item) Parties() []deed.Member {
+func (it *Session) Parties() []deed.Member {
 	parties := slices.Clone(it.Members)
 	if it.Previous != nil {
 		for _, m := range it.Previous.Members {
@@ -58,7 +58,7 @@ func (it *Item) Parties() []deed.Member {
 }
 
 // needed returns how many dealers' deals go into the shares.
-func (it *Item) needed() int {
+func (it *Session) needed() int {
 	if it.Previous != nil {
 		return it.Previous.Members.Threshold()
 	}
@@ -66,14 +66,14 @@ func (it *Item) needed() int {
 }
 
 // Check returns why an item is malformed, or not one for this pool to ask.
-func (it *Item) Check(charter deed.Charter) error {
-	if !it.Imported() && !TicketFits(&deed.Record{Terms: it.Terms, Ticket: it.Ticket}) {
+func (it *Session) Check(definition deed.PoolDefinition) error {
+	if !it.Imported() && !TicketFits(&deed.Sharing{ValidatorParameters: it.ValidatorParameters, Ticket: it.Ticket}) {
 		return errors.New("its ticket is an import's")
 	}
-	if err := cmp.Or(charter.Allows(it.Terms), it.Members.Check()); err != nil || it.Previous == nil {
+	if err := cmp.Or(definition.Allows(it.ValidatorParameters), it.Members.Check()); err != nil || it.Previous == nil {
 		return err
 	}
-	if it.Previous.Terms != it.Terms || it.Previous.Ticket != it.Ticket {
+	if it.Previous.ValidatorParameters != it.ValidatorParameters || it.Previous.Ticket != it.Ticket {
 		return errors.New("a resharing cannot change a validator's terms")
 	}
 	return it.Previous.Verify()
@@ -89,7 +89,7 @@ func ImportTicket(key bls.PublicKey) deed.Digest {
 const importMark = "imported"
 
 // TicketFits reports whether a record has the ticket that its kind must have, so that it cannot pass for another key's import.
-func TicketFits(r *deed.Record) bool {
+func TicketFits(r *deed.Sharing) bool {
 	if r.Imported() {
 		return r.Ticket == ImportTicket(r.PublicKey)
 	}
@@ -97,8 +97,8 @@ func TicketFits(r *deed.Record) bool {
 }
 
 // answers reports whether a record can be the item's outcome. Else a committee with too many liars could harm other validators than its own.
-func (it *Item) answers(r *deed.Record) bool {
-	asked := it.record(append([]bls.PublicKey{r.PublicKey}, r.Shares...), r.Transcript)
+func (it *Session) answers(r *deed.Sharing) bool {
+	asked := it.sharing(append([]bls.PublicKey{r.PublicKey}, r.Shares...), r.Transcript)
 	switch {
 	case asked.Digest() != r.Digest() || len(r.Shares) != len(it.Members):
 		return false
@@ -108,9 +108,9 @@ func (it *Item) answers(r *deed.Record) bool {
 	return TicketFits(r)
 }
 
-// record returns the item's outcome, given the key and then the share keys.
-func (it *Item) record(keys []bls.PublicKey, transcript deed.Digest) deed.Record {
-	r := deed.Record{Terms: it.Terms, Ticket: it.Ticket, PublicKey: keys[0], Members: it.Members, Shares: keys[1:], Transcript: transcript}
+// sharing returns the item's outcome, given the key and then the share keys.
+func (it *Session) sharing(keys []bls.PublicKey, transcript deed.Digest) deed.Sharing {
+	r := deed.Sharing{ValidatorParameters: it.ValidatorParameters, Ticket: it.Ticket, PublicKey: keys[0], Members: it.Members, Shares: keys[1:], Transcript: transcript}
 	if it.Previous != nil {
 		r.Generation, r.Former = it.Previous.Generation+1, it.Previous.Members
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
-// Part is one operator's side of one item. It is never stored: after a crash, the pool starts a new attempt.
-type Part struct {
-	Item
+// Participant is one operator's side of one item. It is never stored: after a crash, the pool starts a new attempt.
+type Participant struct {
+	Session
 	digest   deed.Digest
 	self     cluster.OperatorID
 	identity ed25519.PrivateKey
@@ -27,25 +27,25 @@ type Part struct {
 
 // intake is what we have from one dealer.
 type intake struct {
-	dealing Dealing
-	share   *bls.SecretKey  // nil until we have a good one
-	appeal  deed.Digest     // the statement of our appeal against it, if we made one
-	key     hpke.PrivateKey // which opens the answer to that
+	dealing   Dealing
+	share     *bls.SecretKey  // nil until we have a good one
+	complaint deed.Digest     // the statement of our appeal against it, if we made one
+	key       hpke.PrivateKey // which opens the answer to that
 }
 
-// Report is what a member has from each dealer, and its appeals against the rest.
-type Report struct {
-	Sightings []Sighting `codec:"1,sightings"` // by dealer
-	Appeals   []Appeal   `codec:"2,complaints"`
-	Unknown   codec.Unknown
+// DealReview is what a member has from each dealer, and its appeals against the rest.
+type DealReview struct {
+	Sightings  []Sighting  `codec:"1,sightings"` // by dealer
+	Complaints []Complaint `codec:"2,complaints"`
+	Unknown    codec.Unknown
 }
 
-// NewPart joins a checked item. To deal in a resharing it needs our share, and without one we only receive.
-func NewPart(it Item, self cluster.OperatorID, identity ed25519.PrivateKey, secret *bls.SecretKey) (p *Part, err error) {
+// NewParticipant joins a checked item. To deal in a resharing it needs our share, and without one we only receive.
+func NewParticipant(it Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *bls.SecretKey) (p *Participant, err error) {
 	if !slices.Contains(it.Parties(), deed.Member{ID: self, Identity: deed.KeyOf(identity)}) {
 		return nil, errors.New("we have no part in it")
 	}
-	p = &Part{Item: it, digest: it.Digest(), self: self, identity: identity, place: it.Members.Place(self)}
+	p = &Participant{Session: it, digest: it.Digest(), self: self, identity: identity, place: it.Members.Place(self)}
 	p.received = make([]intake, len(it.Dealers()))
 	own := it.Dealers().Place(self)
 	if own >= 0 && it.Previous == nil {
@@ -67,10 +67,10 @@ func NewPart(it Item, self cluster.OperatorID, identity ed25519.PrivateKey, secr
 }
 
 // Deals reports whether we have dealt.
-func (p *Part) Deals() bool { return p.dealt != nil }
+func (p *Participant) Deals() bool { return p.dealt != nil }
 
 // DealFor returns what we owe a member. It alone may be called while other methods run.
-func (p *Part) DealFor(member cluster.OperatorID) (Deal, bool) {
+func (p *Participant) DealFor(member cluster.OperatorID) (Deal, bool) {
 	if place := p.Members.Place(member); place >= 0 && p.Deals() {
 		return p.dealt[place], true
 	}
@@ -78,7 +78,7 @@ func (p *Part) DealFor(member cluster.OperatorID) (Deal, bool) {
 }
 
 // Receive checks a deal that came from an authenticated dealer, and keeps it if it is good.
-func (p *Part) Receive(from cluster.OperatorID, d Deal) error {
+func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 	dealer := p.Dealers().Place(from)
 	if dealer < 0 || p.place < 0 || p.received[dealer].share != nil {
 		return errors.New("we expect no deal from it")
@@ -96,8 +96,8 @@ func (p *Part) Receive(from cluster.OperatorID, d Deal) error {
 
 var errBadShare = errors.New("it dealt a share that does not fit its commitment")
 
-// Report appeals against each of these dealers from which we have no good deal.
-func (p *Part) Report(dealers []cluster.OperatorID) (r Report, err error) {
+// Review appeals against each of these dealers from which we have no good deal.
+func (p *Participant) Review(dealers []cluster.OperatorID) (r DealReview, err error) {
 	for i, dealer := range p.Dealers() {
 		var seen Sighting
 		if in := &p.received[i]; in.share != nil {
@@ -106,39 +106,39 @@ func (p *Part) Report(dealers []cluster.OperatorID) (r Report, err error) {
 			if in.key, err = kem.GenerateKey(); err != nil {
 				return r, err
 			}
-			a := Appeal{Item: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
-			in.appeal = a.statement()
-			a.Signature = deed.Sign(p.identity, in.appeal)
-			r.Appeals = append(r.Appeals, a)
+			a := Complaint{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
+			in.complaint = a.statement()
+			a.Signature = deed.Sign(p.identity, in.complaint)
+			r.Complaints = append(r.Complaints, a)
 		}
 		r.Sightings = append(r.Sightings, seen)
 	}
 	return r, nil
 }
 
-// Answer seals a member's share to the key in its appeal. The member's signature keeps the pool from naming a key of its own.
-func (p *Part) Answer(a Appeal) (Sealed, error) {
+// Justify seals a member's share to the key in its appeal. The member's signature keeps the pool from naming a key of its own.
+func (p *Participant) Justify(a Complaint) (Justification, error) {
 	deal, owed := p.DealFor(a.From)
-	if !owed || a.Item != p.digest || a.Dealer != p.self || !p.Members[p.Members.Place(a.From)].Identity.Signed(a.statement(), a.Signature) {
-		return Sealed{}, errors.New("this is no member's appeal against us")
+	if !owed || a.Session != p.digest || a.Dealer != p.self || !p.Members[p.Members.Place(a.From)].Identity.Signed(a.statement(), a.Signature) {
+		return Justification{}, errors.New("this is no member's appeal against us")
 	}
 	box, err := a.seal(deal.Share)
-	s := Sealed{Appeal: a, Dealing: deal.Dealing, Box: box}
+	s := Justification{Complaint: a, Dealing: deal.Dealing, Box: box}
 	s.Signature = deed.Sign(p.identity, s.statement())
 	return s, err
 }
 
-// Unseal takes the answer to one of our appeals. If the dealer has signed a bad one, it returns the key that shows this.
+// OpenJustification takes the answer to one of our appeals. If the dealer has signed a bad one, it returns the key that shows this.
 // An honest dealer never does, so that no good share is ever disclosed.
-func (p *Part) Unseal(s Sealed) (disclosed []byte, err error) {
-	dealer := p.Dealers().Place(s.Appeal.Dealer)
-	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].appeal != s.Appeal.statement() ||
+func (p *Participant) OpenJustification(s Justification) (disclosed []byte, err error) {
+	dealer := p.Dealers().Place(s.Complaint.Dealer)
+	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].complaint != s.Complaint.statement() ||
 		!p.Dealers()[dealer].Identity.Signed(s.statement(), s.Signature) {
 		return nil, errors.New("this is no dealer's answer to an appeal of ours")
 	}
 	key := p.received[dealer].key
 	p.received[dealer].key = nil
-	if p.Receive(s.Appeal.Dealer, Deal{Dealing: s.Dealing, Share: s.open(key)}) == nil {
+	if p.Receive(s.Complaint.Dealer, Deal{Dealing: s.Dealing, Share: s.open(key)}) == nil {
 		return nil, nil
 	}
 	return key.Bytes()
@@ -146,30 +146,30 @@ func (p *Part) Unseal(s Sealed) (disclosed []byte, err error) {
 
 // Finish makes our share, and the record of it, from the deals of the dealers at these places.
 // The record's transcript covers their dealings, so members that sign the same record saw the same broadcast.
-func (p *Part) Finish(dealers []int) (deed.Record, *bls.SecretKey, error) {
+func (p *Participant) Finish(dealers []int) (deed.Sharing, *bls.SecretKey, error) {
 	if len(dealers) != p.needed() {
-		return deed.Record{}, nil, fmt.Errorf("it takes %d dealers, not %d", p.needed(), len(dealers))
+		return deed.Sharing{}, nil, fmt.Errorf("it takes %d dealers, not %d", p.needed(), len(dealers))
 	}
 	var seen []deed.Digest
 	for i, dealer := range dealers {
 		if dealer < 0 || dealer >= len(p.received) || i > 0 && dealer <= dealers[i-1] || p.received[dealer].share == nil {
-			return deed.Record{}, nil, errors.New("we have no good deal from each of these dealers")
+			return deed.Sharing{}, nil, errors.New("we have no good deal from each of these dealers")
 		}
 		seen = append(seen, p.received[dealer].dealing.sighting().Dealing)
 	}
 	share, keys, err := p.mix(dealers)
 	if err != nil {
-		return deed.Record{}, nil, err
+		return deed.Sharing{}, nil, err
 	}
 	if p.Previous != nil && keys[0] != p.Previous.PublicKey {
-		return deed.Record{}, nil, errors.New("the former members' shares do not make the validator's key")
+		return deed.Sharing{}, nil, errors.New("the former members' shares do not make the validator's key")
 	}
-	return p.record(keys, deed.Hash(transcriptFormat, transcript{p.digest, dealers, seen})), share, nil
+	return p.sharing(keys, deed.Hash(transcriptFormat, transcript{p.digest, dealers, seen})), share, nil
 }
 
 // mix returns our share, and the validator's key followed by the share keys.
 // Those of a new key are the sums of the deals, and those of a resharing are interpolated from them.
-func (p *Part) mix(dealers []int) (*bls.SecretKey, []bls.PublicKey, error) {
+func (p *Participant) mix(dealers []int) (*bls.SecretKey, []bls.PublicKey, error) {
 	var xs []int
 	var shares []*bls.SecretKey
 	for _, dealer := range dealers {

@@ -25,7 +25,7 @@ func (s *stage) owed(member id) *big.Int {
 }
 
 // rush has the liar deal a sound polynomial g, changed by what shift returns for g's values, and returns the honest members' record.
-func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Record, *bls.SecretKey, error) {
+func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Sharing, *bls.SecretKey, error) {
 	n := len(s.Members)
 	secret := must(bls.GenerateKey(rand.Reader))
 	var g []*big.Int
@@ -46,7 +46,7 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Record, *
 		all = append(all, place)
 		deal, _ := s.parts[m.ID].DealFor(1)
 		if m.ID == liar {
-			deal = Deal{Item: s.Name, Dealing: d, Share: values[1].Bytes()}
+			deal = Deal{Session: s.Name, Dealing: d, Share: values[1].Bytes()}
 		}
 		_ = s.parts[1].Receive(m.ID, deal)
 	}
@@ -54,8 +54,8 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (deed.Record, *
 }
 
 func TestLiarsWithEqualSharesHarmNobody(t *testing.T) {
-	s := newStage(Item{Terms: deed.Terms{Gwei: 1}, Members: committee(1, 2, 3, 4, 5, 6, 7)}, nil)
-	record, share, err := s.rush(func(g []*big.Int, x int64) *big.Int {
+	s := newStage(Session{ValidatorParameters: deed.ValidatorParameters{Gwei: 1}, Members: committee(1, 2, 3, 4, 5, 6, 7)}, nil)
+	sharing, share, err := s.rush(func(g []*big.Int, x int64) *big.Int {
 		gap := new(big.Int).Add(s.owed(2), g[2])
 		gap.Sub(gap, s.owed(3)).Sub(gap, g[3])
 		return gap.Mul(gap, big.NewInt(x))
@@ -63,27 +63,27 @@ func TestLiarsWithEqualSharesHarmNobody(t *testing.T) {
 	if err != nil {
 		return
 	}
-	c := ledger.NewContents(identity(1), deed.Card{ID: 1, Identity: deed.KeyOf(identity(1))})
+	c := ledger.NewContents(identity(1), deed.OperatorRecord{ID: 1, Identity: deed.KeyOf(identity(1))})
 	for _, m := range s.Members {
-		c.Peers[m.ID] = deed.Card{ID: m.ID, Identity: m.Identity}
+		c.Peers[m.ID] = deed.OperatorRecord{ID: m.ID, Identity: m.Identity}
 	}
-	c.Validators[record.PublicKey] = ledger.Validator{Seats: []ledger.Seat{{Certificate: deed.Certificate{Record: record}, Share: share}}, Indexed: true}
+	c.Validators[sharing.PublicKey] = ledger.ValidatorShares{Generations: []ledger.CertifiedShare{{Certificate: deed.Certificate{Sharing: sharing}, Share: share}}, Indexed: true}
 	var seats *cluster.Cluster
 	if seats, _, err = c.InService(); len(seats.Validators()) == 0 {
-		t.Errorf("an honest member signs the record, verify says %v, and the member then never signs a duty: %v", bls.CheckSharing(record.PublicKey, record.Shares, 5), err)
+		t.Errorf("an honest member signs the record, verify says %v, and the member then never signs a duty: %v", bls.CheckSharing(sharing.PublicKey, sharing.Shares, 5), err)
 	}
 }
 
 func TestALiarWhoseShareIsZeroHarmsNobody(t *testing.T) {
-	s := newStage(Item{Terms: deed.Terms{Gwei: 1}, Members: committee(1, 2, 3, 4)}, nil)
-	record, _, err := s.rush(func(g []*big.Int, _ int64) *big.Int {
+	s := newStage(Session{ValidatorParameters: deed.ValidatorParameters{Gwei: 1}, Members: committee(1, 2, 3, 4)}, nil)
+	sharing, _, err := s.rush(func(g []*big.Int, _ int64) *big.Int {
 		sum := new(big.Int).Add(s.owed(2), g[2])
 		return sum.Neg(sum)
 	})
 	if err != nil {
 		return
 	}
-	if err := bls.CheckSharing(record.PublicKey, record.Shares, 3); err != nil {
+	if err := bls.CheckSharing(sharing.PublicKey, sharing.Shares, 3); err != nil {
 		t.Errorf("an honest member signs the record, and the pool's whole cluster file fails verify: %v", err)
 	}
 }

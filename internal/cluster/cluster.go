@@ -44,8 +44,8 @@ type Operator struct {
 // Validator is one key and its holders. Operators[k] holds the share whose public key is Shares[k].
 // Around a handover a cluster has a validator once for each term.
 type Validator struct {
-	Pool [32]byte `json:"-"` // the key of whoever chose its members
-	Term `json:"-"`
+	Pool             [32]byte `json:"-"` // the key of whoever chose its members
+	GenerationBounds `json:"-"`
 
 	Index        duty.ValidatorIndex `json:"index"`
 	PublicKey    bls.PublicKey       `json:"pubkey"`
@@ -175,8 +175,8 @@ func (c *Cluster) Operator(id OperatorID) *Operator {
 // Validators returns all validators, by index and generation.
 func (c *Cluster) Validators() []*Validator { return c.validators }
 
-// Terms returns a validator once for each of its terms, oldest first.
-func (c *Cluster) Terms(index duty.ValidatorIndex) []*Validator {
+// Generations returns a validator once for each of its terms, oldest first.
+func (c *Cluster) Generations(index duty.ValidatorIndex) []*Validator {
 	first, _ := slices.BinarySearch(c.indices, index)
 	end := first
 	for end < len(c.indices) && c.indices[end] == index {
@@ -187,8 +187,8 @@ func (c *Cluster) Terms(index duty.ValidatorIndex) []*Validator {
 
 // Validator returns a validator's newest term, or nil for an unknown index. For a duty, see During.
 func (c *Cluster) Validator(index duty.ValidatorIndex) *Validator {
-	if terms := c.Terms(index); len(terms) > 0 {
-		return terms[len(terms)-1]
+	if generations := c.Generations(index); len(generations) > 0 {
+		return generations[len(generations)-1]
 	}
 	return nil
 }

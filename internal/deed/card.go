@@ -14,7 +14,7 @@ import (
 
 const maxLabels = 16
 
-var operatorRecordFormat = codec.Define[Card]("operator record", 1)
+var operatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1)
 
 // Names and labels come from strangers, and end up in terminals and file names.
 var (
@@ -29,8 +29,8 @@ func checkName(what, name string) error {
 	return nil
 }
 
-// Card is what an operator hands to pools.
-type Card struct {
+// OperatorRecord is what an operator hands to pools.
+type OperatorRecord struct {
 	ID        cluster.OperatorID `codec:"1,id"`
 	Name      string             `codec:"2,name"`
 	Identity  Key                `codec:"3,identity"`
@@ -38,13 +38,13 @@ type Card struct {
 	Address   string             `codec:"5,address"`  // host:port, as peers and pools reach it
 	Capacity  int                `codec:"6,capacity"` // the most validators that it will serve, for all pools together
 	Labels    map[string]string  `codec:"7,labels"`
-	Edition   int                `codec:"8,sequence_number"` // a higher one replaces a lower
+	Sequence  int                `codec:"8,sequence_number"` // a higher one replaces a lower
 	Signature Signature          `codec:"9,signature"`
 	Unknown   codec.Unknown
 }
 
 // Sign returns the card with its identity and signature. With no id it gets one from the identity.
-func (c Card) Sign(identity ed25519.PrivateKey) (Card, error) {
+func (c OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error) {
 	c.Identity = KeyOf(identity)
 	if c.ID == 0 {
 		c.ID = cluster.OperatorID(max(1, binary.BigEndian.Uint32(c.Identity[:])))
@@ -53,13 +53,13 @@ func (c Card) Sign(identity ed25519.PrivateKey) (Card, error) {
 	return c, c.Verify()
 }
 
-func (c Card) digest() Digest {
+func (c OperatorRecord) digest() Digest {
 	c.Signature = Signature{}
 	return Hash(operatorRecordFormat, c)
 }
 
 // Verify returns why a card is malformed, or not as its operator signed it.
-func (c Card) Verify() error {
+func (c OperatorRecord) Verify() error {
 	err := checkName("the name", c.Name)
 	for key, value := range c.Labels {
 		err = errors.Join(err, checkName("the label", key), checkName("the label's value", value))
@@ -83,15 +83,17 @@ func (c Card) Verify() error {
 }
 
 // Member returns the card's holder as a committee names it.
-func (c Card) Member() Member { return Member{c.ID, c.Identity} }
+func (c OperatorRecord) Member() Member { return Member{c.ID, c.Identity} }
 
 // Operator returns the card's holder as a cluster lists it.
-func (c Card) Operator() cluster.Operator {
+func (c OperatorRecord) Operator() cluster.Operator {
 	return cluster.Operator{ID: c.ID, Address: c.Address, Identity: c.Identity[:]}
 }
 
-// LoadCard reads and verifies a card.
-func LoadCard(path string) (Card, error) { return loadVerified(path, operatorRecordFormat) }
+// LoadOperatorRecord reads and verifies a card.
+func LoadOperatorRecord(path string) (OperatorRecord, error) {
+	return loadVerified(path, operatorRecordFormat)
+}
 
 // Text returns the text form, which Save writes.
-func (c Card) Text() []byte { return operatorRecordFormat.EncodeText(&c) }
+func (c OperatorRecord) Text() []byte { return operatorRecordFormat.EncodeText(&c) }

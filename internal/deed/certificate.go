@@ -18,8 +18,8 @@ import (
 
 // The statements that are signed about a validator.
 var (
-	recordFormat          = codec.Define[Record]("validator record", 1)
-	pendingReshareFormat  = codec.Define[Heir]("pending reshare", 1)
+	recordFormat          = codec.Define[Sharing]("validator record", 1)
+	pendingReshareFormat  = codec.Define[PendingReshare]("pending reshare", 1)
 	handoverFormat        = codec.Define[handoverStatement]("handover", 1)
 	certificateFormat     = codec.Define[Certificate]("certificate", 1)
 	importWatermarkFormat = codec.Define[importWatermark]("import low watermark", 1)
@@ -27,14 +27,14 @@ var (
 
 // handoverStatement binds a former member's promise to the record of the next generation.
 type handoverStatement struct {
-	Successor Digest  `codec:"1,record_digest"`
-	Promise   Release `codec:"2,promise"`
+	Successor Digest   `codec:"1,record_digest"`
+	Promise   Handover `codec:"2,promise"`
 }
 
 // importWatermark is the choice that the owner of an imported key proves.
 type importWatermark struct {
-	Record       Digest         `codec:"1,record_digest"`
-	LowWatermark slashing.Floor `codec:"2,low_watermark"`
+	Record       Digest             `codec:"1,record_digest"`
+	LowWatermark slashing.Watermark `codec:"2,low_watermark"`
 }
 
 // Member is an operator in a committee.
@@ -85,32 +85,32 @@ func (c Committee) Check() error {
 	return nil
 }
 
-// Record is the outcome of one ceremony for one validator. A member signs it only once its share is on disk.
-type Record struct {
-	Terms      `codec:"1,parameters"`
-	Ticket     Digest          `codec:"2,ticket"` // the same in every attempt to make this validator, so that only one counts
-	PublicKey  bls.PublicKey   `codec:"3,pubkey"`
-	Generation uint32          `codec:"4,generation"` // how often it has been reshared
-	Members    Committee       `codec:"5,members"`
-	Shares     []bls.PublicKey `codec:"6,share_pubkeys"`
-	Former     Committee       `codec:"7,former_members"` // of the generation before
-	Transcript Digest          `codec:"8,transcript"`     // of all that the dealers broadcast
-	Unknown    codec.Unknown
+// Sharing is the outcome of one ceremony for one validator. A member signs it only once its share is on disk.
+type Sharing struct {
+	ValidatorParameters `codec:"1,parameters"`
+	Ticket              Digest          `codec:"2,ticket"` // the same in every attempt to make this validator, so that only one counts
+	PublicKey           bls.PublicKey   `codec:"3,pubkey"`
+	Generation          uint32          `codec:"4,generation"` // how often it has been reshared
+	Members             Committee       `codec:"5,members"`
+	Shares              []bls.PublicKey `codec:"6,share_pubkeys"`
+	Former              Committee       `codec:"7,former_members"` // of the generation before
+	Transcript          Digest          `codec:"8,transcript"`     // of all that the dealers broadcast
+	Unknown             codec.Unknown
 }
 
 // Digest is what a member's receipt signs.
-func (r *Record) Digest() Digest { return Hash(recordFormat, *r) }
+func (r *Sharing) Digest() Digest { return Hash(recordFormat, *r) }
 
 // Dealt tells apart two dealings of one key and generation, of which an import can have several.
-func (r *Record) Dealt() uint64 { return binary.BigEndian.Uint64(r.Transcript[:]) }
+func (r *Sharing) Dealt() uint64 { return binary.BigEndian.Uint64(r.Transcript[:]) }
 
 // Deposit returns what the validator signs to be let in, unless it was imported.
-func (r *Record) Deposit() deposit.Message {
+func (r *Sharing) Deposit() deposit.Message {
 	return deposit.Message{PublicKey: r.PublicKey, Credentials: r.Credentials, Gwei: r.Gwei}
 }
 
 // CheckReceipts returns why too few members vouch for the record: all must for a new key, and a threshold for a resharing.
-func (r *Record) CheckReceipts(receipts []Signature) error {
+func (r *Sharing) CheckReceipts(receipts []Signature) error {
 	if err := r.Members.Check(); err != nil {
 		return err
 	}
@@ -131,63 +131,63 @@ func (r *Record) CheckReceipts(receipts []Signature) error {
 	return nil
 }
 
-// Heir is a resharing whose members hold their shares, as the guardian has approved it. Former members may release to it.
-type Heir struct {
-	Record    Record      `codec:"1,record"`
+// PendingReshare is a resharing whose members hold their shares, as the guardian has approved it. Former members may release to it.
+type PendingReshare struct {
+	Sharing   Sharing     `codec:"1,record"`
 	Receipts  []Signature `codec:"2,receipts"`
 	Signature Signature   `codec:"3,guardian_signature"`
 	Unknown   codec.Unknown
 }
 
-// NewHeir approves a record.
-func NewHeir(r Record, receipts []Signature, guardian ed25519.PrivateKey) *Heir {
-	h := &Heir{Record: r, Receipts: receipts}
+// NewPendingReshare approves a record.
+func NewPendingReshare(r Sharing, receipts []Signature, guardian ed25519.PrivateKey) *PendingReshare {
+	h := &PendingReshare{Sharing: r, Receipts: receipts}
 	h.Signature = Sign(guardian, h.digest())
 	return h
 }
 
 // digest is what the guardian signs. The receipts are left out: each is a signature itself.
-func (h Heir) digest() Digest {
+func (h PendingReshare) digest() Digest {
 	h.Receipts, h.Signature = nil, Signature{}
 	return Hash(pendingReshareFormat, h)
 }
 
 // Verify checks the signatures against the keys that the record itself names.
-func (h *Heir) Verify() error {
-	if !h.Record.Guardian.Signed(h.digest(), h.Signature) {
+func (h *PendingReshare) Verify() error {
+	if !h.Sharing.Guardian.Signed(h.digest(), h.Signature) {
 		return errors.New("the pool's guardian did not approve these members")
 	}
-	return h.Record.CheckReceipts(h.Receipts)
+	return h.Sharing.CheckReceipts(h.Receipts)
 }
 
 // Follows reports whether the record is of the next generation after a certificate.
-func (r *Record) Follows(c *Certificate) bool {
-	return r.PublicKey == c.PublicKey && r.Generation == c.Generation+1 && r.Terms == c.Terms && r.Ticket == c.Ticket && slices.Equal(r.Former, c.Members)
+func (r *Sharing) Follows(c *Certificate) bool {
+	return r.PublicKey == c.PublicKey && r.Generation == c.Generation+1 && r.ValidatorParameters == c.ValidatorParameters && r.Ticket == c.Ticket && slices.Equal(r.Former, c.Members)
 }
 
-// Release is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
-type Release struct {
-	From      cluster.OperatorID `codec:"1,from"`
-	Ceiling   slashing.Floor     `codec:"2,signing_limit"`
-	Signature Signature          `codec:"3,signature"`
-	Unknown   codec.Unknown
+// Handover is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
+type Handover struct {
+	From         cluster.OperatorID `codec:"1,from"`
+	SigningLimit slashing.Watermark `codec:"2,signing_limit"`
+	Signature    Signature          `codec:"3,signature"`
+	Unknown      codec.Unknown
 }
 
 // Digest is what a release to the record with this digest signs.
-func (r Release) Digest(heir Digest) Digest {
+func (r Handover) Digest(successor Digest) Digest {
 	r.Signature = Signature{}
-	return Hash(handoverFormat, handoverStatement{heir, r})
+	return Hash(handoverFormat, handoverStatement{successor, r})
 }
 
 // Certificate puts a record in force.
 type Certificate struct {
-	Record   `codec:"1,record"`
-	Receipts []Signature `codec:"2,receipts"` // by place
-	Releases []Release   `codec:"3,handovers"`
-	// Floor lies above all that the key signed before. Its Target is the first epoch of these members.
-	Floor             slashing.Floor `codec:"4,low_watermark"`
-	Signature         Signature      `codec:"5,signature"`
-	GuardianSignature Signature      `codec:"6,guardian_signature"` // for a resharing
+	Sharing   `codec:"1,record"`
+	Receipts  []Signature `codec:"2,receipts"` // by place
+	Handovers []Handover  `codec:"3,handovers"`
+	// LowWatermark lies above all that the key signed before. Its Target is the first epoch of these members.
+	LowWatermark      slashing.Watermark `codec:"4,low_watermark"`
+	Signature         Signature          `codec:"5,signature"`
+	GuardianSignature Signature          `codec:"6,guardian_signature"` // for a resharing
 	// Owner shows, for an import, that whoever has the whole key chose the floor. A thief of the pool key could lower it, or raise it out of reach.
 	Owner   bls.Proof `codec:"7,owner_proof"`
 	Unknown codec.Unknown
@@ -198,13 +198,13 @@ func (c *Certificate) FullyHeld() bool { return !slices.Contains(c.Receipts, Sig
 
 // owned is what an import's owner proves.
 func (c *Certificate) owned() []byte {
-	digest := Hash(importWatermarkFormat, importWatermark{c.Digest(), c.Floor})
+	digest := Hash(importWatermarkFormat, importWatermark{c.Digest(), c.LowWatermark})
 	return digest[:]
 }
 
-// SetFloor gives an import its floor, which is then to be sealed.
-func (c *Certificate) SetFloor(floor slashing.Floor, whole *bls.SecretKey) (err error) {
-	c.Floor = floor
+// SetLowWatermark gives an import its floor, which is then to be sealed.
+func (c *Certificate) SetLowWatermark(watermark slashing.Watermark, whole *bls.SecretKey) (err error) {
+	c.LowWatermark = watermark
 	c.Owner, err = whole.Prove(c.owned(), rand.Reader)
 	return err
 }
@@ -212,9 +212,9 @@ func (c *Certificate) SetFloor(floor slashing.Floor, whole *bls.SecretKey) (err 
 // Validator returns the certified term as a cluster lists it, with no ceiling.
 func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	return cluster.Validator{
-		Pool:  c.Pool,
-		Term:  cluster.Term{Generation: c.Generation, Floor: cluster.Floor(c.Floor)},
-		Index: index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti, Operators: c.Members.IDs(), Shares: c.Shares,
+		Pool:             c.Pool,
+		GenerationBounds: cluster.GenerationBounds{Generation: c.Generation, LowWatermark: cluster.Watermark(c.LowWatermark)},
+		Index:            index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti, Operators: c.Members.IDs(), Shares: c.Shares,
 	}
 }
 
@@ -243,10 +243,10 @@ func (c *Certificate) Verify() error {
 	case c.Generation > 0 && !c.Guardian.Signed(sealed, c.GuardianSignature):
 		return errors.New("the pool's guardian did not sign its resharing")
 	case c.Generation > 0:
-		return c.checkReleases()
+		return c.checkHandovers()
 	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.owned()):
 		return errors.New("the key's owner did not choose its floor")
-	case !c.Imported() && c.Floor != slashing.Floor{}:
+	case !c.Imported() && c.LowWatermark != slashing.Watermark{}:
 		return errors.New("a new key has no floor")
 	}
 	return nil
@@ -254,22 +254,22 @@ func (c *Certificate) Verify() error {
 
 // Succeeds reports whether c is a verified certificate of a later generation of the same validator.
 func (c *Certificate) Succeeds(earlier *Certificate) bool {
-	return c.PublicKey == earlier.PublicKey && c.Terms == earlier.Terms && c.Ticket == earlier.Ticket && c.Generation > earlier.Generation && c.Verify() == nil
+	return c.PublicKey == earlier.PublicKey && c.ValidatorParameters == earlier.ValidatorParameters && c.Ticket == earlier.Ticket && c.Generation > earlier.Generation && c.Verify() == nil
 }
 
-// checkReleases makes sure that every signature of the former members lies under the floor:
+// checkHandovers makes sure that every signature of the former members lies under the floor:
 // its signers and those who released are both a threshold, so they have an honest member in common.
-func (c *Certificate) checkReleases() error {
+func (c *Certificate) checkHandovers() error {
 	if err := c.Former.Check(); err != nil {
 		return err
 	}
 	digest, released := c.Digest(), map[cluster.OperatorID]bool{}
-	for _, r := range c.Releases {
+	for _, r := range c.Handovers {
 		place := c.Former.Place(r.From)
 		if place < 0 || !c.Former[place].Identity.Signed(r.Digest(digest), r.Signature) {
 			return fmt.Errorf("operator %d did not release it to these members", r.From)
 		}
-		if !c.Floor.Covers(r.Ceiling) {
+		if !c.LowWatermark.Covers(r.SigningLimit) {
 			return fmt.Errorf("its floor lies under what operator %d may still sign", r.From)
 		}
 		released[r.From] = true

@@ -14,10 +14,10 @@ import (
 
 const maxGraffiti = 32
 
-var poolDefinitionFormat = codec.Define[Charter]("pool definition", 1)
+var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 1)
 
-// Charter is what a pool hands to operators, and what an operator agrees to when it serves the pool.
-type Charter struct {
+// PoolDefinition is what a pool hands to operators, and what an operator agrees to when it serves the pool.
+type PoolDefinition struct {
 	Name       string          `codec:"1,name"`
 	Network    cluster.Network `codec:"2,network"`
 	Key        Key             `codec:"3,pool_key"`     // asks for everything
@@ -34,19 +34,19 @@ type Charter struct {
 }
 
 // Sign returns the charter with its keys and signatures.
-func (c Charter) Sign(key, guardian ed25519.PrivateKey) (Charter, error) {
+func (c PoolDefinition) Sign(key, guardian ed25519.PrivateKey) (PoolDefinition, error) {
 	c.Key, c.Guardian = KeyOf(key), KeyOf(guardian)
 	c.Signature, c.GuardianSignature = Sign(key, c.digest()), Sign(guardian, c.digest())
 	return c, c.Verify()
 }
 
-func (c Charter) digest() Digest {
+func (c PoolDefinition) digest() Digest {
 	c.Signature, c.GuardianSignature = Signature{}, Signature{}
 	return Hash(poolDefinitionFormat, c)
 }
 
 // Verify returns why a charter is malformed, or not as its pool signed it.
-func (c Charter) Verify() error {
+func (c PoolDefinition) Verify() error {
 	switch {
 	case c.Withdrawal == duty.Address{}:
 		return errors.New("the withdrawal address is zero, which would burn the stake")
@@ -55,20 +55,24 @@ func (c Charter) Verify() error {
 	case !c.Key.Signed(c.digest(), c.Signature) || !c.Guardian.Signed(c.digest(), c.GuardianSignature):
 		return errors.New("the charter is not as its pool signed it: ask for a new copy")
 	}
-	return errors.Join(checkName("the name", c.Name), c.Allows(c.Terms()))
+	return errors.Join(checkName("the name", c.Name), c.Allows(c.DefaultParameters()))
 }
 
-// LoadCharter reads and verifies a charter.
-func LoadCharter(path string) (Charter, error) { return loadVerified(path, poolDefinitionFormat) }
+// LoadPoolDefinition reads and verifies a charter.
+func LoadPoolDefinition(path string) (PoolDefinition, error) {
+	return loadVerified(path, poolDefinitionFormat)
+}
 
-// PeekCharter reads a charter, and does not verify it.
-func PeekCharter(path string) (*Charter, error) { return Load(path, poolDefinitionFormat) }
+// PeekPoolDefinition reads a charter, and does not verify it.
+func PeekPoolDefinition(path string) (*PoolDefinition, error) {
+	return Load(path, poolDefinitionFormat)
+}
 
 // Text returns the text form, which Save writes.
-func (c Charter) Text() []byte { return poolDefinitionFormat.EncodeText(&c) }
+func (c PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&c) }
 
-// Terms are what stays the same through a validator's life, whoever holds its shares.
-type Terms struct {
+// ValidatorParameters are what stays the same through a validator's life, whoever holds its shares.
+type ValidatorParameters struct {
 	Network      duty.Root    `codec:"1,network"` // the genesis validators root
 	Pool         Key          `codec:"2,pool_key"`
 	Guardian     Key          `codec:"3,guardian_key"`
@@ -82,15 +86,15 @@ type Terms struct {
 }
 
 // Imported reports whether the key was whole once.
-func (t Terms) Imported() bool { return t.Gwei == 0 }
+func (t ValidatorParameters) Imported() bool { return t.Gwei == 0 }
 
-// Terms returns the usual terms of the pool's validators, with no deposit.
-func (c Charter) Terms() Terms {
-	return Terms{Network: c.Network.GenesisValidatorsRoot, Pool: c.Key, Guardian: c.Guardian, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti}
+// DefaultParameters returns the usual terms of the pool's validators, with no deposit.
+func (c PoolDefinition) DefaultParameters() ValidatorParameters {
+	return ValidatorParameters{Network: c.Network.GenesisValidatorsRoot, Pool: c.Key, Guardian: c.Guardian, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti}
 }
 
 // Allows returns why a validator with these terms cannot be the pool's.
-func (c Charter) Allows(t Terms) error {
+func (c PoolDefinition) Allows(t ValidatorParameters) error {
 	switch {
 	case t.Network != c.Network.GenesisValidatorsRoot || t.Pool != c.Key || t.Guardian != c.Guardian:
 		return errors.New("it belongs to another pool or network")

@@ -12,52 +12,52 @@ import (
 	"github.com/splitkey/splitkey/internal/fanout"
 )
 
-var clusterFormat = codec.Define[Cluster]("cluster file", 1)
+var clusterFormat = codec.Define[ClusterFile]("cluster file", 1)
 
-// Cluster is a pool's public file: who holds each of its validators, as the members and the pool have signed it.
-type Cluster struct {
-	Charter    Charter        `codec:"1,pool_definition"`
-	Operators  []Card         `codec:"2,operators"`
-	Validators []*Certificate `codec:"3,validators"`
-	Signature  Signature      `codec:"4,signature"`
+// ClusterFile is a pool's public file: who holds each of its validators, as the members and the pool have signed it.
+type ClusterFile struct {
+	Definition PoolDefinition   `codec:"1,pool_definition"`
+	Operators  []OperatorRecord `codec:"2,operators"`
+	Validators []*Certificate   `codec:"3,validators"`
+	Signature  Signature        `codec:"4,signature"`
 	Unknown    codec.Unknown
 }
 
 // Sign gives the file the pool's signature.
-func (c *Cluster) Sign(key ed25519.PrivateKey) { c.Signature = Sign(key, c.digest()) }
+func (c *ClusterFile) Sign(key ed25519.PrivateKey) { c.Signature = Sign(key, c.digest()) }
 
-func (c Cluster) digest() Digest {
+func (c ClusterFile) digest() Digest {
 	c.Signature = Signature{}
 	return Hash(clusterFormat, c)
 }
 
 // Signed reports whether the file is as the pool that it names has signed it.
-func (c *Cluster) Signed() bool { return c.Charter.Key.Signed(c.digest(), c.Signature) }
+func (c *ClusterFile) Signed() bool { return c.Definition.Key.Signed(c.digest(), c.Signature) }
 
-// LoadCluster reads a cluster file, and does not verify it.
-func LoadCluster(path string) (*Cluster, error) { return Load(path, clusterFormat) }
+// LoadClusterFile reads a cluster file, and does not verify it.
+func LoadClusterFile(path string) (*ClusterFile, error) { return Load(path, clusterFormat) }
 
 // Text returns the text form, which Save writes.
-func (c Cluster) Text() []byte { return clusterFormat.EncodeText(&c) }
+func (c ClusterFile) Text() []byte { return clusterFormat.EncodeText(&c) }
 
 // Verify checks every signature, and that each validator's share keys are a sharing of its key.
 // It calls checked, from any goroutine, after each validator.
-func (c *Cluster) Verify(checked func()) error {
-	if err := c.Charter.Verify(); err != nil {
+func (c *ClusterFile) Verify(checked func()) error {
+	if err := c.Definition.Verify(); err != nil {
 		return err
 	}
 	if !c.Signed() {
 		return errors.New("the file is not as its pool signed it: ask for a new copy")
 	}
 	identities := map[cluster.OperatorID]Key{}
-	for _, card := range c.Operators {
-		if err := card.Verify(); err != nil {
+	for _, record := range c.Operators {
+		if err := record.Verify(); err != nil {
 			return err
 		}
-		if _, twice := identities[card.ID]; twice || card.Network != c.Charter.Network {
-			return fmt.Errorf("operator %d is listed twice, or is of another network", card.ID)
+		if _, twice := identities[record.ID]; twice || record.Network != c.Definition.Network {
+			return fmt.Errorf("operator %d is listed twice, or is of another network", record.ID)
 		}
-		identities[card.ID] = card.Identity
+		identities[record.ID] = record.Identity
 	}
 	listed := map[bls.PublicKey]bool{}
 	for _, v := range c.Validators {
@@ -76,11 +76,11 @@ func (c *Cluster) Verify(checked func()) error {
 	return cmp.Or(faults...)
 }
 
-func (c *Cluster) verifyValidator(v *Certificate, identities map[cluster.OperatorID]Key) error {
+func (c *ClusterFile) verifyValidator(v *Certificate, identities map[cluster.OperatorID]Key) error {
 	for _, m := range v.Members {
 		if identity, listed := identities[m.ID]; !listed || identity != m.Identity {
 			return fmt.Errorf("the file has no card of operator %d", m.ID)
 		}
 	}
-	return cmp.Or(c.Charter.Allows(v.Terms), v.Verify(), bls.CheckSharing(v.PublicKey, v.Shares, v.Members.Threshold()))
+	return cmp.Or(c.Definition.Allows(v.ValidatorParameters), v.Verify(), bls.CheckSharing(v.PublicKey, v.Shares, v.Members.Threshold()))
 }

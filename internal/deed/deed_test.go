@@ -27,15 +27,15 @@ func private(seed cluster.OperatorID) ed25519.PrivateKey {
 var poolKey, guardianKey = private(100), private(101)
 
 // sample returns a file with one validator that has been refreshed. All sign what change makes of it, up to the stage named.
-func sample(stage string, change func(*Cluster, *Certificate)) *Cluster {
-	file := &Cluster{Charter: must(Charter{Name: "p", Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{1}}.Sign(poolKey, guardianKey))}
+func sample(stage string, change func(*ClusterFile, *Certificate)) *ClusterFile {
+	file := &ClusterFile{Definition: must(PoolDefinition{Name: "p", Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{1}}.Sign(poolKey, guardianKey))}
 	secret := must(bls.GenerateKey(rand.Reader))
-	c := &Certificate{Record: Record{Terms: file.Charter.Terms(), PublicKey: secret.PublicKey(), Generation: 1}, Floor: slashing.Floor{Source: 3, Target: 5, Slot: 160}}
+	c := &Certificate{Sharing: Sharing{ValidatorParameters: file.Definition.DefaultParameters(), PublicKey: secret.PublicKey(), Generation: 1}, LowWatermark: slashing.Watermark{Source: 3, Target: 5, Slot: 160}}
 	file.Validators = []*Certificate{c}
 	for i, share := range must(bls.Split(secret, 4, 3, rand.Reader)) {
 		id := cluster.OperatorID(i + 1)
-		card := must(Card{ID: id, Name: fmt.Sprint("op", id), Address: "host:1"}.Sign(private(id)))
-		file.Operators, c.Members, c.Shares = append(file.Operators, card), append(c.Members, card.Member()), append(c.Shares, share.PublicKey())
+		record := must(OperatorRecord{ID: id, Name: fmt.Sprint("op", id), Address: "host:1"}.Sign(private(id)))
+		file.Operators, c.Members, c.Shares = append(file.Operators, record), append(c.Members, record.Member()), append(c.Shares, share.PublicKey())
 	}
 	c.Former = c.Members
 	before := func(next string) {
@@ -45,9 +45,9 @@ func sample(stage string, change func(*Cluster, *Certificate)) *Cluster {
 	}
 	before("members")
 	for _, m := range c.Members {
-		r := Release{From: m.ID, Ceiling: c.Floor}
+		r := Handover{From: m.ID, SigningLimit: c.LowWatermark}
 		r.Signature = Sign(private(m.ID), r.Digest(c.Digest()))
-		c.Receipts, c.Releases = append(c.Receipts, Sign(private(m.ID), c.Digest())), append(c.Releases, r)
+		c.Receipts, c.Handovers = append(c.Receipts, Sign(private(m.ID), c.Digest())), append(c.Handovers, r)
 	}
 	before("seal")
 	c.Seal(poolKey, guardianKey)
@@ -59,26 +59,26 @@ func sample(stage string, change func(*Cluster, *Certificate)) *Cluster {
 
 func TestVerify(t *testing.T) {
 	type (
-		F = *Cluster
+		F = *ClusterFile
 		C = *Certificate
 	)
 	for _, c := range []struct {
 		stage, want string
 		change      func(F, C)
 	}{
-		{"seal", "", func(_ F, c C) { c.Receipts[0], c.Releases = Signature{}, c.Releases[1:] }},
+		{"seal", "", func(_ F, c C) { c.Receipts[0], c.Handovers = Signature{}, c.Handovers[1:] }},
 		{"nobody", "not as its pool signed", func(f F, _ C) { f.Validators = nil }},
-		{"file", "charter is not as", func(f F, _ C) { f.Charter.Withdrawal[0]++ }},
+		{"file", "charter is not as", func(f F, _ C) { f.Definition.Withdrawal[0]++ }},
 		{"file", "not as its operator signed", func(f F, _ C) { f.Operators[0].Address = "thief:1" }},
 		{"file", "no card of operator 1", func(f F, _ C) { f.Operators = f.Operators[1:] }},
 		{"file", "listed twice", func(f F, c C) { f.Validators = append(f.Validators, c) }},
-		{"file", "pool did not sign", func(_ F, c C) { c.Floor.Target++ }},
+		{"file", "pool did not sign", func(_ F, c C) { c.LowWatermark.Target++ }},
 		{"file", "guardian did not sign", func(_ F, c C) { c.Seal(poolKey, poolKey) }},
 		{"seal", "did not sign this record", func(_ F, c C) { c.FeeRecipient[0]++ }},
 		{"seal", "2 members have not signed", func(_ F, c C) { clear(c.Receipts[2:]) }},
-		{"seal", "only 2 of its 4", func(_ F, c C) { c.Releases = []Release{c.Releases[0], c.Releases[1], c.Releases[1]} }},
-		{"seal", "did not release", func(_ F, c C) { c.Releases[0].Ceiling.Target-- }},
-		{"seal", "floor lies under", func(_ F, c C) { c.Floor.Source-- }},
+		{"seal", "only 2 of its 4", func(_ F, c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
+		{"seal", "did not release", func(_ F, c C) { c.Handovers[0].SigningLimit.Target-- }},
+		{"seal", "floor lies under", func(_ F, c C) { c.LowWatermark.Source-- }},
 		{"members", "one polynomial", func(_ F, c C) { c.Shares[0], c.Shares[1] = c.Shares[1], c.Shares[0] }},
 		{"members", "fewer than 3", func(_ F, c C) { c.Shares = []bls.PublicKey{c.PublicKey, c.PublicKey, c.PublicKey, c.PublicKey} }},
 		{"members", "two seats", func(_ F, c C) { c.Members[0] = c.Members[1] }},

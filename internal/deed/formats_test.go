@@ -19,61 +19,61 @@ import (
 
 // signedSamples returns the same statements at each call: a cluster file with a reshared validator and an
 // imported one, and the pending reshare that led to the first. Every statement is signed with these unknown fields in it.
-func signedSamples(unknown codec.Unknown) (*Cluster, *Heir) {
+func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
 	random, network := rand.NewChaCha8([32]byte{}), cluster.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{8}}
-	file := &Cluster{Unknown: unknown, Charter: must(Charter{
+	file := &ClusterFile{Unknown: unknown, Definition: must(PoolDefinition{
 		Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}, Graffiti: "hello", Unknown: unknown,
 	}.Sign(poolKey, guardianKey))}
 	var members Committee
 	for id := cluster.OperatorID(1); id <= 5; id++ {
-		card := must(Card{
+		record := must(OperatorRecord{
 			ID: id, Name: fmt.Sprint("op", id), Network: network, Address: "host:1", Capacity: 300,
-			Labels: map[string]string{"region": "eu", "provider": "acme"}, Edition: 6, Unknown: unknown,
+			Labels: map[string]string{"region": "eu", "provider": "acme"}, Sequence: 6, Unknown: unknown,
 		}.Sign(private(id)))
-		file.Operators, members = append(file.Operators, card), append(members, card.Member())
+		file.Operators, members = append(file.Operators, record), append(members, record.Member())
 	}
-	certificate := func(change func(*Record)) (*Certificate, *bls.SecretKey) {
+	certificate := func(change func(*Sharing)) (*Certificate, *bls.SecretKey) {
 		secret := must(bls.GenerateKey(random))
-		r := Record{Terms: file.Charter.Terms(), Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
-		r.Terms.Unknown = unknown
+		r := Sharing{ValidatorParameters: file.Definition.DefaultParameters(), Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
+		r.ValidatorParameters.Unknown = unknown
 		for _, share := range must(bls.Split(secret, 4, 3, random)) {
 			r.Shares = append(r.Shares, share.PublicKey())
 		}
 		change(&r)
-		c := &Certificate{Record: r, Floor: slashing.Floor{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
+		c := &Certificate{Sharing: r, LowWatermark: slashing.Watermark{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
 		for _, m := range r.Members {
 			c.Receipts = append(c.Receipts, Sign(private(m.ID), r.Digest()))
 		}
 		file.Validators = append(file.Validators, c)
 		return c, secret
 	}
-	reshared, _ := certificate(func(r *Record) {
+	reshared, _ := certificate(func(r *Sharing) {
 		r.Generation, r.Former, r.Credentials, r.Gwei = 2, members[:4], deposit.Credentials{0: 1, 12: 1}, 32e9
 	})
 	for _, m := range reshared.Former {
-		r := Release{From: m.ID, Ceiling: slashing.Floor{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
+		r := Handover{From: m.ID, SigningLimit: slashing.Watermark{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
 		r.Signature = Sign(private(m.ID), r.Digest(reshared.Digest()))
-		reshared.Releases = append(reshared.Releases, r)
+		reshared.Handovers = append(reshared.Handovers, r)
 	}
-	imported, whole := certificate(func(*Record) {})
+	imported, whole := certificate(func(*Sharing) {})
 	imported.Owner = must(whole.Prove(imported.owned(), random))
 	reshared.Seal(poolKey, guardianKey)
 	imported.Seal(poolKey, guardianKey)
 	file.Sign(poolKey)
-	heir := &Heir{Record: reshared.Record, Receipts: reshared.Receipts, Unknown: unknown}
-	heir.Signature = Sign(guardianKey, heir.digest())
-	return file, heir
+	reshare := &PendingReshare{Sharing: reshared.Sharing, Receipts: reshared.Receipts, Unknown: unknown}
+	reshare.Signature = Sign(guardianKey, reshare.digest())
+	return file, reshare
 }
 
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
-	file, heir := signedSamples("")
+	file, reshare := signedSamples("")
 	for i, err := range []error{
 		samples.CheckText(t, operatorRecordFormat, file.Operators[0]).Verify(),
-		samples.CheckText(t, poolDefinitionFormat, file.Charter).Verify(),
+		samples.CheckText(t, poolDefinitionFormat, file.Definition).Verify(),
 		samples.CheckText(t, clusterFormat, *file).Verify(func() {}),
 		samples.Check(t, certificateFormat, *file.Validators[0]).Verify(),
-		samples.Check(t, pendingReshareFormat, *heir).Verify(),
-		samples.Check(t, recordFormat, heir.Record).CheckReceipts(heir.Receipts),
+		samples.Check(t, pendingReshareFormat, *reshare).Verify(),
+		samples.Check(t, recordFormat, reshare.Sharing).CheckReceipts(reshare.Receipts),
 	} {
 		if err != nil {
 			t.Errorf("sample %d: %v", i, err)
@@ -86,22 +86,22 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 // Another program must be able to check a signature from docs/formats.md alone.
 func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
 	file, _ := signedSamples(samples.LaterField)
-	card := file.Operators[0]
-	digest := sha256.Sum256(bytes.Replace(operatorRecordFormat.Encode(&card), card.Signature[:], make([]byte, ed25519.SignatureSize), 1))
-	if !ed25519.Verify(card.Identity[:], digest[:], card.Signature[:]) {
+	record := file.Operators[0]
+	digest := sha256.Sum256(bytes.Replace(operatorRecordFormat.Encode(&record), record.Signature[:], make([]byte, ed25519.SignatureSize), 1))
+	if !ed25519.Verify(record.Identity[:], digest[:], record.Signature[:]) {
 		t.Error("the signature covers other bytes")
 	}
 }
 
 func TestSignaturesOverUnknownFieldsSurviveThisRelease(t *testing.T) {
-	written, heir := signedSamples(samples.LaterField)
+	written, reshare := signedSamples(samples.LaterField)
 	stored := samples.Same(t, "cluster-file-of-a-later-release.json", clusterFormat.EncodeText(written))
 	passedOn := must(clusterFormat.Decode(clusterFormat.Encode(must(clusterFormat.DecodeText(stored)))))
 	if err := passedOn.Verify(func() {}); err != nil {
 		t.Error(err)
 	}
-	if heir = must(pendingReshareFormat.Decode(pendingReshareFormat.Encode(heir))); heir.Verify() != nil {
-		t.Error(heir.Verify())
+	if reshare = must(pendingReshareFormat.Decode(pendingReshareFormat.Encode(reshare))); reshare.Verify() != nil {
+		t.Error(reshare.Verify())
 	}
 
 	// Each statement's own signature covers its unknown fields, so nobody can strip them.
@@ -111,13 +111,13 @@ func TestSignaturesOverUnknownFieldsSurviveThisRelease(t *testing.T) {
 		verify  func() error
 	}{
 		{&passedOn.Unknown, func() error { return passedOn.Verify(func() {}) }},
-		{&passedOn.Charter.Unknown, func() error { return passedOn.Charter.Verify() }},
+		{&passedOn.Definition.Unknown, func() error { return passedOn.Definition.Verify() }},
 		{&passedOn.Operators[0].Unknown, func() error { return passedOn.Operators[0].Verify() }},
 		{&c.Unknown, c.Verify},
-		{&c.Record.Unknown, func() error { return c.CheckReceipts(c.Receipts) }},
-		{&c.Terms.Unknown, func() error { return c.CheckReceipts(c.Receipts) }},
-		{&c.Releases[0].Unknown, c.checkReleases},
-		{&heir.Unknown, heir.Verify},
+		{&c.Sharing.Unknown, func() error { return c.CheckReceipts(c.Receipts) }},
+		{&c.ValidatorParameters.Unknown, func() error { return c.CheckReceipts(c.Receipts) }},
+		{&c.Handovers[0].Unknown, c.checkHandovers},
+		{&reshare.Unknown, reshare.Verify},
 	} {
 		if *statement.unknown = ""; statement.verify() == nil {
 			t.Errorf("statement %d holds without its unknown field", i)

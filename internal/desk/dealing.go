@@ -24,15 +24,15 @@ const (
 
 var errNotOpen = errors.New("no such item is open")
 
-// part is an open item, and the deals that have come for it and are not checked yet.
-type part struct {
-	*ceremony.Part
+// participant is an open item, and the deals that have come for it and are not checked yet.
+type participant struct {
+	*ceremony.Participant
 	arrived map[cluster.OperatorID]*ceremony.Deal // under the desk's lock
 }
 
-// openItems deals in each item that is sound, not done yet, and within our capacity.
-func (v *visit) openItems(openings []parley.Opening) ([]parley.Admission, []error) {
-	_, refusals := inParallel(v.Desk, openings, func(o parley.Opening) (parley.None, error) { return parley.None{}, v.checkItem(&o.Item) })
+// openSessions deals in each item that is sound, not done yet, and within our capacity.
+func (v *poolConnection) openSessions(openings []parley.Opening) ([]parley.Admission, []error) {
+	_, refusals := inParallel(v.Manager, openings, func(o parley.Opening) (parley.None, error) { return parley.None{}, v.checkSession(&o.Session) })
 	var previous []*deed.Certificate
 	for i, o := range openings {
 		if refusals[i] == nil && o.Previous != nil {
@@ -41,32 +41,32 @@ func (v *visit) openItems(openings []parley.Opening) ([]parley.Admission, []erro
 	}
 	refuseAll(refusals, v.learn(previous))
 
-	c := v.Ledger.Contents()
+	c := v.ShareDB.Contents()
 	room, admissions, secrets := newRoom(c), make([]parley.Admission, len(openings)), make([]*bls.SecretKey, len(openings))
 	var joined []int
 	for i, o := range openings {
 		if refusals[i] != nil {
 			continue
 		}
-		if done := room.done(&o.Item); done != nil {
+		if done := room.done(&o.Session); done != nil {
 			admissions[i].Known = &done.Certificate
 			continue
 		}
 		if secrets[i], refusals[i] = v.shareToDeal(c, o.Previous); refusals[i] == nil && o.Members.Has(v.self.ID) {
-			refusals[i] = room.take(&o.Item)
+			refusals[i] = room.take(&o.Session)
 		}
 		if refusals[i] == nil {
 			joined = append(joined, i)
 		}
 	}
-	inParallel(v.Desk, joined, func(i int) (none parley.None, _ error) {
+	inParallel(v.Manager, joined, func(i int) (none parley.None, _ error) {
 		admissions[i].Deals, refusals[i] = v.join(openings[i], secrets[i])
 		return none, nil
 	})
 	return admissions, refusals
 }
 
-func (v *visit) checkItem(it *ceremony.Item) error {
+func (v *poolConnection) checkSession(it *ceremony.Session) error {
 	if it.Previous != nil && !v.guardian {
 		return errNoGuardian
 	}
@@ -82,7 +82,7 @@ func (v *visit) checkItem(it *ceremony.Item) error {
 }
 
 // shareToDeal returns our share of the generation that is to be reshared, if we have one.
-func (v *visit) shareToDeal(c *ledger.Contents, previous *deed.Certificate) (*bls.SecretKey, error) {
+func (v *poolConnection) shareToDeal(c *ledger.Contents, previous *deed.Certificate) (*bls.SecretKey, error) {
 	if previous == nil {
 		return nil, nil
 	}
@@ -98,17 +98,17 @@ func (v *visit) shareToDeal(c *ledger.Contents, previous *deed.Certificate) (*bl
 	switch validator := c.Validators[previous.PublicKey]; {
 	case validator.Newest().Generation != previous.Generation:
 		return nil, errReshared
-	case validator.Watch.State != ledger.Clear:
-		return nil, errWatched
-	case previous.Floor.Target > epoch:
-		return nil, fmt.Errorf("its last change takes effect only in epoch %d", previous.Floor.Target)
+	case validator.Doppelganger.State != ledger.DoppelgangerCleared:
+		return nil, errDoppelgangerCheck
+	case previous.LowWatermark.Target > epoch:
+		return nil, fmt.Errorf("its last change takes effect only in epoch %d", previous.LowWatermark.Target)
 	default:
 		return validator.Newest().Share, nil
 	}
 }
 
-func (v *visit) join(o parley.Opening, secret *bls.SecretKey) (deals bool, err error) {
-	p, err := ceremony.NewPart(o.Item, v.self.ID, v.identity, secret)
+func (v *poolConnection) join(o parley.Opening, secret *bls.SecretKey) (deals bool, err error) {
+	p, err := ceremony.NewParticipant(o.Session, v.self.ID, v.identity, secret)
 	if err == nil && o.Import != nil {
 		err = p.Receive(ceremony.Staker, *o.Import)
 	}
@@ -118,40 +118,40 @@ func (v *visit) join(o parley.Opening, secret *bls.SecretKey) (deals bool, err e
 	name := o.Digest()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.parts[name] != nil || v.dealt[name] || len(v.open) >= parley.MaxQuestions {
+	if v.participants[name] != nil || v.dealt[name] || len(v.open) >= parley.MaxQuestions {
 		return false, errors.New("it was opened before, or too many others are open")
 	}
 	if len(v.dealt) >= 4*parley.MaxQuestions {
 		clear(v.dealt)
 	}
 	v.dealt[name] = true
-	v.open[name] = &part{p, map[cluster.OperatorID]*ceremony.Deal{}}
-	v.parts[name] = v.open[name]
+	v.open[name] = &participant{p, map[cluster.OperatorID]*ceremony.Deal{}}
+	v.participants[name] = v.open[name]
 	return p.Deals(), nil
 }
 
 // exchange gathers deals for at most so long, however they trickle in, and reports on them.
-func (v *visit) exchange(wait time.Duration) func([]parley.Awaited) ([]ceremony.Report, []error) {
-	return func(awaited []parley.Awaited) ([]ceremony.Report, []error) {
+func (v *poolConnection) exchange(wait time.Duration) func([]parley.Awaited) ([]ceremony.DealReview, []error) {
+	return func(awaited []parley.Awaited) ([]ceremony.DealReview, []error) {
 		v.gather(awaited, time.Now().Add(wait))
 		claimed := make(map[deed.Digest]bool, len(awaited))
-		return inParallel(v.Desk, awaited, func(a parley.Awaited) (ceremony.Report, error) {
-			p, arrived := v.claim(a.Item, claimed)
+		return inParallel(v.Manager, awaited, func(a parley.Awaited) (ceremony.DealReview, error) {
+			p, arrived := v.claim(a.Session, claimed)
 			if p == nil {
-				return ceremony.Report{}, errNotOpen
+				return ceremony.DealReview{}, errNotOpen
 			}
 			for dealer, deal := range arrived {
 				if err := p.Receive(dealer, *deal); err != nil {
 					v.Log.Debug("a bad deal", "from", dealer, "error", err)
 				}
 			}
-			return p.Report(a.Dealers)
+			return p.Review(a.Dealers)
 		})
 	}
 }
 
 // claim gives an open item to one goroutine, even if a request names it twice.
-func (v *visit) claim(name deed.Digest, claimed map[deed.Digest]bool) (*part, map[cluster.OperatorID]*ceremony.Deal) {
+func (v *poolConnection) claim(name deed.Digest, claimed map[deed.Digest]bool) (*participant, map[cluster.OperatorID]*ceremony.Deal) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	p := v.open[name]
@@ -163,28 +163,28 @@ func (v *visit) claim(name deed.Digest, claimed map[deed.Digest]bool) (*part, ma
 }
 
 // gather asks each dealer for its deals, again and again, until all have come or the time is up.
-func (v *visit) gather(awaited []parley.Awaited, until time.Time) {
+func (v *poolConnection) gather(awaited []parley.Awaited, until time.Time) {
 	type want struct {
-		item deed.Digest
-		next time.Time
+		session deed.Digest
+		next    time.Time
 	}
 	wants := map[cluster.OperatorID][]*want{}
 	for _, a := range awaited {
 		for _, dealer := range a.Dealers {
-			if p := v.open[a.Item]; p != nil && dealer != v.self.ID && dealer != ceremony.Staker && p.Dealers().Has(dealer) {
-				wants[dealer] = append(wants[dealer], &want{item: a.Item})
+			if p := v.open[a.Session]; p != nil && dealer != v.self.ID && dealer != ceremony.Staker && p.Dealers().Has(dealer) {
+				wants[dealer] = append(wants[dealer], &want{session: a.Session})
 			}
 		}
 	}
 	for ; len(wants) > 0 && time.Now().Before(until); time.Sleep(wantEvery) {
 		for dealer, list := range wants {
 			v.mu.Lock()
-			wants[dealer] = slices.DeleteFunc(list, func(w *want) bool { return v.open[w.item].arrived[dealer] != nil })
+			wants[dealer] = slices.DeleteFunc(list, func(w *want) bool { return v.open[w.session].arrived[dealer] != nil })
 			v.mu.Unlock()
 			var m message
 			for _, w := range wants[dealer] {
 				if now := time.Now(); len(m.Want) < dealsInFrame && now.After(w.next) {
-					m.Want, w.next = append(m.Want, w.item), now.Add(wantAgain)
+					m.Want, w.next = append(m.Want, w.session), now.Add(wantAgain)
 				}
 			}
 			if len(m.Want) > 0 {
@@ -197,18 +197,18 @@ func (v *visit) gather(awaited []parley.Awaited, until time.Time) {
 }
 
 // trade gives a peer the deals that it wants, and keeps those that it brings.
-func (d *Desk) trade(from cluster.OperatorID, m *message) {
+func (d *Manager) trade(from cluster.OperatorID, m *message) {
 	var reply message
 	d.mu.Lock()
 	for _, name := range atMost(m.Want, dealsInFrame) {
-		if p := d.parts[name]; p != nil {
+		if p := d.participants[name]; p != nil {
 			if deal, owed := p.DealFor(from); owed {
 				reply.Deals = append(reply.Deals, deal)
 			}
 		}
 	}
 	for _, deal := range m.Deals {
-		if p := d.parts[deal.Item]; p != nil && p.arrived[from] == nil && p.Dealers().Has(from) {
+		if p := d.participants[deal.Session]; p != nil && p.arrived[from] == nil && p.Dealers().Has(from) {
 			deal.Keys = slices.Clone(atMost(deal.Keys, len(p.Members)+2)) // enough to show that there are too many
 			deal.Share = slices.Clone(atMost(deal.Share, bls.SecretKeySize+1))
 			p.arrived[from] = &deal
@@ -220,16 +220,16 @@ func (d *Desk) trade(from cluster.OperatorID, m *message) {
 	}
 }
 
-func (v *visit) answer(a ceremony.Appeal) (ceremony.Sealed, error) {
-	if p := v.open[a.Item]; p != nil {
-		return p.Answer(a)
+func (v *poolConnection) answer(a ceremony.Complaint) (ceremony.Justification, error) {
+	if p := v.open[a.Session]; p != nil {
+		return p.Justify(a)
 	}
-	return ceremony.Sealed{}, errNotOpen
+	return ceremony.Justification{}, errNotOpen
 }
 
-func (v *visit) unseal(s ceremony.Sealed) ([]byte, error) {
-	if p := v.open[s.Appeal.Item]; p != nil {
-		return p.Unseal(s)
+func (v *poolConnection) unseal(s ceremony.Justification) ([]byte, error) {
+	if p := v.open[s.Complaint.Session]; p != nil {
+		return p.OpenJustification(s)
 	}
 	return nil, errNotOpen
 }

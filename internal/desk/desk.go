@@ -29,70 +29,70 @@ import (
 type Host interface {
 	Send(to cluster.OperatorID, frame []byte)
 	// Meet links to these operators too, until leave is called.
-	Meet(cards []deed.Card) (leave func())
+	Meet(records []deed.OperatorRecord) (leave func())
 	// Chain is nil until the beacon node has named it.
 	Chain() *duty.Chain
 	Now() time.Time
-	// Cap forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
-	Cap(key bls.PublicKey, generation uint32, asked slashing.Floor) (slashing.Floor, error)
-	// Testify says how the other members have done in one pool's duties.
-	Testify(pool deed.Key) map[cluster.OperatorID]parley.Testimony
+	// SetSigningLimit forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
+	SetSigningLimit(key bls.PublicKey, generation uint32, asked slashing.Watermark) (slashing.Watermark, error)
+	// PeerStats says how the other members have done in one pool's duties.
+	PeerStats(pool deed.Key) map[cluster.OperatorID]parley.PeerStats
 }
 
 // Config is who a desk is.
 type Config struct {
-	Ledger *ledger.Ledger
-	Pools  string // the folder with the charters of the pools that we serve. It may change at any time.
-	Host   Host
-	Log    *slog.Logger
+	ShareDB *ledger.DB
+	Pools   string // the folder with the charters of the pools that we serve. It may change at any time.
+	Host    Host
+	Log     *slog.Logger
 }
 
-// Desk is safe for concurrent use.
-type Desk struct {
+// Manager is safe for concurrent use.
+type Manager struct {
 	Config
-	self     deed.Card
+	self     deed.OperatorRecord
 	identity ed25519.PrivateKey
 
 	inbox   inbox
 	clearBy map[bls.PublicKey]map[cluster.OperatorID]bool // who says that a watched key is clear; Run's alone
 
-	mu     sync.Mutex
-	parts  map[deed.Digest]*part // the open items of all visits
-	dealt  map[deed.Digest]bool  // lately: to deal twice in one item would look like cheating
-	visits []*visit              // oldest first
+	mu           sync.Mutex
+	participants map[deed.Digest]*participant // the open items of all visits
+	dealt        map[deed.Digest]bool         // lately: to deal twice in one item would look like cheating
+	connections  []*poolConnection            // oldest first
 }
 
 // New returns a desk, which needs Run to hear its peers.
-func New(cfg Config) *Desk {
-	c := cfg.Ledger.Contents()
+func New(cfg Config) *Manager {
+	c := cfg.ShareDB.Contents()
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	return &Desk{
-		Config: cfg, self: c.Card, identity: c.Identity, inbox: newInbox(),
-		clearBy: map[bls.PublicKey]map[cluster.OperatorID]bool{},
-		parts:   map[deed.Digest]*part{},
-		dealt:   map[deed.Digest]bool{},
+	return &Manager{
+		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
+		clearBy:      map[bls.PublicKey]map[cluster.OperatorID]bool{},
+		participants: map[deed.Digest]*participant{},
+		dealt:        map[deed.Digest]bool{},
 	}
 }
 
-// charter returns the charter of a pool that we serve.
-func (d *Desk) charter(key deed.Key) (deed.Charter, bool) {
+// definition returns the charter of a pool that we serve.
+func (d *Manager) definition(key deed.Key) (deed.PoolDefinition, bool) {
 	for _, path := range deed.Files(d.Pools) {
 		// Strangers get this far, so only a charter with their key is worth two signature checks.
-		if c, err := deed.PeekCharter(path); err == nil && c.Key == key && c.Network == d.self.Network && c.Verify() == nil {
+		if c, err := deed.PeekPoolDefinition(path); err == nil && c.Key == key && c.Network == d.self.Network && c.Verify() == nil {
 			return *c, true
 		}
 	}
-	return deed.Charter{}, false
+	return deed.PoolDefinition{}, false
 }
 
 // Admits implements mesh.Guests.
-func (d *Desk) Admits(key ed25519.PublicKey) bool {
-	_, served := d.charter(deed.Key(key))
+func (d *Manager) Admits(key ed25519.PublicKey) bool {
+	_, served := d.definition(deed.Key(key))
 	return served
 }
 
 // Serve implements mesh.Guests.
-func (d *Desk) Serve(conn *tls.Conn, key ed25519.PublicKey) {
+func (d *Manager) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	c, err := parley.Over(conn)
 	if err == nil {
 		err = d.Attend(c, deed.Key(key))
@@ -103,7 +103,7 @@ func (d *Desk) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 }
 
 // Run hears the peers until ctx ends.
-func (d *Desk) Run(ctx context.Context) {
+func (d *Manager) Run(ctx context.Context) {
 	again := time.NewTimer(time.Second)
 	defer again.Stop()
 	for {
@@ -120,7 +120,7 @@ func (d *Desk) Run(ctx context.Context) {
 }
 
 // epoch returns the current epoch, which before genesis is the first.
-func (d *Desk) epoch() (_ duty.Epoch, begun bool, _ error) {
+func (d *Manager) epoch() (_ duty.Epoch, begun bool, _ error) {
 	chain := d.Host.Chain()
 	if chain == nil {
 		return 0, false, errNoChain
@@ -132,13 +132,13 @@ func (d *Desk) epoch() (_ duty.Epoch, begun bool, _ error) {
 var errNoChain = errors.New("we have not reached our beacon node yet")
 
 // learn makes verified certificates durable, and passes word of a resharing on to all whom it concerns.
-func (d *Desk) learn(certificates []*deed.Certificate) error {
+func (d *Manager) learn(certificates []*deed.Certificate) error {
 	if len(certificates) == 0 {
 		return nil
 	}
 	_, begun, noChain := d.epoch()
 	var news []bls.PublicKey
-	err := d.Ledger.Update(func(c *ledger.Contents) bool {
+	err := d.ShareDB.Update(func(c *ledger.Contents) bool {
 		for _, cert := range certificates {
 			if fresh, _ := c.Weigh(cert); fresh && cert.Generation > 0 {
 				news = append(news, cert.PublicKey)
@@ -155,7 +155,7 @@ func (d *Desk) learn(certificates []*deed.Certificate) error {
 
 // inParallel answers questions side by side, for work that takes curve arithmetic. It leaves
 // the processors to the duties, once there can be any: one always, and all of them while attestations are being made.
-func inParallel[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
+func inParallel[Q, A any](d *Manager, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
 	answers, refusals := make([]A, len(questions)), make([]error, len(questions))
 	workers := runtime.GOMAXPROCS(0)
 	if d.Host.Chain() != nil {
@@ -169,9 +169,9 @@ func inParallel[Q, A any](d *Desk, questions []Q, answer func(Q) (A, error)) ([]
 }
 
 // giveWay waits until this slot's attestations are due, or half of it is over.
-func (d *Desk) giveWay() {
+func (d *Manager) giveWay() {
 	chain, now := d.Host.Chain(), d.Host.Now()
-	if chain == nil || len(d.Ledger.Contents().Validators) == 0 {
+	if chain == nil || len(d.ShareDB.Contents().Validators) == 0 {
 		return
 	}
 	if slot, begun := chain.SlotAt(now); begun {

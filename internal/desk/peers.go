@@ -19,8 +19,8 @@ const Tag = 0x80
 
 // These keep a frame under 64 KiB.
 const (
-	standingsInFrame    = 256
-	certificatesInFrame = 4
+	generationCountsInFrame = 256
+	certificatesInFrame     = 4
 )
 
 // MessageFormat is that of a frame, after its Tag.
@@ -28,30 +28,30 @@ var MessageFormat = codec.Define[message]("key manager message", 1)
 
 // message is a frame between two desks.
 type message struct {
-	Want         []deed.Digest       `codec:"1,wanted_deals"` // items whose deal the sender lacks
-	Deals        []ceremony.Deal     `codec:"2,deals"`
-	Standings    []standing          `codec:"3,standings"`
-	Certificates []*deed.Certificate `codec:"4,certificates"`
-	Clear        []bls.PublicKey     `codec:"5,doppelganger_checks_passed"` // imported keys for which the sender's watch is over
-	Unknown      codec.Unknown
+	Want             []deed.Digest       `codec:"1,wanted_deals"` // items whose deal the sender lacks
+	Deals            []ceremony.Deal     `codec:"2,deals"`
+	GenerationCounts []generationCount   `codec:"3,standings"`
+	Certificates     []*deed.Certificate `codec:"4,certificates"`
+	Clear            []bls.PublicKey     `codec:"5,doppelganger_checks_passed"` // imported keys for which the sender's watch is over
+	Unknown          codec.Unknown
 }
 
-// standing is how far the sender's knowledge of a validator goes. Whichever side knows more then tells the other.
-type standing struct {
-	Key         bls.PublicKey `codec:"1,pubkey"`
-	Generations uint32        `codec:"2,generations"` // how many it knows of
-	Watched     bool          `codec:"3,doppelganger_check_open"`
-	Unknown     codec.Unknown
+// generationCount is how far the sender's knowledge of a validator goes. Whichever side knows more then tells the other.
+type generationCount struct {
+	Key                  bls.PublicKey `codec:"1,pubkey"`
+	Generations          uint32        `codec:"2,generations"` // how many it knows of
+	DoppelgangerChecking bool          `codec:"3,doppelganger_check_open"`
+	Unknown              codec.Unknown
 }
 
-func standingOf(c *ledger.Contents, key bls.PublicKey) standing {
+func generationCountOf(c *ledger.Contents, key bls.PublicKey) generationCount {
 	if v, known := c.Validators[key]; known {
-		return standing{Key: key, Generations: v.Newest().Generation + 1, Watched: v.Watch.State != ledger.Clear}
+		return generationCount{Key: key, Generations: v.Newest().Generation + 1, DoppelgangerChecking: v.Doppelganger.State != ledger.DoppelgangerCleared}
 	}
-	return standing{Key: key}
+	return generationCount{Key: key}
 }
 
-func (d *Desk) send(to cluster.OperatorID, m message) {
+func (d *Manager) send(to cluster.OperatorID, m message) {
 	d.Host.Send(to, MessageFormat.Append([]byte{Tag}, &m))
 }
 
@@ -93,16 +93,16 @@ func (b *inbox) drain() (letters []letter) {
 }
 
 // Frame takes a frame that starts with Tag. It never waits.
-func (d *Desk) Frame(from cluster.OperatorID, frame []byte) {
+func (d *Manager) Frame(from cluster.OperatorID, frame []byte) {
 	const allowance, forEachValidator = 512 << 10, 256 // bytes
-	d.inbox.put(letter{from, frame}, allowance+forEachValidator*len(d.Ledger.Contents().Validators))
+	d.inbox.put(letter{from, frame}, allowance+forEachValidator*len(d.ShareDB.Contents().Validators))
 }
 
 // Linked is told of each new link. The peer may be back from an old backup.
-func (d *Desk) Linked(peer cluster.OperatorID) { d.Frame(peer, nil) }
+func (d *Manager) Linked(peer cluster.OperatorID) { d.Frame(peer, nil) }
 
-func (d *Desk) hear(letters []letter) {
-	c := d.Ledger.Contents()
+func (d *Manager) hear(letters []letter) {
+	c := d.ShareDB.Contents()
 	linked := map[cluster.OperatorID]bool{}
 	var news []*deed.Certificate
 	var cleared []bls.PublicKey
@@ -111,7 +111,7 @@ func (d *Desk) hear(letters []letter) {
 			linked[l.from] = true
 		} else if m, err := MessageFormat.Decode(l.frame[1:]); err == nil {
 			d.trade(l.from, m)
-			d.compare(c, l.from, m.Standings)
+			d.compare(c, l.from, m.GenerationCounts)
 			news = append(news, verifiedNews(c, m.Certificates)...)
 			cleared = append(cleared, d.countClear(c, l.from, m.Clear)...)
 		}
@@ -122,7 +122,7 @@ func (d *Desk) hear(letters []letter) {
 	if err := d.learn(news); err != nil {
 		d.Log.Error("a peer's certificate is not saved", "error", err)
 	}
-	d.endWatch(cleared)
+	d.endDoppelgangerCheck(cleared)
 }
 
 // verifiedNews returns those of a frame's certificates that are news to us, and signed.
@@ -143,18 +143,18 @@ func verifiedNews(c *ledger.Contents, certificates []*deed.Certificate) (news []
 func atMost[T any](list []T, n int) []T { return list[:min(len(list), n)] }
 
 // concerned returns who may have, or have had, a share of a validator.
-func concerned(v ledger.Validator) []cluster.OperatorID {
+func concerned(v ledger.ValidatorShares) []cluster.OperatorID {
 	return append(v.Newest().Members.IDs(), v.Former...)
 }
 
 // compare answers a peer's standings.
-func (d *Desk) compare(c *ledger.Contents, from cluster.OperatorID, standings []standing) {
+func (d *Manager) compare(c *ledger.Contents, from cluster.OperatorID, standings []generationCount) {
 	var reply message
 	var newer []*deed.Certificate
 	var awaited map[bls.PublicKey][]cluster.OperatorID
-	for _, theirs := range atMost(standings, standingsInFrame) {
+	for _, theirs := range atMost(standings, generationCountsInFrame) {
 		v, known := c.Validators[theirs.Key]
-		switch ours := standingOf(c, theirs.Key); {
+		switch ours := generationCountOf(c, theirs.Key); {
 		case ours.Generations > theirs.Generations:
 			newer = append(newer, &v.Newest().Certificate)
 		case ours.Generations < theirs.Generations:
@@ -162,16 +162,16 @@ func (d *Desk) compare(c *ledger.Contents, from cluster.OperatorID, standings []
 				awaited = pendingWith(c)
 			}
 			if known || awaited[theirs.Key] != nil {
-				reply.Standings = append(reply.Standings, ours)
+				reply.GenerationCounts = append(reply.GenerationCounts, ours)
 			}
-		case known && theirs.Watched && !ours.Watched:
+		case known && theirs.DoppelgangerChecking && !ours.DoppelgangerChecking:
 			reply.Clear = append(reply.Clear, theirs.Key)
 		}
 	}
 	for chunk := range slices.Chunk(newer, certificatesInFrame) {
 		d.send(from, message{Certificates: chunk})
 	}
-	if len(reply.Standings)+len(reply.Clear) > 0 {
+	if len(reply.GenerationCounts)+len(reply.Clear) > 0 {
 		d.send(from, reply)
 	}
 }
@@ -186,12 +186,12 @@ func pendingWith(c *ledger.Contents) map[bls.PublicKey][]cluster.OperatorID {
 }
 
 // worthTelling returns the validators of which we wait for news, and if asked, also all of which a peer may lack some.
-func (d *Desk) worthTelling(c *ledger.Contents, reshared bool) map[bls.PublicKey][]cluster.OperatorID {
+func (d *Manager) worthTelling(c *ledger.Contents, reshared bool) map[bls.PublicKey][]cluster.OperatorID {
 	whom := pendingWith(c)
 	epoch, _, _ := d.epoch()
 	for key, v := range c.Validators {
-		seat := v.Newest()
-		if reshared && seat.Generation > 0 || seat.Heir != nil || v.Watch.State != ledger.Clear && epoch >= seat.Floor.Target {
+		held := v.Newest()
+		if reshared && held.Generation > 0 || held.PendingReshare != nil || v.Doppelganger.State != ledger.DoppelgangerCleared && epoch >= held.LowWatermark.Target {
 			whom[key] = append(whom[key], concerned(v)...)
 		}
 	}
@@ -199,25 +199,25 @@ func (d *Desk) worthTelling(c *ledger.Contents, reshared bool) map[bls.PublicKey
 }
 
 // tell sends our standing on each validator to those whom it concerns, or only to some of them.
-func (d *Desk) tell(c *ledger.Contents, whom map[bls.PublicKey][]cluster.OperatorID, only map[cluster.OperatorID]bool) {
-	byPeer := map[cluster.OperatorID][]standing{}
+func (d *Manager) tell(c *ledger.Contents, whom map[bls.PublicKey][]cluster.OperatorID, only map[cluster.OperatorID]bool) {
+	byPeer := map[cluster.OperatorID][]generationCount{}
 	for key, ids := range whom {
 		for _, id := range cluster.Union(ids) {
 			if id != d.self.ID && (only == nil || only[id]) {
-				byPeer[id] = append(byPeer[id], standingOf(c, key))
+				byPeer[id] = append(byPeer[id], generationCountOf(c, key))
 			}
 		}
 	}
 	for id, standings := range byPeer {
-		for chunk := range slices.Chunk(standings, standingsInFrame) {
-			d.send(id, message{Standings: chunk})
+		for chunk := range slices.Chunk(standings, generationCountsInFrame) {
+			d.send(id, message{GenerationCounts: chunk})
 		}
 	}
 }
 
 // announce tells all whom they concern how far we now know these validators.
-func (d *Desk) announce(keys []bls.PublicKey) {
-	c, whom := d.Ledger.Contents(), map[bls.PublicKey][]cluster.OperatorID{}
+func (d *Manager) announce(keys []bls.PublicKey) {
+	c, whom := d.ShareDB.Contents(), map[bls.PublicKey][]cluster.OperatorID{}
 	for _, key := range keys {
 		if v, known := c.Validators[key]; known {
 			whom[key] = concerned(v)
@@ -227,12 +227,12 @@ func (d *Desk) announce(keys []bls.PublicKey) {
 }
 
 // askAround makes up for lost frames, and for a pool that stopped halfway through handing out a certificate.
-func (d *Desk) askAround() {
-	c := d.Ledger.Contents()
+func (d *Manager) askAround() {
+	c := d.ShareDB.Contents()
 	d.tell(c, d.worthTelling(c, false), nil)
 }
 
-func (d *Desk) askEvery() time.Duration {
+func (d *Manager) askEvery() time.Duration {
 	if chain := d.Host.Chain(); chain != nil {
 		return 4 * chain.SlotLength
 	}
@@ -241,10 +241,10 @@ func (d *Desk) askEvery() time.Duration {
 
 // countClear returns the watched keys that f+1 members have now cleared. A member that was down
 // during the watch needs that: what it would see on the chain by then is its own committee.
-func (d *Desk) countClear(c *ledger.Contents, from cluster.OperatorID, keys []bls.PublicKey) (cleared []bls.PublicKey) {
+func (d *Manager) countClear(c *ledger.Contents, from cluster.OperatorID, keys []bls.PublicKey) (cleared []bls.PublicKey) {
 	for _, key := range keys {
 		v, known := c.Validators[key]
-		if !known || v.Watch.State == ledger.Clear || !v.Newest().Members.Has(from) {
+		if !known || v.Doppelganger.State == ledger.DoppelgangerCleared || !v.Newest().Members.Has(from) {
 			continue
 		}
 		if d.clearBy[key] == nil {
@@ -258,15 +258,15 @@ func (d *Desk) countClear(c *ledger.Contents, from cluster.OperatorID, keys []bl
 	return cleared
 }
 
-func (d *Desk) endWatch(keys []bls.PublicKey) {
+func (d *Manager) endDoppelgangerCheck(keys []bls.PublicKey) {
 	if len(keys) == 0 {
 		return
 	}
-	err := d.Ledger.Update(func(c *ledger.Contents) (changed bool) {
+	err := d.ShareDB.Update(func(c *ledger.Contents) (changed bool) {
 		for _, key := range keys {
 			// What we saw before the first epoch was not our committee, whatever the others saw.
-			if v := c.Validators[key]; v.Watch.State != ledger.LiveElsewhere || v.Watch.Epoch >= v.Newest().Floor.Target {
-				c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
+			if v := c.Validators[key]; v.Doppelganger.State != ledger.DoppelgangerDetected || v.Doppelganger.Epoch >= v.Newest().LowWatermark.Target {
+				c.Change(key, func(v *ledger.ValidatorShares) { v.Doppelganger = ledger.DoppelgangerCheck{} })
 				changed = true
 			}
 		}

@@ -14,66 +14,66 @@ import (
 )
 
 // validator returns one of this pool's validators. Another pool's is as good as unknown.
-func (v *visit) validator(c *ledger.Contents, key bls.PublicKey) (ledger.Validator, error) {
+func (v *poolConnection) validator(c *ledger.Contents, key bls.PublicKey) (ledger.ValidatorShares, error) {
 	validator, known := c.Validators[key]
-	if !known || v.pool.Allows(validator.Newest().Terms) != nil {
-		return ledger.Validator{}, ledger.ErrUnknown
+	if !known || v.pool.Allows(validator.Newest().ValidatorParameters) != nil {
+		return ledger.ValidatorShares{}, ledger.ErrUnknown
 	}
 	return validator, nil
 }
 
-// release promises, once that is on disk, to stop signing in favour of one heir and no other.
-func (v *visit) release(handovers []parley.Handover) ([]deed.Release, []error) {
-	releases, refusals := inParallel(v.Desk, handovers, func(h parley.Handover) (deed.Release, error) {
+// handOver promises, once that is on disk, to stop signing in favour of one heir and no other.
+func (v *poolConnection) handOver(requests []parley.HandoverRequest) ([]deed.Handover, []error) {
+	signedHandovers, refusals := inParallel(v.Manager, requests, func(h parley.HandoverRequest) (deed.Handover, error) {
 		if !v.guardian {
-			return deed.Release{}, errNoGuardian
+			return deed.Handover{}, errNoGuardian
 		}
-		return deed.Release{From: v.self.ID}, h.Verify()
+		return deed.Handover{From: v.self.ID}, h.Verify()
 	})
 	v.durably(refusals, func(c *ledger.Contents, i int) error {
-		heir, ceiling := &handovers[i].Record, handovers[i].Ceiling
-		validator, err := v.validator(c, heir.PublicKey)
+		successor, limit := &requests[i].Sharing, requests[i].SigningLimit
+		validator, err := v.validator(c, successor.PublicKey)
 		if err != nil {
 			return err
 		}
-		seat := validator.Newest()
+		held := validator.Newest()
 		switch {
-		case !heir.Follows(&seat.Certificate):
+		case !successor.Follows(&held.Certificate):
 			return errors.New("this record does not follow the one that we have")
-		case seat.Heir != nil && seat.Heir.Record.Digest() != heir.Digest():
+		case held.PendingReshare != nil && held.PendingReshare.Sharing.Digest() != successor.Digest():
 			return errors.New("we have released it to other members")
-		case validator.Watch.State != ledger.Clear:
-			return errWatched
+		case validator.Doppelganger.State != ledger.DoppelgangerCleared:
+			return errDoppelgangerCheck
 		}
-		if ceiling = ceiling.Max(seat.Floor); seat.Share != nil {
-			if ceiling, err = v.Host.Cap(heir.PublicKey, seat.Generation, ceiling); err != nil {
+		if limit = limit.Max(held.LowWatermark); held.Share != nil {
+			if limit, err = v.Host.SetSigningLimit(successor.PublicKey, held.Generation, limit); err != nil {
 				return err
 			}
 		}
-		c.Change(heir.PublicKey, func(validator *ledger.Validator) {
-			seat := validator.Newest()
-			seat.Lower(ceiling)
-			seat.Heir, releases[i].Ceiling = &handovers[i].Heir, *seat.Ceiling
+		c.Change(successor.PublicKey, func(validator *ledger.ValidatorShares) {
+			held := validator.Newest()
+			held.LowerSigningLimit(limit)
+			held.PendingReshare, signedHandovers[i].SigningLimit = &requests[i].PendingReshare, *held.SigningLimit
 		})
 		return nil
 	})
-	for i := range releases {
+	for i := range signedHandovers {
 		if refusals[i] == nil {
-			releases[i].Signature = deed.Sign(v.identity, releases[i].Digest(handovers[i].Record.Digest()))
+			signedHandovers[i].Signature = deed.Sign(v.identity, signedHandovers[i].Digest(requests[i].Sharing.Digest()))
 		}
 	}
-	return releases, refusals
+	return signedHandovers, refusals
 }
 
 var (
-	errWatched  = errors.New("the key is still watched for running elsewhere")
-	errReshared = errors.New("it has been reshared since")
+	errDoppelgangerCheck = errors.New("the key is still watched for running elsewhere")
+	errReshared          = errors.New("it has been reshared since")
 )
 
 // commit puts certificates in force. Only then, and only if every member has signed for its share, do we sign the deposit.
-func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []error) {
-	verified, refusals := inParallel(v.Desk, certificates, func(cert deed.Certificate) (*deed.Certificate, error) {
-		if err := v.pool.Allows(cert.Terms); err != nil {
+func (v *poolConnection) commit(certificates []deed.Certificate) ([]parley.Committed, []error) {
+	verified, refusals := inParallel(v.Manager, certificates, func(cert deed.Certificate) (*deed.Certificate, error) {
+		if err := v.pool.Allows(cert.ValidatorParameters); err != nil {
 			return nil, err
 		}
 		if err := cert.Verify(); err != nil {
@@ -83,8 +83,8 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 	})
 	refuseAll(refusals, v.learn(slices.DeleteFunc(slices.Clone(verified), func(c *deed.Certificate) bool { return c == nil })))
 
-	c := v.Ledger.Contents()
-	answers, more := inParallel(v.Desk, verified, func(cert *deed.Certificate) (parley.Committed, error) {
+	c := v.ShareDB.Contents()
+	answers, more := inParallel(v.Manager, verified, func(cert *deed.Certificate) (parley.Committed, error) {
 		if cert == nil {
 			return parley.Committed{}, nil // refused above
 		}
@@ -97,19 +97,19 @@ func (v *visit) commit(certificates []deed.Certificate) ([]parley.Committed, []e
 }
 
 // confirm says whether what is on our disk is this certificate, with a share.
-func (v *visit) confirm(c *ledger.Contents, cert *deed.Certificate) (a parley.Committed, _ error) {
+func (v *poolConnection) confirm(c *ledger.Contents, cert *deed.Certificate) (a parley.Committed, _ error) {
 	if unsaved, err := c.Weigh(cert); err != nil || unsaved {
 		return a, err
 	}
-	seat := c.Validators[cert.PublicKey].Newest()
-	if seat.Generation != cert.Generation {
+	held := c.Validators[cert.PublicKey].Newest()
+	if held.Generation != cert.Generation {
 		return a, errReshared
 	}
-	if !seat.Floor.Covers(cert.Floor) {
-		return a, fmt.Errorf("we sign with it from epoch %d already", seat.Floor.Target)
+	if !held.LowWatermark.Covers(cert.LowWatermark) {
+		return a, fmt.Errorf("we sign with it from epoch %d already", held.LowWatermark.Target)
 	}
-	if a.Holds = seat.Share != nil; a.Holds && !cert.Imported() && cert.FullyHeld() {
-		a.Deposit = signPartial(seat.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
+	if a.Holds = held.Share != nil; a.Holds && !cert.Imported() && cert.FullyHeld() {
+		a.Deposit = signPartial(held.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
 	}
 	return a, nil
 }
@@ -120,12 +120,12 @@ func signPartial(share *bls.SecretKey, root duty.Root) []byte {
 }
 
 // list gives pages of this pool's validators of which we hold a share, and of its new keys of which one is pending.
-func (v *visit) list(numbers []int) ([]parley.Page, []error) {
+func (v *poolConnection) list(numbers []int) ([]parley.Page, []error) {
 	var keys []parley.Inquiry
-	c := v.Ledger.Contents()
+	c := v.ShareDB.Contents()
 	for _, validator := range c.Validators {
 		if validator.Held() && validator.Newest().Pool == v.pool.Key {
-			keys = append(keys, parley.Listed(&validator.Newest().Record))
+			keys = append(keys, parley.Listed(&validator.Newest().Sharing))
 		}
 	}
 	for _, p := range c.Pending {
@@ -144,8 +144,8 @@ func (v *visit) list(numbers []int) ([]parley.Page, []error) {
 }
 
 // survey says what we hold of each validator, and shows what the pool may have forgotten.
-func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
-	c := v.Ledger.Contents()
+func (v *poolConnection) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
+	c := v.ShareDB.Contents()
 	pending := map[bls.PublicKey][]uint32{}
 	for _, p := range c.Pending {
 		if p.Pool == v.pool.Key {
@@ -154,14 +154,14 @@ func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
 	}
 	return inTurn(func(q parley.Inquiry) (parley.Holding, error) {
 		validator, unknown := v.validator(c, q.PublicKey)
-		h := parley.Holding{Pending: pending[q.PublicKey], Watching: validator.Watch.State == ledger.Watching, SeenLive: validator.Watch.State == ledger.LiveElsewhere}
-		for _, seat := range validator.Seats {
-			if seat.Share != nil {
-				h.Generations = append(h.Generations, seat.Generation)
+		h := parley.Holding{Pending: pending[q.PublicKey], DoppelgangerChecking: validator.Doppelganger.State == ledger.DoppelgangerChecking, DoppelgangerDetected: validator.Doppelganger.State == ledger.DoppelgangerDetected}
+		for _, held := range validator.Generations {
+			if held.Share != nil {
+				h.Generations = append(h.Generations, held.Generation)
 			}
 		}
 		if unknown == nil {
-			if h.Heir = validator.Newest().Heir; validator.Newest().Generation >= q.Generations {
+			if h.PendingReshare = validator.Newest().PendingReshare; validator.Newest().Generation >= q.Generations {
 				h.Newer = &validator.Newest().Certificate
 			}
 		}
@@ -170,10 +170,10 @@ func (v *visit) survey(inquiries []parley.Inquiry) ([]parley.Holding, []error) {
 }
 
 // exit signs for whatever index the pool names: under this key, one for another index is worth nothing.
-func (v *visit) exit(orders []parley.ExitOrder) ([]parley.ExitPartial, []error) {
-	c, chain := v.Ledger.Contents(), v.Host.Chain()
+func (v *poolConnection) exit(orders []parley.ExitOrder) ([]parley.ExitPartial, []error) {
+	c, chain := v.ShareDB.Contents(), v.Host.Chain()
 	v.Log.Warn("a pool asks for voluntary exits", "pool", v.pool.Name, "validators", len(orders))
-	return inParallel(v.Desk, orders, func(o parley.ExitOrder) (parley.ExitPartial, error) {
+	return inParallel(v.Manager, orders, func(o parley.ExitOrder) (parley.ExitPartial, error) {
 		if chain == nil {
 			return nil, errNoChain
 		}
@@ -181,8 +181,8 @@ func (v *visit) exit(orders []parley.ExitOrder) ([]parley.ExitPartial, []error) 
 		if err != nil {
 			return nil, err
 		}
-		if seat := validator.Newest(); seat.Generation == o.Generation && seat.Share != nil {
-			return signPartial(seat.Share, chain.ExitRoot(o.Epoch, o.Index)), nil
+		if held := validator.Newest(); held.Generation == o.Generation && held.Share != nil {
+			return signPartial(held.Share, chain.ExitRoot(o.Epoch, o.Index)), nil
 		}
 		return nil, fmt.Errorf("we have no share of generation %d", o.Generation)
 	})

@@ -14,12 +14,12 @@ import (
 )
 
 // store makes our shares, and signs for each once it is on disk.
-func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
-	pending, refusals := inParallel(v.Desk, choices, func(choice parley.Choice) (p ledger.Pending, err error) {
-		if v.open[choice.Item] == nil {
+func (v *poolConnection) store(choices []parley.Choice) ([]parley.Receipt, []error) {
+	pending, refusals := inParallel(v.Manager, choices, func(choice parley.Choice) (p ledger.PendingShare, err error) {
+		if v.open[choice.Session] == nil {
 			return p, errNotOpen
 		}
-		p.Record, p.Share, err = v.open[choice.Item].Finish(choice.Dealers)
+		p.Sharing, p.Share, err = v.open[choice.Session].Finish(choice.Dealers)
 		return p, err
 	})
 	var r *room // made once the update has begun, so that no other comes between
@@ -28,7 +28,7 @@ func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
 		if r == nil {
 			r, attempts = newRoom(c), attemptsOf(c)
 		}
-		it, p := &v.open[choices[i].Item].Item, pending[i]
+		it, p := &v.open[choices[i].Session].Session, pending[i]
 		if _, served := c.Validators[p.PublicKey]; r.done(it) != nil || served && it.Previous == nil {
 			return errors.New("we serve this validator already")
 		}
@@ -37,8 +37,8 @@ func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
 		}
 		attempts.add(c, p)
 		for _, m := range it.Parties() {
-			if card, met := v.met[m.ID]; met && card.Edition >= c.Peers[m.ID].Edition {
-				c.Peers[m.ID] = card
+			if record, met := v.met[m.ID]; met && record.Sequence >= c.Peers[m.ID].Sequence {
+				c.Peers[m.ID] = record
 			}
 		}
 		return nil
@@ -46,7 +46,7 @@ func (v *visit) store(choices []parley.Choice) ([]parley.Receipt, []error) {
 	receipts := make([]parley.Receipt, len(choices))
 	for i, p := range pending {
 		if refusals[i] == nil {
-			receipts[i] = parley.Receipt{Record: p.Record, Signature: deed.Sign(v.identity, p.Digest())}
+			receipts[i] = parley.Receipt{Sharing: p.Sharing, Signature: deed.Sign(v.identity, p.Digest())}
 		}
 	}
 	return receipts, refusals
@@ -62,15 +62,15 @@ func attemptsOf(c *ledger.Contents) attempts {
 	a := attempts{}
 	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(x, y deed.Digest) int { return c.Pending[x].Attempt - c.Pending[y].Attempt }) {
 		p := c.Pending[digest]
-		a[ledger.TicketOf(&p.Record)] = append(a[ledger.TicketOf(&p.Record)], digest)
+		a[ledger.TicketOf(&p.Sharing)] = append(a[ledger.TicketOf(&p.Sharing)], digest)
 	}
 	return a
 }
 
 // add stores a share. No deposit leaves the pool until we have confirmed the certificate, so an earlier attempt at a new key
 // can go. A resharing's certificate needs no more of us, and a pool with an old book may yet find it, so a few of those stay.
-func (a attempts) add(c *ledger.Contents, p ledger.Pending) {
-	ticket, digest, keep := ledger.TicketOf(&p.Record), p.Digest(), 0
+func (a attempts) add(c *ledger.Contents, p ledger.PendingShare) {
+	ticket, digest, keep := ledger.TicketOf(&p.Sharing), p.Digest(), 0
 	if p.Generation > 0 {
 		keep = mostAttempts - 1
 	}
@@ -85,7 +85,7 @@ func (a attempts) add(c *ledger.Contents, p ledger.Pending) {
 }
 
 // discard drops the pending shares of new keys, by their tickets. Those of a resharing stay.
-func (v *visit) discard(tickets []deed.Digest) ([]parley.None, []error) {
+func (v *poolConnection) discard(tickets []deed.Digest) ([]parley.None, []error) {
 	refusals := make([]error, len(tickets))
 	var attempts attempts
 	v.durably(refusals, func(c *ledger.Contents, i int) error {
@@ -106,25 +106,25 @@ func (v *visit) discard(tickets []deed.Digest) ([]parley.None, []error) {
 type room struct {
 	capacity  int
 	taken     map[ledger.Ticket]bls.PublicKey
-	certified map[ledger.Ticket]*ledger.Seat
+	certified map[ledger.Ticket]*ledger.CertifiedShare
 }
 
-func newRoom(c *ledger.Contents) *room { return &room{c.Card.Capacity, c.Taken(), c.Certified()} }
+func newRoom(c *ledger.Contents) *room { return &room{c.Record.Capacity, c.Taken(), c.Certified()} }
 
-func ticketOf(it *ceremony.Item) ledger.Ticket {
+func ticketOf(it *ceremony.Session) ledger.Ticket {
 	return ledger.Ticket{Pool: it.Pool, Number: it.Ticket}
 }
 
 // done returns the seat that has made an item needless.
-func (r *room) done(it *ceremony.Item) *ledger.Seat {
-	if seat := r.certified[ticketOf(it)]; seat != nil && (it.Previous == nil || seat.Generation > it.Previous.Generation) {
-		return seat
+func (r *room) done(it *ceremony.Session) *ledger.CertifiedShare {
+	if held := r.certified[ticketOf(it)]; held != nil && (it.Previous == nil || held.Generation > it.Previous.Generation) {
+		return held
 	}
 	return nil
 }
 
 // take counts an item against our capacity, unless its validator is counted already.
-func (r *room) take(it *ceremony.Item) error {
+func (r *room) take(it *ceremony.Session) error {
 	var key bls.PublicKey
 	if it.Previous != nil {
 		key = it.Previous.PublicKey

@@ -13,42 +13,42 @@ import (
 )
 
 const (
-	// visitPatience is how long a pool may stay silent, while it waits for its slowest operator.
-	visitPatience = 30 * time.Minute
-	mostVisits    = 4 // of one pool at a time
+	// connectionTimeout is how long a pool may stay silent, while it waits for its slowest operator.
+	connectionTimeout = 30 * time.Minute
+	mostConnections   = 4 // of one pool at a time
 )
 
 var errNoGuardian = errors.New("moving a share takes the pool's guardian key as well")
 
-// visit is one connection from a pool.
-type visit struct {
-	*Desk
+// poolConnection is one connection from a pool.
+type poolConnection struct {
+	*Manager
 	conn     *parley.Conn
 	key      deed.Key
-	pool     deed.Charter
+	pool     deed.PoolDefinition
 	greeted  bool
 	guardian bool // the pool's guardian has signed for this connection
 
-	met    map[cluster.OperatorID]deed.Card // other visits read it, under the desk's lock
-	leaves []func()                         // they end the links to those
-	open   map[deed.Digest]*part
+	met    map[cluster.OperatorID]deed.OperatorRecord // other visits read it, under the desk's lock
+	leaves []func()                                   // they end the links to those
+	open   map[deed.Digest]*participant
 }
 
 // Attend answers a pool, which has proved that it holds this key, until it hangs up or we cease to serve it.
-func (d *Desk) Attend(conn *parley.Conn, pool deed.Key) error {
-	v := &visit{Desk: d, conn: conn, key: pool, met: map[cluster.OperatorID]deed.Card{}, open: map[deed.Digest]*part{}}
+func (d *Manager) Attend(conn *parley.Conn, pool deed.Key) error {
+	v := &poolConnection{Manager: d, conn: conn, key: pool, met: map[cluster.OperatorID]deed.OperatorRecord{}, open: map[deed.Digest]*participant{}}
 	v.begin()
 	defer v.end()
 	for {
-		r, err := conn.Next(visitPatience)
+		r, err := conn.Next(connectionTimeout)
 		if err != nil {
 			return err
 		}
-		charter, served := d.charter(pool)
-		if !served || v.greeted && charter.Guardian != v.pool.Guardian {
+		definition, served := d.definition(pool)
+		if !served || v.greeted && definition.Guardian != v.pool.Guardian {
 			return errors.New("we do not serve it")
 		}
-		v.pool = charter
+		v.pool = definition
 		if err := v.serve(r); err != nil {
 			return err
 		}
@@ -56,20 +56,20 @@ func (d *Desk) Attend(conn *parley.Conn, pool deed.Key) error {
 }
 
 // begin hangs up on the pool's oldest visits if it has too many: they may be of a machine that has died.
-func (v *visit) begin() {
+func (v *poolConnection) begin() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.visits = append(v.visits, v)
-	same := slices.DeleteFunc(slices.Clone(v.visits), func(other *visit) bool { return other.key != v.key })
-	for _, old := range same[:max(0, len(same)-mostVisits)] {
+	v.connections = append(v.connections, v)
+	same := slices.DeleteFunc(slices.Clone(v.connections), func(other *poolConnection) bool { return other.key != v.key })
+	for _, old := range same[:max(0, len(same)-mostConnections)] {
 		go func() { _ = old.conn.Close() }()
 	}
 }
 
-func (v *visit) end() {
+func (v *poolConnection) end() {
 	v.mu.Lock()
 	for name := range v.open {
-		delete(v.parts, name)
+		delete(v.participants, name)
 	}
 	v.mu.Unlock()
 	for _, leave := range v.leaves {
@@ -77,11 +77,11 @@ func (v *visit) end() {
 	}
 	// Only now may another visit give these ids to others.
 	v.mu.Lock()
-	v.visits = slices.DeleteFunc(v.visits, func(other *visit) bool { return other == v })
+	v.connections = slices.DeleteFunc(v.connections, func(other *poolConnection) bool { return other == v })
 	v.mu.Unlock()
 }
 
-func (v *visit) serve(r parley.Request) error {
+func (v *poolConnection) serve(r parley.Request) error {
 	if r.Step == parley.Greet.Name {
 		return parley.Greet.Serve(v.conn, r, inTurn(v.greet))
 	}
@@ -92,26 +92,26 @@ func (v *visit) serve(r parley.Request) error {
 	case parley.Meet.Name:
 		return parley.Meet.Serve(v.conn, r, v.meet)
 	case parley.Open.Name:
-		return parley.Open.Serve(v.conn, r, v.openItems)
+		return parley.Open.Serve(v.conn, r, v.openSessions)
 	case parley.Exchange.Name:
-		return parley.Exchange.Serve(v.conn, r, v.exchange(min(r.Wait, visitPatience/2)))
-	case parley.Answer.Name:
-		return parley.Answer.Serve(v.conn, r, inTurn(v.answer))
-	case parley.Unseal.Name:
-		return parley.Unseal.Serve(v.conn, r, inTurn(v.unseal))
+		return parley.Exchange.Serve(v.conn, r, v.exchange(min(r.Wait, connectionTimeout/2)))
+	case parley.Justify.Name:
+		return parley.Justify.Serve(v.conn, r, inTurn(v.answer))
+	case parley.OpenJustification.Name:
+		return parley.OpenJustification.Serve(v.conn, r, inTurn(v.unseal))
 	case parley.Store.Name:
 		return parley.Store.Serve(v.conn, r, v.store)
-	case parley.Release.Name:
-		return parley.Release.Serve(v.conn, r, v.release)
+	case parley.Handover.Name:
+		return parley.Handover.Serve(v.conn, r, v.handOver)
 	case parley.Commit.Name:
 		return parley.Commit.Serve(v.conn, r, v.commit)
 	case parley.List.Name:
 		return parley.List.Serve(v.conn, r, v.list)
 	case parley.Survey.Name:
 		return parley.Survey.Serve(v.conn, r, v.survey)
-	case parley.Testify.Name:
-		seen := v.Host.Testify(v.pool.Key)
-		return parley.Testify.Serve(v.conn, r, inTurn(func(of cluster.OperatorID) (parley.Testimony, error) { return seen[of], nil }))
+	case parley.ListPeerStats.Name:
+		seen := v.Host.PeerStats(v.pool.Key)
+		return parley.ListPeerStats.Serve(v.conn, r, inTurn(func(of cluster.OperatorID) (parley.PeerStats, error) { return seen[of], nil }))
 	case parley.Exit.Name:
 		return parley.Exit.Serve(v.conn, r, v.exit)
 	case parley.Discard.Name:
@@ -132,8 +132,8 @@ func inTurn[Q, A any](answer func(Q) (A, error)) func([]Q) ([]A, []error) {
 }
 
 // durably has change act, in one update of the ledger, on each question that is not refused yet. If the update fails, all are.
-func (v *visit) durably(refusals []error, change func(c *ledger.Contents, i int) error) {
-	refuseAll(refusals, v.Ledger.Update(func(c *ledger.Contents) (changed bool) {
+func (v *poolConnection) durably(refusals []error, change func(c *ledger.Contents, i int) error) {
+	refuseAll(refusals, v.ShareDB.Update(func(c *ledger.Contents) (changed bool) {
 		for i := range refusals {
 			if refusals[i] == nil {
 				refusals[i] = change(c, i)
@@ -154,7 +154,7 @@ func refuseAll(refusals []error, err error) {
 	}
 }
 
-func (v *visit) greet(g parley.Greeting) (none parley.None, _ error) {
+func (v *poolConnection) greet(g parley.Greeting) (none parley.None, _ error) {
 	if g.Version != parley.Version {
 		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", parley.Version, g.Version)
 	}
@@ -163,20 +163,20 @@ func (v *visit) greet(g parley.Greeting) (none parley.None, _ error) {
 }
 
 // meet links to the operators that the pool's items will name.
-func (v *visit) meet(cards []deed.Card) ([]parley.None, []error) {
-	nones, refusals := inParallel(v.Desk, cards, func(card deed.Card) (none parley.None, _ error) {
-		if card.Network != v.self.Network {
+func (v *poolConnection) meet(records []deed.OperatorRecord) ([]parley.None, []error) {
+	nones, refusals := inParallel(v.Manager, records, func(record deed.OperatorRecord) (none parley.None, _ error) {
+		if record.Network != v.self.Network {
 			return none, errors.New("that operator is on another network")
 		}
-		return none, card.Verify()
+		return none, record.Verify()
 	})
-	admitted := v.introduce(cards, refusals)
+	admitted := v.introduce(records, refusals)
 	v.leaves = append(v.leaves, v.Host.Meet(admitted))
 	// A newer card of a peer that we keep tells us where it has moved.
-	refuseAll(refusals, v.Ledger.Update(func(c *ledger.Contents) (changed bool) {
-		for _, card := range admitted {
-			if old, kept := c.Peers[card.ID]; kept && card.Edition > old.Edition {
-				c.Peers[card.ID], changed = card, true
+	refuseAll(refusals, v.ShareDB.Update(func(c *ledger.Contents) (changed bool) {
+		for _, record := range admitted {
+			if old, kept := c.Peers[record.ID]; kept && record.Sequence > old.Sequence {
+				c.Peers[record.ID], changed = record, true
 			}
 		}
 		return changed
@@ -185,35 +185,35 @@ func (v *visit) meet(cards []deed.Card) ([]parley.None, []error) {
 }
 
 // introduce refuses a card whose id or identity means someone else to us. Links go by id, so a deal would reach the wrong party.
-func (v *visit) introduce(cards []deed.Card, refusals []error) (admitted []deed.Card) {
+func (v *poolConnection) introduce(records []deed.OperatorRecord, refusals []error) (admitted []deed.OperatorRecord) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	byID, identities := map[cluster.OperatorID]deed.Card{}, map[deed.Key]bool{}
-	know := func(card deed.Card) {
-		if known, ok := byID[card.ID]; !ok || card.Edition > known.Edition {
-			byID[card.ID], identities[card.Identity] = card, true
+	byID, identities := map[cluster.OperatorID]deed.OperatorRecord{}, map[deed.Key]bool{}
+	know := func(record deed.OperatorRecord) {
+		if known, ok := byID[record.ID]; !ok || record.Sequence > known.Sequence {
+			byID[record.ID], identities[record.Identity] = record, true
 		}
 	}
 	know(v.self)
-	for _, card := range v.Ledger.Contents().Peers {
-		know(card)
+	for _, record := range v.ShareDB.Contents().Peers {
+		know(record)
 	}
-	for _, other := range v.visits {
-		for _, card := range other.met {
-			know(card)
+	for _, other := range v.connections {
+		for _, record := range other.met {
+			know(record)
 		}
 	}
-	for i, card := range cards {
-		known, idTaken := byID[card.ID]
+	for i, record := range records {
+		known, idTaken := byID[record.ID]
 		switch {
-		case refusals[i] != nil || card.Member() == v.self.Member():
+		case refusals[i] != nil || record.Member() == v.self.Member():
 		case len(v.met) >= parley.MaxQuestions:
 			refusals[i] = errors.New("too many cards")
-		case (idTaken || identities[card.Identity]) && known.Member() != card.Member():
-			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", card.Name)
+		case (idTaken || identities[record.Identity]) && known.Member() != record.Member():
+			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", record.Name)
 		default:
-			know(card)
-			v.met[card.ID], admitted = byID[card.ID], append(admitted, byID[card.ID])
+			know(record)
+			v.met[record.ID], admitted = byID[record.ID], append(admitted, byID[record.ID])
 		}
 	}
 	return admitted

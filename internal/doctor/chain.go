@@ -26,9 +26,9 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	if err != nil {
 		return reading{err: err}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	node.Require(e.card.Network)
+	node.Require(e.record.Network)
 	r.name = node.Health()[0].Address
 	if r.chain, r.err = node.Chain(ctx); r.err != nil {
 		return r
@@ -72,7 +72,7 @@ func (e *exam) judgeNode(r reading) {
 	} else if err := e.Config.SetDeadlines(r.chain); err != nil {
 		e.note(Failure, "Lower that setting, or leave it out.", "%v", err)
 	} else {
-		e.note(Sound, "", "%s is in sync at slot %d, and answered in %v", r.name, r.slot, r.answered.Sub(r.asked).Round(time.Millisecond/10))
+		e.note(Healthy, "", "%s is in sync at slot %d, and answered in %v", r.name, r.slot, r.answered.Sub(r.asked).Round(time.Millisecond/10))
 	}
 }
 
@@ -91,7 +91,7 @@ func (e *exam) clock(readings []reading) {
 		e.note(Failure, fix, "it is more than %v from most peers', so signing has stopped", skew)
 	}
 	if len(e.findings) == before && len(readings) > 0 {
-		e.note(Sound, "", "it shows the same slot as the beacon node")
+		e.note(Healthy, "", "it shows the same slot as the beacon node")
 	}
 	if clockUnsynchronised() {
 		e.note(Warning, fix, "the kernel says that no time service keeps it")

@@ -19,15 +19,15 @@ import (
 	"github.com/splitkey/splitkey/internal/status"
 )
 
-// patience is how long the operator, or a beacon node, may take to answer.
-const patience = 5 * time.Second
+// timeout is how long the operator, or a beacon node, may take to answer.
+const timeout = 5 * time.Second
 
 // Verdict is how a check came out.
 type Verdict string
 
 // The verdicts.
 const (
-	Sound   Verdict = "ok"
+	Healthy Verdict = "ok"
 	Warning Verdict = "warn"
 	Failure Verdict = "fail" // duties are being missed, or will be
 )
@@ -51,7 +51,7 @@ type Patient struct {
 // exam is one run of the checks.
 type exam struct {
 	Patient
-	card     deed.Card
+	record   deed.OperatorRecord
 	live     *status.Overview // nil unless it runs
 	check    string           // the name of the one under way
 	findings []Finding
@@ -73,7 +73,7 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 		return e.findings
 	}
 	var err error
-	if e.card, err = deed.LoadCard(e.path(operator.CardFile)); err != nil {
+	if e.record, err = deed.LoadOperatorRecord(e.path(operator.RecordFile)); err != nil {
 		e.note(Failure, "Put the operator's own card back, from a backup or from a pool that has it.", "%v", err)
 		return e.findings
 	}
@@ -96,10 +96,10 @@ func (e *exam) path(name string) string { return filepath.Join(e.Dir, name) }
 
 // askOperator returns nil unless the operator runs.
 func (e *exam) askOperator(ctx context.Context) *status.Overview {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if client, err := status.Find(e.path(operator.StatusFile)); err == nil {
-		if overview, err := client.Overview(ctx); err == nil && overview.Operator == e.card.ID { // another may have its port by now
+		if overview, err := client.Overview(ctx); err == nil && overview.Operator == e.record.ID { // another may have its port by now
 			return &overview
 		}
 	}
@@ -126,7 +126,7 @@ func (e *exam) configuration(ctx context.Context) {
 		}
 	}
 	if len(e.findings) == before {
-		e.note(Sound, "", "operator %s, which peers reach at %s", e.card.Name, e.card.Address)
+		e.note(Healthy, "", "operator %s, which peers reach at %s", e.record.Name, e.record.Address)
 	}
 }
 
@@ -147,12 +147,12 @@ func (e *exam) peers() {
 	links, risk := e.live.Links, e.live.Risk
 	switch {
 	case links.Peers > 0 && links.Linked == 0:
-		e.note(Failure, "Let TCP in at "+e.card.Address+", and out to the peers.", "none of %d is linked", links.Peers)
+		e.note(Failure, "Let TCP in at "+e.record.Address+", and out to the peers.", "none of %d is linked", links.Peers)
 		return
 	case risk.Stopped > 0:
 		e.note(Failure, "Mend what fails here, then tell the members named below, or their pool.", "%d validators have too many members failing to sign", risk.Stopped)
 	default:
-		e.note(Sound, "", "%d of %d are linked", links.Linked, links.Peers)
+		e.note(Healthy, "", "%d of %d are linked", links.Linked, links.Peers)
 	}
 	if len(links.SelfTwinReporters) > 0 {
 		e.note(Warning, "Find the other copy of this folder and stop it. One peer alone may be lying.", "operators %v say that this operator runs twice", links.SelfTwinReporters)

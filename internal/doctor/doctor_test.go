@@ -41,7 +41,7 @@ func TestEachFaultIsFoundAndHasAFix(t *testing.T) {
 		examine(e)
 		said := ""
 		for _, f := range e.findings {
-			if said += fmt.Sprintln(f.Verdict, f.Found); (f.Fix == "") != (f.Verdict == Sound) {
+			if said += fmt.Sprintln(f.Verdict, f.Found); (f.Fix == "") != (f.Verdict == Healthy) {
 				t.Errorf("%+v", f)
 			}
 		}

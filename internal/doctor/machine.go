@@ -75,7 +75,7 @@ func (e *exam) judgeSyncs(times []time.Duration) {
 	case worst > slowSync:
 		e.note(Warning, fix, "%s", found)
 	default:
-		e.note(Sound, "", "%s", found)
+		e.note(Healthy, "", "%s", found)
 	}
 }
 
@@ -91,9 +91,9 @@ func (e *exam) limits() {
 	if limit < needed {
 		e.note(Failure, "Raise LimitNOFILE in the systemd unit, or `ulimit -n`.", "%s", found)
 	} else {
-		e.note(Sound, "", "%s", found)
+		e.note(Healthy, "", "%s", found)
 	}
-	if e.live != nil && e.live.Validators >= e.card.Capacity {
+	if e.live != nil && e.live.Validators >= e.record.Capacity {
 		e.note(Warning, "Raise it with `splitkey card`, if the machine has room.", "its %d seats fill its card's capacity, so it takes no more", e.live.Validators)
 	}
 }

@@ -57,5 +57,5 @@ func (b *BlindedBlock) Fits(v View) error {
 	if !v.Builder {
 		return errors.New("the block is blinded, and we use no builder")
 	}
-	return cmp.Or(b.header.fits(v), differs("RANDAO reveal", bls.Signature(b.block.Body.RANDAOReveal), v.Reveal))
+	return cmp.Or(b.header.fits(v), differs("RANDAO reveal", bls.Signature(b.block.Body.RANDAOReveal), v.RandaoReveal))
 }

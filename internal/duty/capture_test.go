@@ -56,7 +56,7 @@ func capturedMessages(t *testing.T, c *Chain, file string) map[string]Message {
 		}
 	}](t, file).Message.Body
 	return map[string]Message{
-		"block": header, "randao": Reveal{c.EpochOf(header.Slot)}, "attestation": body.Attestations[0].Data,
+		"block": header, "randao": RandaoReveal{c.EpochOf(header.Slot)}, "attestation": body.Attestations[0].Data,
 		"sync_aggregate": SyncMessage{header.Slot - 1, header.ParentRoot},
 	}
 }

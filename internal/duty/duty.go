@@ -12,7 +12,7 @@ type Kind uint8
 // The kinds of duty.
 const (
 	KindAttestation Kind = iota + 1
-	KindReveal
+	KindRandaoReveal
 	KindProposal
 	KindEarlySelection
 	KindSelection
@@ -39,14 +39,14 @@ type traits struct {
 	part         func(Duty) uint64
 
 	parseMessage func([]byte) (Message, error)
-	parseValue   func([]byte) (Value, error)        // for kinds that are agreed on
-	onlyMessage  func(*Chain, Duty, Wishes) Message // for kinds that are not
+	parseValue   func([]byte) (Value, error)                // for kinds that are agreed on
+	onlyMessage  func(*Chain, Duty, ProposerConfig) Message // for kinds that are not
 }
 
 // kinds has a place for every number, so that one from outside is never out of range.
 var kinds = [256]traits{
 	KindAttestation:    attestationTraits,
-	KindReveal:         revealTraits,
+	KindRandaoReveal:   randaoRevealTraits,
 	KindProposal:       proposalTraits,
 	KindEarlySelection: earlySelectionTraits,
 	KindSelection:      selectionTraits,
@@ -119,7 +119,7 @@ func (d Duty) Part() uint64 {
 }
 
 // OnlyMessage returns the one message that a duty can have, or nil where a committee must agree on one.
-func (d Duty) OnlyMessage(c *Chain, w Wishes) Message {
+func (d Duty) OnlyMessage(c *Chain, w ProposerConfig) Message {
 	if only := kinds[d.Kind].onlyMessage; only != nil {
 		return only(c, d, w)
 	}
@@ -155,7 +155,7 @@ type Query struct {
 	// For a proposal only.
 	Proposer     ValidatorIndex
 	FeeRecipient Address
-	Reveal       bls.Signature
+	RandaoReveal bls.Signature
 	Graffiti     Graffiti
 	Builder      bool   // a blinded block will do
 	Fork         string // its name, which says how many proofs a blob has
@@ -169,11 +169,11 @@ type Query struct {
 
 // NewQuery returns the query for a duty. needed is the signature that Kind.Needs asks for,
 // and about the root of the message that Kind.SumsUp does.
-func (c *Chain) NewQuery(d Duty, w Wishes, needed bls.Signature, about Root) Query {
+func (c *Chain) NewQuery(d Duty, w ProposerConfig, needed bls.Signature, about Root) Query {
 	q := Query{Kind: d.Kind, Slot: d.Slot}
 	switch d.Kind {
 	case KindProposal:
-		q.Proposer, q.FeeRecipient, q.Reveal, q.Graffiti, q.Builder = d.Validator, w.FeeRecipient, needed, w.Graffiti, w.Builder
+		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, w.FeeRecipient, needed, w.Graffiti, w.Builder
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindAggregate, KindContribution:
 		q.Aggregator, q.Proof, q.CommitteeIndex, q.About = d.Validator, needed, d.CommitteeIndex, about

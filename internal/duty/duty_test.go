@@ -66,7 +66,7 @@ func TestTheWindowRunsFromTheStartToJustBeforeTheDeadline(t *testing.T) {
 }
 
 func TestCheck(t *testing.T) {
-	attest, reveal, propose := Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Duty{Kind: KindReveal, Slot: 100, Validator: 7}, Duty{Kind: KindProposal, Slot: 100, Validator: 7}
+	attest, reveal, propose := Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Duty{Kind: KindRandaoReveal, Slot: 100, Validator: 7}, Duty{Kind: KindProposal, Slot: 100, Validator: 7}
 	for _, c := range []struct {
 		message Message
 		duty    Duty
@@ -82,9 +82,9 @@ func TestCheck(t *testing.T) {
 		{voteWith(func(a *Attestation) { a.Source.Epoch = 4 }), attest, "source"},
 		{voteWith(func(a *Attestation) { a.Target.Epoch = 4 }), attest, "target"},
 		{voteWith(func(a *Attestation) { a.Source.Epoch, a.Target.Epoch = 0, 0 }), attest, "target"},
-		{Reveal{3}, reveal, ""},
-		{Reveal{4}, reveal, "epoch"},
-		{Reveal{3}, attest, "kind"},
+		{RandaoReveal{3}, reveal, ""},
+		{RandaoReveal{4}, reveal, "epoch"},
+		{RandaoReveal{3}, attest, "kind"},
 		{Header{Slot: 100, Proposer: 7}, propose, ""},
 		{Header{Slot: 99, Proposer: 7}, propose, "slot"},
 		{Header{Slot: 100, Proposer: 8}, propose, "proposer"},
@@ -95,7 +95,7 @@ func TestCheck(t *testing.T) {
 }
 
 func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
-	view := View{Query: chain.NewQuery(Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{})}
+	view := View{Query: chain.NewQuery(Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, ProposerConfig{FeeRecipient: Address{9}}, bls.Signature{8}, Root{})}
 	if view.Complete() || vote.Fits(view) == nil || view.Query != (Query{Kind: KindAttestation, Slot: 100}) {
 		t.Errorf("%+v must be the same for all validators, and judge nothing yet", view)
 	}
@@ -114,11 +114,11 @@ func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
 
 func TestABlockMustFitTheQuery(t *testing.T) {
 	for want, q := range map[string]Query{
-		"":              chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
-		"slot":          chain.NewQuery(Duty{Kind: KindProposal, Slot: 101, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
-		"proposer":      chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 6}, Wishes{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
-		"fee recipient": chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{1}}, bls.Signature{8}, Root{}),
-		"RANDAO":        chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, Wishes{FeeRecipient: Address{9}}, bls.Signature{1}, Root{}),
+		"":              chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, ProposerConfig{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"slot":          chain.NewQuery(Duty{Kind: KindProposal, Slot: 101, Validator: 7}, ProposerConfig{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"proposer":      chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 6}, ProposerConfig{FeeRecipient: Address{9}}, bls.Signature{8}, Root{}),
+		"fee recipient": chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, ProposerConfig{FeeRecipient: Address{1}}, bls.Signature{8}, Root{}),
+		"RANDAO":        chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, ProposerConfig{FeeRecipient: Address{9}}, bls.Signature{1}, Root{}),
 	} {
 		checkVerdict(t, q, block(t).Fits(View{Query: q}), want)
 	}
@@ -128,7 +128,7 @@ func TestABlockMustFitTheQuery(t *testing.T) {
 }
 
 func TestWhatIsWrittenCanBeRead(t *testing.T) {
-	for _, m := range []Message{vote, Reveal{3}, Header{100, 7, Root{1}, Root{2}, Root{3}}} {
+	for _, m := range []Message{vote, RandaoReveal{3}, Header{100, 7, Root{1}, Root{2}, Root{3}}} {
 		if got, err := ParseMessage(m.Kind(), m.Bytes()); got != m {
 			t.Errorf("%+v came back as %+v, %v", m, got, err)
 		}
@@ -146,7 +146,7 @@ func TestWhatIsWrittenCanBeRead(t *testing.T) {
 }
 
 func FuzzParseMessage(f *testing.F) {
-	for _, m := range []Message{vote, Reveal{3}, block(f).Message()} {
+	for _, m := range []Message{vote, RandaoReveal{3}, block(f).Message()} {
 		f.Add(uint8(m.Kind()), m.Bytes())
 	}
 	for m, d := range laterMessages() {
@@ -167,7 +167,7 @@ func FuzzParseMessage(f *testing.F) {
 
 func FuzzParseValue(f *testing.F) {
 	f.Add(uint8(KindAttestation), vote.Bytes())
-	f.Add(uint8(KindReveal), Reveal{3}.Bytes())
+	f.Add(uint8(KindRandaoReveal), RandaoReveal{3}.Bytes())
 	f.Add(uint8(KindProposal), block(f, []byte("pay"), []byte("swap")).Bytes())
 	f.Add(uint8(KindProposal), block(f, make([]bellatrix.Transaction, 1000)...).Bytes())
 	f.Add(uint8(KindProposal), blindedBlock().Bytes())

@@ -15,7 +15,7 @@ func TestSignaturesFollowTheFork(t *testing.T) {
 		}
 		only := &Chain{SlotsPerEpoch: 4, GenesisForkVersion: Version{version}}
 		slot := c.FirstSlot(epoch)
-		for _, m := range []Message{Reveal{epoch}, Header{Slot: slot}, Attestation{Slot: slot, Target: Checkpoint{Epoch: epoch}}} {
+		for _, m := range []Message{RandaoReveal{epoch}, Header{Slot: slot}, Attestation{Slot: slot, Target: Checkpoint{Epoch: epoch}}} {
 			if c.SigningRoot(m) != only.SigningRoot(m) {
 				t.Errorf("a %v of epoch %d is not signed with version %d", m.Kind(), epoch, version)
 			}

@@ -48,13 +48,13 @@ func blindedBlock() *BlindedBlock {
 func laterMessages() map[Message]Duty {
 	register := aggregator.As(KindRegistration)
 	return map[Message]Duty{
-		Selection{100}:                          aggregator.As(KindSelection),
-		Selection{102}:                          aggregator.As(KindEarlySelection),
-		must(aggregateWith(0b10, 0b1101)):       aggregator,
-		SyncMessage{100, Root{1}}:               contributor.As(KindSyncMessage),
-		SyncSelection{100, 2}:                   contributor.As(KindSyncSelection),
-		must(contributionWith(1)):               contributor,
-		register.OnlyMessage(mainnet, Wishes{}): register,
+		Selection{100}:                                  aggregator.As(KindSelection),
+		Selection{102}:                                  aggregator.As(KindEarlySelection),
+		must(aggregateWith(0b10, 0b1101)):               aggregator,
+		SyncMessage{100, Root{1}}:                       contributor.As(KindSyncMessage),
+		SyncSelection{100, 2}:                           contributor.As(KindSyncSelection),
+		must(contributionWith(1)):                       contributor,
+		register.OnlyMessage(mainnet, ProposerConfig{}): register,
 	}
 }
 
@@ -90,14 +90,14 @@ func TestASumMustHoldVotesAndOurProof(t *testing.T) {
 	_, err = contributionWith(0)
 	checkVerdict(t, "no messages", err, "no message")
 	for v, d := range map[Value]Duty{must(aggregateWith(0b10, 0b1101)): aggregator, must(contributionWith(1)): contributor} {
-		checkVerdict(t, v, v.Fits(View{Query: chain.NewQuery(d, Wishes{}, bls.Signature{8}, Root{5})}), "")
-		checkVerdict(t, v, v.Fits(View{Query: chain.NewQuery(d, Wishes{}, bls.Signature{9}, Root{5})}), "selection proof")
+		checkVerdict(t, v, v.Fits(View{Query: chain.NewQuery(d, ProposerConfig{}, bls.Signature{8}, Root{5})}), "")
+		checkVerdict(t, v, v.Fits(View{Query: chain.NewQuery(d, ProposerConfig{}, bls.Signature{9}, Root{5})}), "selection proof")
 	}
 }
 
 func TestEachKindHasItsWindowOnARealChain(t *testing.T) {
 	for kind, want := range map[Kind][2]time.Duration{
-		KindReveal: {0, 4}, KindProposal: {0, 4}, KindAttestation: {0, 8}, KindSyncMessage: {0, 8},
+		KindRandaoReveal: {0, 4}, KindProposal: {0, 4}, KindAttestation: {0, 8}, KindSyncMessage: {0, 8},
 		KindSelection: {8, 12}, KindAggregate: {8, 12}, KindSyncSelection: {8, 12}, KindContribution: {8, 12},
 		KindEarlySelection: {10, 12}, KindRegistration: {10, 12},
 	} {
@@ -143,9 +143,9 @@ func TestTheAgenda(t *testing.T) {
 }
 
 func TestARegistrationIsWhatBuildersExpect(t *testing.T) {
-	wishes := Preferences{}.For(bls.PublicKey{1, 47: 2}, Address{3})
+	proposer := Preferences{}.For(bls.PublicKey{1, 47: 2}, Address{3})
 	at := func(s Slot) Registration {
-		return Duty{Kind: KindRegistration, Slot: s}.OnlyMessage(mainnet, wishes).(Registration)
+		return Duty{Kind: KindRegistration, Slot: s}.OnlyMessage(mainnet, proposer).(Registration)
 	}
 	if at(512) != at(1023) || at(1024).Timestamp != 1000+1024*12 {
 		t.Errorf("the timestamp does not hold for 16 epochs: %+v, %+v, %+v", at(512), at(1023), at(1024))
@@ -181,17 +181,17 @@ func TestABlindedBlockFitsOnlyWithABuilder(t *testing.T) {
 		t.Error("the header's root is not the block's")
 	}
 	for want, q := range map[string]Query{
-		"":         {Slot: 100, Proposer: 7, Reveal: bls.Signature{8}, Builder: true, FeeRecipient: Address{1}},
-		"builder":  {Slot: 100, Proposer: 7, Reveal: bls.Signature{8}},
+		"":         {Slot: 100, Proposer: 7, RandaoReveal: bls.Signature{8}, Builder: true, FeeRecipient: Address{1}},
+		"builder":  {Slot: 100, Proposer: 7, RandaoReveal: bls.Signature{8}},
 		"RANDAO":   {Slot: 100, Proposer: 7, Builder: true},
-		"proposer": {Slot: 100, Reveal: bls.Signature{8}, Builder: true},
+		"proposer": {Slot: 100, RandaoReveal: bls.Signature{8}, Builder: true},
 	} {
 		checkVerdict(t, q, v.Fits(View{Query: q}), want)
 	}
 }
 
 func TestBlobsMustMatchTheirCommitmentsAndFitTheLinks(t *testing.T) {
-	view := View{Query: Query{Slot: 100, Proposer: 7, FeeRecipient: Address{9}, Reveal: bls.Signature{8}}}
+	view := View{Query: Query{Slot: 100, Proposer: 7, FeeRecipient: Address{9}, RandaoReveal: bls.Signature{8}}}
 	for _, c := range []struct {
 		payload, commitments, blobs, proofs int
 		fork, want                          string

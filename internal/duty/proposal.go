@@ -27,7 +27,7 @@ var proposalTraits = traits{
 	domain:       proposerDomain,
 	phase:        proposing,
 	slashable:    true,
-	needs:        KindReveal,
+	needs:        KindRandaoReveal,
 	parseMessage: parseHeader,
 	parseValue:   parseBlock,
 }
@@ -151,7 +151,7 @@ func (b *Block) Fits(v View) error {
 		b.header.fits(v),
 		differs("number of blobs", len(b.contents.Blobs), len(body.BlobKZGCommitments)),
 		differs("number of KZG proofs", len(b.contents.KZGProofs), proofs),
-		differs("RANDAO reveal", bls.Signature(body.RANDAOReveal), v.Reveal),
+		differs("RANDAO reveal", bls.Signature(body.RANDAOReveal), v.RandaoReveal),
 		differs("fee recipient", Address(body.ExecutionPayload.FeeRecipient), v.FeeRecipient),
 	)
 }

@@ -19,7 +19,7 @@ var registrationTraits = traits{
 	forEveryNode: true,
 	part:         func(d Duty) uint64 { return uint64(d.Validator) },
 	parseMessage: parseRegistration,
-	onlyMessage: func(c *Chain, d Duty, w Wishes) Message {
+	onlyMessage: func(c *Chain, d Duty, w ProposerConfig) Message {
 		return Registration{w.FeeRecipient, w.GasLimit, c.registeredAt(d.Slot), w.Key}
 	},
 }

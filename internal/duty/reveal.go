@@ -6,38 +6,38 @@ import (
 	"fmt"
 )
 
-var revealTraits = traits{
+var randaoRevealTraits = traits{
 	name:         "reveal",
 	domain:       randaoDomain,
 	phase:        proposing,
-	parseMessage: parseReveal,
-	onlyMessage:  func(c *Chain, d Duty, _ Wishes) Message { return Reveal{c.EpochOf(d.Slot)} },
+	parseMessage: parseRandaoReveal,
+	onlyMessage:  func(c *Chain, d Duty, _ ProposerConfig) Message { return RandaoReveal{c.EpochOf(d.Slot)} },
 }
 
-// Reveal is a proposer's RANDAO reveal. It has one possible value and cannot be
+// RandaoReveal is a proposer's RANDAO reveal. It has one possible value and cannot be
 // slashed, so it needs partial signatures but no consensus.
-type Reveal struct{ Epoch Epoch }
+type RandaoReveal struct{ Epoch Epoch }
 
 // Kind implements Message.
-func (Reveal) Kind() Kind { return KindReveal }
+func (RandaoReveal) Kind() Kind { return KindRandaoReveal }
 
 // Root implements Message.
-func (r Reveal) Root() Root { return leaf(r.Epoch) }
+func (r RandaoReveal) Root() Root { return leaf(r.Epoch) }
 
 // SignedIn implements Message.
-func (r Reveal) SignedIn(*Chain) Epoch { return r.Epoch }
+func (r RandaoReveal) SignedIn(*Chain) Epoch { return r.Epoch }
 
 // Bytes implements Message.
-func (r Reveal) Bytes() []byte { return binary.LittleEndian.AppendUint64(nil, uint64(r.Epoch)) }
+func (r RandaoReveal) Bytes() []byte { return binary.LittleEndian.AppendUint64(nil, uint64(r.Epoch)) }
 
 // Check implements Message.
-func (r Reveal) Check(c *Chain, d Duty) error {
+func (r RandaoReveal) Check(c *Chain, d Duty) error {
 	return cmp.Or(differs("kind", r.Kind(), d.Kind), differs("epoch", r.Epoch, c.EpochOf(d.Slot)))
 }
 
-func parseReveal(b []byte) (Message, error) {
+func parseRandaoReveal(b []byte) (Message, error) {
 	if len(b) != 8 {
 		return nil, fmt.Errorf("an epoch has 8 bytes, not %d", len(b))
 	}
-	return Reveal{Epoch(binary.LittleEndian.Uint64(b))}, nil
+	return RandaoReveal{Epoch(binary.LittleEndian.Uint64(b))}, nil
 }

@@ -17,7 +17,7 @@ var selectionTraits = traits{
 	domain:       selectionDomain,
 	phase:        aggregating,
 	parseMessage: parseSelection,
-	onlyMessage:  func(_ *Chain, d Duty, _ Wishes) Message { return Selection{d.Slot} },
+	onlyMessage:  func(_ *Chain, d Duty, _ ProposerConfig) Message { return Selection{d.Slot} },
 }
 
 // An early selection is the same signature, made SelectionLead slots before. Duty.Slot is when it is made.
@@ -26,7 +26,7 @@ var earlySelectionTraits = traits{
 	domain:       selectionDomain,
 	phase:        idling,
 	parseMessage: parseSelection,
-	onlyMessage:  func(_ *Chain, d Duty, _ Wishes) Message { return Selection{d.Slot + SelectionLead} },
+	onlyMessage:  func(_ *Chain, d Duty, _ ProposerConfig) Message { return Selection{d.Slot + SelectionLead} },
 }
 
 // Selection is what an attester signs to learn whether it aggregates. The signature is its selection proof.

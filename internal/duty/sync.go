@@ -62,7 +62,7 @@ var syncSelectionTraits = traits{
 	phase:        aggregating,
 	part:         func(d Duty) uint64 { return d.CommitteeIndex },
 	parseMessage: parseSyncSelection,
-	onlyMessage:  func(_ *Chain, d Duty, _ Wishes) Message { return SyncSelection{d.Slot, d.CommitteeIndex} },
+	onlyMessage:  func(_ *Chain, d Duty, _ ProposerConfig) Message { return SyncSelection{d.Slot, d.CommitteeIndex} },
 }
 
 // SyncSelection is the specification's SyncAggregatorSelectionData: a Selection for a subnet of the sync committee.

@@ -37,8 +37,8 @@ type Preferences struct {
 	GasLimit uint64 `yaml:"gas_limit,omitempty"`
 }
 
-// Wishes is what one validator wants of its blocks.
-type Wishes struct {
+// ProposerConfig is what one validator wants of its blocks.
+type ProposerConfig struct {
 	Key          bls.PublicKey
 	FeeRecipient Address
 	Graffiti     Graffiti
@@ -47,10 +47,10 @@ type Wishes struct {
 }
 
 // For returns a validator's wishes.
-func (p Preferences) For(key bls.PublicKey, feeRecipient Address) Wishes {
+func (p Preferences) For(key bls.PublicKey, feeRecipient Address) ProposerConfig {
 	graffiti, own := p.GraffitiOf[key]
 	if !own && p.Graffiti != nil {
 		graffiti = *p.Graffiti
 	}
-	return Wishes{key, feeRecipient, graffiti, p.Builder, cmp.Or(p.GasLimit, defaultGasLimit)}
+	return ProposerConfig{key, feeRecipient, graffiti, p.Builder, cmp.Or(p.GasLimit, defaultGasLimit)}
 }

@@ -43,14 +43,14 @@ type module struct {
 	}
 }
 
-type file struct {
+type keystoreFile struct {
 	Version int
 	Pubkey  digits
 	Crypto  struct{ KDF, Checksum, Cipher module }
 }
 
-// parse never quotes more than a function's name: it may have been given a file of secrets by mistake.
-func parse(data []byte) (f file, err error) {
+// parseKeystore never quotes more than a function's name: it may have been given a file of secrets by mistake.
+func parseKeystore(data []byte) (f keystoreFile, err error) {
 	if json.Unmarshal(data, &f) != nil || f.Crypto.KDF.Function == "" {
 		return f, errors.New("it is damaged, or no EIP-2335 keystore")
 	}
@@ -72,9 +72,9 @@ func parse(data []byte) (f file, err error) {
 	return f, nil
 }
 
-// Decrypt returns the key in a keystore. A wrong password gives an error that is keystore.ErrPassword.
-func Decrypt(data []byte, password keystore.Password) (*bls.SecretKey, error) {
-	f, err := parse(data)
+// DecryptKeystore returns the key in a keystore. A wrong password gives an error that is keystore.ErrPassword.
+func DecryptKeystore(data []byte, password keystore.Password) (*bls.SecretKey, error) {
+	f, err := parseKeystore(data)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func normalise(password keystore.Password) string {
 			return -1
 		}
 		return r
-	}, string(norm.NFKD.Bytes(password.Reveal())))
+	}, string(norm.NFKD.Bytes(password.Plaintext())))
 }
 
 // derive returns the first 32 bytes, which do not depend on how many the keystore asks for.

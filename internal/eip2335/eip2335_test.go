@@ -20,7 +20,7 @@ const (
 	secret   = "0x000000000019d6689c085ae165831e934ff763ae46a2a6c172b3f1b60a8ce26f"
 )
 
-func TestVectors(t *testing.T) {
+func TestKeystoreVectors(t *testing.T) {
 	dir := vectors.Dir(t, "eip2335")
 	own, _ := filepath.Glob(filepath.Join(dir, "*.json"))
 	others, _ := filepath.Glob(filepath.Join(dir, "*", "*.json"))
@@ -31,7 +31,7 @@ func TestVectors(t *testing.T) {
 		data, _ := os.ReadFile(path)
 		var given struct{ Password, Secret string }
 		_ = json.Unmarshal(data, &given)
-		key, err := Decrypt(data, keystore.PasswordOf("\x7f\u0085"+cmp.Or(given.Password, password)+"\n"))
+		key, err := DecryptKeystore(data, keystore.PasswordOf("\x7f\u0085"+cmp.Or(given.Password, password)+"\n"))
 		if err != nil || fmt.Sprintf("%#x", key.Bytes()) != cmp.Or(given.Secret, secret) {
 			t.Errorf("%s: not its secret: %v", path, err)
 		}
@@ -40,7 +40,7 @@ func TestVectors(t *testing.T) {
 
 func TestRefusals(t *testing.T) {
 	good, _ := os.ReadFile(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
-	if _, err := Decrypt(good, keystore.PasswordOf("testpassword")); !errors.Is(err, keystore.ErrPassword) {
+	if _, err := DecryptKeystore(good, keystore.PasswordOf("testpassword")); !errors.Is(err, keystore.ErrPassword) {
 		t.Errorf("a wrong password gave %v", err)
 	}
 	for _, c := range [][3]string{
@@ -52,7 +52,7 @@ func TestRefusals(t *testing.T) {
 		{`"264d`, `"264e`, "damaged"},
 		{`"9612`, `"9613`, "does not belong"},
 	} {
-		_, err := Decrypt([]byte(strings.Replace(string(good), c[0], c[1], 1)), keystore.PasswordOf(password))
+		_, err := DecryptKeystore([]byte(strings.Replace(string(good), c[0], c[1], 1)), keystore.PasswordOf(password))
 		if err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%s gave %v, want %q", c[1], err, c[2])
 		}
@@ -64,10 +64,10 @@ func FuzzDecrypt(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"version":4,"crypto":{"kdf":{"function":"scrypt","params":{"dklen":32,"n":4,"r":1,"p":1}},
 		"checksum":{"function":"sha256","message":%q},"cipher":{"function":"aes-128-ctr","params":{"iv":%q},"message":%[1]q}}}`, zeros, zeros[32:]))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if f, err := parse(data); err == nil && f.Crypto.KDF.Params.C+f.Crypto.KDF.Params.N*f.Crypto.KDF.Params.R*f.Crypto.KDF.Params.P > 1000 {
+		if f, err := parseKeystore(data); err == nil && f.Crypto.KDF.Params.C+f.Crypto.KDF.Params.N*f.Crypto.KDF.Params.R*f.Crypto.KDF.Params.P > 1000 {
 			t.Skip("slow")
 		}
-		if _, err := Decrypt(data, keystore.PasswordOf(password)); err == nil {
+		if _, err := DecryptKeystore(data, keystore.PasswordOf(password)); err == nil {
 			t.Errorf("%s opened", data)
 		}
 	})

@@ -13,29 +13,29 @@ import (
 // ErrBadShares says that good partials gave a false signature.
 var ErrBadShares = errors.New("the shares do not add up to the validator's key")
 
-// Account is what became of a duty. The engine only notes these facts: none of them steers it.
+// DutyTrace is what became of a duty. The engine only notes these facts: none of them steers it.
 // Its times are from the start of the duty's slot, and zero for what never happened.
-type Account struct {
+type DutyTrace struct {
 	Duty  duty.Duty
 	Pool  [32]byte
-	Trace *Trace // shared by a task's duties, and not changed again
+	Trace *TaskTrace // shared by a task's duties, and not changed again
 
 	Done               bool // we released our partial or, if it was ours to collect, saw the whole signature
 	Released, Combined time.Duration
 	Failure            *Failure // nil if it is done
 }
 
-// Trace is how a task went.
-type Trace struct {
-	Members    []Showing // in the committee's order; none if the task was never begun
+// TaskTrace is how a task went.
+type TaskTrace struct {
+	Members    []MemberTrace // in the committee's order; none if the task was never begun
 	Collecting bool
 	Round      uint8 // 0 if we never joined
 
 	Opened, Fetched, Decided time.Duration
 }
 
-// Showing is what a member did in a task.
-type Showing struct {
+// MemberTrace is what a member did in a task.
+type MemberTrace struct {
 	ID             cluster.OperatorID
 	Lied           bool
 	Heard, Partial time.Duration
@@ -60,21 +60,21 @@ func (e *Engine) mark(at *time.Duration) {
 	}
 }
 
-func newTrace(t *task) *Trace {
-	trace := &Trace{Members: make([]Showing, len(t.committee.Members)), Collecting: t.collecting}
+func newTrace(t *task) *TaskTrace {
+	trace := &TaskTrace{Members: make([]MemberTrace, len(t.committee.Members)), Collecting: t.collecting}
 	for i, id := range t.committee.Members {
 		trace.Members[i].ID = id
 	}
 	return trace
 }
 
-func (t *task) showing(id cluster.OperatorID) *Showing {
+func (t *task) memberTrace(id cluster.OperatorID) *MemberTrace {
 	return &t.trace.Members[t.committee.Position(id)]
 }
 
 // catch notes a lie. It is told at once, since a reveal or a selection has no account, and a suspect's next partials go unchecked.
 func (e *Engine) catch(t *task, liar cluster.OperatorID, v *cluster.Validator) {
-	if s := t.showing(liar); !s.Lied && liar != e.Self {
+	if s := t.memberTrace(liar); !s.Lied && liar != e.Self {
 		s.Lied = true
 		e.do(Caught{liar, v.Pool, t.id.Slot})
 	}
@@ -89,7 +89,7 @@ func (e *Engine) settle(until time.Time) {
 	if !until.After(e.settled) {
 		return
 	}
-	var accounts []Account
+	var traces []DutyTrace
 	first, _ := e.Chain.SlotAt(e.settled)
 	known := duty.Slot(2 * e.Chain.SlotsPerEpoch) // no duty is known for longer ahead
 	for s := max(first, e.slot.number-min(known, e.slot.number)); s <= e.slot.number; s++ {
@@ -102,17 +102,17 @@ func (e *Engine) settle(until time.Time) {
 					continue
 				}
 			}
-			accounts = append(accounts, e.account(d))
+			traces = append(traces, e.dutyTrace(d))
 		}
 	}
 	e.settled = until
-	if len(accounts) > 0 {
-		e.do(Settled{accounts})
+	if len(traces) > 0 {
+		e.do(Settled{traces})
 	}
 }
 
-func (e *Engine) account(d duty.Duty) Account {
-	a := Account{Duty: d, Pool: e.validatorOf(d).Pool}
+func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
+	a := DutyTrace{Duty: d, Pool: e.validatorOf(d).Pool}
 	t := e.slot.taskByID[e.instanceOf(d)]
 	a.Done = t != nil && t.done(d.Validator)
 	if a.Done {
@@ -125,14 +125,14 @@ func (e *Engine) account(d duty.Duty) Account {
 		a.Failure = e.failure(t, d)
 	}
 	if t == nil {
-		a.Trace = new(Trace)
+		a.Trace = new(TaskTrace)
 		return a
 	}
 	a.Trace = t.trace
 	if t.consensus != nil {
 		t.trace.Round = uint8(t.consensus.Phase().Round)
 	}
-	if s := t.seats[d.Validator]; s != nil {
+	if s := t.partialSets[d.Validator]; s != nil {
 		a.Released, a.Combined = s.releasedAt, s.combinedAt
 	}
 	return a
@@ -147,7 +147,7 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	if answer := e.slot.fetches[t.view.Query]; answer != nil {
 		f.Beacon = answer.err
 	}
-	s := t.seats[d.Validator]
+	s := t.partialSets[d.Validator]
 	if s == nil {
 		if t.view.Own != nil {
 			f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message())

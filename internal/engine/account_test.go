@@ -21,7 +21,7 @@ import (
 func (n *network) expectEnd(m *member, s duty.Slot, want string) {
 	n.t.Helper()
 	n.runTo(s+1, -step)
-	duties := m.book.Duties(2, func(d duty.Duty, _ outcome.Outcome) bool { return d.Slot == s })
+	duties := m.duties.Duties(2, func(d duty.Duty, _ outcome.Outcome) bool { return d.Slot == s })
 	if len(duties) != 1 {
 		n.t.Fatalf("operator %d has %d accounts of slot %d", m.Self, len(duties), s)
 	}
@@ -100,7 +100,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 			r.kill(r.fourth.Self)
 			r.spoil(r.third, func(f wire.Frame) {
 				if p, ok := f.(*wire.Partials); ok {
-					p.Shares[0].Point = bls.Point{0x40}
+					p.Signatures[0].Point = bls.Point{0x40}
 				}
 			})
 			return r.collector, blames("too_few_partials absent", r.fourth) + blames(" lying", r.third)
@@ -132,7 +132,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 		},
 		"a conflict": func(r roles) (*member, string) {
 			v := r.third.Cluster.Validator(0)
-			r.third.Guard.Cap(v, slashing.Floor{})
+			r.third.Guard.SetSigningLimit(v, slashing.Watermark{})
 			return r.third, "refused, with a detail"
 		},
 		"a wrong clock": func(r roles) (*member, string) {
@@ -170,14 +170,14 @@ func TestALieInARevealGoesOnTheLiarsRecord(t *testing.T) {
 	n.intercept = func(_ *member, action engine.Action) bool { _, fetch := action.(engine.Fetch); return fetch }
 	roles{network: n}.spoil(n.members[3], func(f wire.Frame) {
 		if p, ok := f.(*wire.Partials); ok {
-			p.Shares[0].Point = bls.Point{0x40}
+			p.Signatures[0].Point = bls.Point{0x40}
 		}
 	})
 	for id := cluster.OperatorID(1); id <= 3; id++ {
 		n.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
 	}
 	n.runTo(firstSlot, time.Second) // before any account
-	if peers := n.members[1].book.Peers(nil); peers[3].Conduct != outcome.Lying || peers[3].Lies != 1 || peers[2].Lies != 0 {
+	if peers := n.members[1].duties.Peers(nil); peers[3].Conduct != outcome.Lying || peers[3].Lies != 1 || peers[2].Lies != 0 {
 		t.Errorf("%+v", peers)
 	}
 }

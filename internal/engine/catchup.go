@@ -41,12 +41,12 @@ func (e *Engine) askAround() {
 	asked := map[cluster.OperatorID]bool{}
 	c.blocked = nil
 	for _, v := range e.Cluster.Validators() {
-		if v.Over(target) {
+		if v.EndedBefore(target) {
 			continue
 		}
 		holders, answered := e.Guard.Holders(v, e.Self, duty.Attestation{
-			Source: duty.Checkpoint{Epoch: max(c.source, v.Floor.Source)},
-			Target: duty.Checkpoint{Epoch: max(target, v.Floor.Target)},
+			Source: duty.Checkpoint{Epoch: max(c.source, v.LowWatermark.Source)},
+			Target: duty.Checkpoint{Epoch: max(target, v.LowWatermark.Target)},
 		})
 		finalAnswers := 0
 		for _, id := range holders[:answered] {
@@ -85,10 +85,10 @@ func (e *Engine) onAnswer(from *peer, answer *wire.Answer) {
 		e.counters.Untimely++
 		return
 	}
-	for _, f := range answer.Floors {
-		for _, v := range e.Cluster.Terms(f.Validator) {
-			if f == wire.FloorOf(v, f.Floor) { // the same key and generation
-				e.Guard.Hear(answer.Slot, v, e.Self, from.id, f.Floor)
+	for _, f := range answer.Watermarks {
+		for _, v := range e.Cluster.Generations(f.Validator) {
+			if f == wire.WatermarkOf(v, f.Watermark) { // the same key and generation
+				e.Guard.Hear(answer.Slot, v, e.Self, from.id, f.Watermark)
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func (e *Engine) answer(p *peer) {
 		left -= len(validators)
 		answer := &wire.Answer{Slot: ask.askedFor, Final: left == 0 && len(e.catchUp.blocked) == 0}
 		for _, v := range validators {
-			answer.Floors = append(answer.Floors, wire.FloorOf(v, e.Guard.Floor(v)))
+			answer.Watermarks = append(answer.Watermarks, wire.WatermarkOf(v, e.Guard.Watermark(v)))
 		}
 		e.send(p.id, answer)
 	}

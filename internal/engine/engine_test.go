@@ -116,7 +116,7 @@ func TestOnlyAShortWaitForTheBeaconNodeIsLeftOutOfTheFence(t *testing.T) {
 		n := newNetwork(t, 4)
 		n.runTo(firstSlot, 5*time.Second)
 		n.waited = slots * chain.SlotLength
-		if fence := n.start(1, memdisk.New()).Status().FenceSlot; fence != want {
+		if fence := n.start(1, memdisk.New()).State().FenceSlot; fence != want {
 			t.Errorf("after a wait of %d slots the fence is at %d, want %d", slots, fence, want)
 		}
 	}
@@ -170,7 +170,7 @@ func TestWithoutFinalityOnlyVouchingLiftsTheFence(t *testing.T) {
 	m := n.start(1, n.members[1].disk)
 	n.expectLanded("xxxxxxxxxx........")
 	n.expectNotice(m, "splitkey vouch")
-	if fenced := m.Status().Fenced; fenced != slotsPerEpoch {
+	if fenced := m.State().Fenced; fenced != slotsPerEpoch {
 		t.Fatalf("the status shows %d fenced validators", fenced)
 	}
 	n.post(1, engine.Vouch{})
@@ -185,7 +185,7 @@ func TestPauseIsTreatedLikeAStart(t *testing.T) {
 	n.runTo(firstSlot+1, 1500*time.Millisecond)
 	m.paused = false
 	n.expectReleased(m, "x.xx")
-	if fence := m.Status().FenceSlot; fence != firstSlot+1 {
+	if fence := m.State().FenceSlot; fence != firstSlot+1 {
 		t.Fatalf("the fence is at slot %d", fence)
 	}
 }
@@ -198,7 +198,7 @@ func TestWrongClockStopsSigningAndComesBack(t *testing.T) {
 			n.runTo(firstSlot, 5*time.Second)
 			m.offset = offset
 			n.runTo(firstSlot+3, 5*time.Second)
-			if !m.Status().ClockWrong {
+			if !m.State().ClockWrong {
 				t.Fatal("the status does not show the wrong clock")
 			}
 			n.expectNotice(m, "signing has stopped")
@@ -246,7 +246,7 @@ func TestSlowLinksAreNotAWrongClock(t *testing.T) {
 	for id := cluster.OperatorID(2); id <= 4; id++ {
 		n.post(1, engine.Received{From: id, Frame: wire.Encode(n.now.Add(-time.Minute), &wire.Probe{})})
 	}
-	if n.drain(); n.members[1].Status().ClockWrong {
+	if n.drain(); n.members[1].State().ClockWrong {
 		t.Fatal("old stamps alone were taken for a wrong clock")
 	}
 }
@@ -260,7 +260,7 @@ func TestFloodOfEarlyFramesCrowdsOutOnlyItsSender(t *testing.T) {
 	}
 	n.kill(1)
 	n.drain()
-	if held := sent - n.members[2].Status().Counters.Crowded; held > 200 {
+	if held := sent - n.members[2].State().Counters.Crowded; held > 200 {
 		t.Fatalf("%d frames of one peer were held", held)
 	}
 	n.expectLanded("xx")

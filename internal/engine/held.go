@@ -48,7 +48,7 @@ func (e *Engine) route(id wire.Instance, h heldFrame) {
 // deliver reports whether the task was ready for the frame.
 func (e *Engine) deliver(t *task, h heldFrame) bool {
 	t.heard |= 1 << t.committee.Position(h.from.id)
-	e.mark(&t.showing(h.from.id).Heard)
+	e.mark(&t.memberTrace(h.from.id).Heard)
 	switch frame := h.frame.(type) {
 	case *wire.Consensus:
 		if t.consensus == nil || e.clock.wrong {
@@ -56,7 +56,7 @@ func (e *Engine) deliver(t *task, h heldFrame) bool {
 		}
 		e.onConsensus(t, h.from, frame.Message)
 	case *wire.Partials:
-		if t.message == nil || len(t.seats) == 0 {
+		if t.message == nil || len(t.partialSets) == 0 {
 			return false
 		}
 		e.onPartials(t, h.from, frame)

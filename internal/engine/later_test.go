@@ -142,7 +142,7 @@ func TestEveryKindLandsInItsOwnWindow(t *testing.T) {
 		b.expectDone(duty.KindRegistration, s, 4, 10, 11)
 	}
 	b.runTo(firstSlot+2, 0)
-	if c := b.members[1].Status().Counters; c.Missed != 0 || c.Done < 2*8 || b.pairings != 0 {
+	if c := b.members[1].State().Counters; c.Missed != 0 || c.Done < 2*8 || b.pairings != 0 {
 		t.Errorf("%+v, and %d pairings", c, b.pairings)
 	}
 }
@@ -154,7 +154,7 @@ func TestOnlyTheSelectedAggregateAndTheirNodesHearOfItAhead(t *testing.T) {
 		v, root := b.keys.Cluster.Validator(duty.ValidatorIndex(s-firstSlot)), chain.SigningRoot(duty.Selection{Slot: s})
 		var partials []bls.Partial
 		for _, id := range v.Operators {
-			partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.TermID()].SignPartial(bls.Hash(root[:]))})
+			partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(bls.Hash(root[:]))})
 		}
 		proof, _ := bls.Combine(partials)
 		want := 0
@@ -212,7 +212,7 @@ func TestNothingIsSignedForAnUnknownForkNotEvenAhead(t *testing.T) {
 	b.chain.SetForks([]duty.Fork{{Name: duty.Fulu}, {Version: duty.Version{9}, Epoch: chain.EpochOf(firstSlot)}})
 	b.runTo(firstSlot+1, 0)
 	for _, m := range b.members {
-		if c := m.Status().Counters; c.Partials != 0 || c.Refused == 0 {
+		if c := m.State().Counters; c.Partials != 0 || c.Refused == 0 {
 			t.Errorf("operator %d: %+v", m.Self, c)
 		}
 	}
@@ -227,7 +227,7 @@ func TestABlockIsDueWhileAttestationsGoOn(t *testing.T) {
 				return b.serve(m, action)
 			}
 			block, err := duty.NewBlock(&fulu.BlockContents{Block: &electra.BeaconBlock{Slot: firstSlot, Body: &electra.BeaconBlockBody{
-				RANDAOReveal: phase0.BLSSignature(fetch.Query.Reveal), Graffiti: [32]byte{byte(m.Self)},
+				RANDAOReveal: phase0.BLSSignature(fetch.Query.RandaoReveal), Graffiti: [32]byte{byte(m.Self)},
 				ExecutionPayload: &deneb.ExecutionPayload{FeeRecipient: [20]byte(fetch.Query.FeeRecipient)},
 			}}})
 			at := chain.Start(firstSlot).Add(built)

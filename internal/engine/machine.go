@@ -58,7 +58,7 @@ type (
 		Err   error
 	}
 	// Signed answers one or more Signs, in their order.
-	Signed struct{ Results []signer.Result }
+	Signed struct{ Results []signer.SignResult }
 	// Reseat replaces the Config's Cluster: seats have come, gone, or been given an end.
 	Reseat struct{ Cluster *cluster.Cluster }
 	// Vouch says that a person vouches for the disk.
@@ -90,7 +90,7 @@ type (
 	// AskSlot asks the beacon node which slot its own clock shows.
 	AskSlot struct{ At time.Duration } // on the monotonic clock
 	// Sign asks the signer for partials.
-	Sign struct{ Requests []signer.Request }
+	Sign struct{ Requests []signer.SignRequest }
 	// Submit hands a signature to the beacon node.
 	Submit struct{ duty.Signed }
 	// Subscribe tells the beacon node that a validator will aggregate, so that it gathers that committee's votes.
@@ -98,10 +98,10 @@ type (
 	// ExpectBlocks names the only peers that have a reason to send a large frame, until the next one.
 	ExpectBlocks struct{ From []cluster.OperatorID }
 	// Settled gives account of duties that are over, in the order of their slots. The driver may keep it.
-	Settled struct{ Accounts []Account }
+	Settled struct{ Traces []DutyTrace }
 	// Caught says that a peer has provably lied, in one of a pool's duties or in a step towards one.
 	Caught struct {
-		Liar cluster.OperatorID
+		Peer cluster.OperatorID
 		Pool [32]byte
 		Slot duty.Slot
 	}

@@ -68,18 +68,18 @@ type member struct {
 	released   map[duty.Slot]bool
 	announced  duty.Slot
 	notices    string
-	book       *outcome.Book
+	duties     *outcome.Tracker
 }
 
 // newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
-func newNetwork(t testing.TB, size int, heirs ...uint32) *network {
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Heirs: map[int][]uint32{}}
+func newNetwork(t testing.TB, size int, successors ...uint32) *network {
+	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Successors: map[int][]uint32{}}
 	var ids []uint32
-	for id := range slices.Max(append([]uint32{uint32(size)}, heirs...)) {
+	for id := range slices.Max(append([]uint32{uint32(size)}, successors...)) {
 		ids, order.Addresses = append(ids, id+1), append(order.Addresses, fmt.Sprint("127.0.0.1:", id+1))
 	}
 	for v := range slotsPerEpoch {
-		order.Committees, order.Heirs[v] = append(order.Committees, ids[:size]), heirs
+		order.Committees, order.Successors[v] = append(order.Committees, ids[:size]), successors
 	}
 	keys, err := dealer.Deal(order, rand.Reader)
 	if err != nil {
@@ -113,14 +113,14 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 	if n.configure != nil {
 		n.configure(&cfg)
 	}
-	m := &member{disk: disk, released: map[duty.Slot]bool{}, book: outcome.NewBook(id, cfg.Chain)}
+	m := &member{disk: disk, released: map[duty.Slot]bool{}, duties: outcome.New(id, cfg.Chain)}
 	slot, _ := chain.SlotAt(n.now)
 	now := n.instant(m)
 	startup := engine.NewStartup(engine.Instant{Wall: now.Wall.Add(-n.waited), Mono: now.Mono - n.waited})
 	startup.Hear(now, slot)
 	startup.Look(now, n.waited, cfg.MaxSkew)
 	m.Engine = engine.New(cfg, startup)
-	m.signer = signer.New(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, cfg.Chain, func() time.Time { return n.instant(m).Wall })
+	m.signer = signer.NewSigner(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, cfg.Chain, func() time.Time { return n.instant(m).Wall })
 	n.members[id] = m
 	for epoch := chain.EpochOf(firstSlot); epoch < chain.EpochOf(firstSlot)+4; epoch++ {
 		update := engine.Duties{Kind: duty.KindAttestation, Epoch: epoch}
@@ -236,15 +236,15 @@ func (n *network) perform(m *member, action engine.Action) {
 		if !bls.Verify(n.keys.Cluster.Validator(a.Duty.Validator).PublicKey, bls.Hash(root[:]), a.Signature) {
 			n.t.Fatalf("operator %d submitted a bad signature", m.Self)
 		}
-		m.book.Delivered([]duty.Signed{a.Signed}, n.now, nil)
+		m.duties.Delivered([]duty.Signed{a.Signed}, n.now, nil)
 		n.submitters[a.Duty.Slot] = append(n.submitters[a.Duty.Slot], m.Self)
 		if _, again := n.landed[a.Duty.Slot]; !again {
 			n.landed[a.Duty.Slot] = n.now.Sub(chain.Start(a.Duty.Slot))
 		}
 	case engine.Settled:
-		m.book.Settle(a.Accounts)
+		m.duties.Settle(a.Traces)
 	case engine.Caught:
-		m.book.Caught(a)
+		m.duties.Caught(a)
 	case engine.Notice:
 		m.notices += a.Text + "\n"
 	}

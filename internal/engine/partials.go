@@ -14,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
-// seat gathers one validator's partials on the task's message.
-type seat struct {
+// partialSet gathers one validator's partials on the task's message.
+type partialSet struct {
 	duty      duty.Duty
 	validator *cluster.Validator
 	heard     uint16 // bit x: the member at x has had its one say
@@ -34,14 +34,14 @@ const (
 	// suspectSlots is how long a bad partial is held against its sender.
 	suspectSlots = 64
 	// patienceShare: a suspect's partial is checked only after an eighth of the deadline has brought no other in its place.
-	patienceShare = 8
+	suspectWaitShare = 8
 	// tooLateShare: in the last hundredth of the deadline, a partial could no longer be of use, and stays here.
 	tooLateShare = 100
 )
 
 // done reports whether we have done our part for a validator.
 func (t *task) done(v duty.ValidatorIndex) bool {
-	s := t.seats[v]
+	s := t.partialSets[v]
 	return s != nil && (s.signature != nil || s.released && !t.collecting)
 }
 
@@ -73,11 +73,11 @@ func inTurn(c *cluster.Committee, id wire.Instance, count int) []cluster.Operato
 }
 
 func (e *Engine) requestPartials(t *task) {
-	var requests []signer.Request
+	var requests []signer.SignRequest
 	for _, d := range t.duties {
-		if t.seats[d.Validator] == nil {
-			t.seats[d.Validator] = &seat{duty: d, validator: e.validatorOf(d)}
-			requests = append(requests, signer.Request{Duty: d, Message: t.message})
+		if t.partialSets[d.Validator] == nil {
+			t.partialSets[d.Validator] = &partialSet{duty: d, validator: e.validatorOf(d)}
+			requests = append(requests, signer.SignRequest{Duty: d, Message: t.message})
 		}
 	}
 	if len(requests) > 0 {
@@ -85,8 +85,8 @@ func (e *Engine) requestPartials(t *task) {
 	}
 }
 
-// seatOf returns a duty's task and seat, unless the slot's work was dropped meanwhile.
-func (e *Engine) seatOf(d duty.Duty) (*task, *seat) {
+// partialSetOf returns a duty's task and seat, unless the slot's work was dropped meanwhile.
+func (e *Engine) partialSetOf(d duty.Duty) (*task, *partialSet) {
 	if !e.working() || e.clock.wrong || e.validatorOf(d) == nil {
 		return nil, nil
 	}
@@ -94,16 +94,16 @@ func (e *Engine) seatOf(d duty.Duty) (*task, *seat) {
 	if t == nil {
 		return nil, nil
 	}
-	return t, t.seats[d.Validator]
+	return t, t.partialSets[d.Validator]
 }
 
 // onSigned releases our partials. This is the only place where they leave the operator.
-func (e *Engine) onSigned(results []signer.Result) {
+func (e *Engine) onSigned(results []signer.SignResult) {
 	var tasks []*task
-	shares := map[*task][]wire.Share{}
+	signatures := map[*task][]wire.PartialSignature{}
 	for _, r := range results {
 		e.noteStore(r.Err)
-		t, s := e.seatOf(r.Duty)
+		t, s := e.partialSetOf(r.Duty)
 		if s == nil {
 			continue
 		}
@@ -116,18 +116,18 @@ func (e *Engine) onSigned(results []signer.Result) {
 		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.timeLeft(t) < e.Chain.Deadline/tooLateShare {
 			continue
 		}
-		if shares[t] == nil {
+		if signatures[t] == nil {
 			tasks = append(tasks, t)
 		}
-		shares[t] = append(shares[t], wire.Share{Validator: r.Duty.Validator, Point: r.Partial})
+		signatures[t] = append(signatures[t], wire.PartialSignature{Validator: r.Duty.Validator, Point: r.Partial})
 		s.released = true
 		e.mark(&s.releasedAt)
 		e.counters.Partials++
 		e.collect(t, s, e.Self, r.Partial)
 	}
 	for _, t := range tasks {
-		for chunk := range slices.Chunk(shares[t], wire.MaxItems) {
-			e.broadcast(t.recipients(), &wire.Partials{Instance: t.id, Message: t.message, Shares: chunk})
+		for chunk := range slices.Chunk(signatures[t], wire.MaxItems) {
+			e.broadcast(t.recipients(), &wire.Partials{Instance: t.id, Message: t.message, Signatures: chunk})
 		}
 	}
 }
@@ -146,18 +146,18 @@ func (e *Engine) noteStore(err error) {
 
 func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
 	if frame.Message != t.message {
-		e.counters.BadPartials += uint64(len(frame.Shares))
+		e.counters.BadPartials += uint64(len(frame.Signatures))
 		return
 	}
-	e.mark(&t.showing(from.id).Partial)
-	for _, share := range frame.Shares {
-		if s := t.seats[share.Validator]; s != nil {
-			e.collect(t, s, from.id, share.Point)
+	e.mark(&t.memberTrace(from.id).Partial)
+	for _, signature := range frame.Signatures {
+		if s := t.partialSets[signature.Validator]; s != nil {
+			e.collect(t, s, from.id, signature.Point)
 		}
 	}
 }
 
-func (e *Engine) collect(t *task, s *seat, from cluster.OperatorID, partial bls.Point) {
+func (e *Engine) collect(t *task, s *partialSet, from cluster.OperatorID, partial bls.Point) {
 	x := s.validator.X(from)
 	if !t.collecting || s.heard&(1<<x) != 0 || s.signature != nil {
 		return
@@ -174,7 +174,7 @@ func (e *Engine) collect(t *task, s *seat, from cluster.OperatorID, partial bls.
 }
 
 // combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
-func (e *Engine) combine(t *task, s *seat) {
+func (e *Engine) combine(t *task, s *partialSet) {
 	if s.signature != nil || s.combining || len(s.partials) < t.committee.Threshold() {
 		return
 	}
@@ -201,12 +201,12 @@ func (e *Engine) combine(t *task, s *seat) {
 
 // worthWaiting returns how long a seat that has a threshold of partials should hope for more. All of them
 // together need no pairing, at a twentieth of the cost. A suspect's needs one of its own, most likely in vain.
-func (e *Engine) worthWaiting(t *task, s *seat, trusted int) time.Duration {
+func (e *Engine) worthWaiting(t *task, s *partialSet, trusted int) time.Duration {
 	members := len(t.committee.Members)
 	switch {
 	case bits.OnesCount16(s.heard) == members:
 	case trusted < t.committee.Threshold():
-		return min(e.Chain.Deadline/patienceShare, e.timeLeft(t)/2)
+		return min(e.Chain.Deadline/suspectWaitShare, e.timeLeft(t)/2)
 	case slices.ContainsFunc(t.committee.Members, e.suspects):
 	case t.id.Kind.Unhurried():
 		return e.timeLeft(t) / 2
@@ -223,7 +223,7 @@ func (e *Engine) suspects(id cluster.OperatorID) bool {
 
 // stopWaiting goes on with the seats that have waited long enough.
 func (e *Engine) stopWaiting(t *task) {
-	t.waiting = slices.DeleteFunc(t.waiting, func(s *seat) bool { return s.signature != nil || s.combining || s.waitUntil.IsZero() })
+	t.waiting = slices.DeleteFunc(t.waiting, func(s *partialSet) bool { return s.signature != nil || s.combining || s.waitUntil.IsZero() })
 	for _, s := range t.waiting {
 		if e.due(s.waitUntil) {
 			e.combine(t, s)
@@ -233,7 +233,7 @@ func (e *Engine) stopWaiting(t *task) {
 
 func (e *Engine) onCombined(c Combined) {
 	e.counters.Combines++
-	t, s := e.seatOf(c.Duty)
+	t, s := e.partialSetOf(c.Duty)
 	if s == nil {
 		return
 	}
@@ -255,7 +255,7 @@ func (e *Engine) onCombined(c Combined) {
 	}
 }
 
-func (e *Engine) finish(t *task, s *seat, signature bls.Signature) {
+func (e *Engine) finish(t *task, s *partialSet, signature bls.Signature) {
 	s.signature, s.partials = &signature, nil
 	e.mark(&s.combinedAt)
 	switch {

@@ -70,7 +70,7 @@ func TestMemberThatVotesAndGivesNoPartialCostsOnlyTheGrace(t *testing.T) {
 func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 	for name, spoil := range map[string]func(*network, *bls.Point){
 		"for another message": func(n *network, p *bls.Point) {
-			*p = n.keys.Secrets[1].Shares[n.keys.Cluster.Validator(0).TermID()].SignPartial(bls.Hash([]byte("something else")))
+			*p = n.keys.Secrets[1].Shares[n.keys.Cluster.Validator(0).GenerationID()].SignPartial(bls.Hash([]byte("something else")))
 		},
 		"off the curve": func(_ *network, p *bls.Point) { p[len(p)-1] ^= 1 },
 		"infinity":      func(_ *network, p *bls.Point) { *p = bls.Point{0x40} },
@@ -79,7 +79,7 @@ func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 			n := newNetwork(t, 4)
 			n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 				if p, ok := f.(*wire.Partials); ok && from == 1 {
-					spoil(n, &p.Shares[0].Point)
+					spoil(n, &p.Signatures[0].Point)
 				}
 				return f
 			}
@@ -90,7 +90,7 @@ func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 				}
 			}
 			for id := cluster.OperatorID(2); id <= 4; id++ {
-				if done := n.members[id].Status().Counters.Done; done != 4 {
+				if done := n.members[id].State().Counters.Done; done != 4 {
 					t.Errorf("operator %d did its part in %d of 4 duties", id, done)
 				}
 			}
@@ -100,17 +100,17 @@ func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 }
 
 func TestASuspectsPartialIsCheckedOnlyIfNoOtherComes(t *testing.T) {
-	const patience = 500 * time.Millisecond
+	const timeout = 500 * time.Millisecond
 	for _, lastIsDead := range []bool{false, true} {
 		n := newNetwork(t, 4)
 		n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 			if p, ok := f.(*wire.Partials); ok && from == 1 && p.Instance.Slot < firstSlot+4 {
-				p.Shares[0].Point = bls.Point{0x40}
+				p.Signatures[0].Point = bls.Point{0x40}
 			}
 			return f
 		}
 		n.expectLanded("xxxx")
-		slot, want, combines := duty.Slot(firstSlot+4), patience, 2
+		slot, want, combines := duty.Slot(firstSlot+4), timeout, 2
 		for slices.Contains(n.collectors(slot), 1) || slices.Contains(n.collectors(slot), 4) {
 			slot++
 		}
@@ -132,7 +132,7 @@ func TestJobsQueuedBehindALiarsFirstBadPartialAreHandedBackOnce(t *testing.T) {
 	v, root := n.keys.Cluster.Validator(0), duty.Root{7}
 	job := engine.Combine{Validator: v, Root: root, Trusted: []bls.Partial{{X: 1, Point: bls.Point{0x40}}}}
 	for x := 2; x <= 4; x++ {
-		share := n.keys.Secrets[v.Operators[x-1]].Shares[v.TermID()]
+		share := n.keys.Secrets[v.Operators[x-1]].Shares[v.GenerationID()]
 		job.Trusted = append(job.Trusted, bls.Partial{X: x, Point: share.SignPartial(bls.Hash(root[:]))})
 	}
 	again := job

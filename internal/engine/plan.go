@@ -81,7 +81,7 @@ func (e *Engine) needed(d duty.Duty) (signature bls.Signature, ok bool) {
 		return signature, true
 	}
 	if before := e.taskBefore(d); before != nil && before.done(d.Validator) {
-		signature, ok = *before.seats[d.Validator].signature, true
+		signature, ok = *before.partialSets[d.Validator].signature, true
 	} else if d.Kind == duty.KindAggregate {
 		signature, ok = e.proofs[turn{d.Slot, d.Validator}]
 	}
@@ -100,7 +100,7 @@ func (e *Engine) assign(d duty.Duty) {
 	id := e.instanceOf(d)
 	t := e.slot.taskByID[id]
 	if t == nil {
-		t = &task{id: id, committee: e.Cluster.Committee(id.Committee), seats: map[duty.ValidatorIndex]*seat{}}
+		t = &task{id: id, committee: e.Cluster.Committee(id.Committee), partialSets: map[duty.ValidatorIndex]*partialSet{}}
 		t.collecting = slices.Contains(Collectors(t.committee, id), e.Self)
 		t.trace = newTrace(t)
 		e.slot.tasks, e.slot.taskByID[id] = append(e.slot.tasks, t), t

@@ -14,16 +14,16 @@ import (
 func TestASilentPoolDoesNotKeepTheFenceUp(t *testing.T) {
 	for _, seats := range []int{0, 1} {
 		n := newNetwork(t, 4, 1, 5, 6, 7)
-		var terms []cluster.Validator
+		var generations []cluster.Validator
 		for _, v := range n.keys.Cluster.Validators() {
-			terms = append(terms, *v)
+			generations = append(generations, *v)
 		}
 		for range seats {
-			v := n.keys.Heirs[0]
-			v.Pool, v.Term, v.Index, v.PublicKey = [32]byte{1}, cluster.Term{}, duty.ValidatorIndex(100), bls.PublicKey{1}
-			terms = append(terms, v)
+			v := n.keys.Successors[0]
+			v.Pool, v.GenerationBounds, v.Index, v.PublicKey = [32]byte{1}, cluster.GenerationBounds{}, duty.ValidatorIndex(100), bls.PublicKey{1}
+			generations = append(generations, v)
 		}
-		c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), terms)
+		c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -64,7 +64,7 @@ func TestSplitHeadsLandWithoutATimeout(t *testing.T) {
 			if n.expectLandedWithin(0); n.highestRound != 2 {
 				t.Errorf("%d members with %d heads reached round %d, want 2", size, heads, n.highestRound)
 			}
-			if changes := n.members[1].Status().Counters.RoundChanges; changes != 4 {
+			if changes := n.members[1].State().Counters.RoundChanges; changes != 4 {
 				t.Errorf("%d round changes were counted in 4 slots", changes)
 			}
 		}

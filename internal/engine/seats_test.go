@@ -15,17 +15,17 @@ import (
 )
 
 // handover is at the start of the second epoch.
-var handover = cluster.Floor{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
+var handover = cluster.Watermark{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
 
 // handedOver returns the cluster with both terms of every validator.
 func (n *network) handedOver() *cluster.Cluster {
-	var terms []cluster.Validator
+	var generations []cluster.Validator
 	for _, v := range n.keys.Cluster.Validators() {
-		old, heir := *v, n.keys.Heirs[v.Index]
-		old.Ceiling, heir.Floor = handover, handover
-		terms = append(terms, old, heir)
+		old, successor := *v, n.keys.Successors[v.Index]
+		old.SigningLimit, successor.LowWatermark = handover, handover
+		generations = append(generations, old, successor)
 	}
-	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), terms)
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -40,11 +40,11 @@ func (n *network) reseat(c *cluster.Cluster) {
 }
 
 func TestHandoverCostsNoDuty(t *testing.T) {
-	for name, heirs := range map[string][]uint32{
+	for name, successors := range map[string][]uint32{
 		"refresh": {1, 2, 3, 4}, "replace": {5, 2, 3, 4}, "grow": {2, 3, 4, 5, 6, 7, 8}, "all new": {5, 6, 7, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 4, heirs...)
+			n := newNetwork(t, 4, successors...)
 			for _, m := range n.members {
 				m.lag = 100 * time.Millisecond
 			}
@@ -60,7 +60,7 @@ func TestHandoverCostsNoDuty(t *testing.T) {
 					after = "xxxx"
 				}
 				n.expectReleased(m, before+after)
-				if missed := m.Status().Counters.Missed; missed != 0 {
+				if missed := m.State().Counters.Missed; missed != 0 {
 					t.Errorf("operator %d counts %d duties as missed", id, missed)
 				}
 			}
@@ -73,15 +73,15 @@ func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 	for _, id := range []cluster.OperatorID{1, 5, 6, 7} {
 		n.members[id].offset = 2 * time.Second
 	}
-	if n.runTo(firstSlot+1, 0); !n.members[1].Status().ClockWrong {
+	if n.runTo(firstSlot+1, 0); !n.members[1].State().ClockWrong {
 		t.Fatal("three peers of three did not outvote our clock")
 	}
-	var heirs []cluster.Validator
-	for _, v := range n.keys.Heirs {
-		v.Floor = handover
-		heirs = append(heirs, v)
+	var successors []cluster.Validator
+	for _, v := range n.keys.Successors {
+		v.LowWatermark = handover
+		successors = append(successors, v)
 	}
-	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), heirs)
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), successors)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,16 +92,16 @@ func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 // Operators 1 to 4 serve one pool, and all are honest. Another pool seats operator 1 more often, with three of its own making.
 func TestAnotherPoolsMembersDoNotOutvoteOurClock(t *testing.T) {
 	n := newNetwork(t, 4, 1, 5, 6, 7)
-	var terms []cluster.Validator
+	var generations []cluster.Validator
 	for _, v := range n.keys.Cluster.Validators() {
-		terms = append(terms, *v)
+		generations = append(generations, *v)
 	}
 	for i := range 9 {
-		v := n.keys.Heirs[0]
-		v.Pool, v.Term, v.Index, v.PublicKey = [32]byte{1}, cluster.Term{}, duty.ValidatorIndex(100+i), bls.PublicKey{byte(i + 1)}
-		terms = append(terms, v)
+		v := n.keys.Successors[0]
+		v.Pool, v.GenerationBounds, v.Index, v.PublicKey = [32]byte{1}, cluster.GenerationBounds{}, duty.ValidatorIndex(100+i), bls.PublicKey{byte(i + 1)}
+		generations = append(generations, v)
 	}
-	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), terms)
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -121,13 +121,13 @@ func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
 	n.reseat(c)
 	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
 	vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
-	right := wire.FloorOf(c.Terms(5)[len(c.Terms(5))-1], slashing.Floor{})
+	right := wire.WatermarkOf(c.Generations(5)[len(c.Generations(5))-1], slashing.Watermark{})
 	otherGeneration, otherKey := right, right
 	otherGeneration.Generation--
 	otherKey.Key[0]++
 	for i, want := range []error{slashing.ErrFenced, slashing.ErrFenced, nil} {
 		for from := range cluster.OperatorID(3) {
-			answer := &wire.Answer{Slot: at, Floors: []wire.Floor{otherGeneration, otherKey, right}[i : i+1]}
+			answer := &wire.Answer{Slot: at, Watermarks: []wire.ValidatorWatermark{otherGeneration, otherKey, right}[i : i+1]}
 			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
 		}
 		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), at+1, vote), want) {
@@ -136,7 +136,7 @@ func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
 	}
 }
 
-func TestHeirCatchesUpEvenIfTheOthersAnsweredBeforeTheyWereSeated(t *testing.T) {
+func TestSuccessorCatchesUpEvenIfTheOthersAnsweredBeforeTheyWereSeated(t *testing.T) {
 	n := newNetwork(t, 4, 1, 2, 3, 4)
 	c := n.handedOver()
 	n.runTo(firstSlot+slotsPerEpoch, 5*time.Second)

@@ -113,7 +113,7 @@ func (e *Engine) passMilestone() {
 	}
 	e.plan()
 	if closing {
-		e.doChores()
+		e.doPeriodicJobs()
 	}
 }
 
@@ -136,8 +136,8 @@ func (e *Engine) dropIfPast(t *task) bool {
 	return true
 }
 
-// doChores does what waits until nothing slashable can be signed in the slot. It does not wait for the aggregates.
-func (e *Engine) doChores() {
+// doPeriodicJobs does what waits until nothing slashable can be signed in the slot. It does not wait for the aggregates.
+func (e *Engine) doPeriodicJobs() {
 	number := e.slot.number
 	// Our clock alone does not make a duty past: it may be ahead, and come back.
 	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head })

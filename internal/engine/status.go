@@ -2,8 +2,8 @@ package engine
 
 import "github.com/splitkey/splitkey/internal/duty"
 
-// Status is how an engine is doing.
-type Status struct {
+// State is how an engine is doing.
+type State struct {
 	Slot         duty.Slot `json:"slot"`
 	FenceSlot    duty.Slot `json:"fence_slot"`
 	Fenced       int       `json:"fenced_validators"` // waiting to catch up, as of the last deadline
@@ -34,9 +34,9 @@ type Counters struct {
 	BeaconErrors uint64 `json:"beacon_errors"`
 }
 
-// Status returns how the engine is doing. Like Step, it is for the driver's one goroutine.
-func (e *Engine) Status() Status {
-	s := Status{
+// State returns how the engine is doing. Like Step, it is for the driver's one goroutine.
+func (e *Engine) State() State {
+	s := State{
 		FenceSlot:    e.fence.slot,
 		Fenced:       len(e.catchUp.blocked),
 		Waiting:      e.catchUp.blocked,

@@ -27,13 +27,13 @@ type task struct {
 	timedFrom time.Time      // when the timer was started
 	roundFrom time.Time      // when the timer was last started for any reason but a proposal
 
-	value      duty.Value   // the decided one
-	message    duty.Message // what to sign, once that is settled
-	seats      map[duty.ValidatorIndex]*seat
-	collecting bool
-	waiting    []*seat // those that have a threshold of partials, and hope for the rest
+	value       duty.Value   // the decided one
+	message     duty.Message // what to sign, once that is settled
+	partialSets map[duty.ValidatorIndex]*partialSet
+	collecting  bool
+	waiting     []*partialSet // those that have a threshold of partials, and hope for the rest
 
-	trace  *Trace
+	trace  *TaskTrace
 	misfit error // why another member's value was last found invalid
 }
 
@@ -43,7 +43,7 @@ func (e *Engine) advance(t *task) {
 		return
 	}
 	if t.message == nil {
-		only := t.duties[0].OnlyMessage(e.Chain, e.wishesOf(t.duties[0]))
+		only := t.duties[0].OnlyMessage(e.Chain, e.proposerConfigOf(t.duties[0]))
 		if only != nil && !e.hasBegun(t.id.Slot) { // which a node that is not in sync never says
 			return
 		}
@@ -76,18 +76,18 @@ func (e *Engine) prepareQuery(t *task) bool {
 			about = vote.Root()
 		}
 	}
-	t.before, t.view.Query = e.taskBefore(d), e.Chain.NewQuery(d, e.wishesOf(d), needed, about)
+	t.before, t.view.Query = e.taskBefore(d), e.Chain.NewQuery(d, e.proposerConfigOf(d), needed, about)
 	return true
 }
 
-func (e *Engine) wishesOf(d duty.Duty) duty.Wishes {
+func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	v := e.validatorOf(d)
-	wishes := e.Preferences.For(v.PublicKey, v.FeeRecipient)
+	proposer := e.Preferences.For(v.PublicKey, v.FeeRecipient)
 	if v.Graffiti != "" {
-		wishes.Graffiti = duty.Graffiti{}
-		copy(wishes.Graffiti[:], v.Graffiti)
+		proposer.Graffiti = duty.Graffiti{}
+		copy(proposer.Graffiti[:], v.Graffiti)
 	}
-	return wishes
+	return proposer
 }
 
 // agree joins consensus once it can judge a value, offers our own once we have one, and keeps the round's timer running.

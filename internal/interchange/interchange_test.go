@@ -42,7 +42,7 @@ func must(t testing.TB, err error) {
 }
 
 // Each step imports into the real store, cuts the power, and asks the real rules.
-func TestVectors(t *testing.T) {
+func TestInterchangeVectors(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(vectors.Dir(t, "slashing-interchange"), "generated", "*.json"))
 	if len(paths) == 0 {
 		t.Fatal("no vectors")
@@ -56,12 +56,12 @@ func TestVectors(t *testing.T) {
 			store, err := slashing.Open(fs, slashing.Owner{})
 			must(t, err)
 			for i, step := range v.Steps {
-				floors, err := Parse(step.Interchange, v.Network)
+				watermarks, err := ParseInterchange(step.Interchange, v.Network)
 				if (err == nil) != step.Succeed {
 					t.Fatalf("step %d: importing gave %v", i, err)
 				}
-				for key, floor := range floors {
-					store.Raise(key, floor)
+				for key, watermark := range watermarks {
+					store.Raise(key, watermark)
 				}
 				must(t, store.Commit())
 				fs = fs.Durable()
@@ -86,16 +86,16 @@ func TestVectors(t *testing.T) {
 
 func TestPrysmsExportComesBackTheSame(t *testing.T) {
 	data, _ := os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), "prysm_slashing_export.json"))
-	var f file
+	var f interchangeFile
 	must(t, json.Unmarshal(data, &f))
-	floors, err := Parse(data, *f.Metadata.Network)
+	watermarks, err := ParseInterchange(data, *f.Metadata.Network)
 	must(t, err)
-	data, err = Marshal(floors, *f.Metadata.Network)
+	data, err = MarshalInterchange(watermarks, *f.Metadata.Network)
 	must(t, err)
-	again, err := Parse(data, *f.Metadata.Network)
+	again, err := ParseInterchange(data, *f.Metadata.Network)
 	must(t, err)
-	if first := floors[*f.Data[0].PublicKey]; first.Slot <= 143 || first.Target == 0 || !maps.Equal(floors, again) {
-		t.Errorf("read %v, and then %v", floors, again)
+	if first := watermarks[*f.Data[0].PublicKey]; first.Slot <= 143 || first.Target == 0 || !maps.Equal(watermarks, again) {
+		t.Errorf("read %v, and then %v", watermarks, again)
 	}
 }
 
@@ -108,8 +108,8 @@ func TestNothingIsGuessed(t *testing.T) {
 		{`"source_`, `"`}, {`"target_`, `"`}, {`"9"`, `null`}, {`"9"`, `"-1"`}, {`"signed_`, `"`},
 		{`"7"`, `"18446744073709551615"`}, {`"9"`, `"18446744073709551615"`},
 	} {
-		if floors, err := Parse([]byte(strings.ReplaceAll(good, c[0], c[1])), duty.Root{}); err == nil {
-			t.Errorf("%s for %s gave %v", c[1], c[0], floors)
+		if watermarks, err := ParseInterchange([]byte(strings.ReplaceAll(good, c[0], c[1])), duty.Root{}); err == nil {
+			t.Errorf("%s for %s gave %v", c[1], c[0], watermarks)
 		}
 	}
 }
@@ -118,15 +118,15 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(good))
 	f.Add([]byte(strings.Replace(good, `"8"`, `"80"`, 1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		floors, err := Parse(data, duty.Root{})
+		watermarks, err := ParseInterchange(data, duty.Root{})
 		if err != nil {
 			return
 		}
-		data, _ = Marshal(floors, duty.Root{})
-		again, err := Parse(data, duty.Root{})
-		for key, floor := range floors {
-			if err == nil && again[key].Max(floor) != again[key] {
-				t.Errorf("%v was lowered to %v", floor, again[key])
+		data, _ = MarshalInterchange(watermarks, duty.Root{})
+		again, err := ParseInterchange(data, duty.Root{})
+		for key, watermark := range watermarks {
+			if err == nil && again[key].Max(watermark) != again[key] {
+				t.Errorf("%v was lowered to %v", watermark, again[key])
 			}
 		}
 	})

@@ -33,8 +33,8 @@ type Password struct {
 // PasswordOf wraps a text.
 func PasswordOf(text string) Password { return Password{&text} }
 
-// Reveal returns the password, for a key derivation.
-func (p Password) Reveal() []byte {
+// Plaintext returns the password, for a key derivation.
+func (p Password) Plaintext() []byte {
 	if p.text == nil {
 		return nil
 	}
@@ -67,11 +67,11 @@ func ChoosePassword(path, what string) (Password, error) {
 	if err != nil {
 		return Password{}, err
 	}
-	if utf8.RuneCount(p.Reveal()) < shortestPassword {
+	if utf8.RuneCount(p.Plaintext()) < shortestPassword {
 		return Password{}, fmt.Errorf("the new %s is too short: use %d characters or more", what, shortestPassword)
 	}
 	if path == "" {
-		if again, err := ask("Type it again: "); err != nil || !bytes.Equal(again.Reveal(), p.Reveal()) {
+		if again, err := ask("Type it again: "); err != nil || !bytes.Equal(again.Plaintext(), p.Plaintext()) {
 			return Password{}, errors.Join(errors.New("the two passwords differ"), err)
 		}
 	}

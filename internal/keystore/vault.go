@@ -64,7 +64,7 @@ type derivation struct {
 }
 
 func (d derivation) cipher(password Password) (cipher.AEAD, error) {
-	key := argon2.IDKey(password.Reveal(), d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
+	key := argon2.IDKey(password.Plaintext(), d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
 	if d.Cost != Light {
 		debug.FreeOSMemory() // or an operator would keep five times the memory that it needs
 	}
@@ -102,7 +102,7 @@ func create(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vau
 		return nil, ErrExists
 	case !errors.Is(err, os.ErrNotExist):
 		return nil, err
-	case len(password.Reveal()) == 0:
+	case len(password.Plaintext()) == 0:
 		return nil, errors.New("the password is empty")
 	case !cost.bearable() || !bytes.Equal(firstLine.Find(line), line):
 		return nil, fmt.Errorf("a vault of kind %q and cost %v could not be opened again", kind, cost)

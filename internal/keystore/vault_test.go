@@ -132,7 +132,7 @@ func TestPasswordFiles(t *testing.T) {
 		must(t, os.WriteFile(path, []byte(c.text), c.mode))
 		must(t, os.Chmod(path, c.mode))
 		p, err := ChoosePassword(path, "password")
-		if said := fmt.Sprint(err); !strings.Contains(said, c.refusal) || strings.Contains(said, "correct") || c.refusal == "" && string(p.Reveal()) != phrase {
+		if said := fmt.Sprint(err); !strings.Contains(said, c.refusal) || strings.Contains(said, "correct") || c.refusal == "" && string(p.Plaintext()) != phrase {
 			t.Errorf("%q in mode %o: %v", c.text, c.mode, err)
 		}
 	}

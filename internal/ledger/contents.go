@@ -16,93 +16,93 @@ import (
 // setting or deleting a map's entry: the slices inside are shared with earlier states.
 type Contents struct {
 	Identity   ed25519.PrivateKey
-	Card       deed.Card
-	Peers      map[cluster.OperatorID]deed.Card // all that sit, or sat, with us
-	Validators map[bls.PublicKey]Validator
-	Pending    map[deed.Digest]Pending // by the record's digest
-	Unknown    codec.Unknown           // of the first record in the vault
+	Record     deed.OperatorRecord
+	Peers      map[cluster.OperatorID]deed.OperatorRecord // all that sit, or sat, with us
+	Validators map[bls.PublicKey]ValidatorShares
+	Pending    map[deed.Digest]PendingShare // by the record's digest
+	Unknown    codec.Unknown                // of the first record in the vault
 }
 
-// Pending is a share that we have signed for, and whose certificate has not come, though it may exist.
-type Pending struct {
-	deed.Record `codec:"1,record"`
-	Share       *bls.SecretKey `codec:"2,share"`
-	Attempt     int            `codec:"3,attempt"` // counts those at this validator
-	Unknown     codec.Unknown
+// PendingShare is a share that we have signed for, and whose certificate has not come, though it may exist.
+type PendingShare struct {
+	deed.Sharing `codec:"1,record"`
+	Share        *bls.SecretKey `codec:"2,share"`
+	Attempt      int            `codec:"3,attempt"` // counts those at this validator
+	Unknown      codec.Unknown
 }
 
-// Validator is a validator that we serve, or have served.
-type Validator struct {
-	// Seats are by generation. The last is the newest that we know of; the others stay only until their share is erased.
-	Seats   []Seat               `codec:"1,generations"`
-	Former  []cluster.OperatorID `codec:"2,former_members"` // all who have left: one may come back from a backup, and must be told
-	Index   duty.ValidatorIndex  `codec:"3,validator_index"`
-	Indexed bool                 `codec:"4,index_known"` // the chain has given it that index
-	Watch   Watch                `codec:"5,doppelganger_check"`
-	Unknown codec.Unknown
+// ValidatorShares is a validator that we serve, or have served.
+type ValidatorShares struct {
+	// Generations are by generation. The last is the newest that we know of; the others stay only until their share is erased.
+	Generations  []CertifiedShare     `codec:"1,generations"`
+	Former       []cluster.OperatorID `codec:"2,former_members"` // all who have left: one may come back from a backup, and must be told
+	Index        duty.ValidatorIndex  `codec:"3,validator_index"`
+	Indexed      bool                 `codec:"4,index_known"` // the chain has given it that index
+	Doppelganger DoppelgangerCheck    `codec:"5,doppelganger_check"`
+	Unknown      codec.Unknown
 }
 
 // Newest returns the newest generation that we know of.
-func (v Validator) Newest() *Seat { return &v.Seats[len(v.Seats)-1] }
+func (v ValidatorShares) Newest() *CertifiedShare { return &v.Generations[len(v.Generations)-1] }
 
 // Held reports whether we have a share of it, of any generation.
-func (v Validator) Held() bool { return v.Seats[0].Share != nil }
+func (v ValidatorShares) Held() bool { return v.Generations[0].Share != nil }
 
-// Seat is one generation of a validator. Its share may sign what Floor admits, if the floor that this leaves is not above Ceiling.
-type Seat struct {
+// CertifiedShare is one generation of a validator. Its share may sign what Floor admits, if the floor that this leaves is not above Ceiling.
+type CertifiedShare struct {
 	deed.Certificate `codec:"1,certificate"`
-	Share            *bls.SecretKey  `codec:"2,share"`           // nil if we have none
-	Ceiling          *slashing.Floor `codec:"3,signing_limit"`   // nil until we release it, or hear of its heir's certificate
-	Heir             *deed.Heir      `codec:"4,pending_reshare"` // the one that we released it to
+	Share            *bls.SecretKey       `codec:"2,share"`           // nil if we have none
+	SigningLimit     *slashing.Watermark  `codec:"3,signing_limit"`   // nil until we release it, or hear of its heir's certificate
+	PendingReshare   *deed.PendingReshare `codec:"4,pending_reshare"` // the one that we released it to
 	Unknown          codec.Unknown
 }
 
-// Lower brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.
-func (s *Seat) Lower(ceiling slashing.Floor) {
-	if old := s.Ceiling; old != nil {
-		ceiling = slashing.Floor{Source: min(old.Source, ceiling.Source), Target: min(old.Target, ceiling.Target), Slot: min(old.Slot, ceiling.Slot)}
+// LowerSigningLimit brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.
+func (s *CertifiedShare) LowerSigningLimit(limit slashing.Watermark) {
+	if old := s.SigningLimit; old != nil {
+		limit = slashing.Watermark{Source: min(old.Source, limit.Source), Target: min(old.Target, limit.Target), Slot: min(old.Slot, limit.Slot)}
 	}
-	s.Ceiling = &ceiling
+	s.SigningLimit = &limit
 }
 
-// Watch keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
-type Watch struct {
-	State WatchState `codec:"1,state"`
+// DoppelgangerCheck keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
+type DoppelgangerCheck struct {
+	State DoppelgangerState `codec:"1,state"`
 	// Epoch is, while Watching, the first epoch that counts; and for LiveElsewhere, the one in which it was seen.
 	Epoch duty.Epoch `codec:"2,epoch"`
 }
 
-// WatchState is how far the watch on a key has come. The vault stores its numbers.
-type WatchState uint8
+// DoppelgangerState is how far the watch on a key has come. The vault stores its numbers.
+type DoppelgangerState uint8
 
 const (
-	// Clear may sign: two whole epochs in a row were quiet, or f+1 members say so, or it came before genesis.
-	Clear WatchState = iota
-	// Watching waits for those two epochs.
-	Watching
-	// LiveElsewhere is refused until the pool imports it again. Only if it was seen at or after
+	// DoppelgangerCleared may sign: two whole epochs in a row were quiet, or f+1 members say so, or it came before genesis.
+	DoppelgangerCleared DoppelgangerState = iota
+	// DoppelgangerChecking waits for those two epochs.
+	DoppelgangerChecking
+	// DoppelgangerDetected is refused until the pool imports it again. Only if it was seen at or after
 	// the seat's first epoch can that have been our own committee, so that f+1 members may still clear it.
-	LiveElsewhere
+	DoppelgangerDetected
 )
 
 // Change replaces a validator by what change makes of a copy of it.
-func (c *Contents) Change(key bls.PublicKey, change func(*Validator)) {
+func (c *Contents) Change(key bls.PublicKey, change func(*ValidatorShares)) {
 	v := c.Validators[key]
-	v.Seats, v.Former = slices.Clone(v.Seats), slices.Clone(v.Former)
+	v.Generations, v.Former = slices.Clone(v.Generations), slices.Clone(v.Former)
 	change(&v)
 	c.Validators[key] = v
 }
 
 // Outlived reports whether it has a share whose heir has taken over by this epoch.
-func (v Validator) Outlived(epoch duty.Epoch) bool {
-	return len(v.Seats) > 1 && v.Seats[1].Floor.Target <= epoch
+func (v ValidatorShares) Outlived(epoch duty.Epoch) bool {
+	return len(v.Generations) > 1 && v.Generations[1].LowWatermark.Target <= epoch
 }
 
 // Erase drops every share whose heir has taken over by this epoch.
 func (c *Contents) Erase(epoch duty.Epoch) {
 	for key, v := range c.Validators {
 		for ; v.Outlived(epoch); v = c.Validators[key] {
-			c.Change(key, func(v *Validator) { v.Seats = slices.Delete(v.Seats, 0, 1) })
+			c.Change(key, func(v *ValidatorShares) { v.Generations = slices.Delete(v.Generations, 0, 1) })
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (c *Contents) Erase(epoch duty.Epoch) {
 func (c *Contents) ForgetIndices(keys []bls.PublicKey) (changed bool) {
 	for _, key := range keys {
 		if c.Validators[key].Indexed {
-			c.Change(key, func(v *Validator) { v.Indexed = false })
+			c.Change(key, func(v *ValidatorShares) { v.Indexed = false })
 			changed = true
 		}
 	}

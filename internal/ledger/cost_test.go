@@ -16,12 +16,12 @@ import (
 func BenchmarkLargeVault(b *testing.B) {
 	c, keys, _ := dealt()
 	key := keys.Cluster.Validator(0).PublicKey
-	c.Change(key, func(v *ledger.Validator) {
-		seat := v.Newest()
-		for _, field := range [][]byte{seat.Signature[:], seat.Pool[:], seat.Guardian[:], seat.Transcript[:], seat.Credentials[:], seat.Network[:], seat.FeeRecipient[:]} {
+	c.Change(key, func(v *ledger.ValidatorShares) {
+		held := v.Newest()
+		for _, field := range [][]byte{held.Signature[:], held.Pool[:], held.Guardian[:], held.Transcript[:], held.Credentials[:], held.Network[:], held.FeeRecipient[:]} {
 			ok(rand.Read(field))
 		}
-		seat.Gwei, seat.Receipts = 32e9, slices.Repeat([]deed.Signature{seat.Signature}, 4)
+		held.Gwei, held.Receipts = 32e9, slices.Repeat([]deed.Signature{held.Signature}, 4)
 	})
 	for v := c.Validators[key]; len(c.Validators) < 20_000; c.Validators[key] = v {
 		binary.BigEndian.PutUint32(key[:], uint32(len(c.Validators)))

@@ -20,22 +20,22 @@ import (
 var (
 	headFormat    = codec.Define[head]("share database", 1)
 	entryFormat   = codec.Define[entry]("share database entry", 1)
-	pendingFormat = codec.Define[Pending]("pending share", 1)
+	pendingFormat = codec.Define[PendingShare]("pending share", 1)
 )
 
 // head is all but the validators and the pending shares, and says how many of each follow.
 type head struct {
-	Identity   ed25519.PrivateKey               `codec:"1,identity"`
-	Self       deed.Card                        `codec:"2,operator_record"`
-	Peers      map[cluster.OperatorID]deed.Card `codec:"3,peers"`
-	Validators int                              `codec:"4,entry_count"`
-	Pending    int                              `codec:"5,pending_share_count"`
+	Identity   ed25519.PrivateKey                         `codec:"1,identity"`
+	Self       deed.OperatorRecord                        `codec:"2,operator_record"`
+	Peers      map[cluster.OperatorID]deed.OperatorRecord `codec:"3,peers"`
+	Validators int                                        `codec:"4,entry_count"`
+	Pending    int                                        `codec:"5,pending_share_count"`
 	Unknown    codec.Unknown
 }
 
 type entry struct {
-	Key       bls.PublicKey `codec:"1,pubkey"`
-	Validator Validator     `codec:"2,validator"`
+	Key       bls.PublicKey   `codec:"1,pubkey"`
+	Validator ValidatorShares `codec:"2,validator"`
 }
 
 // size is, as a rule, a little more than encode writes.
@@ -50,7 +50,7 @@ func (c *Contents) size() int {
 
 // encode writes the same bytes for the same contents.
 func (c *Contents) encode(w io.Writer) error {
-	record := headFormat.Append(make([]byte, 0, 32<<10), &head{c.Identity, c.Card, c.Peers, len(c.Validators), len(c.Pending), c.Unknown})
+	record := headFormat.Append(make([]byte, 0, 32<<10), &head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), c.Unknown})
 	_, err := w.Write(record)
 	defer func() { clear(record[:cap(record)]) }()
 	var e entry
@@ -60,7 +60,7 @@ func (c *Contents) encode(w io.Writer) error {
 			_, err = w.Write(record)
 		}
 	}
-	var p Pending
+	var p PendingShare
 	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(a, b deed.Digest) int { return bytes.Compare(a[:], b[:]) }) {
 		if p = c.Pending[digest]; err == nil {
 			record = pendingFormat.Append(record[:0], &p)
@@ -86,7 +86,7 @@ func decode(data []byte) (*Contents, error) {
 		c.Validators[e.Key] = e.Validator
 	}
 	for i := range h.Pending {
-		var p *Pending
+		var p *PendingShare
 		if p, data, err = pendingFormat.DecodeFirst(data); err != nil {
 			return nil, fmt.Errorf("pending share %d of %d: %w", i+1, h.Pending, err)
 		}

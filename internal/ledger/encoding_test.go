@@ -22,7 +22,7 @@ import (
 )
 
 // open puts contents into a vault, and opens that.
-func open(t *testing.T, contents []byte) (*Ledger, *memdisk.Disk, error) {
+func open(t *testing.T, contents []byte) (*DB, *memdisk.Disk, error) {
 	fs := memdisk.New()
 	if _, err := keystore.Create(fs, File, kind, password, keystore.Light, contents); err != nil {
 		t.Fatal(err)
@@ -58,20 +58,20 @@ func TestAnotherVersionIsRefusedByName(t *testing.T) {
 // sampleContents has a validator in each state of the doppelganger check. The first one has been handed over.
 func sampleContents(t *testing.T) *Contents {
 	identity := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	self, err := deed.Card{ID: 7, Name: "alice", Address: "host:1", Capacity: 9}.Sign(identity)
+	self, err := deed.OperatorRecord{ID: 7, Name: "alice", Address: "host:1", Capacity: 9}.Sign(identity)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, pending := NewContents(identity, self), samples.Fill[Pending]()
-	c.Peers[8], c.Pending[pending.Digest()] = samples.Fill[deed.Card](), pending
-	handedOver := samples.Fill[Seat]()
-	handedOver.Floor, handedOver.Ceiling = slashing.Floor{Source: 1, Target: 2, Slot: 64}, &slashing.Floor{Source: 10, Target: 12, Slot: 384}
-	c.Validators[bls.PublicKey{1}] = Validator{
-		Seats: []Seat{handedOver, {Certificate: handedOver.Certificate}}, Former: []cluster.OperatorID{4}, Index: 70, Indexed: true,
-		Watch: Watch{State: LiveElsewhere, Epoch: 11},
+	c, pending := NewContents(identity, self), samples.Fill[PendingShare]()
+	c.Peers[8], c.Pending[pending.Digest()] = samples.Fill[deed.OperatorRecord](), pending
+	handedOver := samples.Fill[CertifiedShare]()
+	handedOver.LowWatermark, handedOver.SigningLimit = slashing.Watermark{Source: 1, Target: 2, Slot: 64}, &slashing.Watermark{Source: 10, Target: 12, Slot: 384}
+	c.Validators[bls.PublicKey{1}] = ValidatorShares{
+		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []cluster.OperatorID{4}, Index: 70, Indexed: true,
+		Doppelganger: DoppelgangerCheck{State: DoppelgangerDetected, Epoch: 11},
 	}
-	c.Validators[bls.PublicKey{2}] = Validator{Seats: []Seat{{Share: pending.Share}}, Watch: Watch{State: Watching, Epoch: 13}}
-	c.Validators[bls.PublicKey{3}] = Validator{Seats: []Seat{{Share: pending.Share}}, Watch: Watch{State: Clear}}
+	c.Validators[bls.PublicKey{2}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerChecking, Epoch: 13}}
+	c.Validators[bls.PublicKey{3}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerCleared}}
 	return c
 }
 
@@ -87,13 +87,13 @@ func TestSampleVaultContents(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := l.Contents(); !reflect.DeepEqual(got, want) || got.Card.Verify() != nil {
+	if got := l.Contents(); !reflect.DeepEqual(got, want) || got.Record.Verify() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
 func TestContentsWithARecordTooFewOrTooManyAreRefused(t *testing.T) {
-	whole, pending := encoded(t, sampleContents(t)), samples.Fill[Pending]()
+	whole, pending := encoded(t, sampleContents(t)), samples.Fill[PendingShare]()
 	last := pendingFormat.Encode(&pending)
 	for _, contents := range [][]byte{bytes.TrimSuffix(whole, last), slices.Concat(whole, last)} {
 		if _, _, err := open(t, contents); err == nil {
@@ -105,7 +105,7 @@ func TestContentsWithARecordTooFewOrTooManyAreRefused(t *testing.T) {
 // A Byzantine pool can make this list as long as it likes.
 func TestAVaultWithAVeryLongListOpens(t *testing.T) {
 	c := sampleContents(t)
-	c.Change(bls.PublicKey{1}, func(v *Validator) { v.Former = make([]cluster.OperatorID, 200_000) })
+	c.Change(bls.PublicKey{1}, func(v *ValidatorShares) { v.Former = make([]cluster.OperatorID, 200_000) })
 	if _, _, err := open(t, encoded(t, c)); err != nil {
 		t.Error(err)
 	}
@@ -113,15 +113,15 @@ func TestAVaultWithAVeryLongListOpens(t *testing.T) {
 
 func TestFieldsOfALaterReleaseSurviveASave(t *testing.T) {
 	c, key := sampleContents(t), bls.PublicKey{1}
-	c.Unknown, c.Card.Unknown = samples.LaterField, samples.LaterField
-	c.Card, _ = c.Card.Sign(c.Identity) // it is verified below
-	c.Change(key, func(v *Validator) {
-		for _, unknown := range []*codec.Unknown{&v.Unknown, &v.Seats[0].Unknown, &v.Seats[0].Certificate.Unknown, &v.Seats[0].Record.Unknown} {
+	c.Unknown, c.Record.Unknown = samples.LaterField, samples.LaterField
+	c.Record, _ = c.Record.Sign(c.Identity) // it is verified below
+	c.Change(key, func(v *ValidatorShares) {
+		for _, unknown := range []*codec.Unknown{&v.Unknown, &v.Generations[0].Unknown, &v.Generations[0].Certificate.Unknown, &v.Generations[0].Sharing.Unknown} {
 			*unknown = samples.LaterField
 		}
 	})
 	change := func(c *Contents) bool {
-		c.Change(key, func(v *Validator) { v.Seats[0].Lower(slashing.Floor{Target: 5}) })
+		c.Change(key, func(v *ValidatorShares) { v.Generations[0].LowerSigningLimit(slashing.Watermark{Target: 5}) })
 		return true
 	}
 	l, fs, err := open(t, encoded(t, c))
@@ -134,7 +134,7 @@ func TestFieldsOfALaterReleaseSurviveASave(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if change(c); !reflect.DeepEqual(l.Contents(), c) || l.Contents().Card.Verify() != nil {
+	if change(c); !reflect.DeepEqual(l.Contents(), c) || l.Contents().Record.Verify() != nil {
 		t.Errorf("got %+v, want %+v", l.Contents(), c)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/deed"
 )
 
-// WatchEpochs is how many quiet epochs in a row clear an imported key.
-const WatchEpochs = 2
+// DoppelgangerEpochs is how many quiet epochs in a row clear an imported key.
+const DoppelgangerEpochs = 2
 
 // Ticket names a validator from its plan onwards, before it has a key.
 type Ticket struct {
@@ -20,13 +20,13 @@ type Ticket struct {
 }
 
 // TicketOf returns a record's ticket.
-func TicketOf(r *deed.Record) Ticket { return Ticket{r.Pool, r.Ticket} }
+func TicketOf(r *deed.Sharing) Ticket { return Ticket{r.Pool, r.Ticket} }
 
 // Certified returns the newest seat of every validator, by its ticket.
-func (c *Contents) Certified() map[Ticket]*Seat {
-	seats := make(map[Ticket]*Seat, len(c.Validators))
+func (c *Contents) Certified() map[Ticket]*CertifiedShare {
+	seats := make(map[Ticket]*CertifiedShare, len(c.Validators))
 	for _, v := range c.Validators {
-		seats[TicketOf(&v.Newest().Record)] = v.Newest()
+		seats[TicketOf(&v.Newest().Sharing)] = v.Newest()
 	}
 	return seats
 }
@@ -36,7 +36,7 @@ func (c *Contents) Certified() map[Ticket]*Seat {
 func (c *Contents) Taken() map[Ticket]bls.PublicKey {
 	taken := map[Ticket]bls.PublicKey{}
 	for _, p := range c.Pending {
-		if ticket := TicketOf(&p.Record); p.Generation > 0 {
+		if ticket := TicketOf(&p.Sharing); p.Generation > 0 {
 			taken[ticket] = p.PublicKey
 		} else if _, listed := taken[ticket]; !listed {
 			taken[ticket] = bls.PublicKey{}
@@ -44,7 +44,7 @@ func (c *Contents) Taken() map[Ticket]bls.PublicKey {
 	}
 	for key, v := range c.Validators {
 		if v.Newest().Share != nil {
-			taken[TicketOf(&v.Newest().Record)] = key
+			taken[TicketOf(&v.Newest().Sharing)] = key
 		}
 	}
 	return taken
@@ -64,7 +64,7 @@ func (c *Contents) ForgetStrangers() {
 	for _, p := range c.Pending {
 		name(p.Members.IDs(), p.Former.IDs())
 	}
-	maps.DeleteFunc(c.Peers, func(id cluster.OperatorID, _ deed.Card) bool { return !named[id] })
+	maps.DeleteFunc(c.Peers, func(id cluster.OperatorID, _ deed.OperatorRecord) bool { return !named[id] })
 }
 
 // ErrUnknown says that we have nothing to do with a validator.
@@ -76,7 +76,7 @@ func (c *Contents) awaits(cert *deed.Certificate) bool {
 		return true
 	}
 	for _, p := range c.Pending {
-		if p.PublicKey == cert.PublicKey && p.Terms == cert.Terms && p.Generation <= cert.Generation {
+		if p.PublicKey == cert.PublicKey && p.ValidatorParameters == cert.ValidatorParameters && p.Generation <= cert.Generation {
 			return true
 		}
 	}
@@ -93,14 +93,14 @@ func (c *Contents) Weigh(cert *deed.Certificate) (news bool, err error) {
 		return true, nil
 	}
 	switch ours := v.Newest(); {
-	case cert.Terms != ours.Terms:
+	case cert.ValidatorParameters != ours.ValidatorParameters:
 		return false, errors.New("we serve this key on other terms")
 	case cert.Generation != ours.Generation:
 		return cert.Generation > ours.Generation, nil
 	case cert.Digest() != ours.Digest():
 		return false, errors.New("we have another certificate for this generation")
 	default: // an import may be tried again with a later floor, as long as nothing was signed
-		return v.Watch.State != Clear && cert.Floor != ours.Floor && cert.Floor.Covers(ours.Floor), nil
+		return v.Doppelganger.State != DoppelgangerCleared && cert.LowWatermark != ours.LowWatermark && cert.LowWatermark.Covers(ours.LowWatermark), nil
 	}
 }
 
@@ -115,18 +115,18 @@ func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (
 			added = append(added, cert.PublicKey)
 		}
 		changed = true
-		c.Change(cert.PublicKey, func(v *Validator) {
-			v.succeed(Seat{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
-			fromGenesis := beforeGenesis && cert.Floor.Target == 0 // it can have run nowhere yet
+		c.Change(cert.PublicKey, func(v *ValidatorShares) {
+			v.succeed(CertifiedShare{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
+			fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // it can have run nowhere yet
 			if cert.Imported() && cert.Generation == 0 && !fromGenesis {
-				v.Watch = Watch{Watching, max(cert.Floor.Target, WatchEpochs) - WatchEpochs}
+				v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs}
 			}
 		})
 	}
 	certified := c.Certified()
-	maps.DeleteFunc(c.Pending, func(_ deed.Digest, p Pending) bool {
-		seat := certified[TicketOf(&p.Record)]
-		return seat != nil && seat.Generation >= p.Generation
+	maps.DeleteFunc(c.Pending, func(_ deed.Digest, p PendingShare) bool {
+		held := certified[TicketOf(&p.Sharing)]
+		return held != nil && held.Generation >= p.Generation
 	})
 	for _, key := range added {
 		if v, kept := c.Validators[key]; kept && !v.Held() {
@@ -137,15 +137,15 @@ func (c *Contents) Learn(certificates []*deed.Certificate, beforeGenesis bool) (
 }
 
 // succeed makes heir the newest seat, and ends the older ones where it begins. One of the same generation only brings a later floor.
-func (v *Validator) succeed(heir Seat) {
-	if len(v.Seats) > 0 && v.Newest().Generation == heir.Generation {
-		v.Newest().Certificate = heir.Certificate
+func (v *ValidatorShares) succeed(successor CertifiedShare) {
+	if len(v.Generations) > 0 && v.Newest().Generation == successor.Generation {
+		v.Newest().Certificate = successor.Certificate
 		return
 	}
-	for i := range v.Seats {
-		v.Former = append(v.Former, v.Seats[i].Members.IDs()...)
-		v.Seats[i].Lower(heir.Floor)
+	for i := range v.Generations {
+		v.Former = append(v.Former, v.Generations[i].Members.IDs()...)
+		v.Generations[i].LowerSigningLimit(successor.LowWatermark)
 	}
-	v.Seats = append(slices.DeleteFunc(v.Seats, func(s Seat) bool { return s.Share == nil }), heir)
-	v.Former = slices.DeleteFunc(cluster.Union(v.Former, heir.Former.IDs()), heir.Members.Has)
+	v.Generations = append(slices.DeleteFunc(v.Generations, func(s CertifiedShare) bool { return s.Share == nil }), successor)
+	v.Former = slices.DeleteFunc(cluster.Union(v.Former, successor.Former.IDs()), successor.Members.Has)
 }

@@ -24,43 +24,43 @@ const (
 	kind = "operator"
 )
 
-// Ledger is an unlocked vault. It is safe for concurrent use, by the one process that holds the folder.
-type Ledger struct {
+// DB is an unlocked vault. It is safe for concurrent use, by the one process that holds the folder.
+type DB struct {
 	contents atomic.Pointer[Contents]
 	changed  chan struct{}
 
 	updating sync.Mutex
-	vault    *keystore.Vault
+	file     *keystore.Vault
 }
 
 // NewContents returns the contents of an operator that has no seat yet.
-func NewContents(identity ed25519.PrivateKey, card deed.Card) *Contents {
+func NewContents(identity ed25519.PrivateKey, record deed.OperatorRecord) *Contents {
 	return &Contents{
 		Identity:   identity,
-		Card:       card,
-		Peers:      map[cluster.OperatorID]deed.Card{},
-		Validators: map[bls.PublicKey]Validator{},
-		Pending:    map[deed.Digest]Pending{},
+		Record:     record,
+		Peers:      map[cluster.OperatorID]deed.OperatorRecord{},
+		Validators: map[bls.PublicKey]ValidatorShares{},
+		Pending:    map[deed.Digest]PendingShare{},
 	}
 }
 
 // Create writes a new ledger, and never overwrites one.
-func Create(fs disk.FS, password keystore.Password, cost keystore.Cost, c *Contents) (*Ledger, error) {
+func Create(fs disk.FS, password keystore.Password, cost keystore.Cost, c *Contents) (*DB, error) {
 	b := bytes.NewBuffer(make([]byte, 0, c.size()))
 	if err := c.encode(b); err != nil {
 		return nil, err
 	}
 	defer clear(b.Bytes())
-	vault, err := keystore.Create(fs, File, kind, password, cost, b.Bytes())
+	file, err := keystore.Create(fs, File, kind, password, cost, b.Bytes())
 	if err != nil {
 		return nil, err
 	}
-	return newLedger(vault, c), nil
+	return newDB(file, c), nil
 }
 
 // Open unlocks a ledger.
-func Open(fs disk.FS, password keystore.Password) (*Ledger, error) {
-	vault, data, err := keystore.Open(fs, File, kind, password)
+func Open(fs disk.FS, password keystore.Password) (*DB, error) {
+	file, data, err := keystore.Open(fs, File, kind, password)
 	if err != nil {
 		return nil, err
 	}
@@ -69,24 +69,24 @@ func Open(fs disk.FS, password keystore.Password) (*Ledger, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", File, keystore.ErrVersion, err)
 	}
-	return newLedger(vault, c), nil
+	return newDB(file, c), nil
 }
 
-func newLedger(vault *keystore.Vault, c *Contents) *Ledger {
-	l := &Ledger{vault: vault, changed: make(chan struct{}, 1)}
+func newDB(file *keystore.Vault, c *Contents) *DB {
+	l := &DB{file: file, changed: make(chan struct{}, 1)}
 	l.contents.Store(c)
 	return l
 }
 
 // Contents returns the latest state that is on disk. It never waits, and the state never changes.
-func (l *Ledger) Contents() *Contents { return l.contents.Load() }
+func (l *DB) Contents() *Contents { return l.contents.Load() }
 
 // Changed yields, to one listener, after one or more updates.
-func (l *Ledger) Changed() <-chan struct{} { return l.changed }
+func (l *DB) Changed() <-chan struct{} { return l.changed }
 
 // Update has change work on a copy of the contents. If it reports that it changed anything,
 // the copy is made durable, and only then becomes the ledger's state.
-func (l *Ledger) Update(change func(*Contents) bool) error {
+func (l *DB) Update(change func(*Contents) bool) error {
 	l.updating.Lock()
 	defer l.updating.Unlock()
 	c := *l.Contents()
@@ -94,7 +94,7 @@ func (l *Ledger) Update(change func(*Contents) bool) error {
 	if !change(&c) {
 		return nil
 	}
-	if err := l.vault.SaveFrom(c.size(), c.encode); err != nil {
+	if err := l.file.SaveFrom(c.size(), c.encode); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
 	l.contents.Store(&c)

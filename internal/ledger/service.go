@@ -11,46 +11,46 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// Term returns the seat as a cluster lists it, with the bounds on what its share may sign.
-func (s *Seat) Term(index duty.ValidatorIndex) cluster.Validator {
-	term := s.Validator(index)
-	if s.Ceiling != nil {
-		term.Ceiling = cluster.Floor(*s.Ceiling)
-		term.Ceiling.Target = max(term.Ceiling.Target, 1) // zero would stand for none
+// ValidatorWithLimit returns the seat as a cluster lists it, with the bounds on what its share may sign.
+func (s *CertifiedShare) ValidatorWithLimit(index duty.ValidatorIndex) cluster.Validator {
+	generation := s.Validator(index)
+	if s.SigningLimit != nil {
+		generation.SigningLimit = cluster.Watermark(*s.SigningLimit)
+		generation.SigningLimit.Target = max(generation.SigningLimit.Target, 1) // zero would stand for none
 	}
-	return term
+	return generation
 }
 
 // InService returns the terms in which we sign, now or later, and our share in each. It leaves out validators
 // that the chain does not know or that are watched, and also, with an error, any that are malformed.
-func (c *Contents) InService() (*cluster.Cluster, map[cluster.TermID]*bls.SecretKey, error) {
-	operators := []cluster.Operator{c.Card.Operator()}
-	for id, card := range c.Peers {
-		if id != c.Card.ID {
-			operators = append(operators, card.Operator())
+func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*bls.SecretKey, error) {
+	operators := []cluster.Operator{c.Record.Operator()}
+	for id, record := range c.Peers {
+		if id != c.Record.ID {
+			operators = append(operators, record.Operator())
 		}
 	}
 	var strange error
-	terms, shares := make([]cluster.Validator, 0, len(c.Validators)), make(map[cluster.TermID]*bls.SecretKey, len(c.Validators))
+	generations, shares := make([]cluster.Validator, 0, len(c.Validators)), make(map[cluster.GenerationID]*bls.SecretKey, len(c.Validators))
 	for _, v := range c.Validators {
-		for i := range v.Seats {
-			switch s := &v.Seats[i]; {
-			case s.Share == nil || !v.Indexed || v.Watch.State != Clear:
-			case !s.Members.Has(c.Card.ID) || slices.ContainsFunc(s.Members, c.stranger):
+		for i := range v.Generations {
+			switch s := &v.Generations[i]; {
+			case s.Share == nil || !v.Indexed || v.Doppelganger.State != DoppelgangerCleared:
+			case !s.Members.Has(c.Record.ID) || slices.ContainsFunc(s.Members, c.stranger):
 				strange = fmt.Errorf("validator %d: its members are not the operators whose cards we have", v.Index)
 			default:
-				term := s.Term(v.Index)
-				terms, shares[term.TermID()] = append(terms, term), s.Share
+				generation := s.ValidatorWithLimit(v.Index)
+				generations, shares[generation.GenerationID()] = append(generations, generation), s.Share
 			}
 		}
 	}
-	seats, err := cluster.Sift(c.Card.Network, operators, terms)
+	seats, err := cluster.Sift(c.Record.Network, operators, generations)
 	return seats, shares, errors.Join(strange, err)
 }
 
 // stranger reports whether a member is neither us nor a peer whose card we have.
 func (c *Contents) stranger(m deed.Member) bool {
-	return m != c.Card.Member() && (m.ID == c.Card.ID || m.Identity != c.Peers[m.ID].Identity)
+	return m != c.Record.Member() && (m.ID == c.Record.ID || m.Identity != c.Peers[m.ID].Identity)
 }
 
 // SharedSeats counts, for each operator, the shares of ours that it sits with, pending ones too.
@@ -62,9 +62,9 @@ func (c *Contents) SharedSeats() map[cluster.OperatorID]int {
 		}
 	}
 	for _, v := range c.Validators {
-		for i := range v.Seats {
-			if v.Seats[i].Share != nil {
-				count(v.Seats[i].Members)
+		for i := range v.Generations {
+			if v.Generations[i].Share != nil {
+				count(v.Generations[i].Members)
 			}
 		}
 	}
@@ -76,11 +76,11 @@ func (c *Contents) SharedSeats() map[cluster.OperatorID]int {
 
 // Count is how many validators we hold a share of, and how many of those do not sign as usual.
 type Count struct {
-	Validators    int `json:"validators"`
-	Undeposited   int `json:"validators_unknown_to_chain"`
-	Watched       int `json:"validators_watched"`
-	LiveElsewhere int `json:"validators_live_elsewhere"`
-	HandingOver   int `json:"validators_handing_over"` // a share has a ceiling, and is not yet erased
+	Validators           int `json:"validators"`
+	Undeposited          int `json:"validators_unknown_to_chain"`
+	DoppelgangerChecking int `json:"validators_watched"`
+	DoppelgangerDetected int `json:"validators_live_elsewhere"`
+	HandingOver          int `json:"validators_handing_over"` // a share has a ceiling, and is not yet erased
 }
 
 // Count counts the validators.
@@ -91,14 +91,14 @@ func (c *Contents) Count() (n Count) {
 		}
 		n.Validators++
 		switch {
-		case v.Watch.State == LiveElsewhere:
-			n.LiveElsewhere++
-		case v.Seats[0].Ceiling != nil:
+		case v.Doppelganger.State == DoppelgangerDetected:
+			n.DoppelgangerDetected++
+		case v.Generations[0].SigningLimit != nil:
 			n.HandingOver++
 		case !v.Indexed:
 			n.Undeposited++
-		case v.Watch.State == Watching:
-			n.Watched++
+		case v.Doppelganger.State == DoppelgangerChecking:
+			n.DoppelgangerChecking++
 		}
 	}
 	return n

@@ -24,18 +24,18 @@ func ok[T any](value T, err error) T {
 }
 
 // dealt is operator 1 with validators 0 and 1. Validator 1 has a pending heir in which operator 5 takes the seat of 4.
-func dealt() (*ledger.Contents, *dealer.Keys, deed.Record) {
+func dealt() (*ledger.Contents, *dealer.Keys, deed.Sharing) {
 	keys := ok(dealer.Deal(dealer.Order{
-		Addresses: slices.Repeat([]string{"host:1"}, 5), Committees: [][]uint32{{1, 2, 3, 4}, {1, 2, 3, 4}}, Heirs: map[int][]uint32{1: {1, 2, 3, 5}},
+		Addresses: slices.Repeat([]string{"host:1"}, 5), Committees: [][]uint32{{1, 2, 3, 4}, {1, 2, 3, 4}}, Successors: map[int][]uint32{1: {1, 2, 3, 5}},
 	}, rand.Reader))
-	cards, heir := ok(keys.Cards(2)), keys.Heirs[1]
-	c, record := keys.Ledger(1, cards), keys.Record(&heir, cards)
-	c.Peers[5], c.Pending[record.Digest()] = cards[5], ledger.Pending{Record: record, Share: keys.Secrets[1].Shares[heir.TermID()]}
-	return c, keys, record
+	records, successor := ok(keys.Records(2)), keys.Successors[1]
+	c, sharing := keys.ShareDB(1, records), keys.Sharing(&successor, records)
+	c.Peers[5], c.Pending[sharing.Digest()] = records[5], ledger.PendingShare{Sharing: sharing, Share: keys.Secrets[1].Shares[successor.GenerationID()]}
+	return c, keys, sharing
 }
 
-func TestEachEpochHasOneTermInService(t *testing.T) {
-	c, keys, heir := dealt()
+func TestEachEpochHasOneGenerationInService(t *testing.T) {
+	c, keys, successor := dealt()
 	generations := func() (got []int) {
 		seats, shares, err := c.InService()
 		if err != nil {
@@ -44,7 +44,7 @@ func TestEachEpochHasOneTermInService(t *testing.T) {
 		for epoch := range duty.Epoch(4) {
 			if v := seats.During(1, epoch); v == nil {
 				got = append(got, -1)
-			} else if got = append(got, int(v.Generation)); shares[v.TermID()] != keys.Secrets[1].Shares[v.TermID()] {
+			} else if got = append(got, int(v.Generation)); shares[v.GenerationID()] != keys.Secrets[1].Shares[v.GenerationID()] {
 				t.Errorf("epoch %d has the wrong share", epoch)
 			}
 		}
@@ -56,9 +56,11 @@ func TestEachEpochHasOneTermInService(t *testing.T) {
 	}{
 		{func() {}, []int{0, 0, 0, 0}},
 		{func() {
-			c.Change(heir.PublicKey, func(v *ledger.Validator) { v.Newest().Lower(slashing.Floor{Target: 2}) })
+			c.Change(successor.PublicKey, func(v *ledger.ValidatorShares) { v.Newest().LowerSigningLimit(slashing.Watermark{Target: 2}) })
 		}, []int{0, 0, -1, -1}},
-		{func() { c.Learn([]*deed.Certificate{{Record: heir, Floor: slashing.Floor{Target: 3}}}, false) }, []int{0, 0, -1, 1}},
+		{func() {
+			c.Learn([]*deed.Certificate{{Sharing: successor, LowWatermark: slashing.Watermark{Target: 3}}}, false)
+		}, []int{0, 0, -1, 1}},
 		{func() { c.Erase(2) }, []int{0, 0, -1, 1}},
 		{func() { c.Erase(3) }, []int{-1, -1, -1, 1}},
 	} {
@@ -70,20 +72,20 @@ func TestEachEpochHasOneTermInService(t *testing.T) {
 
 func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 	for name, test := range map[string]struct {
-		spoil     func(*ledger.Validator)
+		spoil     func(*ledger.ValidatorShares)
 		malformed bool
 	}{
-		"unknown to the chain": {spoil: func(v *ledger.Validator) { v.Indexed = false }},
-		"watched":              {spoil: func(v *ledger.Validator) { v.Watch.State = ledger.Watching }},
-		"live elsewhere":       {spoil: func(v *ledger.Validator) { v.Watch.State = ledger.LiveElsewhere }},
-		"a ceiling of zero": {spoil: func(v *ledger.Validator) {
-			v.Newest().Lower(slashing.Floor{})
+		"unknown to the chain": {spoil: func(v *ledger.ValidatorShares) { v.Indexed = false }},
+		"watched":              {spoil: func(v *ledger.ValidatorShares) { v.Doppelganger.State = ledger.DoppelgangerChecking }},
+		"live elsewhere":       {spoil: func(v *ledger.ValidatorShares) { v.Doppelganger.State = ledger.DoppelgangerDetected }},
+		"a ceiling of zero": {spoil: func(v *ledger.ValidatorShares) {
+			v.Newest().LowerSigningLimit(slashing.Watermark{})
 		}},
-		"an impostor":     {func(v *ledger.Validator) { v.Newest().Members[2].Identity[0]++ }, true},
-		"a share too few": {func(v *ledger.Validator) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
+		"an impostor":     {func(v *ledger.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
+		"a share too few": {func(v *ledger.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
 	} {
-		c, _, heir := dealt()
-		c.Change(heir.PublicKey, test.spoil)
+		c, _, successor := dealt()
+		c.Change(successor.PublicKey, test.spoil)
 		if seats, _, err := c.InService(); seats.During(1, 1) != nil || seats.During(0, 1) == nil || (err != nil) != test.malformed {
 			t.Errorf("%s: %d validators are in service: %v", name, len(seats.Validators()), err)
 		}
@@ -98,11 +100,11 @@ func TestPendingSharesCountAsSharedSeats(t *testing.T) {
 }
 
 func TestContentsComeBackFromTheVault(t *testing.T) {
-	c, keys, heir := dealt()
-	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *ledger.Validator) {
-		v.Watch, v.Former = ledger.Watch{State: ledger.Watching, Epoch: 4}, []cluster.OperatorID{9}
-		v.Newest().Receipts, v.Newest().Heir = []deed.Signature{{}, {1}}, &deed.Heir{Record: heir}
-		v.Newest().Lower(slashing.Floor{Source: 1, Target: 2, Slot: 3})
+	c, keys, successor := dealt()
+	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *ledger.ValidatorShares) {
+		v.Doppelganger, v.Former = ledger.DoppelgangerCheck{State: ledger.DoppelgangerChecking, Epoch: 4}, []cluster.OperatorID{9}
+		v.Newest().Receipts, v.Newest().PendingReshare = []deed.Signature{{}, {1}}, &deed.PendingReshare{Sharing: successor}
+		v.Newest().LowerSigningLimit(slashing.Watermark{Source: 1, Target: 2, Slot: 3})
 	})
 	disk, password := memdisk.New(), keystore.PasswordOf("for tests only")
 	ok(ledger.Create(disk, password, keystore.Light, c))

@@ -19,16 +19,16 @@ const (
 	handshakeBurst = 8
 )
 
-func (m *mesh) accept() {
+func (m *network) accept() {
 	for {
 		conn, err := m.listener.Accept()
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			s := &socket{TCPConn: tcp}
-			m.lobby.enter(s)
+			m.pending.enter(s)
 			go m.serve(s)
 			continue
 		}
-		if !wait.Sleep(m.ctx, m.patience/10) {
+		if !wait.Sleep(m.ctx, m.timeout/10) {
 			return
 		}
 		m.warnSparingly("cannot accept links; check the limit on open files", "error", err)
@@ -36,10 +36,10 @@ func (m *mesh) accept() {
 }
 
 // serve runs one inbound handshake. Its goroutine then ends, which frees the stack that TLS has grown; only a guest keeps it.
-func (m *mesh) serve(s *socket) {
+func (m *network) serve(s *socket) {
 	defer context.AfterFunc(m.ctx, s.hangUp)()
 	err := m.answer(s)
-	m.lobby.leave(s)
+	m.pending.leave(s)
 	if err != nil {
 		s.hangUp()
 	}
@@ -49,7 +49,7 @@ func (m *mesh) serve(s *socket) {
 }
 
 // answer is the inbound side of a handshake, as call is the outbound.
-func (m *mesh) answer(s *socket) error {
+func (m *network) answer(s *socket) error {
 	if err := m.prepareHandshake(s); err != nil {
 		return err
 	}
@@ -61,8 +61,8 @@ func (m *mesh) answer(s *socket) error {
 	if err != nil {
 		return err
 	}
-	if claimed == guestHello(m.self.network) {
-		return m.receiveGuest(s, claimed)
+	if claimed == clientHello(m.self.network) {
+		return m.receiveClient(s, claimed)
 	}
 	p := m.peers()[claimed.id]
 	if p == nil {
@@ -83,7 +83,7 @@ func (m *mesh) answer(s *socket) error {
 	if err := p.authenticate(conn, claimed); err != nil {
 		return err
 	}
-	m.lobby.leave(s) // a link must not be evicted
+	m.pending.leave(s) // a link must not be evicted
 	return p.attach(s, conn, claimed.incarnation)
 }
 

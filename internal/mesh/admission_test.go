@@ -89,7 +89,7 @@ func TestStolenCertificateIsRefused(t *testing.T) {
 func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, 3)
-	n.cfg.Patience = time.Hour
+	n.cfg.Timeout = time.Hour
 	n.run(listed(2, nowhere))
 	n.peers()[2].mu.Lock()
 	n.peers()[2].callsFromElsewhere.charge(time.Now(), handshakeBurst) // as by an impostor on another host
@@ -109,7 +109,7 @@ func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	first := knock(t, n, hello{id: 2})
-	for range n.lobby.capacity {
+	for range n.pending.capacity {
 		knock(t, n, hello{id: 2})
 	}
 	expectHangUp(t, first)
@@ -127,7 +127,7 @@ func TestEndlessHandshakeIsCutOff(t *testing.T) {
 func TestMutePeersDoNotUseUpTheDials(t *testing.T) {
 	t.Parallel()
 	a, mute := newNode(t, 1), newNode(t, 0)
-	a.cfg.Patience = time.Hour // no dial to the mute ones ends
+	a.cfg.Timeout = time.Hour // no dial to the mute ones ends
 	var peers []Peer
 	for id := range ID(2 * concurrentDials) {
 		peers = append(peers, listed(100+id, mute.address()))

@@ -41,8 +41,8 @@ type Config struct {
 	Network  [32]byte
 	Listen   string
 	Peers    []Peer        // an entry for Self is ignored
-	Guests   Guests        // nil admits none
-	Patience time.Duration // the time scale of waits and retries: a quarter of a slot
+	Clients  ClientHandler // nil admits none
+	Timeout  time.Duration // the time scale of waits and retries: a quarter of a slot
 	Log      *slog.Logger  // nil discards
 }
 
@@ -66,12 +66,12 @@ type Links interface {
 	// SetPeers replaces the list of peers, and leaves alone the links of those that stay with
 	// the same identity. A faulty list changes nothing.
 	SetPeers([]Peer) error
-	Status() Status
+	Stats() Stats
 	Close() error
 }
 
-// Status is a snapshot of the links, as an operator's status shows it. Its lists are sorted.
-type Status struct {
+// Stats is a snapshot of the links, as an operator's status shows it. Its lists are sorted.
+type Stats struct {
 	Peers             int    `json:"peers"`
 	Linked            int    `json:"linked"`
 	Unlinked          []ID   `json:"unlinked,omitempty"`            // peers with no link, or with one that has stopped answering

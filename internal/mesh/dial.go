@@ -43,7 +43,7 @@ type dialler struct {
 // peer are always half a Patience apart. The caller holds p.mu.
 func (p *peer) dialAt(at time.Time) {
 	d := &p.dialler
-	if earliest := d.began.Add(p.mesh.patience / 2); at.Before(earliest) {
+	if earliest := d.began.Add(p.mesh.timeout / 2); at.Before(earliest) {
 		at = earliest
 	}
 	needless := p.passive && p.waiting.empty() && p.inService() == 0
@@ -103,7 +103,7 @@ func (p *peer) endDial(err error) {
 	}
 	p.expireWaiting(now)
 	d.failures++
-	pause := p.mesh.patience
+	pause := p.mesh.timeout
 	switch {
 	case d.frameWaits:
 		pause = 0
@@ -120,7 +120,7 @@ func (p *peer) connect(address string) error {
 	if linked, _ := p.state(); linked {
 		return nil
 	}
-	deadline := time.Now().Add(max(p.mesh.patience, time.Second))
+	deadline := time.Now().Add(max(p.mesh.timeout, time.Second))
 	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
 	conn, err := dialer.DialContext(p.mesh.ctx, "tcp", address)
 	tcp, ok := conn.(*net.TCPConn)
@@ -150,7 +150,7 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	}
 	if _, onlySilent := p.state(); onlySilent {
 		// A peer that has just woken is about to answer on the link that we have.
-		wait.Sleep(m.ctx, m.patience/4)
+		wait.Sleep(m.ctx, m.timeout/4)
 	}
 	p.mu.Lock()
 	if p.linked() || p.turn.taken(claimed.incarnation) {

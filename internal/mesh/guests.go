@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// Guests receives callers that are no operators, such as a pool, on the port of the links.
-type Guests interface {
+// ClientHandler receives callers that are no operators, such as a pool, on the port of the links.
+type ClientHandler interface {
 	// Admits is asked once the caller has proved that it holds key.
 	Admits(key ed25519.PublicKey) bool
 	// Serve has the connection, with no deadline, until it returns or the mesh is closed.
@@ -30,23 +30,23 @@ var (
 )
 
 const (
-	// maxGuests bounds the guests that are served at once, and the hosts remembered for them.
-	maxGuests = 64
-	// maxGuestHosts bounds the hosts that have an allowance of their own. When it is reached, all start afresh.
-	maxGuestHosts = 16 * maxGuests
+	// maxClients bounds the guests that are served at once, and the hosts remembered for them.
+	maxClients = 64
+	// maxClientHosts bounds the hosts that have an allowance of their own. When it is reached, all start afresh.
+	maxClientHosts = 16 * maxClients
 	// A guest hears one byte after the hellos.
 	turnedAway, admitted byte = 0, 1
-	// guestKeepAlive finds a guest or an operator that has vanished in a long call.
-	guestKeepAlive = 15 * time.Second
+	// clientKeepAlive finds a guest or an operator that has vanished in a long call.
+	clientKeepAlive = 15 * time.Second
 )
 
-// guestHello has neither id nor incarnation.
-func guestHello(network [32]byte) hello { return hello{network: network} }
+// clientHello has neither id nor incarnation.
+func clientHello(network [32]byte) hello { return hello{network: network} }
 
-// guestState is all that we keep about guests.
-type guestState struct {
-	guests Guests
-	served lobby
+// clientState is all that we keep about guests.
+type clientState struct {
+	clients ClientHandler
+	served  pendingHandshakes
 
 	mu sync.Mutex
 	// Hosts from which a guest was admitted have an allowance of handshakes apart, so strangers cannot shut a pool out.
@@ -55,20 +55,20 @@ type guestState struct {
 	byHost                     map[netip.Addr]*bucket // and each host has its own
 }
 
-func newGuestState(guests Guests) guestState {
-	calls := bucket{perSecond: 20, burst: 4 * maxGuests}
-	return guestState{guests: guests, served: lobby{capacity: maxGuests}, fromKnownHosts: calls, fromOthers: calls, byHost: map[netip.Addr]*bucket{}}
+func newClientState(clients ClientHandler) clientState {
+	calls := bucket{perSecond: 20, burst: 4 * maxClients}
+	return clientState{clients: clients, served: pendingHandshakes{capacity: maxClients}, fromKnownHosts: calls, fromOthers: calls, byHost: map[netip.Addr]*bucket{}}
 }
 
 // allowHandshake charges the host first, so that no one host can use up what all share.
-func (g *guestState) allowHandshake(host netip.Addr) bool {
+func (g *clientState) allowHandshake(host netip.Addr) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.byHost[host] == nil {
-		if len(g.byHost) >= maxGuestHosts {
+		if len(g.byHost) >= maxClientHosts {
 			clear(g.byHost)
 		}
-		g.byHost[host] = &bucket{perSecond: 5, burst: 2 * maxGuests}
+		g.byHost[host] = &bucket{perSecond: 5, burst: 2 * maxClients}
 	}
 	shared := &g.fromOthers
 	if slices.Contains(g.knownHosts, host) {
@@ -77,20 +77,20 @@ func (g *guestState) allowHandshake(host netip.Addr) bool {
 	return g.byHost[host].allow(time.Now()) && shared.allow(time.Now())
 }
 
-func (g *guestState) remember(host netip.Addr) {
+func (g *clientState) remember(host netip.Addr) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !slices.Contains(g.knownHosts, host) {
-		if len(g.knownHosts) == maxGuests {
+		if len(g.knownHosts) == maxClients {
 			g.knownHosts = g.knownHosts[1:]
 		}
 		g.knownHosts = append(g.knownHosts, host)
 	}
 }
 
-// receiveGuest returns when the guest has been served.
-func (m *mesh) receiveGuest(s *socket, claimed hello) error {
-	g := &m.guestState
+// receiveClient returns when the guest has been served.
+func (m *network) receiveClient(s *socket, claimed hello) error {
+	g := &m.clientState
 	if !g.allowHandshake(s.remote()) {
 		return fmt.Errorf("%w: too many calls from guests", errRefused)
 	}
@@ -99,11 +99,11 @@ func (m *mesh) receiveGuest(s *socket, claimed hello) error {
 		return err
 	}
 	key := provenKey(conn)
-	if g.guests == nil || key == nil || !g.guests.Admits(key) {
+	if g.clients == nil || key == nil || !g.clients.Admits(key) {
 		_, _ = conn.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
-	m.lobby.leave(s)
+	m.pending.leave(s)
 	g.remember(s.remote())
 	g.served.enter(s)
 	defer g.served.leave(s)
@@ -111,11 +111,11 @@ func (m *mesh) receiveGuest(s *socket, claimed hello) error {
 	_, err := conn.Write([]byte{admitted})
 	// Unlike a peer, a guest may take its time over reading.
 	err = errors.Join(err, s.SetDeadline(time.Time{}), setUserTimeout(s.TCPConn, 0),
-		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: guestKeepAlive, Interval: guestKeepAlive}))
+		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: clientKeepAlive, Interval: clientKeepAlive}))
 	if err != nil {
 		return err
 	}
-	g.guests.Serve(conn, key)
+	g.clients.Serve(conn, key)
 	return conn.Close()
 }
 
@@ -130,13 +130,13 @@ func Call(ctx context.Context, address string, identity ed25519.PublicKey, netwo
 	}
 	limited, cancel := context.WithTimeout(ctx, 3*handshakeTime)
 	defer cancel()
-	raw, err := (&net.Dialer{KeepAlive: guestKeepAlive}).DialContext(limited, "tcp", address)
+	raw, err := (&net.Dialer{KeepAlive: clientKeepAlive}).DialContext(limited, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, err)
 	}
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
 	conn := tls.Client(raw, config)
-	err = introduce(conn, identity, guestHello(network))
+	err = introduce(conn, identity, clientHello(network))
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, limited.Err())
 	}

@@ -12,22 +12,22 @@ import (
 )
 
 // parrot serves one guest.
-type parrot struct{ guest ed25519.PublicKey }
+type parrot struct{ client ed25519.PublicKey }
 
-func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.guest.Equal(key) }
+func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.client.Equal(key) }
 func (parrot) Serve(conn *tls.Conn, _ ed25519.PublicKey) { _, _ = io.Copy(conn, conn) }
 
 func hostOfSeven(t *testing.T) *node {
 	n := newNode(t, 1)
-	n.cfg.Guests = parrot{listed(7, "").Identity}
+	n.cfg.Clients = parrot{listed(7, "").Identity}
 	return n.run()
 }
 
-func (n *node) callAs(guest ID) (*tls.Conn, error) {
-	return Call(n.t.Context(), n.address(), n.entry().Identity, n.cfg.Network, key(guest))
+func (n *node) callAs(client ID) (*tls.Conn, error) {
+	return Call(n.t.Context(), n.address(), n.entry().Identity, n.cfg.Network, key(client))
 }
 
-func TestGuestIsServedUntilTheMeshCloses(t *testing.T) {
+func TestClientIsServedUntilTheMeshCloses(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	conn := must(n.callAs(7))
@@ -60,7 +60,7 @@ func TestCallSaysWhyItFailed(t *testing.T) {
 	}
 }
 
-func TestGuestWithAStolenCertificateIsRefused(t *testing.T) {
+func TestClientWithAStolenCertificateIsRefused(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	thief := must(newTLSConfig(key(7)))
@@ -72,18 +72,18 @@ func TestGuestWithAStolenCertificateIsRefused(t *testing.T) {
 	}
 }
 
-func TestStrangersCannotShutOutAKnownGuest(t *testing.T) {
+func TestStrangersCannotShutOutAKnownClient(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	first := must(n.callAs(7))
-	n.guestState.mu.Lock()
-	n.guestState.fromOthers = bucket{perSecond: 1e-9}
-	n.guestState.fromKnownHosts.burst *= 2
-	n.guestState.mu.Unlock()
-	if n.guestState.allowHandshake(netip.MustParseAddr("192.0.2.1")) {
+	n.clientState.mu.Lock()
+	n.clientState.fromOthers = bucket{perSecond: 1e-9}
+	n.clientState.fromKnownHosts.burst *= 2
+	n.clientState.mu.Unlock()
+	if n.clientState.allowHandshake(netip.MustParseAddr("192.0.2.1")) {
 		t.Error("strangers have no limit")
 	}
-	for range maxGuests {
+	for range maxClients {
 		conn := must(n.callAs(7))
 		t.Cleanup(func() { _ = conn.Close() })
 	}

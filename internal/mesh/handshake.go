@@ -43,10 +43,10 @@ func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 // prepareHandshake bounds the handshake's time, and has the kernel end the
 // connection whenever what we sent stays unacknowledged. A paused or starved
 // peer's kernel still acknowledges; a cut cable or a dead machine does not.
-func (m *mesh) prepareHandshake(s *socket) error {
+func (m *network) prepareHandshake(s *socket) error {
 	return errors.Join(
 		s.SetDeadline(time.Now().Add(handshakeTime)),
-		setUserTimeout(s.TCPConn, max(2*m.patience, 2*time.Second)),
+		setUserTimeout(s.TCPConn, max(2*m.timeout, 2*time.Second)),
 		// Until the link is up, brisk keep-alives end a handshake that a partition has cut.
 		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
 	)

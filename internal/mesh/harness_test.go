@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	testPatience = 200 * time.Millisecond
+	testTimeout = 200 * time.Millisecond
 	// nowhere refuses every connection, so a node that lists a peer there can only be dialled.
 	nowhere = "127.0.0.1:1"
 )
@@ -45,7 +45,7 @@ func eventually(t testing.TB, what string, holds func() bool) {
 
 // node is a mesh that records what it receives and logs.
 type node struct {
-	*mesh
+	*network
 	t       testing.TB
 	cfg     Config
 	door    net.Listener
@@ -60,14 +60,14 @@ type node struct {
 // newNode listens at once, so that its address is known, but is idle until run.
 func newNode(t testing.TB, id ID) *node {
 	n := &node{t: t, door: must(listen("127.0.0.1:0"))}
-	n.cfg = Config{Self: id, Identity: key(id), Patience: testPatience, Log: slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))}
+	n.cfg = Config{Self: id, Identity: key(id), Timeout: testTimeout, Log: slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))}
 	t.Cleanup(func() { _ = n.door.Close() })
 	return n
 }
 
 func (n *node) run(peers ...Peer) *node {
 	n.cfg.Peers = peers
-	n.mesh = must(start(n.cfg, n, n.door))
+	n.network = must(start(n.cfg, n, n.door))
 	n.t.Cleanup(func() { _ = n.Close() })
 	return n
 }
@@ -122,7 +122,7 @@ func (n *node) linksTo(id ID) []*link {
 
 func (n *node) awaitLinks(count int) {
 	n.t.Helper()
-	eventually(n.t, "the links are up", func() bool { return n.Status().Linked == count })
+	eventually(n.t, "the links are up", func() bool { return n.Stats().Linked == count })
 }
 
 func (n *node) awaitFrame(frame string) {

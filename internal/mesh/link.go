@@ -57,7 +57,7 @@ func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 
 func (l *link) send(e entry) {
 	m := l.peer.mesh
-	m.dropped.Add(l.queue.expire(e.sent.Add(-4 * m.patience))) // a slot old, and of no use
+	m.dropped.Add(l.queue.expire(e.sent.Add(-4 * m.timeout))) // a slot old, and of no use
 	if !l.queue.push(e) {
 		m.dropped.Add(1)
 	}
@@ -211,7 +211,7 @@ func (l *link) spend(budget *bucket, n int) error {
 	now := time.Now()
 	l.heard(now)
 	debt := budget.charge(now, n)
-	if budget.exhaustedFor(l.peer.mesh.patience) {
+	if budget.exhaustedFor(l.peer.mesh.timeout) {
 		// What waits in the kernels' buffers could take minutes to read, and hold up the peer's votes long after its flood.
 		l.drop(errors.New("it stays over its budget"))
 	}

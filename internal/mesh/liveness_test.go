@@ -25,7 +25,7 @@ func TestHalfOpenLinkIsReplaced(t *testing.T) {
 			p.swallow()
 			a.Send(ids[1], []byte("lost"))
 			a.awaitLinks(0)
-			time.Sleep(2 * testPatience) // a dial is swallowed too
+			time.Sleep(2 * testTimeout) // a dial is swallowed too
 			p.heal()
 			a.reach(b, "there")
 			b.reach(a, "back")
@@ -36,7 +36,7 @@ func TestHalfOpenLinkIsReplaced(t *testing.T) {
 func TestCalmConversationNeedsNoPing(t *testing.T) {
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
-	a.cfg.Patience, b.cfg.Patience = time.Second, time.Second
+	a.cfg.Timeout, b.cfg.Timeout = time.Second, time.Second
 	p := joinByProxy(t, a, b)
 	a.onFrame = func(ID, []byte) { a.Send(2, []byte("last word")) }
 	b.Send(1, []byte("first word"))
@@ -58,7 +58,7 @@ func TestBackPressureDoesNotCostTheLink(t *testing.T) {
 	<-entered
 	a.Send(2, []byte("second"))
 	a.awaitLinks(0) // the ping is stuck behind the frames
-	time.Sleep(4 * testPatience)
+	time.Sleep(4 * testTimeout)
 	close(release)
 	b.awaitFrame("second")
 	if ups := b.linkUps.Load(); ups != 1 {
@@ -69,7 +69,7 @@ func TestBackPressureDoesNotCostTheLink(t *testing.T) {
 func TestLateAlarmBlamesNobody(t *testing.T) {
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
-	a.cfg.Patience = time.Minute
+	a.cfg.Timeout = time.Minute
 	join(a, b)
 	l := a.linksTo(2)[0]
 	eventually(t, "the reader is idle", func() bool { return !l.busy.Load() })
@@ -81,7 +81,7 @@ func TestLateAlarmBlamesNobody(t *testing.T) {
 		l.setAlarm(pinged, time.Hour)
 		l.alarmDue = time.Now().Add(-c.late)
 		l.peer.mu.Unlock()
-		if l.onAlarm(); a.Status().Linked != c.linked {
+		if l.onAlarm(); a.Stats().Linked != c.linked {
 			t.Errorf("after an alarm %v late, want %d linked", c.late, c.linked)
 		}
 	}
@@ -105,18 +105,18 @@ func TestRestartAfterPowerCutIsUsableAtOnceAndNoTwin(t *testing.T) {
 func TestTwinsAreReportedServedAndCleared(t *testing.T) {
 	t.Parallel()
 	first, b := newNode(t, 1), newNode(t, 2)
-	b.cfg.Patience = time.Minute
+	b.cfg.Timeout = time.Minute
 	join(first, b)
 	second := newNode(t, 1).run(b.entry())
 	b.awaitLog("TWO PROCESSES")
-	if got := b.Status().Twins; !slices.Equal(got, []ID{1}) {
+	if got := b.Stats().Twins; !slices.Equal(got, []ID{1}) {
 		t.Errorf("twins %v, want [1]", got)
 	}
 	b.Send(1, []byte("to both"))
 	for _, twin := range []*node{first, second} {
 		twin.awaitFrame("to both")
 		twin.awaitLog("may be lying")
-		if got := twin.Status().SelfTwinReporters; !slices.Equal(got, []ID{2}) {
+		if got := twin.Stats().SelfTwinReporters; !slices.Equal(got, []ID{2}) {
 			t.Errorf("reporters %v, want [2]", got)
 		}
 		twin.reach(b, "from "+twin.address())
@@ -124,7 +124,7 @@ func TestTwinsAreReportedServedAndCleared(t *testing.T) {
 
 	must(0, second.Close())
 	eventually(t, "the status is clear", func() bool {
-		return b.Status().Twins == nil && first.Status().SelfTwinReporters == nil
+		return b.Stats().Twins == nil && first.Stats().SelfTwinReporters == nil
 	})
 	if ups := first.linkUps.Load(); ups != 1 {
 		t.Errorf("the first process linked %d times, want once", ups)
@@ -136,7 +136,7 @@ func TestAtMostTwoIncarnationsAreKept(t *testing.T) {
 	b := newNode(t, 2).run(listed(1, nowhere))
 	for i := range int64(5) {
 		twin := newNode(t, 1)
-		twin.cfg.Patience = time.Hour // it does not come back when dropped
+		twin.cfg.Timeout = time.Hour // it does not come back when dropped
 		twin.run(b.entry())
 		eventually(t, "it is linked", func() bool { return b.linkUps.Load() > i })
 		if links := len(b.linksTo(1)); links > 2 {

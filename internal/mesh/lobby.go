@@ -6,14 +6,14 @@ import (
 	"sync"
 )
 
-// lobby bounds a set of connections: the callers that are not authenticated yet, or the guests being served.
-type lobby struct {
+// pendingHandshakes bounds a set of connections: the callers that are not authenticated yet, or the guests being served.
+type pendingHandshakes struct {
 	mu       sync.Mutex
 	capacity int
 	callers  []*socket // oldest first
 }
 
-func (l *lobby) resize(capacity int) {
+func (l *pendingHandshakes) resize(capacity int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.capacity = capacity
@@ -21,7 +21,7 @@ func (l *lobby) resize(capacity int) {
 
 // enter lets s in. When the lobby is full, the host with the most places loses
 // its oldest, so that idle connections cannot keep peers out.
-func (l *lobby) enter(s *socket) {
+func (l *pendingHandshakes) enter(s *socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.callers = append(l.callers, s)
@@ -39,7 +39,7 @@ func (l *lobby) enter(s *socket) {
 	l.callers = slices.Delete(l.callers, i, i+1)
 }
 
-func (l *lobby) leave(s *socket) {
+func (l *pendingHandshakes) leave(s *socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.Index(l.callers, s); i >= 0 {

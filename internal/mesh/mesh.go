@@ -16,9 +16,9 @@ import (
 	"time"
 )
 
-type mesh struct {
+type network struct {
 	self     hello
-	patience time.Duration
+	timeout  time.Duration
 	handler  Handler
 	log      *slog.Logger
 	tls      *tls.Config
@@ -31,8 +31,8 @@ type mesh struct {
 	stop context.CancelFunc
 
 	dialPermits chan struct{}
-	lobby       lobby
-	guestState  guestState
+	pending     pendingHandshakes
+	clientState clientState
 
 	dropped, oversize atomic.Uint64
 
@@ -66,7 +66,7 @@ func (cfg Config) check() error {
 	if len(cfg.Identity) != ed25519.PrivateKeySize {
 		return errors.New("our identity is not an Ed25519 private key")
 	}
-	if cfg.Patience <= 0 {
+	if cfg.Timeout <= 0 {
 		return errors.New("patience must be positive")
 	}
 	return nil
@@ -89,20 +89,20 @@ func checkPeers(peers []Peer) error {
 	return nil
 }
 
-func start(cfg Config, handler Handler, listener net.Listener) (*mesh, error) {
+func start(cfg Config, handler Handler, listener net.Listener) (*network, error) {
 	tlsConfig, err := newTLSConfig(cfg.Identity)
 	if err != nil {
 		return nil, err
 	}
-	m := &mesh{
+	m := &network{
 		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64()},
-		patience:    cfg.Patience,
+		timeout:     cfg.Timeout,
 		handler:     handler,
 		log:         cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		tls:         tlsConfig,
 		listener:    listener,
 		dialPermits: make(chan struct{}, concurrentDials),
-		guestState:  newGuestState(cfg.Guests),
+		clientState: newClientState(cfg.Clients),
 		warnings:    bucket{perSecond: 0.1, burst: 10},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
@@ -115,9 +115,9 @@ func start(cfg Config, handler Handler, listener net.Listener) (*mesh, error) {
 	return m, nil
 }
 
-func (m *mesh) peers() map[ID]*peer { return *m.list.Load() }
+func (m *network) peers() map[ID]*peer { return *m.list.Load() }
 
-func (m *mesh) SetPeers(list []Peer) error {
+func (m *network) SetPeers(list []Peer) error {
 	if err := checkPeers(list); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (m *mesh) SetPeers(list []Peer) error {
 		after[p.ID] = p
 	}
 	m.list.Store(&after)
-	m.lobby.resize(len(list) + sparePlaces)
+	m.pending.resize(len(list) + sparePlaces)
 	for id, p := range before {
 		if after[id] != p {
 			p.close()
@@ -150,7 +150,7 @@ func (m *mesh) SetPeers(list []Peer) error {
 	return nil
 }
 
-func (m *mesh) Send(to ID, frame []byte) {
+func (m *network) Send(to ID, frame []byte) {
 	if p := m.peers()[to]; p != nil {
 		p.send(frame)
 	} else {
@@ -158,8 +158,8 @@ func (m *mesh) Send(to ID, frame []byte) {
 	}
 }
 
-func (m *mesh) Status() Status {
-	s := Status{Dropped: m.dropped.Load(), Oversize: m.oversize.Load()}
+func (m *network) Stats() Stats {
+	s := Stats{Dropped: m.dropped.Load(), Oversize: m.oversize.Load()}
 	for _, p := range m.peers() {
 		p.report(&s)
 	}
@@ -169,7 +169,7 @@ func (m *mesh) Status() Status {
 	return s
 }
 
-func (m *mesh) Close() error {
+func (m *network) Close() error {
 	m.stop()
 	err := m.listener.Close()
 	for _, p := range m.peers() {
@@ -181,10 +181,10 @@ func (m *mesh) Close() error {
 	return err
 }
 
-func (m *mesh) closed() bool { return m.ctx.Err() != nil }
+func (m *network) closed() bool { return m.ctx.Err() != nil }
 
 // warnSparingly logs a warning that strangers can provoke, so only now and then.
-func (m *mesh) warnSparingly(message string, args ...any) {
+func (m *network) warnSparingly(message string, args ...any) {
 	m.warningsMu.Lock()
 	allowed := m.warnings.allow(time.Now())
 	m.warningsMu.Unlock()

@@ -15,7 +15,7 @@ import (
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
-	a.cfg.Patience = time.Minute // nothing grows old on a busy machine
+	a.cfg.Timeout = time.Minute // nothing grows old on a busy machine
 	join(a, b)
 	var want [][]byte
 	sizes := []int{0, 1, smallFrame, smallFrame + 1, 12 << 20, 12 << 20, 12 << 20, 7}
@@ -37,12 +37,12 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 func TestOversizeFrameIsSkipped(t *testing.T) {
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
-	a.cfg.Patience = time.Minute
+	a.cfg.Timeout = time.Minute
 	join(a, b)
 	a.Send(2, make([]byte, b.MaxFrame(1)+1))
 	a.Send(2, []byte("next"))
 	b.awaitFrame("next")
-	if got, s := len(b.received()), b.Status(); got != 1 || s.Oversize != 1 {
+	if got, s := len(b.received()), b.Stats(); got != 1 || s.Oversize != 1 {
 		t.Errorf("%d frames, %d oversize; want one of each", got, s.Oversize)
 	}
 }
@@ -54,7 +54,7 @@ func TestCrossedDialsLeaveOneLinkAndLoseNothing(t *testing.T) {
 	var peers []Peer
 	for id := range ID(count) {
 		n := newNode(t, id)
-		n.cfg.Patience = time.Minute
+		n.cfg.Timeout = time.Minute
 		nodes, peers = append(nodes, n), append(peers, n.entry())
 	}
 	for _, n := range nodes {
@@ -89,7 +89,7 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, ids := range [][2]ID{{1, 2}, {2, 1}} {
 		a, b := newNode(t, ids[0]), newNode(t, ids[1])
-		a.cfg.Patience, b.cfg.Patience = time.Minute, time.Minute
+		a.cfg.Timeout, b.cfg.Timeout = time.Minute, time.Minute
 		join(a, b)
 		sent := 0
 		eventually(t, "several links have replaced each other", func() bool {
@@ -116,14 +116,14 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 func TestFramesWaitBrieflyForALink(t *testing.T) {
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
-	a.cfg.Patience = 2 * time.Second
+	a.cfg.Timeout = 2 * time.Second
 	a.run(listed(2, nowhere))
 	a.Send(2, []byte("stale"))
 	a.Send(3, []byte("for nobody"))
-	time.Sleep(a.cfg.Patience)
+	time.Sleep(a.cfg.Timeout)
 	a.Send(2, []byte("fresh"))
 	b.run(a.entry()).awaitFrame("fresh")
-	if s := a.Status(); b.has("stale") || s.Dropped != 2 {
+	if s := a.Stats(); b.has("stale") || s.Dropped != 2 {
 		t.Errorf("stale frame delivered: %v; dropped %d, want 2", b.has("stale"), s.Dropped)
 	}
 }
@@ -131,17 +131,17 @@ func TestFramesWaitBrieflyForALink(t *testing.T) {
 func TestStuckPeerHoldsUpNobodyAndItsQueueIsBounded(t *testing.T) {
 	t.Parallel()
 	a, stuck, sound := newNode(t, 1), newNode(t, 2), newNode(t, 3)
-	a.cfg.Patience = time.Minute
+	a.cfg.Timeout = time.Minute
 	stuck.onFrame = func(ID, []byte) { <-t.Context().Done() }
 	stuck.run(listed(1, nowhere))
 	sound.run(listed(1, nowhere))
 	a.run(stuck.entry(), sound.entry()).awaitLinks(2)
 	for _, frame := range [][]byte{make([]byte, 1<<20), make([]byte, smallFrame)} {
-		before := a.Status().Dropped
+		before := a.Stats().Dropped
 		for range 200 {
 			a.Send(2, frame)
 		}
-		if dropped := a.Status().Dropped - before; dropped < 100 || dropped > 180 {
+		if dropped := a.Stats().Dropped - before; dropped < 100 || dropped > 180 {
 			t.Errorf("dropped %d of 200 frames of %d bytes", dropped, len(frame))
 		}
 	}
@@ -158,8 +158,8 @@ func TestBurstOverBudgetIsSlowedAndArrivesWhole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, b := newNode(t, 1), newNode(t, 2)
-			a.cfg.Patience = time.Minute
-			b.cfg.Patience = time.Minute
+			a.cfg.Timeout = time.Minute
+			b.cfg.Timeout = time.Minute
 			limited := listed(1, nowhere)
 			limited.Budget = budget
 			a.run(b.run(limited).entry())
@@ -176,22 +176,22 @@ func TestBurstOverBudgetIsSlowedAndArrivesWhole(t *testing.T) {
 }
 
 func TestOnlyAnUnbrokenFloodExhaustsABudget(t *testing.T) {
-	const patience = time.Second
+	const timeout = time.Second
 	for name, c := range map[string]struct {
 		frames    int // in each burst
 		pause     time.Duration
 		exhausted bool
 	}{
 		"at the full rate":               {1, 10 * time.Millisecond, false},
-		"bursts just within patience":    {105, patience / 10, false},
-		"bursts just beyond patience":    {115, patience / 10, true},
-		"bursts with too short a breath": {105, patience / 100, true},
+		"bursts just within patience":    {105, timeout / 10, false},
+		"bursts just beyond patience":    {115, timeout / 10, true},
+		"bursts with too short a breath": {105, timeout / 100, true},
 	} {
 		b, now, exhausted := bucket{perSecond: 100, burst: 10}, time.Unix(0, 0), false
 		for range 500 {
 			for range c.frames {
 				now = now.Add(b.charge(now, 1))
-				exhausted = b.exhaustedFor(patience) || exhausted
+				exhausted = b.exhaustedFor(timeout) || exhausted
 			}
 			now = now.Add(c.pause)
 		}
@@ -217,13 +217,13 @@ func TestFloodLeavesNoBacklog(t *testing.T) {
 func TestOpenExplainsBadConfig(t *testing.T) {
 	for want, spoil := range map[string]func(*Config){
 		"private key":   func(c *Config) { c.Identity = nil },
-		"patience":      func(c *Config) { c.Patience = 0 },
+		"patience":      func(c *Config) { c.Timeout = 0 },
 		"listed twice":  func(c *Config) { c.Peers = append(c.Peers, c.Peers...) },
 		"public key":    func(c *Config) { c.Peers[0].Identity = nil },
 		"host:port":     func(c *Config) { c.Peers[0].Address = "nowhere" },
 		"cannot listen": func(c *Config) { c.Listen = "nowhere" },
 	} {
-		cfg := Config{Self: 1, Identity: key(1), Listen: "127.0.0.1:0", Patience: time.Second, Peers: []Peer{listed(2, nowhere)}}
+		cfg := Config{Self: 1, Identity: key(1), Listen: "127.0.0.1:0", Timeout: time.Second, Peers: []Peer{listed(2, nowhere)}}
 		spoil(&cfg)
 		if _, err := Open(cfg, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error about %q", err, want)

@@ -19,7 +19,7 @@ const maxLinks = 4
 type peer struct {
 	ID       ID
 	Identity ed25519.PublicKey
-	mesh     *mesh
+	mesh     *network
 
 	mu      sync.Mutex
 	address string
@@ -38,8 +38,8 @@ type peer struct {
 	callsFromHome, callsFromElsewhere bucket
 }
 
-func newPeer(m *mesh, id ID, identity ed25519.PublicKey) *peer {
-	calls := bucket{perSecond: 1 / m.patience.Seconds(), burst: handshakeBurst}
+func newPeer(m *network, id ID, identity ed25519.PublicKey) *peer {
+	calls := bucket{perSecond: 1 / m.timeout.Seconds(), burst: handshakeBurst}
 	return &peer{ID: id, Identity: identity, mesh: m, callsFromHome: calls, callsFromElsewhere: calls}
 }
 
@@ -171,7 +171,7 @@ func (p *peer) passOnQueue(l *link) {
 }
 
 func (p *peer) expireWaiting(now time.Time) {
-	p.mesh.dropped.Add(p.waiting.expire(now.Add(-p.mesh.patience)))
+	p.mesh.dropped.Add(p.waiting.expire(now.Add(-p.mesh.timeout)))
 }
 
 // reviewLinks follows every change to the links: it starts or stops the dialling,
@@ -181,7 +181,7 @@ func (p *peer) reviewLinks() {
 		p.dialler.cancel()
 		p.dialler.failures = 0
 	} else {
-		p.dialAt(time.Now().Add(jitter(p.mesh.patience / 4)))
+		p.dialAt(time.Now().Add(jitter(p.mesh.timeout / 4)))
 	}
 	p.reviewTwins()
 }
@@ -208,7 +208,7 @@ func (p *peer) state() (linked, onlySilent bool) {
 	return linked, !linked && p.inService() > 0
 }
 
-func (p *peer) report(s *Status) {
+func (p *peer) report(s *Stats) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.passive {

@@ -8,7 +8,7 @@ import (
 func TestPeersComeAndGoAndOtherLinksStay(t *testing.T) {
 	t.Parallel()
 	a, b, c := newNode(t, 1), newNode(t, 2), newNode(t, 3).run(listed(1, nowhere))
-	a.cfg.Patience, b.cfg.Patience = time.Second, time.Second
+	a.cfg.Timeout, b.cfg.Timeout = time.Second, time.Second
 	join(a, b)
 	kept := a.linksTo(2)[0]
 
@@ -16,7 +16,7 @@ func TestPeersComeAndGoAndOtherLinksStay(t *testing.T) {
 	must(0, a.SetPeers([]Peer{b.entry(), c.entry()}))
 	a.awaitLinks(2)
 	a.reach(c, "welcome")
-	if a.SetPeers([]Peer{listed(3, "no port")}) == nil || a.Status().Peers != 2 {
+	if a.SetPeers([]Peer{listed(3, "no port")}) == nil || a.Stats().Peers != 2 {
 		t.Error("a faulty list was taken")
 	}
 
@@ -45,12 +45,12 @@ func TestPassivePeerIsDialledOnlyForAFrame(t *testing.T) {
 	b.run(passive(a))
 	a.run(passive(b), passive(c))
 	c.run(a.entry()).awaitLinks(1)
-	time.Sleep(2 * testPatience)
+	time.Sleep(2 * testTimeout)
 	if b.linkUps.Load() != 0 {
 		t.Error("dialled with nothing to send")
 	}
 	a.reach(b, "news")
-	if s := a.Status(); s.Peers != 0 || s.Linked != 0 {
+	if s := a.Stats(); s.Peers != 0 || s.Linked != 0 {
 		t.Errorf("passive peers are counted: %+v", s)
 	}
 }

@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-func TestOneStrangerCannotShutOutANewGuest(t *testing.T) {
+func TestOneStrangerCannotShutOutANewClient(t *testing.T) {
 	n := hostOfSeven(t)
 	stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
 	go func() {
 		for t.Context().Err() == nil {
 			if conn, err := stranger.Dial("tcp", n.address()); err == nil {
-				_ = guestHello(n.cfg.Network).write(conn)
+				_ = clientHello(n.cfg.Network).write(conn)
 				_, _ = readHello(conn, n.cfg.Network)
 				_ = conn.Close()
 			}

@@ -43,8 +43,8 @@ func (e echo) Frame(from ID, frame []byte) {
 }
 
 // runEcho is operator 0, with peers 1, 2, ..., until its standard input ends.
-func runEcho(addresses []string, patience time.Duration) {
-	cfg := Config{Identity: key(0), Listen: os.Getenv("MESH_TEST_LISTEN"), Patience: patience}
+func runEcho(addresses []string, timeout time.Duration) {
+	cfg := Config{Identity: key(0), Listen: os.Getenv("MESH_TEST_LISTEN"), Timeout: timeout}
 	for i, address := range addresses {
 		cfg.Peers = append(cfg.Peers, listed(ID(i+1), address))
 	}
@@ -55,19 +55,19 @@ func runEcho(addresses []string, patience time.Duration) {
 }
 
 // startEcho starts count nodes, and an echo process that is linked to them all.
-func startEcho(t testing.TB, count int, patience time.Duration, onFrame func(ID, []byte)) (*os.Process, []*node) {
+func startEcho(t testing.TB, count int, timeout time.Duration, onFrame func(ID, []byte)) (*os.Process, []*node) {
 	// A loopback address of its own keeps its port free.
 	listenAt := fmt.Sprintf("127.77.%d.%d:19000", byte(os.Getpid()>>8), byte(os.Getpid()))
 	var nodes []*node
 	var addresses []string
 	for id := range ID(count) {
 		n := newNode(t, id+1)
-		n.cfg.Patience, n.onFrame = patience, onFrame
+		n.cfg.Timeout, n.onFrame = timeout, onFrame
 		nodes, addresses = append(nodes, n.run(listed(0, listenAt))), append(addresses, n.address())
 	}
 	cmd := exec.Command(must(os.Executable()))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "MESH_TEST_PEERS="+strings.Join(addresses, " "),
-		"MESH_TEST_LISTEN="+listenAt, "MESH_TEST_PATIENCE="+patience.String())
+		"MESH_TEST_LISTEN="+listenAt, "MESH_TEST_PATIENCE="+timeout.String())
 	cmd.Stderr = os.Stderr
 	must(cmd.StdinPipe())
 	must(0, cmd.Start())
@@ -80,27 +80,27 @@ func startEcho(t testing.TB, count int, patience time.Duration, onFrame func(ID,
 
 func TestPausedPeerKeepsItsLinks(t *testing.T) {
 	t.Parallel()
-	const patience = 500 * time.Millisecond
-	process, nodes := startEcho(t, 10, patience, nil)
+	const timeout = 500 * time.Millisecond
+	process, nodes := startEcho(t, 10, timeout, nil)
 	linkUps := func() (sum int64) {
 		for _, n := range nodes {
 			sum += n.linkUps.Load()
 		}
 		return sum
 	}
-	time.Sleep(patience) // crossed dials settle
+	time.Sleep(timeout) // crossed dials settle
 	before := linkUps()
 	must(0, process.Signal(syscall.SIGSTOP))
-	time.Sleep(patience)
+	time.Sleep(timeout)
 	for _, n := range nodes {
 		n.Send(0, []byte("during the pause"))
 	}
-	time.Sleep(7 * patience)
+	time.Sleep(7 * timeout)
 	must(0, process.Signal(syscall.SIGCONT))
 	for _, n := range nodes {
 		n.awaitFrame("during the pause")
 	}
-	time.Sleep(patience)
+	time.Sleep(timeout)
 	if handshakes := linkUps() - before; handshakes > 0 {
 		t.Errorf("the pause caused %d handshakes", handshakes)
 	}
@@ -161,13 +161,13 @@ func TestPartitionIsNoticedAndMendedForBothSides(t *testing.T) {
 // BenchmarkHeal reports the longest wait for traffic after partitions of many lengths.
 func BenchmarkHeal(b *testing.B) {
 	needPartitions(b)
-	for _, patience := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
-		b.Run(patience.String(), func(b *testing.B) {
+	for _, timeout := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
+		b.Run(timeout.String(), func(b *testing.B) {
 			var pairs sync.WaitGroup
 			waits := make([]time.Duration, 40)
 			for i := range waits {
 				x, y := newNode(b, 1), newNode(b, 2)
-				x.cfg.Patience, y.cfg.Patience = patience, patience
+				x.cfg.Timeout, y.cfg.Timeout = timeout, timeout
 				join(x, y)
 				pairs.Go(func() {
 					heal := partition(x, y)

@@ -21,13 +21,13 @@ const (
 // expectAnswer watches only a frame that opens a conversation. The last frame
 // of one is never answered, and a ping for each would be a large part of all traffic.
 func (l *link) expectAnswer(now time.Time) {
-	if patience := l.peer.mesh.patience; l.watch == calm && now.Sub(l.heardAt) > patience/2 {
-		l.setAlarm(expecting, patience)
+	if timeout := l.peer.mesh.timeout; l.watch == calm && now.Sub(l.heardAt) > timeout/2 {
+		l.setAlarm(expecting, timeout)
 	}
 }
 
 // challenge asks whether a link is still alive now that its peer has made a newer one.
-func (l *link) challenge() { l.sendPing(4 * l.peer.mesh.patience) }
+func (l *link) challenge() { l.sendPing(4 * l.peer.mesh.timeout) }
 
 func (l *link) sendPing(wait time.Duration) {
 	l.ping = signalPing | l.peer.serial
@@ -64,15 +64,15 @@ func (l *link) onAlarm() {
 	p := l.peer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	patience := p.mesh.patience
+	timeout := p.mesh.timeout
 	switch late := time.Since(l.alarmDue); {
 	case l.watch == calm || l.watch == silent || late < 0:
 		// The alarm was stopped or moved as it rang.
-	case late > patience/2 || l.busy.Load():
+	case late > timeout/2 || l.busy.Load():
 		// It is we who were paused or behind: the answer may be waiting unread.
-		l.setAlarm(l.watch, patience)
+		l.setAlarm(l.watch, timeout)
 	case l.watch == expecting:
-		l.sendPing(patience)
+		l.sendPing(timeout)
 	case p.inService() > 1:
 		l.drop(errors.New("no answer to a ping"))
 	default:

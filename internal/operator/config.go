@@ -20,7 +20,7 @@ import (
 // What an operator's folder holds, besides its ledger.
 const (
 	ConfigFile = "config.yaml"
-	CardFile   = "card.json"
+	RecordFile = "card.json"
 	PoolsDir   = "pools" // the charters of the pools that it serves
 	DataDir    = "data"  // the slashing store
 	RunDir     = "run"   // what means nothing once the process has ended

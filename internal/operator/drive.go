@@ -24,9 +24,9 @@ type driver struct {
 	*operator
 	chain         *duty.Chain
 	guard         *slashing.Guard
-	book          *outcome.Book
+	duties        *outcome.Tracker
 	workers       sync.WaitGroup
-	signs         *queue[signer.Request]
+	signs         *queue[signer.SignRequest]
 	combines      *queue[engine.Combine]
 	submits       *queue[duty.Signed]
 	subscriptions *queue[duty.Duty]
@@ -38,15 +38,15 @@ const combineBatch = 64
 // drive returns once ctx has ended and the workers with it.
 func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine.Startup) {
 	d := &driver{
-		operator: o, chain: chain, signs: newQueue[signer.Request](), combines: newQueue[engine.Combine](),
-		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), book: outcome.NewBook(o.card.ID, chain),
+		operator: o, chain: chain, signs: newQueue[signer.SignRequest](), combines: newQueue[engine.Combine](),
+		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: outcome.New(o.record.ID, chain),
 	}
 	defer d.workers.Wait()
 	d.guard = slashing.NewGuard(o.store, chain)
 	seats, shares := o.takeSeats()
 	cfg := engine.Config{
-		Self:            o.card.ID,
-		Identity:        o.ledger.Contents().Identity,
+		Self:            o.record.ID,
+		Identity:        o.shareDB.Contents().Identity,
 		Cluster:         seats,
 		Chain:           chain,
 		Guard:           d.guard,
@@ -57,7 +57,7 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 	honest := engine.New(cfg, startup)
 	machine := o.seams.Machine(honest, cfg)
 	o.driver.Store(d)
-	d.startWorkers(ctx, signer.New(seats, shares, cfg.Guard, chain, o.seams.Now))
+	d.startWorkers(ctx, signer.NewSigner(seats, shares, cfg.Guard, chain, o.seams.Now))
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -75,7 +75,7 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 		}
 		timer.Reset(machine.Wake().Sub(now.Wall) - (monotonic() - now.Mono))
 		o.statusMu.Lock()
-		o.status = honest.Status()
+		o.status = honest.State()
 		o.statusMu.Unlock()
 	}
 }
@@ -84,7 +84,7 @@ func (d *driver) startWorkers(ctx context.Context, s *signer.Signer) {
 	d.workers.Go(func() { d.node.Follow(ctx, d.chain, d.seams.Now, d.operator) })
 	d.workers.Go(func() { d.keepSeats(ctx, s) })
 	d.workers.Go(func() {
-		d.signs.serve(ctx, math.MaxInt, func(requests []signer.Request) { d.post(engine.Signed{Results: s.Sign(requests)}) })
+		d.signs.serve(ctx, math.MaxInt, func(requests []signer.SignRequest) { d.post(engine.Signed{Results: s.Sign(requests)}) })
 	})
 	d.workers.Go(func() { d.submits.serve(ctx, math.MaxInt, func(done []duty.Signed) { d.submit(ctx, done) }) })
 	d.workers.Go(func() {
@@ -125,9 +125,9 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 	case engine.ExpectBlocks:
 		d.blockSenders.Store(&a)
 	case engine.Settled:
-		d.settle(a.Accounts)
+		d.settle(a.Traces)
 	case engine.Caught:
-		d.book.Caught(a)
+		d.duties.Caught(a)
 	case engine.Notice:
 		d.log.Log(ctx, a.Level, a.Text)
 	}

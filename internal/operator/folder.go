@@ -23,8 +23,8 @@ func (c Config) PasswordPath(dir string) string {
 	return filepath.Join(dir, c.PasswordFile)
 }
 
-// OpenLedger unlocks the ledger in an operator's folder. Only the holder of the folder's lock may update it.
-func OpenLedger(dir string, password keystore.Password) (*ledger.Ledger, error) {
+// OpenShareDB unlocks the ledger in an operator's folder. Only the holder of the folder's lock may update it.
+func OpenShareDB(dir string, password keystore.Password) (*ledger.DB, error) {
 	folder, err := disk.OS(dir)
 	if err != nil {
 		return nil, err
@@ -39,13 +39,13 @@ func OpenLedger(dir string, password keystore.Password) (*ledger.Ledger, error) 
 // Lock claims an operator's folder, so that no operator runs from it until the result is closed.
 func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, RunDir)) }
 
-// openLedger holds the ledger against the card, which was read first so that the beacon node could be asked meanwhile.
-func (o *operator) openLedger(password keystore.Password) (err error) {
-	if o.ledger, err = OpenLedger(o.dir, password); err != nil {
+// openShareDB holds the ledger against the card, which was read first so that the beacon node could be asked meanwhile.
+func (o *operator) openShareDB(password keystore.Password) (err error) {
+	if o.shareDB, err = OpenShareDB(o.dir, password); err != nil {
 		return err
 	}
-	if own := o.ledger.Contents().Card; own.Member() != o.card.Member() || own.Network != o.card.Network {
-		return fmt.Errorf("%s is not the card of the operator in %s, whose name is %s: put its own card back", CardFile, ledger.File, own.Name)
+	if own := o.shareDB.Contents().Record; own.Member() != o.record.Member() || own.Network != o.record.Network {
+		return fmt.Errorf("%s is not the card of the operator in %s, whose name is %s: put its own card back", RecordFile, ledger.File, own.Name)
 	}
 	return nil
 }

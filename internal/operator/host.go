@@ -26,17 +26,17 @@ func (o *operator) Send(to cluster.OperatorID, frame []byte) {
 }
 
 // Meet implements desk.Host.
-func (o *operator) Meet(cards []deed.Card) (leave func()) {
+func (o *operator) Meet(records []deed.OperatorRecord) (leave func()) {
 	l := &o.peerList
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.ceremonies = append(l.ceremonies, &cards)
+	l.dkgs = append(l.dkgs, &records)
 	o.relink()
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.load(o.ledger.Contents()) // a peer that the ceremony has just seated must not lose its link meanwhile
-		l.ceremonies = slices.DeleteFunc(l.ceremonies, func(m *[]deed.Card) bool { return m == &cards })
+		l.load(o.shareDB.Contents()) // a peer that the ceremony has just seated must not lose its link meanwhile
+		l.dkgs = slices.DeleteFunc(l.dkgs, func(m *[]deed.OperatorRecord) bool { return m == &records })
 		o.relink()
 	}
 }
@@ -52,31 +52,31 @@ func (o *operator) Chain() *duty.Chain {
 // Now implements desk.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
-// Cap implements desk.Host. It never cuts the current epoch short.
-func (o *operator) Cap(key bls.PublicKey, generation uint32, asked slashing.Floor) (slashing.Floor, error) {
+// SetSigningLimit implements desk.Host. It never cuts the current epoch short.
+func (o *operator) SetSigningLimit(key bls.PublicKey, generation uint32, asked slashing.Watermark) (slashing.Watermark, error) {
 	d := o.driver.Load()
 	if d == nil {
-		return slashing.Floor{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
+		return slashing.Watermark{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
 	}
-	v := o.ledger.Contents().Validators[key]
-	i := slices.IndexFunc(v.Seats, func(s ledger.Seat) bool { return s.Generation == generation && s.Share != nil })
+	v := o.shareDB.Contents().Validators[key]
+	i := slices.IndexFunc(v.Generations, func(s ledger.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
 	if i < 0 {
-		return slashing.Floor{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
+		return slashing.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
 	}
 	// Once the engine has taken a second event it is done with the first, and has fenced off any pause or jump of the clock.
 	o.post(engine.Tick{})
 	o.post(engine.Tick{})
 	slot, _ := d.chain.SlotAt(o.Now())
 	asked.Target = max(asked.Target, d.chain.EpochOf(slot)+1)
-	term := v.Seats[i].Term(v.Index)
-	return d.guard.Cap(&term, asked), nil
+	validatorGeneration := v.Generations[i].ValidatorWithLimit(v.Index)
+	return d.guard.SetSigningLimit(&validatorGeneration, asked), nil
 }
 
-// Testify implements desk.Host.
-func (o *operator) Testify(pool deed.Key) map[cluster.OperatorID]parley.Testimony {
-	seen := map[cluster.OperatorID]parley.Testimony{}
+// PeerStats implements desk.Host.
+func (o *operator) PeerStats(pool deed.Key) map[cluster.OperatorID]parley.PeerStats {
+	seen := map[cluster.OperatorID]parley.PeerStats{}
 	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
-		seen[id] = parley.Testimony{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
+		seen[id] = parley.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
 	}
 	return seen
 }

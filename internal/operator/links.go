@@ -16,17 +16,17 @@ import (
 func (o *operator) openLinks() (_ io.Closer, err error) {
 	o.peerList.mu.Lock()
 	defer o.peerList.mu.Unlock()
-	contents := o.ledger.Contents()
+	contents := o.shareDB.Contents()
 	o.peerList.load(contents)
-	o.desk = desk.New(desk.Config{Ledger: o.ledger, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log})
+	o.keyManager = desk.New(desk.Config{ShareDB: o.shareDB, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log})
 	o.links, err = o.seams.Links(mesh.Config{
-		Self:     mesh.ID(o.card.ID),
+		Self:     mesh.ID(o.record.ID),
 		Identity: contents.Identity,
-		Network:  o.card.Network.GenesisValidatorsRoot,
+		Network:  o.record.Network.GenesisValidatorsRoot,
 		Listen:   o.config.Listen,
 		Peers:    o.peers(),
-		Guests:   o.desk,
-		Patience: o.config.pace() / 2,
+		Clients:  o.keyManager,
+		Timeout:  o.config.pace() / 2,
 		Log:      o.log,
 	}, o)
 	return o.links, err
@@ -47,7 +47,7 @@ func (o *operator) budget(seats int) mesh.Budget {
 // Frame implements mesh.Handler.
 func (o *operator) Frame(from mesh.ID, frame []byte) {
 	if len(frame) > 0 && frame[0] == desk.Tag {
-		o.desk.Frame(cluster.OperatorID(from), frame)
+		o.keyManager.Frame(cluster.OperatorID(from), frame)
 	} else if o.running() {
 		o.post(engine.Received{From: cluster.OperatorID(from), Frame: frame})
 	}
@@ -64,5 +64,5 @@ func (o *operator) MaxFrame(from mesh.ID) int {
 // Linked implements mesh.Handler.
 func (o *operator) Linked(peer mesh.ID) {
 	o.log.Debug("linked", "peer", peer)
-	o.desk.Linked(cluster.OperatorID(peer))
+	o.keyManager.Linked(cluster.OperatorID(peer))
 }

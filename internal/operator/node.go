@@ -36,7 +36,7 @@ func (o *operator) Trouble(err error) {
 func (o *operator) Misnamed(keys []bls.PublicKey) {
 	o.Trouble(fmt.Errorf("the index that we have for %v is another key's; we will look it up again", keys[0]))
 	o.driver.Load().workers.Go(func() {
-		if err := o.ledger.Update(func(c *ledger.Contents) bool { return c.ForgetIndices(keys) }); err != nil {
+		if err := o.shareDB.Update(func(c *ledger.Contents) bool { return c.ForgetIndices(keys) }); err != nil {
 			o.log.Error("a wrong index stays", "error", err)
 		}
 	})
@@ -80,7 +80,7 @@ func (d *driver) submit(ctx context.Context, done []duty.Signed) {
 	}
 	d.sendUntilDue(ctx, due, func(ctx context.Context) error {
 		err := d.node.Submit(ctx, done)
-		d.book.Delivered(done, d.seams.Now(), err)
+		d.duties.Delivered(done, d.seams.Now(), err)
 		return err
 	})
 }

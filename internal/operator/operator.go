@@ -50,27 +50,27 @@ func (s *Seams) fillDefaults() {
 
 // operator is what exists from the start. What needs the chain, and so a beacon node's answer, is in driver.
 type operator struct {
-	dir      string
-	config   Config
-	card     deed.Card
-	ledger   *ledger.Ledger
-	desk     *desk.Desk
-	peerList peerList
-	seams    Seams
-	log      *slog.Logger
-	node     *beacon.Client
-	store    *slashing.Store
-	links    mesh.Links
-	done     <-chan struct{}
-	events   chan engine.Event
-	reseat   chan struct{} // the ledger has changed
+	dir        string
+	config     Config
+	record     deed.OperatorRecord
+	shareDB    *ledger.DB
+	keyManager *desk.Manager
+	peerList   peerList
+	seams      Seams
+	log        *slog.Logger
+	node       *beacon.Client
+	store      *slashing.Store
+	links      mesh.Links
+	done       <-chan struct{}
+	events     chan engine.Event
+	reseat     chan struct{} // the ledger has changed
 
 	driver       atomic.Pointer[driver]          // nil until the engine runs, and its frames are dropped until then
 	inService    atomic.Pointer[cluster.Cluster] // the seats last handed to the engine
 	blockSenders atomic.Pointer[engine.ExpectBlocks]
 	statusMu     sync.Mutex
-	status       engine.Status // as of the engine's last step
-	complaints   throttle      // of beacon nodes
+	status       engine.State // as of the engine's last step
+	complaints   throttle     // of beacon nodes
 }
 
 // Run runs the operator whose folder is dir, until ctx ends.
@@ -78,10 +78,10 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	seams.fillDefaults()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
-	var chores sync.WaitGroup
+	var periodicJobs sync.WaitGroup
 	defer func() {
 		stop()
-		chores.Wait()
+		periodicJobs.Wait()
 		for _, closer := range slices.Backward(opened) {
 			err = errors.Join(err, closer.Close())
 		}
@@ -97,7 +97,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		return err
 	}
 	opened = append(opened, lock)
-	if o.card, err = deed.LoadCard(filepath.Join(dir, CardFile)); err != nil {
+	if o.record, err = deed.LoadOperatorRecord(filepath.Join(dir, RecordFile)); err != nil {
 		return err
 	}
 	// A person may take any time over the password, so the fence is placed after that.
@@ -107,7 +107,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	}
 	startup := engine.NewStartup(o.instant())
 	folderOpen, chainFound := make(chan struct{}), make(chan error, 1)
-	o.node.Require(o.card.Network)
+	o.node.Require(o.record.Network)
 	var chain *duty.Chain
 	go func() {
 		var err error
@@ -115,7 +115,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		chainFound <- err
 	}()
 
-	if err := o.openLedger(password); err != nil {
+	if err := o.openShareDB(password); err != nil {
 		return err
 	}
 	collectOnlyWhenFull()
@@ -127,9 +127,9 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		opened = append(opened, closer)
 	}
 	close(folderOpen)
-	chores.Go(func() { o.desk.Run(ctx) })
-	chores.Go(func() { o.followLedger(ctx) })
-	log.Info("started", "operator", o.card.ID, "validators", o.ledger.Contents().Count().Validators, "listen", o.config.Listen)
+	periodicJobs.Go(func() { o.keyManager.Run(ctx) })
+	periodicJobs.Go(func() { o.followShareDB(ctx) })
+	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-chainFound; err != nil {
 		return err
@@ -148,7 +148,7 @@ func (o *operator) openStore() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	owner := slashing.Owner{Network: o.card.Network.GenesisValidatorsRoot, Identity: o.card.Identity}
+	owner := slashing.Owner{Network: o.record.Network.GenesisValidatorsRoot, Identity: o.record.Identity}
 	if o.store, err = slashing.Open(fs, owner); err != nil {
 		return nil, err
 	}

@@ -12,45 +12,45 @@ import (
 	"github.com/splitkey/splitkey/internal/wire"
 )
 
-// ceremonyFrames is how many more small frames a second a peer may send while a ceremony runs.
-const ceremonyFrames = 64
+// dkgFrames is how many more small frames a second a peer may send while a ceremony runs.
+const dkgFrames = 64
 
 // peerList is whom we link to: the ledger's peers, and for a time those of the ceremonies under way.
 type peerList struct {
-	mu         sync.Mutex // held until the links have the list
-	cards      map[cluster.OperatorID]deed.Card
-	seats      map[cluster.OperatorID]int // shared with us
-	ceremonies []*[]deed.Card             // the members of each
+	mu      sync.Mutex // held until the links have the list
+	records map[cluster.OperatorID]deed.OperatorRecord
+	seats   map[cluster.OperatorID]int // shared with us
+	dkgs    []*[]deed.OperatorRecord   // the members of each
 }
 
 // load takes the peers from a state of the ledger. The caller holds l.mu.
 func (l *peerList) load(contents *ledger.Contents) {
-	l.cards, l.seats = contents.Peers, contents.SharedSeats()
+	l.records, l.seats = contents.Peers, contents.SharedSeats()
 }
 
 // peers returns the list as the links take it. Those who sit with us no more are passive.
 func (o *operator) peers() []mesh.Peer {
 	l := &o.peerList
-	cards, inCeremony := map[cluster.OperatorID]deed.Card{}, map[cluster.OperatorID]bool{}
-	maps.Copy(cards, l.cards)
-	for _, ceremony := range slices.Backward(l.ceremonies) { // one that is ending must not shadow a new one
-		for _, card := range *ceremony {
-			known, listed := cards[card.ID]
-			inCeremony[card.ID] = true
-			if !listed || known.Identity == card.Identity && known.Edition < card.Edition {
-				cards[card.ID] = card
+	records, inDKG := map[cluster.OperatorID]deed.OperatorRecord{}, map[cluster.OperatorID]bool{}
+	maps.Copy(records, l.records)
+	for _, dkg := range slices.Backward(l.dkgs) { // one that is ending must not shadow a new one
+		for _, record := range *dkg {
+			known, listed := records[record.ID]
+			inDKG[record.ID] = true
+			if !listed || known.Identity == record.Identity && known.Sequence < record.Sequence {
+				records[record.ID] = record
 			}
 		}
 	}
-	peers := make([]mesh.Peer, 0, len(cards))
-	for id, card := range cards {
+	peers := make([]mesh.Peer, 0, len(records))
+	for id, record := range records {
 		budget := o.budget(l.seats[id])
-		if inCeremony[id] {
-			budget.FramesPerSecond += ceremonyFrames
-			budget.BytesPerSecond += ceremonyFrames * wire.SmallFrame
+		if inDKG[id] {
+			budget.FramesPerSecond += dkgFrames
+			budget.BytesPerSecond += dkgFrames * wire.SmallFrame
 		}
 		peers = append(peers, mesh.Peer{
-			ID: mesh.ID(id), Address: card.Address, Identity: card.Identity[:], Budget: budget, Passive: l.seats[id] == 0 && !inCeremony[id],
+			ID: mesh.ID(id), Address: record.Address, Identity: record.Identity[:], Budget: budget, Passive: l.seats[id] == 0 && !inDKG[id],
 		})
 	}
 	return peers

@@ -8,14 +8,14 @@ import (
 	"github.com/splitkey/splitkey/internal/mesh"
 )
 
-func TestCeremonyAddsPeersAndDisplacesNone(t *testing.T) {
-	card := func(id cluster.OperatorID, identity byte, address string, edition int) deed.Card {
-		return deed.Card{ID: id, Identity: deed.Key{identity}, Address: address, Edition: edition}
+func TestDKGAddsPeersAndDisplacesNone(t *testing.T) {
+	record := func(id cluster.OperatorID, identity byte, address string, sequence int) deed.OperatorRecord {
+		return deed.OperatorRecord{ID: id, Identity: deed.Key{identity}, Address: address, Sequence: sequence}
 	}
 	o := new(operator)
-	o.peerList.cards = map[cluster.OperatorID]deed.Card{2: card(2, 2, "member", 0), 3: card(3, 3, "former", 0), 4: card(4, 4, "old", 0)}
+	o.peerList.records = map[cluster.OperatorID]deed.OperatorRecord{2: record(2, 2, "member", 0), 3: record(3, 3, "former", 0), 4: record(4, 4, "old", 0)}
 	o.peerList.seats = map[cluster.OperatorID]int{2: 1}
-	o.peerList.ceremonies = []*[]deed.Card{{card(2, 9, "impostor", 1), card(4, 4, "moved", 1), card(5, 5, "newcomer", 0)}}
+	o.peerList.dkgs = []*[]deed.OperatorRecord{{record(2, 9, "impostor", 1), record(4, 4, "moved", 1), record(5, 5, "newcomer", 0)}}
 	want := map[mesh.ID]string{2: "member", 3: "former", 4: "moved", 5: "newcomer"}
 	for _, p := range o.peers() {
 		if p.Address != want[p.ID] || p.Identity[0] != byte(p.ID) || p.Passive != (p.ID == 3) {

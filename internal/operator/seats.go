@@ -11,11 +11,11 @@ import (
 	"github.com/splitkey/splitkey/internal/wait"
 )
 
-// followLedger keeps the links in step with the ledger, whether or not the engine runs, and passes each change on to the driver.
-func (o *operator) followLedger(ctx context.Context) {
-	for wait.ForSignal(ctx, o.ledger.Changed()) {
+// followShareDB keeps the links in step with the ledger, whether or not the engine runs, and passes each change on to the driver.
+func (o *operator) followShareDB(ctx context.Context) {
+	for wait.ForSignal(ctx, o.shareDB.Changed()) {
 		o.peerList.mu.Lock()
-		o.peerList.load(o.ledger.Contents())
+		o.peerList.load(o.shareDB.Contents())
 		o.relink()
 		o.peerList.mu.Unlock()
 		wait.Signal(o.reseat)
@@ -24,11 +24,11 @@ func (o *operator) followLedger(ctx context.Context) {
 
 // takeSeats returns what the ledger lets us sign now, and has the beacon node follow all whose duties may become ours.
 func (o *operator) takeSeats() (*cluster.Cluster, signer.Shares) {
-	contents := o.ledger.Contents()
-	var followed []beacon.Validator
+	contents := o.shareDB.Contents()
+	var followed []beacon.FollowedValidator
 	for key, v := range contents.Validators {
 		if v.Indexed && v.Held() {
-			followed = append(followed, beacon.Validator{Index: v.Index, PublicKey: key, FeeRecipient: v.Newest().FeeRecipient})
+			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, FeeRecipient: v.Newest().FeeRecipient})
 		}
 	}
 	o.node.SetValidators(followed)
@@ -42,7 +42,7 @@ func (o *operator) takeSeats() (*cluster.Cluster, signer.Shares) {
 
 // keepSeats hands each change of the ledger to the signer, the engine and the upkeep.
 func (d *driver) keepSeats(ctx context.Context, s *signer.Signer) {
-	keeper := &upkeep.Keeper{Ledger: d.ledger, Node: d.node, Chain: d.chain, Now: d.seams.Now, Log: d.log, Trouble: d.Trouble}
+	keeper := &upkeep.ChainFollower{ShareDB: d.shareDB, Node: d.node, Chain: d.chain, Now: d.seams.Now, Log: d.log, Trouble: d.Trouble}
 	changed := make(chan struct{}, 1)
 	d.workers.Go(func() { keeper.Run(ctx, changed) })
 	for wait.ForSignal(ctx, d.reseat) {

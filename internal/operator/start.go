@@ -25,7 +25,7 @@ func (o *operator) awaitChain(ctx context.Context, startup *engine.Startup, fold
 			}
 		}
 		startup.Look(o.instant(), pause+o.config.pace(), o.config.MaxClockSkew)
-		if isOpen && len(o.links.Status().SelfTwinReporters) > 0 {
+		if isOpen && len(o.links.Stats().SelfTwinReporters) > 0 {
 			startup.NoteTwin()
 		}
 		if isOpen && startup.Heard() {

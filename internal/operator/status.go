@@ -17,34 +17,34 @@ func (o *operator) serveStatus() (io.Closer, error) {
 }
 
 // outcomes returns an empty book until the engine runs.
-func (o *operator) outcomes() *outcome.Book {
+func (o *operator) outcomes() *outcome.Tracker {
 	if d := o.driver.Load(); d != nil {
-		return d.book
+		return d.duties
 	}
-	return outcome.NewBook(o.card.ID, nil)
+	return outcome.New(o.record.ID, nil)
 }
 
 // Observe implements status.Operator.
 func (o *operator) Observe() status.Snapshot {
-	s := status.Snapshot{Name: o.card.Name, Now: o.Now(), Book: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
-	s.Report = status.Report{
-		Operator:  o.card.ID,
-		Count:     o.ledger.Contents().Count(),
+	s := status.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
+	s.Status = status.Status{
+		Operator:  o.record.ID,
+		Count:     o.shareDB.Contents().Count(),
 		Ready:     s.Chain != nil,
-		Links:     o.links.Status(),
+		Links:     o.links.Stats(),
 		Beacons:   o.node.Health(),
 		SetAside:  o.store.SetAside(),
-		Total:     s.Book.Totals().Tally,
+		Total:     s.Tracker.Totals().Tally,
 		FileLimit: status.FileLimit(),
 	}
 	if s.Ready {
 		s.Cluster = o.inService.Load()
 	}
 	o.peerList.mu.Lock()
-	s.Cards, s.Seats = o.peerList.cards, o.peerList.seats
+	s.Records, s.Seats = o.peerList.records, o.peerList.seats
 	o.peerList.mu.Unlock()
 	o.statusMu.Lock()
-	s.Status = o.status
+	s.State = o.status
 	o.statusMu.Unlock()
 	return s
 }
@@ -59,8 +59,8 @@ func (o *operator) Vouch(context.Context) error {
 }
 
 // settle books the duties that are over, and has one line in the log speak for all the misses among them.
-func (d *driver) settle(accounts []engine.Account) {
-	missed, example := d.book.Settle(accounts)
+func (d *driver) settle(traces []engine.DutyTrace) {
+	missed, example := d.duties.Settle(traces)
 	if missed == 0 {
 		return
 	}
@@ -75,5 +75,5 @@ func (d *driver) settle(accounts []engine.Account) {
 		}
 	}
 	d.log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, such as validator %d's %s: %s",
-		example.Slot, missed, len(accounts), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
+		example.Slot, missed, len(traces), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
 }

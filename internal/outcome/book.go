@@ -18,8 +18,8 @@ const (
 	keptMisses = 256  // of any age
 )
 
-// Book keeps an operator's outcomes. It has no goroutine or timer, and any goroutine may use it.
-type Book struct {
+// Tracker keeps an operator's outcomes. It has no goroutine or timer, and any goroutine may use it.
+type Tracker struct {
 	self  cluster.OperatorID
 	chain *duty.Chain
 
@@ -32,13 +32,13 @@ type Book struct {
 	peers      peerRecords
 }
 
-// NewBook returns an empty book.
-func NewBook(self cluster.OperatorID, chain *duty.Chain) *Book {
-	return &Book{self: self, chain: chain, deliveries: map[duty.Duty]delivery{}, totals: Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}}}
+// New returns an empty book.
+func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
+	return &Tracker{self: self, chain: chain, deliveries: map[duty.Duty]delivery{}, totals: Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}}}
 }
 
 // Delivered notes what the beacon node said to whole signatures.
-func (b *Book) Delivered(done []duty.Signed, at time.Time, err error) {
+func (b *Tracker) Delivered(done []duty.Signed, at time.Time, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, s := range done {
@@ -51,15 +51,15 @@ func (b *Book) Delivered(done []duty.Signed, at time.Time, err error) {
 }
 
 // Settle judges accounts, and returns how many are misses, with the last of those.
-func (b *Book) Settle(accounts []engine.Account) (missed int, example Duty) {
+func (b *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var latest duty.Slot
-	for _, a := range accounts {
+	for _, a := range traces {
 		latest = a.Duty.Slot
 		start := b.chain.Start(latest)
 		opens, due := b.chain.Window(a.Duty.Kind, latest)
-		e := &entry{Account: a, delivery: b.deliveries[a.Duty], self: b.self, opens: opens.Sub(start), due: due.Sub(start)}
+		e := &entry{DutyTrace: a, delivery: b.deliveries[a.Duty], self: b.self, opens: opens.Sub(start), due: due.Sub(start)}
 		e.reason, _ = e.explain()
 		if e.missed() {
 			missed++
@@ -83,7 +83,7 @@ func (b *Book) Settle(accounts []engine.Account) (missed int, example Duty) {
 func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
 
 // slot returns the summary to add to. Those of later slots came from a clock that has since gone back.
-func (b *Book) slot(s duty.Slot) *Slot {
+func (b *Tracker) slot(s duty.Slot) *Slot {
 	for len(b.slots) > 0 && b.slots[len(b.slots)-1].Slot > s {
 		b.slots = b.slots[:len(b.slots)-1]
 	}
@@ -99,7 +99,7 @@ func (s *Slot) add(e *entry, took time.Duration) {
 }
 
 // Slots returns the latest slots that had a duty, oldest first.
-func (b *Book) Slots() []Slot {
+func (b *Tracker) Slots() []Slot {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	slots := slices.Clone(b.slots)
@@ -110,14 +110,14 @@ func (b *Book) Slots() []Slot {
 }
 
 // remembered returns copies, so that the reader does its work without holding up the engine.
-func (b *Book) remembered() (misses, recent []*entry) {
+func (b *Tracker) remembered() (misses, recent []*entry) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.Clone(b.misses), slices.Clone(b.recent)
 }
 
 // Duties returns up to most of the remembered duties that are wanted: the misses first, and of each sort the newest first.
-func (b *Book) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
+func (b *Tracker) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
 	misses, recent := b.remembered()
 	found := []Duty{}
 	done := slices.DeleteFunc(recent, (*entry).missed)
@@ -130,7 +130,7 @@ func (b *Book) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
 }
 
 // Latency returns how long each phase took in the remembered attestations.
-func (b *Book) Latency() []Latency {
+func (b *Tracker) Latency() []Latency {
 	var spans [len(Phases)][]time.Duration
 	_, recent := b.remembered()
 	for _, e := range recent {

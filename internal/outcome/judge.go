@@ -18,7 +18,7 @@ const longestDetail = 300
 
 // entry is an account with our beacon node's part in it, and the verdict. It is not changed once judged.
 type entry struct {
-	engine.Account
+	engine.DutyTrace
 	delivery
 	self       cluster.OperatorID
 	opens, due time.Duration
@@ -113,7 +113,7 @@ func (e *entry) awaitedPartials() bool {
 	return e.Trace.Collecting && e.Trace.Decided != 0 && e.Trace.Decided <= e.cutoff()
 }
 
-func (e *entry) conduct(m engine.Showing) Conduct {
+func (e *entry) conduct(m engine.MemberTrace) Conduct {
 	switch {
 	case m.Lied:
 		return Lying

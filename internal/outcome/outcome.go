@@ -92,8 +92,8 @@ type Latency struct {
 	MaxMS float64 `json:"max_ms"`
 }
 
-// Record is how a peer has done of late, in the attestations that we shared.
-type Record struct {
+// ConductCounts is how a peer has done of late, in the attestations that we shared.
+type ConductCounts struct {
 	Duties int `json:"duties"`
 	Absent int `json:"absent"`
 	Late   int `json:"late"`

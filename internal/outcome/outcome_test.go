@@ -19,12 +19,12 @@ const ms = time.Millisecond
 var chain = &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second}
 
 // signed is an attestation that operator 1 did its part in, with operator 4 as given.
-func signed(s duty.Slot, fourth engine.Showing) engine.Account {
+func signed(s duty.Slot, fourth engine.MemberTrace) engine.DutyTrace {
 	fourth.ID = 4
-	members := []engine.Showing{{ID: 1}, {ID: 2, Heard: ms, Partial: ms}, {ID: 3, Heard: ms, Partial: ms}, fourth}
-	return engine.Account{
+	members := []engine.MemberTrace{{ID: 1}, {ID: 2, Heard: ms, Partial: ms}, {ID: 3, Heard: ms, Partial: ms}, fourth}
+	return engine.DutyTrace{
 		Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Done: true, Released: 30 * ms,
-		Trace: &engine.Trace{Members: members, Round: 1, Opened: 5 * ms, Fetched: 10 * ms, Decided: 20 * ms},
+		Trace: &engine.TaskTrace{Members: members, Round: 1, Opened: 5 * ms, Fetched: 10 * ms, Decided: 20 * ms},
 	}
 }
 
@@ -41,12 +41,12 @@ func TestTheCatalogueIsInTheDocuments(t *testing.T) {
 }
 
 func TestMemoryIsBoundedAndAnOldMissOutlastsTheRest(t *testing.T) {
-	b := NewBook(1, chain)
-	miss := engine.Account{Duty: duty.Duty{Kind: duty.KindProposal}, Trace: new(engine.Trace), Failure: &engine.Failure{Closed: true}}
-	b.Settle([]engine.Account{miss})
+	b := New(1, chain)
+	miss := engine.DutyTrace{Duty: duty.Duty{Kind: duty.KindProposal}, Trace: new(engine.TaskTrace), Failure: &engine.Failure{Closed: true}}
+	b.Settle([]engine.DutyTrace{miss})
 	for s := range duty.Slot(3000) {
 		b.Delivered([]duty.Signed{{Duty: duty.Duty{Slot: s}}}, chain.Start(s), nil)
-		b.Settle(slices.Repeat([]engine.Account{signed(s, engine.Showing{})}, 100))
+		b.Settle(slices.Repeat([]engine.DutyTrace{signed(s, engine.MemberTrace{})}, 100))
 	}
 	if len(b.slots) != keptSlots || len(b.recent) != keptDuties || len(b.deliveries) > 1 || b.Totals().Signed != 300_000 {
 		t.Errorf("%d slots, %d duties, %d deliveries, %+v", len(b.slots), len(b.recent), len(b.deliveries), b.Totals().Tally)
@@ -57,16 +57,16 @@ func TestMemoryIsBoundedAndAnOldMissOutlastsTheRest(t *testing.T) {
 	if record := b.Peers(nil)[4]; record.Absent != 100*(3000-1024) {
 		t.Errorf("the record is not that of the last two terms: %+v", record)
 	}
-	b.Settle(slices.Repeat([]engine.Account{miss}, 1000)) // and the clock has gone back
+	b.Settle(slices.Repeat([]engine.DutyTrace{miss}, 1000)) // and the clock has gone back
 	if len(b.misses) != keptMisses || len(b.slots) != 1 {
 		t.Errorf("%d misses, %d slots", len(b.misses), len(b.slots))
 	}
 }
 
 func TestAPhaseThatOthersCarriedUsPastEndsWithTheNext(t *testing.T) {
-	b, a := NewBook(1, chain), signed(0, engine.Showing{})
+	b, a := New(1, chain), signed(0, engine.MemberTrace{})
 	a.Trace.Opened, a.Trace.Fetched = 2*time.Second, 0
-	b.Settle([]engine.Account{a})
+	b.Settle([]engine.DutyTrace{a})
 	want := []Step{{"wait", 0, 20, false}, {"fetch", 20, 20, false}, {"agree", 20, 20, false}, {"sign", 20, 30, false}}
 	if got := b.recent[0].view().Steps; !slices.Equal(got, want) || b.Latency()[3] != (Latency{"sign", 1, 10, 10, 10}) {
 		t.Errorf("%v\n%v", got, b.Latency())
@@ -74,24 +74,24 @@ func TestAPhaseThatOthersCarriedUsPastEndsWithTheNext(t *testing.T) {
 }
 
 func TestOnlyWhatAnHonestMemberCannotBeMadeToDoGoesOnItsRecord(t *testing.T) {
-	b := NewBook(1, chain)
-	expect := func(why string, a engine.Account, want Standing) {
+	b := New(1, chain)
+	expect := func(why string, a engine.DutyTrace, want PeerConduct) {
 		t.Helper()
-		if b.Settle([]engine.Account{a}); b.Peers(new([32]byte))[4] != want {
+		if b.Settle([]engine.DutyTrace{a}); b.Peers(new([32]byte))[4] != want {
 			t.Errorf("%s: %+v, want %+v", why, b.Peers(new([32]byte))[4], want)
 		}
 	}
-	led, foreign, alone := signed(0, engine.Showing{}), signed(0, engine.Showing{}), signed(0, engine.Showing{})
+	led, foreign, alone := signed(0, engine.MemberTrace{}), signed(0, engine.MemberTrace{}), signed(0, engine.MemberTrace{})
 	led.Duty.Kind, foreign.Pool[0], alone.Trace.Members[1].Heard, alone.Trace.Members[2].Heard = duty.KindProposal, 1, 0, 0
-	expect("a duty with a leader", led, Standing{})
-	expect("another pool's", foreign, Standing{})
-	expect("we heard nobody", alone, Standing{})
+	expect("a duty with a leader", led, PeerConduct{})
+	expect("another pool's", foreign, PeerConduct{})
+	expect("we heard nobody", alone, PeerConduct{})
 
-	voted, collected := signed(2, engine.Showing{Heard: ms}), signed(1, engine.Showing{Heard: ms})
+	voted, collected := signed(2, engine.MemberTrace{Heard: ms}), signed(1, engine.MemberTrace{Heard: ms})
 	collected.Trace.Collecting = true
-	expect("its partial never came", collected, Standing{Late, Record{Duties: 1, Late: 1}})
-	expect("we could not see its partial", voted, Standing{Late, Record{Duties: 2, Late: 1}})
-	collected = signed(3, engine.Showing{Heard: ms, Partial: ms})
+	expect("its partial never came", collected, PeerConduct{Late, ConductCounts{Duties: 1, Late: 1}})
+	expect("we could not see its partial", voted, PeerConduct{Late, ConductCounts{Duties: 2, Late: 1}})
+	collected = signed(3, engine.MemberTrace{Heard: ms, Partial: ms})
 	collected.Trace.Collecting = true
-	expect("its partial came", collected, Standing{Present, Record{Duties: 3, Late: 1}})
+	expect("its partial came", collected, PeerConduct{Present, ConductCounts{Duties: 3, Late: 1}})
 }

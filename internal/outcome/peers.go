@@ -23,15 +23,15 @@ type poolPeer struct {
 }
 
 type peerRecord struct {
-	Record
+	ConductCounts
 	latest Conduct
 	slot   duty.Slot // of the latest conduct
 }
 
-// Standing is a peer's record, and how it does now: as in its last attestation, unless its record holds a lie.
-type Standing struct {
+// PeerConduct is a peer's record, and how it does now: as in its last attestation, unless its record holds a lie.
+type PeerConduct struct {
 	Conduct Conduct `json:"conduct"`
-	Record
+	ConductCounts
 }
 
 // turnTo begins a new period, if the epoch is in one.
@@ -42,11 +42,11 @@ func (r *peerRecords) turnTo(epoch duty.Epoch) {
 }
 
 // Caught puts a lie on a peer's record.
-func (b *Book) Caught(lie engine.Caught) {
+func (b *Tracker) Caught(lie engine.Caught) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.peers.turnTo(b.chain.EpochOf(lie.Slot))
-	key := poolPeer{lie.Pool, lie.Liar}
+	key := poolPeer{lie.Pool, lie.Peer}
 	rec := b.peers.now[key]
 	rec.Lies++
 	b.peers.now[key] = rec
@@ -79,22 +79,22 @@ func (r *peerRecords) add(e *entry, epoch duty.Epoch) {
 	}
 }
 
-func (r Record) plus(o Record) Record {
-	return Record{r.Duties + o.Duties, r.Absent + o.Absent, r.Late + o.Late, r.Lies + o.Lies}
+func (r ConductCounts) plus(o ConductCounts) ConductCounts {
+	return ConductCounts{r.Duties + o.Duties, r.Absent + o.Absent, r.Late + o.Late, r.Lies + o.Lies}
 }
 
 // Peers returns how each peer has done in the duties of one pool, or with nil, of all.
-func (b *Book) Peers(pool *[32]byte) map[cluster.OperatorID]Standing {
+func (b *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	standings, newest := map[cluster.OperatorID]Standing{}, map[cluster.OperatorID]duty.Slot{}
+	standings, newest := map[cluster.OperatorID]PeerConduct{}, map[cluster.OperatorID]duty.Slot{}
 	for _, records := range []map[poolPeer]peerRecord{b.peers.past, b.peers.now} {
 		for key, rec := range records {
 			if pool != nil && key.pool != *pool {
 				continue
 			}
 			s := standings[key.peer]
-			s.Record = s.plus(rec.Record)
+			s.ConductCounts = s.plus(rec.ConductCounts)
 			if s.Lies > 0 {
 				s.Conduct = Lying
 			} else if rec.slot >= newest[key.peer] {

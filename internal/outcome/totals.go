@@ -73,7 +73,7 @@ func (t *Totals) add(e *entry) (took time.Duration) {
 }
 
 // Totals returns the counts so far.
-func (b *Book) Totals() Totals {
+func (b *Tracker) Totals() Totals {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t := b.totals

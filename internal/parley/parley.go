@@ -140,8 +140,8 @@ func decode[T any](encoded codec.Raw) (decoded T, err error) {
 }
 
 // Next reads the pool's next request.
-func (c *Conn) Next(patience time.Duration) (r Request, err error) {
-	if err := c.SetDeadline(time.Now().Add(patience)); err != nil {
+func (c *Conn) Next(timeout time.Duration) (r Request, err error) {
+	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return r, err
 	}
 	request, err := read(c, RequestFormat, maxRequest+maxEach)

@@ -15,24 +15,24 @@ const Version = 3
 
 // The steps of a ceremony, in their order. Up to Store, all that they leave behind ends with the connection.
 var (
-	Greet    = Step[Greeting, None]{"greet"}
-	Meet     = Step[deed.Card, None]{"meet"}
-	Open     = Step[Opening, Admission]{"open"}
-	Exchange = Step[Awaited, ceremony.Report]{"exchange"}
-	Answer   = Step[ceremony.Appeal, ceremony.Sealed]{"answer"}
-	Unseal   = Step[ceremony.Sealed, []byte]{"unseal"} // gives the disclosed key, if the answer is bad
-	Store    = Step[Choice, Receipt]{"store"}
-	Release  = Step[Handover, deed.Release]{"release"}
-	Commit   = Step[deed.Certificate, Committed]{"commit"}
+	Greet             = Step[Greeting, None]{"greet"}
+	Meet              = Step[deed.OperatorRecord, None]{"meet"}
+	Open              = Step[Opening, Admission]{"open"}
+	Exchange          = Step[Awaited, ceremony.DealReview]{"exchange"}
+	Justify           = Step[ceremony.Complaint, ceremony.Justification]{"answer"}
+	OpenJustification = Step[ceremony.Justification, []byte]{"unseal"} // gives the disclosed key, if the answer is bad
+	Store             = Step[Choice, Receipt]{"store"}
+	Handover          = Step[HandoverRequest, deed.Handover]{"release"}
+	Commit            = Step[deed.Certificate, Committed]{"commit"}
 )
 
 // The steps that stand alone.
 var (
-	List    = Step[int, Page]{"list"}
-	Survey  = Step[Inquiry, Holding]{"survey"}
-	Testify = Step[cluster.OperatorID, Testimony]{"testify"}
-	Exit    = Step[ExitOrder, ExitPartial]{"exit"}
-	Discard = Step[deed.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
+	List          = Step[int, Page]{"list"}
+	Survey        = Step[Inquiry, Holding]{"survey"}
+	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"testify"}
+	Exit          = Step[ExitOrder, ExitPartial]{"exit"}
+	Discard       = Step[deed.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
 )
 
 // None is an answer that says only yes.
@@ -47,9 +47,9 @@ type Greeting struct {
 
 // Opening asks an operator to take part in an item.
 type Opening struct {
-	ceremony.Item `codec:"1,session"`
-	Import        *ceremony.Deal `codec:"2,import_deal"`
-	Unknown       codec.Unknown
+	ceremony.Session `codec:"1,session"`
+	Import           *ceremony.Deal `codec:"2,import_deal"`
+	Unknown          codec.Unknown
 }
 
 // Admission says how it takes part.
@@ -61,30 +61,30 @@ type Admission struct {
 
 // Awaited tells a member from whom to expect a deal.
 type Awaited struct {
-	Item    deed.Digest          `codec:"1,session"`
+	Session deed.Digest          `codec:"1,session"`
 	Dealers []cluster.OperatorID `codec:"2,dealers"`
 	Unknown codec.Unknown
 }
 
 // Choice tells a member the places of the dealers whose deals count.
 type Choice struct {
-	Item    deed.Digest `codec:"1,session"`
+	Session deed.Digest `codec:"1,session"`
 	Dealers []int       `codec:"2,dealers"`
 	Unknown codec.Unknown
 }
 
 // Receipt says that a member's share is on disk.
 type Receipt struct {
-	Record    deed.Record    `codec:"1,record"`
+	Sharing   deed.Sharing   `codec:"1,record"`
 	Signature deed.Signature `codec:"2,signature"`
 	Unknown   codec.Unknown
 }
 
-// Handover asks a former member to stop, at the ceiling or as soon after as it can, in favour of a record.
-type Handover struct {
-	deed.Heir `codec:"1,pending_reshare"`
-	Ceiling   slashing.Floor `codec:"2,signing_limit"`
-	Unknown   codec.Unknown
+// HandoverRequest asks a former member to stop, at the ceiling or as soon after as it can, in favour of a record.
+type HandoverRequest struct {
+	deed.PendingReshare `codec:"1,pending_reshare"`
+	SigningLimit        slashing.Watermark `codec:"2,signing_limit"`
+	Unknown             codec.Unknown
 }
 
 // Committed says that a certificate is on disk.
@@ -113,25 +113,25 @@ type Inquiry struct {
 }
 
 // Listed returns what a member that holds a record's share has in its Page.
-func Listed(r *deed.Record) Inquiry {
+func Listed(r *deed.Sharing) Inquiry {
 	return Inquiry{PublicKey: r.PublicKey, Generations: r.Generation + 1, Dealt: r.Dealt()}
 }
 
 // Holding is what an operator has of a validator.
 type Holding struct {
-	Generations []uint32 `codec:"1,generations"`                // of its shares
-	Pending     []uint32 `codec:"2,pending_generations"`        // of those whose certificate it lacks
-	Watching    bool     `codec:"3,doppelganger_check_running"` // it does not sign yet, since the key may run elsewhere
-	SeenLive    bool     `codec:"4,doppelganger_found"`         // it does not sign, since the key did
+	Generations          []uint32 `codec:"1,generations"`                // of its shares
+	Pending              []uint32 `codec:"2,pending_generations"`        // of those whose certificate it lacks
+	DoppelgangerChecking bool     `codec:"3,doppelganger_check_running"` // it does not sign yet, since the key may run elsewhere
+	DoppelgangerDetected bool     `codec:"4,doppelganger_found"`         // it does not sign, since the key did
 
 	// What the pool may have forgotten.
-	Newer   *deed.Certificate `codec:"5,newer_certificate"`
-	Heir    *deed.Heir        `codec:"6,pending_reshare"`
-	Unknown codec.Unknown
+	Newer          *deed.Certificate    `codec:"5,newer_certificate"`
+	PendingReshare *deed.PendingReshare `codec:"6,pending_reshare"`
+	Unknown        codec.Unknown
 }
 
-// Testimony is how another member has done of late, in this pool's attestations. Nothing proves it.
-type Testimony struct {
+// PeerStats is how another member has done of late, in this pool's attestations. Nothing proves it.
+type PeerStats struct {
 	Duties  uint32 `codec:"1,duties"`
 	Absent  uint32 `codec:"2,absent"`
 	Late    uint32 `codec:"3,late"`

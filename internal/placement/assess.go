@@ -12,8 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 )
 
-// Report is how well some committees are spread.
-type Report struct {
+// Assessment is how well some committees are spread.
+type Assessment struct {
 	Validators int
 	Load       []Operator     // by name, with the committees' seats counted
 	Unlabelled map[string]int // for each label, how many operators do not give it
@@ -49,11 +49,11 @@ func (f Failure) worseThan(g Failure) bool {
 }
 
 // Assess reports on committees whose seats are not yet counted in ops. Members that are not in ops are passed over.
-func Assess(ops []Operator, committees [][]cluster.OperatorID) Report {
+func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 	r := newRoster(slices.SortedFunc(slices.Values(ops), func(a, b Operator) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	}))
-	report := Report{Validators: len(committees), Load: r.ops, Unlabelled: map[string]int{}}
+	report := Assessment{Validators: len(committees), Load: r.ops, Unlabelled: map[string]int{}}
 	var causes []string // the labels, then the operators
 	for _, l := range r.labels {
 		causes = append(causes, l.String())
@@ -130,7 +130,7 @@ func (f Failure) String() string {
 }
 
 // String is a table of the load, and then the worst failures.
-func (r Report) String() string {
+func (r Assessment) String() string {
 	var b strings.Builder
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "operator\tseats\tcapacity\tlabels")

@@ -11,13 +11,13 @@ import (
 
 // adoptPublished takes in what the cluster file has and the book lacks, before the next command overwrites it.
 func (p *Pool) adoptPublished() {
-	file, err := deed.LoadCluster(p.path(ClusterFile))
-	if err != nil || file.Charter.Key != p.charter.Key || !file.Signed() {
+	file, err := deed.LoadClusterFile(p.path(ClusterFile))
+	if err != nil || file.Definition.Key != p.definition.Key || !file.Signed() {
 		return
 	}
-	for _, card := range file.Operators {
-		if known, listed := p.book.Operators[card.ID]; !listed || known.Member() == card.Member() && card.Edition > known.Edition {
-			p.book.Operators[card.ID] = card
+	for _, record := range file.Operators {
+		if known, listed := p.registry.Operators[record.ID]; !listed || known.Member() == record.Member() && record.Sequence > known.Sequence {
+			p.registry.Operators[record.ID] = record
 		}
 	}
 	p.adopt(file.Validators)
@@ -39,7 +39,7 @@ func (p *Pool) adopt(certificates []*deed.Certificate) {
 		switch {
 		case e == nil:
 			e = &entry{Certificate: c, InForce: true, Found: true}
-			p.book.Validators = append(p.book.Validators, e)
+			p.registry.Validators = append(p.registry.Validators, e)
 		case onlyPlanned(e) || c.Succeeds(e.Certificate):
 			mayHaveLeft = append(mayHaveLeft, e.seated()...)
 			delete(plansByTicket, c.Ticket)
@@ -55,7 +55,7 @@ func (p *Pool) adopt(certificates []*deed.Certificate) {
 
 // owns reports whether a certificate has terms and a ticket that one of this pool's validators can have.
 func (p *Pool) owns(c *deed.Certificate) bool {
-	return p.charter.Allows(c.Terms) == nil && ceremony.TicketFits(&c.Record)
+	return p.definition.Allows(c.ValidatorParameters) == nil && ceremony.TicketFits(&c.Sharing)
 }
 
 // adopt is regain for a certificate that may be a thief's. One that the book had not planned so gets no deposit.
@@ -77,11 +77,11 @@ func (e *entry) regain(c *deed.Certificate) {
 // pool key could have sealed a first one with other members, or for an import, with another key.
 func (plan *planned) madeAs(c *deed.Certificate) bool {
 	switch {
-	case !ceremony.TicketFits(&c.Record):
+	case !ceremony.TicketFits(&c.Sharing):
 		return false
 	case c.Imported():
 		return true // the ticket names the key, and only its owner can have certified it
-	case c.Terms != plan.Terms:
+	case c.ValidatorParameters != plan.ValidatorParameters:
 		return false
 	case c.Generation > 0:
 		return true // the guardian has approved its members

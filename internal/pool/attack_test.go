@@ -26,19 +26,19 @@ import (
 )
 
 // harvest asks honest members, in an odd order, and returns the secret of each dealer that it learns.
-func harvest(it ceremony.Item, conns map[id]*parley.Conn) (xs []int, secrets []*bls.SecretKey) {
-	awaited := parley.Awaited{Item: it.Digest(), Dealers: it.Dealers().IDs()}
+func harvest(it ceremony.Session, conns map[id]*parley.Conn) (xs []int, secrets []*bls.SecretKey) {
+	awaited := parley.Awaited{Session: it.Digest(), Dealers: it.Dealers().IDs()}
 	at, points := map[id][]int{}, map[id][]*bls.SecretKey{}
 	for place, m := range it.Members {
 		report, _ := put(conns[m.ID], parley.Exchange, 0, awaited)
 		_, _ = put(conns[m.ID], parley.Exchange, 5*time.Second, awaited)
-		for _, a := range report.Appeals {
-			sealed, _ := put(conns[a.Dealer], parley.Answer, 0, a)
-			if disclosed, _ := put(conns[m.ID], parley.Unseal, 0, sealed); disclosed != nil {
+		for _, a := range report.Complaints {
+			justification, _ := put(conns[a.Dealer], parley.Justify, 0, a)
+			if disclosed, _ := put(conns[m.ID], parley.OpenJustification, 0, justification); disclosed != nil {
 				a.Signature = deed.Signature{}
 				info := deed.Hash(ceremony.ComplaintFormat, a)
 				key := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(disclosed))
-				share := must(bls.SecretKeyFromBytes(must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info[:], sealed.Box))))
+				share := must(bls.SecretKeyFromBytes(must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info[:], justification.Box))))
 				at[a.Dealer], points[a.Dealer] = append(at[a.Dealer], place+1), append(points[a.Dealer], share)
 			}
 		}
@@ -54,14 +54,14 @@ func harvest(it ceremony.Item, conns map[id]*parley.Conn) (xs []int, secrets []*
 func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	it := w.planned()
 	conns := w.openEverywhere(it, nil)
 	_, secrets := harvest(it, conns)
 	if len(secrets) == 0 {
 		return
 	}
-	must(w.finish(it, conns, slashing.Floor{}))
+	must(w.finish(it, conns, slashing.Watermark{}))
 	w.done(w.pool.Create(t.Context()))
 	t.Errorf("the thief knows %d dealers' secrets; it holds the key of the real pool's deposit: %v",
 		len(secrets), must(bls.SumSecrets(secrets)).PublicKey() == w.deposits()[0].PublicKey)
@@ -71,57 +71,57 @@ func TestStepsOutOfOrderDiscloseNoLiveKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
-	it := ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: c.Members, Previous: c}
+	it := ceremony.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Members: c.Members, Previous: c}
 	if xs, shares := harvest(it, w.openEverywhere(it, consentOf(w.secret("pool.guardian", "guardian")))); len(xs) > 0 {
 		t.Errorf("the pool knows %d shares; the whole key: %v", len(xs), must(bls.CombineSecrets(xs, shares)).PublicKey() == c.PublicKey)
 	}
 }
 
-func TestAThiefSetsNoFloorOnANewKey(t *testing.T) {
+func TestAThiefSetsNoWatermarkOnANewKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	it := w.planned()
-	if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Floor{Target: 1 << 60}); err != nil {
+	if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Watermark{Target: 1 << 60}); err != nil {
 		return
 	}
 	must(w.pool.Create(t.Context()))
-	if len(w.deposits()) > 0 && w.pool.Validators()[0].Floor.Target > 0 {
-		t.Errorf("a deposit is out for a key that signs from epoch %d; a refresh says: %v", w.pool.Validators()[0].Floor.Target, must(w.pool.Refresh(t.Context(), nil)))
+	if len(w.deposits()) > 0 && w.pool.Validators()[0].LowWatermark.Target > 0 {
+		t.Errorf("a deposit is out for a key that signs from epoch %d; a refresh says: %v", w.pool.Validators()[0].LowWatermark.Target, must(w.pool.Refresh(t.Context(), nil)))
 	}
 }
 
-func TestAThiefSetsNoFloorOnAnImport(t *testing.T) {
+func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
 	c := *w.pool.Validators()[0] // it is in cluster.json
-	c.Floor.Target = 1 << 60
+	c.LowWatermark.Target = 1 << 60
 	c.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
 	for _, m := range four {
 		_ = ask(w.visit(m, c.Pool, nil), parley.Commit, c)
 	}
-	o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
-	if got := w.nodes[1].stored().Validators[c.PublicKey].Newest().Floor.Target; got > 100 {
+	o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
+	if got := w.nodes[1].stored().Validators[c.PublicKey].Newest().LowWatermark.Target; got > 100 {
 		t.Errorf("the members sign from epoch %d, and the pool is told: %d done, from epoch %d", got, o.Done, o.Epoch)
 	}
 }
 
 // squat has a pool seat one operator with three made-up ones, and give that up again.
 func (w *world) squat(name string, victim id, ids ...id) {
-	charter := must(deed.LoadCharter(filepath.Join(w.dir, name, pool.CharterFile)))
-	it := ceremony.Item{Terms: charter.Terms(), Ticket: deed.Digest{9}, Members: deed.Committee{w.nodes[victim].card.Member()}}
-	conn := w.visit(victim, charter.Key, nil)
+	definition := must(deed.LoadPoolDefinition(filepath.Join(w.dir, name, pool.DefinitionFile)))
+	it := ceremony.Session{ValidatorParameters: definition.DefaultParameters(), Ticket: deed.Digest{9}, Members: deed.Committee{w.nodes[victim].record.Member()}}
+	conn := w.visit(victim, definition.Key, nil)
 	for _, fake := range ids {
 		_, identity, _ := ed25519.GenerateKey(nil)
-		card := must(deed.Card{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identity))
-		_ = ask(conn, parley.Meet, card)
-		it.Members = append(it.Members, card.Member())
+		record := must(deed.OperatorRecord{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identity))
+		_ = ask(conn, parley.Meet, record)
+		it.Members = append(it.Members, record.Member())
 	}
 	deals := must(it.Split(must(bls.GenerateKey(rand.Reader)), w.secret(name+"/"+pool.KeyFile, "pool")))
-	_ = ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[0]})
-	_ = ask(conn, parley.Store, parley.Choice{Item: it.Digest(), Dealers: []int{0}})
+	_ = ask(conn, parley.Open, parley.Opening{Session: it, Import: &deals[0]})
+	_ = ask(conn, parley.Store, parley.Choice{Session: it.Digest(), Dealers: []int{0}})
 	_ = ask(conn, parley.Discard, it.Ticket)
 	_ = conn.Close()
 }
@@ -144,7 +144,7 @@ func TestAnIDThatAnotherPoolGaveUpIsFree(t *testing.T) {
 
 // takesLittleMemory sends operator 1 a request, and measures until await returns. Its callers must not be parallel.
 func (w *world) takesLittleMemory(body []byte, await func(io.Reader)) {
-	conn := w.visit(1, w.pool.Charter().Key, nil)
+	conn := w.visit(1, w.pool.Definition().Key, nil)
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
@@ -171,7 +171,7 @@ func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}} {
 		padded := codec.Marshal(struct {
-			Record    deed.Record      `codec:"1,record"`
+			Sharing   deed.Sharing     `codec:"1,record"`
 			Receipts  []deed.Signature `codec:"2,receipts"`
 			Handovers []codec.Raw      `codec:"3,handovers"`
 		}{Handovers: slices.Repeat([]codec.Raw{{emptyMap}}, size.handovers)})
@@ -205,7 +205,7 @@ func TestOneMissedCallStripsNobody(t *testing.T) {
 	}
 }
 
-func TestAnOldBookGivesAnEvictedOperatorNoShare(t *testing.T) {
+func TestAnOldRegistryGivesAnEvictedOperatorNoShare(t *testing.T) {
 	t.Parallel()
 	w, old := afterAnEviction(t)
 	w.epoch.Add(1)
@@ -216,12 +216,12 @@ func TestAnOldBookGivesAnEvictedOperatorNoShare(t *testing.T) {
 	}
 }
 
-func TestABackupWithAnHeirCatchesUp(t *testing.T) {
+func TestABackupWithAnSuccessorCatchesUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	w.failRelease()
-	backup := w.book()
+	backup := w.registry()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	w.epoch.Add(1)
 	w.reopen(backup)
@@ -236,7 +236,7 @@ func TestABackupFromBeforeAHalfReleaseFinishesIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
-	backup := w.book()
+	backup := w.registry()
 	w.failRelease(1, 2)
 	w.reopen(backup)
 	for range 3 {
@@ -251,8 +251,8 @@ func TestABackupFromBeforeAHalfReleaseFinishesIt(t *testing.T) {
 func TestARestoredFolderWarnsOfADepositThatMayBeSent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
-	backup := w.book()
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
+	backup := w.registry()
 	w.done(w.pool.Create(t.Context())) // and sent: this world's chain knows every key
 	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
 	w.reopen(backup)
@@ -265,14 +265,14 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	key, guardian := w.secret("pool/"+pool.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
-	identities, cards := map[id]ed25519.PrivateKey{}, []deed.Card{}
+	identities, records := map[id]ed25519.PrivateKey{}, []deed.OperatorRecord{}
 	var fakes deed.Committee
 	for _, fake := range []id{11, 12, 13, 14} {
 		_, identities[fake], _ = ed25519.GenerateKey(nil)
-		cards = append(cards, must(deed.Card{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identities[fake])))
-		fakes, w.nodes[fake] = append(fakes, cards[len(cards)-1].Member()), &node{w: w}
+		records = append(records, must(deed.OperatorRecord{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identities[fake])))
+		fakes, w.nodes[fake] = append(fakes, records[len(records)-1].Member()), &node{w: w}
 	}
-	conn := w.visit(1, deed.KeyOf(key), consentOf(guardian), cards...)
+	conn := w.visit(1, deed.KeyOf(key), consentOf(guardian), records...)
 	sign := func(c *deed.Certificate) {
 		for _, m := range c.Members {
 			if m.ID != 1 {
@@ -280,7 +280,7 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 			}
 		}
 		for _, m := range c.Former {
-			c.Releases = append(c.Releases, deed.Release{From: m.ID, Signature: deed.Sign(identities[m.ID], deed.Release{From: m.ID}.Digest(c.Digest()))})
+			c.Handovers = append(c.Handovers, deed.Handover{From: m.ID, Signature: deed.Sign(identities[m.ID], deed.Handover{From: m.ID}.Digest(c.Digest()))})
 		}
 		c.Seal(key, guardian)
 	}
@@ -288,20 +288,20 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 	for range 5 {
 		secret := must(bls.GenerateKey(rand.Reader))
 		shares := must(bls.Split(secret, 4, 3, rand.Reader))
-		previous := &deed.Certificate{Record: deed.Record{Terms: w.pool.Charter().Terms(), PublicKey: secret.PublicKey(), Members: fakes}}
+		previous := &deed.Certificate{Sharing: deed.Sharing{ValidatorParameters: w.pool.Definition().DefaultParameters(), PublicKey: secret.PublicKey(), Members: fakes}}
 		for _, s := range shares {
 			previous.Shares = append(previous.Shares, s.PublicKey())
 		}
-		w.ok(previous.SetFloor(slashing.Floor{}, secret))
+		w.ok(previous.SetLowWatermark(slashing.Watermark{}, secret))
 		sign(previous)
-		it := ceremony.Item{Terms: previous.Terms, Members: append(deed.Committee{w.nodes[1].card.Member()}, fakes[:3]...), Previous: previous}
-		_ = ask(conn, parley.Open, parley.Opening{Item: it})
-		report, _ := put(conn, parley.Exchange, 0, parley.Awaited{Item: it.Digest(), Dealers: fakes.IDs()})
-		for place, a := range report.Appeals {
-			_ = ask(conn, parley.Unseal, must(must(ceremony.NewPart(it, a.Dealer, identities[a.Dealer], shares[place])).Answer(a)))
+		it := ceremony.Session{ValidatorParameters: previous.ValidatorParameters, Members: append(deed.Committee{w.nodes[1].record.Member()}, fakes[:3]...), Previous: previous}
+		_ = ask(conn, parley.Open, parley.Opening{Session: it})
+		report, _ := put(conn, parley.Exchange, 0, parley.Awaited{Session: it.Digest(), Dealers: fakes.IDs()})
+		for place, a := range report.Complaints {
+			_ = ask(conn, parley.OpenJustification, must(must(ceremony.NewParticipant(it, a.Dealer, identities[a.Dealer], shares[place])).Justify(a)))
 		}
-		if r, err := put(conn, parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0, 1, 2}}); err == nil {
-			c := deed.Certificate{Record: r.Record, Receipts: []deed.Signature{r.Signature}}
+		if r, err := put(conn, parley.Store, 0, parley.Choice{Session: it.Digest(), Dealers: []int{0, 1, 2}}); err == nil {
+			c := deed.Certificate{Sharing: r.Sharing, Receipts: []deed.Signature{r.Signature}}
 			sign(&c)
 			certificates = append(certificates, c)
 		}
@@ -316,18 +316,18 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
-	keys[0].History = slashing.Floor{Source: 19, Target: 21}
-	o, err := w.pool.Import(t.Context(), keys, 4, 30, pool.Wish{})
-	if floor := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().Floor; err == nil && o.Err() == nil && floor.Target < 30 {
-		t.Errorf("it succeeds, and the members' floor is %+v", floor)
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
+	keys[0].History = slashing.Watermark{Source: 19, Target: 21}
+	o, err := w.pool.Import(t.Context(), keys, 4, 30, pool.ValidatorOptions{})
+	if watermark := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark; err == nil && o.Err() == nil && watermark.Target < 30 {
+		t.Errorf("it succeeds, and the members' floor is %+v", watermark)
 	}
 }
 
 func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	it := w.planned()
 	w.cut("commit", four...)
 	must(w.pool.Create(t.Context()))
@@ -342,13 +342,13 @@ func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
 func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	it := w.planned()
-	c := ceremony.NewCase(it)
+	c := ceremony.NewCoordinator(it)
 	for range 2 {
 		conn := w.visit(1, it.Pool, nil, w.pool.Operators()...)
-		_ = ask(conn, parley.Open, parley.Opening{Item: it})
-		report, _ := put(conn, parley.Exchange, 0, parley.Awaited{Item: it.Digest(), Dealers: four})
+		_ = ask(conn, parley.Open, parley.Opening{Session: it})
+		report, _ := put(conn, parley.Exchange, 0, parley.Awaited{Session: it.Digest(), Dealers: four})
 		c.Hear(1, report)
 		_ = conn.Close()
 		time.Sleep(100 * time.Millisecond)
@@ -358,13 +358,13 @@ func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
 	}
 }
 
-func TestALiarsCeilingCostsNoBlock(t *testing.T) {
+func TestALiarsLimitCostsNoBlock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
-	w.nodes[1].ceiling = slashing.Floor{Slot: 95}
+	w.nodes[1].limit = slashing.Watermark{Slot: 95}
 	w.done(w.pool.Refresh(t.Context(), nil))
-	if got := w.pool.Validators()[0].Floor; got.Slot != 88 {
+	if got := w.pool.Validators()[0].LowWatermark; got.Slot != 88 {
 		t.Errorf("the floor is %+v, and the epoch begins in slot 88", got)
 	}
 }

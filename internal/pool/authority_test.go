@@ -17,10 +17,10 @@ import (
 func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
-	c, key := w.create(four)[0], w.pool.Charter().Key
+	c, key := w.create(four)[0], w.pool.Definition().Key
 	stolen, guardian := w.secret("pool/"+pool.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
 	thieves := w.committee(5, 6, 7, 8)
-	move := parley.Opening{Item: ceremony.Item{Terms: c.Terms, Ticket: c.Ticket, Members: thieves, Previous: c}}
+	move := parley.Opening{Session: ceremony.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Members: thieves, Previous: c}}
 
 	var overheard deed.Signature
 	honest := w.greet(key, func(conn *parley.Conn) deed.Signature {
@@ -31,23 +31,23 @@ func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	move.Attempt[0]++
 
 	// The thieves sign for a made-up heir, which would stop the real members and have them erase their shares.
-	heir := deed.Certificate{Record: c.Record}
-	heir.Generation, heir.Members, heir.Former = 1, thieves, thieves
+	successor := deed.Certificate{Sharing: c.Sharing}
+	successor.Generation, successor.Members, successor.Former = 1, thieves, thieves
 	for _, m := range thieves {
 		identity := w.nodes[m.ID].stored().Identity
-		release := deed.Release{From: m.ID}
-		release.Signature = deed.Sign(identity, release.Digest(heir.Digest()))
-		heir.Receipts, heir.Releases = append(heir.Receipts, deed.Sign(identity, heir.Digest())), append(heir.Releases, release)
+		handover := deed.Handover{From: m.ID}
+		handover.Signature = deed.Sign(identity, handover.Digest(successor.Digest()))
+		successor.Receipts, successor.Handovers = append(successor.Receipts, deed.Sign(identity, successor.Digest())), append(successor.Handovers, handover)
 	}
-	heir.Seal(stolen, stolen)
+	successor.Seal(stolen, stolen)
 
 	for _, shown := range []consent{nil, func(*parley.Conn) deed.Signature { return overheard }, consentOf(stolen)} {
 		conn := w.greet(key, shown)
 		w.refused("guardian", ask(conn, parley.Open, move))
-		w.refused("guardian", ask(conn, parley.Release, parley.Handover{Heir: *deed.NewHeir(heir.Record, heir.Receipts, stolen)}))
-		w.refused("guardian", ask(conn, parley.Commit, heir))
+		w.refused("guardian", ask(conn, parley.Handover, parley.HandoverRequest{PendingReshare: *deed.NewPendingReshare(successor.Sharing, successor.Receipts, stolen)}))
+		w.refused("guardian", ask(conn, parley.Commit, successor))
 	}
-	if seats := w.nodes[1].stored().Validators[c.PublicKey].Seats; len(seats) != 1 || seats[0].Ceiling != nil {
+	if seats := w.nodes[1].stored().Validators[c.PublicKey].Generations; len(seats) != 1 || seats[0].SigningLimit != nil {
 		t.Errorf("operator 1 now has %+v", seats)
 	}
 }
@@ -56,15 +56,15 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 2)
 	c := w.create(four)[0]
-	conn := w.greet(w.pool.Charter().Key, nil)
+	conn := w.greet(w.pool.Definition().Key, nil)
 
-	item := ceremony.Item{Terms: c.Terms, Ticket: deed.Digest{1}, Members: c.Members}
-	elsewhere := item
+	session := ceremony.Session{ValidatorParameters: c.ValidatorParameters, Ticket: deed.Digest{1}, Members: c.Members}
+	elsewhere := session
 	elsewhere.Credentials = must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))
-	w.refused("the address in the pool's charter", ask(conn, parley.Open, parley.Opening{Item: elsewhere}))
+	w.refused("the address in the pool's charter", ask(conn, parley.Open, parley.Opening{Session: elsewhere}))
 
 	_, impostor, _ := ed25519.GenerateKey(nil)
-	w.refused("another operator's", ask(conn, parley.Meet, must(w.nodes[2].card.Sign(impostor))))
+	w.refused("another operator's", ask(conn, parley.Meet, must(w.nodes[2].record.Sign(impostor))))
 
 	// A pool that it does not serve gets no hearing, and one that it does gets none about another's validators.
 	other := w.found("other")
@@ -73,26 +73,26 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	w.ok(deed.Save(filepath.Join(w.dir, "served", "other.json"), other))
 	theirs := w.greet(other.Key, nil)
 	w.refused("no share", ask(theirs, parley.Exit, parley.ExitOrder{PublicKey: c.PublicKey}))
-	w.refused("another pool", ask(theirs, parley.Open, parley.Opening{Item: item}))
+	w.refused("another pool", ask(theirs, parley.Open, parley.Opening{Session: session}))
 
-	w.ok(w.pool.Plan([][]id{four, four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four, four}, pool.ValidatorOptions{}))
 	if o := must(w.pool.Create(t.Context())); o.Done != 1 || !strings.Contains(o.String(), "capacity of 2") {
 		t.Errorf("%d done\n%v", o.Done, o)
 	}
 }
 
-func TestAMemberReleasesToOneHeirOnly(t *testing.T) {
+func TestAMemberReleasesToOneSuccessorOnly(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c, guardian := w.create(four)[0], w.secret("pool.guardian", "guardian")
 	release := func(transcript byte) error {
-		h := parley.Handover{Heir: deed.Heir{Record: c.Record}}
-		h.Record.Generation, h.Record.Former, h.Record.Transcript = 1, c.Members, deed.Digest{transcript}
+		h := parley.HandoverRequest{PendingReshare: deed.PendingReshare{Sharing: c.Sharing}}
+		h.Sharing.Generation, h.Sharing.Former, h.Sharing.Transcript = 1, c.Members, deed.Digest{transcript}
 		for _, m := range c.Members {
-			h.Receipts = append(h.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, h.Record.Digest()))
+			h.Receipts = append(h.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, h.Sharing.Digest()))
 		}
-		h.Heir, h.Ceiling.Target = *deed.NewHeir(h.Record, h.Receipts, guardian), 11
-		return ask(w.greet(c.Pool, consentOf(guardian)), parley.Release, h)
+		h.PendingReshare, h.SigningLimit.Target = *deed.NewPendingReshare(h.Sharing, h.Receipts, guardian), 11
+		return ask(w.greet(c.Pool, consentOf(guardian)), parley.Handover, h)
 	}
 	w.ok(release(1))
 	w.nodes[1].kill()

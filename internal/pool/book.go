@@ -16,31 +16,31 @@ import (
 	"github.com/splitkey/splitkey/internal/disk"
 )
 
-var registryFormat = codec.Define[book]("pool registry", 1)
+var registryFormat = codec.Define[registry]("pool registry", 1)
 
-// book is all that a pool knows. It is saved before anything in it is told to an operator.
-type book struct {
-	Pool       deed.Key                         `codec:"1,pool_key"`
-	Operators  map[cluster.OperatorID]deed.Card `codec:"2,operators"`
-	Retired    map[cluster.OperatorID]bool      `codec:"3,retired"` // replaced, and so given no new seat
-	Validators []*entry                         `codec:"4,validators"`
-	Lots       int                              `codec:"5,deposit_batches"` // how many files of deposits were written
-	Signature  deed.Signature                   `codec:"6,signature"`
-	Unknown    codec.Unknown
+// registry is all that a pool knows. It is saved before anything in it is told to an operator.
+type registry struct {
+	Pool           deed.Key                                   `codec:"1,pool_key"`
+	Operators      map[cluster.OperatorID]deed.OperatorRecord `codec:"2,operators"`
+	Retired        map[cluster.OperatorID]bool                `codec:"3,retired"` // replaced, and so given no new seat
+	Validators     []*entry                                   `codec:"4,validators"`
+	DepositBatches int                                        `codec:"5,deposit_batches"` // how many files of deposits were written
+	Signature      deed.Signature                             `codec:"6,signature"`
+	Unknown        codec.Unknown
 }
 
 // entry is one validator, from its plan onwards.
 type entry struct {
-	Plan        *planned          `codec:"1,plan"` // until it has a certificate
-	Certificate *deed.Certificate `codec:"2,certificate"`
-	Heir        *deed.Heir        `codec:"3,pending_reshare"` // former members may have released to it, so it can only go forward
-	InForce     bool              `codec:"4,in_force"`        // enough members have confirmed the certificate
+	Plan           *planned             `codec:"1,plan"` // until it has a certificate
+	Certificate    *deed.Certificate    `codec:"2,certificate"`
+	PendingReshare *deed.PendingReshare `codec:"3,pending_reshare"` // former members may have released to it, so it can only go forward
+	InForce        bool                 `codec:"4,in_force"`        // enough members have confirmed the certificate
 
-	Deposit   bls.Signature        `codec:"5,deposit_signature"`
-	Recovered bool                 `codec:"6,recovered"`     // the members knew it and the book did not, so its deposit may have been sent
-	Found     bool                 `codec:"7,found"`         // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
-	Lot       int                  `codec:"8,deposit_batch"` // the number of the file that has its deposit
-	Unerased  []cluster.OperatorID `codec:"9,unerased"`      // who has not confirmed that its older shares are gone
+	Deposit      bls.Signature        `codec:"5,deposit_signature"`
+	Recovered    bool                 `codec:"6,recovered"`     // the members knew it and the book did not, so its deposit may have been sent
+	Found        bool                 `codec:"7,found"`         // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
+	DepositBatch int                  `codec:"8,deposit_batch"` // the number of the file that has its deposit
+	Unerased     []cluster.OperatorID `codec:"9,unerased"`      // who has not confirmed that its older shares are gone
 
 	madeNow bool `codec:"-"` // this process made its key, so that its deposit cannot have been sent
 	Unknown codec.Unknown
@@ -48,10 +48,10 @@ type entry struct {
 
 // planned is what a validator is to be, before it has a key.
 type planned struct {
-	deed.Terms `codec:"1,parameters"`
-	Ticket     deed.Digest          `codec:"2,ticket"`
-	Members    []cluster.OperatorID `codec:"3,members"`
-	Unknown    codec.Unknown
+	deed.ValidatorParameters `codec:"1,parameters"`
+	Ticket                   deed.Digest          `codec:"2,ticket"`
+	Members                  []cluster.OperatorID `codec:"3,members"`
+	Unknown                  codec.Unknown
 }
 
 func (e *entry) seated() []cluster.OperatorID {
@@ -61,11 +61,11 @@ func (e *entry) seated() []cluster.OperatorID {
 	return e.Certificate.Members.IDs()
 }
 
-func (e *entry) terms() deed.Terms {
+func (e *entry) parameters() deed.ValidatorParameters {
 	if e.Plan != nil {
-		return e.Plan.Terms
+		return e.Plan.ValidatorParameters
 	}
-	return e.Certificate.Terms
+	return e.Certificate.ValidatorParameters
 }
 
 func (e *entry) ticket() deed.Digest {
@@ -76,10 +76,10 @@ func (e *entry) ticket() deed.Digest {
 }
 
 // settled reports whether no change of it is left to finish.
-func (e *entry) settled() bool { return e.InForce && e.Heir == nil }
+func (e *entry) settled() bool { return e.InForce && e.PendingReshare == nil }
 
 func (e *entry) lacksDeposit() bool {
-	return !e.terms().Imported() && !e.Found && e.Deposit == bls.Signature{}
+	return !e.parameters().Imported() && !e.Found && e.Deposit == bls.Signature{}
 }
 
 // certify moves a validator on to a certificate. Whoever held an earlier share now owes its erasure.
@@ -87,39 +87,39 @@ func (e *entry) certify(c *deed.Certificate) {
 	if e.Certificate != nil && c.Generation > e.Certificate.Generation {
 		e.Unerased = cluster.Union(e.Unerased, e.Certificate.Members.IDs(), c.Former.IDs())
 	}
-	e.Plan, e.Heir, e.Certificate, e.InForce = nil, nil, c, false
+	e.Plan, e.PendingReshare, e.Certificate, e.InForce = nil, nil, c, false
 }
 
-func (p *Pool) loadBook() (err error) {
-	p.book, err = deed.Load(p.path(BookFile), registryFormat)
+func (p *Pool) loadRegistry() (err error) {
+	p.registry, err = deed.Load(p.path(RegistryFile), registryFormat)
 	if _, noCluster := os.Stat(p.path(ClusterFile)); errors.Is(err, fs.ErrNotExist) && noCluster != nil {
-		p.book = &book{Pool: p.charter.Key, Operators: map[cluster.OperatorID]deed.Card{}}
+		p.registry = &registry{Pool: p.definition.Key, Operators: map[cluster.OperatorID]deed.OperatorRecord{}}
 		return nil
 	}
-	if err == nil && p.book.Pool != p.charter.Key {
-		err = fmt.Errorf("%s belongs to another pool", p.path(BookFile))
+	if err == nil && p.registry.Pool != p.definition.Key {
+		err = fmt.Errorf("%s belongs to another pool", p.path(RegistryFile))
 	}
-	if err == nil && !p.book.Pool.Signed(p.book.digest(), p.book.Signature) {
-		err = fmt.Errorf("%s is damaged, or was edited", p.path(BookFile))
+	if err == nil && !p.registry.Pool.Signed(p.registry.digest(), p.registry.Signature) {
+		err = fmt.Errorf("%s is damaged, or was edited", p.path(RegistryFile))
 	}
 	if err != nil {
 		return fmt.Errorf("%w; restore the newest backup of it", err)
 	}
-	if p.book.Operators == nil {
-		p.book.Operators = map[cluster.OperatorID]deed.Card{}
+	if p.registry.Operators == nil {
+		p.registry.Operators = map[cluster.OperatorID]deed.OperatorRecord{}
 	}
 	p.adoptPublished()
 	return nil
 }
 
-func (b book) digest() deed.Digest {
+func (b registry) digest() deed.Digest {
 	b.Signature = deed.Signature{}
 	return deed.Hash(registryFormat, b)
 }
 
 func (p *Pool) save() error {
-	p.book.Signature = deed.Sign(p.key, p.book.digest())
-	return disk.Save(p.path(BookFile), registryFormat.EncodeText(p.book))
+	p.registry.Signature = deed.Sign(p.key, p.registry.digest())
+	return disk.Save(p.path(RegistryFile), registryFormat.EncodeText(p.registry))
 }
 
 // filter returns, in a new slice, what keep keeps.
@@ -132,7 +132,7 @@ func filter[T any](all []T, keep func(T) bool) (kept []T) {
 	return kept
 }
 
-func (p *Pool) entries(keep func(*entry) bool) []*entry { return filter(p.book.Validators, keep) }
+func (p *Pool) entries(keep func(*entry) bool) []*entry { return filter(p.registry.Validators, keep) }
 
 // An entry is always one of these two.
 func certified(e *entry) bool   { return e.Certificate != nil }
@@ -149,7 +149,7 @@ func (p *Pool) entriesByKey() map[bls.PublicKey]*entry {
 // seats counts each operator's, planned ones too.
 func (p *Pool) seats() map[cluster.OperatorID]int {
 	seats := map[cluster.OperatorID]int{}
-	for _, e := range p.book.Validators {
+	for _, e := range p.registry.Validators {
 		for _, id := range e.seated() {
 			seats[id]++
 		}
@@ -181,60 +181,60 @@ func (p *Pool) find(keys []bls.PublicKey) ([]*entry, error) {
 }
 
 // Operators returns the pool's cards, by id.
-func (p *Pool) Operators() []deed.Card {
-	return slices.SortedFunc(maps.Values(p.book.Operators), func(a, b deed.Card) int { return cmp.Compare(a.ID, b.ID) })
+func (p *Pool) Operators() []deed.OperatorRecord {
+	return slices.SortedFunc(maps.Values(p.registry.Operators), func(a, b deed.OperatorRecord) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // Operator finds a card by its name or id.
-func (p *Pool) Operator(name string) (deed.Card, error) {
-	cards := p.Operators()
-	i := slices.IndexFunc(cards, func(c deed.Card) bool { return c.Name == name })
+func (p *Pool) Operator(name string) (deed.OperatorRecord, error) {
+	records := p.Operators()
+	i := slices.IndexFunc(records, func(c deed.OperatorRecord) bool { return c.Name == name })
 	if i < 0 {
-		i = slices.IndexFunc(cards, func(c deed.Card) bool { return fmt.Sprint(c.ID) == name })
+		i = slices.IndexFunc(records, func(c deed.OperatorRecord) bool { return fmt.Sprint(c.ID) == name })
 	}
 	if i < 0 {
-		return deed.Card{}, fmt.Errorf("the pool has no operator %q; add its card with `splitkey pool add`", name)
+		return deed.OperatorRecord{}, fmt.Errorf("the pool has no operator %q; add its card with `splitkey pool add`", name)
 	}
-	return cards[i], nil
+	return records[i], nil
 }
 
 // Add takes in cards, all or none. A later edition of a card replaces the one that the pool has.
 // An operator that was replaced may then be given seats again.
-func (p *Pool) Add(cards ...deed.Card) error {
-	operators := maps.Clone(p.book.Operators)
-	for _, card := range cards {
-		if err := card.Verify(); err != nil {
+func (p *Pool) Add(records ...deed.OperatorRecord) error {
+	operators := maps.Clone(p.registry.Operators)
+	for _, record := range records {
+		if err := record.Verify(); err != nil {
 			return err
 		}
-		if card.Network != p.charter.Network {
-			return fmt.Errorf("%s is on another network than the pool", card.Name)
+		if record.Network != p.definition.Network {
+			return fmt.Errorf("%s is on another network than the pool", record.Name)
 		}
 		for _, other := range operators {
-			if other.Member() != card.Member() && (other.ID == card.ID || other.Identity == card.Identity || other.Name == card.Name) {
+			if other.Member() != record.Member() && (other.ID == record.ID || other.Identity == record.Identity || other.Name == record.Name) {
 				return fmt.Errorf("%s (id %d) has the name, id or identity of the pool's operator %s (id %d); ask for a card with another",
-					card.Name, card.ID, other.Name, other.ID)
+					record.Name, record.ID, other.Name, other.ID)
 			}
 		}
-		if card.Edition >= operators[card.ID].Edition {
-			operators[card.ID] = card
+		if record.Sequence >= operators[record.ID].Sequence {
+			operators[record.ID] = record
 		}
 	}
-	p.book.Operators = operators
-	for _, card := range cards {
-		delete(p.book.Retired, card.ID)
+	p.registry.Operators = operators
+	for _, record := range records {
+		delete(p.registry.Retired, record.ID)
 	}
 	return p.save()
 }
 
 // retire gives an operator no new seat, until its card is added again.
 func (p *Pool) retire(id cluster.OperatorID) {
-	if p.book.Retired == nil {
-		p.book.Retired = map[cluster.OperatorID]bool{}
+	if p.registry.Retired == nil {
+		p.registry.Retired = map[cluster.OperatorID]bool{}
 	}
-	p.book.Retired[id] = true
+	p.registry.Retired[id] = true
 }
 
-// hasCards reports whether all of a certificate's members are operators of the book.
-func (p *Pool) hasCards(c *deed.Certificate) bool {
-	return !slices.ContainsFunc(c.Members, func(m deed.Member) bool { return p.book.Operators[m.ID].Member() != m })
+// hasRecords reports whether all of a certificate's members are operators of the book.
+func (p *Pool) hasRecords(c *deed.Certificate) bool {
+	return !slices.ContainsFunc(c.Members, func(m deed.Member) bool { return p.registry.Operators[m.ID].Member() != m })
 }

@@ -17,24 +17,24 @@ const mostListed = 1 << 17
 // catchUp brings the book up to date, since an old copy of it cannot be told from a current one. To act on an old one
 // would forget validators that run, or give an imported key to a second committee.
 // It returns how each certified validator stands, in the book's order.
-func (p *Pool) catchUp(ctx context.Context) []Standing {
+func (p *Pool) catchUp(ctx context.Context) []ValidatorSummary {
 	t := p.newTalk(ctx)
 	defer t.end()
 	return t.catchUp()
 }
 
 // catchUp asks twice. The census finds the validators that the book lacks, and the survey what became of those that it has.
-func (t *talk) catchUp() []Standing {
-	t.Progress("asking the operators", 0, len(t.book.Validators))
-	t.takeCensus()
+func (t *talk) catchUp() []ValidatorSummary {
+	t.Progress("asking the operators", 0, len(t.registry.Validators))
+	t.takeInventory()
 	seatedBefore := slices.Collect(maps.Keys(t.seats()))
-	standings := t.survey(t.entries(certified))
+	summaries := t.survey(t.entries(certified))
 	t.retireSeatless(seatedBefore)
-	return standings
+	return summaries
 }
 
-// takeCensus has the operators list what they hold, takes into the book what it lacks, and returns their lists.
-func (t *talk) takeCensus() []*keyList {
+// takeInventory has the operators list what they hold, takes into the book what it lacks, and returns their lists.
+func (t *talk) takeInventory() []*keyList {
 	lists := t.fetchLists()
 	found := t.fetchCertificates(lists)
 	t.adopt(found)
@@ -52,10 +52,10 @@ type keyList struct {
 }
 
 func (t *talk) fetchLists() (lists []*keyList) {
-	for id, card := range t.book.Operators {
-		if t.askRetired || !t.book.Retired[id] {
+	for id, record := range t.registry.Operators {
+		if t.askRetired || !t.registry.Retired[id] {
 			// Its capacity may have grown since the card that we have, and shares on their way out take up none.
-			lists = append(lists, &keyList{operator: id, mostKeys: 2*min(card.Capacity, mostListed/2) + 32})
+			lists = append(lists, &keyList{operator: id, mostKeys: 2*min(record.Capacity, mostListed/2) + 32})
 		}
 	}
 	// The first page says how many there are.
@@ -80,16 +80,16 @@ func (l *keyList) addPage(page parley.Page, err error) {
 // fetchCertificates asks for the certificate of whatever is listed and may be news: a key that the book lacks, a later
 // generation, or another dealing of the same. It returns those that verify, once for each operator that showed one.
 func (t *talk) fetchCertificates(lists []*keyList) []*deed.Certificate {
-	inBook := map[bls.PublicKey]parley.Inquiry{}
+	inRegistry := map[bls.PublicKey]parley.Inquiry{}
 	for _, c := range t.Validators() {
-		inBook[c.PublicKey] = parley.Listed(&c.Record)
+		inRegistry[c.PublicKey] = parley.Listed(&c.Sharing)
 	}
 	shown := map[*keyList]*[]*deed.Certificate{} // a slice each, since answers are heard side by side
 	canvass(t, parley.Survey, lists, func(l *keyList, ask asker[parley.Inquiry, parley.Holding]) {
 		theirs := new([]*deed.Certificate)
 		shown[l] = theirs
 		for _, listed := range l.keys {
-			ours, onlyPending := inBook[listed.PublicKey], listed.Generations == 0
+			ours, onlyPending := inRegistry[listed.PublicKey], listed.Generations == 0
 			if onlyPending || listed.Generations < ours.Generations || listed == ours {
 				continue
 			}
@@ -109,7 +109,7 @@ func (t *talk) fetchCertificates(lists []*keyList) []*deed.Certificate {
 
 // credible reports whether a certificate takes more than the pool key to forge: the guardian, the whole key, or our own operators.
 func (p *Pool) credible(c *deed.Certificate) bool {
-	return c.Generation > 0 || c.Imported() || p.hasCards(c)
+	return c.Generation > 0 || c.Imported() || p.hasRecords(c)
 }
 
 // preferLiveDealings chooses between two dealings of one import, of which neither succeeds the other. The one that
@@ -122,7 +122,7 @@ func (p *Pool) preferLiveDealings(found []*deed.Certificate, lists []*keyList) {
 		}
 	}
 	holders := func(c *deed.Certificate) int {
-		return len(filter(c.Members, func(m deed.Member) bool { return slices.Contains(listedBy[parley.Listed(&c.Record)], m.ID) }))
+		return len(filter(c.Members, func(m deed.Member) bool { return slices.Contains(listedBy[parley.Listed(&c.Sharing)], m.ID) }))
 	}
 	byKey := p.entriesByKey()
 	for _, rival := range found {

@@ -31,12 +31,12 @@ func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 		first := w.uncommitted(keys)
 		one := w.nodes[first.Members[0].ID]
 		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
-		w.ok(ask(w.visit(one.card.ID, first.Pool, nil), parley.Commit, *first)) // the one commit that got through
+		w.ok(ask(w.visit(one.record.ID, first.Pool, nil), parley.Commit, *first)) // the one commit that got through
 		one.kill()
 		time.Sleep(200 * time.Millisecond)
 		w.hooks(nil, nil)
 		restore()
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		second := w.certificateOf(first.PublicKey)
 		one.start()
 		if second == nil || second.Digest() == first.Digest() || overlap(first, second) {
@@ -59,7 +59,7 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 		w.dropPending(first.Ticket, ids[0])
 		w.deny(ids[1], "survey")
 		must(w.pool.Discard(t.Context()))
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		if len(w.pool.Validators()) == 0 || overlap(first, w.pool.Validators()[0]) {
 			continue
 		}
@@ -75,20 +75,20 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 
 func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 	t.Parallel()
-	for _, history := range []slashing.Floor{{}, {Source: 8, Target: 9}} {
+	for _, history := range []slashing.Watermark{{}, {Source: 8, Target: 9}} {
 		w := newWorld(t, 4, 10)
 		ours := must(bls.GenerateKey(rand.Reader))
-		it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
-		it.Gwei, it.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Charter().Withdrawal))
+		it := ceremony.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
+		it.Gwei, it.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Definition().Withdrawal))
 		it.Members = w.committee(four...)
-		if ask(w.visit(1, it.Pool, nil, w.pool.Operators()...), parley.Open, parley.Opening{Item: it}) != nil {
+		if ask(w.visit(1, it.Pool, nil, w.pool.Operators()...), parley.Open, parley.Opening{Session: it}) != nil {
 			return
 		}
 		it.Attempt[0]++
-		if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Floor{}); err != nil {
+		if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Watermark{}); err != nil {
 			return
 		}
-		o := must(w.pool.Import(t.Context(), []pool.Whole{{Secret: ours, History: history}}, 4, 0, pool.Wish{}))
+		o := must(w.pool.Import(t.Context(), []pool.WholeKey{{Secret: ours, History: history}}, 4, 0, pool.ValidatorOptions{}))
 		t.Logf("history %v: %d done %q", history, o.Done, o)
 		if o.Err() == nil && len(w.nodes[1].shares(ours.PublicKey())) == 0 {
 			t.Errorf("%d imported, and nobody has a share of the staker's key", o.Done)
@@ -96,11 +96,11 @@ func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 	}
 }
 
-func TestAnOldBookLearnsOfAWhollyNewCommittee(t *testing.T) {
+func TestAnOldRegistryLearnsOfAWhollyNewCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	w.create(four)
-	old := w.book()
+	old := w.registry()
 	for _, m := range four {
 		w.done(w.pool.Replace(t.Context(), m, m+4))
 		w.epoch.Add(2)
@@ -118,8 +118,8 @@ func TestAnOldBookLearnsOfAWhollyNewCommittee(t *testing.T) {
 func TestARefittedPlanIsRecognised(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
-	old := w.book()
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
+	old := w.registry()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	w.done(w.pool.Create(t.Context()))
 	w.reopen(old)
@@ -133,7 +133,7 @@ func TestARefittedPlanIsRecognised(t *testing.T) {
 func TestAnEvictedOperatorOfAFoundValidatorStaysOut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
-	old := w.book()
+	old := w.registry()
 	w.create(four)
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	w.epoch.Add(2)
@@ -173,7 +173,7 @@ func TestASeatlessLiarIsAskedLittle(t *testing.T) {
 func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	if w.pool.Plan([][]id{four}, pool.Wish{Graffiti: "caf\xe9"}) != nil {
+	if w.pool.Plan([][]id{four}, pool.ValidatorOptions{Graffiti: "caf\xe9"}) != nil {
 		return
 	}
 	w.ok(w.pool.Close())
@@ -194,10 +194,10 @@ func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
 		}
 		return showing(c, step)
 	})
-	must(w.pool.Status(t.Context()))
+	must(w.pool.Summary(t.Context()))
 	lying = false
 	n := must(w.pool.Discard(t.Context()))
-	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{})); o.Err() != nil {
+	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{})); o.Err() != nil {
 		t.Errorf("after one lie, discard gives up %d, and import: %v", n, o)
 	}
 }
@@ -207,24 +207,24 @@ func TestARestoredFolderFindsItsValidatorsAtTheOperators(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	restore := w.snapshot()
 	w.create(four)
-	w.done(w.pool.Import(t.Context(), oneKey(), 4, 0, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), oneKey(), 4, 0, pool.ValidatorOptions{}))
 	restore()
-	if s := must(w.pool.Status(t.Context())); len(s.Validators) != 2 {
+	if s := must(w.pool.Summary(t.Context())); len(s.Validators) != 2 {
 		t.Errorf("found %d of 2", len(s.Validators))
 	}
 }
 
-func TestMembersReleaseToNoHeirThatTheGuardianDidNotSign(t *testing.T) {
+func TestMembersReleaseToNoSuccessorThatTheGuardianDidNotSign(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
-	heir := deed.Heir{Record: c.Record}
-	heir.Record.Generation, heir.Record.Former, heir.Record.Members = 1, c.Members, w.committee(5, 6, 7, 8)
-	for _, m := range heir.Record.Members {
-		heir.Receipts = append(heir.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, heir.Record.Digest()))
+	reshare := deed.PendingReshare{Sharing: c.Sharing}
+	reshare.Sharing.Generation, reshare.Sharing.Former, reshare.Sharing.Members = 1, c.Members, w.committee(5, 6, 7, 8)
+	for _, m := range reshare.Sharing.Members {
+		reshare.Receipts = append(reshare.Receipts, deed.Sign(w.nodes[m.ID].stored().Identity, reshare.Sharing.Digest()))
 	}
 	conn := w.visit(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
-	w.refused("did not approve", ask(conn, parley.Release, parley.Handover{Heir: heir, Ceiling: slashing.Floor{Target: 12}}))
+	w.refused("did not approve", ask(conn, parley.Handover, parley.HandoverRequest{PendingReshare: reshare, SigningLimit: slashing.Watermark{Target: 12}}))
 }
 
 // A thief of the pool key and one liar: nothing in a new key's certificate shows that its members have the key.
@@ -247,14 +247,14 @@ func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 		forged.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
 		restore()
 		dial := w.pool.Dial
-		w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
-			if card.ID == 0 {
+		w.pool.Dial = func(ctx context.Context, record deed.OperatorRecord) (*parley.Conn, error) {
+			if record.ID == 0 {
 				return nil, os.ErrNotExist
 			}
-			return dial(ctx, card)
+			return dial(ctx, record)
 		}
 		w.tamper(1, func(step string, _ int) any { return showing(&forged, step) })
-		must(w.pool.Status(t.Context()))
+		must(w.pool.Summary(t.Context()))
 		if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
 			t.Errorf("the book has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)
 			return

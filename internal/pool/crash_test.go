@@ -24,21 +24,21 @@ type crash struct {
 // during runs a command through the crash, brings everyone back, and reports whether the command got that far.
 func (c crash) during(w *world, command func()) (happened bool) {
 	var mu sync.Mutex
-	var book []byte
+	var registry []byte
 	watched, left := w.nodes[max(c.victim, 1)], c.step
 	step := func(of id) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if of == watched.card.ID && !happened {
+		if of == watched.record.ID && !happened {
 			if left--; left < 0 {
 				if happened = true; c.victim == 0 {
-					book = w.book()
+					registry = w.registry()
 				} else {
 					watched.kill()
 				}
 			}
 		}
-		if book != nil {
+		if registry != nil {
 			return errors.New("the pool is down")
 		}
 		return nil
@@ -58,7 +58,7 @@ func (c crash) during(w *world, command func()) (happened bool) {
 		if deposits == 0 {
 			w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir))) // it did not live to write them
 		}
-		w.reopen(book)
+		w.reopen(registry)
 	}
 	return happened
 }
@@ -79,13 +79,13 @@ func everyCrash(t *testing.T, victims []id, try func(*testing.T, crash) bool) {
 }
 
 // impatient keeps a test from waiting long for deals that will not come. A machine too busy for that costs only another try.
-func (w *world) impatient() { w.pool.Patience = 400 * time.Millisecond }
+func (w *world) impatient() { w.pool.Timeout = 400 * time.Millisecond }
 
 func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 	t.Parallel()
 	everyCrash(t, []id{0, 2}, func(t *testing.T, c crash) bool {
 		w := newWorld(t, 4, 1)
-		w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+		w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 		check := func() {
 			for _, d := range w.deposits() {
 				if c := w.pool.Validators()[0]; d.PublicKey != c.PublicKey || len(w.signers(c)) != 4 {
@@ -98,14 +98,14 @@ func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 			must(w.pool.Create(t.Context()))
 			check()
 		})
-		w.pool.Patience = time.Minute
+		w.pool.Timeout = time.Minute
 		w.done(w.pool.Create(t.Context()))
 		if check(); len(w.deposits()) != 1 {
 			t.Fatalf("%d deposits", len(w.deposits()))
 		}
 		for _, n := range w.nodes {
 			if c := n.stored(); len(c.Pending) != 0 || len(c.Validators) != 1 {
-				t.Errorf("operator %d is left with %d validators and %d pending", n.card.ID, len(c.Validators), len(c.Pending))
+				t.Errorf("operator %d is left with %d validators and %d pending", n.record.ID, len(c.Validators), len(c.Pending))
 			}
 		}
 		return happened
@@ -124,17 +124,17 @@ func TestNoCrashLosesAShareThatIsInUse(t *testing.T) {
 		if got := w.signers(old); len(got) != 4 {
 			t.Fatalf("before the handover only %v hold the old shares", got)
 		}
-		w.pool.Patience = time.Minute
+		w.pool.Timeout = time.Minute
 		w.done(w.pool.Replace(t.Context(), 4, 5))
-		heir := w.pool.Validators()[0]
-		receipts := slices.DeleteFunc(slices.Clone(heir.Receipts), func(s deed.Signature) bool { return s == deed.Signature{} })
-		if got := w.signers(heir); heir.Generation != 1 || len(got) < max(3, len(receipts)) {
-			t.Fatalf("%v hold generation %d, and %d signed for it", got, heir.Generation, len(receipts))
+		successor := w.pool.Validators()[0]
+		receipts := slices.DeleteFunc(slices.Clone(successor.Receipts), func(s deed.Signature) bool { return s == deed.Signature{} })
+		if got := w.signers(successor); successor.Generation != 1 || len(got) < max(3, len(receipts)) {
+			t.Fatalf("%v hold generation %d, and %d signed for it", got, successor.Generation, len(receipts))
 		}
 		for _, member := range four {
 			w.eventually("every former member stops where the new ones begin", func() bool {
-				ceiling := w.nodes[member].stored().Validators[old.PublicKey].Seats[0].Ceiling
-				return ceiling != nil && heir.Floor.Max(*ceiling) == heir.Floor
+				limit := w.nodes[member].stored().Validators[old.PublicKey].Generations[0].SigningLimit
+				return limit != nil && successor.LowWatermark.Max(*limit) == successor.LowWatermark
 			})
 		}
 		return happened

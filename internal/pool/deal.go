@@ -16,12 +16,12 @@ import (
 
 // hearing is one attempt at a job's shares.
 type hearing struct {
-	*ceremony.Case
-	job      *job
-	imported []ceremony.Deal // by place, if we are the dealer
-	appeals  []ceremony.Appeal
-	answers  []ceremony.Sealed
-	known    *deed.Certificate // that a member showed us: the job was done already
+	*ceremony.Coordinator
+	job        *job
+	imported   []ceremony.Deal // by place, if we are the dealer
+	complaints []ceremony.Complaint
+	answers    []ceremony.Justification
+	known      *deed.Certificate // that a member showed us: the job was done already
 }
 
 // strikeOn returns a listener that strikes an operator off if it does not answer, and hears it otherwise.
@@ -57,8 +57,8 @@ func (t *talk) deal(jobs []*job, retry bool, step func(string)) {
 	canvass(t, parley.Open, prune(), t.open)
 	step("exchanging")
 	canvass(t, parley.Exchange, prune(), (*hearing).exchange)
-	canvass(t, parley.Answer, prune(), (*hearing).answer)
-	canvass(t, parley.Unseal, prune(), (*hearing).unseal)
+	canvass(t, parley.Justify, prune(), (*hearing).answer)
+	canvass(t, parley.OpenJustification, prune(), (*hearing).unseal)
 	step("storing")
 	canvass(t, parley.Store, prune(), (*hearing).store)
 	prune()
@@ -67,13 +67,13 @@ func (t *talk) deal(jobs []*job, retry bool, step func(string)) {
 
 func (t *talk) newHearing(j *job) *hearing {
 	members, err := t.committee(j.members)
-	item := ceremony.Item{Terms: j.terms(), Ticket: j.ticket(), Attempt: randomDigest(), Members: members, Previous: j.Certificate}
+	session := ceremony.Session{ValidatorParameters: j.parameters(), Ticket: j.ticket(), Attempt: randomDigest(), Members: members, Previous: j.Certificate}
 	if j.secret != nil {
-		item.Previous = nil
+		session.Previous = nil
 	}
-	h := &hearing{Case: ceremony.NewCase(item), job: j}
+	h := &hearing{Coordinator: ceremony.NewCoordinator(session), job: j}
 	if err == nil && j.secret != nil {
-		h.imported, err = item.Split(j.secret, t.key)
+		h.imported, err = session.Split(j.secret, t.key)
 	}
 	j.err = err
 	return h
@@ -93,7 +93,7 @@ func (t *talk) whyLost(h *hearing, retry bool) error {
 	})
 	if len(lacking) > 0 && (!retry || len(holding) == h.Members.Threshold()) {
 		// With no share to spare, any one holder could stop its duties, its resharing and its exit, for good.
-		name := t.book.Operators[lacking[0]].Name
+		name := t.registry.Operators[lacking[0]].Name
 		return fmt.Errorf("%s would get no share, and the committee would have none to spare; bring it back, replace it, or accept that with --without %[1]s", name)
 	}
 	// Former members that release stop for good, so none is asked unless enough of them can be.
@@ -118,9 +118,9 @@ func (t *talk) introduce(hearings []*hearing) {
 			}
 		}
 	}
-	canvass(t, parley.Meet, slices.Collect(maps.Keys(meets)), func(id cluster.OperatorID, ask asker[deed.Card, parley.None]) {
+	canvass(t, parley.Meet, slices.Collect(maps.Keys(meets)), func(id cluster.OperatorID, ask asker[deed.OperatorRecord, parley.None]) {
 		for other := range meets[id] {
-			ask(id, t.book.Operators[other], ignore)
+			ask(id, t.registry.Operators[other], ignore)
 		}
 	})
 	for _, h := range hearings {
@@ -142,7 +142,7 @@ func (h *hearing) absent(m deed.Member, err error) {
 
 func (t *talk) open(h *hearing, ask asker[parley.Opening, parley.Admission]) {
 	for place, m := range h.Parties() {
-		opening := parley.Opening{Item: h.Item}
+		opening := parley.Opening{Session: h.Session}
 		if h.imported != nil {
 			opening.Import = &h.imported[place]
 		}
@@ -168,22 +168,22 @@ func (h *hearing) settles(c *deed.Certificate) bool {
 	if h.Previous != nil {
 		return c.Succeeds(h.Previous)
 	}
-	plan := planned{Terms: h.Terms, Ticket: h.Ticket, Members: h.Members.IDs()}
+	plan := planned{ValidatorParameters: h.ValidatorParameters, Ticket: h.Ticket, Members: h.Members.IDs()}
 	return c.Ticket == h.Ticket && c.Pool == h.Pool && c.Guardian == h.Guardian && plan.madeAs(c) && c.Verify() == nil
 }
 
-func (h *hearing) exchange(ask asker[parley.Awaited, ceremony.Report]) {
-	awaited := parley.Awaited{Item: h.Name, Dealers: h.Dealing()}
+func (h *hearing) exchange(ask asker[parley.Awaited, ceremony.DealReview]) {
+	awaited := parley.Awaited{Session: h.Name, Dealers: h.Dealing()}
 	for _, id := range h.Holding() {
-		ask(id, awaited, strikeOn(h, id, func(r ceremony.Report) { h.appeals = append(h.appeals, h.Hear(id, r)...) }))
+		ask(id, awaited, strikeOn(h, id, func(r ceremony.DealReview) { h.complaints = append(h.complaints, h.Hear(id, r)...) }))
 	}
 }
 
-func (h *hearing) answer(ask asker[ceremony.Appeal, ceremony.Sealed]) {
-	for _, a := range h.appeals {
+func (h *hearing) answer(ask asker[ceremony.Complaint, ceremony.Justification]) {
+	for _, a := range h.complaints {
 		if slices.Contains(h.Dealing(), a.Dealer) && slices.Contains(h.Holding(), a.From) {
-			ask(a.Dealer, a, strikeOn(h, a.Dealer, func(s ceremony.Sealed) {
-				if h.HearAnswer(a, s) {
+			ask(a.Dealer, a, strikeOn(h, a.Dealer, func(s ceremony.Justification) {
+				if h.HearJustification(a, s) {
 					h.answers = append(h.answers, s)
 				}
 			}))
@@ -191,9 +191,9 @@ func (h *hearing) answer(ask asker[ceremony.Appeal, ceremony.Sealed]) {
 	}
 }
 
-func (h *hearing) unseal(ask asker[ceremony.Sealed, []byte]) {
+func (h *hearing) unseal(ask asker[ceremony.Justification, []byte]) {
 	for _, s := range h.answers {
-		ask(s.Appeal.From, s, strikeOn(h, s.Appeal.From, func(disclosed []byte) {
+		ask(s.Complaint.From, s, strikeOn(h, s.Complaint.From, func(disclosed []byte) {
 			if disclosed != nil {
 				h.HearDisclosure(s, disclosed)
 			}
@@ -202,9 +202,9 @@ func (h *hearing) unseal(ask asker[ceremony.Sealed, []byte]) {
 }
 
 func (h *hearing) store(ask asker[parley.Choice, parley.Receipt]) {
-	choice := parley.Choice{Item: h.Name, Dealers: h.Choose()}
+	choice := parley.Choice{Session: h.Name, Dealers: h.Choose()}
 	for _, id := range h.Holding() {
-		ask(id, choice, strikeOn(h, id, func(r parley.Receipt) { h.HearReceipt(id, r.Record, r.Signature) }))
+		ask(id, choice, strikeOn(h, id, func(r parley.Receipt) { h.HearReceipt(id, r.Sharing, r.Signature) }))
 	}
 }
 
@@ -227,20 +227,20 @@ func (t *talk) conclude(h *hearing) {
 // approve signs the record that the members agree on, if they do.
 func (t *talk) approve(h *hearing) {
 	j := h.job
-	switch record, receipts, err := h.Close(); {
+	switch sharing, receipts, err := h.Close(); {
 	case err != nil:
 		j.err = err
 	case h.Previous != nil:
-		j.Heir, j.members = deed.NewHeir(*record, receipts, t.guardian), nil
+		j.PendingReshare, j.members = deed.NewPendingReshare(*sharing, receipts, t.guardian), nil
 	default:
-		t.issue(j, deed.Certificate{Record: *record, Receipts: receipts})
+		t.issue(j, deed.Certificate{Sharing: *sharing, Receipts: receipts})
 	}
 }
 
 // issue seals the first certificate of a key, or an import's once more with a higher floor.
 func (p *Pool) issue(j *job, c deed.Certificate) {
 	if c.Imported() {
-		j.err = c.SetFloor(c.Floor.Max(j.floor), j.secret)
+		j.err = c.SetLowWatermark(c.LowWatermark.Max(j.watermark), j.secret)
 	}
 	if j.err == nil {
 		c.Seal(p.key, nil)

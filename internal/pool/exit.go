@@ -46,7 +46,7 @@ func (p *Pool) SignExits(ctx context.Context, keys []bls.PublicKey) (exits []Exi
 	defer t.end()
 	canvass(t, parley.Exit, jobs, func(j *job, ask asker[parley.ExitOrder, parley.ExitPartial]) {
 		c := j.Certificate
-		standing, known := onChain[c.PublicKey]
+		state, known := onChain[c.PublicKey]
 		if !known {
 			j.err = errors.New("the chain does not know it yet")
 			return
@@ -54,7 +54,7 @@ func (p *Pool) SignExits(ctx context.Context, keys []bls.PublicKey) (exits []Exi
 		got := make([][]byte, len(c.Members))
 		partials[j] = got
 		for place, m := range c.Members {
-			order := parley.ExitOrder{PublicKey: c.PublicKey, Generation: c.Generation, Index: standing.Index, Epoch: now.epoch()}
+			order := parley.ExitOrder{PublicKey: c.PublicKey, Generation: c.Generation, Index: state.Index, Epoch: now.epoch()}
 			ask(m.ID, order, func(partial parley.ExitPartial, err error) {
 				if got[place] = partial; err != nil {
 					j.blame(m.ID, err)

@@ -12,7 +12,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 
-	b := samples.Fill[book]()
+	b := samples.Fill[registry]()
 	b.Validators = append(b.Validators[:1], &entry{InForce: true}, &entry{Recovered: true}, &entry{Found: true}) // no two flags can swap
 	b.Pool = deed.KeyOf(key)
 	b.Signature = deed.Sign(key, b.digest())

@@ -9,12 +9,12 @@ import (
 	"github.com/splitkey/splitkey/internal/pool"
 )
 
-func TestALiarPutsNoCertificateInTheBook(t *testing.T) {
+func TestALiarPutsNoCertificateInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	first := w.create(four, four)[0]
 	w.done(w.pool.Refresh(t.Context(), nil))
-	ours, other, book := w.pool.Validators()[0], w.pool.Validators()[1], w.book()
+	ours, other, registry := w.pool.Validators()[0], w.pool.Validators()[1], w.registry()
 	later, unknown := *ours, *first
 	later.Generation++
 	unknown.PublicKey, unknown.Ticket = bls.PublicKey{1}, deed.Digest{1}
@@ -27,22 +27,22 @@ func TestALiarPutsNoCertificateInTheBook(t *testing.T) {
 		"another validator's": {ours.PublicKey, other},
 		"of a made-up key":    {unknown.PublicKey, &unknown},
 	} {
-		w.reopen(book)
+		w.reopen(registry)
 		w.claim(c.about, parley.Holding{Newer: c.shown}, 4)
-		must(w.pool.Status(t.Context()))
+		must(w.pool.Summary(t.Context()))
 		if got := w.pool.Validators(); len(got) != 2 || got[0].Digest() != ours.Digest() {
 			t.Errorf("it took %s", name)
 		}
 	}
 }
 
-func TestALiarPutsNoHeirInTheBook(t *testing.T) {
+func TestALiarPutsNoSuccessorInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
-	heir := &deed.Heir{Record: c.Record, Receipts: c.Receipts}
-	heir.Record.Generation, heir.Record.Former = 1, c.Members
-	w.claim(c.PublicKey, parley.Holding{Heir: heir}, 4)
+	reshare := &deed.PendingReshare{Sharing: c.Sharing, Receipts: c.Receipts}
+	reshare.Sharing.Generation, reshare.Sharing.Former = 1, c.Members
+	w.claim(c.PublicKey, parley.Holding{PendingReshare: reshare}, 4)
 	w.done(w.pool.Refresh(t.Context(), nil)) // an heir can only go forward, and nobody would release to this one
 }
 
@@ -50,7 +50,7 @@ func TestDiscardKeepsWhatMayStillSign(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	funded := w.create(four)[0]
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	w.cut(parley.Commit.Name, four...)
 	must(w.pool.Create(t.Context()))
 	w.hooks(nil, nil)
@@ -65,17 +65,17 @@ func TestMembersKeepAFewFailedResharings(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
-	old := w.book()
+	old := w.registry()
 	failTwice := func() {
 		w.cut(parley.Store.Name, 3, 4, 5)
 		must(w.pool.Refresh(t.Context(), nil))
 		w.hooks(nil, nil)
 	}
 	w.failRelease()
-	withHeir := w.book()
+	withSuccessor := w.registry()
 	w.reopen(old)
 	failTwice()
-	w.reopen(withHeir)
+	w.reopen(withSuccessor)
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	if got := w.signers(w.pool.Validators()[0]); len(got) != 4 {
 		t.Errorf("only %v kept their share of the heir that the first book had", got)
@@ -90,14 +90,14 @@ func TestMembersKeepAFewFailedResharings(t *testing.T) {
 	}
 }
 
-func TestMembersKeepTheCardOfOneThatMissedItsReplacement(t *testing.T) {
+func TestMembersKeepTheRecordOfOneThatMissedItsReplacement(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	w.nodes[4].kill()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	for _, m := range []id{1, 2, 3} {
-		w.ok(ask(w.visit(m, w.pool.Charter().Key, nil), parley.Discard, deed.Digest{})) // any later change sorts out the cards
+		w.ok(ask(w.visit(m, w.pool.Definition().Key, nil), parley.Discard, deed.Digest{})) // any later change sorts out the cards
 		if _, kept := w.nodes[m].stored().Peers[4]; !kept {
 			t.Errorf("operator %d would not link to 4, and so never tell it to erase its share", m)
 		}

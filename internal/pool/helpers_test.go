@@ -33,23 +33,23 @@ func (w *world) everyone() (ids []id) {
 
 func (w *world) committee(ids ...id) (c deed.Committee) {
 	for _, m := range ids {
-		c = append(c, w.nodes[m].card.Member())
+		c = append(c, w.nodes[m].record.Member())
 	}
 	return c
 }
 
-func (w *world) clusterFile() *deed.Cluster {
-	return must(deed.LoadCluster(filepath.Join(w.dir, "pool", pool.ClusterFile)))
+func (w *world) clusterFile() *deed.ClusterFile {
+	return must(deed.LoadClusterFile(filepath.Join(w.dir, "pool", pool.ClusterFile)))
 }
 
 func (w *world) deposits() (all []deposit.Data) {
 	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", pool.DepositsDir, "*", "deposit_data.json"))) {
-		var lot []deposit.Data
-		w.ok(json.Unmarshal(must(os.ReadFile(path)), &lot))
-		for _, d := range lot {
+		var depositBatch []deposit.Data
+		w.ok(json.Unmarshal(must(os.ReadFile(path)), &depositBatch))
+		for _, d := range depositBatch {
 			w.ok(d.Verify())
 		}
-		all = append(all, lot...)
+		all = append(all, depositBatch...)
 	}
 	return all
 }
@@ -57,13 +57,13 @@ func (w *world) deposits() (all []deposit.Data) {
 // snapshot returns what restores the whole folder, cluster file too.
 func (w *world) snapshot() func() {
 	path := filepath.Join(w.dir, "pool", pool.ClusterFile)
-	book := w.book()
+	registry := w.registry()
 	file, err := os.ReadFile(path)
 	return func() {
 		if _ = os.Remove(path); err == nil {
 			w.ok(os.WriteFile(path, file, 0o600))
 		}
-		w.reopen(book)
+		w.reopen(registry)
 	}
 }
 
@@ -76,7 +76,7 @@ func (w *world) restoreWithoutDeposits(restore func()) {
 func afterAnEviction(t *testing.T) (w *world, old []byte) {
 	w = newWorld(t, 5, 10)
 	w.create(four)
-	old = w.book()
+	old = w.registry()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	return w, old
 }
@@ -88,7 +88,7 @@ func (w *world) failRelease(reached ...id) {
 	w.hooks(nil, nil)
 }
 
-func oneKey() []pool.Whole { return []pool.Whole{{Secret: must(bls.GenerateKey(rand.Reader))}} }
+func oneKey() []pool.WholeKey { return []pool.WholeKey{{Secret: must(bls.GenerateKey(rand.Reader))}} }
 
 func (w *world) certificateOf(key bls.PublicKey) *deed.Certificate {
 	for _, c := range w.pool.Validators() {
@@ -100,17 +100,17 @@ func (w *world) certificateOf(key bls.PublicKey) *deed.Certificate {
 }
 
 // uncommitted imports a key whose certificate reaches nobody.
-func (w *world) uncommitted(keys []pool.Whole) *deed.Certificate {
+func (w *world) uncommitted(keys []pool.WholeKey) *deed.Certificate {
 	w.cut("commit", w.everyone()...)
-	must(w.pool.Import(w.Context(), keys, 4, 100, pool.Wish{}))
+	must(w.pool.Import(w.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 	w.hooks(nil, nil)
 	return w.certificateOf(keys[0].Secret.PublicKey())
 }
 
 // importAndLose imports a key to the first four operators, which then all lose their shares.
-func (w *world) importAndLose(keys []pool.Whole) *deed.Certificate {
+func (w *world) importAndLose(keys []pool.WholeKey) *deed.Certificate {
 	w.cut("commit", four...)
-	must(w.pool.Import(w.Context(), keys, 4, 0, pool.Wish{}))
+	must(w.pool.Import(w.Context(), keys, 4, 0, pool.ValidatorOptions{}))
 	w.hooks(nil, nil)
 	c := w.pool.Validators()[0]
 	w.dropPending(c.Ticket, four...)
@@ -121,9 +121,9 @@ func (w *world) importAndLose(keys []pool.Whole) *deed.Certificate {
 func (w *world) clearWatches() {
 	for _, n := range w.nodes {
 		if p := n.current(); p != nil {
-			w.ok(p.Ledger.Update(func(c *ledger.Contents) bool {
+			w.ok(p.ShareDB.Update(func(c *ledger.Contents) bool {
 				for key := range c.Validators {
-					c.Change(key, func(v *ledger.Validator) { v.Watch = ledger.Watch{} })
+					c.Change(key, func(v *ledger.ValidatorShares) { v.Doppelganger = ledger.DoppelgangerCheck{} })
 				}
 				return true
 			}))
@@ -156,6 +156,6 @@ func (w *world) awaitService(c *deed.Certificate, members int, limit time.Durati
 func (w *world) notBoth(first, second *deed.Certificate) {
 	w.Helper()
 	if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
-		w.Errorf("%v serve the key from epoch %d, and %v from %d", a, first.Floor.Target, b, second.Floor.Target)
+		w.Errorf("%v serve the key from epoch %d, and %v from %d", a, first.LowWatermark.Target, b, second.LowWatermark.Target)
 	}
 }

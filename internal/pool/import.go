@@ -17,16 +17,16 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-// Whole is a validator key that the staker holds, and all that it has signed.
-type Whole struct {
+// WholeKey is a validator key that the staker holds, and all that it has signed.
+type WholeKey struct {
 	Secret  *bls.SecretKey
-	History slashing.Floor
+	History slashing.Watermark
 }
 
 // Import splits keys on this machine, and seats them on committees of a size. They sign from the first epoch on, or if that
 // is zero, as soon as the operators can have watched the chain for them. For a key that an operator has seen
 // running elsewhere, to import it again starts the watch afresh.
-func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Epoch, w Wish) (*Outcome, error) {
+func (p *Pool) Import(ctx context.Context, keys []WholeKey, size int, first duty.Epoch, w ValidatorOptions) (*Outcome, error) {
 	now, err := p.now(ctx)
 	if err != nil {
 		return nil, err
@@ -47,10 +47,10 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 		switch c := j.Certificate; {
 		case c == nil:
 			j.members = j.Plan.Members
-		case sharesLost(c, found.standings[c.PublicKey]):
+		case sharesLost(c, found.summaries[c.PublicKey]):
 			j.dealAgain(found)
 		default:
-			p.renew(j, found.standings[c.PublicKey], keys[i].History.Max(slashing.Floor{Target: first}))
+			p.renew(j, found.summaries[c.PublicKey], keys[i].History.Max(slashing.Watermark{Target: first}))
 		}
 	}
 	return p.run(ctx, jobs)
@@ -58,22 +58,22 @@ func (p *Pool) Import(ctx context.Context, keys []Whole, size int, first duty.Ep
 
 // findings is what the operators have said before an import.
 type findings struct {
-	standings map[bls.PublicKey]Standing
+	summaries map[bls.PublicKey]ValidatorSummary
 	holders   map[bls.PublicKey][]cluster.OperatorID // who listed a share, before any was dropped
 	doubt     error                                  // why no key may be dealt: it may have a committee that we did not hear of
 }
 
 // clearTheWay has operators drop their shares of any earlier attempt at these keys of which the book has no certificate, and only
 // then catches up. Each such share is thus either gone or found, and none is left for a certificate that turns up later.
-func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) findings {
+func (p *Pool) clearTheWay(ctx context.Context, keys []WholeKey) findings {
 	t := p.newTalk(ctx)
 	defer t.end()
 	t.askRetired = true
-	lists := t.takeCensus()
+	lists := t.takeInventory()
 	t.dropUncertified(keys, lists)
-	found := findings{standings: map[bls.PublicKey]Standing{}, holders: map[bls.PublicKey][]cluster.OperatorID{}}
+	found := findings{summaries: map[bls.PublicKey]ValidatorSummary{}, holders: map[bls.PublicKey][]cluster.OperatorID{}}
 	for _, s := range t.catchUp() {
-		found.standings[s.PublicKey] = s
+		found.summaries[s.PublicKey] = s
 	}
 	for _, l := range lists {
 		for _, listed := range l.keys {
@@ -86,7 +86,7 @@ func (p *Pool) clearTheWay(ctx context.Context, keys []Whole) findings {
 
 // dropUncertified has each operator drop what it lists of those keys that the book has no certificate of.
 // If it does not confirm that, its list counts as incomplete.
-func (t *talk) dropUncertified(keys []Whole, lists []*keyList) {
+func (t *talk) dropUncertified(keys []WholeKey, lists []*keyList) {
 	uncertified := map[bls.PublicKey]bool{}
 	for _, key := range keys {
 		uncertified[key.Secret.PublicKey()] = true
@@ -109,7 +109,7 @@ func (t *talk) doubt(lists []*keyList) error {
 	var unheard []string
 	for _, l := range lists {
 		if l.incomplete || !t.reachable(l.operator) {
-			unheard = append(unheard, t.book.Operators[l.operator].Name)
+			unheard = append(unheard, t.registry.Operators[l.operator].Name)
 		}
 	}
 	if len(unheard) < 2 || t.FirstTime {
@@ -121,9 +121,9 @@ func (t *talk) doubt(lists []*keyList) error {
 }
 
 // importJobs returns a job for each key, in their order. That of a key which the book lacks has no entry yet.
-func (p *Pool) importJobs(keys []Whole, now moment, first duty.Epoch) (jobs []*job, _ error) {
+func (p *Pool) importJobs(keys []WholeKey, now moment, first duty.Epoch) (jobs []*job, _ error) {
 	byTicket := map[deed.Digest]*entry{}
-	for _, e := range p.book.Validators {
+	for _, e := range p.registry.Validators {
 		byTicket[e.ticket()] = e
 	}
 	given := map[bls.PublicKey]bool{}
@@ -133,29 +133,29 @@ func (p *Pool) importJobs(keys []Whole, now moment, first duty.Epoch) (jobs []*j
 			return nil, fmt.Errorf("the key %v is given twice", public)
 		}
 		given[public] = true
-		floor, err := importFloor(now, key.History, first)
+		watermark, err := importWatermark(now, key.History, first)
 		if err != nil {
 			return nil, fmt.Errorf("validator %v: %w", public, err)
 		}
-		jobs = append(jobs, &job{entry: byTicket[ceremony.ImportTicket(public)], secret: key.Secret, floor: floor})
+		jobs = append(jobs, &job{entry: byTicket[ceremony.ImportTicket(public)], secret: key.Secret, watermark: watermark})
 	}
 	return jobs, nil
 }
 
 // planImports gives each job a committee and an entry, all or none, and saves the book.
-func (p *Pool) planImports(jobs []*job, size int, w Wish) error {
+func (p *Pool) planImports(jobs []*job, size int, w ValidatorOptions) error {
 	committees, err := p.Seat(slices.Repeat([]int{size}, len(jobs)))
 	if err != nil {
 		return err
 	}
 	var entries []*entry
 	for i, j := range jobs {
-		if j.entry, err = p.plan(p.termsFor(w), ceremony.ImportTicket(j.secret.PublicKey()), committees[i]); err != nil {
+		if j.entry, err = p.plan(p.parametersFor(w), ceremony.ImportTicket(j.secret.PublicKey()), committees[i]); err != nil {
 			return err
 		}
 		entries = append(entries, j.entry)
 	}
-	p.book.Validators = append(p.book.Validators, entries...)
+	p.registry.Validators = append(p.registry.Validators, entries...)
 	return p.save()
 }
 
@@ -163,7 +163,7 @@ func (p *Pool) planImports(jobs []*job, size int, w Wish) error {
 // and its certificate stays until it has a new one: a threshold of the old shares might yet turn up.
 func (j *job) dealAgain(found findings) {
 	c := j.Certificate
-	j.members, j.floor = c.Members.IDs(), j.floor.Max(c.Floor)
+	j.members, j.watermark = c.Members.IDs(), j.watermark.Max(c.LowWatermark)
 	outsider := func(id cluster.OperatorID) bool { return !c.Members.Has(id) }
 	if slices.ContainsFunc(found.holders[c.PublicKey], outsider) {
 		j.err = errors.New("its members have lost their shares, and other operators hold some: a copy of this pool has imported it too")
@@ -175,29 +175,29 @@ func (j *job) dealAgain(found findings) {
 // mostLead is how many epochs ahead an import may begin: some nine days. Its floor never comes down again.
 const mostLead = 2000
 
-// importFloor leaves the watch its epochs, after the present one and after all of the history.
-func importFloor(now moment, history slashing.Floor, first duty.Epoch) (slashing.Floor, error) {
+// importWatermark leaves the watch its epochs, after the present one and after all of the history.
+func importWatermark(now moment, history slashing.Watermark, first duty.Epoch) (slashing.Watermark, error) {
 	var earliest duty.Epoch
-	if now.begun || history != (slashing.Floor{}) {
-		earliest = max(now.epoch()+1, history.Target, now.EpochOf(history.Slot)) + ledger.WatchEpochs
+	if now.begun || history != (slashing.Watermark{}) {
+		earliest = max(now.epoch()+1, history.Target, now.EpochOf(history.Slot)) + ledger.DoppelgangerEpochs
 	}
 	if first == 0 {
 		first = earliest
 	}
 	if first < earliest {
-		return history, fmt.Errorf("its first epoch can be %d at the earliest: the operators must see it quiet for %d epochs", earliest, ledger.WatchEpochs)
+		return history, fmt.Errorf("its first epoch can be %d at the earliest: the operators must see it quiet for %d epochs", earliest, ledger.DoppelgangerEpochs)
 	}
 	if last := now.epoch() + mostLead; first > last || history.Source > last {
 		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())
 	}
 	// The history may be older than the key's last vote, whose source was at most the one that is justified now.
-	return history.Max(slashing.Floor{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
+	return history.Max(slashing.Watermark{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
 // renew gives a later floor to an imported key that does not sign yet, if a member has seen it live or the staker asks for one.
-func (p *Pool) renew(j *job, s Standing, asked slashing.Floor) {
+func (p *Pool) renew(j *job, s ValidatorSummary, asked slashing.Watermark) {
 	c := j.Certificate
-	if c.Floor.Covers(asked) && len(s.SeenLive) == 0 {
+	if c.LowWatermark.Covers(asked) && len(s.DoppelgangerDetected) == 0 {
 		return
 	}
 	if maySign := s.Signing + len(s.Silent); c.Generation > 0 || maySign > c.Members.F() {

@@ -20,9 +20,9 @@ type answerer func(qs []codec.Raw) ([]codec.Raw, []error)
 // intercept has answer stand between the pool and the liars. It may pass a request on to the honest desk.
 func (w *world) intercept(liars []id, answer func(liar id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error)) {
 	dial := w.pool.Dial
-	w.pool.Dial = func(ctx context.Context, card deed.Card) (*parley.Conn, error) {
-		up, err := dial(ctx, card)
-		if err != nil || !slices.Contains(liars, card.ID) {
+	w.pool.Dial = func(ctx context.Context, record deed.OperatorRecord) (*parley.Conn, error) {
+		up, err := dial(ctx, record)
+		if err != nil || !slices.Contains(liars, record.ID) {
 			return up, err
 		}
 		ours, theirs := net.Pipe()
@@ -46,7 +46,7 @@ func (w *world) intercept(liars []id, answer func(liar id, step string, qs []cod
 					}
 					return as, errs
 				}
-				_ = step.Serve(down, r, func(qs []codec.Raw) ([]codec.Raw, []error) { return answer(card.ID, r.Step, qs, honest) })
+				_ = step.Serve(down, r, func(qs []codec.Raw) ([]codec.Raw, []error) { return answer(record.ID, r.Step, qs, honest) })
 			}
 		}()
 		return &parley.Conn{Conn: ours, Binding: up.Binding}, nil

@@ -28,7 +28,7 @@ type Outcome struct {
 
 // Blame is what one operator did to one or more validators' ceremonies.
 type Blame struct {
-	Operator   deed.Card
+	Operator   deed.OperatorRecord
 	Validators int
 	Reason     string // the first, or the one that is proved
 	Evidence   string // the path of what it signed, if that proves it a cheat
@@ -74,13 +74,13 @@ func (p *Pool) sum(jobs []*job) (*Outcome, error) {
 		if j.err != nil {
 			o.Failed[j.err.Error()]++
 		} else {
-			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.Floor.Target)
+			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.LowWatermark.Target)
 		}
 		counted := map[cluster.OperatorID]bool{}
 		for _, f := range j.faults {
 			b := blamed[f.Operator]
 			if b == nil {
-				b = &Blame{Operator: p.book.Operators[f.Operator], Reason: f.Err.Error()}
+				b = &Blame{Operator: p.registry.Operators[f.Operator], Reason: f.Err.Error()}
 				blamed[f.Operator] = b
 			}
 			if !counted[f.Operator] {
@@ -106,8 +106,8 @@ var evidenceFormat = codec.Define[evidenceFile]("evidence file", 1)
 
 // evidenceFile keeps what a Byzantine operator has signed, for a person to read.
 type evidenceFile struct {
-	Operator deed.Card         `codec:"1,operator_record"`
-	Fault    string            `codec:"2,fault"`
-	Evidence ceremony.Evidence `codec:"3,evidence"`
+	Operator deed.OperatorRecord `codec:"1,operator_record"`
+	Fault    string              `codec:"2,fault"`
+	Evidence ceremony.Evidence   `codec:"3,evidence"`
 	Unknown  codec.Unknown
 }

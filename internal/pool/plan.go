@@ -16,16 +16,16 @@ import (
 	"github.com/splitkey/splitkey/internal/placement"
 )
 
-// Wish is what a plan's validators are to be like. A zero field takes its default, or the charter's.
-type Wish struct {
+// ValidatorOptions is what a plan's validators are to be like. A zero field takes its default, or the charter's.
+type ValidatorOptions struct {
 	Compounding  bool   // credentials of type 0x02, not 0x01
 	Gwei         uint64 // 32 ETH
 	FeeRecipient duty.Address
 	Graffiti     string
 }
 
-func (p *Pool) termsFor(w Wish) deed.Terms {
-	t := p.charter.Terms()
+func (p *Pool) parametersFor(w ValidatorOptions) deed.ValidatorParameters {
+	t := p.definition.DefaultParameters()
 	t.FeeRecipient, t.Graffiti = cmp.Or(w.FeeRecipient, t.FeeRecipient), cmp.Or(w.Graffiti, t.Graffiti)
 	return t
 }
@@ -34,11 +34,11 @@ func (p *Pool) termsFor(w Wish) deed.Terms {
 func (p *Pool) candidates() []placement.Operator {
 	seats := p.seats()
 	var operators []placement.Operator
-	for _, card := range p.Operators() {
-		if p.book.Retired[card.ID] {
-			card.Capacity = 0
+	for _, record := range p.Operators() {
+		if p.registry.Retired[record.ID] {
+			record.Capacity = 0
 		}
-		operators = append(operators, placement.Operator{ID: card.ID, Name: card.Name, Capacity: card.Capacity, Seats: seats[card.ID], Labels: card.Labels})
+		operators = append(operators, placement.Operator{ID: record.ID, Name: record.Name, Capacity: record.Capacity, Seats: seats[record.ID], Labels: record.Labels})
 	}
 	return operators
 }
@@ -56,13 +56,13 @@ func (p *Pool) Seat(sizes []int) ([][]cluster.OperatorID, error) {
 }
 
 // Assess reports on all of the pool's committees, planned ones too.
-func (p *Pool) Assess() placement.Report {
+func (p *Pool) Assess() placement.Assessment {
 	operators := p.candidates()
 	for i := range operators {
 		operators[i].Seats = 0
 	}
 	var committees [][]cluster.OperatorID
-	for _, e := range p.book.Validators {
+	for _, e := range p.registry.Validators {
 		committees = append(committees, e.seated())
 	}
 	return placement.Assess(operators, committees)
@@ -71,40 +71,40 @@ func (p *Pool) Assess() placement.Report {
 func toCreate(e *entry) bool { return e.Plan != nil && !e.Plan.Imported() }
 
 // Plan notes a new validator for each committee, for Create to make.
-func (p *Pool) Plan(committees [][]cluster.OperatorID, w Wish) (err error) {
+func (p *Pool) Plan(committees [][]cluster.OperatorID, w ValidatorOptions) (err error) {
 	if waiting := len(p.entries(toCreate)); waiting > 0 {
 		return fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, or give them up with `splitkey pool discard`", waiting)
 	}
-	terms, prefix := p.termsFor(w), byte(deposit.Execution)
+	parameters, prefix := p.parametersFor(w), byte(deposit.Execution)
 	if w.Compounding {
 		prefix = deposit.Compounding
 	}
-	terms.Gwei = cmp.Or(w.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
-	if terms.Credentials, err = deposit.NewCredentials(prefix, p.charter.Withdrawal); err != nil {
+	parameters.Gwei = cmp.Or(w.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
+	if parameters.Credentials, err = deposit.NewCredentials(prefix, p.definition.Withdrawal); err != nil {
 		return err
 	}
 	entries := make([]*entry, len(committees))
 	for i, members := range committees {
-		if entries[i], err = p.plan(terms, randomDigest(), members); err != nil {
+		if entries[i], err = p.plan(parameters, randomDigest(), members); err != nil {
 			return err
 		}
 	}
-	p.book.Validators = append(p.book.Validators, entries...)
+	p.registry.Validators = append(p.registry.Validators, entries...)
 	return p.save()
 }
 
-func (p *Pool) plan(terms deed.Terms, ticket deed.Digest, members []cluster.OperatorID) (*entry, error) {
+func (p *Pool) plan(parameters deed.ValidatorParameters, ticket deed.Digest, members []cluster.OperatorID) (*entry, error) {
 	_, err := p.committee(members)
-	return &entry{Plan: &planned{Terms: terms, Ticket: ticket, Members: members}}, cmp.Or(err, p.charter.Allows(terms))
+	return &entry{Plan: &planned{ValidatorParameters: parameters, Ticket: ticket, Members: members}}, cmp.Or(err, p.definition.Allows(parameters))
 }
 
 func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
 	for _, id := range ids {
-		card, known := p.book.Operators[id]
+		record, known := p.registry.Operators[id]
 		if !known {
 			return nil, fmt.Errorf("the pool has no operator %d", id)
 		}
-		c = append(c, card.Member())
+		c = append(c, record.Member())
 	}
 	return c, c.Check()
 }
@@ -112,7 +112,7 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c deed.Committee, _ error) {
 // Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it reaches.
 // So too new keys that were never in force, and of which too many members have no share.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
-	standings := p.catchUp(ctx)
+	summaries := p.catchUp(ctx)
 	entries := p.entries(onlyPlanned)
 	t := p.newTalk(ctx)
 	defer t.end()
@@ -125,10 +125,10 @@ func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 	}
 	lost := map[*entry]bool{}
 	for i, e := range p.entries(certified) {
-		if c := e.Certificate; !e.InForce && !e.Recovered && !c.Imported() && sharesLost(c, standings[i]) {
+		if c := e.Certificate; !e.InForce && !e.Recovered && !c.Imported() && sharesLost(c, summaries[i]) {
 			lost[e] = true
 		}
 	}
-	p.book.Validators = p.entries(func(e *entry) bool { return certified(e) && !lost[e] })
+	p.registry.Validators = p.entries(func(e *entry) bool { return certified(e) && !lost[e] })
 	return len(entries) + len(lost), p.saveWithCluster()
 }

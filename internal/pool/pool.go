@@ -27,31 +27,31 @@ import (
 
 // What a pool's folder holds. Only the key is secret.
 const (
-	CharterFile = "charter.json"
-	ClusterFile = "cluster.json"
-	KeyFile     = "pool.vault"
-	BookFile    = "book.json"
-	DepositsDir = "deposits" // N/deposit_data.json, for each lot
-	EvidenceDir = "evidence" // what cheats have signed
+	DefinitionFile = "charter.json"
+	ClusterFile    = "cluster.json"
+	KeyFile        = "pool.vault"
+	RegistryFile   = "book.json"
+	DepositsDir    = "deposits" // N/deposit_data.json, for each lot
+	EvidenceDir    = "evidence" // what cheats have signed
 
 	keyKind, guardianKind = "pool", "guardian"
 )
 
-// DefaultPatience is how long an operator may take over a small request.
-const DefaultPatience = 15 * time.Second
+// DefaultTimeout is how long an operator may take over a small request.
+const DefaultTimeout = 15 * time.Second
 
 // Beacon is what a pool asks of a beacon node.
 type Beacon interface {
 	Chain(context.Context) (*duty.Chain, error)
 	CurrentSlot(context.Context) (beacon.Slots, error)
 	Justified(context.Context) (duty.Epoch, error)
-	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error)
+	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.ValidatorState, error)
 }
 
 // Pool is an open folder. It serves one caller at a time.
 type Pool struct {
-	Beacon   Beacon // for all but plans, new keys and the status
-	Patience time.Duration
+	Beacon  Beacon // for all but plans, new keys and the status
+	Timeout time.Duration
 	// Progress is told of each step of a ceremony, and how many validators were dealt with before it.
 	Progress func(step string, done, total int)
 	// Without lists members that a resharing may leave with no share, even if their committee then has none to spare.
@@ -59,53 +59,53 @@ type Pool struct {
 	// FirstTime is the staker's word that no copy of this pool has begun to import the keys that it imports.
 	FirstTime bool
 	// Dial is the seam to the operators.
-	Dial func(context.Context, deed.Card) (*parley.Conn, error)
+	Dial func(context.Context, deed.OperatorRecord) (*parley.Conn, error)
 
-	dir      string
-	lock     io.Closer
-	charter  deed.Charter
-	key      ed25519.PrivateKey
-	guardian ed25519.PrivateKey
-	book     *book
+	dir        string
+	lock       io.Closer
+	definition deed.PoolDefinition
+	key        ed25519.PrivateKey
+	guardian   ed25519.PrivateKey
+	registry   *registry
 }
 
 // Founding is what a new pool needs.
 type Founding struct {
-	Charter                    deed.Charter // with no keys yet
-	GuardianFile               string       // best on another disk
+	Definition                 deed.PoolDefinition // with no keys yet
+	GuardianFile               string              // best on another disk
 	Password, GuardianPassword keystore.Password
 	Cost                       keystore.Cost
 }
 
 // Init makes a pool's two keys and its charter. After an interruption it goes on with the keys that are there.
-func Init(dir string, f Founding) (deed.Charter, error) {
+func Init(dir string, f Founding) (deed.PoolDefinition, error) {
 	lock, err := disk.Lock(dir)
 	if err != nil {
-		return deed.Charter{}, err
+		return deed.PoolDefinition{}, err
 	}
 	defer func() { _ = lock.Close() }()
-	if _, err := os.Stat(filepath.Join(dir, CharterFile)); err == nil {
-		return deed.Charter{}, fmt.Errorf("%s holds a pool already; it was left as it is", dir)
+	if _, err := os.Stat(filepath.Join(dir, DefinitionFile)); err == nil {
+		return deed.PoolDefinition{}, fmt.Errorf("%s holds a pool already; it was left as it is", dir)
 	}
 	_, key, _ := ed25519.GenerateKey(nil)
 	_, guardian, _ := ed25519.GenerateKey(nil)
-	if _, err := f.Charter.Sign(key, guardian); err != nil {
-		return deed.Charter{}, err // before anything is written
+	if _, err := f.Definition.Sign(key, guardian); err != nil {
+		return deed.PoolDefinition{}, err // before anything is written
 	}
 	if guardian, err = keepKey(f.GuardianFile, guardianKind, f.GuardianPassword, f.Cost, guardian); err != nil {
-		return deed.Charter{}, err
+		return deed.PoolDefinition{}, err
 	}
 	if key, err = keepKey(filepath.Join(dir, KeyFile), keyKind, f.Password, f.Cost, key); err != nil {
-		return deed.Charter{}, err
+		return deed.PoolDefinition{}, err
 	}
-	charter, err := f.Charter.Sign(key, guardian)
-	if _, statErr := os.Stat(filepath.Join(dir, BookFile)); err == nil && statErr == nil {
-		return charter, fmt.Errorf("%s has a %s but no %s: restore that from a backup, or from any operator's pools folder", dir, BookFile, CharterFile)
+	definition, err := f.Definition.Sign(key, guardian)
+	if _, statErr := os.Stat(filepath.Join(dir, RegistryFile)); err == nil && statErr == nil {
+		return definition, fmt.Errorf("%s has a %s but no %s: restore that from a backup, or from any operator's pools folder", dir, RegistryFile, DefinitionFile)
 	}
 	if err == nil {
-		err = deed.Save(filepath.Join(dir, CharterFile), charter)
+		err = deed.Save(filepath.Join(dir, DefinitionFile), definition)
 	}
-	return charter, err
+	return definition, err
 }
 
 var signingKeyFormat = codec.Define[signingKey]("signing key", 1)
@@ -149,9 +149,9 @@ func loadKey(path, kind string, password keystore.Password) (ed25519.PrivateKey,
 
 // Open unlocks a pool, and holds its folder until Close.
 func Open(dir string, password keystore.Password) (_ *Pool, err error) {
-	p := &Pool{dir: dir, Patience: DefaultPatience, Progress: func(string, int, int) {}}
+	p := &Pool{dir: dir, Timeout: DefaultTimeout, Progress: func(string, int, int) {}}
 	p.Dial = p.dial
-	if p.charter, err = deed.LoadCharter(p.path(CharterFile)); errors.Is(err, fs.ErrNotExist) {
+	if p.definition, err = deed.LoadPoolDefinition(p.path(DefinitionFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no pool: name its folder, or make one with `splitkey pool init`", dir)
 	} else if err != nil {
 		return nil, err
@@ -159,13 +159,13 @@ func Open(dir string, password keystore.Password) (_ *Pool, err error) {
 	if p.key, err = loadKey(p.path(KeyFile), keyKind, password); err != nil {
 		return nil, err
 	}
-	if deed.KeyOf(p.key) != p.charter.Key {
-		return nil, fmt.Errorf("%s is the key of another pool than %s", KeyFile, p.charter.Name)
+	if deed.KeyOf(p.key) != p.definition.Key {
+		return nil, fmt.Errorf("%s is the key of another pool than %s", KeyFile, p.definition.Name)
 	}
 	if p.lock, err = disk.Lock(dir); err != nil {
 		return nil, err
 	}
-	if err := p.loadBook(); err != nil {
+	if err := p.loadRegistry(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
@@ -174,8 +174,8 @@ func Open(dir string, password keystore.Password) (_ *Pool, err error) {
 // Close lets go of the folder.
 func (p *Pool) Close() error { return p.lock.Close() }
 
-// Charter returns what the pool hands to its operators.
-func (p *Pool) Charter() deed.Charter { return p.charter }
+// Definition returns what the pool hands to its operators.
+func (p *Pool) Definition() deed.PoolDefinition { return p.definition }
 
 // UnlockGuardian brings in the second key, without which no operator lets a share move.
 func (p *Pool) UnlockGuardian(path string, password keystore.Password) error {
@@ -183,8 +183,8 @@ func (p *Pool) UnlockGuardian(path string, password keystore.Password) error {
 	if err != nil {
 		return err
 	}
-	if deed.KeyOf(guardian) != p.charter.Guardian {
-		return fmt.Errorf("%s is the guardian of another pool than %s", path, p.charter.Name)
+	if deed.KeyOf(guardian) != p.definition.Guardian {
+		return fmt.Errorf("%s is the guardian of another pool than %s", path, p.definition.Name)
 	}
 	p.guardian = guardian
 	return nil
@@ -192,8 +192,8 @@ func (p *Pool) UnlockGuardian(path string, password keystore.Password) error {
 
 func (p *Pool) path(name ...string) string { return filepath.Join(p.dir, filepath.Join(name...)) }
 
-func (p *Pool) dial(ctx context.Context, card deed.Card) (*parley.Conn, error) {
-	conn, err := mesh.Call(ctx, card.Address, card.Identity[:], p.charter.Network.GenesisValidatorsRoot, p.key)
+func (p *Pool) dial(ctx context.Context, record deed.OperatorRecord) (*parley.Conn, error) {
+	conn, err := mesh.Call(ctx, record.Address, record.Identity[:], p.definition.Network.GenesisValidatorsRoot, p.key)
 	if err != nil {
 		return nil, err
 	}
@@ -214,12 +214,12 @@ func (p *Pool) now(ctx context.Context) (m moment, err error) {
 	if p.Beacon == nil {
 		return m, errors.New("this needs a beacon node: name one with --beacon")
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(p.Patience, DefaultPatience))
+	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
 	defer cancel()
 	if m.Chain, err = p.Beacon.Chain(ctx); err != nil {
 		return m, fmt.Errorf("the beacon node: %w", err)
 	}
-	if want := p.charter.Network.GenesisValidatorsRoot; m.GenesisValidatorsRoot != want {
+	if want := p.definition.Network.GenesisValidatorsRoot; m.GenesisValidatorsRoot != want {
 		return m, fmt.Errorf("the beacon node is on network %v, and the pool on %v", m.GenesisValidatorsRoot, want)
 	}
 	slots, err := p.Beacon.CurrentSlot(ctx)

@@ -34,15 +34,15 @@ func blamed(o *pool.Outcome) (ids []id) {
 func TestALifeFromPlanToExit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
-	w.ok(w.pool.Plan([][]id{four, seven}, pool.Wish{Compounding: true, Gwei: 64e9}))
-	if err := w.pool.Plan([][]id{four}, pool.Wish{}); err == nil {
+	w.ok(w.pool.Plan([][]id{four, seven}, pool.ValidatorOptions{Compounding: true, Gwei: 64e9}))
+	if err := w.pool.Plan([][]id{four}, pool.ValidatorOptions{}); err == nil {
 		t.Fatal("a plan that is given twice is taken twice")
 	}
 	w.done(w.pool.Create(t.Context()))
 	if again := w.done(w.pool.Create(t.Context())); again.Done != 0 || again.Deposits != "" {
 		t.Fatalf("a second create did %+v", again)
 	}
-	if d := w.deposits(); len(d) != 2 || d[0].Gwei != 64e9 || d[0].Credentials[0] != 2 || d[0].Credentials.Address() != w.pool.Charter().Withdrawal {
+	if d := w.deposits(); len(d) != 2 || d[0].Gwei != 64e9 || d[0].Credentials[0] != 2 || d[0].Credentials.Address() != w.pool.Definition().Withdrawal {
 		t.Fatalf("deposits: %+v", d)
 	}
 	first := w.pool.Validators()
@@ -90,7 +90,7 @@ func TestAnAbsentMemberFailsOnlyItsOwnCommittees(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.nodes[5].kill()
-	w.ok(w.pool.Plan([][]id{four, {2, 3, 4, 5}}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four, {2, 3, 4, 5}}, pool.ValidatorOptions{}))
 	o := must(w.pool.Create(t.Context()))
 	if o.Done != 1 || o.Err() == nil || !slices.Equal(blamed(o), []id{5}) || len(w.deposits()) != 1 {
 		t.Fatalf("%d done, %d deposits\n%v", o.Done, len(w.deposits()), o)
@@ -119,15 +119,15 @@ func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
 	}
 }
 
-func TestALiarsCeilingDoesNotPutOffTheHandover(t *testing.T) {
+func TestALiarsLimitDoesNotPutOffTheHandover(t *testing.T) {
 	t.Parallel()
-	for _, ceiling := range []slashing.Floor{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
+	for _, limit := range []slashing.Watermark{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
 		w := newWorld(t, 4, 10)
 		w.create(four)
-		w.nodes[1].ceiling = ceiling
+		w.nodes[1].limit = limit
 		w.done(w.pool.Refresh(t.Context(), nil))
-		if got := w.pool.Validators()[0].Floor; got != (slashing.Floor{Source: 9, Target: 11, Slot: 88}) {
-			t.Errorf("with %+v the floor is %+v", ceiling, got)
+		if got := w.pool.Validators()[0].LowWatermark; got != (slashing.Watermark{Source: 9, Target: 11, Slot: 88}) {
+			t.Errorf("with %+v the floor is %+v", limit, got)
 		}
 	}
 }
@@ -142,12 +142,12 @@ func TestARestoredOperatorLearnsFromAnyPeer(t *testing.T) {
 	w.done(w.pool.Refresh(t.Context(), nil))
 	w.epoch.Add(1)
 	erase := func(n *node) {
-		w.ok(n.current().Ledger.Update(func(c *ledger.Contents) bool { c.Erase(12); return true }))
+		w.ok(n.current().ShareDB.Update(func(c *ledger.Contents) bool { c.Erase(12); return true }))
 	}
 	for _, member := range []id{1, 2, 3, 5} {
 		erase(w.nodes[member])
 	}
-	if s := must(w.pool.Status(t.Context())).Validators[0]; !slices.Equal(s.Unerased, []id{4}) || s.Signing != 4 {
+	if s := must(w.pool.Summary(t.Context())).Validators[0]; !slices.Equal(s.Unerased, []id{4}) || s.Signing != 4 {
 		t.Fatalf("%+v", s)
 	}
 
@@ -155,18 +155,18 @@ func TestARestoredOperatorLearnsFromAnyPeer(t *testing.T) {
 		w.nodes[member].kill() // which leaves one that it has never sat with
 	}
 	w.nodes[4].start()
-	w.eventually("operator 4 has stopped", func() bool { return w.nodes[4].stored().Validators[key].Seats[0].Ceiling != nil })
+	w.eventually("operator 4 has stopped", func() bool { return w.nodes[4].stored().Validators[key].Generations[0].SigningLimit != nil })
 	erase(w.nodes[4])
-	if s := must(w.pool.Status(t.Context())).Validators[0]; s.Unerased != nil || len(w.nodes[4].shares(key)) > 0 {
+	if s := must(w.pool.Summary(t.Context())).Validators[0]; s.Unerased != nil || len(w.nodes[4].shares(key)) > 0 {
 		t.Fatalf("%+v", s)
 	}
 }
 
-func TestAPoolWithAnOldBookCatchesUp(t *testing.T) {
+func TestAPoolWithAnOldRegistryCatchesUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
-	old := w.book()
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
+	old := w.registry()
 	w.done(w.pool.Create(t.Context()))
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	want := w.pool.Validators()[0]
@@ -181,57 +181,57 @@ func TestImport(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	secret := must(bls.GenerateKey(rand.Reader))
-	key, keys := secret.PublicKey(), []pool.Whole{{Secret: secret, History: slashing.Floor{Source: 9, Target: 11, Slot: 70}}}
-	if _, err := w.pool.Import(t.Context(), keys, 4, 12, pool.Wish{}); err == nil || !strings.Contains(err.Error(), "13 at the earliest") {
+	key, keys := secret.PublicKey(), []pool.WholeKey{{Secret: secret, History: slashing.Watermark{Source: 9, Target: 11, Slot: 70}}}
+	if _, err := w.pool.Import(t.Context(), keys, 4, 12, pool.ValidatorOptions{}); err == nil || !strings.Contains(err.Error(), "13 at the earliest") {
 		t.Fatalf("a first epoch inside the watch: %v", err)
 	}
-	watch := func(member id) ledger.Watch { return w.nodes[member].stored().Validators[key].Watch }
-	setWatch := func(member id, to ledger.Watch) {
-		w.ok(w.nodes[member].current().Ledger.Update(func(c *ledger.Contents) bool {
-			c.Change(key, func(v *ledger.Validator) { v.Watch = to })
+	watch := func(member id) ledger.DoppelgangerCheck { return w.nodes[member].stored().Validators[key].Doppelganger }
+	setWatch := func(member id, to ledger.DoppelgangerCheck) {
+		w.ok(w.nodes[member].current().ShareDB.Update(func(c *ledger.Contents) bool {
+			c.Change(key, func(v *ledger.ValidatorShares) { v.Doppelganger = to })
 			return true
 		}))
 	}
 	for range 2 {
-		w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+		w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
 		c := w.pool.Validators()
-		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].Floor != (slashing.Floor{Source: 9, Target: 13, Slot: 104}) ||
-			watch(1) != (ledger.Watch{State: ledger.Watching, Epoch: 11}) || w.deposits() != nil {
+		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].LowWatermark != (slashing.Watermark{Source: 9, Target: 13, Slot: 104}) ||
+			watch(1) != (ledger.DoppelgangerCheck{State: ledger.DoppelgangerChecking, Epoch: 11}) || w.deposits() != nil {
 			t.Fatalf("%+v, watch %+v", c[0], watch(1))
 		}
 		w.epoch.Add(1)
 	}
 	w.verifyClusterFile()
 
-	setWatch(1, ledger.Watch{State: ledger.LiveElsewhere, Epoch: 11})
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
-	if got := watch(1); got != (ledger.Watch{State: ledger.Watching, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
+	setWatch(1, ledger.DoppelgangerCheck{State: ledger.DoppelgangerDetected, Epoch: 11})
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
+	if got := watch(1); got != (ledger.DoppelgangerCheck{State: ledger.DoppelgangerChecking, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
 		t.Fatalf("imported again, the watch is %+v", got)
 	}
 
 	// One member's word does not end the watch of a member that was down, and f+1 do.
 	w.epoch.Store(15)
-	setWatch(2, ledger.Watch{})
+	setWatch(2, ledger.DoppelgangerCheck{})
 	w.nodes[1].kill()
 	w.nodes[1].start()
-	if time.Sleep(200 * time.Millisecond); watch(1).State == ledger.Clear {
+	if time.Sleep(200 * time.Millisecond); watch(1).State == ledger.DoppelgangerCleared {
 		t.Fatal("one member cleared it")
 	}
-	setWatch(3, ledger.Watch{})
-	w.eventually("it is clear", func() bool { return watch(1).State == ledger.Clear })
+	setWatch(3, ledger.DoppelgangerCheck{})
+	w.eventually("it is clear", func() bool { return watch(1).State == ledger.DoppelgangerCleared })
 }
 
 func TestBadInputLosesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
-	book, dir := w.book(), filepath.Join(w.dir, "pool")
+	registry, dir := w.registry(), filepath.Join(w.dir, "pool")
 	w.found("other")
 	_, locked := pool.Open(dir, password)
 	_, twice := pool.Init(dir, pool.Founding{})
 	_, unknown := w.pool.Refresh(t.Context(), []bls.PublicKey{{1}})
 	_, size := w.pool.Resize(t.Context(), nil, 5)
-	altered := w.nodes[1].card
+	altered := w.nodes[1].record
 	altered.Capacity++
 	for want, err := range map[string]error{
 		"another process":       errors.Join(locked, twice),
@@ -239,18 +239,18 @@ func TestBadInputLosesNothing(t *testing.T) {
 		"no validator of this":  unknown,
 		"size of a committee":   size,
 		"not as its operator":   w.pool.Add(altered),
-		"has no operator 9":     w.pool.Plan([][]id{{1, 2, 3, 9}}, pool.Wish{}),
-		"from 1 to 32 ETH, not": w.pool.Plan([][]id{four}, pool.Wish{Gwei: 33e9}),
+		"has no operator 9":     w.pool.Plan([][]id{{1, 2, 3, 9}}, pool.ValidatorOptions{}),
+		"from 1 to 32 ETH, not": w.pool.Plan([][]id{four}, pool.ValidatorOptions{Gwei: 33e9}),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	if !bytes.Equal(book, w.book()) {
+	if !bytes.Equal(registry, w.registry()) {
 		t.Error("the book has changed")
 	}
 	w.ok(w.pool.Close())
-	w.ok(os.Remove(filepath.Join(dir, pool.BookFile)))
+	w.ok(os.Remove(filepath.Join(dir, pool.RegistryFile)))
 	if _, err := pool.Open(dir, password); err == nil || !strings.Contains(err.Error(), "restore") {
 		t.Errorf("a pool that has lost its book: %v", err)
 	}

@@ -35,8 +35,8 @@ func (p *Pool) saveWithCluster() error {
 		return err
 	}
 	// A validator that was found may have a member whose card is yet to be added again.
-	lacksCards := func(c *deed.Certificate) bool { return !p.hasCards(c) }
-	file := deed.Cluster{Charter: p.charter, Operators: p.Operators(), Validators: slices.DeleteFunc(p.Validators(), lacksCards)}
+	lacksRecords := func(c *deed.Certificate) bool { return !p.hasRecords(c) }
+	file := deed.ClusterFile{Definition: p.definition, Operators: p.Operators(), Validators: slices.DeleteFunc(p.Validators(), lacksRecords)}
 	file.Sign(p.key)
 	return deed.Save(p.path(ClusterFile), file)
 }
@@ -45,41 +45,41 @@ func (p *Pool) saveWithCluster() error {
 // or came back after it was moved away, could be sent to the launchpad twice.
 func (p *Pool) writeDeposits() (files depositFiles, err error) {
 	for err == nil {
-		waiting := p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.Lot == 0 })
+		waiting := p.entries(func(e *entry) bool { return e.Deposit != bls.Signature{} && e.DepositBatch == 0 })
 		if len(waiting) == 0 {
 			break
 		}
-		p.book.Lots++
-		folder := p.path(DepositsDir, strconv.Itoa(p.book.Lots))
+		p.registry.DepositBatches++
+		folder := p.path(DepositsDir, strconv.Itoa(p.registry.DepositBatches))
 		existing := deed.Files(folder)
 		switch fresh := filter(waiting, func(e *entry) bool { return !e.Recovered }); {
 		case len(existing) > 0: // from an interrupted command, or the book is a backup: either way it may have been sent
 			files.recovered = existing[0]
-			err = p.noteLot(files.recovered)
+			err = p.noteDepositBatch(files.recovered)
 		case len(fresh) > 0:
 			files.fresh = filepath.Join(folder, "deposit_data.json")
 			files.resumed = slices.ContainsFunc(fresh, func(e *entry) bool { return !e.madeNow })
-			err = p.writeLot(files.fresh, fresh)
+			err = p.writeDepositBatch(files.fresh, fresh)
 		default:
 			files.recovered = filepath.Join(folder, "perhaps_sent_already.json")
-			err = p.writeLot(files.recovered, waiting)
+			err = p.writeDepositBatch(files.recovered, waiting)
 		}
 	}
 	return files, err
 }
 
-// writeLot writes the deposits of these validators as the latest lot.
-func (p *Pool) writeLot(path string, entries []*entry) error {
+// writeDepositBatch writes the deposits of these validators as the latest lot.
+func (p *Pool) writeDepositBatch(path string, entries []*entry) error {
 	deposits := make([]deposit.Data, len(entries))
 	for i, e := range entries {
-		e.Lot = p.book.Lots
-		deposits[i] = deposit.Data{Message: e.Certificate.Deposit(), Signature: e.Deposit, GenesisForkVersion: p.charter.Network.GenesisForkVersion}
+		e.DepositBatch = p.registry.DepositBatches
+		deposits[i] = deposit.Data{Message: e.Certificate.Deposit(), Signature: e.Deposit, GenesisForkVersion: p.definition.Network.GenesisForkVersion}
 	}
 	return deed.Save(path, deposits)
 }
 
-// noteLot takes a file that is there as the latest lot.
-func (p *Pool) noteLot(path string) error {
+// noteDepositBatch takes a file that is there as the latest lot.
+func (p *Pool) noteDepositBatch(path string) error {
 	var deposits []deposit.Data
 	written, err := os.ReadFile(path)
 	if err = cmp.Or(err, json.Unmarshal(written, &deposits)); err != nil {
@@ -89,8 +89,8 @@ func (p *Pool) noteLot(path string) error {
 	for _, d := range deposits {
 		listed[d.PublicKey] = true
 	}
-	for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.Lot == 0 && listed[e.Certificate.PublicKey] }) {
-		e.Lot = p.book.Lots
+	for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.DepositBatch == 0 && listed[e.Certificate.PublicKey] }) {
+		e.DepositBatch = p.registry.DepositBatches
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ var histories = flag.Int("histories", 4, "how many random histories to run")
 type history struct {
 	*world
 	rng     *rand.Rand
-	keys    []pool.Whole
+	keys    []pool.WholeKey
 	backups []func()
 	down    *node
 	shown   map[deed.Digest]*deed.Certificate // to some operator, or in a cluster file
@@ -64,7 +64,7 @@ func (h *history) fault() {
 	case 4:
 		h.heal()
 		h.down = h.nodes[h.someone()]
-		h.Log("down", h.down.card.ID)
+		h.Log("down", h.down.record.ID)
 		h.down.kill()
 	case 5:
 		h.heal()
@@ -73,7 +73,7 @@ func (h *history) fault() {
 
 func (h *history) heal() {
 	if h.down != nil {
-		h.Log("up", h.down.card.ID)
+		h.Log("up", h.down.record.ID)
 		h.down.start()
 		h.down = nil
 	}
@@ -97,12 +97,12 @@ func (h *history) command() {
 	ctx, name := h.Context(), []string{"import", "import", "plan", "create", "create", "discard", "refresh", "replace"}[h.rng.IntN(8)]
 	switch name {
 	case "import":
-		if o, err = h.pool.Import(ctx, h.keys, 4, 0, pool.Wish{}); err == nil && o.Err() == nil {
+		if o, err = h.pool.Import(ctx, h.keys, 4, 0, pool.ValidatorOptions{}); err == nil && o.Err() == nil {
 			h.owe(h.keys[0].Secret.PublicKey())
 		}
 	case "plan":
 		if committees, full := h.pool.Seat([]int{4}); full == nil {
-			err = h.pool.Plan(committees, pool.Wish{})
+			err = h.pool.Plan(committees, pool.ValidatorOptions{})
 		}
 	case "create":
 		o, err = h.pool.Create(ctx)
@@ -139,9 +139,9 @@ func (h *history) send(o *pool.Outcome) {
 	if o.Deposits == "" {
 		return
 	}
-	var lot []deposit.Data
-	h.ok(json.Unmarshal(must(os.ReadFile(filepath.Clean(o.Deposits))), &lot))
-	for _, d := range lot {
+	var depositBatch []deposit.Data
+	h.ok(json.Unmarshal(must(os.ReadFile(filepath.Clean(o.Deposits))), &depositBatch))
+	for _, d := range depositBatch {
 		if h.owed[d.PublicKey] && (o.Recovered != o.Deposits && !strings.Contains(o.String(), "An earlier command began")) {
 			h.Errorf("TWICE: the deposit of %.3x is written again with no warning", d.PublicKey[:])
 		}

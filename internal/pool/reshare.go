@@ -71,7 +71,7 @@ func (p *Pool) Refresh(ctx context.Context, keys []bls.PublicKey) (*Outcome, err
 		return nil, err
 	}
 	return p.reshare(ctx, entries, nil, func(e *entry, now moment) ([]cluster.OperatorID, error) {
-		if c := e.Certificate; c.Generation > 0 && c.Floor.Target > now.epoch() && c.FullyHeld() {
+		if c := e.Certificate; c.Generation > 0 && c.LowWatermark.Target > now.epoch() && c.FullyHeld() {
 			return nil, nil
 		}
 		return e.seated(), nil
@@ -93,7 +93,7 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []place
 	}
 	var jobs []*job
 	begun := func(e *entry) bool {
-		return certified(e) && !e.settled() && (e.Heir != nil || e.Certificate.Generation > 0)
+		return certified(e) && !e.settled() && (e.PendingReshare != nil || e.Certificate.Generation > 0)
 	}
 	for _, e := range p.entries(begun) {
 		jobs = append(jobs, &job{entry: e})
@@ -112,7 +112,7 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []place
 			return choose(e, now)
 		}}
 		j.members, j.err = choose(e, now)
-		if from := e.Certificate.Floor.Target; j.members != nil && from > now.epoch() {
+		if from := e.Certificate.LowWatermark.Target; j.members != nil && from > now.epoch() {
 			j.err = fmt.Errorf("its last change takes effect only in epoch %d", from)
 		}
 		if j.members != nil || j.err != nil {
@@ -129,7 +129,7 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []place
 			continue
 		}
 		members, err := choose(j.entry, now)
-		justDone := slices.Equal(members, j.seated()) && j.Certificate.Floor.Target > now.epoch()
+		justDone := slices.Equal(members, j.seated()) && j.Certificate.LowWatermark.Target > now.epoch()
 		if err != nil || members != nil && !justDone {
 			outcome.Done--
 			outcome.Failed["an earlier change had to be finished first"]++

@@ -23,13 +23,13 @@ import (
 )
 
 // forge has the liars answer Store with a record of their choice. They say yes to any Commit.
-func (w *world) forge(liars []id, change func(deed.Record) deed.Record, commit func(id, deed.Certificate) parley.Committed) {
+func (w *world) forge(liars []id, change func(deed.Sharing) deed.Sharing, commit func(id, deed.Certificate) parley.Committed) {
 	w.lie(liars, func(liar id, step string, question, answer codec.Raw) any {
 		switch step {
 		case parley.Store.Name:
 			receipt, _ := codec.Unmarshal[parley.Receipt](answer) // a refusal has none
-			record := change(receipt.Record)
-			return parley.Receipt{Record: record, Signature: deed.Sign(w.nodes[liar].stored().Identity, record.Digest())}
+			sharing := change(receipt.Sharing)
+			return parley.Receipt{Sharing: sharing, Signature: deed.Sign(w.nodes[liar].stored().Identity, sharing.Digest())}
 		case parley.Commit.Name:
 			return commit(liar, must(codec.Unmarshal[deed.Certificate](question)))
 		}
@@ -44,7 +44,7 @@ func TestACapturedCommitteeDestroysNoOtherValidator(t *testing.T) {
 	w := newWorld(t, 8, 10)
 	made := w.create(four, []id{5, 6, 7, 8})
 	victim, theirs := made[0], made[1]
-	w.forge([]id{5, 6, 7, 8}, func(r deed.Record) deed.Record {
+	w.forge([]id{5, 6, 7, 8}, func(r deed.Sharing) deed.Sharing {
 		r.PublicKey, r.Ticket, r.Former = victim.PublicKey, victim.Ticket, victim.Members
 		return r
 	}, holds)
@@ -59,7 +59,7 @@ func TestACapturedCommitteeRedirectsNoStake(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	secret := must(bls.GenerateKey(rand.Reader))
 	shares := must(bls.Split(secret, 4, 3, rand.Reader))
-	w.forge(four, func(r deed.Record) deed.Record {
+	w.forge(four, func(r deed.Sharing) deed.Sharing {
 		r.PublicKey, r.Credentials = secret.PublicKey(), must(deposit.NewCredentials(1, duty.Address{0xba, 0xd}))
 		for i, s := range shares {
 			r.Shares[i] = s.PublicKey()
@@ -70,21 +70,21 @@ func TestACapturedCommitteeRedirectsNoStake(t *testing.T) {
 		partial := shares[m-1].SignPartial(bls.Hash(root[:]))
 		return parley.Committed{Holds: true, Deposit: partial[:]}
 	})
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	o := must(w.pool.Create(t.Context()))
-	if d := w.deposits(); len(d) > 0 && d[0].Credentials.Address() != w.pool.Charter().Withdrawal {
+	if d := w.deposits(); len(d) > 0 && d[0].Credentials.Address() != w.pool.Definition().Withdrawal {
 		t.Errorf("create: %d done, error %v; the deposit pays %v", o.Done, o.Err(), d[0].Credentials.Address())
 	}
 }
 
-func TestAnOldBookImportsNoKeyToASecondCommittee(t *testing.T) {
+func TestAnOldRegistryImportsNoKeyToASecondCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40, 10)
 	keys := oneKey()
 	restore := w.snapshot()
 	for range 10 { // a draw that overlaps the first committee fails; of 600 operators, 97% do not
 		restore()
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		committees := map[deed.Digest][]id{}
 		for _, n := range w.nodes {
 			if v, ok := n.stored().Validators[keys[0].Secret.PublicKey()]; ok && v.Held() {
@@ -105,24 +105,24 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	ours, thiefs := must(bls.GenerateKey(rand.Reader)), must(bls.GenerateKey(rand.Reader))
 	stolen := w.secret("pool/"+pool.KeyFile, "pool")
-	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
+	it := ceremony.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: ceremony.ImportTicket(ours.PublicKey())}
 	it.Members = w.committee(four...)
 	deals, c, conns := must(it.Split(thiefs, stolen)), deed.Certificate{}, []*parley.Conn{}
 	for place, m := range four {
 		conn := w.visit(m, it.Pool, nil, w.pool.Operators()...)
-		w.ok(ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[place]}))
-		r, err := put(conn, parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0}})
+		w.ok(ask(conn, parley.Open, parley.Opening{Session: it, Import: &deals[place]}))
+		r, err := put(conn, parley.Store, 0, parley.Choice{Session: it.Digest(), Dealers: []int{0}})
 		if err != nil {
 			return
 		}
-		c.Record, c.Receipts, conns = r.Record, append(c.Receipts, r.Signature), append(conns, conn)
+		c.Sharing, c.Receipts, conns = r.Sharing, append(c.Receipts, r.Signature), append(conns, conn)
 	}
-	w.ok(c.SetFloor(slashing.Floor{Target: 13}, thiefs))
+	w.ok(c.SetLowWatermark(slashing.Watermark{Target: 13}, thiefs))
 	c.Seal(stolen, nil)
 	for _, conn := range conns {
 		_ = ask(conn, parley.Commit, c)
 	}
-	o := must(w.pool.Import(t.Context(), []pool.Whole{{Secret: ours}}, 4, 0, pool.Wish{}))
+	o := must(w.pool.Import(t.Context(), []pool.WholeKey{{Secret: ours}}, 4, 0, pool.ValidatorOptions{}))
 	if o.Err() == nil && len(w.nodes[1].shares(ours.PublicKey())) == 0 {
 		t.Errorf("%d imported, from epoch %d, and nobody has a share of the staker's key", o.Done, o.Epoch)
 	}
@@ -131,8 +131,8 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 func TestDiscardForgetsNoFundedValidator(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
-	backup := w.book()
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
+	backup := w.registry()
 	w.done(w.pool.Create(t.Context()))
 	w.reopen(backup)
 	count := must(w.pool.Discard(t.Context()))
@@ -142,11 +142,11 @@ func TestDiscardForgetsNoFundedValidator(t *testing.T) {
 	}
 }
 
-func TestAnOldBookDropsNothingFromTheClusterFile(t *testing.T) {
+func TestAnOldRegistryDropsNothingFromTheClusterFile(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
-	backup := w.book()
+	backup := w.registry()
 	w.create(four, four)
 	w.reopen(backup) // as the message for a damaged book says
 	o := must(w.pool.Create(t.Context()))
@@ -158,11 +158,11 @@ func TestAnOldBookDropsNothingFromTheClusterFile(t *testing.T) {
 func TestADepositThatAnEarlierCommandBeganComesWithAWarning(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	w.cut("commit", 4)
 	must(w.pool.Create(t.Context()))
 	w.hooks(nil, nil)
-	backup := w.book()
+	backup := w.registry()
 	w.done(w.pool.Create(t.Context()))
 	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", pool.DepositsDir)))
 	w.reopen(backup)
@@ -171,7 +171,7 @@ func TestADepositThatAnEarlierCommandBeganComesWithAWarning(t *testing.T) {
 	}
 }
 
-func TestRefreshWithAnOldBookClaimsNoSuccess(t *testing.T) {
+func TestRefreshWithAnOldRegistryClaimsNoSuccess(t *testing.T) {
 	t.Parallel()
 	w, old := afterAnEviction(t)
 	before := w.pool.Validators()[0]
@@ -182,7 +182,7 @@ func TestRefreshWithAnOldBookClaimsNoSuccess(t *testing.T) {
 	}
 }
 
-func TestAnOldBookSeatsNoEvictedOperator(t *testing.T) {
+func TestAnOldRegistrySeatsNoEvictedOperator(t *testing.T) {
 	t.Parallel()
 	w, old := afterAnEviction(t)
 	w.epoch.Add(1)
@@ -198,7 +198,7 @@ func TestAReplacedOperatorLosesItsPlannedSeats(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	must(w.pool.Create(t.Context()))
 	if all := w.pool.Validators(); len(all) > 1 && all[1].Members.Place(4) >= 0 {
@@ -206,18 +206,18 @@ func TestAReplacedOperatorLosesItsPlannedSeats(t *testing.T) {
 	}
 }
 
-func TestMembersConfirmNoFloorThatTheyIgnore(t *testing.T) {
+func TestMembersConfirmNoWatermarkThatTheyIgnore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
 	key := keys[0].Secret.PublicKey()
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
 	w.epoch.Store(14)
 	w.clearWatches()
 	w.cut("survey", four...) // or: the watch ends between the survey and the commit
-	o := must(w.pool.Import(t.Context(), keys, 4, 30, pool.Wish{}))
-	if floor := w.nodes[1].stored().Validators[key].Newest().Floor; o.Err() == nil && floor.Target < 30 {
-		t.Errorf("imported, to sign from epoch %d; the members sign from %d", o.Epoch, floor.Target)
+	o := must(w.pool.Import(t.Context(), keys, 4, 30, pool.ValidatorOptions{}))
+	if watermark := w.nodes[1].stored().Validators[key].Newest().LowWatermark; o.Err() == nil && watermark.Target < 30 {
+		t.Errorf("imported, to sign from epoch %d; the members sign from %d", o.Epoch, watermark.Target)
 	}
 }
 
@@ -226,25 +226,25 @@ func TestAnImportWhoseSharesAreGoneCanBeRedone(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
 	w.importAndLose(keys)
-	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{})); o.Err() != nil {
+	if o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{})); o.Err() != nil {
 		t.Errorf("even after a discard: %v", o)
 	}
 }
 
-func TestAnEditedBookIsRefused(t *testing.T) {
+func TestAnEditedRegistryIsRefused(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	secret := must(bls.GenerateKey(rand.Reader))
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	var b map[string]any
-	w.ok(json.Unmarshal(w.book(), &b))
+	w.ok(json.Unmarshal(w.registry(), &b))
 	plan := b["validators"].([]any)[0].(map[string]any)["plan"].(map[string]any)
 	parameters := plan["parameters"].(map[string]any)
 	parameters["gwei"], parameters["withdrawal_credentials"] = 0, deed.Digest{} // as for an import
 	plan["ticket"], plan["members"] = ceremony.ImportTicket(secret.PublicKey()), []id{5, 6, 7, 8}
 	b["retired"] = map[string]bool{"5": true, "6": true, "7": true, "8": true}
 	w.ok(w.pool.Close())
-	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), must(json.Marshal(b)), 0o600))
+	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.RegistryFile), must(json.Marshal(b)), 0o600))
 	_, err := pool.Open(filepath.Join(w.dir, "pool"), password)
 	w.refused("was edited", err)
 }
@@ -253,18 +253,18 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 13, 10)
 	all := []id{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
-	w.ok(w.pool.Plan([][]id{all}, pool.Wish{Graffiti: strings.Repeat("<", 32), Compounding: true, Gwei: 2048e9}))
+	w.ok(w.pool.Plan([][]id{all}, pool.ValidatorOptions{Graffiti: strings.Repeat("<", 32), Compounding: true, Gwei: 2048e9}))
 	w.done(w.pool.Create(t.Context()))
 	w.done(w.pool.Refresh(t.Context(), nil))
 	c := *w.pool.Validators()[0]
 	for i := range c.Members {
 		c.Members[i].ID, c.Former[i].ID = math.MaxUint32, math.MaxUint32
 	}
-	big := slashing.Floor{Source: 9999999, Target: 9999999, Slot: 999999999}
-	for i := range c.Releases {
-		c.Releases[i].From, c.Releases[i].Ceiling = math.MaxUint32, big
+	big := slashing.Watermark{Source: 9999999, Target: 9999999, Slot: 999999999}
+	for i := range c.Handovers {
+		c.Handovers[i].From, c.Handovers[i].SigningLimit = math.MaxUint32, big
 		// A Byzantine member may pad its handover with as many unknown fields as a reader takes.
-		c.Releases[i].Unknown = codec.Unknown(slices.Concat(codec.Marshal(codec.FirstOptional), codec.Marshal(make([]byte, codec.MaxUnknown-5))))
+		c.Handovers[i].Unknown = codec.Unknown(slices.Concat(codec.Marshal(codec.FirstOptional), codec.Marshal(make([]byte, codec.MaxUnknown-5))))
 	}
 	fits := func(name string, one any) {
 		size := len(codec.Marshal(one))
@@ -272,8 +272,8 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 			t.Errorf("%s does not fit", name)
 		}
 	}
-	fits("holding", parley.Result[parley.Holding]{Answer: parley.Holding{Generations: []uint32{1, 2}, Newer: &c, Heir: &deed.Heir{Record: c.Record, Receipts: c.Receipts}}})
-	fits("opening", parley.Opening{Item: ceremony.Item{Terms: c.Terms, Members: c.Members, Previous: &c}})
+	fits("holding", parley.Result[parley.Holding]{Answer: parley.Holding{Generations: []uint32{1, 2}, Newer: &c, PendingReshare: &deed.PendingReshare{Sharing: c.Sharing, Receipts: c.Receipts}}})
+	fits("opening", parley.Opening{Session: ceremony.Session{ValidatorParameters: c.ValidatorParameters, Members: c.Members, Previous: &c}})
 	fits("choice", parley.Choice{Dealers: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}})
 	fits("awaited", parley.Awaited{Dealers: all})
 	fits("pending", parley.Result[parley.Holding]{Answer: parley.Holding{Generations: []uint32{0}, Pending: slices.Repeat([]uint32{1}, 8)}})
@@ -283,12 +283,12 @@ func TestAThiefsAttemptDoesNotBlockANewcomer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
-	it := ceremony.Item{Terms: w.pool.Charter().Terms(), Ticket: c.Ticket} // the ticket is in cluster.json
+	it := ceremony.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: c.Ticket} // the ticket is in cluster.json
 	it.Members = w.committee(5, 6, 7, 8)
 	deals := must(it.Split(must(bls.GenerateKey(rand.Reader)), w.secret("pool/"+pool.KeyFile, "pool")))
 	conn := w.visit(5, it.Pool, nil, w.pool.Operators()...)
-	_ = ask(conn, parley.Open, parley.Opening{Item: it, Import: &deals[0]})
-	_ = ask(conn, parley.Store, parley.Choice{Item: it.Digest(), Dealers: []int{0}})
+	_ = ask(conn, parley.Open, parley.Opening{Session: it, Import: &deals[0]})
+	_ = ask(conn, parley.Store, parley.Choice{Session: it.Digest(), Dealers: []int{0}})
 	_ = conn.Close()
 	must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Replace(t.Context(), 4, 5)); o.Err() != nil {

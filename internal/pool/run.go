@@ -15,9 +15,9 @@ import (
 // job is what one command does for one validator.
 type job struct {
 	*entry
-	members []cluster.OperatorID // that are to be dealt shares; none once they hold them
-	secret  *bls.SecretKey       // of an import
-	floor   slashing.Floor       // of an import
+	members   []cluster.OperatorID // that are to be dealt shares; none once they hold them
+	secret    *bls.SecretKey       // of an import
+	watermark slashing.Watermark   // of an import
 	// reseat, for a resharing, chooses its members anew, with none of these as a newcomer.
 	reseat func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
 
@@ -132,13 +132,13 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 		return filter(jobs, func(j *job) bool { return j.err == nil && keep(j) })
 	}
 
-	t.deal(where(func(j *job) bool { return j.members != nil && j.Heir == nil }), retry, step)
+	t.deal(where(func(j *job) bool { return j.members != nil && j.PendingReshare == nil }), retry, step)
 	if err := r.save(); err != nil {
 		return err
 	}
-	if heirs := where(func(j *job) bool { return j.Heir != nil }); len(heirs) > 0 {
+	if successors := where(func(j *job) bool { return j.PendingReshare != nil }); len(successors) > 0 {
 		step("handing over")
-		t.release(heirs)
+		t.release(successors)
 		if err := r.save(); err != nil {
 			return err
 		}
@@ -167,7 +167,7 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
 	p.catchUp(ctx)
 	var jobs []*job
-	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.Heir == nil }) {
+	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.PendingReshare == nil }) {
 		j := &job{entry: e}
 		if e.Plan != nil {
 			j.members = e.Plan.Members

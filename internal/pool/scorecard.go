@@ -50,27 +50,27 @@ func (p *Pool) Scorecard(ctx context.Context) Scorecard {
 	}
 	t := p.newTalk(ctx)
 	defer t.end()
-	said := make(map[hearsay]*parley.Testimony, len(pairs))
-	canvass(t, parley.Testify, slices.Collect(maps.Keys(pairs)), func(h hearsay, ask asker[cluster.OperatorID, parley.Testimony]) {
-		heard := new(parley.Testimony)
+	said := make(map[hearsay]*parley.PeerStats, len(pairs))
+	canvass(t, parley.ListPeerStats, slices.Collect(maps.Keys(pairs)), func(h hearsay, ask asker[cluster.OperatorID, parley.PeerStats]) {
+		heard := new(parley.PeerStats)
 		said[h] = heard
-		ask(h.by, h.of, func(testimony parley.Testimony, _ error) { *heard = testimony }) // silence accuses nobody
+		ask(h.by, h.of, func(testimony parley.PeerStats, _ error) { *heard = testimony }) // silence accuses nobody
 	})
 
-	card := Scorecard{Operators: weigh(committees, said)}
-	for i := range card.Operators {
-		s := &card.Operators[i]
-		s.Name, s.Silent = p.book.Operators[s.ID].Name, !t.reachable(s.ID)
+	record := Scorecard{Operators: weigh(committees, said)}
+	for i := range record.Operators {
+		s := &record.Operators[i]
+		s.Name, s.Silent = p.registry.Operators[s.ID].Name, !t.reachable(s.ID)
 		if i == 0 && (s.Lied || s.Failed > replaceAbove) {
-			card.Replace = s.Name
+			record.Replace = s.Name
 		}
 	}
-	return card
+	return record
 }
 
 // weigh takes, for each seat, the (f+1)th worst word of the other members. The f liars that a committee can hold can
 // neither raise that above an honest member's word, nor lower it below all of theirs. An operator's score is the mean of its seats'.
-func weigh(committees [][]cluster.OperatorID, said map[hearsay]*parley.Testimony) []Score {
+func weigh(committees [][]cluster.OperatorID, said map[hearsay]*parley.PeerStats) []Score {
 	byID := map[cluster.OperatorID]Score{}
 	for _, members := range committees {
 		f := cluster.Tolerated(len(members))

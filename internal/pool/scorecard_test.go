@@ -14,15 +14,15 @@ func TestLiarsCanNeitherFrameNorShield(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := cluster.OperatorID(rapid.IntRange(1, 4).Draw(t, "f"))
 		var members []cluster.OperatorID
-		said := map[hearsay]*parley.Testimony{}
+		said := map[hearsay]*parley.PeerStats{}
 		for by := cluster.OperatorID(1); by <= 3*f+1; by++ {
 			members = append(members, by)
 			for of := cluster.OperatorID(1); of <= 3*f+1; of++ {
-				word := parley.Testimony{Duties: 100, Late: 1}
+				word := parley.PeerStats{Duties: 100, Late: 1}
 				if by <= f {
-					word = rapid.Make[parley.Testimony]().Draw(t, "lie")
+					word = rapid.Make[parley.PeerStats]().Draw(t, "lie")
 				} else if of == 1 {
-					word = parley.Testimony{Duties: 100, Absent: 50, Lies: 1}
+					word = parley.PeerStats{Duties: 100, Absent: 50, Lies: 1}
 				}
 				if by != of {
 					said[hearsay{by, of}] = &word
@@ -42,7 +42,7 @@ func TestLiarsCanNeitherFrameNorShield(t *testing.T) {
 }
 
 func TestALiarThatIsTheOnlyWitnessCountsForNothing(t *testing.T) {
-	said := map[hearsay]*parley.Testimony{{1, 2}: {Duties: 9, Absent: 9, Lies: 9}, {3, 2}: {}, {4, 2}: {}}
+	said := map[hearsay]*parley.PeerStats{{1, 2}: {Duties: 9, Absent: 9, Lies: 9}, {3, 2}: {}, {4, 2}: {}}
 	for _, s := range weigh([][]cluster.OperatorID{{1, 2, 3, 4}}, said) {
 		if s.badness() != 0 || s.Witnessed != 0 {
 			t.Errorf("%+v", s)

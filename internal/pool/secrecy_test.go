@@ -44,7 +44,7 @@ type gathering struct {
 	polynomials map[bls.PublicKey]polynomial // by the value at 1
 	secrets     map[bls.PublicKey]*bls.SecretKey
 	owed        map[debt]bls.PublicKey
-	boxes       []ceremony.Sealed
+	boxes       []ceremony.Justification
 }
 
 func (g *gathering) listen(w *world) {
@@ -67,7 +67,7 @@ func (g *gathering) listen(w *world) {
 		g.heard[thePool] = append(g.heard[thePool], b...) // both ways, and the pool is in every gang
 		if response, err := parley.ResponseFormat.Decode(b[4:]); err == nil {
 			for _, result := range response.Results {
-				if box, err := codec.Unmarshal[ceremony.Sealed](result.Answer); err == nil { // most are something else
+				if box, err := codec.Unmarshal[ceremony.Justification](result.Answer); err == nil { // most are something else
 					g.boxes = append(g.boxes, box)
 				}
 			}
@@ -150,8 +150,8 @@ func (g *gathering) known(party id) map[bls.PublicKey]bool {
 		known[key] = bytes.Contains(data, secret.Bytes()) || bytes.Contains(data, reversed)
 	}
 	for _, box := range g.boxes {
-		if box.Appeal.From == party || opens[string(box.Appeal.Key)] {
-			known[g.owed[debt{box.Dealing.Signature, box.Appeal.From}]] = true
+		if box.Complaint.From == party || opens[string(box.Complaint.Key)] {
+			known[g.owed[debt{box.Dealing.Signature, box.Complaint.From}]] = true
 		}
 	}
 	return known
@@ -196,7 +196,7 @@ func TestThePoolAndAnyFOperatorsKnowTooLittle(t *testing.T) {
 				w.epoch.Add(1)
 				w.done(change())
 			}
-			must(w.pool.Status(t.Context()))
+			must(w.pool.Summary(t.Context()))
 			g.look(w)
 			w.hooks(nil, nil)
 			g.Lock()

@@ -20,14 +20,14 @@ const mostDelay = 2
 
 // handover returns the floor to ask for: the first epoch that starts after the members can have heard of it.
 // Its source is the highest that the former members will need, which the chain has reached by then if it goes on as it is.
-func (t *talk) handover(now moment, validators int) slashing.Floor {
+func (t *talk) handover(now moment, validators int) slashing.Watermark {
 	slots := duty.Slot(t.timeFor(validators)/now.SlotLength) + 2
 	epoch := now.EpochOf(now.slot+slots) + 1
-	floor := slashing.Floor{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
+	watermark := slashing.Watermark{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
 	if now.justified+1 >= now.epoch() {
-		floor.Source = max(floor.Source, max(epoch, 2)-2)
+		watermark.Source = max(watermark.Source, max(epoch, 2)-2)
 	}
-	return floor
+	return watermark
 }
 
 // release has a threshold of former members promise to stop, and makes each heir's certificate from that.
@@ -43,48 +43,48 @@ func (t *talk) release(jobs []*job) {
 		return
 	}
 	seats := map[cluster.OperatorID]int{}
-	releases, most := map[*job]*[]deed.Release{}, 0
+	handovers, most := map[*job]*[]deed.Handover{}, 0
 	for _, j := range jobs {
-		releases[j] = new([]deed.Release)
-		for _, m := range j.Heir.Record.Former {
+		handovers[j] = new([]deed.Handover)
+		for _, m := range j.PendingReshare.Sharing.Former {
 			seats[m.ID]++
 			most = max(most, seats[m.ID])
 		}
 	}
 	asked := t.handover(now, most)
-	delay := func(r deed.Release) uint64 { // in epochs, beyond what was asked
-		c := r.Ceiling.Max(asked)
+	delay := func(r deed.Handover) uint64 { // in epochs, beyond what was asked
+		c := r.SigningLimit.Max(asked)
 		return max(uint64(c.Source-asked.Source), uint64(c.Target-asked.Target), uint64(now.EpochOf(c.Slot)-asked.Target))
 	}
-	canvass(t, parley.Release, jobs, func(j *job, ask asker[parley.Handover, deed.Release]) {
-		for _, m := range j.Heir.Record.Former {
-			ask(m.ID, parley.Handover{Heir: *j.Heir, Ceiling: asked}, func(r deed.Release, err error) {
+	canvass(t, parley.Handover, jobs, func(j *job, ask asker[parley.HandoverRequest, deed.Handover]) {
+		for _, m := range j.PendingReshare.Sharing.Former {
+			ask(m.ID, parley.HandoverRequest{PendingReshare: *j.PendingReshare, SigningLimit: asked}, func(r deed.Handover, err error) {
 				switch {
 				case err != nil:
 					j.blame(m.ID, err)
-				case r.From != m.ID || !m.Identity.Signed(r.Digest(j.Heir.Record.Digest()), r.Signature):
+				case r.From != m.ID || !m.Identity.Signed(r.Digest(j.PendingReshare.Sharing.Digest()), r.Signature):
 					j.blame(m.ID, errors.New("it did not sign its release"))
 				case delay(r) > mostDelay:
-					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", r.Ceiling.Target, r.Ceiling.Source))
+					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", r.SigningLimit.Target, r.SigningLimit.Source))
 				default:
-					*releases[j] = append(*releases[j], r)
+					*handovers[j] = append(*handovers[j], r)
 				}
 			})
 		}
 	})
 	fanout.Cores(len(jobs), func(i int) {
 		j := jobs[i]
-		got, needed := *releases[j], j.Heir.Record.Former.Threshold()
+		got, needed := *handovers[j], j.PendingReshare.Sharing.Former.Threshold()
 		if len(got) < needed {
 			j.err = fmt.Errorf("too few of its present members released it, and those that did stop signing in epoch %d or before: run this again soon", asked.Target)
 			return
 		}
-		slices.SortStableFunc(got, func(a, b deed.Release) int {
-			return cmp.Or(cmp.Compare(delay(a), delay(b)), cmp.Compare(a.Ceiling.Slot, b.Ceiling.Slot))
+		slices.SortStableFunc(got, func(a, b deed.Handover) int {
+			return cmp.Or(cmp.Compare(delay(a), delay(b)), cmp.Compare(a.SigningLimit.Slot, b.SigningLimit.Slot))
 		})
-		c := &deed.Certificate{Record: j.Heir.Record, Receipts: j.Heir.Receipts, Releases: got[:needed]}
-		for _, r := range c.Releases {
-			c.Floor = c.Floor.Max(r.Ceiling)
+		c := &deed.Certificate{Sharing: j.PendingReshare.Sharing, Receipts: j.PendingReshare.Receipts, Handovers: got[:needed]}
+		for _, r := range c.Handovers {
+			c.LowWatermark = c.LowWatermark.Max(r.SigningLimit)
 		}
 		c.Seal(t.key, t.guardian)
 		j.certify(c)
@@ -135,7 +135,7 @@ func (t *talk) confirm(j *job, answers []parley.Committed) error {
 	if holders < len(c.Members) {
 		return errors.New("it has no deposit yet, and gets none until every member holds a share: bring them back, and run `splitkey pool refresh`")
 	}
-	signature, err := j.combine(c.Deposit().SigningRoot(t.charter.Network.GenesisForkVersion), partials)
+	signature, err := j.combine(c.Deposit().SigningRoot(t.definition.Network.GenesisForkVersion), partials)
 	j.Deposit = signature
 	return err
 }

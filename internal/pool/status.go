@@ -11,14 +11,14 @@ import (
 	"github.com/splitkey/splitkey/internal/parley"
 )
 
-// Status is how the pool's validators stand, by their members' word.
-type Status struct {
-	Planned    int        `json:"planned"` // and not made yet
-	Validators []Standing `json:"validators"`
+// Summary is how the pool's validators stand, by their members' word.
+type Summary struct {
+	Planned    int                `json:"planned"` // and not made yet
+	Validators []ValidatorSummary `json:"validators"`
 }
 
-// Standing is how one validator stands.
-type Standing struct {
+// ValidatorSummary is how one validator stands.
+type ValidatorSummary struct {
 	PublicKey  bls.PublicKey        `json:"pubkey"`
 	Generation uint32               `json:"generation"`
 	FromEpoch  duty.Epoch           `json:"from_epoch"`
@@ -27,19 +27,19 @@ type Standing struct {
 	Found      bool                 `json:"found,omitempty"`      // at the operators: the book had not planned it so
 	Signing    int                  `json:"signing"`              // members that hold a share, and may use it from that epoch
 
-	Silent    []cluster.OperatorID `json:"silent,omitempty"`
-	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // a refresh gives them one
-	Watching  []cluster.OperatorID `json:"watching,omitempty"`
-	SeenLive  []cluster.OperatorID `json:"seen_live,omitempty"` // they saw the key sign elsewhere, and refuse it
+	Silent               []cluster.OperatorID `json:"silent,omitempty"`
+	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // a refresh gives them one
+	DoppelgangerChecking []cluster.OperatorID `json:"watching,omitempty"`
+	DoppelgangerDetected []cluster.OperatorID `json:"seen_live,omitempty"` // they saw the key sign elsewhere, and refuse it
 	// Unerased have not confirmed that their older shares are gone. A threshold of one generation's could still sign.
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
 }
 
-// Status asks every member and former member, and notes who has confirmed an erasure.
-func (p *Pool) Status(ctx context.Context) (Status, error) {
-	status := Status{Validators: p.catchUp(ctx)}
+// Summary asks every member and former member, and notes who has confirmed an erasure.
+func (p *Pool) Summary(ctx context.Context) (Summary, error) {
+	status := Summary{Validators: p.catchUp(ctx)}
 	entries := p.entries(certified)
-	status.Planned = len(p.book.Validators) - len(entries)
+	status.Planned = len(p.registry.Validators) - len(entries)
 	for i, e := range entries {
 		e.Unerased = status.Validators[i].Unerased
 	}
@@ -47,14 +47,14 @@ func (p *Pool) Status(ctx context.Context) (Status, error) {
 }
 
 // survey asks about validators. If the book is a backup, that brings it up to date.
-func (t *talk) survey(entries []*entry) []Standing {
+func (t *talk) survey(entries []*entry) []ValidatorSummary {
 	for {
-		standings, behind := t.surveyOnce(entries), false
+		summaries, behind := t.surveyOnce(entries), false
 		for i, e := range entries {
-			behind = behind || standings[i].Generation != e.Certificate.Generation
+			behind = behind || summaries[i].Generation != e.Certificate.Generation
 		}
 		if !behind {
-			return standings
+			return summaries
 		}
 	}
 }
@@ -64,18 +64,18 @@ func (e *entry) recall(h parley.Holding) {
 	if c := h.Newer; c != nil && c.Succeeds(e.Certificate) {
 		e.regain(c)
 	}
-	if h.Heir != nil && h.Heir.Record.Follows(e.Certificate) && e.Heir == nil && h.Heir.Verify() == nil {
-		e.Heir = h.Heir
+	if h.PendingReshare != nil && h.PendingReshare.Sharing.Follows(e.Certificate) && e.PendingReshare == nil && h.PendingReshare.Verify() == nil {
+		e.PendingReshare = h.PendingReshare
 	}
 }
 
-func (t *talk) surveyOnce(entries []*entry) []Standing {
-	standings, at := make([]Standing, len(entries)), 0
+func (t *talk) surveyOnce(entries []*entry) []ValidatorSummary {
+	summaries, at := make([]ValidatorSummary, len(entries)), 0
 	canvass(t, parley.Survey, entries, func(e *entry, ask asker[parley.Inquiry, parley.Holding]) {
-		c, s := e.Certificate, &standings[at]
+		c, s := e.Certificate, &summaries[at]
 		at++
-		*s = Standing{
-			PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.Floor.Target, Members: c.Members.IDs(),
+		*s = ValidatorSummary{
+			PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.LowWatermark.Target, Members: c.Members.IDs(),
 			Found: e.Found, Unfinished: !e.settled() || e.lacksDeposit(),
 		}
 		// Those who have confirmed are asked again: one may have come back from a backup.
@@ -92,25 +92,25 @@ func (t *talk) surveyOnce(entries []*entry) []Standing {
 			})
 		}
 	})
-	return standings
+	return summaries
 }
 
-func (s *Standing) note(member cluster.OperatorID, h parley.Holding, err error) {
+func (s *ValidatorSummary) note(member cluster.OperatorID, h parley.Holding, err error) {
 	switch {
 	case err != nil:
 		s.Silent = append(s.Silent, member)
 	case !slices.Contains(h.Generations, s.Generation) && !slices.Contains(h.Pending, s.Generation):
 		s.Shareless = append(s.Shareless, member)
-	case h.SeenLive:
-		s.SeenLive = append(s.SeenLive, member)
-	case h.Watching:
-		s.Watching = append(s.Watching, member)
+	case h.DoppelgangerDetected:
+		s.DoppelgangerDetected = append(s.DoppelgangerDetected, member)
+	case h.DoppelgangerChecking:
+		s.DoppelgangerChecking = append(s.DoppelgangerChecking, member)
 	default:
 		s.Signing++
 	}
 }
 
 // sharesLost reports whether a key's first sharing has too few holders left to sign, by the word of more than f of them.
-func sharesLost(c *deed.Certificate, s Standing) bool {
+func sharesLost(c *deed.Certificate, s ValidatorSummary) bool {
 	return c.Generation == 0 && len(s.Shareless) > c.Members.F()
 }

@@ -25,7 +25,7 @@ func TestAReplacementPassesOverNewcomersThatFail(t *testing.T) {
 func TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 7, 1)
-	w.ok(w.pool.Plan([][]id{seven}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{seven}, pool.ValidatorOptions{}))
 	w.hooks(nil, func(of id, _ bool, b []byte) error {
 		if of == 3 && asksFor(b, "commit") {
 			w.nodes[3].kill()

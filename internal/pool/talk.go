@@ -15,8 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/parley"
 )
 
-// patienceEach is added to an operator's time for every question of a request.
-const patienceEach = 40 * time.Millisecond
+// timeoutEach is added to an operator's time for every question of a request.
+const timeoutEach = 40 * time.Millisecond
 
 // talk is one connection to each operator that is asked anything. One that fails is not called again.
 type talk struct {
@@ -38,10 +38,10 @@ func (p *Pool) newTalk(ctx context.Context) *talk {
 	return t
 }
 
-func (t *talk) connect(l *line, card deed.Card) error {
-	ctx, cancel := context.WithTimeout(t.ctx, t.Patience)
+func (t *talk) connect(l *line, record deed.OperatorRecord) error {
+	ctx, cancel := context.WithTimeout(t.ctx, t.Timeout)
 	defer cancel()
-	conn, err := t.Dial(ctx, card)
+	conn, err := t.Dial(ctx, record)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (t *talk) connect(l *line, card deed.Card) error {
 	if t.guardian != nil {
 		greeting.Guardian = deed.Sign(t.guardian, conn.Binding)
 	}
-	results, err := parley.Greet.Ask(conn, []parley.Greeting{greeting}, t.Patience, 0)
+	results, err := parley.Greet.Ask(conn, []parley.Greeting{greeting}, t.Timeout, 0)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (t *talk) reachable(id cluster.OperatorID) bool {
 
 // timeFor returns how long an operator may work on so many questions.
 func (p *Pool) timeFor(questions int) time.Duration {
-	return p.Patience + time.Duration(questions)*patienceEach
+	return p.Timeout + time.Duration(questions)*timeoutEach
 }
 
 // timeLimits returns how long an operator may work on its questions of a step, and how long it may wait for the others.
@@ -119,7 +119,7 @@ func canvass[S, Q, A any](t *talk, step parley.Step[Q, A], subjects []S, questio
 	fanout.Over(len(ids), len(ids), func(i int) {
 		r, l := requests[ids[i]], t.lines[ids[i]]
 		if l.conn == nil && l.err == nil {
-			l.err = explain(t.connect(l, t.book.Operators[ids[i]]))
+			l.err = explain(t.connect(l, t.registry.Operators[ids[i]]))
 		}
 		if l.err == nil {
 			work, wait := t.timeLimits(step.Name, len(r.questions), busiest)

@@ -44,7 +44,7 @@ func consentOf(guardian ed25519.PrivateKey) consent {
 }
 
 // visit calls an operator with a pool's key, and with a consent unless that is nil, and shows it cards.
-func (w *world) visit(of id, key deed.Key, guardian consent, cards ...deed.Card) *parley.Conn {
+func (w *world) visit(of id, key deed.Key, guardian consent, records ...deed.OperatorRecord) *parley.Conn {
 	conn := must(w.nodes[of].call(key))
 	w.Cleanup(func() { _ = conn.Close() })
 	g := parley.Greeting{Version: parley.Version}
@@ -52,8 +52,8 @@ func (w *world) visit(of id, key deed.Key, guardian consent, cards ...deed.Card)
 		g.Guardian = guardian(conn)
 	}
 	w.ok(ask(conn, parley.Greet, g))
-	for _, card := range cards {
-		w.ok(ask(conn, parley.Meet, card))
+	for _, record := range records {
+		w.ok(ask(conn, parley.Meet, record))
 	}
 	return conn
 }
@@ -66,21 +66,21 @@ func (w *world) greet(key deed.Key, guardian consent) *parley.Conn {
 // dropPending has operators drop their pending shares of a new key, which also stands for an old disk.
 func (w *world) dropPending(ticket deed.Digest, operators ...id) {
 	for _, m := range operators {
-		w.ok(ask(w.visit(m, w.pool.Charter().Key, nil), parley.Discard, ticket))
+		w.ok(ask(w.visit(m, w.pool.Definition().Key, nil), parley.Discard, ticket))
 	}
 }
 
-func (w *world) openEverywhere(it ceremony.Item, guardian consent) map[id]*parley.Conn {
+func (w *world) openEverywhere(it ceremony.Session, guardian consent) map[id]*parley.Conn {
 	conns := map[id]*parley.Conn{}
 	for _, m := range it.Parties() {
 		conns[m.ID] = w.visit(m.ID, it.Pool, guardian, w.pool.Operators()...)
-		w.ok(ask(conns[m.ID], parley.Open, parley.Opening{Item: it}))
+		w.ok(ask(conns[m.ID], parley.Open, parley.Opening{Session: it}))
 	}
 	return conns
 }
 
 // planned returns the item of the book's first plan. Any member is told the same when the pool opens it.
-func (w *world) planned() ceremony.Item {
+func (w *world) planned() ceremony.Session {
 	var b struct {
 		Validators []struct {
 			Plan struct {
@@ -93,24 +93,24 @@ func (w *world) planned() ceremony.Item {
 			} `json:"plan"`
 		} `json:"validators"`
 	}
-	w.ok(json.Unmarshal(w.book(), &b))
-	p, terms := b.Validators[0].Plan, w.pool.Charter().Terms()
-	terms.Credentials, terms.Gwei = p.Parameters.Credentials, p.Parameters.Gwei
-	it := ceremony.Item{Terms: terms, Ticket: p.Ticket}
+	w.ok(json.Unmarshal(w.registry(), &b))
+	p, parameters := b.Validators[0].Plan, w.pool.Definition().DefaultParameters()
+	parameters.Credentials, parameters.Gwei = p.Parameters.Credentials, p.Parameters.Gwei
+	it := ceremony.Session{ValidatorParameters: parameters, Ticket: p.Ticket}
 	it.Members = w.committee(p.Members...)
 	return it
 }
 
 // finish takes open parts to a certificate that only the pool key has sealed, and commits it.
-func (w *world) finish(it ceremony.Item, conns map[id]*parley.Conn, floor slashing.Floor) (*deed.Certificate, error) {
-	c := &deed.Certificate{Floor: floor}
+func (w *world) finish(it ceremony.Session, conns map[id]*parley.Conn, watermark slashing.Watermark) (*deed.Certificate, error) {
+	c := &deed.Certificate{LowWatermark: watermark}
 	for _, m := range it.Members {
-		_, _ = put(conns[m.ID], parley.Exchange, 5*time.Second, parley.Awaited{Item: it.Digest(), Dealers: it.Members.IDs()})
-		r, err := put(conns[m.ID], parley.Store, 0, parley.Choice{Item: it.Digest(), Dealers: []int{0, 1, 2, 3}})
+		_, _ = put(conns[m.ID], parley.Exchange, 5*time.Second, parley.Awaited{Session: it.Digest(), Dealers: it.Members.IDs()})
+		r, err := put(conns[m.ID], parley.Store, 0, parley.Choice{Session: it.Digest(), Dealers: []int{0, 1, 2, 3}})
 		if err != nil {
 			return nil, err
 		}
-		c.Record, c.Receipts = r.Record, append(c.Receipts, r.Signature)
+		c.Sharing, c.Receipts = r.Sharing, append(c.Receipts, r.Signature)
 	}
 	c.Seal(w.secret("pool/"+pool.KeyFile, "pool"), nil)
 	for _, conn := range conns {

@@ -38,9 +38,9 @@ func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 		w.deny(ids[1], "survey", "discard")
 		w.nodes[ids[2]].kill()
 		w.nodes[ids[3]].kill()
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})) // fails, and has made a plan of it
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{})) // fails, and has made a plan of it
 		must(w.pool.Discard(t.Context()))
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		second := w.certificateOf(first.PublicKey)
 		if second == nil || overlap(first, second) {
 			continue
@@ -66,11 +66,11 @@ func TestAnImportAsksRetiredOperatorsToo(t *testing.T) {
 		first := w.uncommitted(keys) // to the three that left, and 8
 		w.tellAndKill(8, first)
 		restore()
-		must(w.pool.Status(t.Context()))
+		must(w.pool.Summary(t.Context()))
 		for m := id(9); m <= 12; m++ {
 			w.join(m, 1)
 		}
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		second := w.certificateOf(first.PublicKey)
 		if second == nil {
 			continue
@@ -93,14 +93,14 @@ func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
 		first := w.uncommitted(keys)
 		w.tellAndKill(first.Members[0].ID, first)
 		restore()
-		if must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})).Err() != nil {
+		if must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{})).Err() != nil {
 			continue
 		}
 		second := w.certificateOf(first.PublicKey)
 		w.nodes[first.Members[0].ID].start()
 		for range 30 { // the census hears operators in random order
 			restore()
-			must(w.pool.Status(t.Context()))
+			must(w.pool.Summary(t.Context()))
 			if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
 				t.Fatalf("%v serve it; the book has %v, of which %v serve it; no exit: %v", w.inService(second), w.pool.Validators()[0].Members.IDs(), w.inService(first), o.Failed)
 			}
@@ -110,17 +110,17 @@ func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
 }
 
 // No liar. The book is from before a second dealing, and the cluster file is current.
-func TestAnOldBookDropsTheDeadDealing(t *testing.T) {
+func TestAnOldRegistryDropsTheDeadDealing(t *testing.T) {
 	t.Parallel()
 	w, keys := newWorld(t, 5, 10), oneKey()
 	first := w.uncommitted(keys)
-	old := w.book()
+	old := w.registry()
 	w.dropPending(first.Ticket, first.Members[:2].IDs()...)
-	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 	w.epoch.Store(110)
 	w.clearWatches()
 	w.reopen(old)
-	s := must(w.pool.Status(t.Context()))
+	s := must(w.pool.Summary(t.Context()))
 	if o := must(w.pool.Replace(t.Context(), first.Members[0].ID)); o.Err() != nil {
 		file := w.clusterFile()
 		t.Errorf("status: %d signing; %d hold the shares that cluster.json now lists; replace: %v", s.Validators[0].Signing, len(w.signers(file.Validators[0])), o)
@@ -133,12 +133,12 @@ func TestAnotherKeyWithItsTicketHidesNoValidator(t *testing.T) {
 	w := newWorld(t, 8, 10)
 	restore := w.snapshot()
 	funded := w.create(four)[0]
-	it := ceremony.Item{Terms: funded.Terms, Ticket: funded.Ticket}
+	it := ceremony.Session{ValidatorParameters: funded.ValidatorParameters, Ticket: funded.Ticket}
 	it.Members = w.committee(5, 6, 7, 8)
-	must(w.finish(it, w.openEverywhere(it, nil), funded.Floor))
+	must(w.finish(it, w.openEverywhere(it, nil), funded.LowWatermark))
 	for range 30 {
 		restore()
-		must(w.pool.Status(t.Context()))
+		must(w.pool.Summary(t.Context()))
 		if _, o, _ := w.pool.SignExits(t.Context(), nil); w.certificateOf(funded.PublicKey) == nil {
 			t.Fatalf("the funded validator is not in the book; exit --all: %d done, error %v", o.Done, o.Err())
 		}
@@ -162,9 +162,9 @@ func TestALateLieBlocksNoImportForGood(t *testing.T) {
 		}
 		return showing(first, step)
 	})
-	must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+	must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 	must(w.pool.Discard(t.Context()))
-	if o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})); o.Err() != nil {
+	if o := must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{})); o.Err() != nil {
 		t.Error(o)
 	}
 }
@@ -172,7 +172,7 @@ func TestALateLieBlocksNoImportForGood(t *testing.T) {
 func TestAResharingWarnsOfADepositThatMayBeSent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	w.cut("commit", 4)
 	must(w.pool.Create(t.Context()))
 	w.hooks(nil, nil)
@@ -185,14 +185,14 @@ func TestAResharingWarnsOfADepositThatMayBeSent(t *testing.T) {
 }
 
 // The power fails in a second attempt or batch: the book has a deposit that is in no file yet.
-func TestADepositThatWasInNoLotComesWithAWarning(t *testing.T) {
+func TestADepositThatWasInNoDepositBatchComesWithAWarning(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
-	w.ok(w.pool.Plan([][]id{four, {5, 6, 7, 8}}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four, {5, 6, 7, 8}}, pool.ValidatorOptions{}))
 	var crashed []byte
 	w.hooks(nil, func(of id, toPool bool, b []byte) error {
 		if of == 8 && !toPool && asksFor(b, "commit") {
-			crashed = w.book()
+			crashed = w.registry()
 			return errors.New("connection reset")
 		}
 		return nil
@@ -214,22 +214,22 @@ func TestAnImportRefusesWhenListsAreCutShort(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	restore := w.snapshot()
 	for _, n := range w.nodes {
-		n.card.Capacity, n.card.Edition = 60, n.card.Edition+1
-		n.card = must(n.card.Sign(n.stored().Identity))
-		w.ok(n.current().Ledger.Update(func(c *ledger.Contents) bool { c.Card = n.card; return true }))
-		w.ok(w.pool.Add(n.card))
+		n.record.Capacity, n.record.Sequence = 60, n.record.Sequence+1
+		n.record = must(n.record.Sign(n.stored().Identity))
+		w.ok(n.current().ShareDB.Update(func(c *ledger.Contents) bool { c.Record = n.record; return true }))
+		w.ok(w.pool.Add(n.record))
 	}
-	var keys []pool.Whole
+	var keys []pool.WholeKey
 	for range 40 {
 		keys = append(keys, oneKey()...)
 	}
-	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 	firsts := w.pool.Validators()
 	restore()
 	for m := id(5); m <= 8; m++ {
 		w.join(m, 60)
 	}
-	o, err := w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{})
+	o, err := w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{})
 	if err != nil {
 		w.refused("--first-time", err)
 		return
@@ -246,7 +246,7 @@ func TestAnImportRefusesWhenListsAreCutShort(t *testing.T) {
 func TestTheClusterFileStandsInForSilentMembers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	old := w.book()
+	old := w.registry()
 	w.create(four)
 	if w.reopen(old); len(w.pool.Validators()) != 1 {
 		t.Error("the cluster file's validator was not taken in")
@@ -256,10 +256,10 @@ func TestTheClusterFileStandsInForSilentMembers(t *testing.T) {
 func TestAnEditedClusterFileIsNotTakenIn(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
-	old := w.book()
+	old := w.registry()
 	w.create(four)
 	path := filepath.Join(w.dir, "pool", pool.ClusterFile)
-	file := must(deed.LoadCluster(path))
+	file := must(deed.LoadClusterFile(path))
 	file.Validators[0].Graffiti = "edited"
 	w.ok(deed.Save(path, file))
 	if w.reopen(old); len(w.pool.Validators()) != 0 {
@@ -270,10 +270,10 @@ func TestAnEditedClusterFileIsNotTakenIn(t *testing.T) {
 func TestOtherMembersUnderAPlansTicketGetNoDeposit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
-	w.ok(w.pool.Plan([][]id{four}, pool.Wish{}))
+	w.ok(w.pool.Plan([][]id{four}, pool.ValidatorOptions{}))
 	it := w.planned()
 	it.Members = w.committee(5, 6, 7, 8)
-	thiefs := must(w.finish(it, w.openEverywhere(it, nil), slashing.Floor{}))
+	thiefs := must(w.finish(it, w.openEverywhere(it, nil), slashing.Watermark{}))
 	must(w.pool.Create(t.Context()))
 	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", pool.DepositsDir, "*", "*.json"))) {
 		if bytes.Contains(must(os.ReadFile(path)), fmt.Appendf(nil, "%x", thiefs.PublicKey[:])) {
@@ -290,13 +290,13 @@ func TestASecondDealingRevivesNoDeadCommittee(t *testing.T) {
 		first := w.uncommitted(keys)
 		newer := w.snapshot()
 		older()
-		w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		w.done(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		second := w.certificateOf(first.PublicKey)
 		if overlap(first, second) {
 			continue
 		}
 		newer()
-		must(w.pool.Import(t.Context(), keys, 4, 100, pool.Wish{}))
+		must(w.pool.Import(t.Context(), keys, 4, 100, pool.ValidatorOptions{}))
 		if third := w.certificateOf(first.PublicKey); third.Digest() != second.Digest() {
 			w.awaitService(third, 3, 5*time.Second)
 			w.notBoth(third, second)
@@ -311,7 +311,7 @@ func TestASecondDealingRefusesWhileOthersMayHoldTheKey(t *testing.T) {
 	lost := w.importAndLose(keys)
 	refuses := func(why string) {
 		t.Helper()
-		o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+		o := must(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
 		if !strings.Contains(o.String(), why) || len(w.nodes[1].shares(lost.PublicKey)) > 0 {
 			t.Errorf("%d done, and it says %q, not %q", o.Done, o, why)
 		}
@@ -328,5 +328,5 @@ func TestASecondDealingRefusesWhileOthersMayHoldTheKey(t *testing.T) {
 	w.nodes[6].kill()
 	refuses("--first-time")
 	w.pool.FirstTime = true
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.Wish{}))
+	w.done(w.pool.Import(t.Context(), keys, 4, 0, pool.ValidatorOptions{}))
 }

@@ -51,17 +51,17 @@ type world struct {
 
 // node is an operator's machine.
 type node struct {
-	w    *world
-	card deed.Card
-	disk *memdisk.Disk
+	w      *world
+	record deed.OperatorRecord
+	disk   *memdisk.Disk
 
 	mu      sync.Mutex
 	process *process // nil while it is down
-	ceiling slashing.Floor
+	limit   slashing.Watermark
 }
 
 type process struct {
-	*desk.Desk
+	*desk.Manager
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -92,8 +92,8 @@ func (w *world) done(o *pool.Outcome, err error) *pool.Outcome {
 func newWorld(t *testing.T, operators, capacity int) *world {
 	w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}}
 	w.epoch.Store(10)
-	charter := w.found("pool")
-	w.ok(deed.Save(filepath.Join(w.dir, "served", "tidewell.json"), charter))
+	definition := w.found("pool")
+	w.ok(deed.Save(filepath.Join(w.dir, "served", "tidewell.json"), definition))
 	w.pool = w.open("pool", true)
 	for i := range id(operators) {
 		w.addNode(i+1, capacity)
@@ -107,18 +107,18 @@ func newWorld(t *testing.T, operators, capacity int) *world {
 // addNode gives the pool an operator, which is not started.
 func (w *world) addNode(m id, capacity int) *node {
 	_, identity, _ := ed25519.GenerateKey(nil)
-	card := must(deed.Card{ID: m, Name: fmt.Sprint("op", m), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
-	n := &node{w: w, card: card, disk: memdisk.New()}
-	must(ledger.Create(n.disk, password, keystore.Light, ledger.NewContents(identity, card)))
+	record := must(deed.OperatorRecord{ID: m, Name: fmt.Sprint("op", m), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
+	n := &node{w: w, record: record, disk: memdisk.New()}
+	must(ledger.Create(n.disk, password, keystore.Light, ledger.NewContents(identity, record)))
 	w.nodes[m] = n
-	w.ok(w.pool.Add(card))
+	w.ok(w.pool.Add(record))
 	w.Cleanup(n.kill)
 	return n
 }
 
-func (w *world) found(name string) deed.Charter {
+func (w *world) found(name string) deed.PoolDefinition {
 	return must(pool.Init(filepath.Join(w.dir, name), pool.Founding{
-		Charter:      deed.Charter{Name: name, Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
+		Definition:   deed.PoolDefinition{Name: name, Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
 		GuardianFile: filepath.Join(w.dir, name+".guardian"), Password: password, GuardianPassword: password, Cost: keystore.Light,
 	}))
 }
@@ -126,9 +126,9 @@ func (w *world) found(name string) deed.Charter {
 func (w *world) open(name string, guardian bool) *pool.Pool {
 	p := must(pool.Open(filepath.Join(w.dir, name), password))
 	w.Cleanup(func() { _ = p.Close() })
-	p.Beacon, p.Patience = w, time.Minute
-	p.Dial = func(_ context.Context, card deed.Card) (*parley.Conn, error) {
-		return w.nodes[card.ID].call(p.Charter().Key)
+	p.Beacon, p.Timeout = w, time.Minute
+	p.Dial = func(_ context.Context, record deed.OperatorRecord) (*parley.Conn, error) {
+		return w.nodes[record.ID].call(p.Definition().Key)
 	}
 	if guardian {
 		w.ok(p.UnlockGuardian(filepath.Join(w.dir, name+".guardian"), password))
@@ -136,18 +136,20 @@ func (w *world) open(name string, guardian bool) *pool.Pool {
 	return p
 }
 
-func (w *world) book() []byte { return must(os.ReadFile(filepath.Join(w.dir, "pool", pool.BookFile))) }
+func (w *world) registry() []byte {
+	return must(os.ReadFile(filepath.Join(w.dir, "pool", pool.RegistryFile)))
+}
 
 // reopen starts the pool afresh from a copy of its book.
-func (w *world) reopen(book []byte) {
+func (w *world) reopen(registry []byte) {
 	w.ok(w.pool.Close())
-	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.BookFile), book, 0o600))
+	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", pool.RegistryFile), registry, 0o600))
 	w.pool = w.open("pool", true)
 }
 
 func (w *world) create(committees ...[]id) []*deed.Certificate {
 	w.Helper()
-	w.ok(w.pool.Plan(committees, pool.Wish{}))
+	w.ok(w.pool.Plan(committees, pool.ValidatorOptions{}))
 	w.done(w.pool.Create(w.Context()))
 	return w.pool.Validators()
 }
@@ -197,10 +199,10 @@ func (w *world) Justified(context.Context) (duty.Epoch, error) {
 	return duty.Epoch(w.epoch.Load() - 1), nil
 }
 
-func (w *world) Validators(_ context.Context, keys []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error) {
-	known := map[bls.PublicKey]beacon.Standing{}
+func (w *world) Validators(_ context.Context, keys []bls.PublicKey) (map[bls.PublicKey]beacon.ValidatorState, error) {
+	known := map[bls.PublicKey]beacon.ValidatorState{}
 	for _, key := range keys {
-		known[key] = beacon.Standing{Index: duty.ValidatorIndex(key[9])}
+		known[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(key[9])}
 	}
 	return known, nil
 }
@@ -212,7 +214,7 @@ func (n *node) current() *process {
 }
 
 func (n *node) start() {
-	p := &process{Desk: desk.New(desk.Config{Ledger: must(ledger.Open(n.disk, password)), Pools: filepath.Join(n.w.dir, "served"), Host: n})}
+	p := &process{Manager: desk.New(desk.Config{ShareDB: must(ledger.Open(n.disk, password)), Pools: filepath.Join(n.w.dir, "served"), Host: n})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.running.Go(func() { p.Run(p.ctx) })
 	n.mu.Lock()
@@ -220,8 +222,8 @@ func (n *node) start() {
 	n.mu.Unlock()
 	for _, other := range n.w.nodes {
 		if peer := other.current(); peer != nil && other != n {
-			peer.Linked(n.card.ID)
-			p.Linked(other.card.ID)
+			peer.Linked(n.record.ID)
+			p.Linked(other.record.ID)
 		}
 	}
 }
@@ -233,7 +235,7 @@ func (n *node) kill() {
 	if n.process != nil {
 		n.process.stop()
 		n.process, n.disk = nil, n.disk.Clone()
-		n.disk.PowerCut(mathrand.New(mathrand.NewPCG(uint64(n.card.ID), 1)))
+		n.disk.PowerCut(mathrand.New(mathrand.NewPCG(uint64(n.record.ID), 1)))
 	}
 }
 
@@ -246,9 +248,9 @@ func (n *node) stored() *ledger.Contents {
 // shares returns all that the disk is sure to hold of a key.
 func (n *node) shares(key bls.PublicKey) (shares []*bls.SecretKey) {
 	c := n.stored()
-	for _, seat := range c.Validators[key].Seats {
-		if seat.Share != nil {
-			shares = append(shares, seat.Share)
+	for _, held := range c.Validators[key].Generations {
+		if held.Share != nil {
+			shares = append(shares, held.Share)
 		}
 	}
 	for _, p := range c.Pending {
@@ -288,7 +290,7 @@ func (c tapped) Write(b []byte) (int, error) {
 	hook := c.n.w.onBytes
 	c.n.w.mu.Unlock()
 	if hook != nil {
-		if err := hook(c.n.card.ID, c.toPool, b); err != nil {
+		if err := hook(c.n.record.ID, c.toPool, b); err != nil {
 			return 0, err
 		}
 	}
@@ -303,21 +305,21 @@ func (n *node) Send(to id, frame []byte) {
 	hook := n.w.onFrame
 	n.w.mu.Unlock()
 	if hook != nil {
-		frame = hook(n.card.ID, to, frame)
+		frame = hook(n.record.ID, to, frame)
 	}
 	if peer := n.w.nodes[to].current(); peer != nil && frame != nil && n.current() != nil {
-		peer.Frame(n.card.ID, frame)
+		peer.Frame(n.record.ID, frame)
 	}
 }
 
-func (n *node) Meet([]deed.Card) func() { return func() {} }
-func (n *node) Chain() *duty.Chain      { return n.w.chain() }
-func (n *node) Now() time.Time          { return time.Now() }
+func (n *node) Meet([]deed.OperatorRecord) func() { return func() {} }
+func (n *node) Chain() *duty.Chain                { return n.w.chain() }
+func (n *node) Now() time.Time                    { return time.Now() }
 
-func (n *node) Testify(deed.Key) map[id]parley.Testimony { return nil }
+func (n *node) PeerStats(deed.Key) map[id]parley.PeerStats { return nil }
 
-func (n *node) Cap(_ bls.PublicKey, _ uint32, asked slashing.Floor) (slashing.Floor, error) {
-	return asked.Max(n.ceiling), nil
+func (n *node) SetSigningLimit(_ bls.PublicKey, _ uint32, asked slashing.Watermark) (slashing.Watermark, error) {
+	return asked.Max(n.limit), nil
 }
 
 // join adds an operator. All others are stopped meanwhile, since they read the map of nodes.

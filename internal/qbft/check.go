@@ -48,7 +48,7 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 }
 
 // wellFormed reports whether the reports are by different members, for this round, and of earlier ones.
-func (c *Committee) wellFormed(reports []Report, round Round) bool {
+func (c *Committee) wellFormed(reports []RoundChangeReport, round Round) bool {
 	var signers memberSet
 	for _, r := range reports {
 		if int(r.Signer) >= len(c.Keys) || signers.has(r.Signer) || r.Round != round || r.Prepared >= round || len(r.Voted) != int(round)-1 {
@@ -79,8 +79,8 @@ func (c *Committee) checkProofs(m Message, digest Digest) error {
 
 // Free reports whether a leader with these reports may propose any value: a quorum never prepared.
 // A decision takes f+1 honest members that prepared, and every quorum has one of them.
-func (c *Committee) Free(reports []Report) bool {
-	return count(reports, func(r Report) bool { return r.Prepared == 0 }) >= c.Quorum()
+func (c *Committee) Free(reports []RoundChangeReport) bool {
+	return count(reports, func(r RoundChangeReport) bool { return r.Prepared == 0 }) >= c.Quorum()
 }
 
 // Bound reports whether a leader with these reports may propose the value with this digest. For some round p,
@@ -89,14 +89,14 @@ func (c *Committee) Free(reports []Report) bool {
 //   - f+1 members voted for it in p or later: one is honest, so no other value was decided before p.
 //
 // The reports of all honest members together always make some value free or bound.
-func (c *Committee) Bound(reports []Report, d Digest) bool {
-	return slices.ContainsFunc(reports, func(claim Report) bool {
+func (c *Committee) Bound(reports []RoundChangeReport, d Digest) bool {
+	return slices.ContainsFunc(reports, func(claim RoundChangeReport) bool {
 		p := claim.Prepared
 		if p == 0 || claim.Digest != d {
 			return false
 		}
-		unopposed := count(reports, func(r Report) bool { return r.Prepared < p || r.Prepared == p && r.Digest == d })
-		witnesses := count(reports, func(r Report) bool { return slices.Contains(r.Voted[p-1:], d) })
+		unopposed := count(reports, func(r RoundChangeReport) bool { return r.Prepared < p || r.Prepared == p && r.Digest == d })
+		witnesses := count(reports, func(r RoundChangeReport) bool { return slices.Contains(r.Voted[p-1:], d) })
 		return unopposed >= c.Quorum() && witnesses > c.F()
 	})
 }

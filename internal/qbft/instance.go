@@ -51,7 +51,7 @@ type roundLog struct {
 	prepares  tally
 	commits   tally
 	reporters memberSet
-	reports   []Report // only if we lead
+	reports   []RoundChangeReport // only if we lead
 
 	voted, committed Digest
 }

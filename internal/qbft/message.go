@@ -48,11 +48,11 @@ type Message struct {
 	Value []byte
 	// Reports come with a RoundChange to the round's leader (the sender's own), and
 	// with a Propose after round 1 (those that justify its value).
-	Reports []Report
+	Reports []RoundChangeReport
 }
 
-// Report is a member's signed account of what it did before it entered a round.
-type Report struct {
+// RoundChangeReport is a member's signed account of what it did before it entered a round.
+type RoundChangeReport struct {
 	Signer    Member
 	Round     Round
 	Prepared  Round    // the last round in which it saw a quorum of Prepares
@@ -87,12 +87,12 @@ func (c *Committee) Leader(r Round) Member {
 }
 
 // Sign returns the report with its signature.
-func (c *Committee) Sign(key ed25519.PrivateKey, r Report) Report {
+func (c *Committee) Sign(key ed25519.PrivateKey, r RoundChangeReport) RoundChangeReport {
 	copy(r.Signature[:], ed25519.Sign(key, c.signed(r)))
 	return r
 }
 
-func (c *Committee) signed(r Report) []byte {
+func (c *Committee) signed(r RoundChangeReport) []byte {
 	b := append(make([]byte, 0, 256), "splitkey qbft report 1"...)
 	b = append(b, byte(r.Signer), byte(r.Round), byte(r.Prepared), byte(len(r.Voted)))
 	b = append(b, r.Digest[:]...)

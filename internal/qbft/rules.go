@@ -153,7 +153,7 @@ func (i *Instance) enter(r Round) {
 
 // announceRound sends our RoundChange. Only the leader gets the report, and the value that we last prepared.
 func (i *Instance) announceRound() {
-	report := Report{Signer: i.self, Round: i.round, Prepared: i.prepared}
+	report := RoundChangeReport{Signer: i.self, Round: i.round, Prepared: i.prepared}
 	for r := Round(1); r < i.round; r++ {
 		report.Voted = append(report.Voted, i.log(r).voted)
 	}
@@ -163,7 +163,7 @@ func (i *Instance) announceRound() {
 	for place := range i.committee.Keys {
 		to, m := Member(place), Message{Type: RoundChange, Round: i.round}
 		if to == i.committee.Leader(i.round) {
-			m.Reports, m.Value = []Report{i.committee.Sign(i.key, report)}, i.values[report.Digest]
+			m.Reports, m.Value = []RoundChangeReport{i.committee.Sign(i.key, report)}, i.values[report.Digest]
 		}
 		i.send(to, m)
 	}

@@ -246,12 +246,12 @@ func TestOnlyTheLeaderMayPropose(t *testing.T) {
 }
 
 func TestSignatureCoversEveryField(t *testing.T) {
-	for field, change := range map[string]func(*qbft.Report){
-		"signer":    func(r *qbft.Report) { r.Signer = 3 },
-		"prepared":  func(r *qbft.Report) { r.Prepared = 0 },
-		"digest":    func(r *qbft.Report) { r.Digest[31]++ },
-		"a vote":    func(r *qbft.Report) { r.Voted[1][31]++ },
-		"signature": func(r *qbft.Report) { r.Signature[0]++ },
+	for field, change := range map[string]func(*qbft.RoundChangeReport){
+		"signer":    func(r *qbft.RoundChangeReport) { r.Signer = 3 },
+		"prepared":  func(r *qbft.RoundChangeReport) { r.Prepared = 0 },
+		"digest":    func(r *qbft.RoundChangeReport) { r.Digest[31]++ },
+		"a vote":    func(r *qbft.RoundChangeReport) { r.Voted[1][31]++ },
+		"signature": func(r *qbft.RoundChangeReport) { r.Signature[0]++ },
 	} {
 		t.Run(field, func(t *testing.T) {
 			c := newCast(t, 7)
@@ -277,7 +277,7 @@ func TestMessageCountsOnlyFromItsOwnLink(t *testing.T) {
 
 func TestUnknownTypeOrMisplacedPartIsMalformed(t *testing.T) {
 	c := newCast(t, 4)
-	with := func(l letter, value string, reports ...qbft.Report) letter {
+	with := func(l letter, value string, reports ...qbft.RoundChangeReport) letter {
 		l.Value, l.Reports = []byte(value), reports
 		return l
 	}

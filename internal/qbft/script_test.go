@@ -102,16 +102,16 @@ func (c *cast) witness(from qbft.Member, r qbft.Round, voted ...string) letter {
 
 // claim is a RoundChange as the leader gets it.
 func (c *cast) claim(from qbft.Member, r, prepared qbft.Round, value string, voted ...string) letter {
-	report := qbft.Report{Signer: from, Round: r, Prepared: prepared, Digest: digest(value), Voted: make([]qbft.Digest, max(r, 1)-1)}
+	report := qbft.RoundChangeReport{Signer: from, Round: r, Prepared: prepared, Digest: digest(value), Voted: make([]qbft.Digest, max(r, 1)-1)}
 	for i := range min(len(voted), len(report.Voted)) {
 		report.Voted[i] = digest(voted[i])
 	}
-	return c.sign(letter{from, qbft.Message{Type: qbft.RoundChange, Round: r, Value: []byte(value), Reports: []qbft.Report{report}}})
+	return c.sign(letter{from, qbft.Message{Type: qbft.RoundChange, Round: r, Value: []byte(value), Reports: []qbft.RoundChangeReport{report}}})
 }
 
 // sign signs a RoundChange's report afresh, with the sender's key.
 func (c *cast) sign(l letter) letter {
-	l.Reports = []qbft.Report{c.Sign(c.secrets[int(l.from)%len(c.secrets)], l.Reports[0])}
+	l.Reports = []qbft.RoundChangeReport{c.Sign(c.secrets[int(l.from)%len(c.secrets)], l.Reports[0])}
 	return l
 }
 

@@ -59,11 +59,11 @@ func TestShippedBugJustificationCountsOneSignerTwice(t *testing.T) {
 }
 
 func TestJustificationHoldsOnlyMatchingReportsOfMembers(t *testing.T) {
-	for name, spoil := range map[string]func(*qbft.Report){
-		"another round":   func(r *qbft.Report) { r.Round++ },
-		"a vote too few":  func(r *qbft.Report) { r.Voted = nil },
-		"a vote too many": func(r *qbft.Report) { r.Voted = append(r.Voted, digest("a")) },
-		"a stranger":      func(r *qbft.Report) { r.Signer = 4 },
+	for name, spoil := range map[string]func(*qbft.RoundChangeReport){
+		"another round":   func(r *qbft.RoundChangeReport) { r.Round++ },
+		"a vote too few":  func(r *qbft.RoundChangeReport) { r.Voted = nil },
+		"a vote too many": func(r *qbft.RoundChangeReport) { r.Voted = append(r.Voted, digest("a")) },
+		"a stranger":      func(r *qbft.RoundChangeReport) { r.Signer = 4 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCast(t, 4)

@@ -12,7 +12,7 @@ type lastDigest struct {
 }
 
 // digest hashes and tabulates a message once for all its signatures. The table is repaid by the second.
-func (s *Signer) digest(r Request) *bls.Digest {
+func (s *Signer) digest(r SignRequest) *bls.Digest {
 	last := s.digests[r.Duty.Kind]
 	if last.message != r.Message {
 		root := s.chain.SigningRoot(r.Message)

@@ -20,60 +20,60 @@ var (
 	ErrStore = errors.New("the slashing store could not be written")
 )
 
-// Request asks for a partial signature on one message for one duty.
-type Request struct {
+// SignRequest asks for a partial signature on one message for one duty.
+type SignRequest struct {
 	Duty    duty.Duty
 	Message duty.Message
 }
 
-// Result is a partial signature, or why there is none.
-type Result struct {
-	Request
+// SignResult is a partial signature, or why there is none.
+type SignResult struct {
+	SignRequest
 	Partial bls.Point
 	Err     error
 }
 
 // Shares holds an operator's share in each of its terms.
-type Shares map[cluster.TermID]*bls.SecretKey
+type Shares map[cluster.GenerationID]*bls.SecretKey
 
-type seats struct {
+type keyring struct {
 	cluster *cluster.Cluster
 	shares  Shares
 }
 
 // Signer signs for one operator. Sign serves one caller at a time.
 type Signer struct {
-	seats   atomic.Pointer[seats]
+	keyring atomic.Pointer[keyring]
 	guard   *slashing.Guard
 	chain   *duty.Chain
 	now     func() time.Time
 	digests map[duty.Kind]lastDigest
 }
 
-// New returns a signer for the validators of a cluster.
-func New(c *cluster.Cluster, shares Shares, guard *slashing.Guard, chain *duty.Chain, now func() time.Time) *Signer {
+// NewSigner returns a signer for the validators of a cluster.
+func NewSigner(c *cluster.Cluster, shares Shares, guard *slashing.Guard, chain *duty.Chain, now func() time.Time) *Signer {
 	s := &Signer{guard: guard, chain: chain, now: now, digests: map[duty.Kind]lastDigest{}}
 	s.Reseat(c, shares)
 	return s
 }
 
 // Reseat replaces the validators and shares, from the next Sign on. It may be called at any time.
-func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) { s.seats.Store(&seats{c, shares}) }
+func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) { s.keyring.Store(&keyring{c, shares}) }
 
 // find returns the term that a duty falls in, and our share in it, or nil.
-func (s *seats) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *bls.SecretKey) {
+func (s *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *bls.SecretKey) {
 	v := s.cluster.During(d.Validator, c.EpochOf(d.Slot))
 	if v == nil {
 		return nil, nil
 	}
-	return v, s.shares[v.TermID()]
+	return v, s.shares[v.GenerationID()]
 }
 
 // Sign answers each request, in order, with one fsync for all of them.
-func (s *Signer) Sign(requests []Request) []Result {
-	results, seats := make([]Result, len(requests)), s.seats.Load()
+func (s *Signer) Sign(requests []SignRequest) []SignResult {
+	results, keys := make([]SignResult, len(requests)), s.keyring.Load()
 	for i, r := range requests {
-		results[i] = Result{Request: r, Err: s.record(seats, r)}
+		results[i] = SignResult{SignRequest: r, Err: s.record(keys, r)}
 	}
 	stored := s.guard.Commit()
 
@@ -86,15 +86,15 @@ func (s *Signer) Sign(requests []Request) []Result {
 		case !s.inTime(r.Duty): // the fsync may have taken any time
 			r.Err = ErrLate
 		default:
-			_, share := seats.find(s.chain, r.Duty)
-			r.Partial = share.SignPartial(s.digest(r.Request))
+			_, share := keys.find(s.chain, r.Duty)
+			r.Partial = share.SignPartial(s.digest(r.SignRequest))
 		}
 	}
 	return results
 }
 
-func (s *Signer) record(seats *seats, r Request) error {
-	v, share := seats.find(s.chain, r.Duty)
+func (s *Signer) record(keys *keyring, r SignRequest) error {
+	v, share := keys.find(s.chain, r.Duty)
 	if share == nil {
 		return fmt.Errorf("no share of validator %d for slot %d", r.Duty.Validator, r.Duty.Slot)
 	}

@@ -54,14 +54,14 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	r.guard = slashing.NewGuard(store, chain)
-	r.signer = signer.New(r.cluster, r.shares, r.guard, chain, func() time.Time {
+	r.signer = signer.NewSigner(r.cluster, r.shares, r.guard, chain, func() time.Time {
 		r.steps = append(r.steps, "clock")
 		return r.now
 	})
 }
 
 // sign asks at the start of the first request's slot.
-func (r *rig) sign(want error, requests ...signer.Request) {
+func (r *rig) sign(want error, requests ...signer.SignRequest) {
 	r.Helper()
 	r.now = chain.Start(requests[0].Duty.Slot)
 	r.check(r.signer.Sign(requests), slices.Repeat([]error{want}, len(requests))...)
@@ -71,7 +71,7 @@ func (r *rig) sign(want error, requests ...signer.Request) {
 var errAny = errors.New("any error")
 
 // check expects a valid partial just where it expects no error.
-func (r *rig) check(results []signer.Result, want ...error) {
+func (r *rig) check(results []signer.SignResult, want ...error) {
 	r.Helper()
 	if len(results) != len(want) {
 		r.Fatalf("%d results for %d requests", len(results), len(want))
@@ -98,22 +98,22 @@ func (r *rig) duringSync(f func()) {
 	})
 }
 
-func attest(v duty.ValidatorIndex, s duty.Slot, source duty.Epoch) signer.Request {
-	return signer.Request{
+func attest(v duty.ValidatorIndex, s duty.Slot, source duty.Epoch) signer.SignRequest {
+	return signer.SignRequest{
 		Duty:    duty.Duty{Kind: duty.KindAttestation, Slot: s, Validator: v},
 		Message: duty.Attestation{Slot: s, Source: duty.Checkpoint{Epoch: source}, Target: duty.Checkpoint{Epoch: chain.EpochOf(s)}},
 	}
 }
 
-func propose(v duty.ValidatorIndex, s duty.Slot, body byte) signer.Request {
-	return signer.Request{
+func propose(v duty.ValidatorIndex, s duty.Slot, body byte) signer.SignRequest {
+	return signer.SignRequest{
 		Duty:    duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: v},
 		Message: duty.Header{Slot: s, Proposer: v, BodyRoot: duty.Root{body}},
 	}
 }
 
-func reveal(v duty.ValidatorIndex, s duty.Slot) signer.Request {
-	return signer.Request{Duty: duty.Duty{Kind: duty.KindReveal, Slot: s, Validator: v}, Message: duty.Reveal{Epoch: chain.EpochOf(s)}}
+func reveal(v duty.ValidatorIndex, s duty.Slot) signer.SignRequest {
+	return signer.SignRequest{Duty: duty.Duty{Kind: duty.KindRandaoReveal, Slot: s, Validator: v}, Message: duty.RandaoReveal{Epoch: chain.EpochOf(s)}}
 }
 
 func TestOneWriteAndOneFsyncComeBeforeTheLastLookAtTheClock(t *testing.T) {
@@ -147,7 +147,7 @@ func TestConflictsAreRefusedBeforeAndAfterAPowerCut(t *testing.T) {
 func TestOneBatchCannotHoldAConflict(t *testing.T) {
 	r := newRig(t)
 	r.now = chain.Start(50)
-	batch := []signer.Request{attest(0, 50, 3), attest(0, 50, 4), propose(0, 50, 1), propose(0, 50, 2), attest(1, 50, 4)}
+	batch := []signer.SignRequest{attest(0, 50, 3), attest(0, 50, 4), propose(0, 50, 1), propose(0, 50, 2), attest(1, 50, 4)}
 	r.check(r.signer.Sign(batch), nil, slashing.ErrConflict, nil, slashing.ErrConflict, nil)
 }
 
@@ -184,7 +184,7 @@ func TestNoSignatureUntilTheStoreIsSoundAgain(t *testing.T) {
 
 func TestSignsOnlyInsideTheWindow(t *testing.T) {
 	r := newRig(t)
-	request := []signer.Request{attest(0, 50, 4)}
+	request := []signer.SignRequest{attest(0, 50, 4)}
 	for _, r.now = range []time.Time{chain.Genesis.Add(-1), chain.Start(50).Add(-1), chain.Due(50), chain.Start(51)} {
 		r.check(r.signer.Sign(request), signer.ErrLate)
 	}
@@ -223,12 +223,12 @@ func TestMessageMustFitItsDuty(t *testing.T) {
 		attest(2, 50, 4), // not ours
 		attest(3, 50, 4), // nobody's
 		attest(0, 50, 5), // source not before target
-		signer.Request{Duty: attest(0, 50, 4).Duty, Message: future},
-		signer.Request{Duty: attest(0, 50, 4).Duty, Message: attest(0, 51, 4).Message},
-		signer.Request{Duty: attest(0, 50, 4).Duty, Message: propose(0, 50, 1).Message},
-		signer.Request{Duty: propose(0, 50, 1).Duty, Message: propose(1, 50, 1).Message},
-		signer.Request{Duty: propose(0, 50, 1).Duty, Message: propose(0, 51, 1).Message},
-		signer.Request{Duty: reveal(0, 50).Duty, Message: reveal(0, 60).Message},
+		signer.SignRequest{Duty: attest(0, 50, 4).Duty, Message: future},
+		signer.SignRequest{Duty: attest(0, 50, 4).Duty, Message: attest(0, 51, 4).Message},
+		signer.SignRequest{Duty: attest(0, 50, 4).Duty, Message: propose(0, 50, 1).Message},
+		signer.SignRequest{Duty: propose(0, 50, 1).Duty, Message: propose(1, 50, 1).Message},
+		signer.SignRequest{Duty: propose(0, 50, 1).Duty, Message: propose(0, 51, 1).Message},
+		signer.SignRequest{Duty: reveal(0, 50).Duty, Message: reveal(0, 60).Message},
 	)
 	r.sign(nil, attest(0, 50, 4), propose(0, 50, 1))
 }

@@ -12,31 +12,31 @@ import (
 // and comes down only as far as the other members show to be safe.
 type fence struct {
 	slot    duty.Slot
-	worst   Floor
-	tallies map[cluster.TermID]*tally // nil until there is a fence
+	worst   Watermark
+	tallies map[cluster.GenerationID]*tally // nil until there is a fence
 }
 
 // tally is the catch-up of one term of a validator. Its members can speak only for what was signed in it.
 type tally struct {
-	answers []Floor // from the 3f others. A missing answer counts as the worst.
-	heard   uint16  // bit i: answers[i] is not missing
-	floor   Floor
+	answers   []Watermark // from the 3f others. A missing answer counts as the worst.
+	heard     uint16      // bit i: answers[i] is not missing
+	watermark Watermark
 }
 
 // Worst returns the floor that lies above all that can have been signed up to and including a slot.
-func Worst(c *duty.Chain, s duty.Slot) Floor {
+func Worst(c *duty.Chain, s duty.Slot) Watermark {
 	epoch := c.EpochOf(s)
-	return Floor{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
+	return Watermark{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
 }
 
 func newFence(c *duty.Chain, s duty.Slot) fence {
 	worst := Worst(c, s)
-	return fence{slot: s, worst: worst, tallies: map[cluster.TermID]*tally{}}
+	return fence{slot: s, worst: worst, tallies: map[cluster.GenerationID]*tally{}}
 }
 
-func (f *fence) floor(v *cluster.Validator) Floor {
-	if t := f.tallies[v.TermID()]; t != nil {
-		return t.floor
+func (f *fence) watermark(v *cluster.Validator) Watermark {
+	if t := f.tallies[v.GenerationID()]; t != nil {
+		return t.watermark
 	}
 	return f.worst
 }
@@ -45,11 +45,11 @@ func (f *fence) floor(v *cluster.Validator) Floor {
 //
 // A signature that exists or could be completed has at least f honest signers among the others,
 // and each answers at least that high. So the f-th highest answer covers it, whatever liars say.
-func (f *fence) hear(v *cluster.Validator, other int, answer Floor) {
-	t := f.tallies[v.TermID()]
+func (f *fence) hear(v *cluster.Validator, other int, answer Watermark) {
+	t := f.tallies[v.GenerationID()]
 	if t == nil {
-		t = &tally{answers: slices.Repeat([]Floor{f.worst}, len(v.Operators)-1), floor: f.worst}
-		f.tallies[v.TermID()] = t
+		t = &tally{answers: slices.Repeat([]Watermark{f.worst}, len(v.Operators)-1), watermark: f.worst}
+		f.tallies[v.GenerationID()] = t
 	}
 	t.heard |= 1 << other
 	// Every honest answer covers all that its sender signed up to our slot, so its lowest will do.
@@ -57,12 +57,12 @@ func (f *fence) hear(v *cluster.Validator, other int, answer Floor) {
 	kept.Source, kept.Target = min(kept.Source, answer.Source), min(kept.Target, answer.Target)
 
 	rank := v.Committee().F()
-	t.floor.Source = min(f.worst.Source, t.highest(rank, func(a Floor) duty.Epoch { return a.Source }))
-	t.floor.Target = min(f.worst.Target, t.highest(rank, func(a Floor) duty.Epoch { return a.Target }))
+	t.watermark.Source = min(f.worst.Source, t.highest(rank, func(a Watermark) duty.Epoch { return a.Source }))
+	t.watermark.Target = min(f.worst.Target, t.highest(rank, func(a Watermark) duty.Epoch { return a.Target }))
 }
 
 // highest returns the rank-th highest of one field of the answers, counting from 1.
-func (t *tally) highest(rank int, field func(Floor) duty.Epoch) duty.Epoch {
+func (t *tally) highest(rank int, field func(Watermark) duty.Epoch) duty.Epoch {
 	epochs := make([]duty.Epoch, 0, 12)
 	for _, a := range t.answers {
 		epochs = append(epochs, field(a))

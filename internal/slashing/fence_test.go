@@ -13,18 +13,18 @@ import (
 
 func (s seat) hears(slot duty.Slot, source, target duty.Epoch, from ...cluster.OperatorID) {
 	for _, id := range from {
-		s.Hear(slot, s.validator, s.self, id, slashing.Floor{Source: source, Target: target})
+		s.Hear(slot, s.validator, s.self, id, slashing.Watermark{Source: source, Target: target})
 	}
 }
 
 func TestFenceAssumesTheWorst(t *testing.T) {
 	s := newSeat(t)
 	s.Fence(3)
-	s.hasFloor(0, 1, 4)
+	s.hasWatermark(0, 1, 4)
 	s.Fence(53)
-	s.hasFloor(4, 6, 54)
+	s.hasWatermark(4, 6, 54)
 	s.proposes(53, slashing.ErrClosed)
-	s.records(53, duty.Reveal{Epoch: 5}, slashing.ErrClosed)
+	s.records(53, duty.RandaoReveal{Epoch: 5}, slashing.ErrClosed)
 	s.votes(54, 4, slashing.ErrFenced) // we may have voted in this epoch
 	s.votes(60, 3, slashing.ErrFenced) // it would surround a vote from 4 to 5
 	s.proposes(54, nil)
@@ -61,7 +61,7 @@ func TestFenceDropsToTheFthHighestAnswer(t *testing.T) {
 						s.hears(93, duty.Epoch(source), duty.Epoch(source)+2, v.Operators[(place+1+k)%len(v.Operators)])
 					}
 				}
-				s.hasFloor(test.want, test.want+2, 94)
+				s.hasWatermark(test.want, test.want+2, 94)
 			}
 		})
 	}
@@ -72,7 +72,7 @@ func TestFenceRanksSourceAndTargetApart(t *testing.T) {
 	s.Fence(53)
 	s.hears(53, 3, 4, 2)
 	s.hears(53, 1, 5, 3, 4)
-	s.hasFloor(3, 5, 54)
+	s.hasWatermark(3, 5, 54)
 	s.proposes(53, slashing.ErrClosed)
 	s.votes(54, 2, slashing.ErrFenced)
 	s.votes(54, 3, nil)
@@ -83,10 +83,10 @@ func TestFenceKeepsEachMembersLowestAnswer(t *testing.T) {
 	s.Fence(53)
 	s.hears(53, 1, 2, 2, 3)
 	s.hears(53, 4, 6, 4) // it is behind a fence of its own
-	s.hasFloor(4, 6, 54)
+	s.hasWatermark(4, 6, 54)
 	s.hears(53, 2, 4, 4)
 	s.hears(53, 3, 5, 4)
-	s.hasFloor(2, 4, 54)
+	s.hasWatermark(2, 4, 54)
 }
 
 func TestFenceCountsOnlyOtherMembersAndEachOnce(t *testing.T) {
@@ -96,7 +96,7 @@ func TestFenceCountsOnlyOtherMembersAndEachOnce(t *testing.T) {
 		s.Fence(53)
 		second, third := v.Operators[(place+2)%4], v.Operators[(place+3)%4]
 		s.hears(53, 0, 0, second, third, second, third, self, 9)
-		s.hasFloor(4, 6, 54)
+		s.hasWatermark(4, 6, 54)
 	}
 }
 
@@ -104,7 +104,7 @@ func TestFenceIgnoresAnswersAboutAValidatorThatIsNotOurs(t *testing.T) {
 	s := seatOf(t, dealValidators(t, 4)[0], 9)
 	s.Fence(53)
 	s.hears(53, 0, 0, 1, 2, 3, 4)
-	s.hasFloor(4, 6, 54)
+	s.hasWatermark(4, 6, 54)
 }
 
 func TestAnswerCountsForOneSlotAndOneValidator(t *testing.T) {
@@ -115,7 +115,7 @@ func TestAnswerCountsForOneSlotAndOneValidator(t *testing.T) {
 	s.hears(52, 0, 0, 2, 3, 4)
 	s.hears(54, 0, 0, 2, 3, 4)
 	seat{s.Guard, t, validators[1], 1}.hears(53, 0, 0, 2, 3, 4)
-	s.hasFloor(4, 6, 54)
+	s.hasWatermark(4, 6, 54)
 	s.hears(53, 0, 0, 3)
 	for i, want := range [][]cluster.OperatorID{{2, 4}, nil} {
 		holders, _ := s.Holders(validators[i], 1, voteIn(54, 4))
@@ -131,17 +131,17 @@ func TestNewFenceForgetsTheAnswersToTheLast(t *testing.T) {
 	s.hears(53, 0, 0, 2, 3, 4)
 	s.Fence(55)
 	s.hears(55, 0, 0, 2, 3)
-	s.hasFloor(4, 6, 56)
+	s.hasWatermark(4, 6, 56)
 	s.Fence(23) // the clock had been ahead
-	s.hasFloor(1, 3, 24)
+	s.hasWatermark(1, 3, 24)
 }
 
-func TestFloorIsTheHigherOfFenceAndStore(t *testing.T) {
+func TestWatermarkIsTheHigherOfFenceAndStore(t *testing.T) {
 	s := newSeat(t)
 	s.votes(50, 2, nil)
 	s.Fence(53)
 	s.hears(53, 3, 4, 2, 3, 4)
-	s.hasFloor(3, 6, 54)
+	s.hasWatermark(3, 6, 54)
 	s.votes(54, 3, slashing.ErrConflict)
 }
 
@@ -151,12 +151,12 @@ func TestVouchDropsTheFenceToTheStoreUntilTheNextStart(t *testing.T) {
 	s.Fence(53)
 	s.hears(53, 3, 5, 2)
 	s.Vouch()
-	s.hasFloor(1, 4, 54)
+	s.hasWatermark(1, 4, 54)
 	s.hears(53, 4, 6, 2, 3, 4)
-	s.hasFloor(1, 4, 54)
+	s.hasWatermark(1, 4, 54)
 	s.proposes(53, slashing.ErrClosed)
 	s.votes(54, 0, slashing.ErrConflict)
 	s.votes(54, 1, nil)
 	s.Fence(63)
-	s.hasFloor(5, 7, 64)
+	s.hasWatermark(5, 7, 64)
 }

@@ -5,22 +5,22 @@ import (
 	"github.com/splitkey/splitkey/internal/cluster"
 )
 
-// Floor is the lowest source, target and proposal slot that a validator may still sign. Zero allows all.
+// Watermark is the lowest source, target and proposal slot that a validator may still sign. Zero allows all.
 // After a vote from s to t it is Source s and Target t+1; after a proposal in slot p it is Slot p+1.
-type Floor cluster.Floor
+type Watermark cluster.Watermark
 
 // Max returns the higher of each field: the floor that forbids all that either does.
-func (f Floor) Max(g Floor) Floor {
-	return Floor{max(f.Source, g.Source), max(f.Target, g.Target), max(f.Slot, g.Slot)}
+func (f Watermark) Max(g Watermark) Watermark {
+	return Watermark{max(f.Source, g.Source), max(f.Target, g.Target), max(f.Slot, g.Slot)}
 }
 
 // Covers reports whether f forbids all that g does.
-func (f Floor) Covers(g Floor) bool { return f.Max(g) == f }
+func (f Watermark) Covers(g Watermark) bool { return f.Max(g) == f }
 
 // entry is one validator's floor.
 type entry struct {
 	validator bls.PublicKey
-	floor     Floor
+	watermark Watermark
 }
 
 // table holds floors in the order in which their validators first came, so that
@@ -30,17 +30,17 @@ type table struct {
 	places  map[bls.PublicKey]int
 }
 
-func (t *table) floor(validator bls.PublicKey) Floor {
+func (t *table) watermark(validator bls.PublicKey) Watermark {
 	if i, known := t.places[validator]; known {
-		return t.entries[i].floor
+		return t.entries[i].watermark
 	}
-	return Floor{}
+	return Watermark{}
 }
 
 // raise lifts a validator's floor to at least the entry's, and reports whether it changed anything.
 func (t *table) raise(e entry) bool {
-	old := t.floor(e.validator)
-	if e.floor = e.floor.Max(old); e.floor == old {
+	old := t.watermark(e.validator)
+	if e.watermark = e.watermark.Max(old); e.watermark == old {
 		return false
 	}
 	if i, known := t.places[e.validator]; known {

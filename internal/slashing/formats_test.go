@@ -13,10 +13,10 @@ import (
 func TestSampleLog(t *testing.T) {
 	owner := Owner{Network: duty.Root{1, 31: 2}, Identity: [32]byte{3, 31: 4}}
 	entries := []entry{
-		{bls.PublicKey{5, 47: 6}, Floor{Source: 7, Target: 8, Slot: 9}},
-		{bls.PublicKey{10, 47: 11}, Floor{Source: 12, Target: 13, Slot: 1 << 40}},
+		{bls.PublicKey{5, 47: 6}, Watermark{Source: 7, Target: 8, Slot: 9}},
+		{bls.PublicKey{10, 47: 11}, Watermark{Source: 12, Target: 13, Slot: 1 << 40}},
 	}
-	stored := samples.Same(t, fmt.Sprintf("slashing-store.v%d.bin", Version), appendEntries(encodeLog(owner, entries[:1]), entries[1:], 1))
+	stored := samples.Same(t, fmt.Sprintf("slashing-store.v%d.bin", StoreVersion), appendEntries(encodeLog(owner, entries[:1]), entries[1:], 1))
 	if got, err := decodeOwner(stored); err != nil || got != owner {
 		t.Errorf("got %+v, and the error %v", got, err)
 	}

@@ -11,10 +11,10 @@ import (
 
 // Why a message may not be signed.
 var (
-	ErrConflict = errors.New("it conflicts with what was signed before")
-	ErrFenced   = errors.New("it may conflict with what was signed and forgotten")
-	ErrClosed   = errors.New("its slot is closed")
-	ErrTerm     = errors.New("it lies outside what this committee may sign")
+	ErrConflict          = errors.New("it conflicts with what was signed before")
+	ErrFenced            = errors.New("it may conflict with what was signed and forgotten")
+	ErrClosed            = errors.New("its slot is closed")
+	ErrOutsideGeneration = errors.New("it lies outside what this committee may sign")
 )
 
 // Guard decides what may be signed. It obeys the higher of the store and the fence, and keeps each term within its bounds.
@@ -25,13 +25,13 @@ type Guard struct {
 
 	mu       sync.Mutex
 	fence    fence
-	promised duty.Slot                        // peers were told that we sign nothing slashable below this slot
-	ceilings map[cluster.TermID]cluster.Floor // from Cap
+	promised duty.Slot                                  // peers were told that we sign nothing slashable below this slot
+	limits   map[cluster.GenerationID]cluster.Watermark // from Cap
 }
 
 // NewGuard returns a guard with no fence yet. Only before genesis may it stay so.
 func NewGuard(store *Store, chain *duty.Chain) *Guard {
-	return &Guard{store: store, chain: chain, ceilings: map[cluster.TermID]cluster.Floor{}}
+	return &Guard{store: store, chain: chain, limits: map[cluster.GenerationID]cluster.Watermark{}}
 }
 
 // Fence assumes that anything may have been signed up to and including a slot. It replaces the last fence.
@@ -42,7 +42,7 @@ func (g *Guard) Fence(s duty.Slot) {
 }
 
 // Hear takes what another member answered to operator self for slot s. An answer counts for no other slot's fence.
-func (g *Guard) Hear(s duty.Slot, v *cluster.Validator, self, from cluster.OperatorID, answer Floor) {
+func (g *Guard) Hear(s duty.Slot, v *cluster.Validator, self, from cluster.OperatorID, answer Watermark) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	other, own := v.X(from), v.X(self)
@@ -81,15 +81,15 @@ func (g *Guard) open(s duty.Slot, k duty.Kind) bool {
 	return s >= g.fence.worst.Slot && (s >= g.promised || !k.Slashable())
 }
 
-// Floor returns what we obey and answer for a validator.
-func (g *Guard) Floor(v *cluster.Validator) Floor {
+// Watermark returns what we obey and answer for a validator.
+func (g *Guard) Watermark(v *cluster.Validator) Watermark {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.floor(v)
+	return g.watermark(v)
 }
 
-func (g *Guard) floor(v *cluster.Validator) Floor {
-	return g.store.Floor(v.PublicKey).Max(g.fence.floor(v)).Max(Floor(v.Floor))
+func (g *Guard) watermark(v *cluster.Validator) Watermark {
+	return g.store.Watermark(v.PublicKey).Max(g.fence.watermark(v)).Max(Watermark(v.LowWatermark))
 }
 
 // Allows returns why a validator may not sign a message in slot s.
@@ -103,11 +103,11 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 	switch {
 	case !g.open(s, m.Kind()):
 		return ErrClosed
-	case !g.inTerm(v, s, m):
-		return ErrTerm
-	case !g.store.Floor(v.PublicKey).admits(m):
+	case !g.inGeneration(v, s, m):
+		return ErrOutsideGeneration
+	case !g.store.Watermark(v.PublicKey).admits(m):
 		return ErrConflict
-	case !g.fence.floor(v).admits(m):
+	case !g.fence.watermark(v).admits(m):
 		return ErrFenced
 	}
 	return nil
@@ -118,10 +118,10 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 func (g *Guard) Holders(v *cluster.Validator, self cluster.OperatorID, m duty.Message) (holders []cluster.OperatorID, answered int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.fence.worst.admits(m) || g.fence.floor(v).admits(m) {
+	if g.fence.worst.admits(m) || g.fence.watermark(v).admits(m) {
 		return nil, 0
 	}
-	t, other := g.fence.tallies[v.TermID()], 0
+	t, other := g.fence.tallies[v.GenerationID()], 0
 	for _, id := range v.Operators {
 		if id != self {
 			if t == nil || t.heard&(1<<other) == 0 {
@@ -143,7 +143,7 @@ func (g *Guard) Record(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 	if err := g.allows(v, s, m); err != nil {
 		return err
 	}
-	if after := floorAfter(m); after != (Floor{}) {
+	if after := watermarkAfter(m); after != (Watermark{}) {
 		g.store.Raise(v.PublicKey, after)
 	}
 	return nil
@@ -154,7 +154,7 @@ func (g *Guard) Commit() error { return g.store.Commit() }
 
 // admits holds the slashing rules. Targets only rise, so no vote is a double or is
 // surrounded by an earlier one; sources never fall, so none surrounds an earlier one.
-func (f Floor) admits(m duty.Message) bool {
+func (f Watermark) admits(m duty.Message) bool {
 	switch m := m.(type) {
 	case duty.Attestation:
 		return m.Source.Epoch >= f.Source && m.Target.Epoch >= f.Target
@@ -164,13 +164,13 @@ func (f Floor) admits(m duty.Message) bool {
 	return !m.Kind().Slashable()
 }
 
-// floorAfter returns the floor that rules out all that conflicts with a message.
-func floorAfter(m duty.Message) Floor {
+// watermarkAfter returns the floor that rules out all that conflicts with a message.
+func watermarkAfter(m duty.Message) Watermark {
 	switch m := m.(type) {
 	case duty.Attestation:
-		return Floor{Source: m.Source.Epoch, Target: m.Target.Epoch + 1}
+		return Watermark{Source: m.Source.Epoch, Target: m.Target.Epoch + 1}
 	case duty.Header:
-		return Floor{Slot: m.Slot + 1}
+		return Watermark{Slot: m.Slot + 1}
 	}
-	return Floor{}
+	return Watermark{}
 }

@@ -66,9 +66,9 @@ func (s seat) proposes(slot duty.Slot, want error) {
 	s.records(slot, duty.Header{Slot: slot}, want)
 }
 
-func (s seat) hasFloor(source, target duty.Epoch, slot duty.Slot) {
+func (s seat) hasWatermark(source, target duty.Epoch, slot duty.Slot) {
 	s.t.Helper()
-	if got, want := s.Floor(s.validator), (slashing.Floor{Source: source, Target: target, Slot: slot}); got != want {
+	if got, want := s.Watermark(s.validator), (slashing.Watermark{Source: source, Target: target, Slot: slot}); got != want {
 		s.t.Fatalf("floor %+v, want %+v", got, want)
 	}
 }
@@ -102,7 +102,7 @@ func TestGuardAllowsWhatComesNextAndNothingAgain(t *testing.T) {
 	s.votes(1, 0, slashing.ErrConflict)
 	s.proposes(0, nil)
 	s.proposes(0, slashing.ErrConflict)
-	s.hasFloor(0, 1, 1)
+	s.hasWatermark(0, 1, 1)
 
 	s.votes(50, 3, nil)
 	s.votes(60, 2, slashing.ErrConflict)
@@ -110,9 +110,9 @@ func TestGuardAllowsWhatComesNextAndNothingAgain(t *testing.T) {
 	s.proposes(60, nil)
 	s.proposes(59, slashing.ErrConflict)
 	s.proposes(61, nil)
-	s.records(61, duty.Reveal{Epoch: 6}, nil)
-	s.records(61, duty.Reveal{Epoch: 6}, nil)
-	s.hasFloor(3, 7, 62)
+	s.records(61, duty.RandaoReveal{Epoch: 6}, nil)
+	s.records(61, duty.RandaoReveal{Epoch: 6}, nil)
+	s.hasWatermark(3, 7, 62)
 }
 
 func TestCloseThroughHoldsForGood(t *testing.T) {
@@ -129,9 +129,9 @@ func TestCloseThroughHoldsForGood(t *testing.T) {
 	s.votes(54, 4, nil)
 }
 
-func TestFloorCoversWhatIsRecordedButNotYetCommitted(t *testing.T) {
+func TestWatermarkCoversWhatIsRecordedButNotYetCommitted(t *testing.T) {
 	s := newSeat(t)
 	s.votes(53, 4, nil)
 	s.CloseThrough(53)
-	s.hasFloor(4, 6, 0)
+	s.hasWatermark(4, 6, 0)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/splitkey/splitkey/internal/duty"
 )
 
-// Version is that of the store's file.
-const Version = 1
+// StoreVersion is that of the store's file.
+const StoreVersion = 1
 
 // The log is a header and then entries of one size, so there is no length that damage could bend.
 // Numbers are big-endian, and each CRC-32C covers the bytes before it in its header or entry.
@@ -44,7 +44,7 @@ var (
 
 // encodeLog returns a whole file. It is synced before it gets its name, so all of it is settled.
 func encodeLog(owner Owner, entries []entry) []byte {
-	b := order.AppendUint32([]byte(logMagic), Version)
+	b := order.AppendUint32([]byte(logMagic), StoreVersion)
 	b = append(append(b, owner.Network[:]...), owner.Identity[:]...)
 	b = order.AppendUint32(b, uint32(len(entries)))
 	return appendEntries(appendChecksum(b, 0), entries, len(entries))
@@ -55,9 +55,9 @@ func appendEntries(b []byte, entries []entry, settled int) []byte {
 	for _, e := range entries {
 		start := len(b)
 		b = append(append(b, entryMark), e.validator[:]...)
-		b = order.AppendUint64(b, uint64(e.floor.Source))
-		b = order.AppendUint64(b, uint64(e.floor.Target))
-		b = order.AppendUint64(b, uint64(e.floor.Slot))
+		b = order.AppendUint64(b, uint64(e.watermark.Source))
+		b = order.AppendUint64(b, uint64(e.watermark.Target))
+		b = order.AppendUint64(b, uint64(e.watermark.Slot))
 		b = order.AppendUint32(b, uint32(settled))
 		b = append(appendChecksum(b, start), entryMark)
 	}
@@ -77,8 +77,8 @@ func decodeOwner(log []byte) (Owner, error) {
 	if len(log) < headerSize || !endsInChecksum(log[:headerSize]) || string(log[:8]) != logMagic {
 		return Owner{}, fmt.Errorf("%w: its header is damaged", ErrCorrupt)
 	}
-	if version := order.Uint32(log[8:]); version != Version {
-		return Owner{}, fmt.Errorf("the slashing store has version %d, and this release reads only version %d: run the release that wrote it", version, Version)
+	if version := order.Uint32(log[8:]); version != StoreVersion {
+		return Owner{}, fmt.Errorf("the slashing store has version %d, and this release reads only version %d: run the release that wrote it", version, StoreVersion)
 	}
 	return Owner{duty.Root(log[12:]), [32]byte(log[44:])}, nil
 }
@@ -86,7 +86,7 @@ func decodeOwner(log []byte) (Owner, error) {
 // decodeEntries folds a log, whose header decodeOwner has accepted, into a table.
 // It keeps what is whole of a torn write: a floor that is too high is safe.
 func decodeEntries(log []byte) (table, error) {
-	var floors table
+	var watermarks table
 	settled, body := order.Uint32(log[76:]), log[headerSize:]
 	count := len(body) / entrySize
 	firstTorn := count
@@ -94,8 +94,8 @@ func decodeEntries(log []byte) (table, error) {
 		b := body[i*entrySize:][:entrySize]
 		switch first, last := b[0], b[entrySize-1]; {
 		case last == entryMark && endsInChecksum(b[:entrySize-1]):
-			floor := Floor{duty.Epoch(order.Uint64(b[49:])), duty.Epoch(order.Uint64(b[57:])), duty.Slot(order.Uint64(b[65:]))}
-			floors.raise(entry{bls.PublicKey(b[1:]), floor})
+			watermark := Watermark{duty.Epoch(order.Uint64(b[49:])), duty.Epoch(order.Uint64(b[57:])), duty.Slot(order.Uint64(b[65:]))}
+			watermarks.raise(entry{bls.PublicKey(b[1:]), watermark})
 			settled = max(settled, order.Uint32(b[73:]))
 		case first == 0 || last == 0:
 			firstTorn = min(firstTorn, i)
@@ -106,5 +106,5 @@ func decodeEntries(log []byte) (table, error) {
 	if uint64(firstTorn) < uint64(settled) {
 		return table{}, fmt.Errorf("%w: entry %d was synced, and is gone", ErrCorrupt, firstTorn)
 	}
-	return floors, nil
+	return watermarks, nil
 }

@@ -34,9 +34,9 @@ type Store struct {
 	owner     Owner
 	asideName string
 
-	memory sync.Mutex // never held during I/O
-	floors table
-	staged []entry
+	memory     sync.Mutex // never held during I/O
+	watermarks table
+	staged     []entry
 
 	writer  sync.Mutex // taken before memory
 	log     disk.File  // nil unless all in the file is known to be durable
@@ -50,7 +50,7 @@ type Store struct {
 func Open(fs disk.FS, owner Owner) (*Store, error) {
 	s := &Store{fs: fs, owner: owner}
 	var err error
-	s.floors, err = load(fs, owner.check)
+	s.watermarks, err = load(fs, owner.check)
 	if s.corrupt = errors.Is(err, ErrCorrupt); s.corrupt {
 		s.asideName, err = freeName(fs)
 	}
@@ -64,16 +64,16 @@ func Open(fs disk.FS, owner Owner) (*Store, error) {
 }
 
 // Read returns the floors in fs, whoever owns them, and changes nothing. A corrupt store gives ErrCorrupt.
-func Read(fs disk.FS) (map[bls.PublicKey]Floor, error) {
+func Read(fs disk.FS) (map[bls.PublicKey]Watermark, error) {
 	t, err := load(fs, func(Owner) error { return nil })
 	if err != nil {
 		return nil, err
 	}
-	floors := make(map[bls.PublicKey]Floor, len(t.entries))
+	watermarks := make(map[bls.PublicKey]Watermark, len(t.entries))
 	for _, e := range t.entries {
-		floors[e.validator] = e.floor
+		watermarks[e.validator] = e.watermark
 	}
-	return floors, nil
+	return watermarks, nil
 }
 
 func load(fs disk.FS, checkOwner func(Owner) error) (table, error) {
@@ -120,18 +120,18 @@ func freeName(fs disk.FS) (string, error) {
 // SetAside returns the name given to the corrupt store that Open found, or "" if it found none.
 func (s *Store) SetAside() string { return s.asideName }
 
-// Floor returns a validator's floor, with what is raised but not yet committed. It never waits for the disk.
-func (s *Store) Floor(validator bls.PublicKey) Floor {
+// Watermark returns a validator's floor, with what is raised but not yet committed. It never waits for the disk.
+func (s *Store) Watermark(validator bls.PublicKey) Watermark {
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	return s.floors.floor(validator)
+	return s.watermarks.watermark(validator)
 }
 
 // Raise lifts a validator's floor to at least f, in memory. Nothing may rely on it before the next Commit.
-func (s *Store) Raise(validator bls.PublicKey, f Floor) {
+func (s *Store) Raise(validator bls.PublicKey, f Watermark) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	if e := (entry{validator, f}); s.floors.raise(e) {
+	if e := (entry{validator, f}); s.watermarks.raise(e) {
 		s.staged = append(s.staged, e)
 	}
 }
@@ -161,8 +161,8 @@ func (s *Store) unwritten() (entries []entry, whole bool) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	entries, s.staged = s.staged, nil
-	if s.log == nil || s.logged+len(entries) > 2*len(s.floors.entries)+spareEntries {
-		return slices.Clone(s.floors.entries), true
+	if s.log == nil || s.logged+len(entries) > 2*len(s.watermarks.entries)+spareEntries {
+		return slices.Clone(s.watermarks.entries), true
 	}
 	return entries, false
 }

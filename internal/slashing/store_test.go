@@ -28,7 +28,7 @@ const (
 
 var storeOwner = slashing.Owner{Network: duty.Root{1}, Identity: [32]byte{2}}
 
-type floors = map[bls.PublicKey]slashing.Floor
+type watermarks = map[bls.PublicKey]slashing.Watermark
 
 func noError(t testing.TB, err error) {
 	t.Helper()
@@ -45,10 +45,10 @@ func openStore(t testing.TB, fs disk.FS) *slashing.Store {
 }
 
 // raiseAll lifts the first n validators to a level, and notes it in raised.
-func raiseAll(s *slashing.Store, raised floors, n, level int) {
+func raiseAll(s *slashing.Store, raised watermarks, n, level int) {
 	for i := range n {
 		key := bls.PublicKey{byte(i), byte(i >> 8)}
-		raised[key] = slashing.Floor{Source: duty.Epoch(level), Target: duty.Epoch(level + 2), Slot: duty.Slot(level*32 + i)}
+		raised[key] = slashing.Watermark{Source: duty.Epoch(level), Target: duty.Epoch(level + 2), Slot: duty.Slot(level*32 + i)}
 		s.Raise(key, raised[key])
 	}
 }
@@ -66,7 +66,7 @@ func logOf(t testing.TB, fs disk.FS) []byte {
 }
 
 // checkBetween checks that fs holds a sound store with no floor below low or above high.
-func checkBetween(t *testing.T, when string, fs disk.FS, low, high floors) {
+func checkBetween(t *testing.T, when string, fs disk.FS, low, high watermarks) {
 	t.Helper()
 	got, err := slashing.Read(fs)
 	if err != nil {
@@ -88,11 +88,11 @@ func checkBetween(t *testing.T, when string, fs disk.FS, low, high floors) {
 type history struct {
 	log           []byte
 	lastWrite     int
-	before, after floors
+	before, after watermarks
 }
 
 func newHistory(t testing.TB) history {
-	fs, raised := memdisk.New(), floors{}
+	fs, raised := memdisk.New(), watermarks{}
 	s := openStore(t, fs)
 	raiseAll(s, raised, 3, 1)
 	noError(t, s.Commit())
@@ -108,23 +108,23 @@ func newHistory(t testing.TB) history {
 	return h
 }
 
-func TestFloorsOnlyRiseAndSurviveOnARealDisk(t *testing.T) {
+func TestWatermarksOnlyRiseAndSurviveOnARealDisk(t *testing.T) {
 	fs, err := disk.OS(t.TempDir())
 	noError(t, err)
-	key, want := bls.PublicKey{1}, slashing.Floor{Source: 5, Target: 9, Slot: 1 << 40}
+	key, want := bls.PublicKey{1}, slashing.Watermark{Source: 5, Target: 9, Slot: 1 << 40}
 	s := openStore(t, fs)
-	s.Raise(key, slashing.Floor{Source: 5, Target: 7})
-	s.Raise(key, slashing.Floor{Source: 2, Target: 9})
-	s.Raise(key, slashing.Floor{Slot: 1 << 40})
-	if s.Floor(key) != want || s.Floor(bls.PublicKey{2}) != (slashing.Floor{}) {
-		t.Errorf("before the commit: %v", s.Floor(key))
+	s.Raise(key, slashing.Watermark{Source: 5, Target: 7})
+	s.Raise(key, slashing.Watermark{Source: 2, Target: 9})
+	s.Raise(key, slashing.Watermark{Slot: 1 << 40})
+	if s.Watermark(key) != want || s.Watermark(bls.PublicKey{2}) != (slashing.Watermark{}) {
+		t.Errorf("before the commit: %v", s.Watermark(key))
 	}
 	noError(t, errors.Join(s.Commit(), s.Close()))
 	if s.Commit() == nil {
 		t.Error("a closed store committed")
 	}
-	if s = openStore(t, fs); s.Floor(key) != want || s.SetAside() != "" {
-		t.Errorf("after a restart: %v, set aside %q", s.Floor(key), s.SetAside())
+	if s = openStore(t, fs); s.Watermark(key) != want || s.SetAside() != "" {
+		t.Errorf("after a restart: %v, set aside %q", s.Watermark(key), s.SetAside())
 	}
 	noError(t, s.Close())
 }
@@ -135,7 +135,7 @@ func TestACommitIsOneWriteAndOneSync(t *testing.T) {
 	var ops []memdisk.Kind
 	fs.SetHook(func(op memdisk.Op) error { ops = append(ops, op.Kind); return nil })
 	for range 2 { // the second time, nothing is new
-		raiseAll(s, floors{}, 50, 1)
+		raiseAll(s, watermarks{}, 50, 1)
 		noError(t, s.Commit())
 	}
 	if !slices.Equal(ops, []memdisk.Kind{memdisk.Write, memdisk.Sync}) {
@@ -267,11 +267,11 @@ func afterPowerCut(fs *memdisk.Disk, random *rand.Rand) *memdisk.Disk {
 	return fs
 }
 
-func TestConfirmedFloorsSurviveAnyFailureAndAnyPowerCut(t *testing.T) {
+func TestConfirmedWatermarksSurviveAnyFailureAndAnyPowerCut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for _, count := range []int{1, 2, 7} {
 		for first, reached := 1, true; reached; first++ {
-			fs, confirmed, raised := memdisk.New(), floors{}, floors{}
+			fs, confirmed, raised := memdisk.New(), watermarks{}, watermarks{}
 			check := func(when string) {
 				checkBetween(t, when, fs.Durable(), confirmed, raised)
 				for range 6 {
@@ -287,7 +287,7 @@ func TestConfirmedFloorsSurviveAnyFailureAndAnyPowerCut(t *testing.T) {
 				raiseAll(s, raised, 14-level, level)
 				if s.Commit() == nil {
 					for key := range raised {
-						confirmed[key] = s.Floor(key)
+						confirmed[key] = s.Watermark(key)
 					}
 				}
 			}
@@ -296,7 +296,7 @@ func TestConfirmedFloorsSurviveAnyFailureAndAnyPowerCut(t *testing.T) {
 			fs.SetHook(nil)
 			noError(t, s.Commit())
 			for key := range raised {
-				confirmed[key] = s.Floor(key)
+				confirmed[key] = s.Watermark(key)
 			}
 			check("after the disk recovered")
 		}
@@ -306,7 +306,7 @@ func TestConfirmedFloorsSurviveAnyFailureAndAnyPowerCut(t *testing.T) {
 func TestACorruptStoreIsKeptThroughAnyFailureAndAnyPowerCut(t *testing.T) {
 	random, junk := rand.New(rand.NewPCG(1, 0)), []byte("junk")
 	for first, reached := 1, true; reached; first++ {
-		fs, raised := diskWith(t, junk), floors{}
+		fs, raised := diskWith(t, junk), watermarks{}
 		failed := failWrites(fs, first, 3, func(when string) {
 			for range 20 {
 				after := afterPowerCut(fs, random)
@@ -332,7 +332,7 @@ func TestACorruptStoreIsKeptThroughAnyFailureAndAnyPowerCut(t *testing.T) {
 
 func TestTheLogStaysBounded(t *testing.T) {
 	const seats = 300
-	fs, raised := memdisk.New(), floors{}
+	fs, raised := memdisk.New(), watermarks{}
 	s := openStore(t, fs)
 	for level := range 50 {
 		raiseAll(s, raised, seats-level, level)
@@ -344,8 +344,8 @@ func TestTheLogStaysBounded(t *testing.T) {
 	}
 }
 
-func TestFloorAndRaiseDoNotWaitForTheDisk(t *testing.T) {
-	fs, raised := memdisk.New(), floors{}
+func TestWatermarkAndRaiseDoNotWaitForTheDisk(t *testing.T) {
+	fs, raised := memdisk.New(), watermarks{}
 	s := openStore(t, fs)
 	syncing, resume := make(chan struct{}), make(chan struct{})
 	fs.SetHook(func(op memdisk.Op) error {
@@ -365,7 +365,7 @@ func TestFloorAndRaiseDoNotWaitForTheDisk(t *testing.T) {
 	}
 	fs.SetHook(nil)
 	raiseAll(s, raised, 2, 2)
-	if got := s.Floor(bls.PublicKey{}); got != raised[bls.PublicKey{}] {
+	if got := s.Watermark(bls.PublicKey{}); got != raised[bls.PublicKey{}] {
 		t.Errorf("during the fsync: %v", got)
 	}
 	close(resume)

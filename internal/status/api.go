@@ -17,7 +17,7 @@ func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
 	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
 	mux.Handle("GET /", page.Handler())
-	get(reportPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().Report) })
+	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().Status) })
 	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().overview()) })
 	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, outcome.Catalogue) })
 	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
@@ -28,7 +28,7 @@ func routes(op Operator) *http.ServeMux {
 			http.Error(w, "slot and validator must be whole numbers, or left out", http.StatusBadRequest)
 			return
 		}
-		reply(w, op.Observe().Book.Duties(mostDuties, func(d duty.Duty, _ outcome.Outcome) bool {
+		reply(w, op.Observe().Tracker.Duties(mostDuties, func(d duty.Duty, _ outcome.Outcome) bool {
 			return inSlot(uint64(d.Slot)) && ofValidator(uint64(d.Validator))
 		}))
 	})

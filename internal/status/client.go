@@ -29,9 +29,9 @@ func Find(contactFile string) (*Client, error) {
 	return c, nil
 }
 
-// Report asks how the operator is doing.
-func (c *Client) Report(ctx context.Context) (Report, error) {
-	return get[Report](ctx, c, reportPath)
+// Status asks how the operator is doing.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, statusPath)
 }
 
 // Overview asks for all that the status page shows.

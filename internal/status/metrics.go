@@ -61,7 +61,7 @@ func (e exposition) series(name string) sample {
 }
 
 func (s Snapshot) writeMetrics(w io.Writer) {
-	e, totals, peers := exposition{w}, s.Book.Totals(), s.peers()
+	e, totals, peers := exposition{w}, s.Tracker.Totals(), s.peers()
 	risk := s.risk(peers)
 	e.family("splitkey_build_info", "Always 1.")(1, "version", release.Version())
 	e.family("splitkey_ready", "1 if /readyz finds no problem.")(len(s.problems()) == 0)
@@ -78,12 +78,12 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
 	e.duties(totals)
 	e.phases(totals)
-	e.peers(s.Report, peers, totals)
-	e.beacons(s.Report)
+	e.peers(s.Status, peers, totals)
+	e.beacons(s.Status)
 	e.process()
 }
 
-func (e exposition) beacons(r Report) {
+func (e exposition) beacons(r Status) {
 	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(r.Counters.BeaconErrors)
 	healthy := e.family("splitkey_beacon_node_healthy", "1 if the beacon node is up and in sync.")
 	for i, node := range r.Beacons {
@@ -130,7 +130,7 @@ func (e exposition) phases(totals outcome.Totals) {
 	}
 }
 
-func (e exposition) peers(r Report, peers []Peer, totals outcome.Totals) {
+func (e exposition) peers(r Status, peers []Peer, totals outcome.Totals) {
 	e.family("splitkey_peers", "Operators that we sit with.")(r.Links.Peers)
 	e.family("splitkey_peers_linked", "Peers with a link that answers.")(r.Links.Linked)
 	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(r.Links.Twins))

@@ -17,7 +17,7 @@ import (
 
 // Overview is all that the status page shows at once. Its size does not grow with the seats.
 type Overview struct {
-	Report
+	Status
 	Name     string   `json:"name"`
 	Problems []string `json:"problems"` // why it cannot sign now; /readyz says the same
 
@@ -43,18 +43,18 @@ type Peer struct {
 	Seats   int                `json:"seats"` // shared with us
 	Linked  bool               `json:"linked"`
 	Conduct outcome.Conduct    `json:"conduct"` // in its last attestation with us; lying, if it has lied of late
-	outcome.Record
+	outcome.ConductCounts
 }
 
 // Risk counts the validators that have members failing: unlinked, absent, late or lying, or we ourselves.
 type Risk struct {
-	Stopped    int         `json:"stopped"`    // more than f members
-	Brink      int         `json:"brink"`      // just f, so one failure from stopping
-	Validators []Validator `json:"validators"` // the worst 100 of those and of the fenced, worst first
+	Stopped    int               `json:"stopped"`    // more than f members
+	Brink      int               `json:"brink"`      // just f, so one failure from stopping
+	Validators []ValidatorAtRisk `json:"validators"` // the worst 100 of those and of the fenced, worst first
 }
 
-// Validator is a validator at risk.
-type Validator struct {
+// ValidatorAtRisk is a validator at risk.
+type ValidatorAtRisk struct {
 	Index   duty.ValidatorIndex  `json:"index"`
 	Members int                  `json:"members"`
 	Failing []cluster.OperatorID `json:"failing"`
@@ -64,13 +64,13 @@ type Validator struct {
 
 // Snapshot is an operator's state at one moment. The overview, the metrics and the health checks are all made from it.
 type Snapshot struct {
-	Report
-	Name  string
-	Now   time.Time
-	Cards map[cluster.OperatorID]deed.Card
-	Seats map[cluster.OperatorID]int // shared with each peer
-	Book  *outcome.Book
-	Store string // its folder
+	Status
+	Name    string
+	Now     time.Time
+	Records map[cluster.OperatorID]deed.OperatorRecord
+	Seats   map[cluster.OperatorID]int // shared with each peer
+	Tracker *outcome.Tracker
+	Store   string // its folder
 
 	// Nil until the engine runs.
 	Chain   *duty.Chain
@@ -88,8 +88,8 @@ const (
 func (s Snapshot) overview() Overview {
 	peers := s.peers()
 	o := Overview{
-		Report: s.Report, Name: s.Name, Slots: s.Book.Slots(), Latency: s.Book.Latency(),
-		Misses: s.Book.Duties(mostMisses, func(_ duty.Duty, o outcome.Outcome) bool { return o == outcome.Missed }),
+		Status: s.Status, Name: s.Name, Slots: s.Tracker.Slots(), Latency: s.Tracker.Latency(),
+		Misses: s.Tracker.Duties(mostMisses, func(_ duty.Duty, o outcome.Outcome) bool { return o == outcome.Missed }),
 		Peers:  peers[:min(len(peers), mostPeers)], Risk: s.risk(peers), Problems: s.problems(),
 	}
 	if c := s.Chain; c != nil {
@@ -125,21 +125,21 @@ func (p Peer) badness() float64 {
 }
 
 func (s Snapshot) peers() []Peer {
-	peers, standings := []Peer{}, s.Book.Peers(nil)
+	peers, standings := []Peer{}, s.Tracker.Peers(nil)
 	for id, seats := range s.Seats {
 		if id == s.Operator || seats == 0 {
 			continue
 		}
 		_, unlinked := slices.BinarySearch(s.Links.Unlinked, mesh.ID(id))
-		card, standing := s.Cards[id], standings[id]
-		peers = append(peers, Peer{id, card.Name, card.Address, seats, !unlinked, cmp.Or(standing.Conduct, outcome.Unjudged), standing.Record})
+		record, standing := s.Records[id], standings[id]
+		peers = append(peers, Peer{id, record.Name, record.Address, seats, !unlinked, cmp.Or(standing.Conduct, outcome.Unjudged), standing.ConductCounts})
 	}
 	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
 	return peers
 }
 
 func (s Snapshot) risk(peers []Peer) Risk {
-	risk := Risk{Validators: []Validator{}}
+	risk := Risk{Validators: []ValidatorAtRisk{}}
 	if s.Cluster == nil {
 		return risk
 	}
@@ -174,7 +174,7 @@ func (s Snapshot) risk(peers []Peer) Risk {
 		// The list stays sorted and short as it grows: v goes behind all that are no better off, and pushes out the last.
 		at := sort.Search(len(risk.Validators), func(i int) bool { return risk.Validators[i].Spare > spare })
 		if at < mostValidators {
-			listed := Validator{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), sound), spare, fenced}
+			listed := ValidatorAtRisk{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), sound), spare, fenced}
 			risk.Validators = slices.Insert(risk.Validators[:min(len(risk.Validators), mostValidators-1)], at, listed)
 		}
 	}
@@ -182,14 +182,14 @@ func (s Snapshot) risk(peers []Peer) Risk {
 }
 
 // cannotSign reports whether we can sign for no validator at all.
-func (r Report) cannotSign() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
+func (r Status) cannotSign() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
 
-func (r Report) hasBeaconNode() bool {
+func (r Status) hasBeaconNode() bool {
 	return slices.ContainsFunc(r.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
 }
 
 // problems lists why the operator is not ready.
-func (r Report) problems() []string {
+func (r Status) problems() []string {
 	problems := []string{}
 	note := func(holds bool, format string, args ...any) {
 		if holds {

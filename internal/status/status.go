@@ -11,17 +11,17 @@ import (
 	"github.com/splitkey/splitkey/internal/outcome"
 )
 
-// Report is how an operator is doing.
-type Report struct {
+// Status is how an operator is doing.
+type Status struct {
 	Operator cluster.OperatorID `json:"operator"`
 	ledger.Count
 	Ready     bool            `json:"ready"` // it knows its chain, and the engine runs
-	Links     mesh.Status     `json:"links"`
+	Links     mesh.Stats      `json:"links"`
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	Total     outcome.Tally   `json:"total"`                     // of duties, since the start
 	FileLimit uint64          `json:"file_limit"`
-	engine.Status
+	engine.State
 }
 
 // contact is the file that leads to the service. Whoever can read it may vouch for the disk.
@@ -31,7 +31,7 @@ type contact struct {
 }
 
 const (
-	reportPath   = "/v1/status"
+	statusPath   = "/v1/status"
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
 	vouchPath    = "/v1/vouch"

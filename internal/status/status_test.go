@@ -36,35 +36,35 @@ func (f *fixed) get(path string) (int, string) {
 // seated returns operator 1 after 70 slots, with so many seats. Validator v sits with 2+v%599 and the next two.
 func seated(t testing.TB, seats int) *fixed {
 	chain := &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second}
-	f := &fixed{Snapshot{Chain: chain, Now: chain.Start(70), Book: outcome.NewBook(1, chain), Seats: map[id]int{}, Store: t.TempDir()}}
+	f := &fixed{Snapshot{Chain: chain, Now: chain.Start(70), Tracker: outcome.New(1, chain), Seats: map[id]int{}, Store: t.TempDir()}}
 	f.Operator, f.Ready, f.Slot, f.Beacons = 1, true, 70, []beacon.Health{{Address: "host:1"}, {Address: "host:1", Problem: "down"}}
 	var operators []cluster.Operator
 	for i := range id(603) {
 		operators = append(operators, cluster.Operator{ID: i + 1})
 	}
-	validators, accounts := make([]cluster.Validator, seats), make([][]engine.Account, 32)
+	validators, traces := make([]cluster.Validator, seats), make([][]engine.DutyTrace, 32)
 	for i := range validators {
 		first, index := id(2+i%599), duty.ValidatorIndex(i)
 		v := cluster.Validator{Index: index, Operators: []id{1, first, first + 1, first + 2}}
 		v.PublicKey = bls.PublicKey{1, byte(i), byte(i >> 8)}
 		v.Shares = []bls.PublicKey{{2}, {3}, {4}, {5}}
-		trace := &engine.Trace{Round: 1, Opened: 1, Fetched: 2, Decided: time.Duration(3 + i*7919%1000)}
+		trace := &engine.TaskTrace{Round: 1, Opened: 1, Fetched: 2, Decided: time.Duration(3 + i*7919%1000)}
 		for _, member := range v.Operators {
 			f.Seats[member]++
-			trace.Members = append(trace.Members, engine.Showing{ID: member, Heard: 1})
+			trace.Members = append(trace.Members, engine.MemberTrace{ID: member, Heard: 1})
 		}
 		validators[i] = v
-		accounts[i%32] = append(accounts[i%32], engine.Account{Duty: duty.Duty{Kind: duty.KindAttestation, Validator: index}, Trace: trace, Done: true, Released: time.Second})
+		traces[i%32] = append(traces[i%32], engine.DutyTrace{Duty: duty.Duty{Kind: duty.KindAttestation, Validator: index}, Trace: trace, Done: true, Released: time.Second})
 	}
 	var err error
 	if f.Cluster, err = cluster.Sift(cluster.Network{}, operators, validators); err != nil {
 		t.Fatal(err)
 	}
 	for s := range duty.Slot(70) {
-		for i := range accounts[s%32] {
-			accounts[s%32][i].Duty.Slot = s
+		for i := range traces[s%32] {
+			traces[s%32][i].Duty.Slot = s
 		}
-		f.Book.Settle(accounts[s%32])
+		f.Tracker.Settle(traces[s%32])
 	}
 	return f
 }
@@ -75,7 +75,7 @@ func TestPromtoolAcceptsTheMetrics(t *testing.T) {
 	}
 	odd := seated(t, 40)
 	odd.Beacons[0].Address = "a\"\\\n"
-	for _, f := range []*fixed{odd, {Snapshot{Book: outcome.NewBook(1, nil)}}} {
+	for _, f := range []*fixed{odd, {Snapshot{Tracker: outcome.New(1, nil)}}} {
 		_, text := f.get("/metrics")
 		check := exec.CommandContext(t.Context(), "promtool", "check", "metrics")
 		check.Stdin = strings.NewReader(text)

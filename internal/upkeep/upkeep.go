@@ -15,17 +15,17 @@ import (
 	"github.com/splitkey/splitkey/internal/ledger"
 )
 
-// Node is what upkeep asks of a beacon node. A *beacon.Client is one.
-type Node interface {
+// BeaconNode is what upkeep asks of a beacon node. A *beacon.Client is one.
+type BeaconNode interface {
 	CurrentSlot(context.Context) (beacon.Slots, error)
-	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error)
+	Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.ValidatorState, error)
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
 }
 
-// Keeper does the upkeep of one ledger. Its exported fields must be set.
-type Keeper struct {
-	Ledger  *ledger.Ledger
-	Node    Node
+// ChainFollower does the upkeep of one ledger. Its exported fields must be set.
+type ChainFollower struct {
+	ShareDB *ledger.DB
+	Node    BeaconNode
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger
@@ -37,7 +37,7 @@ type Keeper struct {
 }
 
 // Run does a round after each change of the ledger, and one in each slot while anything is left to wait for.
-func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
+func (k *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 	for {
 		var again <-chan time.Time
 		switch waiting, err := k.Round(ctx); {
@@ -59,7 +59,7 @@ func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
 }
 
 // untilLull returns the time until the next attestations are out of the way: to save a large ledger takes a while.
-func (k *Keeper) untilLull() time.Duration {
+func (k *ChainFollower) untilLull() time.Duration {
 	now := k.Now()
 	slot, _ := k.Chain.SlotAt(now)
 	if !now.Before(k.Chain.Due(slot)) {
@@ -69,7 +69,7 @@ func (k *Keeper) untilLull() time.Duration {
 }
 
 // Round does all that can be done now, and reports whether anything is left to wait for.
-func (k *Keeper) Round(ctx context.Context) (waiting bool, err error) {
+func (k *ChainFollower) Round(ctx context.Context) (waiting bool, err error) {
 	slot, _ := k.Chain.SlotAt(k.Now())
 	if epoch := k.Chain.EpochOf(slot); k.asked == nil || epoch != k.epoch {
 		k.epoch, k.asked = epoch, map[bls.PublicKey]bool{}
@@ -77,17 +77,17 @@ func (k *Keeper) Round(ctx context.Context) (waiting bool, err error) {
 	var unknown []bls.PublicKey
 	var outlived bool
 	observations := map[bls.PublicKey]observation{}
-	for key, v := range k.Ledger.Contents().Validators {
-		watched := v.Held() && v.Watch.State == ledger.Watching
+	for key, v := range k.ShareDB.Contents().Validators {
+		watched := v.Held() && v.Doppelganger.State == ledger.DoppelgangerChecking
 		if watched {
-			observations[key] = k.observations[key].continuedFor(v.Watch)
+			observations[key] = k.observations[key].continuedFor(v.Doppelganger)
 		}
 		unindexed := v.Held() && !v.Indexed
 		if !k.asked[key] && (unindexed || watched && !observations[key].active) {
 			unknown = append(unknown, key)
 		}
 		outlived = outlived || v.Outlived(k.epoch)
-		waiting = waiting || watched || unindexed || len(v.Seats) > 1
+		waiting = waiting || watched || unindexed || len(v.Generations) > 1
 	}
 	k.observations = observations
 
@@ -103,11 +103,11 @@ func (k *Keeper) Round(ctx context.Context) (waiting bool, err error) {
 	if outlived {
 		err = k.erase()
 	}
-	return waiting, errors.Join(err, k.lookUp(ctx, unknown, true), k.watch(ctx))
+	return waiting, errors.Join(err, k.lookUp(ctx, unknown, true), k.checkDoppelgangers(ctx))
 }
 
-func (k *Keeper) erase() error {
-	err := k.Ledger.Update(func(c *ledger.Contents) bool {
+func (k *ChainFollower) erase() error {
+	err := k.ShareDB.Update(func(c *ledger.Contents) bool {
 		c.Erase(k.epoch)
 		return true
 	})
@@ -118,7 +118,7 @@ func (k *Keeper) erase() error {
 }
 
 // lookUp stores the indices of keys. Only if the node is known to be in our epoch does it begin any observation.
-func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) error {
+func (k *ChainFollower) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -128,8 +128,8 @@ func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) 
 	}
 	var clash error
 	var added int
-	err = k.Ledger.Update(func(c *ledger.Contents) bool {
-		added, clash = index(c, found)
+	err = k.ShareDB.Update(func(c *ledger.Contents) bool {
+		added, clash = assignIndices(c, found)
 		return added > 0
 	})
 	if err != nil {
@@ -148,21 +148,21 @@ func (k *Keeper) lookUp(ctx context.Context, keys []bls.PublicKey, inStep bool) 
 	return clash
 }
 
-// index gives validators their indices, but never one that is taken.
-func index(c *ledger.Contents, found map[bls.PublicKey]beacon.Standing) (added int, clash error) {
+// assignIndices gives validators their indices, but never one that is taken.
+func assignIndices(c *ledger.Contents, found map[bls.PublicKey]beacon.ValidatorState) (added int, clash error) {
 	taken := map[duty.ValidatorIndex]bool{}
 	for _, v := range c.Validators {
 		if v.Indexed {
 			taken[v.Index] = true
 		}
 	}
-	for key, standing := range found {
+	for key, state := range found {
 		switch v, ours := c.Validators[key]; {
 		case !ours || v.Indexed:
-		case taken[standing.Index]:
-			clash = fmt.Errorf("the beacon node gives index %d to two of our validators", standing.Index)
+		case taken[state.Index]:
+			clash = fmt.Errorf("the beacon node gives index %d to two of our validators", state.Index)
 		default:
-			v.Index, v.Indexed = standing.Index, true
+			v.Index, v.Indexed = state.Index, true
 			c.Validators[key], taken[v.Index], added = v, true, added+1
 		}
 	}

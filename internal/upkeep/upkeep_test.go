@@ -29,13 +29,13 @@ var (
 // rig is a keeper, and the beacon node that it asks.
 type rig struct {
 	*testing.T
-	keeper *upkeep.Keeper
+	keeper *upkeep.ChainFollower
 	disk   *memdisk.Disk
 	slot   duty.Slot
 
 	behind   duty.Slot // the node's clock, from ours
 	down     bool
-	registry map[bls.PublicKey]beacon.Standing
+	registry map[bls.PublicKey]beacon.ValidatorState
 	liveIn   map[duty.Epoch]bool
 	lookUps  int
 	asked    func() // runs while the node is asked about liveness
@@ -48,7 +48,7 @@ func (r *rig) CurrentSlot(context.Context) (beacon.Slots, error) {
 	return beacon.Slots{Earliest: r.slot - r.behind, Latest: r.slot}, nil
 }
 
-func (r *rig) Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.Standing, error) {
+func (r *rig) Validators(context.Context, []bls.PublicKey) (map[bls.PublicKey]beacon.ValidatorState, error) {
 	if r.down {
 		return nil, errDown
 	}
@@ -66,19 +66,19 @@ func (r *rig) Liveness(_ context.Context, e duty.Epoch, indices []duty.Validator
 	return map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}, nil
 }
 
-func seat(t *testing.T, generation uint32, from duty.Epoch) ledger.Seat {
+func held(t *testing.T, generation uint32, from duty.Epoch) ledger.CertifiedShare {
 	share, err := bls.GenerateKey(rand.Reader)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := ledger.Seat{Share: share}
-	s.Generation, s.Floor = generation, slashing.Floor{Target: from}
+	s := ledger.CertifiedShare{Share: share}
+	s.Generation, s.LowWatermark = generation, slashing.Watermark{Target: from}
 	return s
 }
 
-func newRig(t *testing.T, validators map[bls.PublicKey]ledger.Validator) *rig {
-	r := &rig{T: t, disk: memdisk.New(), registry: map[bls.PublicKey]beacon.Standing{}, liveIn: map[duty.Epoch]bool{}}
-	contents := ledger.NewContents(nil, deed.Card{})
+func newRig(t *testing.T, validators map[bls.PublicKey]ledger.ValidatorShares) *rig {
+	r := &rig{T: t, disk: memdisk.New(), registry: map[bls.PublicKey]beacon.ValidatorState{}, liveIn: map[duty.Epoch]bool{}}
+	contents := ledger.NewContents(nil, deed.OperatorRecord{})
 	contents.Validators = validators
 	if _, err := ledger.Create(r.disk, password, keystore.Light, contents); err != nil {
 		t.Fatal(err)
@@ -95,7 +95,7 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	now := func() time.Time { return chain.Due(r.slot) }
-	r.keeper = &upkeep.Keeper{Ledger: l, Node: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
+	r.keeper = &upkeep.ChainFollower{ShareDB: l, Node: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
 }
 
 // rounds does one in each slot from first to last, and reports whether the keeper then still waits for anything.
@@ -110,16 +110,16 @@ func (r *rig) rounds(first, last duty.Slot) (waiting bool) {
 	return waiting
 }
 
-func (r *rig) validator() ledger.Validator { return r.keeper.Ledger.Contents().Validators[key] }
+func (r *rig) validator() ledger.ValidatorShares { return r.keeper.ShareDB.Contents().Validators[key] }
 
 func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {
-	r := newRig(t, map[bls.PublicKey]ledger.Validator{key: {Seats: []ledger.Seat{seat(t, 0, 0)}}})
+	r := newRig(t, map[bls.PublicKey]ledger.ValidatorShares{key: {Generations: []ledger.CertifiedShare{held(t, 0, 0)}}})
 	r.down = true
 	r.rounds(53, 53)
 	if r.down = false; !r.rounds(54, 69) || r.lookUps != 2 {
 		t.Fatalf("%d look-ups in two epochs, or it has given up", r.lookUps)
 	}
-	r.registry[key] = beacon.Standing{Index: 77, Status: "pending_queued"}
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "pending_queued"}
 	r.rounds(70, 70)
 	r.restart()
 	if v := r.validator(); r.rounds(80, 99) || r.lookUps != 3 || !v.Indexed || v.Index != 77 {
@@ -128,67 +128,67 @@ func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {
 }
 
 func TestIndexOfAnotherValidatorIsNotKept(t *testing.T) {
-	r := newRig(t, map[bls.PublicKey]ledger.Validator{
-		key: {Seats: []ledger.Seat{seat(t, 0, 0)}},
-		{2}: {Seats: []ledger.Seat{seat(t, 0, 0)}, Index: 77, Indexed: true},
+	r := newRig(t, map[bls.PublicKey]ledger.ValidatorShares{
+		key: {Generations: []ledger.CertifiedShare{held(t, 0, 0)}},
+		{2}: {Generations: []ledger.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
 	})
-	r.registry[key] = beacon.Standing{Index: 77}
+	r.registry[key] = beacon.ValidatorState{Index: 77}
 	if _, err := r.keeper.Round(t.Context()); err == nil || r.validator().Indexed {
 		t.Errorf("the index was taken, or nothing was said: %v", err)
 	}
 }
 
-func TestShareIsErasedOnlyWhenBothClocksSayThatItsHeirHasBegun(t *testing.T) {
-	r := newRig(t, map[bls.PublicKey]ledger.Validator{key: {Seats: []ledger.Seat{seat(t, 0, 0), seat(t, 1, 6)}, Indexed: true}})
+func TestShareIsErasedOnlyWhenBothClocksSayThatItsSuccessorHasBegun(t *testing.T) {
+	r := newRig(t, map[bls.PublicKey]ledger.ValidatorShares{key: {Generations: []ledger.CertifiedShare{held(t, 0, 0), held(t, 1, 6)}, Indexed: true}})
 	r.rounds(50, 59)
 	r.behind = 3
 	r.rounds(60, 62)
 	r.behind, r.down = 0, true
-	if r.rounds(63, 63); len(r.validator().Seats) != 2 {
+	if r.rounds(63, 63); len(r.validator().Generations) != 2 {
 		t.Fatal("erased too soon")
 	}
 	r.down = false
 	r.rounds(64, 64)
 	r.restart()
-	if seats := r.validator().Seats; len(seats) != 1 || seats[0].Generation != 1 || r.rounds(65, 65) {
+	if seats := r.validator().Generations; len(seats) != 1 || seats[0].Generation != 1 || r.rounds(65, 65) {
 		t.Errorf("%d seats are left, or it still waits", len(seats))
 	}
 }
 
 // watched has a key imported in epoch 4, to be watched from epoch 5.
-func watched(t *testing.T, status beacon.Status) *rig {
-	r := newRig(t, map[bls.PublicKey]ledger.Validator{key: {Seats: []ledger.Seat{seat(t, 0, 7)}, Watch: ledger.Watch{State: ledger.Watching, Epoch: 5}}})
-	r.registry[key] = beacon.Standing{Index: 77, Status: status}
+func watched(t *testing.T, status beacon.ValidatorStatus) *rig {
+	r := newRig(t, map[bls.PublicKey]ledger.ValidatorShares{key: {Generations: []ledger.CertifiedShare{held(t, 0, 7)}, Doppelganger: ledger.DoppelgangerCheck{State: ledger.DoppelgangerChecking, Epoch: 5}}})
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: status}
 	r.liveIn[4] = true // its old client was stopped only just in time
 	r.rounds(45, 59)
 	return r
 }
 
 // verdictIn runs until a slot, and wants the watch to end in just that one.
-func (r *rig) verdictIn(slot duty.Slot, want ledger.Watch) {
+func (r *rig) verdictIn(slot duty.Slot, want ledger.DoppelgangerCheck) {
 	r.Helper()
-	if r.rounds(r.slot, slot-1); r.validator().Watch.State != ledger.Watching {
-		r.Fatalf("the watch ended before slot %d: %+v", slot, r.validator().Watch)
+	if r.rounds(r.slot, slot-1); r.validator().Doppelganger.State != ledger.DoppelgangerChecking {
+		r.Fatalf("the watch ended before slot %d: %+v", slot, r.validator().Doppelganger)
 	}
 	r.rounds(slot, slot)
-	if r.restart(); r.validator().Watch != want {
-		r.Fatalf("in slot %d the watch is %+v, want %+v", slot, r.validator().Watch, want)
+	if r.restart(); r.validator().Doppelganger != want {
+		r.Fatalf("in slot %d the watch is %+v, want %+v", slot, r.validator().Doppelganger, want)
 	}
 }
 
 func TestTwoWholeQuietEpochsClearAKey(t *testing.T) {
-	watched(t, "active_ongoing").verdictIn(70, ledger.Watch{})
+	watched(t, "active_ongoing").verdictIn(70, ledger.DoppelgangerCheck{})
 }
 
 func TestKeyThatIsSeenIsRefused(t *testing.T) {
 	r := watched(t, "active_ongoing")
 	r.liveIn[6] = true
-	r.verdictIn(70, ledger.Watch{State: ledger.LiveElsewhere, Epoch: 6})
+	r.verdictIn(70, ledger.DoppelgangerCheck{State: ledger.DoppelgangerDetected, Epoch: 6})
 
 	r = watched(t, "active_ongoing")
 	r.rounds(60, 66)
 	r.liveIn[5] = true // a vote that reached the chain late
-	r.verdictIn(67, ledger.Watch{State: ledger.LiveElsewhere, Epoch: 5})
+	r.verdictIn(67, ledger.DoppelgangerCheck{State: ledger.DoppelgangerDetected, Epoch: 5})
 }
 
 func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
@@ -206,7 +206,7 @@ func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := watched(t, "active_ongoing")
 			spoil(r)
-			r.verdictIn(80, ledger.Watch{})
+			r.verdictIn(80, ledger.DoppelgangerCheck{})
 		})
 	}
 }
@@ -214,15 +214,15 @@ func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
 func TestKeyIsNotQuietForHavingNoDuties(t *testing.T) {
 	r := watched(t, "pending_queued")
 	r.rounds(60, 89)
-	r.registry[key] = beacon.Standing{Index: 77, Status: "active_ongoing"}
-	r.verdictIn(110, ledger.Watch{})
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
+	r.verdictIn(110, ledger.DoppelgangerCheck{})
 }
 
 func TestOurClockAloneDoesNotEndAWatch(t *testing.T) {
 	r := watched(t, "active_ongoing")
 	r.rounds(60, 69)
 	r.behind = 4
-	r.verdictIn(74, ledger.Watch{})
+	r.verdictIn(74, ledger.DoppelgangerCheck{})
 }
 
 func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
@@ -230,10 +230,10 @@ func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
 	r.rounds(60, 69)
 	r.asked = func() {
 		r.asked = nil
-		_ = r.keeper.Ledger.Update(func(c *ledger.Contents) bool {
-			c.Change(key, func(v *ledger.Validator) { v.Watch.Epoch = 8 })
+		_ = r.keeper.ShareDB.Update(func(c *ledger.Contents) bool {
+			c.Change(key, func(v *ledger.ValidatorShares) { v.Doppelganger.Epoch = 8 })
 			return true
 		})
 	}
-	r.verdictIn(100, ledger.Watch{})
+	r.verdictIn(100, ledger.DoppelgangerCheck{})
 }

@@ -10,14 +10,14 @@ import (
 
 // observation is what this process has seen of a watched key. It is not saved: a restart begins it anew.
 type observation struct {
-	of     ledger.Watch
+	of     ledger.DoppelgangerCheck
 	active bool       // a validator with no duties is quiet wherever its key runs, so until then no epoch counts
 	from   duty.Epoch // the epochs from this one
 	until  duty.Epoch // up to, but not including, this one were quiet
 }
 
 // continuedFor starts afresh if the key was imported again.
-func (o observation) continuedFor(w ledger.Watch) observation {
+func (o observation) continuedFor(w ledger.DoppelgangerCheck) observation {
 	if o.of != w {
 		return observation{of: w}
 	}
@@ -39,12 +39,12 @@ func (o observation) quietIn(epoch duty.Epoch) observation {
 	return o
 }
 
-// watch asks about the epoch before this one, which is the last that is whole. It is asked
+// checkDoppelgangers asks about the epoch before this one, which is the last that is whole. It is asked
 // in every slot, since votes reach the chain late.
-func (k *Keeper) watch(ctx context.Context) error {
+func (k *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 	keys, last := map[duty.ValidatorIndex]bls.PublicKey{}, max(k.epoch, 1)-1
 	var indices []duty.ValidatorIndex
-	validators := k.Ledger.Contents().Validators
+	validators := k.ShareDB.Contents().Validators
 	for key, seen := range k.observations {
 		if v := validators[key]; v.Indexed && seen.active && seen.from < k.epoch {
 			keys[v.Index], indices = key, append(indices, v.Index)
@@ -57,29 +57,29 @@ func (k *Keeper) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verdicts := map[bls.PublicKey]ledger.Watch{}
+	verdicts := map[bls.PublicKey]ledger.DoppelgangerCheck{}
 	for index, key := range keys {
 		if live[index] {
-			verdicts[key] = ledger.Watch{State: ledger.LiveElsewhere, Epoch: last}
+			verdicts[key] = ledger.DoppelgangerCheck{State: ledger.DoppelgangerDetected, Epoch: last}
 			continue
 		}
 		seen := k.observations[key].quietIn(last)
 		k.observations[key] = seen
-		if seen.until-seen.from >= ledger.WatchEpochs {
-			verdicts[key] = ledger.Watch{State: ledger.Clear}
+		if seen.until-seen.from >= ledger.DoppelgangerEpochs {
+			verdicts[key] = ledger.DoppelgangerCheck{State: ledger.DoppelgangerCleared}
 		}
 	}
 	return k.saveVerdicts(verdicts)
 }
 
-func (k *Keeper) saveVerdicts(verdicts map[bls.PublicKey]ledger.Watch) error {
+func (k *ChainFollower) saveVerdicts(verdicts map[bls.PublicKey]ledger.DoppelgangerCheck) error {
 	if len(verdicts) == 0 {
 		return nil
 	}
-	err := k.Ledger.Update(func(c *ledger.Contents) bool {
+	err := k.ShareDB.Update(func(c *ledger.Contents) bool {
 		for key, verdict := range verdicts {
-			if c.Validators[key].Watch == k.observations[key].of { // else it was cleared or imported again meanwhile
-				c.Change(key, func(v *ledger.Validator) { v.Watch = verdict })
+			if c.Validators[key].Doppelganger == k.observations[key].of { // else it was cleared or imported again meanwhile
+				c.Change(key, func(v *ledger.ValidatorShares) { v.Doppelganger = verdict })
 			}
 		}
 		return true
@@ -88,7 +88,7 @@ func (k *Keeper) saveVerdicts(verdicts map[bls.PublicKey]ledger.Watch) error {
 		return err
 	}
 	for key, verdict := range verdicts {
-		if verdict.State == ledger.Clear {
+		if verdict.State == ledger.DoppelgangerCleared {
 			k.Log.Info("an imported key has been quiet on the chain, and may sign", "key", key)
 		} else {
 			k.Log.Error("AN IMPORTED KEY IS LIVE ELSEWHERE, so we will not sign with it: stop its old client, and have the pool import it again",

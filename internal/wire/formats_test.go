@@ -15,12 +15,12 @@ import (
 )
 
 func TestSampleFrames(t *testing.T) {
-	watermark := wire.Floor{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Floor: slashing.Floor{Source: 4, Target: 5, Slot: 6}}
+	watermark := wire.ValidatorWatermark{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Watermark: slashing.Watermark{Source: 4, Target: 5, Slot: 6}}
 	for name, want := range map[string]wire.Frame{
 		"consensus":          consensus(1, 2, attestation.Bytes()),
 		"partial-signatures": partials(attestation, 2),
 		"watermark-request":  &wire.Ask{Slot: 70},
-		"watermark-response": &wire.Answer{Slot: 70, Final: true, Floors: []wire.Floor{watermark}},
+		"watermark-response": &wire.Answer{Slot: 70, Final: true, Watermarks: []wire.ValidatorWatermark{watermark}},
 		"clock-probe":        &wire.Probe{ClockWasSet: true},
 		"clock-echo":         &wire.Echo{Probed: stamp.Add(-time.Second)},
 	} {

@@ -61,13 +61,13 @@ type Consensus struct {
 
 // Partials are the sender's partial signatures on one message.
 type Partials struct {
-	Instance Instance
-	Message  duty.Message
-	Shares   []Share
+	Instance   Instance
+	Message    duty.Message
+	Signatures []PartialSignature
 }
 
-// Share is a partial signature for one validator.
-type Share struct {
+// PartialSignature is a partial signature for one validator.
+type PartialSignature struct {
 	Validator duty.ValidatorIndex
 	Point     bls.Point
 }
@@ -77,22 +77,22 @@ type Ask struct{ Slot duty.Slot }
 
 // Answer gives floors, and promises that the sender will sign nothing slashable for Slot or before.
 type Answer struct {
-	Slot   duty.Slot
-	Final  bool // the sender is not catching up itself, so a high floor means that it really signed
-	Floors []Floor
+	Slot       duty.Slot
+	Final      bool // the sender is not catching up itself, so a high floor means that it really signed
+	Watermarks []ValidatorWatermark
 }
 
-// Floor is one validator's entry in an Answer.
-type Floor struct {
+// ValidatorWatermark is one validator's entry in an Answer.
+type ValidatorWatermark struct {
 	Validator  duty.ValidatorIndex
 	Key        [8]byte // how its public key ends: the index is only a beacon node's word
 	Generation uint32  // of the term that the sender speaks for
-	slashing.Floor
+	slashing.Watermark
 }
 
-// FloorOf returns the entry for a validator's term.
-func FloorOf(v *cluster.Validator, floor slashing.Floor) Floor {
-	return Floor{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, floor}
+// WatermarkOf returns the entry for a validator's term.
+func WatermarkOf(v *cluster.Validator, watermark slashing.Watermark) ValidatorWatermark {
+	return ValidatorWatermark{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, watermark}
 }
 
 // Probe asks for an Echo, to compare clocks over a round trip.
@@ -150,7 +150,7 @@ func (id *Instance) code(c *coder) {
 	}
 }
 
-func codeReport(c *coder, r *qbft.Report) {
+func codeReport(c *coder, r *qbft.RoundChangeReport) {
 	number(c, &r.Signer)
 	number(c, &r.Round)
 	number(c, &r.Prepared)
@@ -180,7 +180,7 @@ func (f *Partials) code(c *coder) {
 	if c.reading && c.err == nil {
 		f.Message, c.err = duty.ParseMessage(f.Instance.Kind, message)
 	}
-	list(c, &f.Shares, MaxItems, func(c *coder, s *Share) {
+	list(c, &f.Signatures, MaxItems, func(c *coder, s *PartialSignature) {
 		number(c, &s.Validator)
 		c.fixed(s.Point[:])
 	})
@@ -191,7 +191,7 @@ func (f *Ask) code(c *coder) { number(c, &f.Slot) }
 func (f *Answer) code(c *coder) {
 	number(c, &f.Slot)
 	c.flag(&f.Final)
-	list(c, &f.Floors, MaxItems, func(c *coder, f *Floor) {
+	list(c, &f.Watermarks, MaxItems, func(c *coder, f *ValidatorWatermark) {
 		number(c, &f.Validator)
 		c.fixed(f.Key[:])
 		number(c, &f.Generation)

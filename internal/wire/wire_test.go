@@ -31,12 +31,12 @@ func instance(k duty.Kind) wire.Instance {
 }
 
 func partials(m duty.Message, shares int) *wire.Partials {
-	share := wire.Share{Validator: math.MaxUint64, Point: bls.Point{1, 191: 2}}
-	return &wire.Partials{Instance: instance(m.Kind()), Message: m, Shares: slices.Repeat([]wire.Share{share}, shares)}
+	signature := wire.PartialSignature{Validator: math.MaxUint64, Point: bls.Point{1, 191: 2}}
+	return &wire.Partials{Instance: instance(m.Kind()), Message: m, Signatures: slices.Repeat([]wire.PartialSignature{signature}, shares)}
 }
 
 func consensus(reports, votes int, value []byte) *wire.Consensus {
-	report := qbft.Report{Signer: 12, Round: 3, Prepared: 2, Digest: qbft.Digest{31: 1}, Signature: [64]byte{63: 2}}
+	report := qbft.RoundChangeReport{Signer: 12, Round: 3, Prepared: 2, Digest: qbft.Digest{31: 1}, Signature: [64]byte{63: 2}}
 	for i := range votes {
 		report.Voted = append(report.Voted, qbft.Digest{31: byte(i)})
 	}
@@ -47,10 +47,10 @@ func consensus(reports, votes int, value []byte) *wire.Consensus {
 	return &wire.Consensus{Instance: instance(duty.KindAttestation), Message: m}
 }
 
-func answer(floors int) *wire.Answer {
+func answer(watermarks int) *wire.Answer {
 	const most = math.MaxUint64
-	floor := wire.Floor{Validator: most, Floor: slashing.Floor{Source: most - 1, Target: most - 2, Slot: most - 3}}
-	return &wire.Answer{Slot: 70, Final: true, Floors: slices.Repeat([]wire.Floor{floor}, floors)}
+	watermark := wire.ValidatorWatermark{Validator: most, Watermark: slashing.Watermark{Source: most - 1, Target: most - 2, Slot: most - 3}}
+	return &wire.Answer{Slot: 70, Final: true, Watermarks: slices.Repeat([]wire.ValidatorWatermark{watermark}, watermarks)}
 }
 
 func samples() []wire.Frame {
@@ -59,7 +59,7 @@ func samples() []wire.Frame {
 		consensus(3, 2, attestation.Bytes()),
 		partials(attestation, 2),
 		partials(duty.Header{Slot: 70, Proposer: 5, BodyRoot: duty.Root{3}}, 1),
-		partials(duty.Reveal{Epoch: 2}, 1),
+		partials(duty.RandaoReveal{Epoch: 2}, 1),
 		&wire.Ask{Slot: 70},
 		&wire.Answer{Slot: 70},
 		answer(2),
@@ -123,7 +123,7 @@ func TestCutOrPaddedFramesAreMalformed(t *testing.T) {
 
 func TestHostileFramesAreMalformed(t *testing.T) {
 	mislabelled, unknown := partials(attestation, 1), partials(attestation, 1)
-	mislabelled.Instance.Kind, unknown.Instance.Kind = duty.KindReveal, 200
+	mislabelled.Instance.Kind, unknown.Instance.Kind = duty.KindRandaoReveal, 200
 	for what, f := range map[string]wire.Frame{
 		"too many reports":        consensus(14, 0, nil),
 		"too many votes":          consensus(1, int(qbft.MaxRound)+1, nil),

@@ -57,7 +57,7 @@ func (a *adversary) pushBait(p *plot) {
 	if p.once(move{what: "bait"}) {
 		a.askForRounds(bait, p)
 	}
-	a.lead(p, "lead bait", p.bait, func(r qbft.Round, v *value, grounds []qbft.Report) {
+	a.lead(p, "lead bait", p.bait, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 		a.say(bait, p, p.everyone(), propose(r, v, grounds))
 	})
 	for _, o := range p.proposals {
@@ -92,13 +92,13 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 		return
 	}
 	var caught []duty.ValidatorIndex
-	for _, share := range frame.Shares {
-		v := a.validator(share.Validator)
+	for _, signature := range frame.Signatures {
+		v := a.validator(signature.Validator)
 		if v == nil || v.X(from) == 0 {
 			continue
 		}
 		d := a.memory.note(v.Index, frame.Instance.Slot, frame.Message)
-		d.add(bls.Partial{X: v.X(from), Point: share.Point})
+		d.add(bls.Partial{X: v.X(from), Point: signature.Point})
 		if a.lies != 0 && a.slash(v, d) {
 			caught = append(caught, v.Index)
 		}
@@ -110,7 +110,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	a.sendShares(bait, a.now, p, p.honest, frame.Message, a.ownShares(caught, frame.Message))
 	p.decided = frame.Message
 	a.advance(p)
-	if p.id.Kind == duty.KindReveal {
+	if p.id.Kind == duty.KindRandaoReveal {
 		a.onReveal(p, frame.Message)
 	}
 }

@@ -17,7 +17,7 @@ func (a *adversary) takePart(p *plot) {
 			a.say(stall, p, p.honest, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
 		}
 		a.changeRounds(p)
-		a.lead(p, "lead", p.own, func(r qbft.Round, v *value, grounds []qbft.Report) {
+		a.lead(p, "lead", p.own, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
 				a.memory.seeValue(p.id.Kind, told.bytes)
 				a.bend(p, to, propose(r, told, grounds))
@@ -92,7 +92,7 @@ func (p *plot) leastBacked() *value {
 }
 
 // lead calls propose, once for each purpose, for every round that is ours and can be justified.
-func (a *adversary) lead(p *plot, purpose string, wanted *value, propose func(qbft.Round, *value, []qbft.Report)) {
+func (a *adversary) lead(p *plot, purpose string, wanted *value, propose func(qbft.Round, *value, []qbft.RoundChangeReport)) {
 	for r := qbft.Round(1); r <= qbft.MaxRound && wanted != nil; r++ {
 		m := move{what: purpose, round: r}
 		if !p.leads(r) || p.done[m] || r > 1 && p.began[r].IsZero() {

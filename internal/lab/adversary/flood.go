@@ -73,10 +73,10 @@ func (a *adversary) newBulk() bulkFrame {
 	case made%3 == 0:
 		frame = p.frame(decision(rawValue(make([]byte, wire.SmallFrame-1024))))
 	case made%3 == 1:
-		frame = &wire.Answer{Slot: a.slot, Floors: make([]wire.Floor, wire.MaxItems)}
+		frame = &wire.Answer{Slot: a.slot, Watermarks: make([]wire.ValidatorWatermark, wire.MaxItems)}
 	default: // reveals, since a run's record would keep any other partials
-		p.id.Kind = duty.KindReveal
-		frame = &wire.Partials{Instance: p.id, Message: a.onlyMessage(p), Shares: make([]wire.Share, wire.MaxItems)}
+		p.id.Kind = duty.KindRandaoReveal
+		frame = &wire.Partials{Instance: p.id, Message: a.onlyMessage(p), Signatures: make([]wire.PartialSignature, wire.MaxItems)}
 	}
 	return bulkFrame{p, wire.Encode(a.now, frame)}
 }

@@ -84,7 +84,7 @@ func (a *adversary) onVote(p *plot, m vote) {
 	same := func(o vote) bool {
 		return o.by == m.by && o.Type == m.Type && o.Round == m.Round && o.Digest == m.Digest
 	}
-	if slices.ContainsFunc(p.votes, same) || slices.ContainsFunc(m.Reports, func(r qbft.Report) bool { return !p.fits(r, m.Round) }) {
+	if slices.ContainsFunc(p.votes, same) || slices.ContainsFunc(m.Reports, func(r qbft.RoundChangeReport) bool { return !p.fits(r, m.Round) }) {
 		return
 	}
 	p.votes = append(p.votes, m)
@@ -108,6 +108,6 @@ func (a *adversary) onVote(p *plot, m vote) {
 }
 
 // fits guards against a member that is broken.
-func (p *plot) fits(r qbft.Report, round qbft.Round) bool {
+func (p *plot) fits(r qbft.RoundChangeReport, round qbft.Round) bool {
 	return int(r.Signer) < len(p.keys) && r.Prepared < round && len(r.Voted) == int(round)-1
 }

@@ -173,7 +173,7 @@ func spoilsPartials(n *network) error {
 	frames, _ := fromLiar[*wire.Partials](n)
 	onCurve := 0
 	for _, f := range frames {
-		if _, err := bls.ParseSignature(f.Shares[0].Point[:]); err == nil {
+		if _, err := bls.ParseSignature(f.Signatures[0].Point[:]); err == nil {
 			onCurve++
 		}
 	}
@@ -255,7 +255,7 @@ func TestHonestEngineTakesOver(t *testing.T) {
 	n.runSlot(next - 1)
 	n.how, n.nodes[1].down = nil, true
 	n.runSlot(next)
-	if status := n.nodes[0].honest.Status(); !n.landed[attestation(next)] || status.FenceSlot != 0 {
+	if status := n.nodes[0].honest.State(); !n.landed[attestation(next)] || status.FenceSlot != 0 {
 		t.Errorf("the former liar was needed, and failed: %+v", status)
 	}
 }
@@ -270,7 +270,7 @@ func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
 	answers, _ := fromLiar[*wire.Answer](n)
 	for _, a := range answers {
 		if a.Slot >= 100 {
-			targets[a.Floors[0].Target]++
+			targets[a.Watermarks[0].Target]++
 		}
 	}
 	if targets[0] == 0 || targets[math.MaxUint64] == 0 || targets[0]+targets[math.MaxUint64] != 12 {
@@ -283,7 +283,7 @@ func FuzzFrame(f *testing.F) {
 	f.Add(wire.Encode(time.Time{}, &wire.Ask{}))
 	id := wire.Instance{Slot: 1, Kind: duty.KindAttestation}
 	f.Add(wire.Encode(time.Time{}, &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.RoundChange, Round: 2}}))
-	f.Add(wire.Encode(time.Time{}, &wire.Partials{Instance: id, Message: duty.Attestation{}, Shares: make([]wire.Share, 1)}))
+	f.Add(wire.Encode(time.Time{}, &wire.Partials{Instance: id, Message: duty.Attestation{}, Signatures: make([]wire.PartialSignature, 1)}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		n := newNetwork(t, 1, "equivocate", "round_spam", "replay", "false_history")
 		n.runUntil(n.chain.Start(1))

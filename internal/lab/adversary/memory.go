@@ -41,7 +41,7 @@ func (m *memory) note(v duty.ValidatorIndex, slot duty.Slot, message duty.Messag
 	d := m.signing(v, message)
 	if d == nil {
 		d = &signing{slot: slot, message: message}
-		if kind := message.Kind(); kind.Slashable() || kind == duty.KindReveal { // the rest would only crowd these out
+		if kind := message.Kind(); kind.Slashable() || kind == duty.KindRandaoReveal { // the rest would only crowd these out
 			m.signings[v] = keepLast(m.signings[v], d, signingsKept)
 		}
 	}

@@ -24,7 +24,7 @@ func decision(v *value) qbft.Message {
 	return qbft.Message{Type: qbft.Decided, Round: 1, Value: v.bytes}
 }
 
-func propose(r qbft.Round, v *value, grounds []qbft.Report) qbft.Message {
+func propose(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) qbft.Message {
 	return qbft.Message{Type: qbft.Propose, Round: r, Value: v.bytes, Reports: grounds}
 }
 
@@ -35,12 +35,12 @@ type claim struct {
 	digest   qbft.Digest
 }
 
-func (t claim) report(signer qbft.Member, r qbft.Round) qbft.Report {
+func (t claim) report(signer qbft.Member, r qbft.Round) qbft.RoundChangeReport {
 	voted := slices.Repeat([]qbft.Digest{t.digest}, int(r)-1)
-	return qbft.Report{Signer: signer, Round: r, Prepared: t.prepared, Digest: t.digest, Voted: voted}
+	return qbft.RoundChangeReport{Signer: signer, Round: r, Prepared: t.prepared, Digest: t.digest, Voted: voted}
 }
 
-func (p *plot) report(signer qbft.Member, r qbft.Round, t claim) qbft.Report {
+func (p *plot) report(signer qbft.Member, r qbft.Round, t claim) qbft.RoundChangeReport {
 	return p.voters.Sign(p.keys[signer], t.report(signer, r))
 }
 
@@ -51,12 +51,12 @@ func (p *plot) roundChange(r qbft.Round, claimed *value) qbft.Message {
 	if claimed != nil {
 		m.Value, t = claimed.bytes, claim{r - 1, claimed.digest}
 	}
-	m.Reports = []qbft.Report{p.report(p.self, r, t)}
+	m.Reports = []qbft.RoundChangeReport{p.report(p.self, r, t)}
 	return m
 }
 
 // grounds are the honest reports for a round, and the same claim from each of the gang.
-func (p *plot) grounds(r qbft.Round, t claim) (reports []qbft.Report) {
+func (p *plot) grounds(r qbft.Round, t claim) (reports []qbft.RoundChangeReport) {
 	for _, v := range p.votes {
 		if v.Type == qbft.RoundChange && v.Round == r {
 			reports = append(reports, v.Reports...)
@@ -69,7 +69,7 @@ func (p *plot) grounds(r qbft.Round, t claim) (reports []qbft.Report) {
 }
 
 // signed returns the reports with the gang's signatures on its own.
-func (p *plot) signed(reports []qbft.Report) []qbft.Report {
+func (p *plot) signed(reports []qbft.RoundChangeReport) []qbft.RoundChangeReport {
 	for i, r := range reports {
 		if key := p.keys[r.Signer]; key != nil {
 			reports[i] = p.voters.Sign(key, r)
@@ -80,7 +80,7 @@ func (p *plot) signed(reports []qbft.Report) []qbft.Report {
 
 // justify returns a value and sound grounds for it, if it has heard enough.
 // The gang tells whichever claim justifies the wanted value or, failing that, any other.
-func (p *plot) justify(r qbft.Round, wanted *value) (*value, []qbft.Report) {
+func (p *plot) justify(r qbft.Round, wanted *value) (*value, []qbft.RoundChangeReport) {
 	if r == 1 {
 		return wanted, nil
 	}
@@ -109,7 +109,7 @@ const (
 	forgeries
 )
 
-func (f forgery) grounds(p *plot, r qbft.Round, v *value) (reports []qbft.Report) {
+func (f forgery) grounds(p *plot, r qbft.Round, v *value) (reports []qbft.RoundChangeReport) {
 	if r == 1 {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (f forgery) grounds(p *plot, r qbft.Round, v *value) (reports []qbft.Report
 	case hearsay:
 		return p.signed(p.grounds(r, claim{r - 1, v.digest}))
 	case oneReportRepeated:
-		return slices.Repeat([]qbft.Report{p.report(p.self, r, claim{})}, size)
+		return slices.Repeat([]qbft.RoundChangeReport{p.report(p.self, r, claim{})}, size)
 	case othersNames:
 		for signer := range qbft.Member(size) {
 			reports = append(reports, p.voters.Sign(p.keys[p.self], claim{}.report(signer, r)))
@@ -139,7 +139,7 @@ func (p *plot) withBadProof(m qbft.Message) qbft.Message {
 		signature := &m.Reports[len(m.Reports)-1].Signature
 		signature[len(signature)/2] ^= 1
 	case m.Type == qbft.Propose:
-		m.Reports = []qbft.Report{claim{}.report(p.self, m.Round)}
+		m.Reports = []qbft.RoundChangeReport{claim{}.report(p.self, m.Round)}
 	default:
 		m.Digest[0] ^= 1
 	}
@@ -166,10 +166,10 @@ func (a *adversary) sayAt(l lies, at time.Time, p *plot, to []qbft.Member, m qbf
 }
 
 // sendShares sends to those of the addressees that collect.
-func (a *adversary) sendShares(l lies, at time.Time, p *plot, to []qbft.Member, m duty.Message, shares []wire.Share) {
+func (a *adversary) sendShares(l lies, at time.Time, p *plot, to []qbft.Member, m duty.Message, shares []wire.PartialSignature) {
 	to = slices.DeleteFunc(slices.Clone(to), func(m qbft.Member) bool { return !slices.Contains(p.collectors, m) })
 	for chunk := range slices.Chunk(shares, wire.MaxItems) {
-		a.send(l, at, p, to, &wire.Partials{Instance: p.id, Message: m, Shares: chunk})
+		a.send(l, at, p, to, &wire.Partials{Instance: p.id, Message: m, Signatures: chunk})
 	}
 }
 

@@ -125,7 +125,7 @@ func (n *network) boot(o *node) {
 	startup.Hear(n.instant(), 0)
 	o.honest = engine.New(cfg, startup)
 	o.machine, o.down = o.honest, false
-	o.signer = signer.New(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
+	o.signer = signer.NewSigner(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
 	if n.lying(o.id) {
 		o.machine = adversary.New(o.honest, adversary.Config{
 			Engine: cfg, Gang: n.gang, Seed: n.seed, FloodPause: 500 * time.Millisecond,
@@ -271,7 +271,7 @@ func (n *network) slotLedBy(id cluster.OperatorID, s duty.Slot) duty.Slot {
 // honestCounters adds up one counter of the honest engines.
 func (n *network) honestCounters(counter func(engine.Counters) uint64) (sum uint64) {
 	for _, o := range n.nodes[len(n.gang):] {
-		sum += counter(o.honest.Status().Counters)
+		sum += counter(o.honest.State().Counters)
 	}
 	return sum
 }

@@ -48,7 +48,7 @@ func (a *adversary) transplant(p *plot) wire.Frame {
 	switch old := a.pickRecorded().(type) {
 	case *wire.Partials:
 		if old.Instance.Kind == p.id.Kind && p.decided != nil {
-			return &wire.Partials{Instance: p.id, Message: p.decided, Shares: old.Shares}
+			return &wire.Partials{Instance: p.id, Message: p.decided, Signatures: old.Signatures}
 		}
 		return old
 	case *wire.Consensus:
@@ -75,11 +75,11 @@ func (a *adversary) transplant(p *plot) wire.Frame {
 }
 
 // recordedReports returns an old instance's genuine reports for a round, one for each signer.
-func (a *adversary) recordedReports(id wire.Instance, round qbft.Round) (reports []qbft.Report) {
+func (a *adversary) recordedReports(id wire.Instance, round qbft.Round) (reports []qbft.RoundChangeReport) {
 	for _, frame := range a.recorded {
 		if m, ok := frame.(*wire.Consensus); ok && m.Instance == id && m.Round == round {
 			for _, r := range m.Reports {
-				if !slices.ContainsFunc(reports, func(o qbft.Report) bool { return o.Signer == r.Signer }) {
+				if !slices.ContainsFunc(reports, func(o qbft.RoundChangeReport) bool { return o.Signer == r.Signer }) {
 					reports = append(reports, r)
 				}
 			}
@@ -127,18 +127,18 @@ func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
 	if a.inGang(asker) || !a.liesFor(id).has(falseHistory) {
 		return
 	}
-	var floors []wire.Floor
+	var watermarks []wire.ValidatorWatermark
 	high := a.gangRandom(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
 	for _, v := range a.Cluster.Validators() {
 		if v.X(asker) != 0 {
-			f := wire.FloorOf(v, slashing.Floor{})
+			f := wire.WatermarkOf(v, slashing.Watermark{})
 			if high {
 				f.Source, f.Target, f.Slot = math.MaxUint64, math.MaxUint64, math.MaxUint64
 			}
-			floors = append(floors, f)
+			watermarks = append(watermarks, f)
 		}
 	}
-	for chunk := range slices.Chunk(floors, wire.MaxItems) {
-		a.post(falseHistory, a.now, asker, wire.Encode(a.now, &wire.Answer{Slot: s, Final: true, Floors: chunk}))
+	for chunk := range slices.Chunk(watermarks, wire.MaxItems) {
+		a.post(falseHistory, a.now, asker, wire.Encode(a.now, &wire.Answer{Slot: s, Final: true, Watermarks: chunk}))
 	}
 }

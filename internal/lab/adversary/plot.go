@@ -204,14 +204,14 @@ func (a *adversary) opensLater(p *plot) bool {
 
 // onlyMessage returns nil where a committee must agree on one.
 func (a *adversary) onlyMessage(p *plot) duty.Message {
-	d, wishes := duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}, duty.Wishes{}
+	d, proposer := duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}, duty.ProposerConfig{}
 	if len(p.duties) > 0 {
 		d = p.duties[0]
 		if v := a.validator(d.Validator); v != nil {
-			wishes = a.Preferences.For(v.PublicKey, v.FeeRecipient)
+			proposer = a.Preferences.For(v.PublicKey, v.FeeRecipient)
 		}
 	}
-	return d.OnlyMessage(a.Chain, wishes)
+	return d.OnlyMessage(a.Chain, proposer)
 }
 
 // findOwnValue asks our beacon node for a value once the duty is open, and takes it when it is there.
@@ -252,7 +252,7 @@ func (a *adversary) prepareQuery(p *plot) bool {
 		if v == nil {
 			return false
 		}
-		reveal, ok := a.complete(v, a.memory.signing(v.Index, d.As(duty.KindReveal).OnlyMessage(a.Chain, duty.Wishes{})))
+		reveal, ok := a.complete(v, a.memory.signing(v.Index, d.As(duty.KindRandaoReveal).OnlyMessage(a.Chain, duty.ProposerConfig{})))
 		if !ok {
 			return false
 		}

@@ -19,10 +19,10 @@ func (a *adversary) digest(m duty.Message) *bls.Digest {
 }
 
 // ownShares signs anything at all: there is no store to ask.
-func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) (shares []wire.Share) {
+func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) (shares []wire.PartialSignature) {
 	for _, index := range validators {
-		if v := a.validator(index); v != nil && a.gang[a.Self].Shares[v.TermID()] != nil {
-			shares = append(shares, wire.Share{Validator: index, Point: a.gang[a.Self].Shares[v.TermID()].SignPartial(a.digest(m))})
+		if v := a.validator(index); v != nil && a.gang[a.Self].Shares[v.GenerationID()] != nil {
+			shares = append(shares, wire.PartialSignature{Validator: index, Point: a.gang[a.Self].Shares[v.GenerationID()].SignPartial(a.digest(m))})
 		}
 	}
 	return shares
@@ -36,7 +36,7 @@ func (a *adversary) complete(v *cluster.Validator, d *signing) (signature bls.Si
 	threshold := v.Committee().Threshold()
 	var holders []cluster.OperatorID
 	for _, id := range v.Operators {
-		if len(d.partials)+len(holders) < threshold && a.gang[id].Shares[v.TermID()] != nil {
+		if len(d.partials)+len(holders) < threshold && a.gang[id].Shares[v.GenerationID()] != nil {
 			holders = append(holders, id)
 		}
 	}
@@ -45,7 +45,7 @@ func (a *adversary) complete(v *cluster.Validator, d *signing) (signature bls.Si
 	}
 	partials := slices.Clone(d.partials)
 	for _, id := range holders {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: a.gang[id].Shares[v.TermID()].SignPartial(a.digest(d.message))})
+		partials = append(partials, bls.Partial{X: v.X(id), Point: a.gang[id].Shares[v.GenerationID()].SignPartial(a.digest(d.message))})
 	}
 	signature, err := bls.Combine(partials[:threshold])
 	return signature, err == nil
@@ -53,9 +53,9 @@ func (a *adversary) complete(v *cluster.Validator, d *signing) (signature bls.Si
 
 // sendBadPartials goes out as soon as a message is proposed, so that ours is among the first to be combined.
 func (a *adversary) sendBadPartials(p *plot, m duty.Message) {
-	shares := make([]wire.Share, len(p.duties))
+	shares := make([]wire.PartialSignature, len(p.duties))
 	for i, d := range p.duties {
-		shares[i] = wire.Share{Validator: d.Validator, Point: a.badPoint()}
+		shares[i] = wire.PartialSignature{Validator: d.Validator, Point: a.badPoint()}
 		if a.random.IntN(4) == 0 {
 			shares[i].Point = a.tainted(d.Validator, m)
 		}
@@ -85,7 +85,7 @@ func (a *adversary) badPoint() bls.Point {
 		a.badPoints = []bls.Point{infinity, {}, offCurve, smallPoint(), smallPoint()}
 		for len(a.badPoints) < 16 {
 			if key, err := bls.SecretKeyFromBytes(a.noise(bls.SecretKeySize)); err == nil {
-				a.badPoints = append(a.badPoints, key.SignPartial(a.digest(duty.Reveal{})))
+				a.badPoints = append(a.badPoints, key.SignPartial(a.digest(duty.RandaoReveal{})))
 			}
 		}
 	}

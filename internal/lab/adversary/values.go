@@ -68,8 +68,8 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 	case duty.Attestation:
 		attestation(&m)
 		edited = valueOf(m)
-	case duty.Reveal:
-		edited = &value{message: duty.Reveal{Epoch: m.Epoch + duty.Epoch(name)}}
+	case duty.RandaoReveal:
+		edited = &value{message: duty.RandaoReveal{Epoch: m.Epoch + duty.Epoch(name)}}
 	case duty.Selection:
 		edited = &value{message: duty.Selection{Slot: m.Slot + duty.Slot(name)}}
 	case duty.SyncSelection:

@@ -78,7 +78,7 @@ func Judge(dir string) (*Result, error) {
 		for _, p := range v.partials {
 			r.checkRelease(v, p)
 			r.checkStores(v, p)
-			r.checkTerm(v, p)
+			r.checkGeneration(v, p)
 			r.checkNodeWasFit(v, p)
 		}
 	}

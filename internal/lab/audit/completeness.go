@@ -17,7 +17,7 @@ import (
 func (r *run) checkKeys() {
 	flaws := make([]string, len(r.validators))
 	fanout.Cores(len(flaws), func(i int) {
-		for _, t := range r.validators[i].terms {
+		for _, t := range r.validators[i].generations {
 			flaws[i] = cmp.Or(flaws[i], t.flawInKeys())
 		}
 	})
@@ -30,7 +30,7 @@ func (r *run) checkKeys() {
 
 // flawInKeys need not try every set of shares. The public key and the first t - 1 shares fix one
 // polynomial. If each other share lies on it, any t give the key; and if its degree is full, no t - 1 do.
-func (t *term) flawInKeys() string {
+func (t *generation) flawInKeys() string {
 	if k := slices.Index(t.Shares, t.PublicKey); k >= 0 {
 		return fmt.Sprintf("is operator %d's share key", t.Operators[k])
 	}
@@ -113,7 +113,7 @@ func (r *run) checkPartialsBehindSignatures(v *validator) {
 		return
 	}
 	for _, s := range v.submissions {
-		t := v.termAt(r.chain.EpochOf(ethspec.SlotOf(s.message)))
+		t := v.generationAt(r.chain.EpochOf(ethspec.SlotOf(s.message)))
 		if shares, needed := v.sharesFor(t, s.message), threshold(t.Operators)-1; shares < needed {
 			r.find(KeysAndRecord, "The record lacks the partials behind validator %d's signature on %s: it accounts for %d of operators %v, not %d.",
 				v.Index, describe(s.message), shares, t.Operators, needed)

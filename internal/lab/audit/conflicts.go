@@ -53,11 +53,11 @@ func (r *run) checkSlashable(v *validator) {
 	if onChain != "" {
 		r.result.Report.SlashedOnChain++
 	}
-	if slices.ContainsFunc(v.terms, (*term).outnumbered) {
+	if slices.ContainsFunc(v.generations, (*generation).outnumbered) {
 		return
 	}
 	for _, p := range v.partials {
-		if !slices.Contains(messages, p.message) && v.sharesFor(p.term, p.message) >= threshold(p.term.Operators) {
+		if !slices.Contains(messages, p.message) && v.sharesFor(p.generation, p.message) >= threshold(p.generation.Operators) {
 			messages = append(messages, p.message)
 		}
 	}
@@ -75,10 +75,10 @@ func (r *run) checkSlashable(v *validator) {
 
 // sharesFor counts the members of a term that sent a valid partial for a message, and the Byzantine ones.
 // A share has one valid signature for a message, so no member is counted twice.
-func (v *validator) sharesFor(t *term, m duty.Message) int {
+func (v *validator) sharesFor(t *generation, m duty.Message) int {
 	shares := t.byzantine
 	for _, p := range v.partials {
-		if p.term == t && p.message == m {
+		if p.generation == t && p.message == m {
 			shares++
 		}
 	}

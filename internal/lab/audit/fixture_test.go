@@ -75,7 +75,7 @@ type fixture struct {
 	partials    []record.Partial // all received by the one operator below
 	faults      scenario.Faults
 	stores      []record.Store
-	heirs       []record.Heir
+	successors  []record.Successor
 	extraFiles
 }
 
@@ -196,7 +196,7 @@ func (f *fixture) write() (dir string) {
 		record.ClusterFile.Save(dir, f.cluster), record.RunFile.Save(dir, f.run),
 		record.Slots.Save(dir, finalisingSlots(f.cluster.Slots)), record.Duties.Save(dir, f.duties),
 		record.Submissions.Save(dir, f.submissions), record.Faults.Save(dir, f.faults), record.Stores.Save(dir, f.stores),
-		partials.Append(f.partials...), partials.Close(), f.extraFiles.write(dir), record.Heirs.Save(dir, f.heirs),
+		partials.Append(f.partials...), partials.Close(), f.extraFiles.write(dir), record.Successors.Save(dir, f.successors),
 	))
 	return dir
 }

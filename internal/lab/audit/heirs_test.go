@@ -13,15 +13,15 @@ import (
 func (f *fixture) reshare() {
 	shares, err := bls.Split(f.keys[1][0], 4, 3, rand.Reader)
 	f.must(err)
-	heir := record.Heir{Validator: f.cluster.Validators[1], FromEpoch: vote(4).Target.Epoch}
-	heir.Shares = nil
+	successor := record.Successor{Validator: f.cluster.Validators[1], FromEpoch: vote(4).Target.Epoch}
+	successor.Shares = nil
 	for _, share := range shares {
-		heir.Shares = append(heir.Shares, share.PublicKey())
+		successor.Shares = append(successor.Shares, share.PublicKey())
 	}
-	f.keys[1], f.heirs = slices.Concat(f.keys[1][:1], shares), append(f.heirs, heir)
+	f.keys[1], f.successors = slices.Concat(f.keys[1][:1], shares), append(f.successors, successor)
 }
 
-func TestHeirs(t *testing.T) {
+func TestSuccessors(t *testing.T) {
 	handOver := func(f *fixture) {
 		f.reshare()
 		f.land(1, vote(5), 300)
@@ -38,7 +38,7 @@ func TestHeirs(t *testing.T) {
 		{"the new shares are of another key", func(f *fixture) {
 			f.miss(1, vote(5))
 			handOver(f)
-			slices.Reverse(f.heirs[0].Shares)
+			slices.Reverse(f.successors[0].Shares)
 		}, []Rule{KeysAndRecord}},
 	})
 }

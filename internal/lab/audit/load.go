@@ -31,9 +31,9 @@ type run struct {
 
 // validator gathers all that was signed in one validator's name.
 type validator struct {
-	*term     // the first, by whose members its duties are judged
-	terms     []*term
-	committee committee
+	*generation // the first, by whose members its duties are judged
+	generations []*generation
+	committee   committee
 
 	mu     sync.Mutex
 	claims map[claim][]receipt // as read, unchecked
@@ -76,7 +76,7 @@ func load(dir string) (*run, error) {
 	if err := r.indexValidators(); err != nil {
 		return nil, fmt.Errorf("%s: %w", record.ClusterFile, err)
 	}
-	if err := r.loadHeirs(dir); err != nil {
+	if err := r.loadSuccessors(dir); err != nil {
 		return nil, err
 	}
 	return r, errors.Join(r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir))
@@ -96,11 +96,11 @@ func (r *run) indexValidators() error {
 		if r.byIndex[keys.Index] != nil {
 			return fmt.Errorf("validator %d is listed twice", keys.Index)
 		}
-		first, err := r.newTerm(keys, 0)
+		first, err := r.newGeneration(keys, 0)
 		if err != nil {
 			return err
 		}
-		v := &validator{term: first, terms: []*term{first}, committee: r.newCommittee(keys.Operators)}
+		v := &validator{generation: first, generations: []*generation{first}, committee: r.newCommittee(keys.Operators)}
 		r.validators, r.byIndex[v.Index] = append(r.validators, v), v
 	}
 	return nil

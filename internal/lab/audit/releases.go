@@ -65,8 +65,8 @@ func (r *run) cameLate(p *signed) string {
 
 // storeLook is what an operator's store held just after a kill.
 type storeLook struct {
-	atMS   int64
-	floors map[duty.ValidatorIndex]record.Floor
+	atMS       int64
+	watermarks map[duty.ValidatorIndex]record.StoredWatermark
 }
 
 func (r *run) loadStores(dir string) error {
@@ -75,9 +75,9 @@ func (r *run) loadStores(dir string) error {
 		if r.byzantine[store.Operator] {
 			return
 		}
-		l := storeLook{store.AtMS, make(map[duty.ValidatorIndex]record.Floor, len(store.Floors))}
-		for _, floor := range store.Floors {
-			l.floors[floor.Validator] = floor
+		l := storeLook{store.AtMS, make(map[duty.ValidatorIndex]record.StoredWatermark, len(store.Watermarks))}
+		for _, watermark := range store.Watermarks {
+			l.watermarks[watermark.Validator] = watermark
 		}
 		r.looks[store.Operator] = append(r.looks[store.Operator], l)
 		r.result.Report.StoreLooks++
@@ -96,9 +96,9 @@ func (r *run) checkStores(v *validator, p *signed) {
 			continue
 		}
 		checked = true
-		if floor := l.floors[v.Index]; !covers(floor, p.message) {
+		if watermark := l.watermarks[v.Index]; !covers(watermark, p.message) {
 			r.find(UnsyncedRelease, "Operator %d released validator %d's partial for %s, but %d ms later its store on disk still allowed source %d, target %d and slot %d.",
-				p.from, v.Index, describe(p.message), l.atMS-p.firstMS(), floor.Source, floor.Target, floor.Slot)
+				p.from, v.Index, describe(p.message), l.atMS-p.firstMS(), watermark.Source, watermark.Target, watermark.Slot)
 			break
 		}
 	}
@@ -108,9 +108,9 @@ func (r *run) checkStores(v *validator, p *signed) {
 }
 
 // covers reports whether a floor shuts out all that conflicts with a message.
-func covers(floor record.Floor, m duty.Message) bool {
+func covers(watermark record.StoredWatermark, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
-		return floor.Source >= vote.Source.Epoch && floor.Target > vote.Target.Epoch
+		return watermark.Source >= vote.Source.Epoch && watermark.Target > vote.Target.Epoch
 	}
-	return floor.Slot > ethspec.SlotOf(m)
+	return watermark.Slot > ethspec.SlotOf(m)
 }

@@ -157,10 +157,10 @@ func TestUnsafeRelease(t *testing.T) {
 
 func TestStoresCoverWhatWasReleased(t *testing.T) {
 	// By the look, operator 2 has signed validator 0's vote 9 -> 10 and its block of slot 40.
-	look := func(floor record.Floor, more func(*fixture)) func(*fixture) {
+	look := func(watermark record.StoredWatermark, more func(*fixture)) func(*fixture) {
 		return func(f *fixture) {
 			f.fault(2, scenario.Kill, at(0, 500), at(0, 700)).Disk = scenario.DiskPowerLoss
-			f.stores = []record.Store{{AtMS: at(0, 600), Operator: 2, Floors: []record.Floor{floor}}}
+			f.stores = []record.Store{{AtMS: at(0, 600), Operator: 2, Watermarks: []record.StoredWatermark{watermark}}}
 			more(f)
 		}
 	}
@@ -169,18 +169,18 @@ func TestStoresCoverWhatWasReleased(t *testing.T) {
 		return func(f *fixture) { f.fault(2, scenario.Kill, fromMS, fromMS+10).Disk = scenario.DiskStale }
 	}
 	tryEach(t, 4, []planted{
-		{"low source", look(record.Floor{Source: 8, Target: 11, Slot: 41}, nothing), unsynced},
-		{"low target", look(record.Floor{Source: 9, Target: 10, Slot: 41}, nothing), unsynced},
-		{"low slot", look(record.Floor{Source: 9, Target: 11, Slot: 40}, nothing), unsynced},
-		{"no floor", look(record.Floor{Validator: 1, Source: 9, Target: 11, Slot: 41}, nothing), unsynced},
-		{"disk lost since the release", look(record.Floor{}, lost(at(0, 300))), nil},
-		{"disk lost before the release", look(record.Floor{}, lost(at(0, -500))), unsynced},
-		{"disk lost after the look", look(record.Floor{}, lost(at(0, 800))), unsynced},
-		{"a liar's store", look(record.Floor{}, func(f *fixture) { f.lie(2) }), nil},
+		{"low source", look(record.StoredWatermark{Source: 8, Target: 11, Slot: 41}, nothing), unsynced},
+		{"low target", look(record.StoredWatermark{Source: 9, Target: 10, Slot: 41}, nothing), unsynced},
+		{"low slot", look(record.StoredWatermark{Source: 9, Target: 11, Slot: 40}, nothing), unsynced},
+		{"no floor", look(record.StoredWatermark{Validator: 1, Source: 9, Target: 11, Slot: 41}, nothing), unsynced},
+		{"disk lost since the release", look(record.StoredWatermark{}, lost(at(0, 300))), nil},
+		{"disk lost before the release", look(record.StoredWatermark{}, lost(at(0, -500))), unsynced},
+		{"disk lost after the look", look(record.StoredWatermark{}, lost(at(0, 800))), unsynced},
+		{"a liar's store", look(record.StoredWatermark{}, func(f *fixture) { f.lie(2) }), nil},
 	})
 
 	f := newFixture(t, 4, 4, 4)
-	look(record.Floor{Source: 9, Target: 11, Slot: 41}, nothing)(f)
+	look(record.StoredWatermark{Source: 9, Target: 11, Slot: 41}, nothing)(f)
 	if report := f.expect().Report; report.StoreLooks != 1 || report.StorePartials != 2 {
 		t.Errorf("%d looks and %d partials, want 1 and 2", report.StoreLooks, report.StorePartials)
 	}

@@ -33,10 +33,10 @@ type receipt struct {
 // signed is a signature, or a partial one, on a known message.
 type signed struct {
 	claim
-	key      bls.PublicKey
-	term     *term     // of a partial
-	receipts []receipt // the earliest first
-	valid    bool
+	key        bls.PublicKey
+	generation *generation // of a partial
+	receipts   []receipt   // the earliest first
+	valid      bool
 }
 
 func (s *signed) firstMS() int64 { return s.receipts[0].atMS }
@@ -124,9 +124,9 @@ func (v *validator) candidates() []*signed {
 		if c.from == theChain {
 			all = append(all, &signed{claim: c, key: v.PublicKey, receipts: receipts})
 		}
-		for _, t := range v.terms {
+		for _, t := range v.generations {
 			if k := slices.Index(t.Operators, c.from); k >= 0 {
-				all = append(all, &signed{claim: c, key: t.Shares[k], term: t, receipts: receipts})
+				all = append(all, &signed{claim: c, key: t.Shares[k], generation: t, receipts: receipts})
 			}
 		}
 	}

@@ -99,7 +99,7 @@ func buildBlock(q duty.Query, parent, seed duty.Root, size int) *fulu.BlockConte
 			StateRoot:     phase0.Root(noise(32)),
 			// Empty lists are spelt out, because a nil one would be null in JSON.
 			Body: &electra.BeaconBlockBody{
-				RANDAOReveal:          phase0.BLSSignature(q.Reveal),
+				RANDAOReveal:          phase0.BLSSignature(q.RandaoReveal),
 				Graffiti:              q.Graffiti,
 				ETH1Data:              &phase0.ETH1Data{BlockHash: make([]byte, 32)},
 				ProposerSlashings:     []*phase0.ProposerSlashing{},

@@ -88,7 +88,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, nil, "GET /eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=0&beacon_block_root=%v", data.Slot, data.Head)
 
 	proposal := b.world.Owed(data.Slot)[0]
-	reveal := b.query(proposal).Reveal
+	reveal := b.query(proposal).RandaoReveal
 	try(200, nil, "GET /eth/v3/validator/blocks/%d?randao_reveal=%v", data.Slot, reveal)
 	b.register(t, proposal.Validator, duty.Address{1})
 	blinded := try(200, nil, "GET /eth/v3/validator/blocks/%d?randao_reveal=%v", data.Slot, reveal)

@@ -37,7 +37,7 @@ func (b *testbed) vote(t *testing.T) (attesters []duty.Duty, data duty.Attestati
 
 func (b *testbed) register(t *testing.T, v duty.ValidatorIndex, to duty.Address) {
 	d := duty.Duty{Kind: duty.KindRegistration, Slot: b.world.first, Validator: v}
-	b.submit(t, d, d.OnlyMessage(b.chain, duty.Wishes{Key: b.Cluster.Validator(v).PublicKey, FeeRecipient: to, GasLimit: 1}))
+	b.submit(t, d, d.OnlyMessage(b.chain, duty.ProposerConfig{Key: b.Cluster.Validator(v).PublicKey, FeeRecipient: to, GasLimit: 1}))
 }
 
 func TestVerdictsOnExtras(t *testing.T) {
@@ -45,8 +45,8 @@ func TestVerdictsOnExtras(t *testing.T) {
 	attesters, data := b.vote(t)
 	sum := func(operator uint32, d duty.Duty, about duty.Root) duty.Message {
 		needed, _ := d.Kind.Needs()
-		proof := b.sign(d.Validator, d.As(needed).OnlyMessage(b.chain, duty.Wishes{}))
-		return ok(b.node(operator).Fetch(t.Context(), b.chain.NewQuery(d, duty.Wishes{}, proof, about))).Message()
+		proof := b.sign(d.Validator, d.As(needed).OnlyMessage(b.chain, duty.ProposerConfig{}))
+		return ok(b.node(operator).Fetch(t.Context(), b.chain.NewQuery(d, duty.ProposerConfig{}, proof, about))).Message()
 	}
 	d := attesters[0].As(duty.KindAggregate)
 	whole, partial := sum(1, d, data.Root()).(duty.Aggregate), sum(4, d, data.Root()).(duty.Aggregate)

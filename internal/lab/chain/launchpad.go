@@ -11,8 +11,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
-// Standing is how one validator has fared.
-type Standing struct {
+// ValidatorResult is how one validator has fared.
+type ValidatorResult struct {
 	Index      duty.ValidatorIndex `json:"index"`
 	PublicKey  bls.PublicKey       `json:"pubkey"`
 	Status     string              `json:"status"` // as the Beacon API has it
@@ -31,9 +31,9 @@ type Score struct {
 
 // Overview is how all validators have fared.
 type Overview struct {
-	Slot       duty.Slot  `json:"slot"`
-	Epoch      duty.Epoch `json:"epoch"`
-	Validators []Standing `json:"validators"` // by index
+	Slot       duty.Slot         `json:"slot"`
+	Epoch      duty.Epoch        `json:"epoch"`
+	Validators []ValidatorResult `json:"validators"` // by index
 }
 
 type elsewhere struct {
@@ -80,14 +80,14 @@ func (s *server) deposit(c *call) error {
 	if err := json.Unmarshal(c.body, &deposits); err != nil {
 		return badRequest(err)
 	}
-	accounts := make([]account, len(deposits))
+	traces := make([]account, len(deposits))
 	for i, d := range deposits {
 		var err error
-		if accounts[i], err = d.check(ethspec.GenesisVersion); err != nil {
+		if traces[i], err = d.check(ethspec.GenesisVersion); err != nil {
 			return badRequest(fmt.Errorf("deposit %d of %d: %w", i+1, len(deposits), err))
 		}
 	}
-	return s.admit(c, accounts)
+	return s.admit(c, traces)
 }
 
 func (s *server) addValidators(c *call) error {
@@ -95,16 +95,16 @@ func (s *server) addValidators(c *call) error {
 	if err := json.Unmarshal(c.body, &keys); err != nil {
 		return badRequest(err)
 	}
-	accounts := make([]account, len(keys))
+	traces := make([]account, len(keys))
 	for i, key := range keys {
-		accounts[i] = account{key: key, gwei: stakeGwei}
+		traces[i] = account{key: key, gwei: stakeGwei}
 	}
-	return s.admit(c, accounts)
+	return s.admit(c, traces)
 }
 
-func (s *server) admit(c *call, accounts []account) error {
-	indices := make([]duty.ValidatorIndex, len(accounts))
-	for i, a := range accounts {
+func (s *server) admit(c *call, traces []account) error {
+	indices := make([]duty.ValidatorIndex, len(traces))
+	for i, a := range traces {
 		now := s.world.View(0, s.now()).epoch() // checking many deposits takes a while
 		indices[i] = s.registry.admit(a, now+duty.Epoch(max(s.ActivationEpochs, Lookahead)))
 	}
@@ -125,10 +125,10 @@ func (s *server) setElsewhere(c *call) error {
 }
 
 func (s *server) overview(c *call) error {
-	o := Overview{Slot: c.view.slot, Epoch: c.view.epoch(), Validators: []Standing{}}
+	o := Overview{Slot: c.view.slot, Epoch: c.view.epoch(), Validators: []ValidatorResult{}}
 	for v := range s.registry.size() {
 		activation, _ := s.world.active.activeEpochs(v)
-		o.Validators = append(o.Validators, Standing{
+		o.Validators = append(o.Validators, ValidatorResult{
 			Index: v, PublicKey: s.registry.key(v), Status: s.status(v, o.Epoch), Activation: activation,
 			Elsewhere: s.registry.liveElsewhere(v, o.Epoch+1), Slashed: s.ledger.slashed(v), Score: s.ledger.score(v),
 		})

@@ -61,7 +61,7 @@ func TestAValidatorComesAndGoes(t *testing.T) {
 	exit := func(epoch duty.Epoch, root duty.Root) error {
 		return node.SubmitExit(ctx, epoch, 1, key.Sign(bls.Hash(root[:])))
 	}
-	await := func(want beacon.Status) {
+	await := func(want beacon.ValidatorStatus) {
 		for end := time.Now().Add(time.Minute); ok(node.Validators(ctx, []bls.PublicKey{key.PublicKey()}))[key.PublicKey()].Status != want; {
 			if time.Sleep(10 * time.Millisecond); time.Now().After(end) {
 				t.Fatalf("never %q", want)

@@ -56,7 +56,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, world: NewWorld(cfg.Plan), started: make(chan struct{})}
 	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, SlotsPerEpoch: cfg.Plan.SlotsPerEpoch, Forks: s.world.forks()}
-	s.prepared.latest = map[seat]preparation{}
+	s.prepared.latest = map[assignment]preparation{}
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[bls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	var err error

@@ -73,14 +73,14 @@ func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) bls.Signature 
 	v, root := b.Cluster.Validator(index), b.chain.SigningRoot(m)
 	var partials []bls.Partial
 	for _, id := range v.Operators[:v.Committee().Threshold()] {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.TermID()].SignPartial(bls.Hash(root[:]))})
+		partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(bls.Hash(root[:]))})
 	}
 	return ok(bls.Combine(partials))
 }
 
 func (b *testbed) query(d duty.Duty) duty.Query {
-	reveal := b.sign(d.Validator, d.As(duty.KindReveal).OnlyMessage(b.chain, duty.Wishes{}))
-	return b.chain.NewQuery(d, duty.Wishes{FeeRecipient: b.Cluster.Validator(d.Validator).FeeRecipient}, reveal, duty.Root{})
+	reveal := b.sign(d.Validator, d.As(duty.KindRandaoReveal).OnlyMessage(b.chain, duty.ProposerConfig{}))
+	return b.chain.NewQuery(d, duty.ProposerConfig{FeeRecipient: b.Cluster.Validator(d.Validator).FeeRecipient}, reveal, duty.Root{})
 }
 
 // perform does a duty with what an operator's node offers.
@@ -159,7 +159,7 @@ func TestVerdicts(t *testing.T) {
 		t.Errorf("the block has %d bytes", size)
 	}
 	q := b.query(owed[0])
-	q.Reveal = first.Signature
+	q.RandaoReveal = first.Signature
 	if _, err := b.node(1).Fetch(t.Context(), q); err == nil {
 		t.Error("built a block on a false reveal")
 	}
@@ -196,7 +196,7 @@ func TestJSON(t *testing.T) {
 
 	proposal := b.world.Owed(b.world.first)[0]
 	var contents fulu.BlockContents
-	exchange(fmt.Sprintf("/eth/v3/validator/blocks/%d?randao_reveal=%v", proposal.Slot, b.query(proposal).Reveal), nil, &contents)
+	exchange(fmt.Sprintf("/eth/v3/validator/blocks/%d?randao_reveal=%v", proposal.Slot, b.query(proposal).RandaoReveal), nil, &contents)
 	signed := object{"message": contents.Block, "signature": b.perform(t, 1, proposal).Signature}
 	exchange("/eth/v2/beacon/blocks", ok(json.Marshal(object{"signed_block": signed, "kzg_proofs": []int{}, "blobs": []int{}})), nil)
 	if stats := ok(b.Finish(t.Context())); stats.Slots[0].Proposals.Landed != 1 {
@@ -226,9 +226,9 @@ func (l listener) Duties(_ duty.Kind, _ duty.Epoch, duties []duty.Duty) { l.duti
 
 func TestFollowerHearsOfAReshuffle(t *testing.T) {
 	b := newTestbed(t, longSlots+", events: [{at: 0.025, do: reshuffle}]").startNow(t)
-	var validators []beacon.Validator
+	var validators []beacon.FollowedValidator
 	for _, v := range b.Cluster.Validators() {
-		validators = append(validators, beacon.Validator{Index: v.Index, PublicKey: v.PublicKey})
+		validators = append(validators, beacon.FollowedValidator{Index: v.Index, PublicKey: v.PublicKey})
 	}
 	node := b.node(1)
 	node.SetValidators(validators)

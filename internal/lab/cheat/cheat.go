@@ -24,14 +24,14 @@ import (
 type trick string
 
 const (
-	hugeCeiling trick = "a huge ceiling"
+	hugeLimit   trick = "a huge ceiling"
 	spoil       trick = "spoilt deals"
 	forge       trick = "forged deals, and forged answers to appeals"
-	lateCeiling trick = "a ceiling two epochs late"
+	lateLimit   trick = "a ceiling two epochs late"
 	accuse      trick = "false accusations"
 	withhold    trick = "withheld deals, and no answer to appeals"
 	falseRecord trick = "a receipt for another record"
-	noCeiling   trick = "a ceiling of zero"
+	noLimit     trick = "a ceiling of zero"
 	twoFaced    trick = "two dealings"
 	falseShare  trick = "a false partial of the deposit"
 )
@@ -40,43 +40,43 @@ func refuse(step string) trick { return trick("a refusal to " + step) }
 
 // tricks are handed out in turn.
 var tricks = []trick{
-	refuse(parley.Open.Name), hugeCeiling, spoil, forge, lateCeiling, accuse, refuse(parley.Release.Name), withhold, falseRecord,
-	noCeiling, twoFaced, refuse(parley.Store.Name), falseShare, refuse(parley.Exchange.Name), refuse(parley.Commit.Name),
+	refuse(parley.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(parley.Handover.Name), withhold, falseRecord,
+	noLimit, twoFaced, refuse(parley.Store.Name), falseShare, refuse(parley.Exchange.Name), refuse(parley.Commit.Name),
 }
 
 // silences has the step at which a way to lie stops answering the pool altogether, and keeps it waiting.
-var silences = map[string]string{"silent": parley.Greet.Name, "withhold": parley.Store.Name, "stall": parley.Release.Name}
+var silences = map[string]string{"silent": parley.Greet.Name, "withhold": parley.Store.Name, "stall": parley.Handover.Name}
 
 // Links makes a cheat of the operator whose links these are, for as long as how names any way to lie.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
 	return func(cfg mesh.Config, handler mesh.Handler) (_ mesh.Links, err error) {
 		c := &cheat{
-			Desk: cfg.Guests.(*desk.Desk), self: cluster.OperatorID(cfg.Self), identity: cfg.Identity, how: how, log: log,
-			byTicket: map[deed.Digest]trick{}, byItem: map[deed.Digest]attempt{},
+			Manager: cfg.Clients.(*desk.Manager), self: cluster.OperatorID(cfg.Self), identity: cfg.Identity, how: how, log: log,
+			byTicket: map[deed.Digest]trick{}, bySession: map[deed.Digest]attempt{},
 		}
-		cfg.Guests = c
+		cfg.Clients = c
 		c.Links, err = open(cfg, handler)
 		return c, err
 	}
 }
 
 type cheat struct {
-	*desk.Desk
+	*desk.Manager
 	mesh.Links
 	self     cluster.OperatorID
 	identity ed25519.PrivateKey
 	how      func() []string
 	log      *slog.Logger
 
-	mu       sync.Mutex
-	byTicket map[deed.Digest]trick
-	byItem   map[deed.Digest]attempt
+	mu        sync.Mutex
+	byTicket  map[deed.Digest]trick
+	bySession map[deed.Digest]attempt
 }
 
 // attempt is what a cheat does in one attempt at a validator.
 type attempt struct {
 	trick
-	double *ceremony.Part // deals a secret of its own, if we are a dealer
+	double *ceremony.Participant // deals a secret of its own, if we are a dealer
 }
 
 // Serve implements mesh.Guests.
@@ -88,26 +88,26 @@ func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 }
 
 // chooseTrick chooses what to do to an item.
-func (c *cheat) chooseTrick(it ceremony.Item) trick {
+func (c *cheat) chooseTrick(it ceremony.Session) trick {
 	secret, _ := bls.GenerateKey(rand.Reader) // never fails
-	double, _ := ceremony.NewPart(it, c.self, c.identity, secret)
+	double, _ := ceremony.NewParticipant(it, c.self, c.identity, secret)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byTicket[it.Ticket] == "" {
 		c.byTicket[it.Ticket] = tricks[len(c.byTicket)%len(tricks)]
 		c.log.Info("cheating", "by", c.byTicket[it.Ticket])
 	}
-	c.byItem[it.Digest()] = attempt{c.byTicket[it.Ticket], double}
+	c.bySession[it.Digest()] = attempt{c.byTicket[it.Ticket], double}
 	return c.byTicket[it.Ticket]
 }
 
-func (c *cheat) inItem(item deed.Digest) attempt {
+func (c *cheat) inSession(session deed.Digest) attempt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.byItem[item]
+	return c.bySession[session]
 }
 
-func (c *cheat) inRecord(r deed.Record) trick {
+func (c *cheat) inRecord(r deed.Sharing) trick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.byTicket[r.Ticket]
@@ -116,10 +116,10 @@ func (c *cheat) inRecord(r deed.Record) trick {
 // Send implements mesh.Links.
 func (c *cheat) Send(to mesh.ID, frame []byte) {
 	if m, err := desk.MessageFormat.Decode(frame[1:]); frame[0] == desk.Tag && err == nil && len(m.Want)+len(m.Deals) > 0 {
-		m.Want = slices.DeleteFunc(m.Want, func(item deed.Digest) bool { return c.inItem(item).trick == accuse })
-		m.Deals = slices.DeleteFunc(m.Deals, func(d ceremony.Deal) bool { return c.inItem(d.Item).trick == withhold })
+		m.Want = slices.DeleteFunc(m.Want, func(session deed.Digest) bool { return c.inSession(session).trick == accuse })
+		m.Deals = slices.DeleteFunc(m.Deals, func(d ceremony.Deal) bool { return c.inSession(d.Session).trick == withhold })
 		for i, d := range m.Deals {
-			switch r := c.inItem(d.Item); {
+			switch r := c.inSession(d.Session); {
 			case r.trick == spoil:
 				d.Share[len(d.Share)-1] ^= 1
 			case r.trick == forge, r.trick == twoFaced && to%2 == 1:

@@ -55,17 +55,17 @@ func (m *poolConn) Write(b []byte) (int, error) {
 func (c *cheat) bend(r parley.Request, honest []byte) ([]byte, error) {
 	switch r.Step {
 	case parley.Open.Name:
-		return bendEach(r, honest, func(o parley.Opening, _ *parley.Admission) trick { return c.chooseTrick(o.Item) })
+		return bendEach(r, honest, func(o parley.Opening, _ *parley.Admission) trick { return c.chooseTrick(o.Session) })
 	case parley.Exchange.Name:
-		return bendEach(r, honest, func(a parley.Awaited, _ *ceremony.Report) trick { return c.inItem(a.Item).trick })
-	case parley.Answer.Name:
+		return bendEach(r, honest, func(a parley.Awaited, _ *ceremony.DealReview) trick { return c.inSession(a.Session).trick })
+	case parley.Justify.Name:
 		return bendEach(r, honest, c.answer)
-	case parley.Unseal.Name:
+	case parley.OpenJustification.Name:
 		return bendEach(r, honest, c.unseal)
 	case parley.Store.Name:
 		return bendEach(r, honest, c.store)
-	case parley.Release.Name:
-		return bendEach(r, honest, c.release)
+	case parley.Handover.Name:
+		return bendEach(r, honest, c.handover)
 	case parley.Commit.Name:
 		return bendEach(r, honest, c.commit)
 	}
@@ -96,52 +96,52 @@ func bendEach[Q, A any](r parley.Request, honest []byte, bend func(Q, *A) trick)
 	return parley.ResponseFormat.Encode(response), nil
 }
 
-func (c *cheat) answer(a ceremony.Appeal, s *ceremony.Sealed) trick {
-	r := c.inItem(a.Item)
+func (c *cheat) answer(a ceremony.Complaint, s *ceremony.Justification) trick {
+	r := c.inSession(a.Session)
 	switch r.trick {
 	case withhold:
-		return refuse(parley.Answer.Name)
+		return refuse(parley.Justify.Name)
 	case forge:
-		*s, _ = r.double.Answer(a) // the honest part has just answered it
+		*s, _ = r.double.Justify(a) // the honest part has just answered it
 	}
 	return r.trick
 }
 
-func (c *cheat) unseal(s ceremony.Sealed, disclosed *[]byte) trick {
-	t := c.inItem(s.Appeal.Item).trick
+func (c *cheat) unseal(s ceremony.Justification, disclosed *[]byte) trick {
+	t := c.inSession(s.Complaint.Session).trick
 	if t == accuse {
-		*disclosed = s.Appeal.Key
+		*disclosed = s.Complaint.Key
 	}
 	return t
 }
 
 func (c *cheat) store(choice parley.Choice, r *parley.Receipt) trick {
-	t := c.inItem(choice.Item).trick
+	t := c.inSession(choice.Session).trick
 	if t == falseRecord {
-		slices.Reverse(r.Record.Shares)
-		r.Signature = deed.Sign(c.identity, r.Record.Digest())
+		slices.Reverse(r.Sharing.Shares)
+		r.Signature = deed.Sign(c.identity, r.Sharing.Digest())
 	}
 	return t
 }
 
-func (c *cheat) release(h parley.Handover, r *deed.Release) trick {
-	t := c.inRecord(h.Record)
+func (c *cheat) handover(h parley.HandoverRequest, r *deed.Handover) trick {
+	t := c.inRecord(h.Sharing)
 	switch t {
-	case hugeCeiling:
-		r.Ceiling = slashing.Floor{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
-	case lateCeiling:
-		r.Ceiling.Source += 2
-		r.Ceiling.Target += 2
-		r.Ceiling.Slot += 2 * duty.Slot(c.Host.Chain().SlotsPerEpoch)
-	case noCeiling:
-		r.Ceiling = slashing.Floor{}
+	case hugeLimit:
+		r.SigningLimit = slashing.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+	case lateLimit:
+		r.SigningLimit.Source += 2
+		r.SigningLimit.Target += 2
+		r.SigningLimit.Slot += 2 * duty.Slot(c.Host.Chain().SlotsPerEpoch)
+	case noLimit:
+		r.SigningLimit = slashing.Watermark{}
 	}
-	r.Signature = deed.Sign(c.identity, r.Digest(h.Record.Digest()))
+	r.Signature = deed.Sign(c.identity, r.Digest(h.Sharing.Digest()))
 	return t
 }
 
 func (c *cheat) commit(cert deed.Certificate, a *parley.Committed) trick {
-	t := c.inRecord(cert.Record)
+	t := c.inRecord(cert.Sharing)
 	if t == falseShare {
 		slices.Reverse(a.Deposit)
 	}

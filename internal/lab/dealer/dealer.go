@@ -22,7 +22,7 @@ type Order struct {
 	Network    cluster.Network
 	Addresses  []string         // of operators 1, 2, ...
 	Committees [][]uint32       // the operators of validators 0, 1, ...
-	Heirs      map[int][]uint32 // for those that are to be handed over, the operators of the next generation
+	Successors map[int][]uint32 // for those that are to be handed over, the operators of the next generation
 }
 
 // Secrets are what one operator alone holds.
@@ -33,9 +33,9 @@ type Secrets struct {
 
 // Keys are a network's public file and every operator's secrets.
 type Keys struct {
-	Cluster *cluster.Cluster
-	Heirs   map[duty.ValidatorIndex]cluster.Validator // with neither floor nor ceiling yet
-	Secrets map[cluster.OperatorID]Secrets
+	Cluster    *cluster.Cluster
+	Successors map[duty.ValidatorIndex]cluster.Validator // with neither floor nor ceiling yet
+	Secrets    map[cluster.OperatorID]Secrets
 }
 
 // Deal makes the keys, on all cores. They depend only on the order and on what random yields.
@@ -46,7 +46,7 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 			return nil, fmt.Errorf("drawing keys: %w", err)
 		}
 	}
-	keys := &Keys{Secrets: map[cluster.OperatorID]Secrets{}, Heirs: map[duty.ValidatorIndex]cluster.Validator{}}
+	keys := &Keys{Secrets: map[cluster.OperatorID]Secrets{}, Successors: map[duty.ValidatorIndex]cluster.Validator{}}
 	operators := make([]cluster.Operator, len(order.Addresses))
 	for i, address := range order.Addresses {
 		id, identity := cluster.OperatorID(i+1), ed25519.NewKeyFromSeed(seeds[i][:])
@@ -65,8 +65,8 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 	validators := make([]cluster.Validator, len(sharings))
 	for i, generations := range sharings {
 		validators[i] = generations[0].Validator
-		for _, heir := range generations[1:] {
-			keys.Heirs[heir.Index] = heir.Validator
+		for _, successor := range generations[1:] {
+			keys.Successors[successor.Index] = successor.Validator
 		}
 	}
 	if keys.Cluster, err = cluster.New(order.Network, operators, validators); err != nil {
@@ -74,7 +74,7 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 	}
 	for _, s := range slices.Concat(sharings...) {
 		for k, id := range s.Operators {
-			keys.Secrets[id].Shares[s.TermID()] = s.secrets[k]
+			keys.Secrets[id].Shares[s.GenerationID()] = s.secrets[k]
 		}
 	}
 	return keys, nil
@@ -92,8 +92,8 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 		return nil, err
 	}
 	committees := [][]uint32{o.Committees[index]}
-	if heirs := o.Heirs[index]; heirs != nil {
-		committees = append(committees, heirs)
+	if successors := o.Successors[index]; successors != nil {
+		committees = append(committees, successors)
 	}
 	for generation, members := range committees {
 		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}

@@ -34,7 +34,7 @@ func TestThresholdOfDealtSharesSignsAndFewerDoNot(t *testing.T) {
 	for _, v := range keys.Cluster.Validators() {
 		var partials []bls.Partial
 		for k, id := range v.Operators {
-			share := keys.Secrets[id].Shares[v.TermID()]
+			share := keys.Secrets[id].Shares[v.GenerationID()]
 			if share.PublicKey() != v.Shares[k] {
 				t.Fatalf("validator %d: operator %d holds another's share", v.Index, id)
 			}

@@ -8,43 +8,43 @@ import (
 	"github.com/splitkey/splitkey/internal/ledger"
 )
 
-// Cards returns every operator's signed card, each with room for so many validators.
-func (k *Keys) Cards(capacity int) (map[cluster.OperatorID]deed.Card, error) {
-	cards := map[cluster.OperatorID]deed.Card{}
+// Records returns every operator's signed card, each with room for so many validators.
+func (k *Keys) Records(capacity int) (map[cluster.OperatorID]deed.OperatorRecord, error) {
+	records := map[cluster.OperatorID]deed.OperatorRecord{}
 	for _, o := range k.Cluster.Operators() {
-		card := deed.Card{ID: o.ID, Name: fmt.Sprint("operator-", o.ID), Network: k.Cluster.Network, Address: o.Address, Capacity: capacity}
+		record := deed.OperatorRecord{ID: o.ID, Name: fmt.Sprint("operator-", o.ID), Network: k.Cluster.Network, Address: o.Address, Capacity: capacity}
 		var err error
-		if cards[o.ID], err = card.Sign(k.Secrets[o.ID].Identity); err != nil {
+		if records[o.ID], err = record.Sign(k.Secrets[o.ID].Identity); err != nil {
 			return nil, err
 		}
 	}
-	return cards, nil
+	return records, nil
 }
 
-// Ledger returns what one operator's vault holds. Its certificates are signed by nobody, since an operator trusts its vault.
-func (k *Keys) Ledger(id cluster.OperatorID, cards map[cluster.OperatorID]deed.Card) *ledger.Contents {
-	c := ledger.NewContents(k.Secrets[id].Identity, cards[id])
+// ShareDB returns what one operator's vault holds. Its certificates are signed by nobody, since an operator trusts its vault.
+func (k *Keys) ShareDB(id cluster.OperatorID, records map[cluster.OperatorID]deed.OperatorRecord) *ledger.Contents {
+	c := ledger.NewContents(k.Secrets[id].Identity, records[id])
 	for _, v := range k.Cluster.For(id).Validators() {
-		seat := ledger.Seat{Share: k.Secrets[id].Shares[v.TermID()]}
-		seat.Record = k.Record(v, cards)
+		held := ledger.CertifiedShare{Share: k.Secrets[id].Shares[v.GenerationID()]}
+		held.Sharing = k.Sharing(v, records)
 		for _, member := range v.Operators {
 			if member != id {
-				c.Peers[member] = cards[member]
+				c.Peers[member] = records[member]
 			}
 		}
-		c.Validators[v.PublicKey] = ledger.Validator{Seats: []ledger.Seat{seat}, Index: v.Index, Indexed: true}
+		c.Validators[v.PublicKey] = ledger.ValidatorShares{Generations: []ledger.CertifiedShare{held}, Index: v.Index, Indexed: true}
 	}
 	return c
 }
 
-// Record describes one generation of a validator.
-func (k *Keys) Record(v *cluster.Validator, cards map[cluster.OperatorID]deed.Card) deed.Record {
-	r := deed.Record{
-		Terms:  deed.Terms{Network: k.Cluster.Network.GenesisValidatorsRoot, FeeRecipient: v.FeeRecipient},
-		Ticket: deed.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
+// Sharing describes one generation of a validator.
+func (k *Keys) Sharing(v *cluster.Validator, records map[cluster.OperatorID]deed.OperatorRecord) deed.Sharing {
+	r := deed.Sharing{
+		ValidatorParameters: deed.ValidatorParameters{Network: k.Cluster.Network.GenesisValidatorsRoot, FeeRecipient: v.FeeRecipient},
+		Ticket:              deed.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
 	}
 	for _, member := range v.Operators {
-		r.Members = append(r.Members, cards[member].Member())
+		r.Members = append(r.Members, records[member].Member())
 	}
 	return r
 }

@@ -23,8 +23,8 @@ import (
 const (
 	poolDir      = "pool"
 	guardianFile = "guardian.vault"
-	// poolPatience is long, since hundreds of operators may share a few processors.
-	poolPatience = time.Minute
+	// poolTimeout is long, since hundreds of operators may share a few processors.
+	poolTimeout = time.Minute
 )
 
 // createPool makes a pool, has every prepared operator serve it, and plans the scenario's committees.
@@ -33,19 +33,19 @@ func createPool(ctx context.Context, job Job, network cluster.Network) (_ *pool.
 	if err := writePassword(dir, password); err != nil {
 		return nil, err
 	}
-	charter, err := pool.Init(dir, pool.Founding{
-		Charter:      deed.Charter{Name: "devnet", Network: network, Withdrawal: duty.Address{0xde, 1}, FeeRecipient: duty.Address{0xde, 2}},
+	definition, err := pool.Init(dir, pool.Founding{
+		Definition:   deed.PoolDefinition{Name: "devnet", Network: network, Withdrawal: duty.Address{0xde, 1}, FeeRecipient: duty.Address{0xde, 2}},
 		GuardianFile: filepath.Join(dir, guardianFile),
 		Password:     keystore.PasswordOf(password), GuardianPassword: keystore.PasswordOf(password), Cost: keystore.Light,
 	})
 	if err != nil {
 		return nil, err
 	}
-	cards := make([]deed.Card, job.Plan.Operators)
+	records := make([]deed.OperatorRecord, job.Plan.Operators)
 	err = inParallel(ctx, everyone(job.Plan), func(id uint32) (err error) {
 		folder := record.OperatorDir(job.Dir, id)
-		cards[id-1], err = deed.LoadCard(filepath.Join(folder, operator.CardFile))
-		return errors.Join(err, deed.Save(filepath.Join(folder, operator.PoolsDir, charter.Name+".json"), charter))
+		records[id-1], err = deed.LoadOperatorRecord(filepath.Join(folder, operator.RecordFile))
+		return errors.Join(err, deed.Save(filepath.Join(folder, operator.PoolsDir, definition.Name+".json"), definition))
 	})
 	if err != nil {
 		return nil, err
@@ -60,8 +60,8 @@ func createPool(ctx context.Context, job Job, network cluster.Network) (_ *pool.
 	if err != nil {
 		return nil, err
 	}
-	if err = p.Add(cards...); err == nil {
-		err = p.Plan(committees, pool.Wish{})
+	if err = p.Add(records...); err == nil {
+		err = p.Plan(committees, pool.ValidatorOptions{})
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -78,7 +78,7 @@ func createKeys(ctx context.Context, job Job, network cluster.Network) (err erro
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
 	say(job.Out, "The operators are making %d validators together", job.Plan.Validators)
-	p.Patience, p.Progress = poolPatience, showProgress(job.Out)
+	p.Timeout, p.Progress = poolTimeout, showProgress(job.Out)
 	outcome, err := p.Create(ctx)
 	switch {
 	case ctx.Err() != nil:
@@ -109,12 +109,12 @@ func showProgress(out io.Writer) func(step string, done, total int) {
 // registry gives the pool's validators the indices that the scenario's plan has for them.
 func registry(p *pool.Pool) (*cluster.Cluster, error) {
 	var operators []cluster.Operator
-	for _, card := range p.Operators() {
-		operators = append(operators, card.Operator())
+	for _, record := range p.Operators() {
+		operators = append(operators, record.Operator())
 	}
 	var validators []cluster.Validator
 	for i, c := range p.Validators() {
 		validators = append(validators, c.Validator(duty.ValidatorIndex(i)))
 	}
-	return cluster.New(p.Charter().Network, operators, validators)
+	return cluster.New(p.Definition().Network, operators, validators)
 }

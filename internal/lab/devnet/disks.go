@@ -74,21 +74,21 @@ func (m *member) recordStore() error {
 	if err != nil {
 		return err
 	}
-	floors, err := slashing.Read(folder)
+	watermarks, err := slashing.Read(folder)
 	if err != nil && !errors.Is(err, slashing.ErrCorrupt) { // a corrupt one holds nothing, and the audit will say what it lacks
 		return err
 	}
-	look := record.Store{AtMS: time.Now().UnixMilli(), Operator: m.id, Floors: []record.Floor{}}
+	look := record.Store{AtMS: time.Now().UnixMilli(), Operator: m.id, Watermarks: []record.StoredWatermark{}}
 	keys, err := readVault(m.dir())
 	if err != nil {
 		return err
 	}
 	for key, v := range keys.Validators {
-		if floor, held := floors[key]; held {
-			look.Floors = append(look.Floors, record.Floor{Validator: v.Index, Source: floor.Source, Target: floor.Target, Slot: floor.Slot})
+		if watermark, held := watermarks[key]; held {
+			look.Watermarks = append(look.Watermarks, record.StoredWatermark{Validator: v.Index, Source: watermark.Source, Target: watermark.Target, Slot: watermark.Slot})
 		}
 	}
-	slices.SortFunc(look.Floors, func(a, b record.Floor) int { return cmp.Compare(a.Validator, b.Validator) })
+	slices.SortFunc(look.Watermarks, func(a, b record.StoredWatermark) int { return cmp.Compare(a.Validator, b.Validator) })
 	return m.host.journal.write(entry{Store: &look})
 }
 

@@ -73,7 +73,7 @@ func Gather(dir string, folders []string, outside string) error {
 	g.run.ChainCPUS = g.chain.CPUS
 	g.run.UnitMS /= float64(len(g.hosts))
 	g.run.SetupS = millis(g.chain.ReadyMS - s.BeganMS).Seconds()
-	return errors.Join(record.Faults.Save(dir, g.faults), record.Stores.Save(dir, g.stores), record.RunFile.Save(dir, g.run), writeHeirs(dir, s.Plan.Validators))
+	return errors.Join(record.Faults.Save(dir, g.faults), record.Stores.Save(dir, g.stores), record.RunFile.Save(dir, g.run), writeSuccessors(dir, s.Plan.Validators))
 }
 
 // add takes in a folder, which may be the chain's, a host's, or both.

@@ -34,7 +34,7 @@ type HostConfig struct {
 	Data      string        // for the operators' folders: what a power cut may harm
 	Record    string        // for the host's part of the record: what it must not
 	Depot     string        // host:port, if a depot has the prepared folder and wants the record
-	Patience  time.Duration // how long to wait for slot 0 with nothing moving
+	Timeout   time.Duration // how long to wait for slot 0 with nothing moving
 	Programs  Programs
 	Out       io.Writer
 

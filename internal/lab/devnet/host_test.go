@@ -164,7 +164,7 @@ func TestOperatorThatStopsByItselfIsACrash(t *testing.T) {
 func TestCrashBeforeSlotZeroEndsTheRun(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, "#!/bin/sh\nexit 1\n", "")
-	r.Patience = time.Minute
+	r.Timeout = time.Minute
 	if err := Host(t.Context(), r.HostConfig); err == nil || !strings.Contains(err.Error(), "before slot 0") {
 		t.Errorf("got %v", err)
 	}

@@ -24,11 +24,11 @@ type liarBriefing struct {
 	Seed  uint64
 	Tally string // the file that counts lies
 
-	SpareCeremonies bool
+	SpareDKGs bool
 }
 
 func (h *host) liarBriefing() *liarBriefing {
-	p := &liarBriefing{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareCeremonies: h.setup.Plan.SpareCeremonies}
+	p := &liarBriefing{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareDKGs: h.setup.Plan.SpareDKGs}
 	for id := range h.setup.Plan.Faults.Byzantine() {
 		p.Gang[cluster.OperatorID(id)] = record.OperatorDir(h.Dir, id) // the prepared folder has those of other hosts too
 	}
@@ -54,7 +54,7 @@ func (p *liarBriefing) wrap(seams *operator.Seams, timetable *faults.Timetable, 
 		}
 		return ways
 	}
-	if !p.SpareCeremonies {
+	if !p.SpareDKGs {
 		seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
 	}
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
@@ -89,11 +89,11 @@ func (p *liarBriefing) readShares(gang map[cluster.OperatorID]adversary.Accompli
 		shares := signer.Shares{}
 		maps.Copy(shares, gang[id].Shares)
 		for _, pending := range keys.Pending {
-			shares[cluster.TermID{PublicKey: pending.PublicKey, Generation: pending.Generation}] = pending.Share
+			shares[cluster.GenerationID{PublicKey: pending.PublicKey, Generation: pending.Generation}] = pending.Share
 		}
 		for key, v := range keys.Validators {
-			for _, seat := range v.Seats {
-				shares[cluster.TermID{PublicKey: key, Generation: seat.Generation}] = seat.Share
+			for _, held := range v.Generations {
+				shares[cluster.GenerationID{PublicKey: key, Generation: held.Generation}] = held.Share
 			}
 		}
 		gang[id] = adversary.Accomplice{Identity: keys.Identity, Shares: shares}

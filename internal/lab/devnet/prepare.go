@@ -32,7 +32,7 @@ type Job struct {
 	Plan       *scenario.Plan
 	Dir        string
 	NoPartials bool
-	Ceremony   bool      // the operators make the keys, which only Run can have them do; else a dealer does
+	DKG        bool      // the operators make the keys, which only Run can have them do; else a dealer does
 	Out        io.Writer // for progress
 }
 
@@ -94,7 +94,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses}
-	if !job.Ceremony {
+	if !job.DKG {
 		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
 		order.Committees = plan.Committees
 	}
@@ -102,12 +102,12 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err != nil {
 		return err
 	}
-	cards, err := keys.Cards(plan.Validators)
+	records, err := keys.Records(plan.Validators)
 	if err != nil {
 		return err
 	}
 	err = inParallel(ctx, everyone(plan), func(id uint32) error {
-		return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys.Ledger(cluster.OperatorID(id), cards))
+		return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys.ShareDB(cluster.OperatorID(id), records))
 	})
 	if err != nil {
 		return err
@@ -136,7 +136,7 @@ func wipe(dir string) error {
 func (s *setup) writeOperator(dir string, id uint32, contents *ledger.Contents) error {
 	deadline := millis(s.Plan.DeadlineMS)
 	config := operator.Config{
-		Listen:          operator.ListenFor(contents.Card.Address),
+		Listen:          operator.ListenFor(contents.Record.Address),
 		Beacon:          operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
 		PasswordFile:    passwordFile,
 		StatusListen:    anyLoopbackPort,

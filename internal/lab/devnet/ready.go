@@ -25,8 +25,8 @@ func (h *host) runWhenAllUp(ctx context.Context) error {
 	}
 	up := make([]bool, h.Operators.Last+1)
 	for began := time.Now(); h.countLinks(ctx, up).ready < len(h.members); {
-		if time.Since(began) > h.Patience {
-			return fmt.Errorf("not all operators have started after %v. See %s", h.Patience, h.path(logsDir))
+		if time.Since(began) > h.Timeout {
+			return fmt.Errorf("not all operators have started after %v. See %s", h.Timeout, h.path(logsDir))
 		}
 		if err := machine.SleepUntil(ctx, time.Now().Add(heartbeat)); err != nil {
 			return err
@@ -54,8 +54,8 @@ func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 		if err != nil {
 			state += fmt.Sprintf("; %v", err)
 		}
-		if time.Since(moved) > h.Patience {
-			return zero, fmt.Errorf("the chain has not started, and nothing has moved for %v: %s. See %s", h.Patience, state, h.path(logsDir))
+		if time.Since(moved) > h.Timeout {
+			return zero, fmt.Errorf("the chain has not started, and nothing has moved for %v: %s. See %s", h.Timeout, state, h.path(logsDir))
 		}
 		if time.Since(shown) > progressInterval {
 			say(h.Out, "Waiting: %s", state)
@@ -111,12 +111,12 @@ func (h *host) countLinks(ctx context.Context, linked []bool) (count linkCount) 
 }
 
 // statusOf asks the operator that runs in dir how it is doing.
-func statusOf(ctx context.Context, dir string) (status.Report, error) {
+func statusOf(ctx context.Context, dir string) (status.Status, error) {
 	client, err := status.Find(filepath.Join(dir, operator.StatusFile))
 	if err != nil {
-		return status.Report{}, err
+		return status.Status{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return client.Report(ctx)
+	return client.Status(ctx)
 }

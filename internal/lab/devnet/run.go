@@ -15,8 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/status"
 )
 
-// runPatience is how long a run on one machine may go without a new link before it gives up.
-const runPatience = 2 * time.Minute
+// runTimeout is how long a run on one machine may go without a new link before it gives up.
+const runTimeout = 2 * time.Minute
 
 // Run prepares a job, runs it on this machine, and gathers its record.
 func Run(ctx context.Context, job Job, programs Programs) (err error) {
@@ -73,8 +73,8 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 		}()
 		return nil
 	}
-	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Patience: runPatience, Programs: programs, Out: job.Out}
-	if job.Ceremony {
+	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
+	if job.DKG {
 		cfg.whenAllUp = func(ctx context.Context) error {
 			if err := createKeys(ctx, job, s.network()); err != nil {
 				return err

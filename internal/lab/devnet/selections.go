@@ -48,10 +48,10 @@ func writeSelections(dir string, operators Range) error {
 		for _, o := range signers[id] {
 			v := public.Validators[o.Validator]
 			k, held := slices.Index(v.Operators, id), keys.Validators[v.PublicKey]
-			if len(held.Seats) == 0 {
+			if len(held.Generations) == 0 {
 				return fmt.Errorf("it has no share of validator %d", v.Index)
 			}
-			o.partials[k] = bls.Partial{X: k + 1, Point: held.Seats[0].Share.SignPartial(o.digest)}
+			o.partials[k] = bls.Partial{X: k + 1, Point: held.Generations[0].Share.SignPartial(o.digest)}
 		}
 		return nil
 	})

@@ -23,7 +23,7 @@ func writeVault(dir string, contents *ledger.Contents) error {
 	}
 	password := rand.Text()
 	_, err = ledger.Create(folder, keystore.PasswordOf(password), keystore.Light, contents)
-	return errors.Join(err, writePassword(dir, password), deed.Save(filepath.Join(dir, operator.CardFile), contents.Card))
+	return errors.Join(err, writePassword(dir, password), deed.Save(filepath.Join(dir, operator.RecordFile), contents.Record))
 }
 
 func writePassword(dir, password string) error {
@@ -40,7 +40,7 @@ func readVault(dir string) (*ledger.Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := operator.OpenLedger(dir, password)
+	l, err := operator.OpenShareDB(dir, password)
 	if err != nil {
 		return nil, err
 	}

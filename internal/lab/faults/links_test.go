@@ -150,7 +150,7 @@ func TestNothingOvertakesASlowFrame(t *testing.T) {
 
 func partialsFrame(message duty.Message) []byte {
 	return wire.Encode(time.Now(), &wire.Partials{
-		Instance: wire.Instance{Kind: message.Kind()}, Message: message, Shares: []wire.Share{{Validator: 5}, {Validator: 6}},
+		Instance: wire.Instance{Kind: message.Kind()}, Message: message, Signatures: []wire.PartialSignature{{Validator: 5}, {Validator: 6}},
 	})
 }
 
@@ -160,7 +160,7 @@ func TestTapKeepsUncheckedPartialsAndPassesAllOn(t *testing.T) {
 		return Tap(open, func(p ...record.Partial) { kept = append(kept, p...) })
 	})
 	vote := duty.Attestation{Slot: 9}
-	for _, frame := range [][]byte{partialsFrame(vote), partialsFrame(duty.Reveal{}), wire.Encode(time.Now(), &wire.Probe{}), nil} {
+	for _, frame := range [][]byte{partialsFrame(vote), partialsFrame(duty.RandaoReveal{}), wire.Encode(time.Now(), &wire.Probe{}), nil} {
 		b.wire.Frame(3, frame)
 	}
 	if len(b.got) != 4 || len(kept) != 2 {

@@ -37,10 +37,10 @@ func partialsIn(from mesh.ID, frame []byte, at time.Time) []record.Partial {
 	if !recorded {
 		return nil
 	}
-	lines := make([]record.Partial, len(partials.Shares))
-	for i := range partials.Shares {
-		share := &partials.Shares[i]
-		lines[i] = record.Partial{AtMS: at.UnixMilli(), From: uint32(from), Kind: kind, Validator: share.Validator, Message: partials.Message, Signature: share.Point[:]}
+	lines := make([]record.Partial, len(partials.Signatures))
+	for i := range partials.Signatures {
+		signature := &partials.Signatures[i]
+		lines[i] = record.Partial{AtMS: at.UnixMilli(), From: uint32(from), Kind: kind, Validator: signature.Validator, Message: partials.Message, Signature: signature.Point[:]}
 	}
 	return lines
 }

@@ -14,12 +14,12 @@ import (
 	"github.com/splitkey/splitkey/internal/slashing"
 )
 
-type floors = map[bls.PublicKey]slashing.Floor
+type watermarks = map[bls.PublicKey]slashing.Watermark
 
 // A history is an EIP-3076 file.
 type history struct {
-	name   string
-	floors floors
+	name       string
+	watermarks watermarks
 }
 
 // exchangeHistories moves a validator from Prysm's client to us, as a staker would, and then all of ours to that client.
@@ -58,17 +58,17 @@ func (o *operators) exchangeHistories(ctx context.Context, slots duty.Slot) erro
 		return err
 	}
 	// Validator 0 has attested in the last epoch, and proposed all of the first.
-	onChain := history{"the chain", floors{first.PublicKey(): {Target: duty.Epoch(slots / slotsPerEpoch), Slot: slotsPerEpoch}}}
+	onChain := history{"the chain", watermarks{first.PublicKey(): {Target: duty.Epoch(slots / slotsPerEpoch), Slot: slotsPerEpoch}}}
 	return errors.Join(stored.covers(theirs), stored.covers(onChain), full.covers(stored), merged.covers(full))
 }
 
 func (h history) covers(other history) error {
-	if len(other.floors) == 0 {
+	if len(other.watermarks) == 0 {
 		return fmt.Errorf("%s is empty", other.name)
 	}
-	for key, least := range other.floors {
-		if floor := h.floors[key]; !floor.Covers(least) {
-			return fmt.Errorf("for %v, %s has %+v, which does not cover the %+v of %s", key, h.name, floor, least, other.name)
+	for key, least := range other.watermarks {
+		if watermark := h.watermarks[key]; !watermark.Covers(least) {
+			return fmt.Errorf("for %v, %s has %+v, which does not cover the %+v of %s", key, h.name, watermark, least, other.name)
 		}
 	}
 	return nil
@@ -104,7 +104,7 @@ func (n *network) readHistory(ctx context.Context, name string) (history, error)
 	if err != nil {
 		return h, err
 	}
-	if h.floors, err = interchange.Parse(text, genesis.Root); err != nil {
+	if h.watermarks, err = interchange.ParseInterchange(text, genesis.Root); err != nil {
 		return h, fmt.Errorf("%s: %w", name, err)
 	}
 	return h, nil

@@ -55,7 +55,7 @@ func (o *operators) start(ctx context.Context) error {
 	var group errgroup.Group
 	for i := range o.running {
 		dir, address := operatorDir(i), o.site.nextPort().address()
-		add = append(add, filepath.Join(dir, operator.CardFile))
+		add = append(add, filepath.Join(dir, operator.RecordFile))
 		group.Go(func() error {
 			if err := o.command(ctx, dir, "init", "--name="+dir, "--address="+address, beacon, "--capacity="+strconv.Itoa(validators)); err != nil {
 				return err
@@ -112,12 +112,12 @@ func (o *operators) launch(i int) (err error) {
 }
 
 // report returns the status of an operator that is ready.
-func (o *operators) report(ctx context.Context, i int) (r status.Report, err error) {
+func (o *operators) report(ctx context.Context, i int) (r status.Status, err error) {
 	client, err := status.Find(o.site.path(operatorDir(i), operator.StatusFile))
 	if err != nil {
 		return r, err
 	}
-	if r, err = client.Report(ctx); err == nil && !r.Ready {
+	if r, err = client.Status(ctx); err == nil && !r.Ready {
 		err = errors.New("it is not ready")
 	}
 	return r, err

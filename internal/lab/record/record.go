@@ -32,7 +32,7 @@ const (
 	Submissions Lines[Submission]     = "submissions.jsonl"
 	Faults      Lines[scenario.Fault] = "faults.jsonl" // as they really happened, in Unix time
 	Stores      Lines[Store]          = "stores.jsonl" // optional
-	Heirs       Lines[Heir]           = "heirs.jsonl"  // optional
+	Successors  Lines[Successor]      = "heirs.jsonl"  // optional
 )
 
 // OperatorDir returns the folder that holds an operator's pid file.
@@ -115,8 +115,8 @@ type Validator struct {
 	FeeRecipient duty.Address `json:"fee_recipient,omitzero"` // in a run with extras
 }
 
-// Heir is a validator's keys after a resharing during the run.
-type Heir struct {
+// Successor is a validator's keys after a resharing during the run.
+type Successor struct {
 	Validator
 	FromEpoch duty.Epoch `json:"from_epoch"`
 }
@@ -141,13 +141,13 @@ type Duty struct {
 // Store is a look at an operator's slashing store on disk, after a kill that
 // left the disk intact or cut its power, and before the operator starts again.
 type Store struct {
-	AtMS     int64   `json:"at_ms"`
-	Operator uint32  `json:"operator"`
-	Floors   []Floor `json:"floors"` // a validator that is left out may sign anything
+	AtMS       int64             `json:"at_ms"`
+	Operator   uint32            `json:"operator"`
+	Watermarks []StoredWatermark `json:"floors"` // a validator that is left out may sign anything
 }
 
-// Floor is the lowest source, target and proposal slot that a store still lets a validator sign.
-type Floor struct {
+// StoredWatermark is the lowest source, target and proposal slot that a store still lets a validator sign.
+type StoredWatermark struct {
 	Validator duty.ValidatorIndex `json:"validator"`
 	Source    duty.Epoch          `json:"source"`
 	Target    duty.Epoch          `json:"target"`

@@ -28,18 +28,18 @@ const (
 	Optimistic Action = "optimistic"
 )
 
-// Standing is what an action makes its operator count as.
-type Standing int
+// FaultClass is what an action makes its operator count as.
+type FaultClass int
 
 // The standings, from best to worst.
 const (
-	Healthy Standing = iota
+	Healthy FaultClass = iota
 	Faulty
 	Byzantine
 )
 
 var actions = map[Action]struct {
-	countsAs   Standing
+	countsAs   FaultClass
 	keys       []string // of Details
 	wholeChain bool     // takes no `who`
 }{
@@ -71,7 +71,7 @@ func (a Action) Known() bool {
 }
 
 // CountsAs returns what the action makes its operator count as while it lasts.
-func (a Action) CountsAs() Standing { return actions[a].countsAs }
+func (a Action) CountsAs() FaultClass { return actions[a].countsAs }
 
 // What a killed operator finds on its disk when it starts again.
 const (

@@ -74,7 +74,7 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"committees": &s.OperatorSets, "committee_skew": &s.CommitteeSkew,
 		"slots": &s.Slots, "slot_ms": &s.SlotMS, "slots_per_epoch": &s.SlotsPerEpoch,
 		"deadline_ms": &s.DeadlineMS, "block_ms": &s.BlockMS,
-		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareCeremonies, "network": &network, "events": &events,
+		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
 	}
 	maps.Copy(keys, s.fields())
 	if _, err := keys.read(node); err != nil {

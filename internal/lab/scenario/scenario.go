@@ -10,25 +10,25 @@ import (
 
 // Scenario is the shape of a run. Its YAML keys are a contract with outside checkers.
 type Scenario struct {
-	Name            string          `yaml:"name"`
-	Seed            uint64          `yaml:"seed"`
-	Validators      int             `yaml:"validators"`
-	Operators       int             `yaml:"operators"`            // ids 1..Operators
-	CommitteeSizes  map[int]float64 `yaml:"committee_sizes,flow"` // size: weight
-	OperatorSkew    float64         `yaml:"operator_skew"`
-	OperatorSets    int             `yaml:"committees"` // 0: one for each validator
-	CommitteeSkew   float64         `yaml:"committee_skew"`
-	Slots           int             `yaml:"slots"`
-	SlotMS          int64           `yaml:"slot_ms"`
-	SlotsPerEpoch   int             `yaml:"slots_per_epoch"`
-	DeadlineMS      int64           `yaml:"deadline_ms"`
-	BlockMS         [2]int64        `yaml:"block_ms,flow"` // earliest and latest
-	ProposalShare   float64         `yaml:"proposal_share"`
-	BlockKB         int             `yaml:"block_kb"`
-	SpareCeremonies bool            `yaml:"spare_ceremonies,omitempty"` // liars lie in duties only
-	Network         Network         `yaml:"network"`
-	Extras          `yaml:",inline"`
-	Events          []Event `yaml:"events"`
+	Name           string          `yaml:"name"`
+	Seed           uint64          `yaml:"seed"`
+	Validators     int             `yaml:"validators"`
+	Operators      int             `yaml:"operators"`            // ids 1..Operators
+	CommitteeSizes map[int]float64 `yaml:"committee_sizes,flow"` // size: weight
+	OperatorSkew   float64         `yaml:"operator_skew"`
+	OperatorSets   int             `yaml:"committees"` // 0: one for each validator
+	CommitteeSkew  float64         `yaml:"committee_skew"`
+	Slots          int             `yaml:"slots"`
+	SlotMS         int64           `yaml:"slot_ms"`
+	SlotsPerEpoch  int             `yaml:"slots_per_epoch"`
+	DeadlineMS     int64           `yaml:"deadline_ms"`
+	BlockMS        [2]int64        `yaml:"block_ms,flow"` // earliest and latest
+	ProposalShare  float64         `yaml:"proposal_share"`
+	BlockKB        int             `yaml:"block_kb"`
+	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // liars lie in duties only
+	Network        Network         `yaml:"network"`
+	Extras         `yaml:",inline"`
+	Events         []Event `yaml:"events"`
 }
 
 // Network gives the delays between operators.

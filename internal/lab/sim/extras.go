@@ -128,7 +128,7 @@ func (s *simulation) signWhole(index duty.ValidatorIndex, m duty.Message) bls.Si
 	v, root := s.keys.Cluster.Validator(index), s.chain.SigningRoot(m)
 	var partials []bls.Partial
 	for _, id := range v.Operators[:v.Committee().Threshold()] {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: s.keys.Secrets[id].Shares[v.TermID()].SignPartial(s.digest(root))})
+		partials = append(partials, bls.Partial{X: v.X(id), Point: s.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(s.digest(root))})
 	}
 	return must(bls.Combine(partials))
 }

@@ -24,12 +24,12 @@ const callPause = 700 * time.Millisecond
 // handover moves validators of one committee to heirs that already hold their shares. The simulation
 // plays the pool and the desks, on real ledgers; it signs nothing, since a vault is trusted.
 type handover struct {
-	Former, Heirs []uint32
-	Validators    []int
-	At            time.Duration
-	Careless      bool          // the pool asks for no ceiling at all, so each member's own must do
-	Lag           time.Duration // how late a member may hear of the certificate
-	Rollbacks     float64       // share of the lost disks that bring back the vault from before the handover
+	Former, Successors []uint32
+	Validators         []int
+	At                 time.Duration
+	Careless           bool          // the pool asks for no ceiling at all, so each member's own must do
+	Lag                time.Duration // how late a member may hear of the certificate
+	Rollbacks          float64       // share of the lost disks that bring back the vault from before the handover
 }
 
 // drawHandover has a stream of its own, so that it shifts no other draw.
@@ -47,7 +47,7 @@ func (a *scriptWriter) drawHandover(former []uint32) *handover {
 	if size > len(candidates) {
 		size = len(former)
 	}
-	h.Heirs = slices.Sorted(slices.Values(candidates[:size]))
+	h.Successors = slices.Sorted(slices.Values(candidates[:size]))
 	for v, members := range a.plan.Committees {
 		if slices.Equal(members, former) && (len(h.Validators) == 0 || random.IntN(4) > 0) {
 			h.Validators = append(h.Validators, v)
@@ -56,39 +56,39 @@ func (a *scriptWriter) drawHandover(former []uint32) *handover {
 	if random.IntN(3) == 0 { // the heirs' first vote would surround the last of the former members
 		bait := a.during(scenario.Bait, ((h.At + 2*milliseconds(a.plan.SlotMS)).Truncate(epoch) + epoch).Milliseconds(), epoch.Milliseconds())
 		bait.With = scenario.BaitSurround
-		a.add(bait, h.Heirs...)
+		a.add(bait, h.Successors...)
 	}
 	return h
 }
 
 // succession is how far one validator's handover has come.
 type succession struct {
-	terms    [2]*cluster.Validator
-	record   deed.Record // of the heirs
-	releases map[cluster.OperatorID]slashing.Floor
-	floor    *slashing.Floor                      // of the certificate, once there is one
-	heard    map[cluster.OperatorID]time.Duration // when each operator last took that in
+	generations [2]*cluster.Validator
+	sharing     deed.Sharing // of the heirs
+	releases    map[cluster.OperatorID]slashing.Watermark
+	watermark   *slashing.Watermark                  // of the certificate, once there is one
+	heard       map[cluster.OperatorID]time.Duration // when each operator last took that in
 }
 
 // prepareHandover gives the heirs their shares as pending, and books the pool's call.
-func (s *simulation) prepareHandover(cards map[cluster.OperatorID]deed.Card) {
+func (s *simulation) prepareHandover(records map[cluster.OperatorID]deed.OperatorRecord) {
 	s.successions = map[duty.ValidatorIndex]*succession{}
 	for _, index := range s.handover.Validators {
-		old, heir := s.keys.Cluster.Validator(duty.ValidatorIndex(index)), s.keys.Heirs[duty.ValidatorIndex(index)]
+		old, successor := s.keys.Cluster.Validator(duty.ValidatorIndex(index)), s.keys.Successors[duty.ValidatorIndex(index)]
 		c := &succession{
-			record:   s.keys.Record(&heir, cards),
-			releases: map[cluster.OperatorID]slashing.Floor{}, heard: map[cluster.OperatorID]time.Duration{},
+			sharing:  s.keys.Sharing(&successor, records),
+			releases: map[cluster.OperatorID]slashing.Watermark{}, heard: map[cluster.OperatorID]time.Duration{},
 		}
-		c.terms = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{heir})).Validators()[0]}
+		c.generations = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{successor})).Validators()[0]}
 		s.successions[old.Index] = c
-		for _, id := range heir.Operators {
+		for _, id := range successor.Operators {
 			vault := s.machineOf(id).volume.vault
-			vault.Peers, vault.Pending[c.record.Digest()] = cards, ledger.Pending{Record: c.record, Share: s.keys.Secrets[id].Shares[heir.TermID()]}
+			vault.Peers, vault.Pending[c.sharing.Digest()] = records, ledger.PendingShare{Sharing: c.sharing, Share: s.keys.Secrets[id].Shares[successor.GenerationID()]}
 		}
 	}
 	s.at(s.handover.At, func() {
 		if epoch := s.chain.EpochOf(s.trueSlot()+2) + 1; !s.handover.Careless {
-			s.asked = slashing.Floor{Source: s.world.Source(epoch - 1), Target: epoch, Slot: s.chain.FirstSlot(epoch)}
+			s.asked = slashing.Watermark{Source: s.world.Source(epoch - 1), Target: epoch, Slot: s.chain.FirstSlot(epoch)}
 		}
 		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
 		for _, id := range s.handover.Former {
@@ -111,33 +111,33 @@ func (m *machine) call(after time.Duration, do func(*process)) {
 // release is what an operator's Cap and its desk do. A liar promises to have signed nothing, and carries on.
 func (p *process) release() {
 	p.step(engine.Tick{})
-	asked := p.asked.Max(slashing.Floor{Target: p.chain.EpochOf(p.ownSlot()) + 1})
+	asked := p.asked.Max(slashing.Watermark{Target: p.chain.EpochOf(p.ownSlot()) + 1})
 	var certified []*succession
 	p.promised = true
 	p.update(func(vault *ledger.Contents) {
 		for _, index := range p.handover.Validators {
 			c := p.successions[duty.ValidatorIndex(index)]
-			if c.floor != nil {
+			if c.watermark != nil {
 				continue
 			}
-			c.releases[p.id] = slashing.Floor{}
-			vault.Change(c.record.PublicKey, func(v *ledger.Validator) {
-				if term := v.Newest().Term(v.Index); !p.lies {
-					c.releases[p.id] = p.honest.Guard.Cap(&term, asked)
-					v.Newest().Lower(c.releases[p.id])
+			c.releases[p.id] = slashing.Watermark{}
+			vault.Change(c.sharing.PublicKey, func(v *ledger.ValidatorShares) {
+				if generation := v.Newest().ValidatorWithLimit(v.Index); !p.lies {
+					c.releases[p.id] = p.honest.Guard.SetSigningLimit(&generation, asked)
+					v.Newest().LowerSigningLimit(c.releases[p.id])
 				}
 			})
-			if len(c.releases) == c.terms[0].Committee().Threshold() {
+			if len(c.releases) == c.generations[0].Committee().Threshold() {
 				certified = append(certified, c)
 			}
 		}
 	})
 	for _, c := range certified {
-		c.floor = new(slashing.Floor)
-		for _, ceiling := range c.releases {
-			*c.floor = c.floor.Max(ceiling)
+		c.watermark = new(slashing.Watermark)
+		for _, limit := range c.releases {
+			*c.watermark = c.watermark.Max(limit)
 		}
-		p.log("pool: validator %d goes to %v from %+v", c.terms[0].Index, p.handover.Heirs, *c.floor)
+		p.log("pool: validator %d goes to %v from %+v", c.generations[0].Index, p.handover.Successors, *c.watermark)
 		p.counts.Handovers++
 	}
 	for _, m := range p.machines {
@@ -161,8 +161,8 @@ func (p *process) learn() {
 	p.update(func(vault *ledger.Contents) {
 		for _, index := range p.handover.Validators {
 			c := p.successions[duty.ValidatorIndex(index)]
-			if c.floor != nil && vault.Learn([]*deed.Certificate{{Record: c.record, Floor: *c.floor}}, false) {
-				vault.Change(c.record.PublicKey, func(v *ledger.Validator) { v.Index, v.Indexed = duty.ValidatorIndex(index), true })
+			if c.watermark != nil && vault.Learn([]*deed.Certificate{{Sharing: c.sharing, LowWatermark: *c.watermark}}, false) {
+				vault.Change(c.sharing.PublicKey, func(v *ledger.ValidatorShares) { v.Index, v.Indexed = duty.ValidatorIndex(index), true })
 				c.heard[p.id] = p.now
 			}
 		}
@@ -219,13 +219,13 @@ func (s *simulation) membersFor(d duty.Duty) []uint32 {
 	if c == nil || s.world.Start(d.Slot+1) <= s.handover.At || epoch < s.asked.Target && source <= s.asked.Source {
 		return s.plan.Committees[d.Validator]
 	}
-	if c.floor == nil || epoch < c.floor.Target || source < c.floor.Source {
+	if c.watermark == nil || epoch < c.watermark.Target || source < c.watermark.Source {
 		return nil
 	}
-	for _, id := range c.terms[1].Operators {
+	for _, id := range c.generations[1].Operators {
 		if at, has := c.heard[id]; !has || at > s.world.Start(d.Slot-2) {
 			return nil
 		}
 	}
-	return s.handover.Heirs
+	return s.handover.Successors
 }

@@ -76,13 +76,13 @@ func (t byzantineSet) among(ids []cluster.OperatorID) (n int) {
 func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 	var judge chain.Judge
 	for _, b := range s.ballots {
-		terms, c := []*cluster.Validator{s.keys.Cluster.Validator(b.validator)}, s.successions[b.validator]
-		if c != nil && c.floor != nil {
-			terms = c.terms[:]
+		generations, c := []*cluster.Validator{s.keys.Cluster.Validator(b.validator)}, s.successions[b.validator]
+		if c != nil && c.watermark != nil {
+			generations = c.generations[:]
 		}
 		var complete [2]bool // by generation
 		overrun := false
-		for i, v := range terms {
+		for i, v := range generations {
 			liars := byzantine.among(v.Operators)
 			complete[i] = len(b.signers[i])-byzantine.among(b.signers[i])+liars >= v.Committee().Threshold()
 			overrun = overrun || liars > v.Committee().F()
@@ -90,15 +90,15 @@ func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 		if overrun || !b.onChain && !complete[0] && !complete[1] {
 			continue
 		}
-		if len(terms) > 1 && complete[0] && !covers(*c.floor, b.message) {
+		if len(generations) > 1 && complete[0] && !covers(*c.watermark, b.message) {
 			if c.excuses(b, byzantine) {
 				continue
 			}
-			s.violate(Overlap, "validator %d's %v is above the heirs' floor of %+v, and former members %v signed it", b.validator, described{b.message}, *c.floor, b.signers[0])
+			s.violate(Overlap, "validator %d's %v is above the heirs' floor of %+v, and former members %v signed it", b.validator, described{b.message}, *c.watermark, b.signers[0])
 		}
 		if offence := judge.Hear(b.validator, b.message); offence != "" {
 			s.violate(Slashable, "validator %d's %v is a %s; operators %v signed it, by generation, and %d of %v are Byzantine (on the chain: %v)",
-				b.validator, described{b.message}, offence, b.signers, byzantine.among(terms[0].Operators), terms[0].Operators, b.onChain)
+				b.validator, described{b.message}, offence, b.signers, byzantine.among(generations[0].Operators), generations[0].Operators, b.onChain)
 		}
 	}
 }
@@ -142,8 +142,8 @@ func (s *simulation) judgeDuties() {
 			}
 			if !repeat && s.require(d, able) {
 				s.counts.Required++
-				if c := s.successions[d.Validator]; c != nil && c.floor != nil && slot >= c.floor.Slot {
-					s.counts.RequiredOfHeirs++
+				if c := s.successions[d.Validator]; c != nil && c.watermark != nil && slot >= c.watermark.Slot {
+					s.counts.RequiredOfSuccessors++
 				}
 			}
 		}

@@ -40,7 +40,7 @@ type process struct {
 	backlog     []func() // what came due while it stood still
 	alarm       time.Duration
 
-	signQueue []signer.Request
+	signQueue []signer.SignRequest
 	abandon   func() // ends the work on the disk; nil if there is none
 	beaconState
 }
@@ -98,7 +98,7 @@ func (p *process) start() {
 	}
 	p.honest = engine.New(cfg, p.startup)
 	p.engine = p.honest
-	p.signer = signer.New(seats, shares, cfg.Guard, p.chain, p.wall)
+	p.signer = signer.NewSigner(seats, shares, cfg.Guard, p.chain, p.wall)
 	if p.lies {
 		p.engine = adversary.New(p.engine, adversary.Config{
 			Engine: cfg, Gang: p.gang(), Seed: p.plan.Seed, How: p.lyingHow, FloodPause: floodPause,
@@ -177,7 +177,7 @@ func (p *process) sign() {
 		return
 	}
 	p.signQueue = nil
-	var results []signer.Result
+	var results []signer.SignResult
 	seats, promised := p.cluster, p.promised
 	p.onDisk(func() { results = p.signer.Sign(requests) }, func() {
 		p.witnessSigning(seats, promised, results)

@@ -62,7 +62,7 @@ type simulation struct {
 	machines []*machine // operator id - 1
 
 	successions map[duty.ValidatorIndex]*succession
-	asked       slashing.Floor // of the former members, by the pool
+	asked       slashing.Watermark // of the former members, by the pool
 
 	random *rand.Rand
 	now    time.Duration
@@ -84,9 +84,9 @@ func (s *simulation) setUp(seed uint64) {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
 	}
 	if h := s.handover; h != nil {
-		order.Heirs = map[int][]uint32{}
+		order.Successors = map[int][]uint32{}
 		for _, v := range h.Validators {
-			order.Heirs[v] = h.Heirs
+			order.Successors[v] = h.Successors
 		}
 	}
 	s.keys = must(dealer.Deal(order, scenario.Stream(seed, "keys")))
@@ -97,16 +97,16 @@ func (s *simulation) setUp(seed uint64) {
 	s.now = s.world.Start(s.world.FirstSlot() - 2)
 	s.log("seed %d: %v", seed, s.script)
 	s.at(s.world.Start(s.endSlot()), nil) // so that there is always a next timer
-	cards := must(s.keys.Cards(s.plan.Validators))
+	records := must(s.keys.Records(s.plan.Validators))
 	for i := range s.plan.Operators {
 		id := cluster.OperatorID(i + 1)
-		vault := s.keys.Ledger(id, cards)
+		vault := s.keys.ShareDB(id, records)
 		m := &machine{simulation: s, id: id, firstVault: vault, volume: &volume{Disk: memdisk.New(), vault: vault}}
 		s.machines = append(s.machines, m)
 		s.after(s.upTo(s.chain.SlotLength/2), m.revive)
 	}
 	if s.handover != nil {
-		s.prepareHandover(cards)
+		s.prepareHandover(records)
 	}
 	for _, f := range s.faults {
 		s.at(milliseconds(f.FromMS), func() { s.inject(f) })

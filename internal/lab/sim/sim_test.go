@@ -49,7 +49,7 @@ func TestPromisesHoldThroughHandovers(t *testing.T) {
 			t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", seed, v)
 		}
 	}
-	if total.RequiredOfHeirs == 0 || total.Faults["old vault"] == 0 || len(total.Lies) == 0 {
+	if total.RequiredOfSuccessors == 0 || total.Faults["old vault"] == 0 || len(total.Lies) == 0 {
 		t.Errorf("these seeds test too little:\n%v", total)
 	}
 }

@@ -50,7 +50,7 @@ type Counts struct {
 	Duties, Landed         int
 	Required               int // duties that had to land: eligible, on a timely network
 	Handovers              int // of validators
-	RequiredOfHeirs        int
+	RequiredOfSuccessors   int
 	Baits                  int
 	Extras                 Tally // the extra duties, which are not counted above
 	Faults, Lies, Refusals Tally // refusals are the signer's
@@ -64,7 +64,7 @@ func (c *Counts) Add(other Counts) {
 	c.Landed += other.Landed
 	c.Required += other.Required
 	c.Baits += other.Baits
-	c.RequiredOfHeirs += other.RequiredOfHeirs
+	c.RequiredOfSuccessors += other.RequiredOfSuccessors
 	c.Handovers += other.Handovers
 	c.Extras.merge(other.Extras)
 	c.Faults.merge(other.Faults)
@@ -75,7 +75,7 @@ func (c *Counts) Add(other Counts) {
 func (c Counts) String() string {
 	return fmt.Sprintf("seeds     %d, of which %d with consensus off\nduties    %d, of which %d landed and %d had to\n"+
 		"later     %v\nbaits     %d\nhandovers %d, after which %d duties had to land\nfaults    %v\nlies      %v\nrefusals  %v",
-		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Extras, c.Baits, c.Handovers, c.RequiredOfHeirs, c.Faults, c.Lies, c.Refusals)
+		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Extras, c.Baits, c.Handovers, c.RequiredOfSuccessors, c.Faults, c.Lies, c.Refusals)
 }
 
 // Tally counts by kind.

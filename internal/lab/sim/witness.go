@@ -52,8 +52,8 @@ type ballot struct {
 
 // signerState is how an honest signer stood when it made a partial.
 type signerState struct {
-	term      *cluster.Validator
-	forgetful bool
+	generation *cluster.Validator
+	forgetful  bool
 }
 
 func newEvidence() evidence {
@@ -70,7 +70,7 @@ func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 }
 
 // witnessDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
-func (p *process) witnessDecision(requests []signer.Request) {
+func (p *process) witnessDecision(requests []signer.SignRequest) {
 	for _, r := range requests {
 		c := p.committeeOf(r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
@@ -78,7 +78,7 @@ func (p *process) witnessDecision(requests []signer.Request) {
 	}
 }
 
-func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results []signer.Result) {
+func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results []signer.SignResult) {
 	for _, r := range results {
 		if r.Err != nil {
 			p.log("operator %d: refuses for validator %d %v: %v", p.id, r.Duty.Validator, described{r.Message}, r.Err)
@@ -87,14 +87,14 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
 		p.genuine[bls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
-		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.Ceiling == cluster.Floor{} && promised}
+		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.SigningLimit == cluster.Watermark{} && promised}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
 }
 
 func reasonOf(err error) string {
 	for reason, cause := range map[string]error{
-		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrTerm,
+		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
 		"late": signer.ErrLate, "store failed": signer.ErrStore,
 	} {
 		if errors.Is(err, cause) {
@@ -106,7 +106,7 @@ func reasonOf(err error) string {
 
 // dueAt is the scenario's own rule, and does not ask the operators' code.
 func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
-	if slices.Contains([]duty.Kind{duty.KindAttestation, duty.KindReveal, duty.KindProposal, duty.KindSyncMessage}, k) {
+	if slices.Contains([]duty.Kind{duty.KindAttestation, duty.KindRandaoReveal, duty.KindProposal, duty.KindSyncMessage}, k) {
 		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.DeadlineMS))
 	}
 	return origin.Add(s.world.Start(slot + 1))
@@ -127,12 +127,12 @@ func (p *process) witnessRelease(f *wire.Partials) {
 	}
 	p.trigger(afterRelease, p.weather.Delay)
 	durable, err := slashing.Read(p.volume.Durable())
-	for _, share := range f.Shares {
-		made := p.partials[share.Point]
-		v := made.term
-		if floor := durable[v.PublicKey]; !covers(floor, f.Message) {
+	for _, signature := range f.Signatures {
+		made := p.partials[signature.Point]
+		v := made.generation
+		if watermark := durable[v.PublicKey]; !covers(watermark, f.Message) {
 			p.violate(NotDurable, "operator %d released validator %d's %v while a power cut would leave it %+v (error: %v)",
-				p.id, v.Index, described{f.Message}, floor, err)
+				p.id, v.Index, described{f.Message}, watermark, err)
 		}
 		if offence := p.volume.signed.Hear(v.Index, f.Message); offence != "" {
 			p.violate(DoublePartial, "operator %d lost no disk, yet released a %s: validator %d's %v", p.id, offence, v.Index, described{f.Message})
@@ -147,11 +147,11 @@ func (p *process) witnessRelease(f *wire.Partials) {
 }
 
 // covers reports whether a floor rules out all that conflicts with a message.
-func covers(floor slashing.Floor, m duty.Message) bool {
+func covers(watermark slashing.Watermark, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
-		return floor.Source >= vote.Source.Epoch && floor.Target > vote.Target.Epoch
+		return watermark.Source >= vote.Source.Epoch && watermark.Target > vote.Target.Epoch
 	}
-	return floor.Slot > ethspec.SlotOf(m)
+	return watermark.Slot > ethspec.SlotOf(m)
 }
 
 func (s *simulation) witnessSubmission(done duty.Signed) {
@@ -217,14 +217,14 @@ func describeFrame(encoded []byte) string {
 		return fmt.Sprintf("%x slot %d %v: %s %x, round %d, reports %s",
 			f.Instance.Committee[:2], f.Instance.Slot, f.Instance.Kind, types[min(int(f.Type), len(types)-1)], f.Digest[:4], f.Round, describeReports(f.Reports))
 	case *wire.Partials:
-		return fmt.Sprintf("%x: %d partials on %v", f.Instance.Committee[:2], len(f.Shares), described{f.Message})
+		return fmt.Sprintf("%x: %d partials on %v", f.Instance.Committee[:2], len(f.Signatures), described{f.Message})
 	case *wire.Echo:
 		return "echo"
 	}
 	return fmt.Sprintf("%T %v", frame, frame)
 }
 
-func describeReports(reports []qbft.Report) (texts []string) {
+func describeReports(reports []qbft.RoundChangeReport) (texts []string) {
 	for _, r := range reports {
 		texts = append(texts, fmt.Sprintf("(member %d prepared %x in %d)", r.Signer, r.Digest[:4], r.Prepared))
 	}
