@@ -17,7 +17,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // relayVariable has this test program stand in for a beacon node. It holds the URL to pass requests on to.

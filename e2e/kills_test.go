@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 var everyVictim = flag.Bool("every-victim", false, "also kill the operator that leaves, the one that joins, and all at once")
@@ -32,7 +32,7 @@ type blow struct {
 type killing struct {
 	*stage
 	victims []string
-	first   map[bls.PublicKey]deed.Certificate
+	first   map[tbls.PublicKey]manifest.Certificate
 	sent    map[string]bool
 	kills   int
 }
@@ -55,7 +55,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 	if watched == "pool" {
 		watched = "2"
 	}
-	k := &killing{stage: newStage(t, watched), victims: victims, first: map[bls.PublicKey]deed.Certificate{}, sent: map[string]bool{}}
+	k := &killing{stage: newStage(t, watched), victims: victims, first: map[tbls.PublicKey]manifest.Certificate{}, sent: map[string]bool{}}
 	var lastOfCreation, lastOfMove int
 	for turn := 1; turn <= max(lastOfCreation, lastOfMove)+1; turn++ {
 		if k.create(blow{turn: turn}) {
@@ -66,7 +66,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 		}
 	}
 	if victims[0] == "pool" {
-		for _, file := range []string{pool.RegistryFile, pool.ClusterFile} {
+		for _, file := range []string{coordinator.RegistryFile, coordinator.ClusterFile} {
 			if !k.create(blow{lastOfCreation, file}) || !k.move(blow{lastOfMove, file}) {
 				t.Errorf("the pool was not killed before it saved %s", file)
 			}
@@ -84,7 +84,9 @@ func killAtEveryStep(t *testing.T, victims []string) {
 }
 
 func (k *killing) create(b blow) (struck bool) {
-	k.withPool(func(p *pool.Pool) error { return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, pool.ValidatorOptions{}) })
+	k.withPool(func(p *coordinator.Pool) error {
+		return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, coordinator.ValidatorOptions{})
+	})
 	struck = k.survive(b, "create")
 	for _, path := range depositFiles(k.path("pool")) {
 		if !k.sent[path] {
@@ -108,8 +110,8 @@ func (k *killing) move(b blow) (struck bool) {
 	return struck
 }
 
-func (k *killing) published() []*deed.Certificate {
-	return must(deed.LoadClusterFile(k.path("pool", pool.ClusterFile))).Validators
+func (k *killing) published() []*manifest.Certificate {
+	return must(manifest.LoadClusterFile(k.path("pool", coordinator.ClusterFile))).Validators
 }
 
 // survive runs a command through a blow, if it gets that far, and looks at the disks. The same command must then finish the work.
@@ -152,14 +154,14 @@ func (k *killing) survive(b blow, args ...string) (struck bool) {
 
 // checkDisks holds every deposit that is out against the operators' vaults.
 func (k *killing) checkDisks(b blow) {
-	deposits, vaults := readDeposits(k.T, k.path("pool")), map[cluster.OperatorID]*ledger.Contents{}
+	deposits, vaults := readDeposits(k.T, k.path("pool")), map[cluster.OperatorID]*sharedb.Contents{}
 	for _, name := range stageOperators {
 		vault := readVault(k.T, k.path(name))
 		vaults[vault.Record.ID] = vault
 	}
 	now, _ := k.chain.SlotAt(time.Now())
 	for _, d := range deposits {
-		var successor *deed.Certificate
+		var successor *manifest.Certificate
 		for _, vault := range vaults {
 			for _, held := range vault.Validators[d.PublicKey].Generations {
 				if held.Generation == 0 {
@@ -170,7 +172,7 @@ func (k *killing) checkDisks(b blow) {
 			}
 		}
 		first := k.first[d.PublicKey]
-		inUse := []*deed.Certificate{successor}
+		inUse := []*manifest.Certificate{successor}
 		if successor == nil {
 			inUse[0] = &first
 		} else if now < successor.LowWatermark.Slot {
@@ -182,7 +184,7 @@ func (k *killing) checkDisks(b blow) {
 			}
 			for place, m := range c.Members {
 				vault, confirmed := vaults[m.ID], c.Generation == 0 // a deposit takes more than a pending share
-				if c.Receipts[place] != (deed.Signature{}) && !holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Generations == nil {
+				if c.Receipts[place] != (manifest.Signature{}) && !holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Generations == nil {
 					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d", b, m.ID, c.Generation)
 				}
 			}
@@ -193,15 +195,15 @@ func (k *killing) checkDisks(b blow) {
 // comeBackFromABackup has operator 4 erase its last share, and erase it again after a restore, with no word from the pool.
 func (k *killing) comeBackFromABackup() {
 	k.create(blow{})
-	backup := must(os.ReadFile(k.path("4", ledger.File)))
+	backup := must(os.ReadFile(k.path("4", sharedb.File)))
 	k.move(blow{})
 	erased := func() bool {
 		vault := readVault(k.T, k.path("4"))
-		return !slices.ContainsFunc(k.published(), func(c *deed.Certificate) bool { return holds(vault, c.PublicKey, k.first[c.PublicKey].Shares) })
+		return !slices.ContainsFunc(k.published(), func(c *manifest.Certificate) bool { return holds(vault, c.PublicKey, k.first[c.PublicKey].Shares) })
 	}
 	k.eventually("operator 4 erases its shares", erased)
 	k.kill("4")
-	k.ok(disk.Save(k.path("4", ledger.File), backup))
+	k.ok(disk.Save(k.path("4", sharedb.File), backup))
 	if erased() {
 		k.Fatal("the backup has no share")
 	}

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // plain runs one committee with no seam, so that each operator is the real `splitkey run`.
@@ -65,9 +65,9 @@ func TestOperatorsCommands(t *testing.T) {
 	expect("", "run", 1, "of another operator")
 	r.must(os.Rename(filepath.Join(other, operator.RecordFile), filepath.Join(dir, operator.RecordFile)))
 	expect("", "run", 1, "is not the card")
-	r.must(os.Rename(filepath.Join(other, ledger.File), filepath.Join(dir, ledger.File)))
+	r.must(os.Rename(filepath.Join(other, sharedb.File), filepath.Join(dir, sharedb.File)))
 	expect("", "run", 1, "wrong password")
-	r.must(os.Remove(filepath.Join(dir, ledger.File)))
+	r.must(os.Remove(filepath.Join(dir, sharedb.File)))
 	expect("", "run", 1, "restore it from a backup")
 	r.must(os.WriteFile(filepath.Join(dir, operator.RecordFile), []byte("{"), 0o600))
 	expect("", "run", 1, operator.RecordFile)

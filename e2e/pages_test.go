@@ -13,14 +13,14 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/report"
-	"github.com/splitkey/splitkey/internal/outcome"
-	"github.com/splitkey/splitkey/internal/status"
-	"github.com/splitkey/splitkey/internal/status/page"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/monitor/page"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 const enter, leftArrow = 13, 37
@@ -48,8 +48,8 @@ func TestStatusPage(t *testing.T) {
 	b.see("#verdict", "8 validators are one failure from stopping", "4 unlinked")
 	b.see("#risk", "brink", "(1 of 4)")
 	kill(3)
-	b.see("#verdict", "Duty missed: "+outcome.NoQuorum.Advice().Meaning, "3 absent", "4 absent", outcome.NoQuorum.Advice().Fix)
-	b.see("#slot-readout", "2 missed: "+outcome.NoQuorum.Advice().Meaning)
+	b.see("#verdict", "Duty missed: "+tracker.NoQuorum.Advice().Meaning, "3 absent", "4 absent", tracker.NoQuorum.Advice().Fix)
+	b.see("#slot-readout", "2 missed: "+tracker.NoQuorum.Advice().Meaning)
 	b.see("#risk", "stopped", "(2 of 4)")
 	if text := b.eval(`document.querySelector("#verdict .tags").innerText`); strings.Contains(text, "2") {
 		t.Errorf("operator 2 is blamed: %s", text)
@@ -81,23 +81,23 @@ func TestStatusPageWithHostileNames(t *testing.T) {
 	t.Parallel()
 	b := newBrowser(t)
 	markup := `<img src="//elsewhere.invalid/` + strings.Repeat("W", 100) + `">`
-	o := status.Overview{Name: markup, SlotMS: 12_000, DeadlineMS: 4000, SlotsPerEpoch: 32, NowMS: 12_000 * 12_345_678}
+	o := monitor.Overview{Name: markup, SlotMS: 12_000, DeadlineMS: 4000, SlotsPerEpoch: 32, NowMS: 12_000 * 12_345_678}
 	o.Validators, o.Links.Peers, o.Risk.Brink = 30_000, 599, 29_000
 	o.Beacons = []beacon.Health{{Address: markup, Problem: markup}}
-	miss := outcome.Duty{Slot: 12_345_678, Kind: "attestation", Validator: 2_000_000, Outcome: outcome.Missed, Reason: outcome.NoQuorum, Detail: markup}
+	miss := tracker.Duty{Slot: 12_345_678, Kind: "attestation", Validator: 2_000_000, Outcome: tracker.Missed, Reason: tracker.NoQuorum, Detail: markup}
 	for id := range cluster.OperatorID(200) {
-		o.Peers = append(o.Peers, status.Peer{ID: id + 1, Name: markup, Seats: 30_000, Conduct: outcome.Lying, ConductCounts: outcome.ConductCounts{Duties: 9, Absent: 1, Late: 9, Lies: 100_000}})
+		o.Peers = append(o.Peers, monitor.Peer{ID: id + 1, Name: markup, Seats: 30_000, Conduct: tracker.Lying, ConductCounts: tracker.ConductCounts{Duties: 9, Absent: 1, Late: 9, Lies: 100_000}})
 		if id < 100 {
-			o.Risk.Validators = append(o.Risk.Validators, status.ValidatorAtRisk{Index: 2_000_000 + duty.ValidatorIndex(id), Members: 13, Failing: []cluster.OperatorID{1, 2, 3, 4}, Fenced: true})
+			o.Risk.Validators = append(o.Risk.Validators, monitor.ValidatorAtRisk{Index: 2_000_000 + duty.ValidatorIndex(id), Members: 13, Failing: []cluster.OperatorID{1, 2, 3, 4}, Fenced: true})
 		}
 		if id < 13 {
-			miss.Members = append(miss.Members, outcome.Member{ID: id + 1, Conduct: outcome.Late, HeardMS: 3999, PartialMS: 3999})
+			miss.Members = append(miss.Members, tracker.Member{ID: id + 1, Conduct: tracker.Late, HeardMS: 3999, PartialMS: 3999})
 		}
 	}
-	o.Misses = []outcome.Duty{miss}
+	o.Misses = []tracker.Duty{miss}
 	mux := http.NewServeMux()
 	mux.Handle("/", page.Handler())
-	for path, answer := range map[string]any{"/v1/overview": o, "/v1/reasons": outcome.Catalogue, "/v1/duties": nil} {
+	for path, answer := range map[string]any{"/v1/overview": o, "/v1/reasons": tracker.Catalogue, "/v1/duties": nil} {
 		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
 	}
 	server := httptest.NewServer(mux)
@@ -130,7 +130,7 @@ func TestReportPage(t *testing.T) {
 	b.see(".figures", fmt.Sprint(figures.Landed, " of ", figures.Duties))
 	b.see("#course", "pause 2", "excused 2")
 	b.see("#misses", "More than f members were faulty", "pause in 4")
-	b.see("#own-reasons", outcome.NoQuorum.Advice().Meaning)
+	b.see("#own-reasons", tracker.NoQuorum.Advice().Meaning)
 	drawn := `[...document.querySelectorAll(%q)].some(e => e.getBBox().width > 1 && e.getBBox().height > 1)`
 	for _, bars := range []string{"#course .data", "#course .fault", "#spread .pale"} {
 		if b.eval(fmt.Sprintf(drawn, "rect:is("+bars+")")) != "true" {

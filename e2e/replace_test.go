@@ -13,14 +13,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the scenario in which operator 1 is replaced")
@@ -29,7 +29,7 @@ var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the s
 type replacement struct {
 	*run
 	before   record.Cluster
-	after    *deed.ClusterFile
+	after    *manifest.ClusterFile
 	deposits []deposit.Data // by index
 	liars    map[uint32]bool
 }
@@ -66,7 +66,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
 	faults, err := record.Faults.Load(r.dir)
 	r.must(err)
-	r.after, err = deed.LoadClusterFile(filepath.Join(dir, pool.ClusterFile))
+	r.after, err = manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
 	r.must(err)
 	r.liars, r.deposits = scenario.Faults(faults).Byzantine(), readDeposits(t, dir)
 	for liar := range r.liars {
@@ -81,7 +81,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 }
 
 func depositFiles(poolDir string) []string {
-	paths, _ := filepath.Glob(filepath.Join(poolDir, pool.DepositsDir, "*", "deposit_data.json"))
+	paths, _ := filepath.Glob(filepath.Join(poolDir, coordinator.DepositsDir, "*", "deposit_data.json"))
 	return paths
 }
 
@@ -123,7 +123,7 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 	var registry struct {
 		Validators []struct{ Plan *struct{ Members []uint32 } }
 	}
-	text, err := os.ReadFile(filepath.Join(r.dir, "pool", pool.RegistryFile))
+	text, err := os.ReadFile(filepath.Join(r.dir, "pool", coordinator.RegistryFile))
 	r.must(err)
 	r.must(json.Unmarshal(text, &registry))
 	for _, v := range registry.Validators {
@@ -195,8 +195,8 @@ func (r *replacement) overrun(v duty.ValidatorIndex) bool {
 	return tooMany(first.Operators) || !r.tolerates(first.Operators) && tooMany(r.membersOf(first.PublicKey))
 }
 
-func (r *replacement) membersOf(key bls.PublicKey) (ids []uint32) {
-	for _, m := range r.after.Validators[slices.IndexFunc(r.after.Validators, func(c *deed.Certificate) bool { return c.PublicKey == key })].Members {
+func (r *replacement) membersOf(key tbls.PublicKey) (ids []uint32) {
+	for _, m := range r.after.Validators[slices.IndexFunc(r.after.Validators, func(c *manifest.Certificate) bool { return c.PublicKey == key })].Members {
 		ids = append(ids, uint32(m.ID))
 	}
 	return ids

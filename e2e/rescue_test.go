@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 var replaced = flag.Int("replace.validators", 32, "the size of the run in which an operator is replaced; it sits in two of three")
@@ -60,7 +60,7 @@ func TestReplacingRescuesACommitteeWithALiarAndADeadMember(t *testing.T) {
 		t.Error("the liar told no lie")
 	}
 
-	after, err := deed.LoadClusterFile(filepath.Join(dir, pool.ClusterFile))
+	after, err := manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
 	r.must(err)
 	missed, _ := (&replacement{run: r, before: before, after: after}).attendance()
 	moved, lost := 0, 0

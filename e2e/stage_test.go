@@ -16,19 +16,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/pool"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 const stagePassword = "a password for tests"
@@ -73,33 +73,33 @@ func newStage(t *testing.T, watched string) *stage {
 		return s.chain != nil
 	})
 	network := cluster.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
-	password := keystore.PasswordOf(stagePassword)
-	definition := must(pool.Init(s.path("pool"), pool.Founding{
-		Definition:   deed.PoolDefinition{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
-		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: keystore.Light,
+	password := vault.PasswordOf(stagePassword)
+	definition := must(coordinator.Init(s.path("pool"), coordinator.Founding{
+		Definition:   manifest.PoolDefinition{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
+		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
 	s.ok(disk.Save(s.path("password"), []byte(stagePassword)))
 	for id := 1; id <= 5; id++ {
 		name, listen := fmt.Sprint(id), ports.Addresses[id]
-		record := deed.OperatorRecord{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, Address: listen, Capacity: 100}
+		record := manifest.OperatorRecord{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, Address: listen, Capacity: 100}
 		if name == watched {
 			record.Address = s.eavesdrop(listen)
 		}
 		_, identity, _ := ed25519.GenerateKey(nil)
 		record = must(record.Sign(identity))
-		must(ledger.Create(must(disk.OS(s.path(name))), password, keystore.Light, ledger.NewContents(identity, record)))
+		must(sharedb.Create(must(disk.OS(s.path(name))), password, vault.Light, sharedb.NewContents(identity, record)))
 		s.ok(disk.Save(s.path(name, "password"), []byte(stagePassword)))
 		s.ok(operator.Config{Listen: listen, Beacon: operator.URLs{"http://" + s.address}, PasswordFile: "password"}.Save(s.path(name, operator.ConfigFile)))
-		s.ok(deed.Save(s.path(name, operator.RecordFile), record))
-		s.ok(deed.Save(s.path(name, operator.PoolsDir, "tidewell.json"), definition))
-		s.withPool(func(p *pool.Pool) error { return p.Add(record) })
+		s.ok(manifest.Save(s.path(name, operator.RecordFile), record))
+		s.ok(manifest.Save(s.path(name, operator.PoolsDir, "tidewell.json"), definition))
+		s.withPool(func(p *coordinator.Pool) error { return p.Add(record) })
 	}
 	s.revive()
 	return s
 }
 
-func (s *stage) withPool(do func(*pool.Pool) error) {
-	p := must(pool.Open(s.path("pool"), keystore.PasswordOf(stagePassword)))
+func (s *stage) withPool(do func(*coordinator.Pool) error) {
+	p := must(coordinator.Open(s.path("pool"), vault.PasswordOf(stagePassword)))
 	s.ok(do(p))
 	s.ok(p.Close())
 }
@@ -135,7 +135,7 @@ func (s *stage) revive() {
 	}
 	for _, name := range stageOperators {
 		s.eventually("operator "+name+" is ready", func() bool {
-			client, err := status.Find(s.path(name, operator.StatusFile))
+			client, err := monitor.Find(s.path(name, operator.StatusFile))
 			if err != nil {
 				return false
 			}
@@ -221,8 +221,8 @@ func (s *stage) connect(caller net.Conn, address string) {
 }
 
 // readVault returns what an operator's disk holds now.
-func readVault(t *testing.T, dir string) *ledger.Contents {
-	l, err := operator.OpenShareDB(dir, must(keystore.ReadPassword(filepath.Join(dir, "password"), "password")))
+func readVault(t *testing.T, dir string) *sharedb.Contents {
+	l, err := operator.OpenShareDB(dir, must(vault.ReadPassword(filepath.Join(dir, "password"), "password")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -230,15 +230,15 @@ func readVault(t *testing.T, dir string) *ledger.Contents {
 }
 
 // holds reports whether a vault has, in force or pending, the secret behind one of a validator's share keys.
-func holds(vault *ledger.Contents, key bls.PublicKey, shareKeys []bls.PublicKey) bool {
-	var shares []*bls.SecretKey
+func holds(vault *sharedb.Contents, key tbls.PublicKey, shareKeys []tbls.PublicKey) bool {
+	var shares []*tbls.SecretKey
 	for _, held := range vault.Validators[key].Generations {
 		shares = append(shares, held.Share)
 	}
 	for _, p := range vault.Pending {
 		shares = append(shares, p.Share)
 	}
-	return slices.ContainsFunc(shares, func(s *bls.SecretKey) bool { return s != nil && slices.Contains(shareKeys, s.PublicKey()) })
+	return slices.ContainsFunc(shares, func(s *tbls.SecretKey) bool { return s != nil && slices.Contains(shareKeys, s.PublicKey()) })
 }
 
 // readDeposits returns all that a pool has written, in the order of the files' names.

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/outcome"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // The two collectors of a duty are neighbours, so just one of them is odd and one even.
@@ -32,8 +32,8 @@ events:
   - {at: 11.9, who: {ids: [3]}, do: lie, how: bad_partial}
 `
 
-func (r *run) client(id uint32) *status.Client {
-	client, err := status.Find(filepath.Join(record.OperatorDir(r.dir, id), operator.StatusFile))
+func (r *run) client(id uint32) *monitor.Client {
+	client, err := monitor.Find(filepath.Join(record.OperatorDir(r.dir, id), operator.StatusFile))
 	r.must(err)
 	return client
 }
@@ -48,10 +48,10 @@ func (r *run) ending(id uint32, slot duty.Slot) string {
 			continue
 		}
 		end := "done"
-		if duties[0].Outcome == outcome.Missed {
+		if duties[0].Outcome == tracker.Missed {
 			end = string(duties[0].Reason)
 		}
-		for _, conduct := range outcome.Faults {
+		for _, conduct := range tracker.Faults {
 			if ids := duties[0].Culprits(conduct); ids != nil {
 				end += fmt.Sprint(" ", conduct, ids)
 			}

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
@@ -96,9 +96,9 @@ func nextOverview(ctx context.Context, client *chain.Client) (chain.Overview, er
 }
 
 func deposit(ctx context.Context, client *chain.Client, fileOrKey string) ([]duty.ValidatorIndex, error) {
-	var key bls.PublicKey
+	var key tbls.PublicKey
 	if key.UnmarshalText([]byte(fileOrKey)) == nil {
-		return client.Add(ctx, []bls.PublicKey{key})
+		return client.Add(ctx, []tbls.PublicKey{key})
 	}
 	text, err := os.ReadFile(fileOrKey)
 	if err != nil {
@@ -120,7 +120,7 @@ func elsewhereCommand() *cobra.Command {
 	client := chainFlag(cmd)
 	stop := cmd.Flags().Bool("stop", false, "that client stops: this epoch is its last")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var key bls.PublicKey
+		var key tbls.PublicKey
 		if err := key.UnmarshalText([]byte(args[0])); err != nil {
 			return fmt.Errorf("give a validator's public key: %w", err)
 		}

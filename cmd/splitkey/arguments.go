@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/crypto/sha3"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 func requireFlags(cmd *cobra.Command, flags ...string) {
@@ -32,13 +32,13 @@ func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
 }
 
 // validatorArgs adds --all to a command whose arguments are validators' keys, and returns where they will be. With --all the list is empty.
-func validatorArgs(cmd *cobra.Command) *[]bls.PublicKey {
-	all, keys := cmd.Flags().Bool("all", false, "all of the pool's validators"), new([]bls.PublicKey)
+func validatorArgs(cmd *cobra.Command) *[]tbls.PublicKey {
+	all, keys := cmd.Flags().Bool("all", false, "all of the pool's validators"), new([]tbls.PublicKey)
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if *all == (len(args) > 0) {
 			return errors.New("give either the validators' public keys or --all")
 		}
-		*keys = make([]bls.PublicKey, len(args))
+		*keys = make([]tbls.PublicKey, len(args))
 		for i, arg := range args {
 			// The launchpad's files have no 0x.
 			if (*keys)[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(arg, "0x"))) != nil {

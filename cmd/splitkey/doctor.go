@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/doctor"
+	"github.com/splitkey/splitkey/internal/node/doctor"
 )
 
 func doctorCommand(o *options) *cobra.Command {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // checkUnused keeps a second init from touching anything.
@@ -30,18 +30,18 @@ func (o *options) whileStopped(do func() error) error {
 }
 
 // operatorsRecord returns the card of the operator whose folder this is.
-func (o *options) operatorsRecord() (deed.OperatorRecord, error) {
-	if !o.has(operator.RecordFile) && !o.has(ledger.File) {
-		return deed.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
+func (o *options) operatorsRecord() (manifest.OperatorRecord, error) {
+	if !o.has(operator.RecordFile) && !o.has(sharedb.File) {
+		return manifest.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
 	}
-	record, err := deed.LoadOperatorRecord(o.path(operator.RecordFile))
+	record, err := manifest.LoadOperatorRecord(o.path(operator.RecordFile))
 	if err != nil {
 		return record, fmt.Errorf("%w; `splitkey card` writes it again", err)
 	}
 	return record, nil
 }
 
-func (o *options) openShareDB(config operator.Config) (*ledger.DB, error) {
+func (o *options) openShareDB(config operator.Config) (*sharedb.DB, error) {
 	password, err := o.password(config.PasswordPath(o.dir))
 	if err != nil {
 		return nil, err

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/codec"
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/samples"
-	"github.com/splitkey/splitkey/internal/parley"
 )
 
 const formatsDocument, fieldsDocument = "docs/formats.md", "docs/formats-fields.md"
@@ -100,14 +100,14 @@ type stepSchema struct {
 	question, answer reflect.Type
 }
 
-func schemaOf[Q, A any](s parley.Step[Q, A]) stepSchema {
+func schemaOf[Q, A any](s keyapi.Step[Q, A]) stepSchema {
 	return stepSchema{s.Name, reflect.TypeFor[Q](), reflect.TypeFor[A]()}
 }
 
 var stepSchemas = []stepSchema{
-	schemaOf(parley.Greet), schemaOf(parley.Meet), schemaOf(parley.Open), schemaOf(parley.Exchange), schemaOf(parley.Justify),
-	schemaOf(parley.OpenJustification), schemaOf(parley.Store), schemaOf(parley.Handover), schemaOf(parley.Commit), schemaOf(parley.List),
-	schemaOf(parley.Survey), schemaOf(parley.ListPeerStats), schemaOf(parley.Exit), schemaOf(parley.Discard),
+	schemaOf(keyapi.Greet), schemaOf(keyapi.Meet), schemaOf(keyapi.Open), schemaOf(keyapi.Exchange), schemaOf(keyapi.Justify),
+	schemaOf(keyapi.OpenJustification), schemaOf(keyapi.Store), schemaOf(keyapi.Handover), schemaOf(keyapi.Commit), schemaOf(keyapi.List),
+	schemaOf(keyapi.Survey), schemaOf(keyapi.ListPeerStats), schemaOf(keyapi.Exit), schemaOf(keyapi.Discard),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

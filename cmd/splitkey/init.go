@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func initCommand(o *options) *cobra.Command {
@@ -25,7 +25,7 @@ The settings that are given here, by flag or variable, are written to config.yam
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
 		Args: cobra.NoArgs,
 	}
-	var record deed.OperatorRecord
+	var record manifest.OperatorRecord
 	recordFlags(cmd, &record)
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "its number, which no operator that it sits with may have (default: taken from its identity)")
@@ -33,7 +33,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
 	requireFlags(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := o.checkUnused(ledger.File, operator.RecordFile, operator.ConfigFile); err != nil {
+		if err := o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile); err != nil {
 			return err
 		}
 		config, err := firstConfig(cmd, record.Address)
@@ -52,11 +52,11 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if record, err = record.Sign(identity); err != nil {
 			return err
 		}
-		if err := o.createOperator(ledger.NewContents(identity, record), config); err != nil {
+		if err := o.createOperator(sharedb.NewContents(identity, record), config); err != nil {
 			return err
 		}
 		say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
-		say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.RecordFile), o.path(ledger.File))
+		say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.RecordFile), o.path(sharedb.File))
 		return nil
 	}
 	return cmd
@@ -75,7 +75,7 @@ func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
 	return config, err
 }
 
-func (o *options) createOperator(contents *ledger.Contents, config operator.Config) error {
+func (o *options) createOperator(contents *sharedb.Contents, config operator.Config) error {
 	password, err := o.newPassword()
 	if err != nil {
 		return err
@@ -85,9 +85,9 @@ func (o *options) createOperator(contents *ledger.Contents, config operator.Conf
 		if err != nil {
 			return err
 		}
-		if _, err := ledger.Create(fs, password, keystore.Strong, contents); err != nil {
+		if _, err := sharedb.Create(fs, password, vault.Strong, contents); err != nil {
 			return err
 		}
-		return errors.Join(config.Save(o.path(operator.ConfigFile)), deed.Save(o.path(operator.RecordFile), contents.Record))
+		return errors.Join(config.Save(o.path(operator.ConfigFile)), manifest.Save(o.path(operator.RecordFile), contents.Record))
 	})
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/release"
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 )
 
 func main() {
@@ -23,7 +23,7 @@ func newCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "splitkey",
 		Short:         "Run Ethereum validators so that no machine holds a key or can sign alone",
-		Version:       release.Version(),
+		Version:       buildinfo.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // These tests are of what goes wrong. The walk-throughs in docs/, which e2e runs, are of what goes right.
@@ -68,14 +68,14 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s.fails("serve --dir a impostor/charter.json", "is not the same")
 
 	// A thief has the pool key, and brings a name and a guardian of its own.
-	definition, err := deed.LoadPoolDefinition("p/charter.json")
+	definition, err := manifest.LoadPoolDefinition("p/charter.json")
 	s.must(err)
 	key := newKey()
 	publish := func(name string, network cluster.Network) {
 		definition.Name, definition.Network = name, network
 		signed, err := definition.Sign(key, newKey())
 		s.must(err)
-		s.must(deed.Save(name+".json", signed))
+		s.must(manifest.Save(name+".json", signed))
 	}
 	publish("victim", definition.Network)
 	publish("thief", definition.Network)
@@ -168,7 +168,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 		{"--all", "not confirmed"},
 		{"--all --save password", "exists already"},
 		{"--yes " + secret, "no validator's public key"},
-		{"--yes " + bls.PublicKey{}.String(), "no validator of this pool"},
+		{"--yes " + tbls.PublicKey{}.String(), "no validator of this pool"},
 	})
 	s.fails("pool broadcast --dir p p/charter.json", "no list of exits")
 	s.fails("pool import --dir p password", "history")
@@ -184,21 +184,21 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	s.fails("verify forged.json", "not as its pool signed it")
 	s.fails("verify p/cluster.json --deposits p/charter.json", "no list of deposits")
 
-	key, _ := bls.GenerateKey(rand.Reader)
+	key, _ := tbls.GenerateKey(rand.Reader)
 	sign := func(address byte, gwei uint64, fork duty.Version) deposit.Data {
 		credentials, _ := deposit.NewCredentials(deposit.Execution, duty.Address{address})
 		m := deposit.Message{PublicKey: key.PublicKey(), Credentials: credentials, Gwei: gwei}
 		root := m.SigningRoot(fork)
-		return deposit.Data{Message: m, Signature: key.Sign(bls.Hash(root[:])), GenesisForkVersion: fork}
+		return deposit.Data{Message: m, Signature: key.Sign(tbls.Hash(root[:])), GenesisForkVersion: fork}
 	}
 	good, unsigned := sign(1, 32e9, duty.Version{}), sign(1, 32e9, duty.Version{})
 	unsigned.Signature = sign(2, 32e9, duty.Version{}).Signature
-	sharing := deed.Sharing{PublicKey: good.PublicKey, ValidatorParameters: deed.ValidatorParameters{Credentials: good.Credentials, Gwei: good.Gwei}}
-	file := &deed.ClusterFile{Validators: []*deed.Certificate{{Sharing: sharing}}}
+	sharing := manifest.Sharing{PublicKey: good.PublicKey, ValidatorParameters: manifest.ValidatorParameters{Credentials: good.Credentials, Gwei: good.Gwei}}
+	file := &manifest.ClusterFile{Validators: []*manifest.Certificate{{Sharing: sharing}}}
 	for i, deposits := range [][]deposit.Data{
 		{good}, nil, {}, {good, good}, {unsigned}, {sign(2, 32e9, duty.Version{})}, {sign(1, 31e9, duty.Version{})}, {sign(1, 32e9, duty.Version{1})},
 	} {
-		s.must(deed.Save("deposits.json", deposits))
+		s.must(manifest.Save("deposits.json", deposits))
 		cmd := verifyCommand()
 		cmd.SetOut(io.Discard)
 		if err := verifyDeposits(cmd, file, "deposits.json"); (err == nil) != (i == 0) {

@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 const (
@@ -34,12 +34,12 @@ func (o *options) has(name string) bool {
 }
 
 // password returns the folder's password, from the first file that is named or else from the terminal.
-func (o *options) password(configured string) (keystore.Password, error) {
-	return askPassword(keystore.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
+func (o *options) password(configured string) (vault.Password, error) {
+	return askPassword(vault.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
 }
 
-func (o *options) newPassword() (keystore.Password, error) {
-	return askPassword(keystore.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
+func (o *options) newPassword() (vault.Password, error) {
+	return askPassword(vault.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
 }
 
 func (o *options) namedPasswordFile() string {
@@ -47,11 +47,11 @@ func (o *options) namedPasswordFile() string {
 }
 
 // passwordReader is keystore.ReadPassword or keystore.ChoosePassword.
-type passwordReader func(path, what string) (keystore.Password, error)
+type passwordReader func(path, what string) (vault.Password, error)
 
-func askPassword(read passwordReader, path, what, flag string) (keystore.Password, error) {
+func askPassword(read passwordReader, path, what, flag string) (vault.Password, error) {
 	password, err := read(path, what)
-	if errors.Is(err, keystore.ErrNoTerminal) {
+	if errors.Is(err, vault.ErrNoTerminal) {
 		err = fmt.Errorf("%w: name a file that holds it with --%s", err, flag)
 	}
 	return password, err

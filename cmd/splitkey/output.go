@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/base/fanout"
 )
 
 // say prints a line of a command's result.

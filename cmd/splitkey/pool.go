@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // poolConfigFile saves naming the beacon node in every command.
@@ -49,7 +49,7 @@ func poolCommand(common *options) *cobra.Command {
 			o.beacons = fromEnvironment("beacon", operator.URLList)
 		}
 	}
-	cmd.PersistentFlags().DurationVar(&o.timeout, "patience", pool.DefaultTimeout, "how long an operator may take over a small request")
+	cmd.PersistentFlags().DurationVar(&o.timeout, "patience", coordinator.DefaultTimeout, "how long an operator may take over a small request")
 	return cmd
 }
 
@@ -59,7 +59,7 @@ func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
 	requireFlags(cmd, "guardian")
 }
 
-func (o *poolOptions) guardianPassword(read passwordReader) (keystore.Password, error) {
+func (o *poolOptions) guardianPassword(read passwordReader) (vault.Password, error) {
 	return askPassword(read, o.guardianPasswordFile, "guardian's password", "guardian-password-file")
 }
 
@@ -82,14 +82,14 @@ func (o *poolOptions) node() (*beacon.Client, error) {
 
 // openPool is a pool as a command has it.
 type openPool struct {
-	*pool.Pool
+	*coordinator.Pool
 	cmd  *cobra.Command
 	node *beacon.Client
 }
 
 // withPool unlocks the pool for some work. The first interrupt lets that work save what it has done.
 func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, openPool) error) (err error) {
-	if !o.has(pool.DefinitionFile) {
+	if !o.has(coordinator.DefinitionFile) {
 		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`", filepath.Clean(o.dir))
 	}
 	p := openPool{cmd: cmd}
@@ -100,12 +100,12 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	if err != nil {
 		return err
 	}
-	if p.Pool, err = pool.Open(o.dir, password); err != nil {
+	if p.Pool, err = coordinator.Open(o.dir, password); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
 	if o.guardian != "" {
-		if password, err = o.guardianPassword(keystore.ReadPassword); err != nil {
+		if password, err = o.guardianPassword(vault.ReadPassword); err != nil {
 			return err
 		}
 		if err := p.UnlockGuardian(o.guardian, password); err != nil {
@@ -137,7 +137,7 @@ func (p openPool) operatorIDs(names []string) (ids []cluster.OperatorID, _ error
 }
 
 // report prints what came of a ceremony, with done for the validators that succeeded and idle if there was nothing to do.
-func (p openPool) report(outcome *pool.Outcome, err error, done func(validators string), idle string) error {
+func (p openPool) report(outcome *coordinator.Outcome, err error, done func(validators string), idle string) error {
 	if outcome == nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/deed"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 func addCommand(o *poolOptions) *cobra.Command {
@@ -15,9 +15,9 @@ func addCommand(o *poolOptions) *cobra.Command {
 		Short: "Take in operators' cards, or newer editions of them",
 		Args:  withUsage(cobra.MinimumNArgs(1)),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
-			records := make([]deed.OperatorRecord, len(paths))
+			records := make([]manifest.OperatorRecord, len(paths))
 			for i, path := range paths {
-				if records[i], err = deed.LoadOperatorRecord(path); err != nil {
+				if records[i], err = manifest.LoadOperatorRecord(path); err != nil {
 					return err
 				}
 			}
@@ -38,7 +38,7 @@ func addCommand(o *poolOptions) *cobra.Command {
 }
 
 // checkSequences refuses a card that would change nothing at the pool, or nothing at its operator's peers.
-func checkSequences(held, records []deed.OperatorRecord) error {
+func checkSequences(held, records []manifest.OperatorRecord) error {
 	for _, record := range records {
 		for _, old := range held {
 			if old.Member() == record.Member() && old.Sequence >= record.Sequence && old.Signature != record.Signature {

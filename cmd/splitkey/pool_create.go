@@ -7,14 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/deposit"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // mostPlanned is far above any pool, and keeps a slip of the hand from filling the memory.
 const mostPlanned = 1 << 20
 
-func validatorOptionFlags(cmd *cobra.Command, w *pool.ValidatorOptions) {
+func validatorOptionFlags(cmd *cobra.Command, w *coordinator.ValidatorOptions) {
 	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the charter's)")
 	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "what their blocks say (default: the charter's)")
 }
@@ -28,7 +28,7 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
-	var options pool.ValidatorOptions
+	var options coordinator.ValidatorOptions
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 func exitCommand(o *poolOptions) *cobra.Command {
@@ -49,7 +49,7 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 			if len(exits) > 0 && *save == "" {
 				err = errors.Join(err, broadcast(ctx, cmd, p.node, exits))
 			} else if len(exits) > 0 {
-				if err := deed.Save(*save, exits); err != nil {
+				if err := manifest.Save(*save, exits); err != nil {
 					return err
 				}
 				say(cmd, "Saved %s in %s. Keep it private: whoever has it can send them.", counted(len(exits), "exit"), *save)
@@ -65,7 +65,7 @@ func confirmExits(cmd *cobra.Command, which string) error {
 }
 
 // staying returns those of these validators, or of all, that have not begun to leave.
-func (p openPool) staying(ctx context.Context, keys []bls.PublicKey) ([]bls.PublicKey, error) {
+func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if len(keys) == 0 {
 		status, err := p.Summary(ctx) // the book may be old, and lack some
 		if err != nil {
@@ -82,7 +82,7 @@ func (p openPool) staying(ctx context.Context, keys []bls.PublicKey) ([]bls.Publ
 	if err != nil {
 		return nil, err
 	}
-	staying := slices.DeleteFunc(slices.Clone(keys), func(key bls.PublicKey) bool { return onChain[key].Status.Leaving() })
+	staying := slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return onChain[key].Status.Leaving() })
 	if leaving := len(keys) - len(staying); leaving > 0 || len(keys) == 0 {
 		say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", counted(leaving, "validator"))
 	}
@@ -101,8 +101,8 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var exits []pool.Exit
-		unsigned := func(e pool.Exit) bool { return e.Signature == bls.Signature{} }
+		var exits []coordinator.Exit
+		unsigned := func(e coordinator.Exit) bool { return e.Signature == tbls.Signature{} }
 		if json.Unmarshal(data, &exits) != nil || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
 			return fmt.Errorf("%s is damaged, or no list of exits", args[0])
 		}
@@ -122,7 +122,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 }
 
 // broadcast goes on after a refusal, since those that were sent before are refused the second time.
-func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []pool.Exit) error {
+func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
 	refused := 0
 	err := inParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
 		e := exits[i]

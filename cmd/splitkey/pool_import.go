@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/eip2335"
-	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 func importCommand(o *poolOptions) *cobra.Command {
@@ -25,7 +25,7 @@ If they have refused, stop the other client and import the key again.`,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json",
 		Args:    withUsage(cobra.MinimumNArgs(1)),
 	}
-	var options pool.ValidatorOptions
+	var options coordinator.ValidatorOptions
 	passwordFile := cmd.Flags().String("keystore-password-file", "", "a private `FILE` with the keystores' password (default: ask)")
 	history := cmd.Flags().String("history", "", "the `FILE` with all that the keys have signed, in the format of EIP-3076")
 	noHistory := cmd.Flags().Bool("no-history", false, "the keys have never signed, or their history is lost")
@@ -40,7 +40,7 @@ If they have refused, stop the other client and import the key again.`,
 			return errors.New("name the keys' history with --history")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			password, err := askPassword(keystore.ReadPassword, *passwordFile, "keystores' password", "keystore-password-file")
+			password, err := askPassword(vault.ReadPassword, *passwordFile, "keystores' password", "keystore-password-file")
 			if err != nil {
 				return err
 			}
@@ -61,12 +61,12 @@ If they have refused, stop the other client and import the key again.`,
 }
 
 // sayMembers shows who got the shares. The book chose them, and whoever can write the folder can change that.
-func (p openPool) sayMembers(keys []pool.WholeKey) {
+func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	if len(keys) > mostListed {
 		say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
 		return
 	}
-	given := map[bls.PublicKey]bool{}
+	given := map[tbls.PublicKey]bool{}
 	for _, key := range keys {
 		given[key.Secret.PublicKey()] = true
 	}
@@ -79,21 +79,21 @@ func (p openPool) sayMembers(keys []pool.WholeKey) {
 }
 
 // decrypt opens keystores, and gives each key its part of the history, if a file is named.
-func (p openPool) decrypt(ctx context.Context, paths []string, password keystore.Password, historyFile string) (_ []pool.WholeKey, err error) {
+func (p openPool) decrypt(ctx context.Context, paths []string, password vault.Password, historyFile string) (_ []coordinator.WholeKey, err error) {
 	var history watermarks
 	if historyFile != "" {
 		if history, err = readHistory(historyFile, p.Definition().Network); err != nil {
 			return nil, err
 		}
 	}
-	keys := make([]pool.WholeKey, len(paths))
+	keys := make([]coordinator.WholeKey, len(paths))
 	const atOnce = 4 // each takes 256 MiB
 	return keys, inParallel(p.cmd, "opening keystores", atOnce, len(paths), func(i int) error {
 		data, err := os.ReadFile(paths[i])
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		secret, err := eip2335.DecryptKeystore(data, password)
+		secret, err := migrate.DecryptKeystore(data, password)
 		if err != nil {
 			return fmt.Errorf("%s: %w", paths[i], err)
 		}
@@ -101,7 +101,7 @@ func (p openPool) decrypt(ctx context.Context, paths []string, password keystore
 		if historyFile != "" && !listed {
 			return fmt.Errorf("%s says nothing of the key in %s: export it from the client that ran that key, or import the key apart with --no-history", historyFile, paths[i])
 		}
-		keys[i] = pool.WholeKey{Secret: secret, History: watermark}
+		keys[i] = coordinator.WholeKey{Secret: secret, History: watermark}
 		return nil
 	})
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 func poolInitCommand(o *poolOptions) *cobra.Command {
@@ -28,7 +28,7 @@ so keep that on another disk, under another password. The withdrawal address can
     --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault`,
 		Args: cobra.NoArgs,
 	}
-	f := pool.Founding{Cost: keystore.Strong}
+	f := coordinator.Founding{Cost: vault.Strong}
 	cmd.Flags().StringVar(&f.Definition.Name, "name", "", "what operators will call this pool")
 	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
 	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
@@ -36,7 +36,7 @@ so keep that on another disk, under another password. The withdrawal address can
 	o.guardianFlags(cmd)
 	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := cmp.Or(o.checkUnused(pool.DefinitionFile), o.checkNewGuardian()); err != nil {
+		if err := cmp.Or(o.checkUnused(coordinator.DefinitionFile), o.checkNewGuardian()); err != nil {
 			return err
 		}
 		if len(o.beacons) == 0 {
@@ -50,18 +50,18 @@ so keep that on another disk, under another password. The withdrawal address can
 		if f.Password, err = o.newPassword(); err != nil {
 			return err
 		}
-		if f.GuardianPassword, err = o.guardianPassword(keystore.ChoosePassword); err != nil {
+		if f.GuardianPassword, err = o.guardianPassword(vault.ChoosePassword); err != nil {
 			return err
 		}
 		if bytes.Equal(f.Password.Plaintext(), f.GuardianPassword.Plaintext()) {
 			return errors.New("the guardian needs a password of its own, or whoever steals one key has both")
 		}
-		definition, err := pool.Init(o.dir, f)
+		definition, err := coordinator.Init(o.dir, f)
 		if err != nil {
 			return err
 		}
 		describeDefinition(cmd, definition)
-		say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(pool.DefinitionFile), o.guardian)
+		say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(coordinator.DefinitionFile), o.guardian)
 		config, err := yaml.Marshal(poolConfig{o.beacons})
 		return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
 	}

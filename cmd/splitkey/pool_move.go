@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 const aboutResharing = `
@@ -19,7 +19,7 @@ func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&o.without, "without", nil, "`OPERATORS` that may be left with no share, even if a committee then has none to spare")
 }
 
-func (p openPool) reportResharing(outcome *pool.Outcome, err error, idle string) error {
+func (p openPool) reportResharing(outcome *coordinator.Outcome, err error, idle string) error {
 	return p.report(outcome, err, func(validators string) {
 		say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, `splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
 	}, idle)

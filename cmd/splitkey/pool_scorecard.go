@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 func scorecardCommand(o *poolOptions) *cobra.Command {
@@ -29,7 +29,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-func printScorecard(cmd *cobra.Command, record pool.Scorecard) {
+func printScorecard(cmd *cobra.Command, record coordinator.Scorecard) {
 	rows, unknown := []string{"OPERATOR\tSEATS\tABSENT OR LATE\t"}, 0
 	for i, s := range record.Operators {
 		failed, note := fmt.Sprintf("%.1f%%", 100*s.Failed), ""

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/pool"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // mostListed is how many validators get a line each without being asked for.
@@ -62,7 +62,7 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 	return strings.Join(names, ", ")
 }
 
-func (p openPool) printStatus(cmd *cobra.Command, status pool.Summary) {
+func (p openPool) printStatus(cmd *cobra.Command, status coordinator.Summary) {
 	names, notes, ready := p.names(), map[string]int{}, 0
 	for _, v := range status.Validators {
 		for note, ids := range map[string][]cluster.OperatorID{

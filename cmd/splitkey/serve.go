@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func serveCommand(o *options) *cobra.Command {
@@ -52,9 +52,9 @@ validators that it has, until the pool replaces it.`,
 	return cmd
 }
 
-func (o *options) served() (definitions []deed.PoolDefinition, _ error) {
-	for _, path := range deed.Files(o.path(operator.PoolsDir)) {
-		definition, err := deed.LoadPoolDefinition(path)
+func (o *options) served() (definitions []manifest.PoolDefinition, _ error) {
+	for _, path := range manifest.Files(o.path(operator.PoolsDir)) {
+		definition, err := manifest.LoadPoolDefinition(path)
 		if err != nil {
 			return nil, fmt.Errorf("%w; that pool is not served until you remove the file and serve it again", err)
 		}
@@ -63,8 +63,8 @@ func (o *options) served() (definitions []deed.PoolDefinition, _ error) {
 	return definitions, nil
 }
 
-func (o *options) serve(cmd *cobra.Command, record deed.OperatorRecord, served []deed.PoolDefinition, path string) error {
-	definition, err := deed.LoadPoolDefinition(path)
+func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, served []manifest.PoolDefinition, path string) error {
+	definition, err := manifest.LoadPoolDefinition(path)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (o *options) serve(cmd *cobra.Command, record deed.OperatorRecord, served [
 				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
 		}
 	}
-	if err := deed.Save(filepath.Join(o.path(operator.PoolsDir), definition.Name+".json"), definition); err != nil {
+	if err := manifest.Save(filepath.Join(o.path(operator.PoolsDir), definition.Name+".json"), definition); err != nil {
 		return err
 	}
 	say(cmd, "%s now serves:", record.Name)
@@ -105,7 +105,7 @@ func (o *options) ceaseToServe(cmd *cobra.Command, name string) error {
 	return err
 }
 
-func describeDefinition(cmd *cobra.Command, c deed.PoolDefinition) {
+func describeDefinition(cmd *cobra.Command, c manifest.PoolDefinition) {
 	say(cmd, "pool %s\n  pool key            %v\n  guardian key        %v\n  withdrawal address  %v\n  fee recipient       %v\n  network             %v",
 		c.Name, c.Key, c.Guardian, c.Withdrawal, c.FeeRecipient, c.Network.GenesisValidatorsRoot)
 }

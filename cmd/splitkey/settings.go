@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const settingsHelp = `Each setting has one name in three places: --log-level, SPLITKEY_LOG_LEVEL, and log_level in config.yaml.

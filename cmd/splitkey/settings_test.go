@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // configOf returns what `splitkey run` would go by.
@@ -30,7 +30,7 @@ func configOf(t *testing.T, file string, flags ...string) operator.Config {
 }
 
 func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
-	key := bls.PublicKey{1}
+	key := tbls.PublicKey{1}
 	samples := map[operator.Form]struct {
 		file  string
 		typed []string

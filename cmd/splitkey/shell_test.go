@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/keystore"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 )
 
@@ -30,8 +30,8 @@ type shell struct {
 func newShell(t *testing.T) *shell {
 	t.Chdir(t.TempDir())
 	t.Setenv(passwordVariable, "password")
-	strong := keystore.Strong
-	keystore.Strong = keystore.Light
+	strong := vault.Strong
+	vault.Strong = vault.Light
 	s := &shell{T: t}
 	for _, name := range []string{"password", "second"} {
 		s.write(name, name+secret)
@@ -46,7 +46,7 @@ func newShell(t *testing.T) *shell {
 	t.Cleanup(func() {
 		stop()
 		_, _ = io.Copy(io.Discard, said)
-		keystore.Strong = strong
+		vault.Strong = strong
 	})
 	line, err := bufio.NewReader(said).ReadString('\n')
 	s.must(err)
@@ -100,10 +100,10 @@ func initOperator(name string) string {
 	return "init --address 127.0.0.1:1 --capacity 5 --beacon BEACON --dir " + name + " --name " + name
 }
 
-func (s *shell) newOperator(name string) deed.OperatorRecord {
+func (s *shell) newOperator(name string) manifest.OperatorRecord {
 	s.Helper()
 	s.ok(initOperator(name), "")
-	record, err := deed.LoadOperatorRecord(name + "/card.json")
+	record, err := manifest.LoadOperatorRecord(name + "/card.json")
 	s.must(err)
 	return record
 }

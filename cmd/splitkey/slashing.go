@@ -9,15 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/interchange"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-type watermarks = map[bls.PublicKey]slashing.Watermark
+type watermarks = map[tbls.PublicKey]slashing.Watermark
 
 func slashingCommand(o *options) *cobra.Command {
 	return commandGroup("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
@@ -84,7 +84,7 @@ func readHistory(path string, network cluster.Network) (watermarks, error) {
 	if err != nil {
 		return nil, err
 	}
-	history, err := interchange.ParseInterchange(data, network.GenesisValidatorsRoot)
+	history, err := migrate.ParseInterchange(data, network.GenesisValidatorsRoot)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -164,7 +164,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	for key := range history {
 		history[key] = history[key].Max(fence)
 	}
-	data, err := interchange.MarshalInterchange(history, network.GenesisValidatorsRoot)
+	data, err := migrate.MarshalInterchange(history, network.GenesisValidatorsRoot)
 	if err == nil {
 		err = disk.Save(path, data)
 	}

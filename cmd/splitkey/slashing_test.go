@@ -3,14 +3,14 @@ package main
 import (
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/interchange"
-	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
 )
 
 func (s *shell) writeHistory(path string, history watermarks, network cluster.Network) {
-	data, err := interchange.MarshalInterchange(history, network.GenesisValidatorsRoot)
+	data, err := migrate.MarshalInterchange(history, network.GenesisValidatorsRoot)
 	s.must(err)
 	s.write(path, string(data))
 }
@@ -18,7 +18,7 @@ func (s *shell) writeHistory(path string, history watermarks, network cluster.Ne
 func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	s := newShell(t)
 	record := s.newOperator("a")
-	old, ahead := bls.PublicKey{1}, bls.PublicKey{2}
+	old, ahead := tbls.PublicKey{1}, tbls.PublicKey{2}
 	history := watermarks{old: {Source: 1, Target: 3, Slot: 5}, ahead: {Source: 8000, Target: 9000, Slot: 7}}
 	s.writeHistory("ours.json", history, record.Network)
 	s.writeHistory("theirs.json", history, cluster.Network{})

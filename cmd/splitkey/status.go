@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/outcome"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // mostShown is how many of each list fit one screen.
@@ -28,7 +28,7 @@ func statusCommand(o *options) *cobra.Command {
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "", "show the timelines of the duties of the validator with this `INDEX`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := status.Find(o.path(operator.StatusFile))
+		client, err := monitor.Find(o.path(operator.StatusFile))
 		if err != nil {
 			return err
 		}
@@ -45,12 +45,12 @@ func statusCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return show(cmd, *asJSON, overview, func(cmd *cobra.Command, v status.Overview) { printOverview(cmd, v, client.URL()) })
+		return show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) { printOverview(cmd, v, client.URL()) })
 	}
 	return cmd
 }
 
-func printOverview(cmd *cobra.Command, v status.Overview, url string) {
+func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 	say(cmd, "%s (operator %d), slot %d: %s\n", v.Name, v.Operator, v.Slot, cmp.Or(strings.Join(v.Problems, "; "), "ready"))
 	var phases []string
 	for _, l := range v.Latency {
@@ -76,7 +76,7 @@ func printOverview(cmd *cobra.Command, v status.Overview, url string) {
 	}
 	table(cmd, append(rows, "More\t"+url))
 
-	var explained []outcome.Reason
+	var explained []tracker.Reason
 	for _, d := range v.Misses[:min(len(v.Misses), mostShown)] {
 		if explained == nil {
 			say(cmd, "\nThe last misses:")
@@ -89,12 +89,12 @@ func printOverview(cmd *cobra.Command, v status.Overview, url string) {
 	}
 }
 
-func headline(d outcome.Duty) string {
+func headline(d tracker.Duty) string {
 	line := fmt.Sprintf("slot %d, validator %d's %s: %s", d.Slot, d.Validator, d.Kind, d.Outcome)
 	if d.Reason != "" {
 		line += ", " + string(d.Reason)
 	}
-	for _, conduct := range outcome.Faults {
+	for _, conduct := range tracker.Faults {
 		if ids := d.Culprits(conduct); ids != nil {
 			line += fmt.Sprint("; ", conduct, " ", ids)
 		}
@@ -102,7 +102,7 @@ func headline(d outcome.Duty) string {
 	return line
 }
 
-func printTimelines(cmd *cobra.Command, duties []outcome.Duty) {
+func printTimelines(cmd *cobra.Command, duties []tracker.Duty) {
 	if len(duties) == 0 {
 		say(cmd, "No such duty is remembered. Each is shown from its deadline on, and only the latest ones and the latest misses are kept.")
 	}

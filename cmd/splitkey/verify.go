@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/deposit"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 func verifyCommand() *cobra.Command {
@@ -24,7 +24,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 	}
 	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := deed.LoadClusterFile(args[0])
+		file, err := manifest.LoadClusterFile(args[0])
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 	return cmd
 }
 
-func verifyDeposits(cmd *cobra.Command, file *deed.ClusterFile, path string) error {
+func verifyDeposits(cmd *cobra.Command, file *manifest.ClusterFile, path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func verifyDeposits(cmd *cobra.Command, file *deed.ClusterFile, path string) err
 	if len(deposits) == 0 {
 		return errors.New("it holds no deposit")
 	}
-	unused := map[bls.PublicKey]deed.ValidatorParameters{}
+	unused := map[tbls.PublicKey]manifest.ValidatorParameters{}
 	for _, v := range file.Validators {
 		unused[v.PublicKey] = v.ValidatorParameters
 	}

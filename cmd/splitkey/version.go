@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/codec"
-	"github.com/splitkey/splitkey/internal/keystore"
-	"github.com/splitkey/splitkey/internal/mesh"
-	"github.com/splitkey/splitkey/internal/parley"
-	"github.com/splitkey/splitkey/internal/release"
-	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
 func versionCommand() *cobra.Command {
@@ -21,9 +21,9 @@ func versionCommand() *cobra.Command {
 Two releases that print the same formats can run side by side, and take over each other's folders.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			say(cmd, "splitkey %s, built with %s for %s/%s", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			say(cmd, "speaks: links %d, pool requests %d", mesh.Version, parley.Version)
-			say(cmd, "stores: vault %s, slashing store %d", keystore.Version, slashing.StoreVersion)
+			say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
+			say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
 			say(cmd, "records:")
 			for _, format := range codec.Schemas() {
 				say(cmd, "  %s %d", format.Kind, format.Version)

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -26,7 +26,7 @@ func vouchCommand(o *options) *cobra.Command {
 		Long:  vouchWarning,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := status.Find(o.path(operator.StatusFile))
+			client, err := monitor.Find(o.path(operator.StatusFile))
 			if err != nil {
 				return err
 			}

@@ -15,12 +15,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/signer"
-	"github.com/splitkey/splitkey/internal/wire"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Config is who a liar is, and when it lies.
@@ -38,7 +38,7 @@ type Config struct {
 // Accomplice is what one Byzantine operator brings to the gang.
 type Accomplice struct {
 	Identity ed25519.PrivateKey
-	Shares   signer.Shares
+	Shares   slashing.Shares
 }
 
 // glancesPerDeadline is how often an idle liar looks whether a lie has begun or ended.
@@ -67,10 +67,10 @@ type adversary struct {
 	plots    []*plot
 	plotByID map[wire.Instance]*plot
 	fetched  map[duty.Query]*value // nil while the beacon node is being asked
-	digests  map[duty.Message]*bls.Digest
+	digests  map[duty.Message]*tbls.Digest
 
 	memory    memory
-	badPoints []bls.Point
+	badPoints []tbls.Point
 	recorded  []wire.Frame
 	flood     floodState
 }
@@ -99,7 +99,7 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 		rosters:  map[roster][]duty.Duty{},
 		plotByID: map[wire.Instance]*plot{},
 		fetched:  map[duty.Query]*value{},
-		digests:  map[duty.Message]*bls.Digest{},
+		digests:  map[duty.Message]*tbls.Digest{},
 		memory:   memory{signings: map[duty.ValidatorIndex][]*signing{}},
 	}
 	if a.floodPause <= 0 {

@@ -3,12 +3,12 @@ package adversary
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/qbft"
-	"github.com/splitkey/splitkey/internal/wire"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // isBait reports whether a value conflicts with what was signed, before a slot, by a validator that may be asked to sign it.
@@ -98,7 +98,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 			continue
 		}
 		d := a.memory.note(v.Index, frame.Instance.Slot, frame.Message)
-		d.add(bls.Partial{X: v.X(from), Point: signature.Point})
+		d.add(tbls.Partial{X: v.X(from), Point: signature.Point})
 		if a.lies != 0 && a.slash(v, d) {
 			caught = append(caught, v.Index)
 		}
@@ -151,7 +151,7 @@ func (a *adversary) slash(v *cluster.Validator, d *signing) bool {
 	return news
 }
 
-func (a *adversary) submit(v *cluster.Validator, d *signing, signature bls.Signature) {
+func (a *adversary) submit(v *cluster.Validator, d *signing, signature tbls.Signature) {
 	signed := duty.Signed{
 		Duty:    duty.Duty{Kind: d.message.Kind(), Slot: d.slot, Validator: v.Index},
 		Message: d.message, Value: a.memory.valueBehind(d.message), Signature: signature,

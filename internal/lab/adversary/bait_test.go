@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // amnesia stages the attack. In a first slot f members are down, and the liars are honest. Then one

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/qbft"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // takePart plays an honest member's part, bent by each of the plot's lies in turn.

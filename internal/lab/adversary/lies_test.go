@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/qbft"
-	"github.com/splitkey/splitkey/internal/wire"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 func attestation(s duty.Slot) duty.Duty { return duty.Duty{Kind: duty.KindAttestation, Slot: s} }
@@ -173,7 +173,7 @@ func spoilsPartials(n *network) error {
 	frames, _ := fromLiar[*wire.Partials](n)
 	onCurve := 0
 	for _, f := range frames {
-		if _, err := bls.ParseSignature(f.Signatures[0].Point[:]); err == nil {
+		if _, err := tbls.ParseSignature(f.Signatures[0].Point[:]); err == nil {
 			onCurve++
 		}
 	}

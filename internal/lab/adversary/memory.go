@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // How much is remembered: the last signings of each validator, and the last blocks of any.
@@ -24,7 +24,7 @@ type memory struct {
 type signing struct {
 	slot      duty.Slot
 	message   duty.Message
-	partials  []bls.Partial
+	partials  []tbls.Partial
 	cosigned  bool // we have sent our own partial
 	submitted bool
 }
@@ -48,8 +48,8 @@ func (m *memory) note(v duty.ValidatorIndex, slot duty.Slot, message duty.Messag
 	return d
 }
 
-func (d *signing) add(partial bls.Partial) {
-	if !slices.ContainsFunc(d.partials, func(p bls.Partial) bool { return p.X == partial.X }) {
+func (d *signing) add(partial tbls.Partial) {
+	if !slices.ContainsFunc(d.partials, func(p tbls.Partial) bool { return p.X == partial.X }) {
 		d.partials = append(d.partials, partial)
 	}
 }

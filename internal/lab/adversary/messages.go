@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/qbft"
-	"github.com/splitkey/splitkey/internal/wire"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file builds every vote and proof, sound or forged, and puts them into frames.

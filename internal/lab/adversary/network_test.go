@@ -6,19 +6,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/qbft"
-	"github.com/splitkey/splitkey/internal/signer"
-	"github.com/splitkey/splitkey/internal/slashing"
-	"github.com/splitkey/splitkey/internal/wire"
 )
 
 const (
@@ -50,7 +49,7 @@ type node struct {
 	id      cluster.OperatorID
 	honest  *engine.Engine
 	machine engine.Machine
-	signer  *signer.Signer
+	signer  *slashing.Signer
 	down    bool
 	duties  []duty.Duty
 	bait    func(*duty.Attestation)
@@ -125,7 +124,7 @@ func (n *network) boot(o *node) {
 	startup.Hear(n.instant(), 0)
 	o.honest = engine.New(cfg, startup)
 	o.machine, o.down = o.honest, false
-	o.signer = signer.NewSigner(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
+	o.signer = slashing.NewSigner(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
 	if n.lying(o.id) {
 		o.machine = adversary.New(o.honest, adversary.Config{
 			Engine: cfg, Gang: n.gang, Seed: n.seed, FloodPause: 500 * time.Millisecond,
@@ -235,9 +234,9 @@ func (n *network) valueFor(o *node, q duty.Query) duty.Value {
 	return data
 }
 
-func (n *network) verifies(key bls.PublicKey, m duty.Message, signature bls.Signature) bool {
+func (n *network) verifies(key tbls.PublicKey, m duty.Message, signature tbls.Signature) bool {
 	root := n.chain.SigningRoot(m)
-	return bls.Verify(key, bls.Hash(root[:]), signature)
+	return tbls.Verify(key, tbls.Hash(root[:]), signature)
 }
 
 func (n *network) submit(o *node, s duty.Signed) {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
-	"github.com/splitkey/splitkey/internal/qbft"
-	"github.com/splitkey/splitkey/internal/wire"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // plot is the liar's part in one instance. It checks no signature: the honest do not forge them.

@@ -4,16 +4,16 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/wire"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-func (a *adversary) digest(m duty.Message) *bls.Digest {
+func (a *adversary) digest(m duty.Message) *tbls.Digest {
 	if a.digests[m] == nil {
 		root := a.Chain.SigningRoot(m)
-		a.digests[m] = bls.Hash(root[:])
+		a.digests[m] = tbls.Hash(root[:])
 	}
 	return a.digests[m]
 }
@@ -29,7 +29,7 @@ func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) 
 }
 
 // complete returns the validator's signature on a signing, if the gang's shares fill the gap to the threshold.
-func (a *adversary) complete(v *cluster.Validator, d *signing) (signature bls.Signature, ok bool) {
+func (a *adversary) complete(v *cluster.Validator, d *signing) (signature tbls.Signature, ok bool) {
 	if v == nil || d == nil {
 		return signature, false
 	}
@@ -45,9 +45,9 @@ func (a *adversary) complete(v *cluster.Validator, d *signing) (signature bls.Si
 	}
 	partials := slices.Clone(d.partials)
 	for _, id := range holders {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: a.gang[id].Shares[v.GenerationID()].SignPartial(a.digest(d.message))})
+		partials = append(partials, tbls.Partial{X: v.X(id), Point: a.gang[id].Shares[v.GenerationID()].SignPartial(a.digest(d.message))})
 	}
-	signature, err := bls.Combine(partials[:threshold])
+	signature, err := tbls.Combine(partials[:threshold])
 	return signature, err == nil
 }
 
@@ -69,22 +69,22 @@ const orderThirteen = "0e074268358ced055a27ab8de3bbdeb6d0c2949685103095e491dc537
 	"09e0bb9c42f9ea2b05b2db46e0b0d8b48039fdad6642504847e80587d42075ea04ad3374ae459a306b03f82bea7838e4" +
 	"05f754dad2dca3ec8d91aa69f9a20c71e446adc544d89e7599a679e6993efd583e8262de71b409590c90fa9b6eda977d"
 
-var infinity = bls.Point{0x40}
+var infinity = tbls.Point{0x40}
 
-func smallPoint() (p bls.Point) {
+func smallPoint() (p tbls.Point) {
 	_, _ = hex.Decode(p[:], []byte(orderThirteen))
 	return p
 }
 
 // badPoint is mostly a point of the group, which no look at it alone shows up. Else it is
 // a point of the curve outside the subgroup, the point at infinity, or off the curve.
-func (a *adversary) badPoint() bls.Point {
+func (a *adversary) badPoint() tbls.Point {
 	if a.badPoints == nil {
 		offCurve := smallPoint()
 		offCurve[len(offCurve)-1] ^= 1
-		a.badPoints = []bls.Point{infinity, {}, offCurve, smallPoint(), smallPoint()}
+		a.badPoints = []tbls.Point{infinity, {}, offCurve, smallPoint(), smallPoint()}
 		for len(a.badPoints) < 16 {
-			if key, err := bls.SecretKeyFromBytes(a.noise(bls.SecretKeySize)); err == nil {
+			if key, err := tbls.SecretKeyFromBytes(a.noise(tbls.SecretKeySize)); err == nil {
 				a.badPoints = append(a.badPoints, key.SignPartial(a.digest(duty.RandaoReveal{})))
 			}
 		}
@@ -94,10 +94,10 @@ func (a *adversary) badPoint() bls.Point {
 
 // tainted is our true partial plus a point of small order, which a weight that is a multiple of that order would hide.
 // It is sent compressed and padded, a form that a lax reader takes too.
-func (a *adversary) tainted(v duty.ValidatorIndex, m duty.Message) (point bls.Point) {
+func (a *adversary) tainted(v duty.ValidatorIndex, m duty.Message) (point tbls.Point) {
 	for _, own := range a.ownShares([]duty.ValidatorIndex{v}, m) {
 		// The weights at 1, 2 and 3 are 3, -3 and 1.
-		sum, _ := bls.Combine([]bls.Partial{{X: 1, Point: smallPoint()}, {X: 2, Point: infinity}, {X: 3, Point: own.Point}})
+		sum, _ := tbls.Combine([]tbls.Partial{{X: 1, Point: smallPoint()}, {X: 2, Point: infinity}, {X: 3, Point: own.Point}})
 		copy(point[:], sum[:])
 	}
 	return point

@@ -3,7 +3,7 @@ package adversary
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/qbft"
+	"github.com/splitkey/splitkey/internal/core/qbft"
 )
 
 // spamRounds asks for every round there is, and then tries one trick to make honest

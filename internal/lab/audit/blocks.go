@@ -3,8 +3,8 @@ package audit
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // complete reports whether a message came with all that a network needs: for a block, its blobs or its builder's payload.
@@ -47,7 +47,7 @@ func (r *run) judgeRegistrations() *tally {
 	if r.scenario.BuilderShare == 0 {
 		return t
 	}
-	recipients := map[bls.PublicKey][]duty.Address{}
+	recipients := map[tbls.PublicKey][]duty.Address{}
 	for _, a := range r.registrations {
 		recipients[a.Key] = append(recipients[a.Key], a.FeeRecipient)
 	}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -39,8 +39,8 @@ func (t *generation) flawInKeys() string {
 	for k := range xs {
 		xs[k] = k + 1
 	}
-	givesKey := func(xs []int, keys []bls.PublicKey) bool {
-		key, err := bls.CombineKeys(xs, keys)
+	givesKey := func(xs []int, keys []tbls.PublicKey) bool {
+		key, err := tbls.CombineKeys(xs, keys)
 		return err == nil && key == t.PublicKey
 	}
 	if givesKey(xs, keys) {

@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -42,7 +42,7 @@ type arrival struct {
 // extras is the part of a record that only a scenario with extra duties has.
 type extras struct {
 	committees []record.Committee // in order of slot
-	proofs     map[task]bls.Signature
+	proofs     map[task]tbls.Signature
 	arrivals   []arrival
 	blocks     map[duty.Root]record.Block // the best that each header came with
 
@@ -52,7 +52,7 @@ type extras struct {
 }
 
 func (r *run) loadExtras(dir string) (err error) {
-	r.proofs, r.blocks = map[task]bls.Signature{}, map[duty.Root]record.Block{}
+	r.proofs, r.blocks = map[task]tbls.Signature{}, map[duty.Root]record.Block{}
 	if !r.scenario.HasExtras() {
 		return nil
 	}
@@ -83,11 +83,11 @@ func (r *run) loadExtras(dir string) (err error) {
 	)
 }
 
-func (r *run) keyOf(index duty.ValidatorIndex) bls.PublicKey {
+func (r *run) keyOf(index duty.ValidatorIndex) tbls.PublicKey {
 	if v := r.byIndex[index]; v != nil {
 		return v.PublicKey
 	}
-	return bls.PublicKey{}
+	return tbls.PublicKey{}
 }
 
 // verifyExtras drops the false selection proofs, and keeps the first valid arrival for each task.
@@ -96,7 +96,7 @@ func (r *run) verifyExtras() {
 	for _, c := range r.committees {
 		committees[committeeID{c.Kind, c.Slot, c.Index}] = c
 	}
-	selection := func(t task, proof bls.Signature) ethspec.Claim {
+	selection := func(t task, proof tbls.Signature) ethspec.Claim {
 		return ethspec.Claim{Key: r.keyOf(t.validator), Root: r.network.Selection(t.kind, t.slot, t.index), Signature: proof}
 	}
 	slices.SortStableFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.atMS, b.atMS) })
@@ -113,7 +113,7 @@ func (r *run) verifyExtras() {
 	}
 	valid := ethspec.Verify(all, runtime.GOMAXPROCS(0))
 
-	maps.DeleteFunc(r.proofs, func(t task, proof bls.Signature) bool { return !valid[selection(t, proof)] })
+	maps.DeleteFunc(r.proofs, func(t task, proof tbls.Signature) bool { return !valid[selection(t, proof)] })
 	r.first = map[task]arrival{}
 	for i, a := range r.arrivals {
 		_, seen := r.first[a.task()]

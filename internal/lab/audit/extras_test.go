@@ -14,8 +14,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -57,7 +57,7 @@ func (f *fixture) addExtras() {
 }
 
 func (f *fixture) signRoot(v int, root duty.Root) phase0.BLSSignature {
-	return phase0.BLSSignature(f.keys[v][0].Sign(bls.Hash(root[:])))
+	return phase0.BLSSignature(f.keys[v][0].Sign(tbls.Hash(root[:])))
 }
 
 func (f *fixture) signIn(v int, domain ethspec.Domain, root duty.Root) phase0.BLSSignature {
@@ -75,7 +75,7 @@ func (f *fixture) seat(k ethspec.Kind, s, v int, index uint64, length int) {
 	}
 	f.committees = append(f.committees, record.Committee{Kind: k, Slot: vote(s).Slot, Index: index, Length: length, Members: []ethspec.Member{member}})
 	f.selections = append(f.selections, record.Selection{
-		Kind: k, Slot: vote(s).Slot, Committee: index, Validator: member.Validator, Proof: bls.Signature(f.proof(k, s, v, index)),
+		Kind: k, Slot: vote(s).Slot, Committee: index, Validator: member.Validator, Proof: tbls.Signature(f.proof(k, s, v, index)),
 	})
 }
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -68,7 +68,7 @@ type fixture struct {
 	t           *testing.T
 	scenario    *scenario.Scenario
 	cluster     record.Cluster
-	keys        [][]*bls.SecretKey // by validator: the whole key, then the share of operator 1, 2, ...
+	keys        [][]*tbls.SecretKey // by validator: the whole key, then the share of operator 1, 2, ...
 	run         record.Run
 	duties      []record.Duty
 	submissions []record.Submission
@@ -108,15 +108,15 @@ func (f *fixture) must(err error) {
 }
 
 func (f *fixture) deal(v, n, threshold int) {
-	key, err := bls.GenerateKey(rand.Reader)
+	key, err := tbls.GenerateKey(rand.Reader)
 	f.must(err)
-	shares, err := bls.Split(key, n, threshold, rand.Reader)
+	shares, err := tbls.Split(key, n, threshold, rand.Reader)
 	f.must(err)
 	public := record.Validator{Index: duty.ValidatorIndex(v), PublicKey: key.PublicKey()}
 	for k, share := range shares {
 		public.Operators, public.Shares = append(public.Operators, uint32(k+1)), append(public.Shares, share.PublicKey())
 	}
-	f.keys[v], f.cluster.Validators[v] = append([]*bls.SecretKey{key}, shares...), public
+	f.keys[v], f.cluster.Validators[v] = append([]*tbls.SecretKey{key}, shares...), public
 }
 
 func kindOf(m duty.Message) record.Kind {
@@ -143,7 +143,7 @@ func (f *fixture) land(v int, m duty.Message, ms int64) {
 
 func (f *fixture) sign(v int, operator uint32, m duty.Message) record.Hex {
 	root := f.cluster.Chain().SigningRoot(m)
-	signature := f.keys[v][operator].Sign(bls.Hash(root[:]))
+	signature := f.keys[v][operator].Sign(tbls.Hash(root[:]))
 	return signature[:]
 }
 

@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 

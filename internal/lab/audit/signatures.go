@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -33,7 +33,7 @@ type receipt struct {
 // signed is a signature, or a partial one, on a known message.
 type signed struct {
 	claim
-	key        bls.PublicKey
+	key        tbls.PublicKey
 	generation *generation // of a partial
 	receipts   []receipt   // the earliest first
 	valid      bool
@@ -106,8 +106,8 @@ func (r *run) verifySignatures() {
 func (v *validator) candidates() []*signed {
 	merged := map[claim][]receipt{}
 	for c, receipts := range v.claims {
-		if len(c.signature) != len(bls.Signature{}) {
-			compressed, err := bls.ParseSignature([]byte(c.signature))
+		if len(c.signature) != len(tbls.Signature{}) {
+			compressed, err := tbls.ParseSignature([]byte(c.signature))
 			if err != nil {
 				continue
 			}
@@ -151,12 +151,12 @@ func (v *validator) guesses(m duty.Message) (messages []duty.Message) {
 
 // verify checks signatures that are all on one message.
 func (r *run) verify(batch []*signed) {
-	claims := make([]bls.Claim, len(batch))
+	claims := make([]tbls.Claim, len(batch))
 	for i, s := range batch {
-		claims[i] = bls.Claim{Key: s.key, Signature: bls.Signature([]byte(s.signature))}
+		claims[i] = tbls.Claim{Key: s.key, Signature: tbls.Signature([]byte(s.signature))}
 	}
 	root := r.network.Slashable(batch[0].message)
-	for i, valid := range bls.VerifyBatch(bls.Hash(root[:]), claims) {
+	for i, valid := range tbls.VerifyBatch(tbls.Hash(root[:]), claims) {
 		batch[i].valid = valid
 	}
 }

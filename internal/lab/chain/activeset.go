@@ -4,7 +4,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
@@ -170,7 +170,7 @@ func (s *server) events(c *call) error {
 }
 
 type proposerDuty struct {
-	PublicKey bls.PublicKey       `json:"pubkey"`
+	PublicKey tbls.PublicKey      `json:"pubkey"`
 	Validator duty.ValidatorIndex `json:"validator_index,string"`
 	Slot      duty.Slot           `json:"slot,string"`
 }

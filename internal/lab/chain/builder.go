@@ -12,8 +12,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
@@ -26,8 +26,8 @@ const relayLead = 10 * time.Second
 // builder is the one block builder behind all nodes.
 type builder struct {
 	mu            sync.Mutex
-	registrations map[bls.PublicKey][]registration // unchecked
-	payloads      map[duty.Root]duty.Address       // whom each one that it offered pays, by the root of its header
+	registrations map[tbls.PublicKey][]registration // unchecked
+	payloads      map[duty.Root]duty.Address        // whom each one that it offered pays, by the root of its header
 }
 
 type registration struct {
@@ -49,7 +49,7 @@ func (b *builder) register(e ethspec.Extra) bool {
 }
 
 // bid returns a block with the builder's payload in place of the node's, or nil if its proposer has not registered.
-func (b *builder) bid(proposer bls.PublicKey, block *electra.BeaconBlock, now time.Time) *apielectra.BlindedBeaconBlock {
+func (b *builder) bid(proposer tbls.PublicKey, block *electra.BeaconBlock, now time.Time) *apielectra.BlindedBeaconBlock {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	newestFirst := b.registrations[proposer]

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Stats is what the chain has seen so far.

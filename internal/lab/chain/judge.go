@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Offence is a ground for slashing.

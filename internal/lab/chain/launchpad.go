@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
 // ValidatorResult is how one validator has fared.
 type ValidatorResult struct {
 	Index      duty.ValidatorIndex `json:"index"`
-	PublicKey  bls.PublicKey       `json:"pubkey"`
+	PublicKey  tbls.PublicKey      `json:"pubkey"`
 	Status     string              `json:"status"` // as the Beacon API has it
 	Activation duty.Epoch          `json:"activation_epoch"`
 	Elsewhere  bool                `json:"live_elsewhere"`
@@ -37,8 +37,8 @@ type Overview struct {
 }
 
 type elsewhere struct {
-	Key  bls.PublicKey `json:"pubkey"`
-	Live bool          `json:"live"`
+	Key  tbls.PublicKey `json:"pubkey"`
+	Live bool           `json:"live"`
 }
 
 // Deposit stands in for the launchpad, and returns the validators' indices. It takes all deposits or none.
@@ -48,13 +48,13 @@ func (c *Client) Deposit(ctx context.Context, deposits []Deposit) (indices []dut
 }
 
 // Add makes validators of bare keys, as if someone else had deposited for them.
-func (c *Client) Add(ctx context.Context, keys []bls.PublicKey) (indices []duty.ValidatorIndex, err error) {
+func (c *Client) Add(ctx context.Context, keys []tbls.PublicKey) (indices []duty.ValidatorIndex, err error) {
 	err = c.call(ctx, http.MethodPost, "validators", keys, &indices)
 	return indices, err
 }
 
 // SetElsewhere makes it seem, from this epoch on, that some other client attests for a validator; or ends that.
-func (c *Client) SetElsewhere(ctx context.Context, key bls.PublicKey, live bool) error {
+func (c *Client) SetElsewhere(ctx context.Context, key tbls.PublicKey, live bool) error {
 	return c.call(ctx, http.MethodPost, "elsewhere", elsewhere{key, live}, &struct{}{})
 }
 
@@ -91,7 +91,7 @@ func (s *server) deposit(c *call) error {
 }
 
 func (s *server) addValidators(c *call) error {
-	var keys []bls.PublicKey
+	var keys []tbls.PublicKey
 	if err := json.Unmarshal(c.body, &keys); err != nil {
 		return badRequest(err)
 	}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
@@ -45,24 +45,24 @@ func TestTheLaunchpadsOwnDeposits(t *testing.T) {
 	}
 }
 
-func depositOf(key *bls.SecretKey, version duty.Version) Deposit {
+func depositOf(key *tbls.SecretKey, version duty.Version) Deposit {
 	public, credentials := key.PublicKey(), duty.Root{1}
 	data := &phase0.DepositData{PublicKey: phase0.BLSPubKey(public), WithdrawalCredentials: credentials[:], Amount: stakeGwei}
 	message := &phase0.DepositMessage{PublicKey: data.PublicKey, WithdrawalCredentials: credentials[:], Amount: stakeGwei}
 	root := ethspec.SigningRoot(ethspec.Deposit, version, duty.Root{}, ethspec.RootOf(message))
-	data.Signature = phase0.BLSSignature(key.Sign(bls.Hash(root[:])))
+	data.Signature = phase0.BLSSignature(key.Sign(tbls.Hash(root[:])))
 	return Deposit{public.String()[2:], credentials.String()[2:], stakeGwei, fmt.Sprintf("%x", data.Signature[:]), ethspec.RootOf(data).String()[2:]}
 }
 
 func TestAValidatorComesAndGoes(t *testing.T) {
 	b := newTestbed(t, "validators: 1, operators: 4, committee_sizes: {4: 1}, slots: 100000, slots_per_epoch: 1, slot_ms: 200, deadline_ms: 200").startNow(t)
-	ctx, node, key := t.Context(), b.node(0), ok(bls.GenerateKey(rand.Reader))
+	ctx, node, key := t.Context(), b.node(0), ok(tbls.GenerateKey(rand.Reader))
 	chain := ok(node.Chain(ctx))
 	exit := func(epoch duty.Epoch, root duty.Root) error {
-		return node.SubmitExit(ctx, epoch, 1, key.Sign(bls.Hash(root[:])))
+		return node.SubmitExit(ctx, epoch, 1, key.Sign(tbls.Hash(root[:])))
 	}
 	await := func(want beacon.ValidatorStatus) {
-		for end := time.Now().Add(time.Minute); ok(node.Validators(ctx, []bls.PublicKey{key.PublicKey()}))[key.PublicKey()].Status != want; {
+		for end := time.Now().Add(time.Minute); ok(node.Validators(ctx, []tbls.PublicKey{key.PublicKey()}))[key.PublicKey()].Status != want; {
 			if time.Sleep(10 * time.Millisecond); time.Now().After(end) {
 				t.Fatalf("never %q", want)
 			}

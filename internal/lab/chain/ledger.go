@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
@@ -20,7 +20,7 @@ var errFinished = errors.New("the run is over")
 type submission struct {
 	duty      duty.Duty // the one that it would fulfil
 	message   duty.Message
-	signature bls.Signature
+	signature tbls.Signature
 	at        time.Time
 	block     *record.Block
 }

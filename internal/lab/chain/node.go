@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/hextext"
+	"github.com/splitkey/splitkey/internal/base/hextext"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )

@@ -8,8 +8,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
@@ -35,7 +35,7 @@ type topic struct {
 
 type ballot struct {
 	message duty.Message
-	votes   map[duty.ValidatorIndex]bls.Signature
+	votes   map[duty.ValidatorIndex]tbls.Signature
 	sums    map[subset]ethspec.Sum // until there is a new vote
 }
 
@@ -64,13 +64,13 @@ func (p *Pool) slot(s duty.Slot) *poolSlot {
 }
 
 // Add takes a valid attestation or sync message of a slot.
-func (p *Pool) Add(s duty.Slot, v duty.ValidatorIndex, m duty.Message, signature bls.Signature) {
+func (p *Pool) Add(s duty.Slot, v duty.ValidatorIndex, m duty.Message, signature tbls.Signature) {
 	t, ballots := topic{ethspec.Contribution, m.Root()}, p.slot(s).ballots
 	if m.Kind() == duty.KindAttestation {
 		t.kind = ethspec.Aggregate
 	}
 	if ballots[t] == nil {
-		ballots[t] = &ballot{m, map[duty.ValidatorIndex]bls.Signature{}, map[subset]ethspec.Sum{}}
+		ballots[t] = &ballot{m, map[duty.ValidatorIndex]tbls.Signature{}, map[subset]ethspec.Sum{}}
 	}
 	ballots[t].votes[v] = signature
 	clear(ballots[t].sums)
@@ -122,7 +122,7 @@ func (p *Pool) sum(operator uint32, s duty.Slot, index uint64, t topic) (ethspec
 	}
 	committee := slot.committee(t.kind, index)
 	sum := ethspec.Sum{Length: committee.Length}
-	var signatures []bls.Signature
+	var signatures []tbls.Signature
 	for _, m := range committee.Members {
 		if signature, voted := b.votes[m.Validator]; voted {
 			sum.Positions, signatures = append(sum.Positions, m.Position), append(signatures, signature)

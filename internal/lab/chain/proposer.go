@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
@@ -112,7 +112,7 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 	if !ours {
 		return duty.Query{}, badRequest(fmt.Errorf("none of our validators proposes in slot %d", slot))
 	}
-	var reveal bls.Signature
+	var reveal tbls.Signature
 	if err := reveal.UnmarshalText([]byte(c.request.URL.Query().Get("randao_reveal"))); err != nil {
 		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal: %w", err))
 	}

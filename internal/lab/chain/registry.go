@@ -9,8 +9,8 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
@@ -18,7 +18,7 @@ const stakeGwei = 32_000_000_000
 
 // account is what the chain knows about a validator, but for when it is active.
 type account struct {
-	key          bls.PublicKey
+	key          tbls.PublicKey
 	credentials  duty.Root
 	gwei         uint64
 	feeRecipient duty.Address // what beacon nodes were set up with, for a founder
@@ -33,12 +33,12 @@ type registry struct {
 
 	mu        sync.RWMutex
 	traces    []account // by index
-	indices   map[bls.PublicKey]duty.ValidatorIndex
+	indices   map[tbls.PublicKey]duty.ValidatorIndex
 	elsewhere map[duty.ValidatorIndex][]epochRange
 }
 
 func newRegistry(cfg Config, active *activeSet) (*registry, error) {
-	r := &registry{active: active, indices: map[bls.PublicKey]duty.ValidatorIndex{}, elsewhere: map[duty.ValidatorIndex][]epochRange{}}
+	r := &registry{active: active, indices: map[tbls.PublicKey]duty.ValidatorIndex{}, elsewhere: map[duty.ValidatorIndex][]epochRange{}}
 	for index := range duty.ValidatorIndex(active.founders) {
 		v := cfg.Cluster.Validator(index)
 		if v == nil {
@@ -60,7 +60,7 @@ func (r *registry) account(v duty.ValidatorIndex) account {
 	return r.traces[v]
 }
 
-func (r *registry) key(v duty.ValidatorIndex) bls.PublicKey { return r.account(v).key }
+func (r *registry) key(v duty.ValidatorIndex) tbls.PublicKey { return r.account(v).key }
 
 func (r *registry) size() duty.ValidatorIndex {
 	r.mu.RLock()
@@ -73,7 +73,7 @@ func (r *registry) find(id string) (v duty.ValidatorIndex, known bool, err error
 	if index, err := strconv.ParseUint(id, 10, 64); err == nil {
 		return duty.ValidatorIndex(index), duty.ValidatorIndex(index) < r.size(), nil
 	}
-	var key bls.PublicKey
+	var key tbls.PublicKey
 	if key.UnmarshalText([]byte(id)) != nil {
 		return 0, false, fmt.Errorf("%.100q is neither a validator's index nor its public key", id)
 	}
@@ -126,7 +126,7 @@ type Deposit struct {
 
 // check refuses what the deposit contract would, and what the chain would take the money for and ignore.
 func (d Deposit) check(genesis duty.Version) (a account, err error) {
-	var signature bls.Signature
+	var signature tbls.Signature
 	var root duty.Root
 	hex := func(text string) []byte { return []byte("0x" + text) }
 	err = errors.Join(a.key.UnmarshalText(hex(d.PublicKey)), a.credentials.UnmarshalText(hex(d.Credentials)),

@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/wait"
 )
 
 // parseGrace lets a submission that arrived just before the deadline reach the queue before its slot is closed.
@@ -58,7 +58,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, SlotsPerEpoch: cfg.Plan.SlotsPerEpoch, Forks: s.world.forks()}
 	s.prepared.latest = map[assignment]preparation{}
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
-	s.builder.registrations, s.builder.payloads = map[bls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
+	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	var err error
 	if s.registry, err = newRegistry(cfg, s.world.active); err != nil {
 		return err

@@ -19,10 +19,10 @@ import (
 	apiv1 "github.com/attestantio/go-eth2-client/api/v1"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 
-	"github.com/splitkey/splitkey/internal/beacon"
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -69,13 +69,13 @@ func (b *testbed) startNow(t *testing.T) *testbed { return b.startAt(t, time.Now
 
 func (b *testbed) node(operator uint32) *beacon.Client { return ok(beacon.New(b.BeaconURL(operator))) }
 
-func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) bls.Signature {
+func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) tbls.Signature {
 	v, root := b.Cluster.Validator(index), b.chain.SigningRoot(m)
-	var partials []bls.Partial
+	var partials []tbls.Partial
 	for _, id := range v.Operators[:v.Committee().Threshold()] {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(bls.Hash(root[:]))})
+		partials = append(partials, tbls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(tbls.Hash(root[:]))})
 	}
-	return ok(bls.Combine(partials))
+	return ok(tbls.Combine(partials))
 }
 
 func (b *testbed) query(d duty.Duty) duty.Query {
@@ -218,7 +218,7 @@ func (listener) Head(duty.Slot) {}
 
 func (listener) Trouble(error) {}
 
-func (listener) Misnamed([]bls.PublicKey) {}
+func (listener) Misnamed([]tbls.PublicKey) {}
 
 func (listener) Notice(slog.Level, string) {}
 

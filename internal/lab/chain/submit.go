@@ -11,8 +11,8 @@ import (
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
@@ -83,7 +83,7 @@ func proposalOf(h phase0.BeaconBlockHeader, body duty.Root, signature phase0.BLS
 	details.Root = header.Root()
 	return submission{
 		duty:    duty.Duty{Kind: duty.KindProposal, Slot: header.Slot, Validator: header.Proposer},
-		message: header, signature: bls.Signature(signature), block: &details,
+		message: header, signature: tbls.Signature(signature), block: &details,
 	}
 }
 
@@ -117,7 +117,7 @@ func parseAttestations(body []byte) ([]submission, error) {
 		Committee uint64              `json:"committee_index,string"`
 		Attester  duty.ValidatorIndex `json:"attester_index,string"`
 		Data      json.RawMessage     `json:"data"`
-		Signature bls.Signature       `json:"signature"`
+		Signature tbls.Signature      `json:"signature"`
 	}
 	if err := json.Unmarshal(body, &list); err != nil {
 		return nil, err

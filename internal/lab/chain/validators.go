@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
@@ -119,7 +119,7 @@ func (s *server) submitExit(c *call) error {
 			Epoch     duty.Epoch          `json:"epoch,string"`
 			Validator duty.ValidatorIndex `json:"validator_index,string"`
 		}
-		Signature bls.Signature
+		Signature tbls.Signature
 	}
 	if err := json.Unmarshal(c.body, &signed); err != nil {
 		return badRequest(err)

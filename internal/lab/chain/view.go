@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 

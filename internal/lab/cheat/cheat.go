@@ -10,14 +10,14 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/ceremony"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/desk"
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/faults"
-	"github.com/splitkey/splitkey/internal/mesh"
-	"github.com/splitkey/splitkey/internal/parley"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
 // trick is what a cheat does to one validator, in every attempt.
@@ -40,19 +40,19 @@ func refuse(step string) trick { return trick("a refusal to " + step) }
 
 // tricks are handed out in turn.
 var tricks = []trick{
-	refuse(parley.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(parley.Handover.Name), withhold, falseRecord,
-	noLimit, twoFaced, refuse(parley.Store.Name), falseShare, refuse(parley.Exchange.Name), refuse(parley.Commit.Name),
+	refuse(keyapi.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(keyapi.Handover.Name), withhold, falseRecord,
+	noLimit, twoFaced, refuse(keyapi.Store.Name), falseShare, refuse(keyapi.Exchange.Name), refuse(keyapi.Commit.Name),
 }
 
 // silences has the step at which a way to lie stops answering the pool altogether, and keeps it waiting.
-var silences = map[string]string{"silent": parley.Greet.Name, "withhold": parley.Store.Name, "stall": parley.Handover.Name}
+var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name, "stall": keyapi.Handover.Name}
 
 // Links makes a cheat of the operator whose links these are, for as long as how names any way to lie.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
-	return func(cfg mesh.Config, handler mesh.Handler) (_ mesh.Links, err error) {
+	return func(cfg p2p.Config, handler p2p.Handler) (_ p2p.Links, err error) {
 		c := &cheat{
-			Manager: cfg.Clients.(*desk.Manager), self: cluster.OperatorID(cfg.Self), identity: cfg.Identity, how: how, log: log,
-			byTicket: map[deed.Digest]trick{}, bySession: map[deed.Digest]attempt{},
+			Manager: cfg.Clients.(*keymanager.Manager), self: cluster.OperatorID(cfg.Self), identity: cfg.Identity, how: how, log: log,
+			byTicket: map[manifest.Digest]trick{}, bySession: map[manifest.Digest]attempt{},
 		}
 		cfg.Clients = c
 		c.Links, err = open(cfg, handler)
@@ -61,36 +61,36 @@ func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Ope
 }
 
 type cheat struct {
-	*desk.Manager
-	mesh.Links
+	*keymanager.Manager
+	p2p.Links
 	self     cluster.OperatorID
 	identity ed25519.PrivateKey
 	how      func() []string
 	log      *slog.Logger
 
 	mu        sync.Mutex
-	byTicket  map[deed.Digest]trick
-	bySession map[deed.Digest]attempt
+	byTicket  map[manifest.Digest]trick
+	bySession map[manifest.Digest]attempt
 }
 
 // attempt is what a cheat does in one attempt at a validator.
 type attempt struct {
 	trick
-	double *ceremony.Participant // deals a secret of its own, if we are a dealer
+	double *dkg.Participant // deals a secret of its own, if we are a dealer
 }
 
 // Serve implements mesh.Guests.
 func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
-	if talk, err := parley.Over(conn); err == nil {
+	if talk, err := keyapi.Over(conn); err == nil {
 		talk.Conn = &poolConn{Conn: talk.Conn, cheat: c}
-		_ = c.Attend(talk, deed.Key(key)) // pools do hang up on a cheat
+		_ = c.Attend(talk, manifest.Key(key)) // pools do hang up on a cheat
 	}
 }
 
 // chooseTrick chooses what to do to an item.
-func (c *cheat) chooseTrick(it ceremony.Session) trick {
-	secret, _ := bls.GenerateKey(rand.Reader) // never fails
-	double, _ := ceremony.NewParticipant(it, c.self, c.identity, secret)
+func (c *cheat) chooseTrick(it dkg.Session) trick {
+	secret, _ := tbls.GenerateKey(rand.Reader) // never fails
+	double, _ := dkg.NewParticipant(it, c.self, c.identity, secret)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byTicket[it.Ticket] == "" {
@@ -101,23 +101,23 @@ func (c *cheat) chooseTrick(it ceremony.Session) trick {
 	return c.byTicket[it.Ticket]
 }
 
-func (c *cheat) inSession(session deed.Digest) attempt {
+func (c *cheat) inSession(session manifest.Digest) attempt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.bySession[session]
 }
 
-func (c *cheat) inRecord(r deed.Sharing) trick {
+func (c *cheat) inRecord(r manifest.Sharing) trick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.byTicket[r.Ticket]
 }
 
 // Send implements mesh.Links.
-func (c *cheat) Send(to mesh.ID, frame []byte) {
-	if m, err := desk.MessageFormat.Decode(frame[1:]); frame[0] == desk.Tag && err == nil && len(m.Want)+len(m.Deals) > 0 {
-		m.Want = slices.DeleteFunc(m.Want, func(session deed.Digest) bool { return c.inSession(session).trick == accuse })
-		m.Deals = slices.DeleteFunc(m.Deals, func(d ceremony.Deal) bool { return c.inSession(d.Session).trick == withhold })
+func (c *cheat) Send(to p2p.ID, frame []byte) {
+	if m, err := keymanager.MessageFormat.Decode(frame[1:]); frame[0] == keymanager.Tag && err == nil && len(m.Want)+len(m.Deals) > 0 {
+		m.Want = slices.DeleteFunc(m.Want, func(session manifest.Digest) bool { return c.inSession(session).trick == accuse })
+		m.Deals = slices.DeleteFunc(m.Deals, func(d dkg.Deal) bool { return c.inSession(d.Session).trick == withhold })
 		for i, d := range m.Deals {
 			switch r := c.inSession(d.Session); {
 			case r.trick == spoil:
@@ -126,7 +126,7 @@ func (c *cheat) Send(to mesh.ID, frame []byte) {
 				m.Deals[i], _ = r.double.DealFor(cluster.OperatorID(to))
 			}
 		}
-		frame = desk.MessageFormat.Append([]byte{desk.Tag}, m)
+		frame = keymanager.MessageFormat.Append([]byte{keymanager.Tag}, m)
 	}
 	c.Links.Send(to, frame)
 }

@@ -6,12 +6,12 @@ import (
 	"net"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/ceremony"
-	"github.com/splitkey/splitkey/internal/codec"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/parley"
-	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 // lengthSize is that of the length before each message.
@@ -31,7 +31,7 @@ func (m *poolConn) Read(b []byte) (int, error) {
 }
 
 func (m *poolConn) Write(b []byte) (int, error) {
-	r, err := parley.RequestFormat.Decode(m.request[lengthSize:])
+	r, err := keyapi.RequestFormat.Decode(m.request[lengthSize:])
 	if err != nil {
 		return 0, err
 	}
@@ -52,29 +52,29 @@ func (m *poolConn) Write(b []byte) (int, error) {
 }
 
 // bend returns what to say in place of the honest answers.
-func (c *cheat) bend(r parley.Request, honest []byte) ([]byte, error) {
+func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 	switch r.Step {
-	case parley.Open.Name:
-		return bendEach(r, honest, func(o parley.Opening, _ *parley.Admission) trick { return c.chooseTrick(o.Session) })
-	case parley.Exchange.Name:
-		return bendEach(r, honest, func(a parley.Awaited, _ *ceremony.DealReview) trick { return c.inSession(a.Session).trick })
-	case parley.Justify.Name:
+	case keyapi.Open.Name:
+		return bendEach(r, honest, func(o keyapi.Opening, _ *keyapi.Admission) trick { return c.chooseTrick(o.Session) })
+	case keyapi.Exchange.Name:
+		return bendEach(r, honest, func(a keyapi.Awaited, _ *dkg.DealReview) trick { return c.inSession(a.Session).trick })
+	case keyapi.Justify.Name:
 		return bendEach(r, honest, c.answer)
-	case parley.OpenJustification.Name:
+	case keyapi.OpenJustification.Name:
 		return bendEach(r, honest, c.unseal)
-	case parley.Store.Name:
+	case keyapi.Store.Name:
 		return bendEach(r, honest, c.store)
-	case parley.Handover.Name:
+	case keyapi.Handover.Name:
 		return bendEach(r, honest, c.handover)
-	case parley.Commit.Name:
+	case keyapi.Commit.Name:
 		return bendEach(r, honest, c.commit)
 	}
 	return honest, nil
 }
 
 // bendEach has bend change every answer in place, and refuses the question if that is the trick which bend returns.
-func bendEach[Q, A any](r parley.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
-	response, err := parley.ResponseFormat.Decode(honest)
+func bendEach[Q, A any](r keyapi.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
+	response, err := keyapi.ResponseFormat.Decode(honest)
 	if err != nil {
 		return nil, err
 	}
@@ -88,26 +88,26 @@ func bendEach[Q, A any](r parley.Request, honest []byte, bend func(Q, *A) trick)
 			return nil, err
 		}
 		if bend(question, &answer) == refuse(r.Step) {
-			response.Results[i] = parley.Result[codec.Raw]{Refusal: "we will not " + r.Step}
+			response.Results[i] = keyapi.Result[codec.Raw]{Refusal: "we will not " + r.Step}
 		} else {
 			response.Results[i].Answer = codec.Marshal(answer)
 		}
 	}
-	return parley.ResponseFormat.Encode(response), nil
+	return keyapi.ResponseFormat.Encode(response), nil
 }
 
-func (c *cheat) answer(a ceremony.Complaint, s *ceremony.Justification) trick {
+func (c *cheat) answer(a dkg.Complaint, s *dkg.Justification) trick {
 	r := c.inSession(a.Session)
 	switch r.trick {
 	case withhold:
-		return refuse(parley.Justify.Name)
+		return refuse(keyapi.Justify.Name)
 	case forge:
 		*s, _ = r.double.Justify(a) // the honest part has just answered it
 	}
 	return r.trick
 }
 
-func (c *cheat) unseal(s ceremony.Justification, disclosed *[]byte) trick {
+func (c *cheat) unseal(s dkg.Justification, disclosed *[]byte) trick {
 	t := c.inSession(s.Complaint.Session).trick
 	if t == accuse {
 		*disclosed = s.Complaint.Key
@@ -115,16 +115,16 @@ func (c *cheat) unseal(s ceremony.Justification, disclosed *[]byte) trick {
 	return t
 }
 
-func (c *cheat) store(choice parley.Choice, r *parley.Receipt) trick {
+func (c *cheat) store(choice keyapi.Choice, r *keyapi.Receipt) trick {
 	t := c.inSession(choice.Session).trick
 	if t == falseRecord {
 		slices.Reverse(r.Sharing.Shares)
-		r.Signature = deed.Sign(c.identity, r.Sharing.Digest())
+		r.Signature = manifest.Sign(c.identity, r.Sharing.Digest())
 	}
 	return t
 }
 
-func (c *cheat) handover(h parley.HandoverRequest, r *deed.Handover) trick {
+func (c *cheat) handover(h keyapi.HandoverRequest, r *manifest.Handover) trick {
 	t := c.inRecord(h.Sharing)
 	switch t {
 	case hugeLimit:
@@ -136,11 +136,11 @@ func (c *cheat) handover(h parley.HandoverRequest, r *deed.Handover) trick {
 	case noLimit:
 		r.SigningLimit = slashing.Watermark{}
 	}
-	r.Signature = deed.Sign(c.identity, r.Digest(h.Sharing.Digest()))
+	r.Signature = manifest.Sign(c.identity, r.Digest(h.Sharing.Digest()))
 	return t
 }
 
-func (c *cheat) commit(cert deed.Certificate, a *parley.Committed) trick {
+func (c *cheat) commit(cert manifest.Certificate, a *keyapi.Committed) trick {
 	t := c.inRecord(cert.Sharing)
 	if t == falseShare {
 		slices.Reverse(a.Deposit)

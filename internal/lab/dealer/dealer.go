@@ -10,11 +10,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/fanout"
-	"github.com/splitkey/splitkey/internal/signer"
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Order says which keys to make.
@@ -28,7 +28,7 @@ type Order struct {
 // Secrets are what one operator alone holds.
 type Secrets struct {
 	Identity ed25519.PrivateKey
-	Shares   signer.Shares
+	Shares   slashing.Shares
 }
 
 // Keys are a network's public file and every operator's secrets.
@@ -51,7 +51,7 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 	for i, address := range order.Addresses {
 		id, identity := cluster.OperatorID(i+1), ed25519.NewKeyFromSeed(seeds[i][:])
 		operators[i] = cluster.Operator{ID: id, Address: address, Identity: identity.Public().(ed25519.PublicKey)}
-		keys.Secrets[id] = Secrets{Identity: identity, Shares: signer.Shares{}}
+		keys.Secrets[id] = Secrets{Identity: identity, Shares: slashing.Shares{}}
 	}
 	seeds = seeds[len(operators):]
 
@@ -83,11 +83,11 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 // sharing is one generation of a validator.
 type sharing struct {
 	cluster.Validator
-	secrets []*bls.SecretKey
+	secrets []*tbls.SecretKey
 }
 
 func (o Order) dealValidator(index int, random io.Reader) (generations []sharing, err error) {
-	key, err := bls.GenerateKey(random)
+	key, err := tbls.GenerateKey(random)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 		s.Generation = uint32(generation)
 		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
 		f := cluster.Tolerated(len(members))
-		if s.secrets, err = bls.Split(key, len(members), 2*f+1, random); err != nil {
+		if s.secrets, err = tbls.Split(key, len(members), 2*f+1, random); err != nil {
 			return nil, fmt.Errorf("validator %d: %w", index, err)
 		}
 		for k, id := range members {

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 func order(committees ...[]uint32) Order {
@@ -30,17 +30,17 @@ func deal(t testing.TB, seed byte) *Keys {
 }
 
 func TestThresholdOfDealtSharesSignsAndFewerDoNot(t *testing.T) {
-	keys, digest := deal(t, 1), bls.Hash([]byte("message"))
+	keys, digest := deal(t, 1), tbls.Hash([]byte("message"))
 	for _, v := range keys.Cluster.Validators() {
-		var partials []bls.Partial
+		var partials []tbls.Partial
 		for k, id := range v.Operators {
 			share := keys.Secrets[id].Shares[v.GenerationID()]
 			if share.PublicKey() != v.Shares[k] {
 				t.Fatalf("validator %d: operator %d holds another's share", v.Index, id)
 			}
-			partials = append(partials, bls.Partial{X: v.X(id), Point: share.SignPartial(digest)})
-			signature, err := bls.Combine(partials)
-			valid := err == nil && bls.Verify(v.PublicKey, digest, signature)
+			partials = append(partials, tbls.Partial{X: v.X(id), Point: share.SignPartial(digest)})
+			signature, err := tbls.Combine(partials)
+			valid := err == nil && tbls.Verify(v.PublicKey, digest, signature)
 			if valid != (len(partials) >= v.Committee().Threshold()) {
 				t.Errorf("validator %d: %d of %d shares: valid = %v", v.Index, len(partials), len(v.Operators), valid)
 			}

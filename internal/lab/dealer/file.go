@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/hextext"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/hextext"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
 const fileVersion = 1

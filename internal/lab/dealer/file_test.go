@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
 // savedCluster returns the file of a cluster, which must load as it was saved.

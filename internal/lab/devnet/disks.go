@@ -11,13 +11,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // scratch names a folder that lasts only as long as the run. place tells those of one purpose apart.

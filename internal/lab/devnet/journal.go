@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // A host's record folder has these besides its operators' partials.
@@ -71,7 +71,7 @@ type usage struct {
 // counted is what an operator has counted since its last start.
 type counted struct {
 	engine.Counters
-	Reasons map[outcome.Reason]int `json:"reasons,omitempty"` // of its misses
+	Reasons map[tracker.Reason]int `json:"reasons,omitempty"` // of its misses
 }
 
 // history is what a journal says.

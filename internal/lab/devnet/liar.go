@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/cheat"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/signer"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // liarBriefing is what a liar knows beyond its own folder.
@@ -86,7 +86,7 @@ func (p *liarBriefing) readShares(gang map[cluster.OperatorID]adversary.Accompli
 		if err != nil {
 			return fmt.Errorf("accomplice %d: %w", id, err)
 		}
-		shares := signer.Shares{}
+		shares := slashing.Shares{}
 		maps.Copy(shares, gang[id].Shares)
 		for _, pending := range keys.Pending {
 			shares[cluster.GenerationID{PublicKey: pending.PublicKey, Generation: pending.Generation}] = pending.Share

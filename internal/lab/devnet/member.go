@@ -18,8 +18,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -140,7 +140,7 @@ func (m *member) publishURL(p *process) {
 			return
 		case <-time.After(pollInterval):
 		}
-		if client, err := status.Find(filepath.Join(m.dir(), operator.StatusFile)); err == nil {
+		if client, err := monitor.Find(filepath.Join(m.dir(), operator.StatusFile)); err == nil {
 			if err := faults.Swap(filepath.Join(m.dir(), urlFile), fmt.Appendln(nil, client.URL())); err != nil {
 				say(m.host.Out, "Operator %d: %v", m.id, err)
 			}

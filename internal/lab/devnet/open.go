@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"

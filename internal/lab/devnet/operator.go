@@ -10,14 +10,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/mesh"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // briefing is what an operator's seams are told, on its standard input. The operator itself sees none of it.
@@ -72,7 +72,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	} else if len(b.Timetable.Faults) > 0 {
 		go b.learnStart(ctx)
 	}
-	links := b.Timetable.Links(mesh.Open)
+	links := b.Timetable.Links(p2p.Open)
 	if b.Record != "" {
 		partials, err := record.CreatePartials(b.Record, b.Timetable.Operator) // unbuffered, so it needs no closing
 		if err != nil {

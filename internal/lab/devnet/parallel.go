@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/base/fanout"
 )
 
 // inParallel does something for each operator, on all cores, and stops at the first error.

@@ -13,15 +13,15 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/disk"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // marker is the first file that a record's folder gets, and the proof that we may replace it.
@@ -133,7 +133,7 @@ func wipe(dir string) error {
 	return err
 }
 
-func (s *setup) writeOperator(dir string, id uint32, contents *ledger.Contents) error {
+func (s *setup) writeOperator(dir string, id uint32, contents *sharedb.Contents) error {
 	deadline := millis(s.Plan.DeadlineMS)
 	config := operator.Config{
 		Listen:          operator.ListenFor(contents.Record.Address),

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/operator"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func TestPrepareReplacesOnlyARecordThatIsNotInUse(t *testing.T) {

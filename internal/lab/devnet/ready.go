@@ -9,8 +9,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -111,10 +111,10 @@ func (h *host) countLinks(ctx context.Context, linked []bool) (count linkCount) 
 }
 
 // statusOf asks the operator that runs in dir how it is doing.
-func statusOf(ctx context.Context, dir string) (status.Status, error) {
-	client, err := status.Find(filepath.Join(dir, operator.StatusFile))
+func statusOf(ctx context.Context, dir string) (monitor.Status, error) {
+	client, err := monitor.Find(filepath.Join(dir, operator.StatusFile))
 	if err != nil {
-		return status.Status{}, err
+		return monitor.Status{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -11,8 +11,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // runTimeout is how long a run on one machine may go without a new link before it gives up.
@@ -80,7 +80,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 				return err
 			}
 			debug.FreeOSMemory()
-			if first, err := status.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile)); err == nil {
+			if first, err := monitor.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile)); err == nil {
 				say(job.Out, "Operator 1's status page, while this runs: %s", first.URL())
 			}
 			return startChain()

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -22,18 +22,18 @@ func writeSelections(dir string, operators Range) error {
 	}
 	type order struct {
 		record.Selection
-		digest   *bls.Digest
-		partials []bls.Partial
+		digest   *tbls.Digest
+		partials []tbls.Partial
 	}
 	var orders []*order
 	network, signers := public.Network(), map[uint32][]*order{}
 	for _, c := range committees {
 		root := network.Selection(c.Kind, c.Slot, c.Index)
-		digest := bls.Hash(root[:])
+		digest := tbls.Hash(root[:])
 		for _, m := range c.Members {
 			members := public.Validators[m.Validator].Operators
 			members = members[:len(members)-len(members)/3] // a threshold of them
-			o := &order{record.Selection{Kind: c.Kind, Slot: c.Slot, Committee: c.Index, Validator: m.Validator}, digest, make([]bls.Partial, len(members))}
+			o := &order{record.Selection{Kind: c.Kind, Slot: c.Slot, Committee: c.Index, Validator: m.Validator}, digest, make([]tbls.Partial, len(members))}
 			orders = append(orders, o)
 			for _, id := range members {
 				signers[id] = append(signers[id], o)
@@ -51,7 +51,7 @@ func writeSelections(dir string, operators Range) error {
 			if len(held.Generations) == 0 {
 				return fmt.Errorf("it has no share of validator %d", v.Index)
 			}
-			o.partials[k] = bls.Partial{X: k + 1, Point: held.Generations[0].Share.SignPartial(o.digest)}
+			o.partials[k] = tbls.Partial{X: k + 1, Point: held.Generations[0].Share.SignPartial(o.digest)}
 		}
 		return nil
 	})
@@ -60,7 +60,7 @@ func writeSelections(dir string, operators Range) error {
 	}
 	lines := make([]record.Selection, len(orders))
 	for i, o := range orders {
-		if o.Proof, err = bls.Combine(o.partials); err != nil {
+		if o.Proof, err = tbls.Combine(o.partials); err != nil {
 			return err
 		}
 		lines[i] = o.Selection

@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Never is the specification's FAR_FUTURE_EPOCH.

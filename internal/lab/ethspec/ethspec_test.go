@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -41,10 +41,10 @@ func TestWhatARealNodeAcceptedIsValid(t *testing.T) {
 	}](t, "genesis.json").Data.Root
 	validators := load[struct {
 		Data []struct {
-			Validator struct{ Pubkey bls.PublicKey }
+			Validator struct{ Pubkey tbls.PublicKey }
 		}
 	}](t, "validators.json").Data
-	keyOf := func(v duty.ValidatorIndex) bls.PublicKey { return validators[v].Validator.Pubkey }
+	keyOf := func(v duty.ValidatorIndex) tbls.PublicKey { return validators[v].Validator.Pubkey }
 
 	for kind := range captured {
 		e, err := n.Read(kind, request(t, kind))

@@ -11,8 +11,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/altair"
 	"github.com/attestantio/go-eth2-client/spec/electra"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // The sizes of the mainnet preset.
@@ -38,7 +38,7 @@ const (
 type Extra struct {
 	Kind      Kind
 	Root      duty.Root // its signing root
-	Signature bls.Signature
+	Signature tbls.Signature
 
 	// Of all but a registration.
 	Slot      duty.Slot
@@ -47,11 +47,11 @@ type Extra struct {
 
 	// Of an aggregate or a contribution.
 	Committee uint64 // or subnet
-	Proof     bls.Signature
+	Proof     tbls.Signature
 	Sum       Sum
 
 	// Of a registration.
-	Key          bls.PublicKey
+	Key          tbls.PublicKey
 	FeeRecipient duty.Address
 	Timestamp    int64
 }
@@ -67,7 +67,7 @@ type Sum struct {
 	Root      duty.Root // the signing root of each vote
 	Length    int       // of the committee
 	Positions []int
-	Signature bls.Signature
+	Signature tbls.Signature
 }
 
 // SumClaims remembers the keys that it has added up, since a committee's aggregators mostly send the same sum.
@@ -75,10 +75,10 @@ type SumClaims map[string]Claim
 
 // Of returns the claim that the members at a sum's positions made it.
 // The claim is false if the sum names no member, or a position that has none.
-func (known SumClaims) Of(e Extra, members []Member, keyOf func(duty.ValidatorIndex) bls.PublicKey) Claim {
+func (known SumClaims) Of(e Extra, members []Member, keyOf func(duty.ValidatorIndex) tbls.PublicKey) Claim {
 	name := fmt.Sprint(e.Kind, e.Slot, e.Committee, e.Sum)
 	if _, added := known[name]; !added {
-		keys, signers := map[int]bls.PublicKey{}, make([]bls.PublicKey, len(e.Sum.Positions))
+		keys, signers := map[int]tbls.PublicKey{}, make([]tbls.PublicKey, len(e.Sum.Positions))
 		for _, m := range members {
 			keys[m.Position] = keyOf(m.Validator)
 		}
@@ -99,7 +99,7 @@ func (n Network) Selection(k Kind, s duty.Slot, committee uint64) duty.Root {
 }
 
 // Selected is is_aggregator and is_sync_committee_aggregator, for a committee or subnet of some length.
-func Selected(proof bls.Signature, length int) bool {
+func Selected(proof tbls.Signature, length int) bool {
 	hash := sha256.Sum256(proof[:])
 	return binary.LittleEndian.Uint64(hash[:8])%uint64(max(length/TargetAggregators, 1)) == 0
 }
@@ -136,7 +136,7 @@ func read[T any](signed []byte, convert func(*T) (Extra, error)) (Extra, error) 
 func (n Network) syncMessage(m *altair.SyncCommitteeMessage) (Extra, error) {
 	slot, head := duty.Slot(m.Slot), duty.Root(m.BeaconBlockRoot)
 	return Extra{
-		Kind: SyncMessage, Root: n.SigningRoot(SyncCommittee, n.epochOf(slot), head), Signature: bls.Signature(m.Signature),
+		Kind: SyncMessage, Root: n.SigningRoot(SyncCommittee, n.epochOf(slot), head), Signature: tbls.Signature(m.Signature),
 		Slot: slot, Validator: duty.ValidatorIndex(m.ValidatorIndex), Head: head,
 	}, nil
 }
@@ -148,12 +148,12 @@ func (n Network) aggregate(signed *electra.SignedAggregateAndProof) (Extra, erro
 		return Extra{}, errors.New("an aggregate holds the votes of one committee")
 	}
 	return Extra{
-		Kind: Aggregate, Root: n.SigningRoot(AggregateAndProof, n.epochOf(slot), RootOf(m)), Signature: bls.Signature(signed.Signature),
+		Kind: Aggregate, Root: n.SigningRoot(AggregateAndProof, n.epochOf(slot), RootOf(m)), Signature: tbls.Signature(signed.Signature),
 		Slot: slot, Validator: duty.ValidatorIndex(m.AggregatorIndex), Head: duty.Root(votes.Data.BeaconBlockRoot),
-		Committee: uint64(committees[0]), Proof: bls.Signature(m.SelectionProof),
+		Committee: uint64(committees[0]), Proof: tbls.Signature(m.SelectionProof),
 		Sum: Sum{
 			Root:   n.SigningRoot(BeaconAttester, duty.Epoch(votes.Data.Target.Epoch), RootOf(votes.Data)),
-			Length: int(votes.AggregationBits.Len()), Positions: votes.AggregationBits.BitIndices(), Signature: bls.Signature(votes.Signature),
+			Length: int(votes.AggregationBits.Len()), Positions: votes.AggregationBits.BitIndices(), Signature: tbls.Signature(votes.Signature),
 		},
 	}, nil
 }
@@ -162,12 +162,12 @@ func (n Network) contribution(signed *altair.SignedContributionAndProof) (Extra,
 	m, votes := signed.Message, signed.Message.Contribution
 	slot, head := duty.Slot(votes.Slot), duty.Root(votes.BeaconBlockRoot)
 	return Extra{
-		Kind: Contribution, Root: n.SigningRoot(ContributionAndProof, n.epochOf(slot), RootOf(m)), Signature: bls.Signature(signed.Signature),
+		Kind: Contribution, Root: n.SigningRoot(ContributionAndProof, n.epochOf(slot), RootOf(m)), Signature: tbls.Signature(signed.Signature),
 		Slot: slot, Validator: duty.ValidatorIndex(m.AggregatorIndex), Head: head,
-		Committee: votes.SubcommitteeIndex, Proof: bls.Signature(m.SelectionProof),
+		Committee: votes.SubcommitteeIndex, Proof: tbls.Signature(m.SelectionProof),
 		Sum: Sum{
 			Root:   n.SigningRoot(SyncCommittee, n.epochOf(slot), head),
-			Length: SyncSubnetSize, Positions: votes.AggregationBits.BitIndices(), Signature: bls.Signature(votes.Signature),
+			Length: SyncSubnetSize, Positions: votes.AggregationBits.BitIndices(), Signature: tbls.Signature(votes.Signature),
 		},
 	}, nil
 }
@@ -175,7 +175,7 @@ func (n Network) contribution(signed *altair.SignedContributionAndProof) (Extra,
 func (n Network) registration(signed *apiv1.SignedValidatorRegistration) (Extra, error) {
 	m := signed.Message
 	return Extra{
-		Kind: Registration, Root: SigningRoot(ApplicationBuilder, n.Forks[0].Version, duty.Root{}, RootOf(m)), Signature: bls.Signature(signed.Signature),
-		Key: bls.PublicKey(m.Pubkey), FeeRecipient: duty.Address(m.FeeRecipient), Timestamp: m.Timestamp.Unix(),
+		Kind: Registration, Root: SigningRoot(ApplicationBuilder, n.Forks[0].Version, duty.Root{}, RootOf(m)), Signature: tbls.Signature(signed.Signature),
+		Key: tbls.PublicKey(m.Pubkey), FeeRecipient: duty.Address(m.FeeRecipient), Timestamp: m.Timestamp.Unix(),
 	}, nil
 }

@@ -5,9 +5,9 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/fanout"
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // batchSize is large enough that the pairing is a small part of a batch's cost.
@@ -15,27 +15,27 @@ const batchSize = 512
 
 // Claim says that a key signed a signing root.
 type Claim struct {
-	Key       bls.PublicKey
+	Key       tbls.PublicKey
 	Root      duty.Root
-	Signature bls.Signature
+	Signature tbls.Signature
 }
 
 // True checks one claim.
-func (c Claim) True() bool { return bls.Verify(c.Key, bls.Hash(c.Root[:]), c.Signature) }
+func (c Claim) True() bool { return tbls.Verify(c.Key, tbls.Hash(c.Root[:]), c.Signature) }
 
 // Verify returns the claims that are true. It checks each distinct one once, in batches of one root, on so many cores.
 func Verify(claims []Claim, cores int) map[Claim]bool {
 	valid := map[Claim]bool{}
-	byRoot := map[duty.Root][]bls.Claim{}
+	byRoot := map[duty.Root][]tbls.Claim{}
 	for _, c := range claims {
 		if _, seen := valid[c]; !seen {
 			valid[c] = false
-			byRoot[c.Root] = append(byRoot[c.Root], bls.Claim{Key: c.Key, Signature: c.Signature})
+			byRoot[c.Root] = append(byRoot[c.Root], tbls.Claim{Key: c.Key, Signature: c.Signature})
 		}
 	}
 	type batch struct {
 		root   duty.Root
-		claims []bls.Claim
+		claims []tbls.Claim
 	}
 	var batches []batch
 	for root, same := range byRoot {
@@ -44,7 +44,7 @@ func Verify(claims []Claim, cores int) map[Claim]bool {
 		}
 	}
 	results := make([][]bool, len(batches))
-	fanout.Over(cores, len(batches), func(i int) { results[i] = bls.VerifyBatch(bls.Hash(batches[i].root[:]), batches[i].claims) })
+	fanout.Over(cores, len(batches), func(i int) { results[i] = tbls.VerifyBatch(tbls.Hash(batches[i].root[:]), batches[i].claims) })
 	for i, b := range batches {
 		for k, c := range b.claims {
 			valid[Claim{c.Key, b.root, c.Signature}] = results[i][k]
@@ -54,27 +54,27 @@ func Verify(claims []Claim, cores int) map[Claim]bool {
 }
 
 // SumSignatures is bls.Aggregate, of signatures that were verified. If one is no point, the sum verifies nothing.
-func SumSignatures(signatures []bls.Signature) bls.Signature {
+func SumSignatures(signatures []tbls.Signature) tbls.Signature {
 	var sum blst.P2
 	for _, s := range signatures {
 		point := new(blst.P2Affine).Uncompress(s[:])
 		if point == nil {
-			return bls.Signature{}
+			return tbls.Signature{}
 		}
 		sum.AddAssign(point)
 	}
-	return bls.Signature(sum.Compress())
+	return tbls.Signature(sum.Compress())
 }
 
 // sumKeys returns the key that verifies the sum of these keys' signatures on one root.
-func sumKeys(keys []bls.PublicKey) bls.PublicKey {
+func sumKeys(keys []tbls.PublicKey) tbls.PublicKey {
 	var sum blst.P1
 	for _, k := range keys {
 		point := new(blst.P1Affine).Uncompress(k[:])
 		if point == nil {
-			return bls.PublicKey{}
+			return tbls.PublicKey{}
 		}
 		sum.AddAssign(point)
 	}
-	return bls.PublicKey(sum.Compress())
+	return tbls.PublicKey(sum.Compress())
 }

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
 // Folder is an image of the files directly in a folder, by name.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
 // Ledger is a folder that holds what a power cut would leave of a data folder: the synced bytes of

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/wait"
+	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
 // frameOverhead is what a waiting frame costs besides its bytes, so that tiny frames fill a line too.

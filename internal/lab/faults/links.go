@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/mesh"
 )
 
 const (
@@ -18,14 +18,14 @@ const (
 )
 
 // Opener opens an operator's links, as mesh.Open does.
-type Opener func(mesh.Config, mesh.Handler) (mesh.Links, error)
+type Opener func(p2p.Config, p2p.Handler) (p2p.Links, error)
 
 // Links puts the network's delays and the operator's faults between it and the links that open gives.
 //
 // The receiver adds the network's delay. An isolated or partitioned operator drops frames in both
 // directions by itself, so its peers need know nothing.
 func (t *Timetable) Links(open Opener) Opener {
-	return func(cfg mesh.Config, handler mesh.Handler) (mesh.Links, error) {
+	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) {
 		l := &links{Handler: handler, timetable: t, closed: make(chan struct{}), distant: t.Network.MaxRTTMS() > 0, slow: t.has(scenario.Slow)}
 		// The handler may be called before open returns, but cannot send before we do.
 		var err error
@@ -38,8 +38,8 @@ func (t *Timetable) Links(open Opener) Opener {
 
 // links is the handler of the real links, and the links of the real handler.
 type links struct {
-	mesh.Links
-	mesh.Handler
+	p2p.Links
+	p2p.Handler
 	timetable     *Timetable
 	distant, slow bool
 	lines         sync.Map // of *route, by mesh.ID: peers come and go
@@ -50,7 +50,7 @@ type links struct {
 // route is both directions between us and one peer.
 type route struct{ in, out *line }
 
-func (l *links) route(peer mesh.ID) *route {
+func (l *links) route(peer p2p.ID) *route {
 	r, known := l.lines.Load(peer)
 	if !known {
 		r, _ = l.lines.LoadOrStore(peer, &route{
@@ -61,7 +61,7 @@ func (l *links) route(peer mesh.ID) *route {
 	return r.(*route)
 }
 
-func (l *links) Frame(from mesh.ID, frame []byte) {
+func (l *links) Frame(from p2p.ID, frame []byte) {
 	if !l.distant {
 		l.arrive(from, frame, time.Now())
 		return
@@ -72,7 +72,7 @@ func (l *links) Frame(from mesh.ID, frame []byte) {
 }
 
 // arrive tells a tap when the frame came off the link, which is long ago if this process was paused meanwhile.
-func (l *links) arrive(from mesh.ID, frame []byte, at time.Time) {
+func (l *links) arrive(from p2p.ID, frame []byte, at time.Time) {
 	switch t, tapped := l.Handler.(tap); {
 	case l.timetable.cutOff(from, scenario.DirectionIn):
 	case tapped:
@@ -82,7 +82,7 @@ func (l *links) arrive(from mesh.ID, frame []byte, at time.Time) {
 	}
 }
 
-func (l *links) Send(to mesh.ID, frame []byte) {
+func (l *links) Send(to p2p.ID, frame []byte) {
 	if l.slow {
 		out := l.route(to).out
 		if delay := l.timetable.delay(scenario.Slow); delay > 0 || !out.idle() {
@@ -93,7 +93,7 @@ func (l *links) Send(to mesh.ID, frame []byte) {
 	l.leave(to, frame)
 }
 
-func (l *links) leave(to mesh.ID, frame []byte) {
+func (l *links) leave(to p2p.ID, frame []byte) {
 	if !l.timetable.cutOff(to, scenario.DirectionOut) {
 		l.Links.Send(to, frame)
 	}
@@ -105,6 +105,6 @@ func (l *links) Close() error {
 }
 
 // cutOff reports whether frames in this direction go nowhere now.
-func (t *Timetable) cutOff(peer mesh.ID, direction string) bool {
+func (t *Timetable) cutOff(peer p2p.ID, direction string) bool {
 	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition), func(f scenario.Fault) bool { return f.CutsOff(uint32(peer), direction) })
 }

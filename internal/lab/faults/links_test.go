@@ -6,51 +6,51 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/mesh"
-	"github.com/splitkey/splitkey/internal/wire"
 )
 
 // bench stands on both sides of the seam: it is the operator's handler, and the real links.
 type bench struct {
-	mesh.Links                // what the operator sends on
-	wire       mesh.Handler   // what the real links deliver to
-	got, sent  chan delivered // by the operator; on the real links
+	p2p.Links                // what the operator sends on
+	wire      p2p.Handler    // what the real links deliver to
+	got, sent chan delivered // by the operator; on the real links
 }
 
 type delivered struct {
-	peer  mesh.ID
+	peer  p2p.ID
 	frame []byte
 }
 
 type handlerEnd struct {
-	mesh.Handler
+	p2p.Handler
 	got chan delivered
 }
 
-func (h handlerEnd) Frame(from mesh.ID, frame []byte) { h.got <- delivered{from, frame} }
+func (h handlerEnd) Frame(from p2p.ID, frame []byte) { h.got <- delivered{from, frame} }
 
 type linksEnd struct {
-	mesh.Links
+	p2p.Links
 	sent chan delivered
 }
 
-func (l linksEnd) Send(to mesh.ID, frame []byte) { l.sent <- delivered{to, frame} }
-func (linksEnd) Close() error                    { return nil }
+func (l linksEnd) Send(to p2p.ID, frame []byte) { l.sent <- delivered{to, frame} }
+func (linksEnd) Close() error                   { return nil }
 
 func newBench(t *testing.T, wrap func(Opener) Opener) *bench {
 	b := &bench{got: make(chan delivered, 256), sent: make(chan delivered, 256)}
-	b.Links = ok(wrap(func(_ mesh.Config, h mesh.Handler) (mesh.Links, error) {
+	b.Links = ok(wrap(func(_ p2p.Config, h p2p.Handler) (p2p.Links, error) {
 		b.wire = h
 		return linksEnd{sent: b.sent}, nil
-	})(mesh.Config{Peers: []mesh.Peer{{ID: 2}, {ID: 3}}}, handlerEnd{got: b.got}))
+	})(p2p.Config{Peers: []p2p.Peer{{ID: 2}, {ID: 3}}}, handlerEnd{got: b.got}))
 	t.Cleanup(func() { must(t, b.Close()) })
 	return b
 }
 
-func peersIn(frames chan delivered) (peers []mesh.ID) {
+func peersIn(frames chan delivered) (peers []p2p.ID) {
 	for len(frames) > 0 {
 		peers = append(peers, (<-frames).peer)
 	}
@@ -61,19 +61,19 @@ func TestCutsDropTheRightFramesWhileTheyLast(t *testing.T) {
 	isolate := func(direction string) scenario.Fault {
 		return scenario.Fault{Do: scenario.Isolate, Details: scenario.Details{Direction: direction}}
 	}
-	all := []mesh.ID{2, 3}
+	all := []p2p.ID{2, 3}
 	for _, c := range []struct {
 		fault     scenario.Fault
-		got, sent []mesh.ID
+		got, sent []p2p.ID
 	}{
 		{isolate(scenario.DirectionBoth), nil, nil},
 		{isolate(scenario.DirectionIn), nil, all},
 		{isolate(scenario.DirectionOut), all, nil},
-		{scenario.Fault{Do: scenario.Partition, Side: []uint32{1, 3}}, []mesh.ID{3}, []mesh.ID{3}},
+		{scenario.Fault{Do: scenario.Partition, Side: []uint32{1, 3}}, []p2p.ID{3}, []p2p.ID{3}},
 	} {
 		timetable := during(c.fault)
 		b := newBench(t, timetable.Links)
-		for _, want := range [][2][]mesh.ID{{c.got, c.sent}, {all, all}} {
+		for _, want := range [][2][]p2p.ID{{c.got, c.sent}, {all, all}} {
 			for _, peer := range all {
 				b.wire.Frame(peer, nil)
 				b.Send(peer, nil)

@@ -3,31 +3,31 @@ package faults
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/mesh"
-	"github.com/splitkey/splitkey/internal/wire"
 )
 
 // Tap shows keep the attestation and block partials in each frame, before the operator sees it.
 func Tap(open Opener, keep func(...record.Partial)) Opener {
-	return func(cfg mesh.Config, handler mesh.Handler) (mesh.Links, error) { return open(cfg, tap{handler, keep}) }
+	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) { return open(cfg, tap{handler, keep}) }
 }
 
 type tap struct {
-	mesh.Handler
+	p2p.Handler
 	keep func(...record.Partial)
 }
 
-func (t tap) Frame(from mesh.ID, frame []byte) { t.frameAt(from, frame, time.Now()) }
+func (t tap) Frame(from p2p.ID, frame []byte) { t.frameAt(from, frame, time.Now()) }
 
-func (t tap) frameAt(from mesh.ID, frame []byte, at time.Time) {
+func (t tap) frameAt(from p2p.ID, frame []byte, at time.Time) {
 	if partials := partialsIn(from, frame, at); len(partials) > 0 {
 		t.keep(partials...)
 	}
 	t.Handler.Frame(from, frame)
 }
 
-func partialsIn(from mesh.ID, frame []byte, at time.Time) []record.Partial {
+func partialsIn(from p2p.ID, frame []byte, at time.Time) []record.Partial {
 	decoded, _, err := wire.Decode(frame)
 	partials, ok := decoded.(*wire.Partials)
 	if err != nil || !ok {

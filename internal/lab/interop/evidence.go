@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 

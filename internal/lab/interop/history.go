@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/interchange"
-	"github.com/splitkey/splitkey/internal/slashing"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
 )
 
-type watermarks = map[bls.PublicKey]slashing.Watermark
+type watermarks = map[tbls.PublicKey]slashing.Watermark
 
 // A history is an EIP-3076 file.
 type history struct {
@@ -104,7 +104,7 @@ func (n *network) readHistory(ctx context.Context, name string) (history, error)
 	if err != nil {
 		return h, err
 	}
-	if h.watermarks, err = interchange.ParseInterchange(text, genesis.Root); err != nil {
+	if h.watermarks, err = migrate.ParseInterchange(text, genesis.Root); err != nil {
 		return h, fmt.Errorf("%s: %w", name, err)
 	}
 	return h, nil

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 

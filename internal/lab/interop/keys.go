@@ -12,21 +12,21 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 )
 
 var blsOrder, _ = new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
 
 // genesisKey is the well-known key of a test chain's validator: the hash of its index, both little-endian.
-func genesisKey(i index) (*bls.SecretKey, error) {
+func genesisKey(i index) (*tbls.SecretKey, error) {
 	hash := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, uint64(i)), make([]byte, 24)...))
 	slices.Reverse(hash[:])
 	n := new(big.Int).SetBytes(hash[:])
-	return bls.SecretKeyFromBytes(n.Mod(n, blsOrder).FillBytes(hash[:]))
+	return tbls.SecretKeyFromBytes(n.Mod(n, blsOrder).FillBytes(hash[:]))
 }
 
 // keystoreOf returns a key as EIP-2335 has it, ready for JSON. Its key is no secret, so the derivation is cheap.
-func keystoreOf(key *bls.SecretKey, password string) (any, error) {
+func keystoreOf(key *tbls.SecretKey, password string) (any, error) {
 	const rounds = 1000
 	random := make([]byte, 64)
 	_, _ = rand.Read(random) // never fails

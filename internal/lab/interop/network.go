@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 

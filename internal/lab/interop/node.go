@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // The judge has a client of its own, so that it shares no mistake with the operator's.

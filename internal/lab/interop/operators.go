@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/faults"
-	"github.com/splitkey/splitkey/internal/operator"
-	"github.com/splitkey/splitkey/internal/status"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -112,8 +112,8 @@ func (o *operators) launch(i int) (err error) {
 }
 
 // report returns the status of an operator that is ready.
-func (o *operators) report(ctx context.Context, i int) (r status.Status, err error) {
-	client, err := status.Find(o.site.path(operatorDir(i), operator.StatusFile))
+func (o *operators) report(ctx context.Context, i int) (r monitor.Status, err error) {
+	client, err := monitor.Find(o.site.path(operatorDir(i), operator.StatusFile))
 	if err != nil {
 		return r, err
 	}

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
@@ -46,7 +46,7 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 	})
 
 	lab := chain.NewClient(api.address())
-	keys := make([]bls.PublicKey, guestValidators)
+	keys := make([]tbls.PublicKey, guestValidators)
 	for i := range keys {
 		key, err := genesisKey(index(i))
 		if err != nil {

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
 // Kind is a kind of operation.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/disk"
+	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
 func must(t *testing.T, errs ...error) {

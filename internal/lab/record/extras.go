@@ -3,8 +3,8 @@ package record
 import (
 	"encoding/json"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
@@ -32,7 +32,7 @@ type Selection struct {
 	Slot      duty.Slot           `json:"slot"`
 	Committee uint64              `json:"committee"`
 	Validator duty.ValidatorIndex `json:"validator"`
-	Proof     bls.Signature       `json:"proof"`
+	Proof     tbls.Signature      `json:"proof"`
 }
 
 // Extra is a sync message, an aggregate, a contribution or a registration as it first reached the chain, refused or not.

@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -108,9 +108,9 @@ func (c *Cluster) DueMS(s duty.Slot) int64 { return c.StartMS(s) + c.DeadlineMS 
 // Validator is one validator's keys. The share of Operators[k] is the polynomial's value at x = k + 1.
 type Validator struct {
 	Index     duty.ValidatorIndex `json:"index"`
-	PublicKey bls.PublicKey       `json:"pubkey"`
+	PublicKey tbls.PublicKey      `json:"pubkey"`
 	Operators []uint32            `json:"operators"`
-	Shares    []bls.PublicKey     `json:"shares"`
+	Shares    []tbls.PublicKey    `json:"shares"`
 
 	FeeRecipient duty.Address `json:"fee_recipient,omitzero"` // in a run with extras
 }

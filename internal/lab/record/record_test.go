@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/hextext"
+	"github.com/splitkey/splitkey/internal/base/hextext"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Kind is a kind of duty that can be slashed.

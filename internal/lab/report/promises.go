@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/outcome"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // promise is the verdict on one promise.
@@ -94,13 +94,13 @@ func causes(outcomes []audit.Outcome) []cause {
 
 // ownReason counts the misses for which the operators themselves give one reason.
 type ownReason struct {
-	outcome.Advice
+	tracker.Advice
 	Misses int
 }
 
 func ownReasons(misses map[string]int) (rows []ownReason) {
 	for _, reason := range commonestFirst(misses) {
-		rows = append(rows, ownReason{outcome.Reason(reason).Advice(), misses[reason]})
+		rows = append(rows, ownReason{tracker.Reason(reason).Advice(), misses[reason]})
 	}
 	return rows
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/status/page"
+	"github.com/splitkey/splitkey/internal/node/monitor/page"
 )
 
 // File is the report's name in a record's folder.

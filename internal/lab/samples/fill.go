@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/codec"
+	"github.com/splitkey/splitkey/internal/base/codec"
 )
 
 // Fill returns a value in which no required field is zero. Values count up in the order of the Go source,

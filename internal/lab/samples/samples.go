@@ -20,7 +20,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/splitkey/splitkey/internal/codec"
+	"github.com/splitkey/splitkey/internal/base/codec"
 )
 
 // LaterField is a field that a later release might add: number 150, with the text "later".

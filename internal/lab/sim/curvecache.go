@@ -3,19 +3,19 @@ package sim
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // curveCache remembers the results of curve arithmetic, which every member would otherwise repeat.
 type curveCache struct {
 	domains    *duty.Chain
-	digests    map[duty.Root]*bls.Digest
+	digests    map[duty.Root]*tbls.Digest
 	combiner   *engine.Combiner
-	genuine    map[bls.Partial]partialOrigin // made by a signer
-	signatures map[subject]bls.Signature     // verified
+	genuine    map[tbls.Partial]partialOrigin // made by a signer
+	signatures map[subject]tbls.Signature     // verified
 }
 
 // subject is a signing root, and whose signature on it is meant.
@@ -31,7 +31,7 @@ type partialOrigin struct {
 }
 
 func newCurveCache(c *duty.Chain) curveCache {
-	return curveCache{c, map[duty.Root]*bls.Digest{}, new(engine.Combiner), map[bls.Partial]partialOrigin{}, map[subject]bls.Signature{}}
+	return curveCache{c, map[duty.Root]*tbls.Digest{}, new(engine.Combiner), map[tbls.Partial]partialOrigin{}, map[subject]tbls.Signature{}}
 }
 
 func (a *curveCache) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
@@ -42,7 +42,7 @@ func (a *curveCache) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
 func (a *curveCache) combine(job engine.Combine) engine.Combined {
 	about := subject{job.Validator.Index, job.Root}
 	partials := slices.Concat(job.Trusted, job.Suspect)
-	doubtful := func(p bls.Partial) bool { return a.genuine[p] != partialOrigin{about, job.Validator.Generation} }
+	doubtful := func(p tbls.Partial) bool { return a.genuine[p] != partialOrigin{about, job.Validator.Generation} }
 	signature, known := a.signatures[about]
 	if known && len(partials) >= job.Validator.Committee().Threshold() && !slices.ContainsFunc(partials, doubtful) {
 		return engine.Combined{Duty: job.Duty, Signature: &signature}
@@ -54,19 +54,19 @@ func (a *curveCache) combine(job engine.Combine) engine.Combined {
 	return result
 }
 
-func (a *curveCache) digest(root duty.Root) *bls.Digest {
+func (a *curveCache) digest(root duty.Root) *tbls.Digest {
 	if a.digests[root] == nil {
-		a.digests[root] = bls.Hash(root[:])
+		a.digests[root] = tbls.Hash(root[:])
 	}
 	return a.digests[root]
 }
 
-func (a *curveCache) verify(v *cluster.Validator, m duty.Message, signature bls.Signature) bool {
+func (a *curveCache) verify(v *cluster.Validator, m duty.Message, signature tbls.Signature) bool {
 	about := a.subjectOf(v.Index, m)
 	if known, ok := a.signatures[about]; ok {
 		return signature == known
 	}
-	valid := bls.Verify(v.PublicKey, a.digest(about.root), signature)
+	valid := tbls.Verify(v.PublicKey, a.digest(about.root), signature)
 	if valid {
 		a.signatures[about] = signature
 	}

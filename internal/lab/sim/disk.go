@@ -5,16 +5,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/ledger"
 )
 
 // volume is a disk for as long as it loses nothing that was synced, with all that was signed from it.
 type volume struct {
 	*memdisk.Disk
-	vault  *ledger.Contents // saved at once, and never changed in place
+	vault  *sharedb.Contents // saved at once, and never changed in place
 	signed chain.Judge
 }
 

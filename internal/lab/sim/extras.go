@@ -9,8 +9,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -124,11 +124,11 @@ func (s *simulation) extrasOwed(slot duty.Slot) (owed []duty.Duty) {
 }
 
 // signWhole makes a signature from all the shares, as no operator can.
-func (s *simulation) signWhole(index duty.ValidatorIndex, m duty.Message) bls.Signature {
+func (s *simulation) signWhole(index duty.ValidatorIndex, m duty.Message) tbls.Signature {
 	v, root := s.keys.Cluster.Validator(index), s.chain.SigningRoot(m)
-	var partials []bls.Partial
+	var partials []tbls.Partial
 	for _, id := range v.Operators[:v.Committee().Threshold()] {
-		partials = append(partials, bls.Partial{X: v.X(id), Point: s.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(s.digest(root))})
+		partials = append(partials, tbls.Partial{X: v.X(id), Point: s.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(s.digest(root))})
 	}
-	return must(bls.Combine(partials))
+	return must(tbls.Combine(partials))
 }

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/deed"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/ledger"
-	"github.com/splitkey/splitkey/internal/slashing"
 )
 
 // From firstHandoverSeed on, two seeds in four have a handover.
@@ -64,14 +64,14 @@ func (a *scriptWriter) drawHandover(former []uint32) *handover {
 // succession is how far one validator's handover has come.
 type succession struct {
 	generations [2]*cluster.Validator
-	sharing     deed.Sharing // of the heirs
+	sharing     manifest.Sharing // of the heirs
 	releases    map[cluster.OperatorID]slashing.Watermark
 	watermark   *slashing.Watermark                  // of the certificate, once there is one
 	heard       map[cluster.OperatorID]time.Duration // when each operator last took that in
 }
 
 // prepareHandover gives the heirs their shares as pending, and books the pool's call.
-func (s *simulation) prepareHandover(records map[cluster.OperatorID]deed.OperatorRecord) {
+func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.OperatorRecord) {
 	s.successions = map[duty.ValidatorIndex]*succession{}
 	for _, index := range s.handover.Validators {
 		old, successor := s.keys.Cluster.Validator(duty.ValidatorIndex(index)), s.keys.Successors[duty.ValidatorIndex(index)]
@@ -83,7 +83,7 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]deed.Operato
 		s.successions[old.Index] = c
 		for _, id := range successor.Operators {
 			vault := s.machineOf(id).volume.vault
-			vault.Peers, vault.Pending[c.sharing.Digest()] = records, ledger.PendingShare{Sharing: c.sharing, Share: s.keys.Secrets[id].Shares[successor.GenerationID()]}
+			vault.Peers, vault.Pending[c.sharing.Digest()] = records, sharedb.PendingShare{Sharing: c.sharing, Share: s.keys.Secrets[id].Shares[successor.GenerationID()]}
 		}
 	}
 	s.at(s.handover.At, func() {
@@ -114,14 +114,14 @@ func (p *process) release() {
 	asked := p.asked.Max(slashing.Watermark{Target: p.chain.EpochOf(p.ownSlot()) + 1})
 	var certified []*succession
 	p.promised = true
-	p.update(func(vault *ledger.Contents) {
+	p.update(func(vault *sharedb.Contents) {
 		for _, index := range p.handover.Validators {
 			c := p.successions[duty.ValidatorIndex(index)]
 			if c.watermark != nil {
 				continue
 			}
 			c.releases[p.id] = slashing.Watermark{}
-			vault.Change(c.sharing.PublicKey, func(v *ledger.ValidatorShares) {
+			vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) {
 				if generation := v.Newest().ValidatorWithLimit(v.Index); !p.lies {
 					c.releases[p.id] = p.honest.Guard.SetSigningLimit(&generation, asked)
 					v.Newest().LowerSigningLimit(c.releases[p.id])
@@ -158,11 +158,11 @@ func (m *machine) awaitNews() {
 
 // learn takes in the certificates that there are, and finds the indices at once.
 func (p *process) learn() {
-	p.update(func(vault *ledger.Contents) {
+	p.update(func(vault *sharedb.Contents) {
 		for _, index := range p.handover.Validators {
 			c := p.successions[duty.ValidatorIndex(index)]
-			if c.watermark != nil && vault.Learn([]*deed.Certificate{{Sharing: c.sharing, LowWatermark: *c.watermark}}, false) {
-				vault.Change(c.sharing.PublicKey, func(v *ledger.ValidatorShares) { v.Index, v.Indexed = duty.ValidatorIndex(index), true })
+			if c.watermark != nil && vault.Learn([]*manifest.Certificate{{Sharing: c.sharing, LowWatermark: *c.watermark}}, false) {
+				vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) { v.Index, v.Indexed = duty.ValidatorIndex(index), true })
 				c.heard[p.id] = p.now
 			}
 		}
@@ -174,14 +174,14 @@ func (p *process) erase() {
 	epoch := p.chain.EpochOf(min(p.ownSlot(), p.trueSlot()))
 	for _, v := range p.volume.vault.Validators {
 		if v.Outlived(epoch) {
-			p.update(func(vault *ledger.Contents) { vault.Erase(epoch) })
+			p.update(func(vault *sharedb.Contents) { vault.Erase(epoch) })
 			return
 		}
 	}
 }
 
 // update changes a copy of the vault, and has the running operator follow.
-func (p *process) update(change func(*ledger.Contents)) {
+func (p *process) update(change func(*sharedb.Contents)) {
 	vault := *p.volume.vault
 	vault.Validators, vault.Pending = maps.Clone(vault.Validators), maps.Clone(vault.Pending)
 	change(&vault)
@@ -193,7 +193,7 @@ func (p *process) update(change func(*ledger.Contents)) {
 }
 
 // vaultAfterLoss returns the vault that an operator has when it is back with an old or empty disk.
-func (m *machine) vaultAfterLoss() *ledger.Contents {
+func (m *machine) vaultAfterLoss() *sharedb.Contents {
 	if m.handover == nil || !m.chance(m.handover.Rollbacks) {
 		return m.volume.vault
 	}

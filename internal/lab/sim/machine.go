@@ -4,18 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/ledger"
 )
 
 // machine is one operator's computer, which outlives its processes. Faults happen to it.
 type machine struct {
 	*simulation
 	id         cluster.OperatorID
-	firstVault *ledger.Contents
+	firstVault *sharedb.Contents
 	promised   bool // it has released its shares to their heirs
 
 	volume     *volume

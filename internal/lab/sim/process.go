@@ -4,14 +4,13 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/signer"
-	"github.com/splitkey/splitkey/internal/slashing"
-	"github.com/splitkey/splitkey/internal/wire"
 )
 
 const (
@@ -31,7 +30,7 @@ type process struct {
 	engine  engine.Machine // nil until it has opened its store and reached its beacon node
 	honest  *engine.Engine
 	cluster *cluster.Cluster // the signer's, which the engine may not have taken yet
-	signer  *signer.Signer
+	signer  *slashing.Signer
 	lies    bool
 
 	born        time.Duration // on the monotonic clock
@@ -40,7 +39,7 @@ type process struct {
 	backlog     []func() // what came due while it stood still
 	alarm       time.Duration
 
-	signQueue []signer.SignRequest
+	signQueue []slashing.SignRequest
 	abandon   func() // ends the work on the disk; nil if there is none
 	beaconState
 }
@@ -98,7 +97,7 @@ func (p *process) start() {
 	}
 	p.honest = engine.New(cfg, p.startup)
 	p.engine = p.honest
-	p.signer = signer.NewSigner(seats, shares, cfg.Guard, p.chain, p.wall)
+	p.signer = slashing.NewSigner(seats, shares, cfg.Guard, p.chain, p.wall)
 	if p.lies {
 		p.engine = adversary.New(p.engine, adversary.Config{
 			Engine: cfg, Gang: p.gang(), Seed: p.plan.Seed, How: p.lyingHow, FloodPause: floodPause,
@@ -109,7 +108,7 @@ func (p *process) start() {
 	p.follow()
 }
 
-func (p *process) takeSeats() (*cluster.Cluster, signer.Shares) {
+func (p *process) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	seats, shares, err := p.volume.vault.InService()
 	p.cluster = must(seats, err)
 	return seats, shares
@@ -177,7 +176,7 @@ func (p *process) sign() {
 		return
 	}
 	p.signQueue = nil
-	var results []signer.SignResult
+	var results []slashing.SignResult
 	seats, promised := p.cluster, p.promised
 	p.onDisk(func() { results = p.signer.Sign(requests) }, func() {
 		p.witnessSigning(seats, promised, results)

@@ -6,16 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/bls"
-	"github.com/splitkey/splitkey/internal/cluster"
-	"github.com/splitkey/splitkey/internal/duty"
-	"github.com/splitkey/splitkey/internal/engine"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/qbft"
-	"github.com/splitkey/splitkey/internal/signer"
-	"github.com/splitkey/splitkey/internal/slashing"
-	"github.com/splitkey/splitkey/internal/wire"
 )
 
 // evidence is what can be judged only at the end, when it is known who was Byzantine.
@@ -24,7 +23,7 @@ type evidence struct {
 	decisions []decision
 	ballots   []*ballot
 	ballotFor map[statement]*ballot
-	partials  map[bls.Point]signerState
+	partials  map[tbls.Point]signerState
 	landed    map[duty.Duty]bool // by taskOf
 }
 
@@ -57,7 +56,7 @@ type signerState struct {
 }
 
 func newEvidence() evidence {
-	return evidence{ballotFor: map[statement]*ballot{}, partials: map[bls.Point]signerState{}, landed: map[duty.Duty]bool{}}
+	return evidence{ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{}, landed: map[duty.Duty]bool{}}
 }
 
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
@@ -70,7 +69,7 @@ func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 }
 
 // witnessDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
-func (p *process) witnessDecision(requests []signer.SignRequest) {
+func (p *process) witnessDecision(requests []slashing.SignRequest) {
 	for _, r := range requests {
 		c := p.committeeOf(r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
@@ -78,7 +77,7 @@ func (p *process) witnessDecision(requests []signer.SignRequest) {
 	}
 }
 
-func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results []signer.SignResult) {
+func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results []slashing.SignResult) {
 	for _, r := range results {
 		if r.Err != nil {
 			p.log("operator %d: refuses for validator %d %v: %v", p.id, r.Duty.Validator, described{r.Message}, r.Err)
@@ -86,7 +85,7 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 			continue
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
-		p.genuine[bls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
+		p.genuine[tbls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
 		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.SigningLimit == cluster.Watermark{} && promised}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
@@ -95,7 +94,7 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 func reasonOf(err error) string {
 	for reason, cause := range map[string]error{
 		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
-		"late": signer.ErrLate, "store failed": signer.ErrStore,
+		"late": slashing.ErrLate, "store failed": slashing.ErrStore,
 	} {
 		if errors.Is(err, cause) {
 			return reason

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
+	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach this one")
+	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
+	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` that this operator may share with others and fail with, such as provider=acme; repeat it")
+}
+
+func recordCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "card",
+		Short: "Change the address, capacity or labels on the card",
+		Long: `Sign a new edition of the card, while the operator is stopped, and write it to card.json. Hand it to your pools.
+A label with no value is removed. With no flag, the card is written again as it is.`,
+		Example: "  splitkey card --dir alice --capacity 800 --label region=us",
+		Args:    cobra.NoArgs,
+	}
+	var asked manifest.OperatorRecord
+	recordFlags(cmd, &asked)
+	cmd.Flags().IntVar(&asked.Sequence, "edition", 0, "raise the edition to this, if a pool has a later card than this folder")
+	amend := func(record manifest.OperatorRecord) manifest.OperatorRecord {
+		record.Address = cmp.Or(asked.Address, record.Address)
+		if cmd.Flags().Changed("capacity") {
+			record.Capacity = asked.Capacity
+		}
+		if len(asked.Labels) > 0 {
+			labels := map[string]string{}
+			maps.Copy(labels, record.Labels)
+			maps.Copy(labels, asked.Labels)
+			maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+			record.Labels = labels
+		}
+		record.Sequence = max(record.Sequence, asked.Sequence)
+		return record
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := o.config(cmd)
+		if err != nil {
+			return err
+		}
+		return o.whileStopped(func() error {
+			record, err := o.reissueRecord(config, amend)
+			if err == nil {
+				say(cmd, "Wrote edition %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
+					record.Sequence, o.path(operator.RecordFile), record.Address, record.Capacity, config.Listen, operator.ConfigFile)
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+// reissueRecord signs a new edition if amend changes anything, and writes the card either way.
+func (o *options) reissueRecord(config operator.Config, amend func(manifest.OperatorRecord) manifest.OperatorRecord) (record manifest.OperatorRecord, err error) {
+	l, err := o.openShareDB(config)
+	if err != nil {
+		return record, err
+	}
+	// The vault may be a backup, and older than the card that the pools have.
+	last := l.Contents().Record
+	if written, err := manifest.LoadOperatorRecord(o.path(operator.RecordFile)); err == nil && written.Member() == last.Member() && written.Sequence > last.Sequence {
+		last = written
+	}
+	if record = amend(last); !reflect.DeepEqual(record, last) {
+		record.Sequence = max(record.Sequence, last.Sequence+1)
+		if record, err = record.Sign(l.Contents().Identity); err != nil {
+			return record, err
+		}
+	}
+	if record.Sequence != l.Contents().Record.Sequence {
+		if err := l.Update(func(c *sharedb.Contents) bool { c.Record = record; return true }); err != nil {
+			return record, err
+		}
+	}
+	return record, manifest.Save(o.path(operator.RecordFile), record)
+}

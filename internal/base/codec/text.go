@@ -1,0 +1,281 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+
+	"github.com/splitkey/splitkey/internal/base/hextext"
+)
+
+// The text form is a record as JSON, for the files that people read. It holds exactly what the CBOR holds, so a signature is
+// checked against what a person sees. A required field stands under its name. An optional field stands under its number,
+// as CBOR in hex, because a reader that does not know the field needs both to check a signature.
+const kindKey, versionKey = "splitkey_format", "version"
+
+// EncodeText returns a record's text form. T is a struct that holds no secret.
+func (f Format[T]) EncodeText(value *T) []byte {
+	w := textWriter{}
+	w.open('{')
+	w.key(kindKey)
+	w.scalar(f.Kind)
+	w.key(versionKey)
+	w.scalar(f.Version)
+	w.fields(reflect.ValueOf(value).Elem())
+	w.close('}')
+	return append(w.text, '\n')
+}
+
+// textWriter writes indented JSON.
+type textWriter struct {
+	text  []byte
+	depth int
+	empty bool // the innermost list or object has no item yet
+}
+
+func (w *textWriter) open(bracket byte) {
+	w.text, w.depth, w.empty = append(w.text, bracket), w.depth+1, true
+}
+
+func (w *textWriter) close(bracket byte) {
+	if w.depth--; !w.empty {
+		w.newLine()
+	}
+	w.text, w.empty = append(w.text, bracket), false
+}
+
+func (w *textWriter) newLine() {
+	w.text = append(w.text, '\n')
+	for range w.depth {
+		w.text = append(w.text, '\t')
+	}
+}
+
+func (w *textWriter) item() {
+	if !w.empty {
+		w.text = append(w.text, ',')
+	}
+	w.empty = false
+	w.newLine()
+}
+
+func (w *textWriter) key(name string) {
+	w.item()
+	w.scalar(name)
+	w.text = append(w.text, ": "...)
+}
+
+func (w *textWriter) scalar(value any) {
+	text, _ := json.Marshal(value) // a string, number, bool or nil cannot fail
+	w.text = append(w.text, text...)
+}
+
+func (w *textWriter) hex(b []byte) {
+	w.text = append(append(append(w.text, '"'), hextext.Encode(b)...), '"')
+}
+
+func (w *textWriter) value(v reflect.Value) {
+	switch {
+	case v.CanUint():
+		w.scalar(v.Uint())
+	case v.Kind() == reflect.Pointer && !v.IsNil():
+		w.value(v.Elem())
+	case isBytes(v.Type()):
+		w.hex(v.Bytes())
+	case v.Kind() == reflect.Slice:
+		w.open('[')
+		for i := range v.Len() {
+			w.item()
+			w.value(v.Index(i))
+		}
+		w.close(']')
+	case v.Kind() == reflect.Map:
+		w.open('{')
+		for _, key := range sortedKeys(v) {
+			w.key(fmt.Sprint(key))
+			w.value(addressable(v.MapIndex(key)))
+		}
+		w.close('}')
+	case v.Kind() == reflect.Struct:
+		w.open('{')
+		w.fields(v)
+		w.close('}')
+	default:
+		w.scalar(v.Interface())
+	}
+}
+
+func (w *textWriter) fields(v reflect.Value) {
+	l := LayoutOf(v.Type())
+	if l.binary {
+		panic(fmt.Sprintf("codec: %v has no text form", v.Type()))
+	}
+	for _, f := range l.Fields[:l.required] {
+		w.key(f.Name)
+		w.value(v.Field(f.Index))
+	}
+	optional := l.optionalFields(v)
+	for _, number := range slices.Sorted(maps.Keys(optional)) {
+		w.key(strconv.FormatUint(number, 10))
+		w.hex(optional[number])
+	}
+}
+
+// DecodeText reads a record's text form from untrusted bytes. White space and the order of keys are free.
+func (f Format[T]) DecodeText(text []byte) (*T, error) {
+	// The header comes first: another kind or version has other keys.
+	var header struct {
+		Kind    string `json:"splitkey_format"`
+		Version uint64 `json:"version"`
+	}
+	var syntax *json.SyntaxError
+	if err := json.Unmarshal(text, &header); errors.As(err, &syntax) {
+		return nil, f.damaged(err)
+	} else if err != nil || header.Kind == "" {
+		return nil, f.headerless()
+	}
+	if err := f.checkHeader(header.Kind, header.Version); err != nil {
+		return nil, err
+	}
+	value, r := new(T), textReader{json.NewDecoder(bytes.NewReader(text))}
+	r.UseNumber()
+	_, _ = r.Token() // the opening brace, as the header has shown
+	if err := r.fields(reflect.ValueOf(value).Elem(), kindKey, versionKey); err != nil {
+		return nil, f.damaged(err)
+	}
+	return value, nil
+}
+
+// textReader reads token by token, because encoding/json by itself accepts a key that is missing, doubled or in another case.
+type textReader struct{ *json.Decoder }
+
+func (r textReader) value(v reflect.Value) error {
+	token, err := r.Token()
+	if err != nil || token == nil && v.Kind() == reflect.Pointer {
+		return err
+	}
+	if v.Kind() == reflect.Pointer {
+		v.Set(reflect.New(v.Type().Elem()))
+		v = v.Elem()
+	}
+	switch {
+	case token == json.Delim('{') && v.Kind() == reflect.Struct:
+		return r.fields(v)
+	case token == json.Delim('{') && v.Kind() == reflect.Map:
+		return r.entries(v)
+	case token == json.Delim('[') && v.Kind() == reflect.Slice && !isBytes(v.Type()):
+		for r.More() {
+			if err := r.value(grow(v)); err != nil {
+				return err
+			}
+		}
+		_, err = r.Token()
+		return err
+	}
+	return setScalar(v, token)
+}
+
+func setScalar(v reflect.Value, token json.Token) error {
+	switch token := token.(type) {
+	case bool:
+		if v.Kind() == reflect.Bool {
+			v.SetBool(token)
+			return nil
+		}
+	case json.Number:
+		if n, err := strconv.ParseUint(string(token), 10, 64); err == nil && v.CanUint() && !v.OverflowUint(n) {
+			v.SetUint(n)
+			return nil
+		}
+		if n, err := token.Int64(); err == nil && v.CanInt() && !v.OverflowInt(n) {
+			v.SetInt(n)
+			return nil
+		}
+	case string:
+		if v.Kind() == reflect.String {
+			v.SetString(token)
+			return nil
+		}
+		if isBytes(v.Type()) {
+			if v.Kind() == reflect.Slice && len(token) > len("0x") {
+				v.SetBytes(make([]byte, len(token)/2-1))
+			}
+			return hextext.Decode(v.Bytes(), []byte(token))
+		}
+	}
+	return fmt.Errorf("it cannot be %.40q", fmt.Sprint(token))
+}
+
+// object calls read for each key of an object whose opening brace has been read, and returns the keys.
+func (r textReader) object(read func(key string) error) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for r.More() {
+		token, err := r.Token()
+		key, isKey := token.(string)
+		switch {
+		case !isKey:
+			return nil, errors.Join(io.ErrUnexpectedEOF, err)
+		case keys[key]:
+			return nil, fmt.Errorf("it has the key %.40q twice", key)
+		}
+		keys[key] = true
+		if err := read(key); err != nil {
+			return nil, err
+		}
+	}
+	_, err := r.Token()
+	return keys, err
+}
+
+// keyNumber reads a key that is a number. Each number has one spelling, so that no two keys mean the same.
+func keyNumber(key string) (uint64, bool) {
+	number, _ := strconv.ParseUint(key, 10, 64)
+	return number, strconv.FormatUint(number, 10) == key
+}
+
+func (r textReader) entries(m reflect.Value) error {
+	_, err := r.object(func(text string) error {
+		key, token := reflect.New(m.Type().Key()).Elem(), json.Token(text)
+		if _, isNumber := keyNumber(text); isNumber && key.CanUint() {
+			token = json.Number(text)
+		}
+		if err := setScalar(key, token); err != nil {
+			return err
+		}
+		return put(m, key, r.value)
+	})
+	return err
+}
+
+func (r textReader) fields(v reflect.Value, headerKeys ...string) error {
+	l, optional := LayoutOf(v.Type()), map[uint64]view{}
+	keys, err := r.object(func(key string) error {
+		if slices.Contains(headerKeys, key) {
+			return r.Decode(new(any))
+		}
+		if number, isNumber := keyNumber(key); isNumber && number >= FirstOptional {
+			var encoded view
+			err := r.value(reflect.ValueOf(&encoded).Elem())
+			optional[number] = encoded
+			return err
+		}
+		i := slices.IndexFunc(l.Fields, func(f Field) bool { return f.Name == key && !f.Optional() })
+		if i < 0 {
+			return fmt.Errorf("it has the unknown key %.40q", key)
+		}
+		if err := r.value(v.Field(l.Fields[i].Index)); err != nil {
+			return l.Fields[i].blame(err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.readFields(optional, v, func(f Field) bool { return keys[f.Name] })
+}

@@ -1,0 +1,139 @@
+package p2p
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestOnlyListedPeersOfOurNetworkAreAdmitted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		spoil                 func(*Config)
+		asListener, asDialler string // what the honest node logs
+	}{
+		"wrong key":     {func(c *Config) { c.Identity = key(9) }, "identity key of operator 2", "identity key of operator 2"},
+		"other network": {func(c *Config) { c.Network[0] = 1 }, "is on network 0x01", "is on network 0x01"},
+		"not listed":    {func(c *Config) { c.Self, c.Identity = 9, key(9) }, "9 is not among our peers", "9 answers at this address"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener, dialler, caller, called := newNode(t, 1), newNode(t, 1), newNode(t, 2), newNode(t, 2)
+			c.spoil(&caller.cfg)
+			c.spoil(&called.cfg)
+			caller.run(listener.run(listed(2, nowhere)).entry())
+			dialler.run(listed(2, called.run(listed(1, nowhere)).address()))
+			listener.awaitLog(c.asListener)
+			dialler.awaitLog(c.asDialler)
+			for _, n := range []*node{listener, dialler, caller, called} {
+				if n.linkUps.Load() != 0 {
+					t.Error("a link came up")
+				}
+			}
+		})
+	}
+}
+
+// knock connects to n and says h in the clear.
+func knock(t *testing.T, n *node, h hello) net.Conn {
+	conn := must(net.Dial("tcp", n.address()))
+	t.Cleanup(func() { _ = conn.Close() })
+	must(0, conn.SetDeadline(time.Now().Add(handshakeTime/2)))
+	must(0, h.write(conn))
+	must(readHello(conn, h.network))
+	return conn
+}
+
+func expectHangUp(t *testing.T, conn net.Conn) {
+	t.Helper()
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection was kept open")
+	}
+}
+
+func TestOtherVersionIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1).run(listed(2, nowhere))
+	conn := must(net.Dial("tcp", n.address()))
+	must(conn.Write([]byte(magic + "\x00\x07")))
+	must(readHello(conn, n.cfg.Network)) // so the other side can explain it too
+	n.awaitLog(fmt.Sprint("speaks protocol version 7 and we speak ", Version))
+	must(0, conn.Close())
+}
+
+func TestAlteredHelloIsRefused(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1).run(listed(2, nowhere))
+	conn := tls.Client(knock(t, n, hello{id: 2, incarnation: 1}), must(newTLSConfig(key(2))))
+	must(0, hello{id: 2, incarnation: 2}.write(conn))
+	n.awaitLog("was altered")
+}
+
+func TestStolenCertificateIsRefused(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1).run(listed(2, nowhere))
+	thief := must(newTLSConfig(key(2)))
+	thief.Certificates[0].PrivateKey = key(9)
+	conn := tls.Client(knock(t, n, hello{id: 2}), thief)
+	_ = hello{id: 2}.write(conn)
+	if _, err := readHello(conn, n.cfg.Network); err == nil {
+		t.Error("admitted without the private key")
+	}
+}
+
+func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 3)
+	n.cfg.Timeout = time.Hour
+	n.run(listed(2, nowhere))
+	n.peers()[2].mu.Lock()
+	n.peers()[2].callsFromElsewhere.charge(time.Now(), handshakeBurst) // as by an impostor on another host
+	n.peers()[2].mu.Unlock()
+	done := 0
+	for range 3 * handshakeBurst {
+		if tls.Client(knock(t, n, hello{id: 2}), must(newTLSConfig(key(2)))).Handshake() == nil {
+			done++
+		}
+	}
+	if done != handshakeBurst {
+		t.Errorf("%d handshakes, want %d", done, handshakeBurst)
+	}
+}
+
+func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1).run(listed(2, nowhere))
+	first := knock(t, n, hello{id: 2})
+	for range n.pending.capacity {
+		knock(t, n, hello{id: 2})
+	}
+	expectHangUp(t, first)
+	newNode(t, 2).run(n.entry()).awaitLinks(1)
+}
+
+func TestEndlessHandshakeIsCutOff(t *testing.T) {
+	t.Parallel()
+	conn := knock(t, newNode(t, 1).run(listed(2, nowhere)), hello{id: 2})
+	// One 16,000-byte record, with the start of a 60,000-byte ClientHello.
+	_, _ = conn.Write(append([]byte{22, 3, 1, 0x3e, 0x80, 1, 0, 0xea, 0x60}, bytes.Repeat([]byte{1}, 15996)...))
+	expectHangUp(t, conn)
+}
+
+func TestMutePeersDoNotUseUpTheDials(t *testing.T) {
+	t.Parallel()
+	a, mute := newNode(t, 1), newNode(t, 0)
+	a.cfg.Timeout = time.Hour // no dial to the mute ones ends
+	var peers []Peer
+	for id := range ID(2 * concurrentDials) {
+		peers = append(peers, listed(100+id, mute.address()))
+	}
+	for id := range ID(10) {
+		peers = append(peers, newNode(t, 2+id).run(listed(1, nowhere)).entry())
+	}
+	a.run(peers...).awaitLinks(10)
+}

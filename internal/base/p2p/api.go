@@ -1,0 +1,82 @@
+// Package p2p keeps one authenticated, encrypted link to each listed peer and
+// carries opaque frames over it.
+//
+// A link is TCP and TLS 1.3 between pinned Ed25519 identities. Delivery is best
+// effort: frames keep their order on a link and are never repeated, but those
+// under way when a link breaks are lost. An idle link costs one parked
+// goroutine and no traffic. journal/links.md has the reasons and the numbers.
+package p2p
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"time"
+)
+
+// ID names an operator.
+type ID uint32
+
+// Peer is an operator that we link to.
+type Peer struct {
+	ID       ID
+	Address  string
+	Identity ed25519.PublicKey
+	Budget   Budget
+	// Passive is for a peer that we have no business with now. It is admitted, but
+	// dialled only when there is something to send, and not counted in the Status.
+	Passive bool
+}
+
+// Budget limits what we read from a peer. Over budget we read more slowly. A peer that
+// stays over it for Patience loses its link, and the backlog with it. A rate of zero is no limit.
+type Budget struct {
+	FramesPerSecond, BytesPerSecond float64
+	FrameBurst, ByteBurst           int
+}
+
+// Config says who we are and whom we link to.
+type Config struct {
+	Self     ID
+	Identity ed25519.PrivateKey
+	Network  [32]byte
+	Listen   string
+	Peers    []Peer        // an entry for Self is ignored
+	Clients  ClientHandler // nil admits none
+	Timeout  time.Duration // the time scale of waits and retries: a quarter of a slot
+	Log      *slog.Logger  // nil discards
+}
+
+// Handler receives what the links bring. It is called from many goroutines,
+// perhaps before Open returns, and a call under way may outlast Close.
+type Handler interface {
+	// Frame owns frame. It may block, which holds up that link only.
+	Frame(from ID, frame []byte)
+	// MaxFrame is asked for each frame over 64 KiB. A longer frame than it
+	// allows is skipped without being stored, and counted.
+	MaxFrame(from ID) int
+	// Linked reports a new link, before any of its frames. The link may
+	// replace one on which frames were lost.
+	Linked(peer ID)
+}
+
+// Links is the sending side of the mesh.
+type Links interface {
+	// Send never blocks. The frame is shared and must not change afterwards.
+	Send(to ID, frame []byte)
+	// SetPeers replaces the list of peers, and leaves alone the links of those that stay with
+	// the same identity. A faulty list changes nothing.
+	SetPeers([]Peer) error
+	Stats() Stats
+	Close() error
+}
+
+// Stats is a snapshot of the links, as an operator's status shows it. Its lists are sorted.
+type Stats struct {
+	Peers             int    `json:"peers"`
+	Linked            int    `json:"linked"`
+	Unlinked          []ID   `json:"unlinked,omitempty"`            // peers with no link, or with one that has stopped answering
+	Twins             []ID   `json:"twins,omitempty"`               // peers whose identity two live processes hold
+	SelfTwinReporters []ID   `json:"self_twin_reporters,omitempty"` // peers that say so of us; any one of them may be lying
+	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, or no such peer
+	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
+}

@@ -1,0 +1,91 @@
+package p2p
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/netip"
+	"strings"
+	"testing"
+)
+
+// parrot serves one guest.
+type parrot struct{ client ed25519.PublicKey }
+
+func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.client.Equal(key) }
+func (parrot) Serve(conn *tls.Conn, _ ed25519.PublicKey) { _, _ = io.Copy(conn, conn) }
+
+func hostOfSeven(t *testing.T) *node {
+	n := newNode(t, 1)
+	n.cfg.Clients = parrot{listed(7, "").Identity}
+	return n.run()
+}
+
+func (n *node) callAs(client ID) (*tls.Conn, error) {
+	return Call(n.t.Context(), n.address(), n.entry().Identity, n.cfg.Network, key(client))
+}
+
+func TestClientIsServedUntilTheMeshCloses(t *testing.T) {
+	t.Parallel()
+	n := hostOfSeven(t)
+	conn := must(n.callAs(7))
+	sent, got := bytes.Repeat([]byte{5}, 3*handshakeBytes), make([]byte, 3*handshakeBytes)
+	must(conn.Write(sent))
+	if must(io.ReadFull(conn, got)); !bytes.Equal(sent, got) {
+		t.Error("the answer differs")
+	}
+	must(0, n.Close())
+	expectHangUp(t, conn)
+}
+
+func TestCallSaysWhyItFailed(t *testing.T) {
+	t.Parallel()
+	n, unwilling := hostOfSeven(t), newNode(t, 1).run()
+	identity := n.entry().Identity
+	failure := func(_ *tls.Conn, err error) error { return err }
+	for _, c := range []struct{ got, want error }{
+		{failure(n.callAs(8)), errNotAdmitted},
+		{failure(unwilling.callAs(7)), errNotAdmitted},
+		{failure(Call(t.Context(), nowhere, identity, n.cfg.Network, key(7))), errUnreachable},
+		{failure(Call(t.Context(), n.address(), listed(2, "").Identity, n.cfg.Network, key(7))), errOtherIdentity},
+	} {
+		if !errors.Is(c.got, c.want) {
+			t.Errorf("got %v, want %v", c.got, c.want)
+		}
+	}
+	if _, err := Call(t.Context(), n.address(), identity, [32]byte{1}, key(7)); err == nil || !strings.Contains(err.Error(), "we are on 0x01") {
+		t.Errorf("on another network: %v", err)
+	}
+}
+
+func TestClientWithAStolenCertificateIsRefused(t *testing.T) {
+	t.Parallel()
+	n := hostOfSeven(t)
+	thief := must(newTLSConfig(key(7)))
+	thief.Certificates[0].PrivateKey = key(9)
+	conn := tls.Client(knock(t, n, hello{}), thief)
+	_ = hello{}.write(conn)
+	if _, err := readHello(conn, n.cfg.Network); err == nil {
+		t.Error("admitted without the private key")
+	}
+}
+
+func TestStrangersCannotShutOutAKnownClient(t *testing.T) {
+	t.Parallel()
+	n := hostOfSeven(t)
+	first := must(n.callAs(7))
+	n.clientState.mu.Lock()
+	n.clientState.fromOthers = bucket{perSecond: 1e-9}
+	n.clientState.fromKnownHosts.burst *= 2
+	n.clientState.mu.Unlock()
+	if n.clientState.allowHandshake(netip.MustParseAddr("192.0.2.1")) {
+		t.Error("strangers have no limit")
+	}
+	for range maxClients {
+		conn := must(n.callAs(7))
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	expectHangUp(t, first)
+}

@@ -1,0 +1,171 @@
+package p2p
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+)
+
+const (
+	// A dial holds one of concurrentDials permits, but for permitLease at most, so
+	// that dead, paused or distant peers cannot keep the others waiting.
+	concurrentDials = 64
+	permitLease     = 100 * time.Millisecond
+
+	// eagerDials is how often we dial into silence before we back off. By then
+	// the other side's keep-alive has told it that its link is dead.
+	eagerDials = 100
+	// maxDoublings caps the wait between dials at 64 times Patience.
+	maxDoublings = 6
+)
+
+// errHandshake marks a failed dial that cost both sides some cryptography.
+var errHandshake = errors.New("handshake failed")
+
+// dialler is the state of our attempts to reach one peer.
+type dialler struct {
+	timer      *time.Timer
+	due        time.Time // zero when no dial is planned
+	began      time.Time // of the latest dial
+	running    bool
+	frameWaits bool // a frame came to wait since the latest dial began
+	failures   int  // in a row
+}
+
+// dialAt plans a dial, unless an earlier one is planned or running. Dials of one
+// peer are always half a Patience apart. The caller holds p.mu.
+func (p *peer) dialAt(at time.Time) {
+	d := &p.dialler
+	if earliest := d.began.Add(p.mesh.timeout / 2); at.Before(earliest) {
+		at = earliest
+	}
+	needless := p.passive && p.waiting.empty() && p.inService() == 0
+	plannedSooner := !d.due.IsZero() && !at.Before(d.due)
+	if needless || plannedSooner || d.running || p.closed() {
+		return
+	}
+	d.cancel()
+	d.due, d.timer = at, time.AfterFunc(time.Until(at), p.dial)
+}
+
+func (d *dialler) cancel() {
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	d.due, d.timer = time.Time{}, nil
+}
+
+// dial makes one attempt, on a goroutine that then ends and so frees the stack that TLS has grown.
+func (p *peer) dial() {
+	address, begun := p.beginDial()
+	if !begun {
+		return
+	}
+	p.mesh.dialPermits <- struct{}{}
+	release := sync.OnceFunc(func() { <-p.mesh.dialPermits })
+	lease := time.AfterFunc(permitLease, release)
+	err := p.connect(address)
+	lease.Stop()
+	release()
+	if errors.Is(err, errRefused) {
+		p.mesh.warnSparingly("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
+	}
+	p.endDial(err)
+}
+
+func (p *peer) beginDial() (address string, begun bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d := &p.dialler
+	if d.running || d.due.IsZero() {
+		return "", false // cancelled as the timer fired
+	}
+	d.cancel()
+	d.running, d.frameWaits, d.began = true, false, time.Now()
+	return p.address, true
+}
+
+// endDial plans the next dial, if this one brought no link.
+func (p *peer) endDial(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d, now := &p.dialler, time.Now()
+	d.running = false
+	if p.linked() {
+		return
+	}
+	p.expireWaiting(now)
+	d.failures++
+	pause := p.mesh.timeout
+	switch {
+	case d.frameWaits:
+		pause = 0
+	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake), d.failures > eagerDials:
+		// A process that starts dials us. Silence is different: after a
+		// partition the other side may still believe in a link that we gave up.
+		pause <<= min(d.failures, maxDoublings)
+	}
+	p.dialAt(now.Add(jitter(pause)))
+}
+
+// connect links to p, unless that turns out to be needless.
+func (p *peer) connect(address string) error {
+	if linked, _ := p.state(); linked {
+		return nil
+	}
+	deadline := time.Now().Add(max(p.mesh.timeout, time.Second))
+	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
+	conn, err := dialer.DialContext(p.mesh.ctx, "tcp", address)
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return err
+	}
+	s := &socket{TCPConn: tcp}
+	defer context.AfterFunc(p.mesh.ctx, s.hangUp)()
+	if err = p.call(s, deadline); err != nil {
+		s.hangUp()
+	}
+	return err
+}
+
+// call runs an outbound handshake, if p says hello by the deadline.
+func (p *peer) call(s *socket, deadline time.Time) error {
+	m := p.mesh
+	if err := errors.Join(s.SetDeadline(deadline), m.self.write(s)); err != nil {
+		return err
+	}
+	claimed, err := readHello(s, m.self.network)
+	if err != nil {
+		return err
+	}
+	if claimed.id != p.ID {
+		return fmt.Errorf("%w: operator %d answers at this address; the card that gave it may be old", errRefused, claimed.id)
+	}
+	if _, onlySilent := p.state(); onlySilent {
+		// A peer that has just woken is about to answer on the link that we have.
+		wait.Sleep(m.ctx, m.timeout/4)
+	}
+	p.mu.Lock()
+	if p.linked() || p.turn.taken(claimed.incarnation) {
+		p.mu.Unlock()
+		return errCrossed
+	}
+	p.takeTurn(s, claimed.incarnation)
+	p.mu.Unlock()
+	defer p.endTurn(s)
+	if err := m.prepareHandshake(s); err != nil {
+		return err
+	}
+	conn := tls.Client(s, m.tls)
+	if err := p.authenticate(conn, claimed); err != nil {
+		return fmt.Errorf("%w: %w", errHandshake, err)
+	}
+	return p.attach(s, conn, claimed.incarnation)
+}

@@ -1,0 +1,112 @@
+package p2p
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+)
+
+const (
+	// handshakeTime is generous: to give up on a busy machine only adds to its work.
+	handshakeTime = 10 * time.Second
+	// handshakeBytes is all that we read from someone who is not yet authenticated.
+	handshakeBytes = 8 << 10
+	// keepAliveIdle is the longest that a link is idle before the kernel probes it.
+	keepAliveIdle = 5 * time.Minute
+)
+
+func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, identity.Public(), identity)
+	if err != nil {
+		return nil, fmt.Errorf("making a certificate of our identity: %w", err)
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: identity}},
+		// A certificate only carries a key. TLS proves that the other side
+		// holds it, and authenticate compares it with the pinned one.
+		InsecureSkipVerify:          true,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// prepareHandshake bounds the handshake's time, and has the kernel end the
+// connection whenever what we sent stays unacknowledged. A paused or starved
+// peer's kernel still acknowledges; a cut cable or a dead machine does not.
+func (m *network) prepareHandshake(s *socket) error {
+	return errors.Join(
+		s.SetDeadline(time.Now().Add(handshakeTime)),
+		setUserTimeout(s.TCPConn, max(2*m.timeout, 2*time.Second)),
+		// Until the link is up, brisk keep-alives end a handshake that a partition has cut.
+		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
+	)
+}
+
+// turn is the one handshake that the lower id lets run with an incarnation of a
+// peer. Dials cross often on a busy machine, and the second would be wasted.
+type turn struct {
+	holder      *socket
+	incarnation uint64
+}
+
+var errCrossed = errors.New("another handshake with this peer came first")
+
+func (t turn) taken(incarnation uint64) bool { return t.holder != nil && t.incarnation == incarnation }
+
+// takeTurn needs p.mu held.
+func (p *peer) takeTurn(s *socket, incarnation uint64) {
+	if p.weChoose() {
+		p.turn = turn{s, incarnation}
+	}
+}
+
+func (p *peer) endTurn(s *socket) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.turn.holder == s {
+		p.turn = turn{}
+	}
+}
+
+// authenticate runs TLS and checks that the other side is p, and meant the hello
+// that it said in the clear.
+func (p *peer) authenticate(conn *tls.Conn, claimed hello) error {
+	if err := conn.Handshake(); err != nil {
+		return err
+	}
+	if !p.Identity.Equal(provenKey(conn)) {
+		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; the card that we have of it may be old", errRefused, p.ID)
+	}
+	// The dialler thus learns that it was admitted before it counts on the link.
+	return repeatHellos(conn, p.mesh.self, claimed)
+}
+
+// provenKey returns the key that the other side has proved to hold, or nil.
+func provenKey(conn *tls.Conn) (key ed25519.PublicKey) {
+	if certificates := conn.ConnectionState().PeerCertificates; len(certificates) > 0 {
+		key, _ = certificates[0].PublicKey.(ed25519.PublicKey)
+	}
+	return key
+}
+
+// repeatHellos says our hello inside TLS, and checks that the other side's is the one that it said in the clear.
+func repeatHellos(conn *tls.Conn, own, claimed hello) error {
+	if err := own.write(conn); err != nil {
+		return err
+	}
+	proven, err := readHello(conn, claimed.network)
+	if err == nil && proven != claimed {
+		return fmt.Errorf("%w: the hello of operator %d was altered on its way", errRefused, claimed.id)
+	}
+	return err
+}

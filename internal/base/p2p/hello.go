@@ -1,0 +1,70 @@
+package p2p
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Version is that of the links, and of all frames that they carry. Raise it with any change to either.
+const Version = 5
+
+// Every version of the protocol starts with the magic and its number.
+const (
+	magic      = "splitkey"
+	prefixSize = len(magic) + 2
+	helloSize  = prefixSize + 32 + 4 + 8
+)
+
+// errRefused marks a failure that trying again will not mend.
+var errRefused = errors.New("link refused")
+
+// hello introduces a process. Each side says it twice: in the clear, so that no
+// cryptography is spent on a peer that is absent, paused or unwelcome; and again
+// inside TLS, which makes it trustworthy.
+type hello struct {
+	network     [32]byte
+	id          ID
+	incarnation uint64 // drawn at each start, so it tells apart two processes of one operator
+}
+
+func (h hello) write(w io.Writer) error {
+	b := append(make([]byte, 0, helloSize), magic...)
+	b = binary.BigEndian.AppendUint16(b, Version)
+	b = append(b, h.network[:]...)
+	b = binary.BigEndian.AppendUint32(b, uint32(h.id))
+	b = binary.BigEndian.AppendUint64(b, h.incarnation)
+	_, err := w.Write(b)
+	return err
+}
+
+// readHello reads a hello, and refuses one of another protocol, version or network.
+func readHello(r io.Reader, network [32]byte) (hello, error) {
+	var b [helloSize]byte
+	n, err := io.ReadAtLeast(r, b[:], prefixSize)
+	if err != nil {
+		return hello{}, err
+	}
+	if string(b[:len(magic)]) != magic {
+		return hello{}, fmt.Errorf("%w: the other side is not a Splitkey operator; check the address", errRefused)
+	}
+	if version := binary.BigEndian.Uint16(b[len(magic):]); version != Version {
+		return hello{}, fmt.Errorf("%w: the other side speaks protocol version %d and we speak %d; upgrade the older one",
+			errRefused, version, Version)
+	}
+	if _, err := io.ReadFull(r, b[n:]); err != nil {
+		return hello{}, err
+	}
+	body := b[prefixSize:]
+	h := hello{
+		network:     [32]byte(body),
+		id:          ID(binary.BigEndian.Uint32(body[32:])),
+		incarnation: binary.BigEndian.Uint64(body[36:]),
+	}
+	if h.network != network {
+		return hello{}, fmt.Errorf("%w: the other side is on network %#x and we are on %#x",
+			errRefused, h.network, network)
+	}
+	return h, nil
+}

@@ -1,0 +1,250 @@
+package p2p
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+)
+
+// lingerTime is how long a retired link has to deliver what is under way.
+const lingerTime = 10 * time.Second
+
+// link is one authenticated connection. It has a reading goroutine, and a
+// writing one only while there is something to write. Those two take peer.mu
+// themselves; send, retire, drop, wakeWriter and takeSignal need it held.
+type link struct {
+	peer        *peer
+	socket      *socket
+	conn        *tls.Conn
+	incarnation uint64
+	serial      header // the peer's serial when this link came up
+
+	ctx  context.Context // ends when the link is dropped
+	stop context.CancelFunc
+	busy atomic.Bool // the reader waits for the Handler or the Budget, not for the peer
+
+	// The rest is guarded by peer.mu.
+	queue      queue
+	ping, pong header // signals to be written, or zero
+	writing    bool
+	retired    bool // takes no more frames, and ends once both directions have
+	readDone   bool
+	writeDone  bool
+
+	watch    watchState
+	alarm    *time.Timer
+	alarmDue time.Time
+	heardAt  time.Time
+	aliveAt  header // the peer's serial when we sent the latest ping that was answered
+
+	toldTwin    bool // we have told it that it has a twin
+	reportsTwin bool // it has told us that we have
+}
+
+func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
+	l := &link{peer: p, socket: s, conn: conn, incarnation: incarnation, serial: p.serial, aliveAt: p.serial}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	return l
+}
+
+func (l *link) send(e entry) {
+	m := l.peer.mesh
+	m.dropped.Add(l.queue.expire(e.sent.Add(-4 * m.timeout))) // a slot old, and of no use
+	if !l.queue.push(e) {
+		m.dropped.Add(1)
+	}
+	l.expectAnswer(e.sent)
+	l.wakeWriter()
+}
+
+// retire ends the link without losing a frame: the writer finishes the one that
+// it is on and says goodbye, and the reader goes on until the other side has too.
+func (l *link) retire() {
+	if l.retired {
+		return
+	}
+	l.retired = true
+	l.stopWatching()
+	_ = l.socket.SetDeadline(time.Now().Add(lingerTime)) // fails only on a closed socket
+	l.peer.passOnQueue(l)
+	l.wakeWriter()
+}
+
+// drop ends the link at once.
+func (l *link) drop(reason error) {
+	p := l.peer
+	i := slices.Index(p.links, l)
+	if i < 0 {
+		return
+	}
+	p.mesh.log.Debug("link down", "peer", p.ID, "reason", reason)
+	p.links = slices.Delete(p.links, i, i+1)
+	l.retired, l.writeDone = true, true
+	l.stopWatching()
+	l.stop()
+	l.socket.hangUp()
+	p.passOnQueue(l)
+	p.reviewLinks()
+}
+
+// finish records that one direction has ended, with nil if it did so in good order.
+func (l *link) finish(direction *bool, err error) {
+	l.peer.mu.Lock()
+	defer l.peer.mu.Unlock()
+	*direction = true
+	if err != nil || l.readDone && l.writeDone {
+		l.drop(err)
+		return
+	}
+	l.retire()
+	l.peer.reviewLinks()
+}
+
+func (l *link) wakeWriter() {
+	owes := !l.queue.empty() || l.ping != 0 || l.pong != 0 || l.toldTwin != l.peer.twins || l.retired
+	if owes && !l.writing && !l.writeDone {
+		l.writing = true
+		go l.write()
+	}
+}
+
+var records = sync.Pool{New: func() any { return new([recordSize]byte) }}
+
+// write sends all that is queued, as many frames to a write as fit in a record.
+func (l *link) write() {
+	buffer := records.Get().(*[recordSize]byte)
+	defer records.Put(buffer)
+	var rest []byte // of a frame that did not fit in the last record
+	for {
+		n := copy(buffer[:], rest)
+		record, goodbye := buffer[:n], false
+		if rest = rest[n:]; len(rest) == 0 {
+			record, rest, goodbye = l.fill(record)
+		}
+		if goodbye {
+			l.finish(&l.writeDone, l.conn.CloseWrite())
+		}
+		if len(record) == 0 {
+			return
+		}
+		if _, err := l.conn.Write(record); err != nil {
+			l.finish(&l.writeDone, err)
+			return
+		}
+	}
+}
+
+// fill adds signals and frames to record up to its capacity, and returns what is
+// left of the last frame. With nothing to write, the writer must end: with a
+// goodbye if the link is retired.
+func (l *link) fill(record []byte) (filled, rest []byte, goodbye bool) {
+	l.peer.mu.Lock()
+	defer l.peer.mu.Unlock()
+	for len(record)+headerSize <= cap(record) {
+		if signal := l.takeSignal(); signal != 0 {
+			record = signal.appendTo(record)
+			continue
+		}
+		if l.queue.empty() {
+			break
+		}
+		frame := l.queue.pop().frame
+		record = header(len(frame)).appendTo(record)
+		n := min(len(frame), cap(record)-len(record))
+		record, rest = append(record, frame[:n]...), frame[n:]
+	}
+	if len(record) == 0 {
+		l.writing, goodbye = l.retired, l.retired // after a goodbye, no other writer may start
+	}
+	return record, rest, goodbye
+}
+
+func (l *link) takeSignal() (signal header) {
+	switch {
+	case l.pong != 0:
+		signal, l.pong = l.pong, 0
+	case l.ping != 0:
+		signal, l.ping = l.ping, 0
+	case l.toldTwin != l.peer.twins:
+		signal, l.toldTwin = signalTwin, l.peer.twins
+		if l.toldTwin {
+			signal |= 1
+		}
+	}
+	return signal
+}
+
+func (l *link) read() {
+	l.busy.Store(true)
+	l.peer.mesh.handler.Linked(l.peer.ID)
+	err := readFrames(l, l)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	l.finish(&l.readDone, err)
+}
+
+// Read reads from the peer at the pace of its budget of bytes.
+func (l *link) Read(b []byte) (int, error) {
+	l.busy.Store(false)
+	n, err := l.conn.Read(b)
+	l.busy.Store(true)
+	if n > 0 {
+		if err := l.spend(&l.peer.bytes, n); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+// spend notes that the peer was heard, and waits until it can afford n tokens.
+func (l *link) spend(budget *bucket, n int) error {
+	l.peer.mu.Lock()
+	now := time.Now()
+	l.heard(now)
+	debt := budget.charge(now, n)
+	if budget.exhaustedFor(l.peer.mesh.timeout) {
+		// What waits in the kernels' buffers could take minutes to read, and hold up the peer's votes long after its flood.
+		l.drop(errors.New("it stays over its budget"))
+	}
+	l.peer.mu.Unlock()
+	if debt > 0 {
+		wait.Sleep(l.ctx, debt)
+	}
+	if l.ctx.Err() != nil {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// A link is the receiver of its own frames.
+
+func (l *link) admit() error       { return l.spend(&l.peer.frames, 1) }
+func (l *link) maxFrame() int      { return l.peer.mesh.handler.MaxFrame(l.peer.ID) }
+func (l *link) frame(frame []byte) { l.peer.mesh.handler.Frame(l.peer.ID, frame) }
+func (l *link) skipped()           { l.peer.mesh.oversize.Add(1) }
+
+func (l *link) signal(h header) {
+	l.peer.mu.Lock()
+	defer l.peer.mu.Unlock()
+	switch h.kind() {
+	case signalPing:
+		l.pong = signalPong | h.argument()
+		l.wakeWriter()
+	case signalPong:
+		// Only ever forwards, and never past what we asked: so the peer cannot
+		// switch its twins on and off to fill our log.
+		l.aliveAt = max(l.aliveAt, min(h.argument(), l.peer.serial))
+		l.peer.reviewTwins()
+	case signalTwin:
+		l.noteTwinReport(h.argument() != 0)
+	}
+}

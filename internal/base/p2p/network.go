@@ -1,0 +1,197 @@
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+type network struct {
+	self     hello
+	timeout  time.Duration
+	handler  Handler
+	log      *slog.Logger
+	tls      *tls.Config
+	listener net.Listener
+
+	listMu sync.Mutex                   // held while the list is replaced
+	list   atomic.Pointer[map[ID]*peer] // never changed in place, so Send needs no lock
+
+	ctx  context.Context // ends at Close
+	stop context.CancelFunc
+
+	dialPermits chan struct{}
+	pending     pendingHandshakes
+	clientState clientState
+
+	dropped, oversize atomic.Uint64
+
+	warningsMu sync.Mutex
+	warnings   bucket
+}
+
+// Open listens, starts to dial every peer, and returns without waiting for any.
+func Open(cfg Config, handler Handler) (Links, error) {
+	if err := cfg.check(); err != nil {
+		return nil, fmt.Errorf("mesh: %w", err)
+	}
+	listener, err := listen(cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("mesh: cannot listen for peers: %w", err)
+	}
+	m, err := start(cfg, handler, listener)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("mesh: %w", err), listener.Close())
+	}
+	return m, nil
+}
+
+func listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1} // set for each connection as it goes
+	config.SetMultipathTCP(false)             // our timeouts are options of plain TCP
+	return config.Listen(context.Background(), "tcp", address)
+}
+
+func (cfg Config) check() error {
+	if len(cfg.Identity) != ed25519.PrivateKeySize {
+		return errors.New("our identity is not an Ed25519 private key")
+	}
+	if cfg.Timeout <= 0 {
+		return errors.New("patience must be positive")
+	}
+	return nil
+}
+
+func checkPeers(peers []Peer) error {
+	listed := make(map[ID]bool, len(peers))
+	for _, p := range peers {
+		if listed[p.ID] {
+			return fmt.Errorf("peer %d is listed twice", p.ID)
+		}
+		listed[p.ID] = true
+		if len(p.Identity) != ed25519.PublicKeySize {
+			return fmt.Errorf("the identity of peer %d is not an Ed25519 public key", p.ID)
+		}
+		if _, _, err := net.SplitHostPort(p.Address); err != nil {
+			return fmt.Errorf("the address of peer %d must be host:port: %w", p.ID, err)
+		}
+	}
+	return nil
+}
+
+func start(cfg Config, handler Handler, listener net.Listener) (*network, error) {
+	tlsConfig, err := newTLSConfig(cfg.Identity)
+	if err != nil {
+		return nil, err
+	}
+	m := &network{
+		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64()},
+		timeout:     cfg.Timeout,
+		handler:     handler,
+		log:         cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		tls:         tlsConfig,
+		listener:    listener,
+		dialPermits: make(chan struct{}, concurrentDials),
+		clientState: newClientState(cfg.Clients),
+		warnings:    bucket{perSecond: 0.1, burst: 10},
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.list.Store(&map[ID]*peer{})
+	if err := m.SetPeers(cfg.Peers); err != nil {
+		m.stop()
+		return nil, err
+	}
+	go m.accept()
+	return m, nil
+}
+
+func (m *network) peers() map[ID]*peer { return *m.list.Load() }
+
+func (m *network) SetPeers(list []Peer) error {
+	if err := checkPeers(list); err != nil {
+		return err
+	}
+	m.listMu.Lock()
+	defer m.listMu.Unlock()
+	before, after := m.peers(), make(map[ID]*peer, len(list))
+	for _, listed := range list {
+		if listed.ID == m.self.id {
+			continue
+		}
+		p := before[listed.ID]
+		if p == nil || !p.Identity.Equal(listed.Identity) {
+			p = newPeer(m, listed.ID, listed.Identity)
+		}
+		p.update(listed)
+		after[p.ID] = p
+	}
+	m.list.Store(&after)
+	m.pending.resize(len(list) + sparePlaces)
+	for id, p := range before {
+		if after[id] != p {
+			p.close()
+		}
+	}
+	// The map's random order keeps processes that start together from all
+	// dialling the same peer first.
+	for _, p := range after {
+		p.dialIfNew()
+	}
+	return nil
+}
+
+func (m *network) Send(to ID, frame []byte) {
+	if p := m.peers()[to]; p != nil {
+		p.send(frame)
+	} else {
+		m.dropped.Add(1)
+	}
+}
+
+func (m *network) Stats() Stats {
+	s := Stats{Dropped: m.dropped.Load(), Oversize: m.oversize.Load()}
+	for _, p := range m.peers() {
+		p.report(&s)
+	}
+	slices.Sort(s.Unlinked)
+	slices.Sort(s.Twins)
+	slices.Sort(s.SelfTwinReporters)
+	return s
+}
+
+func (m *network) Close() error {
+	m.stop()
+	err := m.listener.Close()
+	for _, p := range m.peers() {
+		p.close()
+	}
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (m *network) closed() bool { return m.ctx.Err() != nil }
+
+// warnSparingly logs a warning that strangers can provoke, so only now and then.
+func (m *network) warnSparingly(message string, args ...any) {
+	m.warningsMu.Lock()
+	allowed := m.warnings.allow(time.Now())
+	m.warningsMu.Unlock()
+	if allowed {
+		m.log.Warn(message, args...)
+	}
+}
+
+// jitter draws a duration between half of d and d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }

@@ -1,0 +1,241 @@
+package p2p
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxLinks is room for two incarnations, each with a link that is being replaced.
+const maxLinks = 4
+
+// peer is all that we keep about one listed operator. Its mutex guards its
+// links too, and is never held across a read, a write or a Handler call.
+type peer struct {
+	ID       ID
+	Identity ed25519.PublicKey
+	mesh     *network
+
+	mu      sync.Mutex
+	address string
+	passive bool
+	removed bool
+	links   []*link // oldest first; nearly always one
+	serial  header  // counts the links made
+	waiting queue   // frames for the next link, while there is none
+	twins   bool    // two live processes hold its identity
+	dialler dialler
+	turn    turn
+
+	frames, bytes bucket // the Budget, shared by all its links
+
+	home                              netip.Addr // the host of its latest link
+	callsFromHome, callsFromElsewhere bucket
+}
+
+func newPeer(m *network, id ID, identity ed25519.PublicKey) *peer {
+	calls := bucket{perSecond: 1 / m.timeout.Seconds(), burst: handshakeBurst}
+	return &peer{ID: id, Identity: identity, mesh: m, callsFromHome: calls, callsFromElsewhere: calls}
+}
+
+// update takes over what the list says now. A link that is up stays, even to a former address.
+func (p *peer) update(listed Peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.frames.perSecond, p.frames.burst = listed.Budget.FramesPerSecond, float64(listed.Budget.FrameBurst)
+	p.bytes.perSecond, p.bytes.burst = listed.Budget.BytesPerSecond, float64(listed.Budget.ByteBurst)
+	if listed.Address != p.address {
+		address, _ := netip.ParseAddrPort(listed.Address) // a host name gives no home until the first link
+		p.home = address.Addr()
+	}
+	if listed.Address != p.address || listed.Passive != p.passive {
+		p.address, p.passive, p.dialler.failures = listed.Address, listed.Passive, 0
+		p.dialler.cancel()
+	}
+}
+
+// dialIfNew starts to dial a peer that has neither a link nor a dial planned.
+func (p *peer) dialIfNew() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.linked() && p.dialler.due.IsZero() {
+		p.dialAt(time.Now())
+	}
+}
+
+func (p *peer) closed() bool { return p.removed || p.mesh.closed() }
+
+func (p *peer) send(frame []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	e := entry{frame: frame, sent: time.Now()}
+	taken := false
+	for _, l := range p.links {
+		if l == p.current(l.incarnation) {
+			l.send(e)
+			taken = true
+		}
+	}
+	if taken {
+		return
+	}
+	p.expireWaiting(e.sent)
+	if p.closed() || !p.waiting.push(e) {
+		p.mesh.dropped.Add(1)
+	}
+	p.dialler.frameWaits = true
+	p.dialAt(e.sent)
+}
+
+// attach makes a link of an authenticated connection.
+func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
+	if err := s.trust(); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed() {
+		return net.ErrClosed
+	}
+	p.makeRoom(incarnation)
+	p.serial = (p.serial + 1).argument()
+	p.home = s.remote()
+	l := newLink(p, s, conn, incarnation)
+	older := slices.Clone(p.links)
+	p.links = append(p.links, l)
+	for _, old := range older {
+		if old.incarnation == incarnation && p.weChoose() {
+			old.retire()
+		} else if !old.retired {
+			old.challenge()
+		}
+	}
+	p.expireWaiting(time.Now())
+	p.mesh.dropped.Add(p.waiting.moveTo(&l.queue))
+	l.wakeWriter()
+	p.reviewLinks()
+	go l.read()
+	return nil
+}
+
+// weChoose tells whether it is for us to choose between two links to p. The two
+// sides may see them come up in different orders, so only the lower id does. The
+// other keeps both until one is retired or proves dead.
+func (p *peer) weChoose() bool { return p.mesh.self.id < p.ID }
+
+// makeRoom drops links so that one more fits, with two incarnations at most.
+func (p *peer) makeRoom(incarnation uint64) {
+	var kept *link // of the other incarnations, the one last known to be alive
+	for _, l := range p.links {
+		if l.incarnation != incarnation && !l.retired && (kept == nil || l.aliveAt > kept.aliveAt) {
+			kept = l
+		}
+	}
+	for _, l := range slices.Clone(p.links) {
+		if l.incarnation != incarnation && (kept == nil || l.incarnation != kept.incarnation) {
+			l.drop(errors.New("a newer process took its place"))
+		}
+	}
+	if len(p.links) == maxLinks {
+		i := slices.IndexFunc(p.links, func(l *link) bool { return l != p.current(l.incarnation) })
+		p.links[i].drop(errors.New("too many links"))
+	}
+}
+
+// current is the link on which we send to an incarnation, or nil.
+func (p *peer) current(incarnation uint64) *link {
+	for _, l := range slices.Backward(p.links) {
+		if l.incarnation == incarnation && !l.retired {
+			return l
+		}
+	}
+	return nil
+}
+
+// passOnQueue hands the unsent frames of a link that takes no more to the link that replaces it, or keeps them for the next.
+func (p *peer) passOnQueue(l *link) {
+	if next := p.current(l.incarnation); next != nil {
+		p.mesh.dropped.Add(l.queue.moveTo(&next.queue))
+		next.wakeWriter()
+	} else if p.inService() == 0 {
+		p.mesh.dropped.Add(l.queue.moveTo(&p.waiting))
+	} else {
+		p.mesh.dropped.Add(uint64(len(l.queue.entries)))
+		l.queue = queue{}
+	}
+}
+
+func (p *peer) expireWaiting(now time.Time) {
+	p.mesh.dropped.Add(p.waiting.expire(now.Add(-p.mesh.timeout)))
+}
+
+// reviewLinks follows every change to the links: it starts or stops the dialling,
+// and looks for twins.
+func (p *peer) reviewLinks() {
+	if p.linked() {
+		p.dialler.cancel()
+		p.dialler.failures = 0
+	} else {
+		p.dialAt(time.Now().Add(jitter(p.mesh.timeout / 4)))
+	}
+	p.reviewTwins()
+}
+
+func (p *peer) linked() bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && l.watch != silent })
+}
+
+// inService counts the links that are not retired, silent or not.
+func (p *peer) inService() (n int) {
+	for _, l := range p.links {
+		if !l.retired {
+			n++
+		}
+	}
+	return n
+}
+
+// state tells whether p has a link that answers, or only a silent one.
+func (p *peer) state() (linked, onlySilent bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	linked = p.linked()
+	return linked, !linked && p.inService() > 0
+}
+
+func (p *peer) report(s *Stats) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.passive {
+		return
+	}
+	s.Peers++
+	if p.linked() {
+		s.Linked++
+	} else {
+		s.Unlinked = append(s.Unlinked, p.ID)
+	}
+	if p.twins {
+		s.Twins = append(s.Twins, p.ID)
+	}
+	if slices.ContainsFunc(p.links, func(l *link) bool { return l.reportsTwin }) {
+		s.SelfTwinReporters = append(s.SelfTwinReporters, p.ID)
+	}
+}
+
+func (p *peer) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.removed = true
+	p.dialler.cancel()
+	p.twins = false // not worth a log line: it is we who go
+	for len(p.links) > 0 {
+		p.links[0].drop(net.ErrClosed)
+	}
+	p.waiting = queue{}
+}

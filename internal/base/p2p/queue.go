@@ -1,0 +1,74 @@
+package p2p
+
+import "time"
+
+// A queue has separate room for small and large frames. Large ones are blocks,
+// which a whole committee's queues share, so ample room for them costs little;
+// and they cannot crowd out the votes.
+const (
+	smallRoom = 2 << 20
+	largeRoom = 64 << 20
+	entrySize = 64 // what a queued frame costs beyond its bytes
+)
+
+type entry struct {
+	frame []byte
+	sent  time.Time // when Send was called
+}
+
+// queue holds frames on their way to one peer, oldest first.
+type queue struct {
+	entries      []entry
+	small, large int // bytes in use
+}
+
+func (q *queue) empty() bool { return len(q.entries) == 0 }
+
+// account returns the counter that a frame counts in, and its limit.
+func (q *queue) account(frame []byte) (used *int, room int) {
+	if len(frame) > smallFrame {
+		return &q.large, largeRoom
+	}
+	return &q.small, smallRoom
+}
+
+// push reports false if there is no room.
+func (q *queue) push(e entry) bool {
+	used, room := q.account(e.frame)
+	if *used+len(e.frame)+entrySize > room {
+		return false
+	}
+	*used += len(e.frame) + entrySize
+	q.entries = append(q.entries, e)
+	return true
+}
+
+func (q *queue) pop() entry {
+	e := q.entries[0]
+	used, _ := q.account(e.frame)
+	*used -= len(e.frame) + entrySize
+	q.entries[0] = entry{}
+	q.entries = q.entries[1:]
+	if q.empty() {
+		q.entries = nil // an idle link keeps no array
+	}
+	return e
+}
+
+// expire drops the frames sent before the cutoff, and counts them.
+func (q *queue) expire(cutoff time.Time) (dropped uint64) {
+	for ; !q.empty() && q.entries[0].sent.Before(cutoff); dropped++ {
+		q.pop()
+	}
+	return dropped
+}
+
+// moveTo empties q into next, and counts the frames that did not fit.
+func (q *queue) moveTo(next *queue) (dropped uint64) {
+	for !q.empty() {
+		if !next.push(q.pop()) {
+			dropped++
+		}
+	}
+	return dropped
+}

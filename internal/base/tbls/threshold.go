@@ -1,0 +1,193 @@
+package tbls
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// maxShares keeps a product of positions within 64 bits.
+const maxShares = 20
+
+// Split deals n shares of key, any threshold of which can sign for it. Share k is the
+// value at x = k+1 of a random polynomial whose value at 0 is the key.
+func Split(key *SecretKey, n, threshold int, random io.Reader) ([]*SecretKey, error) {
+	if threshold < 1 || threshold > n {
+		return nil, fmt.Errorf("a threshold of %d is not between 1 and the %d shares", threshold, n)
+	}
+	polynomial := []*blst.Scalar{key.scalar}
+	for len(polynomial) < threshold {
+		coefficient, err := GenerateKey(random)
+		if err != nil {
+			return nil, err
+		}
+		defer coefficient.scalar.Zeroize()
+		polynomial = append(polynomial, coefficient.scalar)
+	}
+	shares := make([]*SecretKey, n)
+	for k := range shares {
+		x, y := scalarOf(k+1), new(blst.Scalar)
+		for _, coefficient := range slices.Backward(polynomial) {
+			y.MulAssign(x)
+			y.AddAssign(coefficient)
+		}
+		if !y.Valid() {
+			return nil, errors.New("a share came out as zero: the source of randomness is broken")
+		}
+		shares[k] = &SecretKey{y}
+	}
+	return shares, nil
+}
+
+// Partial is the signature of the share at X.
+type Partial struct {
+	X     int
+	Point Point
+}
+
+// read returns false if the bytes are no point of the curve.
+func (p *Partial) read(into *blst.P2) bool {
+	affine := p.Point.affine()
+	if affine != nil {
+		into.FromAffine(affine)
+	}
+	return affine != nil
+}
+
+// Combine interpolates partials at 0. With too few of them, or one that is false, it
+// returns a signature that does not verify: the caller must check the result.
+func Combine(partials []Partial) (Signature, error) {
+	xs, points := make([]int, len(partials)), make([]blst.P2, len(partials))
+	for i, p := range partials {
+		if xs[i] = p.X; !p.read(&points[i]) {
+			return Signature{}, fmt.Errorf("the partial at x = %d is not a curve point", p.X)
+		}
+	}
+	sum, err := interpolate(xs, points)
+	if err != nil {
+		return Signature{}, err
+	}
+	return Signature(sum.Compress()), nil
+}
+
+// MaxReconciled is the most shares that Reconcile takes. It skips the subgroup check, so its equations must also catch a
+// point of small order added to a partial. The smallest such order is 13, and up to 13 positions stay distinct modulo that.
+const MaxReconciled = 13
+
+// Reconcile returns the signature of the partials at x = 1..n, in any order, if they all lie on one polynomial.
+// If at least threshold of them are true, those fix the polynomial, so the signature is valid with no pairing at all.
+func Reconcile(partials []Partial, threshold int) (Signature, bool) {
+	n := len(partials)
+	if threshold < 1 || n <= threshold || n > MaxReconciled {
+		return Signature{}, false
+	}
+	row, seen := make([]blst.P2, n), make([]bool, n)
+	for _, p := range partials {
+		if p.X < 1 || p.X > n || seen[p.X-1] || !p.read(&row[p.X-1]) {
+			return Signature{}, false
+		}
+		seen[p.X-1] = true
+	}
+	// Take differences, row[i] - row[i+1], until a polynomial of this degree would be constant.
+	// The rows' first entries add up to the value at 0 (Newton's formula).
+	sum := row[0]
+	for range threshold - 1 {
+		for i := range len(row) - 1 {
+			row[i].SubAssign(&row[i+1])
+		}
+		row = row[:len(row)-1]
+		sum.AddAssign(&row[0])
+	}
+	for i := 1; i < len(row); i++ {
+		if !row[i].Equals(&row[0]) {
+			return Signature{}, false
+		}
+	}
+	return Signature(sum.Compress()), true
+}
+
+// CombineKeys interpolates the public keys of the shares at xs, at 0.
+func CombineKeys(xs []int, keys []PublicKey) (PublicKey, error) {
+	if len(xs) != len(keys) {
+		return PublicKey{}, fmt.Errorf("%d positions for %d share keys", len(xs), len(keys))
+	}
+	points, err := readKeys(keys)
+	if err != nil {
+		return PublicKey{}, err
+	}
+	sum, err := interpolate(xs, points)
+	if err != nil {
+		return PublicKey{}, err
+	}
+	return PublicKey(sum.Compress()), nil
+}
+
+// group is blst's P1 or P2.
+type group[P any] interface {
+	*P
+	AddAssign(any) *P
+	SubAssign(any) *P
+	MultAssign(any, ...int) *P
+}
+
+// interpolate takes a polynomial's values at xs, which it overwrites, to its value at 0. Shares sit at small x,
+// so the weights are small fractions: that leaves one full multiplication, by their denominator's inverse, or none.
+func interpolate[P any, G group[P]](xs []int, points []P) (G, error) {
+	weights, denominator, err := lagrange(xs)
+	if err != nil {
+		return nil, err
+	}
+	sum := G(new(P))
+	for i, w := range weights {
+		size := w.Bytes()
+		slices.Reverse(size)
+		if term := G(&points[i]).MultAssign(size, w.BitLen()); w.Sign() > 0 {
+			sum.AddAssign(term)
+		} else {
+			sum.SubAssign(term)
+		}
+	}
+	if denominator.BitLen() > 1 {
+		sum.MultAssign(magnitude(denominator).Inverse())
+	}
+	return sum, nil
+}
+
+// lagrange returns the weights that take a polynomial's values at xs to its value at 0, over one denominator.
+func lagrange(xs []int) (weights []*big.Int, denominator *big.Int, err error) {
+	if len(xs) == 0 {
+		return nil, nil, errors.New("no shares to combine")
+	}
+	for i, x := range xs {
+		if x < 1 || x > maxShares || slices.Contains(xs[:i], x) {
+			return nil, nil, fmt.Errorf("shares must be at distinct positions from 1 to %d, not at %v", maxShares, xs)
+		}
+	}
+	fractions, denominator := make([]*big.Rat, len(xs)), big.NewInt(1)
+	for i, own := range xs {
+		above, below := int64(1), int64(1)
+		for _, other := range xs {
+			if other != own {
+				above, below = above*int64(other), below*int64(other-own)
+			}
+		}
+		fractions[i] = big.NewRat(above, below)
+		denominator.Mul(denominator, new(big.Rat).SetFrac(denominator, fractions[i].Denom()).Denom())
+	}
+	for _, f := range fractions {
+		weights = append(weights, f.Mul(f, new(big.Rat).SetInt(denominator)).Num())
+	}
+	return weights, denominator, nil
+}
+
+// scalarOf converts a positive number.
+func scalarOf(x int) *blst.Scalar { return magnitude(big.NewInt(int64(x))) }
+
+// magnitude converts a number other than zero, less its sign.
+func magnitude(n *big.Int) *blst.Scalar {
+	return new(blst.Scalar).Deserialize(n.FillBytes(make([]byte, SecretKeySize)))
+}

@@ -1,0 +1,127 @@
+package vault
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+)
+
+const (
+	shortestPassword = 12 // characters, of a new one
+	longestPassword  = 1024
+)
+
+// ErrNoTerminal says that no password file was named, and that there is nobody to ask.
+var ErrNoTerminal = errors.New("there is no terminal to ask for it")
+
+// Password unlocks a file. Neither fmt nor slog will show it.
+type Password struct {
+	// A pointer, so that fmt prints an address where it cannot call Format: under an unexported field.
+	text *string
+}
+
+// PasswordOf wraps a text.
+func PasswordOf(text string) Password { return Password{&text} }
+
+// Plaintext returns the password, for a key derivation.
+func (p Password) Plaintext() []byte {
+	if p.text == nil {
+		return nil
+	}
+	return []byte(*p.text)
+}
+
+// Format hides the password from every verb of fmt.
+func (Password) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[password]") }
+
+// LogValue hides the password from slog.
+func (p Password) LogValue() slog.Value { return slog.StringValue(fmt.Sprint(p)) }
+
+// ReadPassword reads a private file or a pipe, less its last line ending. With no path it asks at the terminal.
+// What names the password in the question and in errors. A pipe can be read once, so call it after any restart of the program.
+func ReadPassword(path, what string) (p Password, err error) {
+	if path == "" {
+		p, err = ask("Type the " + what + ": ")
+	} else {
+		p, err = readPasswordFile(path)
+	}
+	if err != nil {
+		return p, fmt.Errorf("the %s: %w", what, err)
+	}
+	return p, nil
+}
+
+// ChoosePassword is ReadPassword for a new one: it must be long enough, and a person types it twice.
+func ChoosePassword(path, what string) (Password, error) {
+	p, err := ReadPassword(path, "new "+what)
+	if err != nil {
+		return Password{}, err
+	}
+	if utf8.RuneCount(p.Plaintext()) < shortestPassword {
+		return Password{}, fmt.Errorf("the new %s is too short: use %d characters or more", what, shortestPassword)
+	}
+	if path == "" {
+		if again, err := ask("Type it again: "); err != nil || !bytes.Equal(again.Plaintext(), p.Plaintext()) {
+			return Password{}, errors.Join(errors.New("the two passwords differ"), err)
+		}
+	}
+	return p, nil
+}
+
+// readPasswordFile names only a file that exists: somebody may have given the password in place of its path.
+func readPasswordFile(path string) (Password, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return Password{}, fmt.Errorf("its file cannot be opened: %w", errors.Unwrap(err))
+	}
+	defer f.Close() //nolint:errcheck // only read
+	if disk.Exposed(path) {
+		return Password{}, fmt.Errorf("%s: %w", path, ErrExposed)
+	}
+	text, err := io.ReadAll(io.LimitReader(f, longestPassword+1))
+	if err != nil {
+		return Password{}, err
+	}
+	if len(text) > longestPassword {
+		return Password{}, fmt.Errorf("%s holds over %d bytes, so it is no password file", path, longestPassword)
+	}
+	return PasswordOf(string(bytes.TrimSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte("\r")))), nil
+}
+
+func ask(question string) (Password, error) {
+	terminal := int(os.Stdin.Fd())
+	state, err := term.GetState(terminal)
+	if err != nil {
+		return Password{}, ErrNoTerminal
+	}
+	// Dying of an interrupt would leave the terminal without its echo.
+	interrupt := make(chan os.Signal, 1)
+	signal.Notify(interrupt, syscall.SIGINT, syscall.SIGTERM)
+	defer signal.Stop(interrupt)
+
+	fmt.Fprint(os.Stderr, question)
+	defer fmt.Fprintln(os.Stderr)
+	var text []byte
+	typed := make(chan error, 1)
+	go func() {
+		var err error
+		text, err = term.ReadPassword(terminal)
+		typed <- err
+	}()
+	select {
+	case err := <-typed:
+		return PasswordOf(string(text)), err
+	case <-interrupt:
+		return Password{}, errors.Join(errors.New("interrupted"), term.Restore(terminal, state))
+	}
+}

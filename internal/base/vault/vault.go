@@ -1,0 +1,198 @@
+// Package vault keeps secrets at rest, in vaults that a password unlocks.
+package vault
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"runtime/debug"
+	"slices"
+
+	"golang.org/x/crypto/argon2"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+)
+
+// Why a vault does not open, or is not made. A missing one gives an error that is fs.ErrNotExist.
+var (
+	ErrExists   = errors.New("it exists already, and is never overwritten")
+	ErrPassword = errors.New("wrong password")
+	ErrDamaged  = errors.New("it is damaged: restore it from a backup")
+	ErrForeign  = errors.New("it is not the vault that is needed here")
+	ErrVersion  = errors.New("it was written by another release of Splitkey")
+	ErrExposed  = errors.New("other users of this machine can get at it: make it private with chmod 600")
+)
+
+// Version is that of a vault's file, whatever it holds.
+const Version = "v1"
+
+// A vault is a line of text with its version and kind, the derivation, the contents under
+// AES-256-GCM, and a checksum. The checksum needs no key, and so tells damage from a wrong password.
+var firstLine = regexp.MustCompile(`^splitkey vault (v[0-9]{1,4}) ([ -~]{1,64})\n`)
+
+// Cost is what one guess at a password takes, in the terms of Argon2id.
+type Cost struct {
+	KiB    uint32
+	Passes uint8
+	Lanes  uint8
+}
+
+var (
+	// Strong is for a password that a person chose.
+	Strong = Cost{KiB: 256 << 10, Passes: 3, Lanes: 4}
+	// Light adds nothing to a password's own strength, so it is for random ones only.
+	Light = Cost{KiB: 64, Passes: 1, Lanes: 1}
+)
+
+// bearable keeps a file from taking all of our memory or time.
+func (c Cost) bearable() bool {
+	return c.KiB <= 4<<20 && c.Passes >= 1 && c.Passes <= 16 && c.Lanes >= 1
+}
+
+// derivation leads from the password to the key.
+type derivation struct {
+	Cost Cost
+	Salt [16]byte
+}
+
+func (d derivation) cipher(password Password) (cipher.AEAD, error) {
+	key := argon2.IDKey(password.Plaintext(), d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
+	if d.Cost != Light {
+		debug.FreeOSMemory() // or an operator would keep five times the memory that it needs
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// Vault is an unlocked file of secrets. One goroutine of one process may save it at a time.
+type Vault struct {
+	fs     disk.FS
+	name   string
+	header []byte
+	aead   cipher.AEAD
+}
+
+// Create writes a new vault. Its kind, such as "operator", keeps it from being taken for another.
+func Create(fs disk.FS, name, kind string, password Password, cost Cost, contents []byte) (*Vault, error) {
+	v, err := create(fs, name, kind, password, cost)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if err := v.Save(contents); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+func create(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vault, err error) {
+	line := fmt.Appendf(nil, "splitkey vault %s %s\n", Version, kind)
+	switch _, err := fs.ReadFile(name); {
+	case err == nil:
+		return nil, ErrExists
+	case !errors.Is(err, os.ErrNotExist):
+		return nil, err
+	case len(password.Plaintext()) == 0:
+		return nil, errors.New("the password is empty")
+	case !cost.bearable() || !bytes.Equal(firstLine.Find(line), line):
+		return nil, fmt.Errorf("a vault of kind %q and cost %v could not be opened again", kind, cost)
+	}
+	d := derivation{Cost: cost}
+	_, _ = rand.Read(d.Salt[:]) // never fails
+	v = &Vault{fs: fs, name: name}
+	if v.header, err = binary.Append(line, binary.BigEndian, d); err != nil {
+		return nil, err
+	}
+	v.aead, err = d.cipher(password)
+	return v, err
+}
+
+// Open unlocks a vault, with one derivation however much it holds, and returns its contents. It writes nothing.
+func Open(fs disk.FS, name, kind string, password Password) (*Vault, []byte, error) {
+	v := &Vault{fs: fs, name: name}
+	contents, err := v.open(kind, password)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return v, contents, nil
+}
+
+func (v *Vault) open(kind string, password Password) ([]byte, error) {
+	data, err := v.fs.ReadFile(v.name)
+	if err != nil {
+		return nil, err
+	}
+	header, d, sealed, err := parse(data, kind)
+	if err != nil {
+		return nil, err
+	}
+	if v.fs.Exposed(v.name) {
+		return nil, ErrExposed
+	}
+	v.header = slices.Clone(header)
+	if v.aead, err = d.cipher(password); err != nil {
+		return nil, err
+	}
+	contents, err := v.aead.Open(sealed[:0], nil, sealed, header)
+	if err != nil {
+		return nil, ErrPassword
+	}
+	return contents, nil
+}
+
+func parse(data []byte, kind string) (header []byte, d derivation, sealed []byte, err error) {
+	line := firstLine.FindSubmatch(data)
+	end := len(data) - sha256.Size
+	switch {
+	case line == nil:
+		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, restore it from a backup", ErrForeign)
+	case string(line[1]) != Version:
+		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this release reads %s", ErrVersion, line[1], Version)
+	case end < len(line[0]) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]):
+		return nil, d, nil, ErrDamaged
+	case string(line[2]) != kind:
+		return nil, d, nil, fmt.Errorf("%w: it is of kind %q, not %q", ErrForeign, line[2], kind)
+	}
+	n, err := binary.Decode(data[len(line[0]):end], binary.BigEndian, &d)
+	if err != nil || !d.Cost.bearable() {
+		return nil, d, nil, ErrDamaged
+	}
+	n += len(line[0])
+	return data[:n], d, data[n:end], nil
+}
+
+// Save replaces the contents, atomically and durably. Once it has returned nil, no file holds the earlier ones.
+func (v *Vault) Save(contents []byte) error {
+	return v.SaveFrom(len(contents), func(w io.Writer) error {
+		_, err := w.Write(contents)
+		return err
+	})
+}
+
+// SaveFrom is Save for what write writes, about size bytes. They are sealed where they lie, so large contents are in memory once.
+func (v *Vault) SaveFrom(size int, write func(io.Writer) error) error {
+	trailer := v.aead.Overhead() + sha256.Size
+	b := bytes.NewBuffer(append(make([]byte, 0, len(v.header)+size+trailer), v.header...))
+	if err := write(b); err != nil {
+		clear(b.Bytes())
+		return err
+	}
+	b.Grow(trailer)
+	data := b.Bytes()
+	data = v.aead.Seal(data[:len(v.header)], nil, data[len(v.header):], v.header)
+	sum := sha256.Sum256(data)
+	if err := disk.Replace(v.fs, v.name, append(data, sum[:]...)); err != nil {
+		return fmt.Errorf("saving %s: %w", v.name, err)
+	}
+	return nil
+}

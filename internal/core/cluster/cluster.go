@@ -1,0 +1,220 @@
+// Package cluster says who sits where: the operators, the validators, and the committees
+// that hold their shares. All of it is public, and none of it changes once built.
+package cluster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// OperatorID names an operator. Ids start at 1.
+type OperatorID uint32
+
+// Union returns the ids of all the lists, sorted, and each once.
+func Union(lists ...[]OperatorID) []OperatorID {
+	ids := slices.Concat(lists...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Network names the chain that the validators are on.
+type Network struct {
+	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root" codec:"1,genesis_validators_root"`
+	GenesisForkVersion    duty.Version `json:"genesis_fork_version" codec:"2,genesis_fork_version"`
+}
+
+// NetworkOf returns the network of a chain.
+func NetworkOf(c *duty.Chain) Network { return Network{c.GenesisValidatorsRoot, c.GenesisForkVersion} }
+
+// Operator is a holder of shares.
+type Operator struct {
+	ID       OperatorID
+	Address  string // host:port
+	Identity ed25519.PublicKey
+}
+
+// Validator is one key and its holders. Operators[k] holds the share whose public key is Shares[k].
+// Around a handover a cluster has a validator once for each term.
+type Validator struct {
+	Pool             [32]byte `json:"-"` // the key of whoever chose its members
+	GenerationBounds `json:"-"`
+
+	Index        duty.ValidatorIndex `json:"index"`
+	PublicKey    tbls.PublicKey      `json:"pubkey"`
+	FeeRecipient duty.Address        `json:"fee_recipient"`
+	Graffiti     string              `json:"graffiti,omitempty"` // its pool's, which goes before the operators' own
+	Operators    []OperatorID        `json:"operators"`
+	Shares       []tbls.PublicKey    `json:"shares"`
+
+	committee *Committee
+}
+
+// X returns the point at which an operator's share lies on the polynomial, or 0 if it holds none.
+func (v *Validator) X(id OperatorID) int { return slices.Index(v.Operators, id) + 1 }
+
+// Committee returns the committee of a validator that came from a Cluster.
+func (v *Validator) Committee() *Committee { return v.committee }
+
+// CommitteeID depends on the members alone, so every operator works out the same one.
+type CommitteeID [8]byte
+
+func (id CommitteeID) String() string { return fmt.Sprintf("%x", id[:]) }
+
+// Committee is a set of 3f+1 operators, with all the validators that just this set holds.
+type Committee struct {
+	ID         CommitteeID
+	Members    []OperatorID // sorted
+	Validators []*Validator // by index
+}
+
+// F returns how many faulty members the committee tolerates.
+func (c *Committee) F() int { return Tolerated(len(c.Members)) }
+
+// Threshold returns 2f+1: the votes that make a quorum, and the partials that make a signature.
+func (c *Committee) Threshold() int { return 2*c.F() + 1 }
+
+// Position returns an operator's place in Members, or -1.
+func (c *Committee) Position(id OperatorID) int { return slices.Index(c.Members, id) }
+
+func committeeID(members []OperatorID) CommitteeID {
+	b := []byte("splitkey committee")
+	for _, id := range members {
+		b = binary.BigEndian.AppendUint32(b, uint32(id))
+	}
+	sum := sha256.Sum256(b)
+	return CommitteeID(sum[:])
+}
+
+// Cluster is a checked set of operators and validators. What its methods return must not be changed.
+type Cluster struct {
+	Network Network
+
+	operators  []Operator
+	validators []*Validator
+	indices    []duty.ValidatorIndex // of validators: a search through the pointers would miss the cache at each step
+	committees []*Committee
+	byID       map[CommitteeID]*Committee
+	seats      map[OperatorID][]*Committee
+}
+
+// New checks a cluster's shape. It does no curve arithmetic: whether the shares fit the keys is not its concern.
+// It keeps the slices inside each operator and validator.
+func New(network Network, operators []Operator, validators []Validator) (*Cluster, error) {
+	c, malformed := Sift(network, slices.Clone(operators), slices.Clone(validators))
+	if err := cmp.Or(c.checkOperators(), malformed); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Sift always returns a cluster. It leaves out the malformed validators, so that they cannot stop the
+// others, and says what is wrong with the first. It takes over both slices, and the operators on trust.
+func Sift(network Network, operators []Operator, validators []Validator) (*Cluster, error) {
+	c := assemble(network, operators, validators)
+	malformed, err := c.checkValidators()
+	if err != nil {
+		c = assemble(network, operators, slices.DeleteFunc(validators, func(v Validator) bool { return malformed[v.Index] }))
+	}
+	return c, err
+}
+
+// assemble takes over both slices, sorts them, and forms the committees.
+func assemble(network Network, operators []Operator, validators []Validator) *Cluster {
+	slices.SortFunc(operators, func(a, b Operator) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(validators, byIndexAndGeneration)
+	c := &Cluster{
+		Network:   network,
+		operators: operators,
+		byID:      map[CommitteeID]*Committee{},
+		seats:     map[OperatorID][]*Committee{},
+	}
+	for i := range validators {
+		v := &validators[i]
+		v.committee = c.committeeOf(v)
+		v.committee.Validators = append(v.committee.Validators, v)
+		c.validators, c.indices = append(c.validators, v), append(c.indices, v.Index)
+	}
+	return c
+}
+
+func (c *Cluster) committeeOf(v *Validator) *Committee {
+	members := slices.Sorted(slices.Values(v.Operators))
+	id := committeeID(members)
+	if known := c.byID[id]; known != nil {
+		return known
+	}
+	committee := &Committee{ID: id, Members: members}
+	c.byID[id] = committee
+	c.committees = append(c.committees, committee)
+	for _, member := range members {
+		c.seats[member] = append(c.seats[member], committee)
+	}
+	return committee
+}
+
+// Operators returns all operators, by id.
+func (c *Cluster) Operators() []Operator { return c.operators }
+
+// Operator returns nil for an unknown id.
+func (c *Cluster) Operator(id OperatorID) *Operator {
+	i, found := slices.BinarySearchFunc(c.operators, id, func(o Operator, id OperatorID) int { return cmp.Compare(o.ID, id) })
+	if !found {
+		return nil
+	}
+	return &c.operators[i]
+}
+
+// Validators returns all validators, by index and generation.
+func (c *Cluster) Validators() []*Validator { return c.validators }
+
+// Generations returns a validator once for each of its terms, oldest first.
+func (c *Cluster) Generations(index duty.ValidatorIndex) []*Validator {
+	first, _ := slices.BinarySearch(c.indices, index)
+	end := first
+	for end < len(c.indices) && c.indices[end] == index {
+		end++
+	}
+	return c.validators[first:end]
+}
+
+// Validator returns a validator's newest term, or nil for an unknown index. For a duty, see During.
+func (c *Cluster) Validator(index duty.ValidatorIndex) *Validator {
+	if generations := c.Generations(index); len(generations) > 0 {
+		return generations[len(generations)-1]
+	}
+	return nil
+}
+
+// Committees returns all committees, by the index of their first validator.
+func (c *Cluster) Committees() []*Committee { return c.committees }
+
+// Committee returns nil for an unknown id.
+func (c *Cluster) Committee(id CommitteeID) *Committee { return c.byID[id] }
+
+// For returns what one operator needs to know: itself, its validators, and their other holders.
+// It returns nil for an unknown id.
+func (c *Cluster) For(id OperatorID) *Cluster {
+	self := c.Operator(id)
+	if self == nil {
+		return nil
+	}
+	operators := map[OperatorID]Operator{id: *self}
+	var validators []Validator
+	for _, committee := range c.seats[id] {
+		for _, member := range committee.Members {
+			operators[member] = *c.Operator(member)
+		}
+		for _, v := range committee.Validators {
+			validators = append(validators, *v)
+		}
+	}
+	return assemble(c.Network, slices.Collect(maps.Values(operators)), validators)
+}

@@ -1,0 +1,289 @@
+package engine_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+func TestEveryDutyLandsWithFDeadAndTheLatestBlock(t *testing.T) {
+	for _, size := range []int{4, 7, 10, 13} {
+		n := newNetwork(t, size)
+		for id, m := range n.members {
+			m.headless = true
+			if int(id) <= size/3 {
+				n.kill(id)
+			}
+		}
+		n.expectLanded("xxxxxxxxxxxxx") // the dead are f of the collectors in some of these
+		for s, into := range n.landed {
+			if into < 2*time.Second {
+				t.Errorf("slot %d landed after %v, without waiting for the block", s, into)
+			}
+		}
+	}
+}
+
+func TestMemberWithALateBlockDoesNotHoldUpTheRest(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.members[2].headless = true
+	n.expectLanded("xxxx")
+	n.expectLandedWithin(0)
+
+	// Where its vote is needed, it waits a moment for the block before it asks its beacon node.
+	n = newNetwork(t, 4)
+	n.kill(1)
+	n.members[2].headless = true
+	n.expectLanded("xxxx")
+	n.expectLandedWithin(grace)
+}
+
+func TestNothingIsSignedWithMoreThanFDead(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.kill(1)
+	n.kill(2)
+	n.expectReleased(n.members[3], "....")
+	n.expectEnd(n.members[3], firstSlot+3, "no_quorum absent[1 2]")
+}
+
+func TestVotesThatArriveAfterTheDeadlineDecideNothing(t *testing.T) {
+	n := newNetwork(t, 4)
+	var late []func()
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if c, ok := f.(*wire.Consensus); ok && c.Type == qbft.Commit {
+			late = append(late, func() { n.post(to, engine.Received{From: from, Frame: wire.Encode(n.now, f)}) })
+			return nil
+		}
+		return f
+	}
+	n.runTo(firstSlot, chain.Deadline)
+	for _, deliver := range late {
+		deliver()
+	}
+	n.expectReleased(n.members[1], ".")
+}
+
+func TestNonsenseFromEveryBeaconNodeIsNotSigned(t *testing.T) {
+	for name, spoil := range map[string]func(*duty.Attestation){
+		"another slot":          func(a *duty.Attestation) { a.Slot++ },
+		"a future target":       func(a *duty.Attestation) { a.Target.Epoch += 100 },
+		"source not earlier":    func(a *duty.Attestation) { a.Source.Epoch = a.Target.Epoch },
+		"an index other than 0": func(a *duty.Attestation) { a.Index = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4)
+			for _, m := range n.members {
+				m.answer = func(a duty.Attestation) duty.Attestation { spoil(&a); return a }
+			}
+			n.expectReleased(n.members[1], ".")
+			n.expectEnd(n.members[1], firstSlot, "beacon_node, with a detail")
+		})
+	}
+}
+
+func TestFailingDiskStopsSigningUntilItIsSound(t *testing.T) {
+	n := newNetwork(t, 4)
+	m := n.members[1]
+	m.disk.SetHook(func(op memdisk.Op) error {
+		if op.Kind == memdisk.Sync {
+			return errors.New("input/output error")
+		}
+		return nil
+	})
+	n.expectReleased(m, "..")
+	n.expectNotice(m, "signing has stopped")
+	m.disk.SetHook(nil)
+	n.expectReleased(m, "..xx")
+	n.expectLanded("xxxx")
+}
+
+func TestEmptyDiskSignsAgainInTheSlotAfterItsStart(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.runTo(firstSlot+2, -100*time.Millisecond) // within the skew, so it may already be slot 2
+	n.expectReleased(n.start(1, memdisk.New()), "...xxx")
+}
+
+func TestOnlyAShortWaitForTheBeaconNodeIsLeftOutOfTheFence(t *testing.T) {
+	// The node may have been at its slot's very end, and a little of the wait is not trusted: three slots earn two.
+	for slots, want := range map[time.Duration]duty.Slot{0: firstSlot, 3: firstSlot - 2, 2*slotsPerEpoch + 1: firstSlot} {
+		n := newNetwork(t, 4)
+		n.runTo(firstSlot, 5*time.Second)
+		n.waited = slots * chain.SlotLength
+		if fence := n.start(1, memdisk.New()).State().FenceSlot; fence != want {
+			t.Errorf("after a wait of %d slots the fence is at %d, want %d", slots, fence, want)
+		}
+	}
+}
+
+func TestCatchUpRefusesWhatWasForgotten(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.runTo(firstSlot+1, 5*time.Second)
+	m := n.start(1, memdisk.New())
+	n.runTo(firstSlot+1, 6*time.Second)
+	for v, want := range []bool{false, false, true, true} {
+		vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 9}, Target: duty.Checkpoint{Epoch: 10}}
+		err := m.Guard.Allows(n.keys.Cluster.Validator(duty.ValidatorIndex(v)), firstSlot+2, vote)
+		if (err == nil) != want {
+			t.Errorf("validator %d: allowed is %v, want %v", v, err == nil, want)
+		}
+	}
+}
+
+func TestNobodyAnswersBeforeTheSlotIsOver(t *testing.T) {
+	n := newNetwork(t, 4)
+	answered := false
+	n.tamper = func(_, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+		if a, ok := f.(*wire.Answer); ok && a.Slot == firstSlot {
+			answered = true
+		}
+		return f
+	}
+	n.post(2, engine.Received{From: 1, Frame: wire.Encode(n.now, &wire.Ask{Slot: firstSlot})})
+	if n.runTo(firstSlot, chain.Deadline-step); answered {
+		t.Fatal("answered while it could still sign in the slot")
+	}
+	if n.runTo(firstSlot, chain.Deadline); !answered {
+		t.Fatal("the ask was forgotten")
+	}
+}
+
+func TestWithAMemberDownTheFenceStandsUntilTheNextEpoch(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.runTo(firstSlot+1, 5*time.Second)
+	n.kill(2)
+	n.start(1, n.members[1].disk)
+	n.expectLanded("xx......xx")
+}
+
+func TestWithoutFinalityOnlyVouchingLiftsTheFence(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.source = func(duty.Epoch) duty.Epoch { return 9 }
+	n.runTo(firstSlot+9, 5*time.Second)
+	n.kill(2)
+	m := n.start(1, n.members[1].disk)
+	n.expectLanded("xxxxxxxxxx........")
+	n.expectNotice(m, "splitkey vouch")
+	if fenced := m.State().Fenced; fenced != slotsPerEpoch {
+		t.Fatalf("the status shows %d fenced validators", fenced)
+	}
+	n.post(1, engine.Vouch{})
+	n.expectLanded("xxxxxxxxxx........xx")
+}
+
+func TestPauseIsTreatedLikeAStart(t *testing.T) {
+	n := newNetwork(t, 4)
+	m := n.members[1]
+	n.runTo(firstSlot, 5*time.Second)
+	m.paused = true
+	n.runTo(firstSlot+1, 1500*time.Millisecond)
+	m.paused = false
+	n.expectReleased(m, "x.xx")
+	if fence := m.State().FenceSlot; fence != firstSlot+1 {
+		t.Fatalf("the fence is at slot %d", fence)
+	}
+}
+
+func TestWrongClockStopsSigningAndComesBack(t *testing.T) {
+	for _, offset := range []time.Duration{time.Second, -time.Second, time.Hour, -time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			n := newNetwork(t, 4)
+			m := n.members[1]
+			n.runTo(firstSlot, 5*time.Second)
+			m.offset = offset
+			n.runTo(firstSlot+3, 5*time.Second)
+			if !m.State().ClockWrong {
+				t.Fatal("the status does not show the wrong clock")
+			}
+			n.expectNotice(m, "signing has stopped")
+			m.offset = 0
+			n.expectReleased(m, "x...")
+			n.runTo(firstSlot+5, -step)
+			n.kill(2)
+			n.expectLanded("xxxxxxx")
+		})
+	}
+}
+
+func TestClocksThatRunAheadTogetherSignNothingEarly(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.runTo(firstSlot, 5*time.Second)
+	for _, m := range n.members {
+		m.offset = 5 * chain.SlotLength
+	}
+	n.runTo(firstSlot+3, 5*time.Second)
+	for _, m := range n.members {
+		if len(m.released) > 1 {
+			t.Errorf("operator %d signed for slots that had not come: %v", m.Self, m.released)
+		}
+		m.offset = 0
+	}
+	n.expectLanded("x.......xx") // with every member fenced, nobody can catch up before the next epoch
+}
+
+func TestOneOfTwoBeaconNodesCannotBearOutClocksThatRunAhead(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.runTo(firstSlot, 5*time.Second)
+	for _, m := range n.members {
+		m.offset, m.spareAhead = slotsPerEpoch*chain.SlotLength, slotsPerEpoch
+	}
+	n.runTo(firstSlot+2*slotsPerEpoch, 5*time.Second)
+	for _, m := range n.members {
+		if len(m.released) > 1 {
+			t.Errorf("operator %d signed for slots that had not come: %v", m.Self, m.released)
+		}
+	}
+}
+
+func TestSlowLinksAreNotAWrongClock(t *testing.T) {
+	n := newNetwork(t, 4)
+	for id := cluster.OperatorID(2); id <= 4; id++ {
+		n.post(1, engine.Received{From: id, Frame: wire.Encode(n.now.Add(-time.Minute), &wire.Probe{})})
+	}
+	if n.drain(); n.members[1].State().ClockWrong {
+		t.Fatal("old stamps alone were taken for a wrong clock")
+	}
+}
+
+func TestFloodOfEarlyFramesCrowdsOutOnlyItsSender(t *testing.T) {
+	n := newNetwork(t, 4)
+	id := n.instance(firstSlot)
+	const sent = 5000
+	for range sent {
+		n.post(2, engine.Received{From: 1, Frame: wire.Encode(n.now, &wire.Consensus{Instance: id})})
+	}
+	n.kill(1)
+	n.drain()
+	if held := sent - n.members[2].State().Counters.Crowded; held > 200 {
+		t.Fatalf("%d frames of one peer were held", held)
+	}
+	n.expectLanded("xx")
+}
+
+// FuzzFrames has one member say anything at all, in the midst of a duty that must land without it.
+func FuzzFrames(f *testing.F) {
+	seeds := newNetwork(f, 4)
+	seeds.tamper = func(from, to cluster.OperatorID, frame wire.Frame) wire.Frame {
+		if from == 1 && to == 2 {
+			f.Add(wire.Encode(seeds.now, frame))
+		}
+		return frame
+	}
+	seeds.start(2, memdisk.New())
+	seeds.runTo(firstSlot+4, 0)
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		n := newNetwork(t, 4)
+		n.kill(1)
+		for _, into := range []time.Duration{-step, step} {
+			n.runTo(firstSlot, into)
+			n.post(2, engine.Received{From: 1, Frame: frame})
+		}
+		n.expectLanded("xx")
+	})
+}

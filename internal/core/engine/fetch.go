@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// fetch is the beacon node's answer to one query, which all the slot's attestations share.
+type fetch struct {
+	duty      duty.Duty // the first that asked
+	value     duty.Value
+	fresh     bool  // the value was asked for after the duty opened, so it is one to propose
+	err       error // from the last request
+	pending   bool
+	opened    bool // the duty was open when the pending request went out
+	retryAt   time.Time
+	notBefore time.Time // for a request before the duty is open
+}
+
+// retryPause spaces the requests to a beacon node that fails.
+func (e *Engine) retryPause() time.Duration { return e.Chain.Deadline / 20 }
+
+// fetchFor returns what the beacon node has said for a task, and asks it if that is not enough.
+// Before the block arrives it is asked only if a peer has begun: a value's validity does not
+// depend on the head, so a member whose block is late need not hold up the rest.
+func (e *Engine) fetchFor(t *task) *fetch {
+	f := e.slot.fetches[t.view.Query]
+	if f == nil {
+		f = &fetch{duty: t.duties[0]}
+		e.slot.fetches[t.view.Query] = f
+	}
+	if _, sums := t.id.Kind.SumsUp(); sums && t.view.About == (duty.Root{}) {
+		return f // we have no vote to ask about, but can still judge what the others found
+	}
+	opened := e.opened(t)
+	wanted := opened && !f.fresh
+	if !opened && f.value == nil && len(e.held[t.id]) > 0 {
+		wanted = true
+		if f.notBefore.IsZero() {
+			f.notBefore = e.now.Wall.Add(e.grace()) // mostly the block is a moment away, and one request will do
+		}
+	}
+	if wanted && !f.pending && e.due(f.retryAt) && (opened || e.due(f.notBefore)) {
+		f.pending, f.opened = true, opened
+		e.do(Fetch{t.view.Query})
+	}
+	return f
+}
+
+// opened reports whether a task waits no longer for the slot's block.
+func (e *Engine) opened(t *task) bool { return e.slot.headSeen || !t.id.Kind.WaitsForHead() }
+
+func (e *Engine) onFetched(answer Fetched) {
+	if !e.working() {
+		return
+	}
+	f := e.slot.fetches[answer.Query]
+	if f == nil || !f.pending {
+		return
+	}
+	f.pending = false
+	err := answer.Err
+	if err == nil {
+		err = e.checkValue(answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
+	}
+	if f.err = err; err != nil {
+		e.counters.BeaconErrors++
+		f.retryAt = e.now.Wall.Add(e.retryPause())
+	} else {
+		f.value, f.fresh = answer.Value, f.opened
+		e.noteSource(answer.Value)
+	}
+	e.advanceAll()
+}
+
+func (e *Engine) checkValue(v duty.Value, view duty.View, d duty.Duty) error {
+	return cmp.Or(v.Message().Check(e.Chain, d), v.Fits(view))
+}

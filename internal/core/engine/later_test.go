@@ -1,0 +1,246 @@
+package engine_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/OffchainLabs/go-bitfield"
+	"github.com/attestantio/go-eth2-client/api/v1/fulu"
+	"github.com/attestantio/go-eth2-client/spec/altair"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+const committeeLength = 6
+
+// busyNetwork is a committee of 4 with a real chain's timing and every duty. Validator 0 is in all of the sync committee's subnets.
+type busyNetwork struct {
+	*network
+	chain      *duty.Chain
+	sums       func(cluster.OperatorID) byte // the votes that a member's node has gathered
+	done       map[deed][]time.Duration      // when each submission came, into the slot
+	subscribed map[duty.Slot][]duty.Slot     // when each member asked
+	signed     map[deed]int
+}
+
+type deed struct {
+	kind duty.Kind
+	slot duty.Slot
+}
+
+func newBusyNetwork(t *testing.T, aggregators uint64) *busyNetwork {
+	b := &busyNetwork{
+		network: newNetwork(t, 4), sums: func(cluster.OperatorID) byte { return 1 },
+		done: map[deed][]time.Duration{}, subscribed: map[duty.Slot][]duty.Slot{}, signed: map[deed]int{},
+		chain: &duty.Chain{
+			Genesis: chain.Genesis, SlotLength: chain.SlotLength, SlotsPerEpoch: slotsPerEpoch, GenesisValidatorsRoot: chain.GenesisValidatorsRoot,
+			Deadline: 8 * time.Second, ProposalDeadline: 4 * time.Second,
+			AggregatorsPerCommittee: aggregators, AggregatorsPerSyncSubnet: 128, SyncCommitteeSize: 512,
+		},
+	}
+	b.configure = func(cfg *engine.Config) {
+		cfg.Chain, cfg.AttestationWait, cfg.Preferences.Builder = b.chain, 4*time.Second, true
+	}
+	b.intercept, b.now = b.serve, chain.Start(firstSlot-3)
+	for _, id := range b.committee().Members {
+		b.restart(id)
+	}
+	return b
+}
+
+func (b *busyNetwork) restart(id cluster.OperatorID) {
+	b.start(id, memdisk.New())
+	epoch := chain.EpochOf(firstSlot)
+	attest, sync := engine.Duties{Kind: duty.KindAttestation, Epoch: epoch}, engine.Duties{Kind: duty.KindSyncMessage, Epoch: epoch}
+	for v := range duty.Slot(slotsPerEpoch) {
+		attest.Duties = append(attest.Duties, duty.Duty{Kind: attest.Kind, Slot: firstSlot + v, Validator: duty.ValidatorIndex(v), CommitteeLength: committeeLength})
+		sync.Duties = append(sync.Duties, duty.Duty{Kind: sync.Kind, Slot: firstSlot + v, Subnets: 0b1111})
+	}
+	b.post(id, attest)
+	b.post(id, sync)
+}
+
+func (b *busyNetwork) serve(m *member, action engine.Action) bool {
+	slot, _ := chain.SlotAt(b.now)
+	switch a := action.(type) {
+	case engine.Fetch:
+		if a.Query.Kind == duty.KindAttestation {
+			return false
+		}
+		value, err := b.valueFor(m.Self, a.Query)
+		b.post(m.Self, engine.Fetched{Query: a.Query, Value: value, Err: err})
+	case engine.Sign:
+		for _, r := range a.Requests {
+			b.signed[deed{r.Duty.Kind, r.Duty.Slot}]++
+		}
+		return false
+	case engine.Subscribe:
+		b.subscribed[a.Duty.Slot] = append(b.subscribed[a.Duty.Slot], slot)
+	case engine.Submit:
+		root := chain.SigningRoot(a.Message)
+		if !tbls.Verify(b.keys.Cluster.Validator(a.Duty.Validator).PublicKey, tbls.Hash(root[:]), a.Signature) {
+			b.t.Fatalf("operator %d submitted a bad signature on a %v", m.Self, a.Duty.Kind)
+		}
+		b.done[deed{a.Duty.Kind, a.Duty.Slot}] = append(b.done[deed{a.Duty.Kind, a.Duty.Slot}], b.now.Sub(chain.Start(a.Duty.Slot)))
+	default:
+		return false
+	}
+	return true
+}
+
+func (b *busyNetwork) valueFor(id cluster.OperatorID, q duty.Query) (duty.Value, error) {
+	head, epoch := duty.Root{byte(q.Slot)}, chain.EpochOf(q.Slot)
+	vote := duty.Attestation{Slot: q.Slot, Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch}}
+	switch {
+	case q.Kind == duty.KindSyncMessage:
+		return duty.SyncMessage{Slot: q.Slot, Head: head}, nil
+	case q.Kind == duty.KindContribution && q.About == head:
+		return duty.NewContribution(&altair.ContributionAndProof{
+			AggregatorIndex: phase0.ValidatorIndex(q.Aggregator), SelectionProof: phase0.BLSSignature(q.Proof),
+			Contribution: &altair.SyncCommitteeContribution{Slot: phase0.Slot(q.Slot), SubcommitteeIndex: q.CommitteeIndex, AggregationBits: append(make([]byte, 15), b.sums(id))},
+		})
+	case q.Kind == duty.KindAggregate && q.About == vote.Root():
+		sum := &electra.Attestation{Data: new(phase0.AttestationData), AggregationBits: bitfield.Bitlist{1<<committeeLength | b.sums(id)}, CommitteeBits: bitfield.NewBitvector64()}
+		sum.CommitteeBits.SetBitAt(q.CommitteeIndex, true)
+		if err := sum.Data.UnmarshalSSZ(vote.Bytes()); err != nil {
+			return nil, err
+		}
+		return duty.NewAggregate(&electra.AggregateAndProof{AggregatorIndex: phase0.ValidatorIndex(q.Aggregator), SelectionProof: phase0.BLSSignature(q.Proof), Aggregate: sum})
+	}
+	return nil, errors.New("no such votes")
+}
+
+// expectDone wants so many submissions or more, all within the seconds given.
+func (b *busyNetwork) expectDone(k duty.Kind, s duty.Slot, count int, from, before time.Duration) {
+	b.t.Helper()
+	b.runTo(s+1, -step)
+	got := b.done[deed{k, s}]
+	if len(got) < count || got[0] < from*time.Second || got[len(got)-1] >= before*time.Second {
+		b.t.Errorf("slot %d: %v submitted at %v, want %d between seconds %d and %d", s, k, got, count, from, before)
+	}
+}
+
+func TestEveryKindLandsInItsOwnWindow(t *testing.T) {
+	b := newBusyNetwork(t, committeeLength)
+	for _, m := range b.members {
+		m.headless = true
+	}
+	for s := duty.Slot(firstSlot); s < firstSlot+2; s++ {
+		b.expectDone(duty.KindAttestation, s, 2, 4, 5)
+		b.expectDone(duty.KindSyncMessage, s, 2, 4, 5)
+		b.expectDone(duty.KindAggregate, s, 2, 8, 9)
+		b.expectDone(duty.KindContribution, s, 2*duty.SyncSubnets, 8, 9)
+		b.expectDone(duty.KindRegistration, s, 4, 10, 11)
+	}
+	b.runTo(firstSlot+2, 0)
+	if c := b.members[1].State().Counters; c.Missed != 0 || c.Done < 2*8 || b.pairings != 0 {
+		t.Errorf("%+v, and %d pairings", c, b.pairings)
+	}
+}
+
+func TestOnlyTheSelectedAggregateAndTheirNodesHearOfItAhead(t *testing.T) {
+	b := newBusyNetwork(t, committeeLength/2)
+	b.runTo(firstSlot+slotsPerEpoch, 0)
+	for s := duty.Slot(firstSlot); s < firstSlot+slotsPerEpoch; s++ {
+		v, root := b.keys.Cluster.Validator(duty.ValidatorIndex(s-firstSlot)), chain.SigningRoot(duty.Selection{Slot: s})
+		var partials []tbls.Partial
+		for _, id := range v.Operators {
+			partials = append(partials, tbls.Partial{X: v.X(id), Point: b.keys.Secrets[id].Shares[v.GenerationID()].SignPartial(tbls.Hash(root[:]))})
+		}
+		proof, _ := tbls.Combine(partials)
+		want := 0
+		if b.chain.Selects(duty.Duty{Kind: duty.KindAggregate, CommitteeLength: committeeLength}, proof) {
+			want = 4
+		}
+		asked := b.subscribed[s]
+		if len(asked) != want || want > 0 && asked[3] != s-2 || b.signed[deed{duty.KindSelection, s}] != want || len(b.done[deed{duty.KindAggregate, s}]) != want/2 {
+			t.Errorf("slot %d: want %d members; subscribed in %d, signed %v, done %v", s, want, asked, b.signed, b.done)
+		}
+	}
+}
+
+func TestSumsLandWithOneDeadAndEveryNodeHoldingOtherVotes(t *testing.T) {
+	b := newBusyNetwork(t, committeeLength)
+	b.sums = func(id cluster.OperatorID) byte { return byte(id) / 2 * 3 } // two alike, one other; operator 1 is dead
+	b.kill(1)
+	for s := duty.Slot(firstSlot); s < firstSlot+4; s++ {
+		b.expectDone(duty.KindAggregate, s, 1, 8, 12)
+		b.expectDone(duty.KindContribution, s, duty.SyncSubnets, 8, 12)
+	}
+}
+
+func TestAMemberThatMissedTheEarlySelectionStillAggregates(t *testing.T) {
+	b := newBusyNetwork(t, committeeLength)
+	b.runTo(firstSlot+2, time.Second)
+	b.restart(2)
+	b.runTo(firstSlot+3, 0)
+	if b.signed[deed{duty.KindContribution, firstSlot + 2}] != 3*duty.SyncSubnets {
+		t.Error("a member took part in the slot of its start")
+	}
+	b.kill(1)
+	b.expectDone(duty.KindAggregate, firstSlot+3, 1, 8, 12)
+}
+
+func TestCatchUpIsAnsweredBeforeTheAggregatesAndDoesNotStopThem(t *testing.T) {
+	b := newBusyNetwork(t, committeeLength)
+	var answered []time.Duration
+	b.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if a, ok := f.(*wire.Answer); ok && to == 2 && a.Slot == firstSlot+1 {
+			answered = append(answered, b.now.Sub(chain.Start(a.Slot)))
+		}
+		return f
+	}
+	b.runTo(firstSlot+1, time.Second)
+	b.restart(2)
+	b.expectDone(duty.KindAggregate, firstSlot+1, 1, 8, 12)
+	if len(answered) != 3 || answered[0] != 8*time.Second || answered[2] != 8*time.Second {
+		t.Errorf("answered at %v, want three at the attestations' deadline", answered)
+	}
+}
+
+func TestNothingIsSignedForAnUnknownForkNotEvenAhead(t *testing.T) {
+	b := newBusyNetwork(t, committeeLength)
+	b.chain.SetForks([]duty.Fork{{Name: duty.Fulu}, {Version: duty.Version{9}, Epoch: chain.EpochOf(firstSlot)}})
+	b.runTo(firstSlot+1, 0)
+	for _, m := range b.members {
+		if c := m.State().Counters; c.Partials != 0 || c.Refused == 0 {
+			t.Errorf("operator %d: %+v", m.Self, c)
+		}
+	}
+}
+
+func TestABlockIsDueWhileAttestationsGoOn(t *testing.T) {
+	for built, want := range map[time.Duration]bool{2 * time.Second: true, 4 * time.Second: false} {
+		b := newBusyNetwork(t, 0)
+		b.intercept = func(m *member, action engine.Action) bool {
+			fetch, ok := action.(engine.Fetch)
+			if !ok || fetch.Query.Kind != duty.KindProposal {
+				return b.serve(m, action)
+			}
+			block, err := duty.NewBlock(&fulu.BlockContents{Block: &electra.BeaconBlock{Slot: firstSlot, Body: &electra.BeaconBlockBody{
+				RANDAOReveal: phase0.BLSSignature(fetch.Query.RandaoReveal), Graffiti: [32]byte{byte(m.Self)},
+				ExecutionPayload: &deneb.ExecutionPayload{FeeRecipient: [20]byte(fetch.Query.FeeRecipient)},
+			}}})
+			at := chain.Start(firstSlot).Add(built)
+			b.delayed[at] = append(b.delayed[at], func() { b.post(m.Self, engine.Fetched{Query: fetch.Query, Value: block, Err: err}) })
+			return true
+		}
+		for id, m := range b.members {
+			m.headless = true
+			b.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
+		}
+		b.expectDone(duty.KindAttestation, firstSlot, 2, 4, 8)
+		if proposal := (deed{duty.KindProposal, firstSlot}); (b.signed[proposal] > 0) != want || (b.done[proposal] != nil) != want {
+			t.Errorf("a block built after %v was signed by %d, and submitted at %v", built, b.signed[proposal], b.done[proposal])
+		}
+	}
+}

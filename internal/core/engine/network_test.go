@@ -1,0 +1,291 @@
+package engine_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+const (
+	slotsPerEpoch = 8
+	firstSlot     = 10 * slotsPerEpoch
+	step          = 10 * time.Millisecond
+	grace         = 50 * time.Millisecond // the engine's wait for what would save it work
+)
+
+var chain = &duty.Chain{
+	Genesis: time.Unix(1_700_000_000, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: slotsPerEpoch,
+	Deadline: 4 * time.Second, GenesisValidatorsRoot: duty.Root{1},
+}
+
+// network is one committee of engines with no delay between them. Validator v attests in slot v of each epoch.
+type network struct {
+	t       testing.TB
+	keys    *dealer.Keys
+	now     time.Time
+	members map[cluster.OperatorID]*member
+	queue   []func()
+	delayed map[time.Time][]func()
+
+	configure func(*engine.Config)
+	intercept func(*member, engine.Action) (handled bool)
+
+	waited time.Duration // for its beacon node, by the next operator to start
+	source func(duty.Epoch) duty.Epoch
+	tamper func(from, to cluster.OperatorID, f wire.Frame) wire.Frame // nil drops the frame
+	landed map[duty.Slot]time.Duration                                // into the slot
+
+	submitters   map[duty.Slot][]cluster.OperatorID
+	pairings     int
+	highestRound qbft.Round
+}
+
+type member struct {
+	*engine.Engine
+	disk       *memdisk.Disk
+	signer     *slashing.Signer
+	offset     time.Duration
+	lag        time.Duration // of all that it sends
+	paused     bool
+	headless   bool      // its beacon node announces no block
+	spareAhead duty.Slot // the clock of a second beacon node, which has blocks as early
+	answer     func(duty.Attestation) duty.Attestation
+	released   map[duty.Slot]bool
+	announced  duty.Slot
+	notices    string
+	duties     *tracker.Tracker
+}
+
+// newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
+func newNetwork(t testing.TB, size int, successors ...uint32) *network {
+	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Successors: map[int][]uint32{}}
+	var ids []uint32
+	for id := range slices.Max(append([]uint32{uint32(size)}, successors...)) {
+		ids, order.Addresses = append(ids, id+1), append(order.Addresses, fmt.Sprint("127.0.0.1:", id+1))
+	}
+	for v := range slotsPerEpoch {
+		order.Committees, order.Successors[v] = append(order.Committees, ids[:size]), successors
+	}
+	keys, err := dealer.Deal(order, rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &network{
+		t: t, keys: keys, now: chain.Start(firstSlot - 1), members: map[cluster.OperatorID]*member{},
+		source: func(e duty.Epoch) duty.Epoch { return e - 1 }, landed: map[duty.Slot]time.Duration{},
+		delayed: map[time.Time][]func(){}, submitters: map[duty.Slot][]cluster.OperatorID{},
+	}
+	for _, id := range ids {
+		n.start(cluster.OperatorID(id), memdisk.New())
+	}
+	n.runTo(firstSlot, -step)
+	return n
+}
+
+func (n *network) instant(m *member) engine.Instant {
+	return engine.Instant{Wall: n.now.Add(m.offset), Mono: n.now.Sub(chain.Genesis)}
+}
+
+func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
+	store, err := slashing.Open(disk, slashing.Owner{})
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	cfg := engine.Config{
+		Self: id, Identity: n.keys.Secrets[id].Identity, Cluster: n.keys.Cluster.For(id), Chain: chain,
+		Guard: slashing.NewGuard(store, chain), AttestationWait: 2 * time.Second, MaxSkew: 500 * time.Millisecond,
+	}
+	if n.configure != nil {
+		n.configure(&cfg)
+	}
+	m := &member{disk: disk, released: map[duty.Slot]bool{}, duties: tracker.New(id, cfg.Chain)}
+	slot, _ := chain.SlotAt(n.now)
+	now := n.instant(m)
+	startup := engine.NewStartup(engine.Instant{Wall: now.Wall.Add(-n.waited), Mono: now.Mono - n.waited})
+	startup.Hear(now, slot)
+	startup.Look(now, n.waited, cfg.MaxSkew)
+	m.Engine = engine.New(cfg, startup)
+	m.signer = slashing.NewSigner(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, cfg.Chain, func() time.Time { return n.instant(m).Wall })
+	n.members[id] = m
+	for epoch := chain.EpochOf(firstSlot); epoch < chain.EpochOf(firstSlot)+4; epoch++ {
+		update := engine.Duties{Kind: duty.KindAttestation, Epoch: epoch}
+		for v := range duty.Slot(slotsPerEpoch) {
+			update.Duties = append(update.Duties, duty.Duty{Kind: update.Kind, Slot: chain.FirstSlot(epoch) + v, Validator: duty.ValidatorIndex(v)})
+		}
+		n.post(id, update)
+	}
+	return m
+}
+
+func (n *network) kill(id cluster.OperatorID) { delete(n.members, id) }
+
+func (n *network) committee() *cluster.Committee { return n.keys.Cluster.Committees()[0] }
+
+func (n *network) instance(s duty.Slot) wire.Instance {
+	return wire.Instance{Committee: n.committee().ID, Slot: s, Kind: duty.KindAttestation}
+}
+
+func (n *network) collectors(s duty.Slot) []cluster.OperatorID {
+	return engine.Collectors(n.committee(), n.instance(s))
+}
+
+func (n *network) leader(s duty.Slot, r qbft.Round) cluster.OperatorID {
+	voters := engine.Voters(n.keys.Cluster, n.instance(s))
+	return n.committee().Members[voters.Leader(r)]
+}
+
+// runTo runs until a moment into a slot.
+func (n *network) runTo(s duty.Slot, into time.Duration) {
+	for end := chain.Start(s).Add(into); ; n.now = n.now.Add(step) {
+		slot, _ := chain.SlotAt(n.now)
+		for _, op := range n.keys.Cluster.Operators() {
+			switch m := n.members[op.ID]; {
+			case m == nil:
+			case m.announced < slot+m.spareAhead && !m.headless:
+				m.announced = slot + m.spareAhead
+				n.post(op.ID, engine.Head{Slot: m.announced, OneOfSeveral: m.spareAhead > 0})
+			case !n.instant(m).Wall.Before(m.Wake()):
+				n.post(op.ID, engine.Tick{})
+			}
+		}
+		n.queue = append(n.queue, n.delayed[n.now]...)
+		delete(n.delayed, n.now)
+		n.drain()
+		if !n.now.Before(end) {
+			return
+		}
+	}
+}
+
+func (n *network) drain() {
+	for len(n.queue) > 0 {
+		next := n.queue[0]
+		n.queue = n.queue[1:]
+		next()
+	}
+}
+
+func (n *network) post(id cluster.OperatorID, event engine.Event) {
+	n.queue = append(n.queue, func() {
+		if m := n.members[id]; m != nil && !m.paused {
+			for _, action := range m.Step(n.instant(m), event) {
+				if n.intercept == nil || !n.intercept(m, action) {
+					n.perform(m, action)
+				}
+			}
+		}
+	})
+}
+
+func (n *network) perform(m *member, action engine.Action) {
+	switch a := action.(type) {
+	case engine.Send:
+		frame, sent, err := wire.Decode(a.Frame)
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		if partials, ok := frame.(*wire.Partials); ok {
+			m.released[partials.Instance.Slot] = true
+		}
+		if n.tamper != nil {
+			frame = n.tamper(m.Self, a.To, frame)
+		}
+		if vote, ok := frame.(*wire.Consensus); ok {
+			n.highestRound = max(n.highestRound, vote.Round)
+		}
+		deliver := func() { n.post(a.To, engine.Received{From: m.Self, Frame: wire.Encode(sent, frame)}) }
+		switch at := n.now.Add(m.lag); {
+		case frame == nil:
+		case m.lag > 0:
+			n.delayed[at] = append(n.delayed[at], deliver)
+		default:
+			deliver()
+		}
+	case engine.Fetch:
+		epoch := chain.EpochOf(a.Query.Slot)
+		data := duty.Attestation{Slot: a.Query.Slot, Source: duty.Checkpoint{Epoch: n.source(epoch)}, Target: duty.Checkpoint{Epoch: epoch}}
+		if m.answer != nil {
+			data = m.answer(data)
+		}
+		n.post(m.Self, engine.Fetched{Query: a.Query, Value: data})
+	case engine.AskSlot:
+		slot, _ := chain.SlotAt(n.now)
+		n.post(m.Self, engine.BeaconSlot{Slot: slot + m.spareAhead, Spread: m.spareAhead, Ask: a})
+	case engine.Sign:
+		n.post(m.Self, engine.Signed{Results: m.signer.Sign(a.Requests)})
+	case engine.Combine:
+		n.pairings++
+		n.post(m.Self, new(engine.Combiner).Run([]engine.Combine{a})[0])
+	case engine.Submit:
+		root := chain.SigningRoot(a.Value.Message())
+		if !tbls.Verify(n.keys.Cluster.Validator(a.Duty.Validator).PublicKey, tbls.Hash(root[:]), a.Signature) {
+			n.t.Fatalf("operator %d submitted a bad signature", m.Self)
+		}
+		m.duties.Delivered([]duty.Signed{a.Signed}, n.now, nil)
+		n.submitters[a.Duty.Slot] = append(n.submitters[a.Duty.Slot], m.Self)
+		if _, again := n.landed[a.Duty.Slot]; !again {
+			n.landed[a.Duty.Slot] = n.now.Sub(chain.Start(a.Duty.Slot))
+		}
+	case engine.Settled:
+		m.duties.Settle(a.Traces)
+	case engine.Caught:
+		m.duties.Caught(a)
+	case engine.Notice:
+		m.notices += a.Text + "\n"
+	}
+}
+
+// expectLanded takes one letter a slot, from firstSlot: x for landed, a dot for not.
+func (n *network) expectLanded(want string) {
+	n.t.Helper()
+	n.expect("landed", want, func(s duty.Slot) bool { _, ok := n.landed[s]; return ok })
+}
+
+func (n *network) expectLandedWithin(limit time.Duration) {
+	n.t.Helper()
+	for s, into := range n.landed {
+		if into > limit {
+			n.t.Errorf("slot %d landed after %v, want at most %v", s, into, limit)
+		}
+	}
+}
+
+func (n *network) expectReleased(m *member, want string) {
+	n.t.Helper()
+	n.expect(fmt.Sprint("released by ", m.Self), want, func(s duty.Slot) bool { return m.released[s] })
+}
+
+func (n *network) expect(what, want string, happened func(duty.Slot) bool) {
+	n.t.Helper()
+	n.runTo(firstSlot+duty.Slot(len(want)), -step)
+	got := []byte(strings.Repeat(".", len(want)))
+	for i := range got {
+		if happened(firstSlot + duty.Slot(i)) {
+			got[i] = 'x'
+		}
+	}
+	if string(got) != want {
+		n.t.Fatalf("%s: %s, want %s", what, got, want)
+	}
+}
+
+func (n *network) expectNotice(m *member, want string) {
+	n.t.Helper()
+	if !strings.Contains(m.notices, want) {
+		n.t.Fatalf("operator %d never said %q, only:\n%s", m.Self, want, m.notices)
+	}
+}

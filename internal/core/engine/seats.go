@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// validatorOf returns the term in which a duty falls, or nil if the duty is not ours.
+func (e *Engine) validatorOf(d duty.Duty) *cluster.Validator {
+	return e.Cluster.During(d.Validator, e.Chain.EpochOf(d.Slot))
+}
+
+// reseat takes the next cluster if one waits, but only while there is no task: at the slot's
+// end at the latest. So no task ever sees its committee change. What we know of a peer that stays is kept.
+func (e *Engine) reseat() {
+	if e.nextCluster == nil || e.working() {
+		return
+	}
+	e.Cluster, e.nextCluster = e.nextCluster, nil
+	for _, p := range e.meetPeers() {
+		e.probe(p, false)
+	}
+	for id, frames := range e.held {
+		e.held[id] = slices.DeleteFunc(frames, func(h heldFrame) bool { return e.peerByID[h.from.id] != h.from })
+	}
+	e.retakePolls()
+	e.judgeClock()
+	if e.slot != nil {
+		e.plan()
+		e.askAround()
+	}
+}
+
+// meetPeers brings the peers into line with the cluster, and returns the new ones.
+func (e *Engine) meetPeers() (strangers []*peer) {
+	known := e.peerByID
+	e.peers, e.peerByID = nil, map[cluster.OperatorID]*peer{}
+	for _, v := range e.Cluster.Validators() {
+		for _, id := range v.Operators {
+			if id == e.Self {
+				continue
+			}
+			p := e.peerByID[id]
+			if p == nil {
+				if p = known[id]; p == nil {
+					p = &peer{id: id}
+					strangers = append(strangers, p)
+				}
+				p.shared = nil
+				e.peers, e.peerByID[id] = append(e.peers, p), p
+			}
+			p.shared = append(p.shared, v)
+		}
+	}
+	return strangers
+}

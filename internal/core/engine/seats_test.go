@@ -1,0 +1,149 @@
+package engine_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+// handover is at the start of the second epoch.
+var handover = cluster.Watermark{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
+
+// handedOver returns the cluster with both terms of every validator.
+func (n *network) handedOver() *cluster.Cluster {
+	var generations []cluster.Validator
+	for _, v := range n.keys.Cluster.Validators() {
+		old, successor := *v, n.keys.Successors[v.Index]
+		old.SigningLimit, successor.LowWatermark = handover, handover
+		generations = append(generations, old, successor)
+	}
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return c
+}
+
+func (n *network) reseat(c *cluster.Cluster) {
+	for id, m := range n.members {
+		m.signer.Reseat(c.For(id), n.keys.Secrets[id].Shares)
+		n.post(id, engine.Reseat{Cluster: c.For(id)})
+	}
+}
+
+func TestHandoverCostsNoDuty(t *testing.T) {
+	for name, successors := range map[string][]uint32{
+		"refresh": {1, 2, 3, 4}, "replace": {5, 2, 3, 4}, "grow": {2, 3, 4, 5, 6, 7, 8}, "all new": {5, 6, 7, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 4, successors...)
+			for _, m := range n.members {
+				m.lag = 100 * time.Millisecond
+			}
+			n.runTo(firstSlot+slotsPerEpoch-1, 150*time.Millisecond) // in the middle of the last old vote
+			n.reseat(n.handedOver())
+			n.expectLanded("xxxxxxxxxxxx")
+			for id, m := range n.members {
+				before, after := "........", "...."
+				if id <= 4 {
+					before = "xxxxxxxx"
+				}
+				if n.handedOver().Validator(0).X(id) != 0 {
+					after = "xxxx"
+				}
+				n.expectReleased(m, before+after)
+				if missed := m.State().Counters.Missed; missed != 0 {
+					t.Errorf("operator %d counts %d duties as missed", id, missed)
+				}
+			}
+		})
+	}
+}
+
+func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
+	n := newNetwork(t, 4, 1, 5, 6, 7)
+	for _, id := range []cluster.OperatorID{1, 5, 6, 7} {
+		n.members[id].offset = 2 * time.Second
+	}
+	if n.runTo(firstSlot+1, 0); !n.members[1].State().ClockWrong {
+		t.Fatal("three peers of three did not outvote our clock")
+	}
+	var successors []cluster.Validator
+	for _, v := range n.keys.Successors {
+		v.LowWatermark = handover
+		successors = append(successors, v)
+	}
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), successors)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.reseat(c)
+	n.expectReleased(n.members[1], "........xx")
+}
+
+// Operators 1 to 4 serve one pool, and all are honest. Another pool seats operator 1 more often, with three of its own making.
+func TestAnotherPoolsMembersDoNotOutvoteOurClock(t *testing.T) {
+	n := newNetwork(t, 4, 1, 5, 6, 7)
+	var generations []cluster.Validator
+	for _, v := range n.keys.Cluster.Validators() {
+		generations = append(generations, *v)
+	}
+	for i := range 9 {
+		v := n.keys.Successors[0]
+		v.Pool, v.GenerationBounds, v.Index, v.PublicKey = [32]byte{1}, cluster.GenerationBounds{}, duty.ValidatorIndex(100+i), tbls.PublicKey{byte(i + 1)}
+		generations = append(generations, v)
+	}
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range []cluster.OperatorID{5, 6, 7} {
+		n.members[id].offset = 2 * time.Second
+	}
+	n.reseat(c)
+	n.expectReleased(n.members[1], "xxxx")
+}
+
+// A member that is back with an old vault speaks of the old shares, and knows nothing of what the new ones signed.
+func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
+	n := newNetwork(t, 4, 1, 2, 3, 4)
+	c, at := n.handedOver(), duty.Slot(firstSlot+slotsPerEpoch+2)
+	n.runTo(at, 5*time.Second)
+	m := n.start(1, memdisk.New())
+	n.reseat(c)
+	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
+	vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
+	right := wire.WatermarkOf(c.Generations(5)[len(c.Generations(5))-1], slashing.Watermark{})
+	otherGeneration, otherKey := right, right
+	otherGeneration.Generation--
+	otherKey.Key[0]++
+	for i, want := range []error{slashing.ErrFenced, slashing.ErrFenced, nil} {
+		for from := range cluster.OperatorID(3) {
+			answer := &wire.Answer{Slot: at, Watermarks: []wire.ValidatorWatermark{otherGeneration, otherKey, right}[i : i+1]}
+			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
+		}
+		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), at+1, vote), want) {
+			t.Errorf("after answers of kind %d: want %v", i, want)
+		}
+	}
+}
+
+func TestSuccessorCatchesUpEvenIfTheOthersAnsweredBeforeTheyWereSeated(t *testing.T) {
+	n := newNetwork(t, 4, 1, 2, 3, 4)
+	c := n.handedOver()
+	n.runTo(firstSlot+slotsPerEpoch, 5*time.Second)
+	m := n.start(1, memdisk.New())
+	m.signer.Reseat(c, n.keys.Secrets[1].Shares)
+	n.post(1, engine.Reseat{Cluster: c})
+	n.runTo(firstSlot+slotsPerEpoch+1, 5*time.Second)
+	n.reseat(c)
+	n.expectReleased(m, "...........xxx")
+}

@@ -1,0 +1,51 @@
+package engine
+
+import "github.com/splitkey/splitkey/internal/eth/duty"
+
+// State is how an engine is doing.
+type State struct {
+	Slot         duty.Slot `json:"slot"`
+	FenceSlot    duty.Slot `json:"fence_slot"`
+	Fenced       int       `json:"fenced_validators"` // waiting to catch up, as of the last deadline
+	ClockWrong   bool      `json:"clock_wrong"`
+	StoreFailing bool      `json:"store_failing"`
+	Counters     Counters  `json:"counters"`
+
+	Waiting []duty.ValidatorIndex `json:"-"` // the fenced validators, in order. It must not be changed
+}
+
+// Counters count from the engine's start.
+type Counters struct {
+	Done     uint64 `json:"duties_done"`   // we released our partial and, if it was ours to collect, saw the whole signature
+	Missed   uint64 `json:"duties_missed"` // we did not, though the others may have done without us
+	Partials uint64 `json:"partials_released"`
+	Refused  uint64 `json:"partials_refused"`
+	Combines uint64 `json:"combines"` // times that the partials did not all come and fit, so a pairing was needed
+	Timeouts uint64 `json:"round_timeouts"`
+	// RoundChanges counts the instances of attestations that left their first round, by a timeout or on a split.
+	RoundChanges uint64 `json:"attestation_round_changes"`
+
+	// Input that was dropped.
+	Malformed    uint64 `json:"frames_malformed"`
+	Untimely     uint64 `json:"frames_untimely"`
+	Crowded      uint64 `json:"frames_over_allowance"`
+	BadVotes     uint64 `json:"bad_votes"`
+	BadPartials  uint64 `json:"bad_partials"`
+	BeaconErrors uint64 `json:"beacon_errors"`
+}
+
+// State returns how the engine is doing. Like Step, it is for the driver's one goroutine.
+func (e *Engine) State() State {
+	s := State{
+		FenceSlot:    e.fence.slot,
+		Fenced:       len(e.catchUp.blocked),
+		Waiting:      e.catchUp.blocked,
+		ClockWrong:   e.clock.wrong,
+		StoreFailing: e.storeFailing,
+		Counters:     e.counters,
+	}
+	if e.slot != nil {
+		s.Slot = e.slot.number
+	}
+	return s
+}

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+)
+
+// grace is how long it is worth waiting for something that would save work: 50 ms of a 4 s deadline.
+func (e *Engine) grace() time.Duration { return e.Chain.Deadline / 80 }
+
+// runTimer tells consensus if its phase has timed out, and starts the timer afresh for each new phase.
+func (e *Engine) runTimer(t *task) {
+	if t.timed == t.consensus.Phase() {
+		if !e.due(e.timeout(t)) {
+			return
+		}
+		e.counters.Timeouts++
+		e.relay(t, t.consensus.Timeout())
+	}
+	phase := t.consensus.Phase()
+	if !phase.Proposed || t.timed != (qbft.Phase{Round: phase.Round, Underway: true}) {
+		t.roundFrom = e.now.Wall
+	}
+	t.timed, t.timedFrom = phase, e.now.Wall
+	e.due(e.timeout(t))
+}
+
+// timeout returns when the timed phase ends. It cuts a round short if its leader has given no sign
+// of life in this duty. That is only our own impatience: it never changes who leads.
+func (e *Engine) timeout(t *task) time.Time {
+	end := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.timedFrom)
+	if t.timed.Proposed {
+		return e.votesEnd(t, end)
+	}
+	heard := t.heard | 1<<t.committee.Position(e.Self)
+	if !t.voters.Led(t.timed.Round) && bits.OnesCount16(heard) < t.voters.Quorum() {
+		// The sound members are a quorum, so the links are slow, and a later round would fare no better.
+		return end.Add(paceOf(e.Config, t.id).shortestRound(&t.voters))
+	}
+	if t.before != nil {
+		heard |= t.before.heard
+	}
+	expected := t.timed.Round > 1 || t.before != nil && !t.voters.Leaderless // a sound leader has spoken by now
+	if t.timed.Underway && expected && heard&(1<<t.voters.Leader(t.timed.Round)) == 0 {
+		return t.timedFrom.Add(end.Sub(t.timedFrom) / 2)
+	}
+	return end
+}
+
+// votesEnd grants the votes' own timer only out of time that the first f+1 leaders can spare.
+// Else each liar among them could double its round, by proposing at the last moment to some members only.
+func (e *Engine) votesEnd(t *task, wanted time.Time) time.Time {
+	leadersLeft := t.voters.F() + 1 - int(t.timed.Round)
+	if t.voters.Leaderless {
+		leadersLeft++
+	}
+	p := paceOf(e.Config, t.id)
+	spare := p.due.Add(-time.Duration(leadersLeft) * p.shortestRound(&t.voters))
+	plain := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.roundFrom)
+	switch {
+	case wanted.Before(spare):
+		return wanted
+	case plain.Before(spare):
+		return spare
+	}
+	return plain
+}
+
+func (e *Engine) timeLeft(t *task) time.Duration { return paceOf(e.Config, t.id).due.Sub(e.now.Wall) }
+
+// pace is the time that an instance has.
+type pace struct {
+	opens time.Time
+	ready time.Time // by when every sound member should have its value
+	due   time.Time
+}
+
+func paceOf(cfg Config, id wire.Instance) pace {
+	opens, due := cfg.Chain.Window(id.Kind, id.Slot)
+	wait := cfg.AttestationWait
+	switch length := due.Sub(opens); {
+	case opens.After(cfg.Chain.Start(id.Slot)):
+		wait = length / 8 // for a selection
+	case length < cfg.Chain.Deadline:
+		wait = length / 2 // for a block to be built
+	}
+	return pace{opens, opens.Add(wait), due}
+}
+
+func (p pace) shortestRound(c *qbft.Committee) time.Duration {
+	return p.due.Sub(p.ready) / time.Duration(c.F()+2)
+}
+
+// RoundEnd returns when a round ends that gets underway at from. It leaves room for f faulty
+// leaders, an honest one and the partials, even if the duty opened as late as it may.
+func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
+	p := paceOf(cfg, id)
+	shortest := p.shortestRound(c)
+	if !c.Led(r) {
+		// It cannot have failed before the last sound member has voted, and a split ends it sooner.
+		if from.Before(p.ready) {
+			from = p.ready
+		}
+		return from.Add(shortest * 2 / 3)
+	}
+	share := p.due.Sub(from) / time.Duration(c.F()+2)
+	return from.Add(min(max(share, shortest), p.due.Sub(p.opens)/4))
+}

@@ -1,0 +1,26 @@
+package slashing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/samples"
+)
+
+func TestSampleLog(t *testing.T) {
+	owner := Owner{Network: duty.Root{1, 31: 2}, Identity: [32]byte{3, 31: 4}}
+	entries := []entry{
+		{tbls.PublicKey{5, 47: 6}, Watermark{Source: 7, Target: 8, Slot: 9}},
+		{tbls.PublicKey{10, 47: 11}, Watermark{Source: 12, Target: 13, Slot: 1 << 40}},
+	}
+	stored := samples.Same(t, fmt.Sprintf("slashing-store.v%d.bin", StoreVersion), appendEntries(encodeLog(owner, entries[:1]), entries[1:], 1))
+	if got, err := decodeOwner(stored); err != nil || got != owner {
+		t.Errorf("got %+v, and the error %v", got, err)
+	}
+	if got, err := decodeEntries(stored); err != nil || !slices.Equal(got.entries, entries) {
+		t.Errorf("got %+v, and the error %v", got.entries, err)
+	}
+}

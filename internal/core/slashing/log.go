@@ -1,0 +1,110 @@
+package slashing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// StoreVersion is that of the store's file.
+const StoreVersion = 1
+
+// The log is a header and then entries of one size, so there is no length that damage could bend.
+// Numbers are big-endian, and each CRC-32C covers the bytes before it in its header or entry.
+//
+//	header: "SKFLOORS", version (4), network (32), identity (32), settled (4), CRC (4)
+//	entry:  mark, validator (48), source (8), target (8), slot (8), settled (4), CRC (4), mark
+//
+// A later version must keep the header's size and checksum, or this one would take it for damage.
+//
+// Two things tell a torn write from corruption. "Settled" counts the entries that were durable
+// before this part of the file could be seen, so a power cut cannot have touched those. And a
+// power cut leaves bytes missing, or whole sectors of zeros; a sector is longer than an entry, so
+// it takes one of the entry's two marks with it. Any other damage is corruption.
+const (
+	logName    = "slashing.log"
+	logMagic   = "SKFLOORS"
+	headerSize = 84
+	entrySize  = 82
+	entryMark  = 0xA5
+)
+
+// ErrCorrupt says that a store has damage that no power cut explains.
+var ErrCorrupt = errors.New("the slashing store is corrupt")
+
+var (
+	order      = binary.BigEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// encodeLog returns a whole file. It is synced before it gets its name, so all of it is settled.
+func encodeLog(owner Owner, entries []entry) []byte {
+	b := order.AppendUint32([]byte(logMagic), StoreVersion)
+	b = append(append(b, owner.Network[:]...), owner.Identity[:]...)
+	b = order.AppendUint32(b, uint32(len(entries)))
+	return appendEntries(appendChecksum(b, 0), entries, len(entries))
+}
+
+func appendEntries(b []byte, entries []entry, settled int) []byte {
+	b = slices.Grow(b, len(entries)*entrySize)
+	for _, e := range entries {
+		start := len(b)
+		b = append(append(b, entryMark), e.validator[:]...)
+		b = order.AppendUint64(b, uint64(e.watermark.Source))
+		b = order.AppendUint64(b, uint64(e.watermark.Target))
+		b = order.AppendUint64(b, uint64(e.watermark.Slot))
+		b = order.AppendUint32(b, uint32(settled))
+		b = append(appendChecksum(b, start), entryMark)
+	}
+	return b
+}
+
+func appendChecksum(b []byte, from int) []byte {
+	return order.AppendUint32(b, crc32.Checksum(b[from:], castagnoli))
+}
+
+func endsInChecksum(b []byte) bool {
+	end := len(b) - crc32.Size
+	return crc32.Checksum(b[:end], castagnoli) == order.Uint32(b[end:])
+}
+
+func decodeOwner(log []byte) (Owner, error) {
+	if len(log) < headerSize || !endsInChecksum(log[:headerSize]) || string(log[:8]) != logMagic {
+		return Owner{}, fmt.Errorf("%w: its header is damaged", ErrCorrupt)
+	}
+	if version := order.Uint32(log[8:]); version != StoreVersion {
+		return Owner{}, fmt.Errorf("the slashing store has version %d, and this release reads only version %d: run the release that wrote it", version, StoreVersion)
+	}
+	return Owner{duty.Root(log[12:]), [32]byte(log[44:])}, nil
+}
+
+// decodeEntries folds a log, whose header decodeOwner has accepted, into a table.
+// It keeps what is whole of a torn write: a floor that is too high is safe.
+func decodeEntries(log []byte) (table, error) {
+	var watermarks table
+	settled, body := order.Uint32(log[76:]), log[headerSize:]
+	count := len(body) / entrySize
+	firstTorn := count
+	for i := range count {
+		b := body[i*entrySize:][:entrySize]
+		switch first, last := b[0], b[entrySize-1]; {
+		case last == entryMark && endsInChecksum(b[:entrySize-1]):
+			watermark := Watermark{duty.Epoch(order.Uint64(b[49:])), duty.Epoch(order.Uint64(b[57:])), duty.Slot(order.Uint64(b[65:]))}
+			watermarks.raise(entry{tbls.PublicKey(b[1:]), watermark})
+			settled = max(settled, order.Uint32(b[73:]))
+		case first == 0 || last == 0:
+			firstTorn = min(firstTorn, i)
+		default:
+			return table{}, fmt.Errorf("%w: entry %d is damaged", ErrCorrupt, i)
+		}
+	}
+	if uint64(firstTorn) < uint64(settled) {
+		return table{}, fmt.Errorf("%w: entry %d was synced, and is gone", ErrCorrupt, firstTorn)
+	}
+	return watermarks, nil
+}

@@ -1,0 +1,114 @@
+// Package slashing is the only holder of shares. It checks the slashing store, records,
+// fsyncs, looks at the clock, and only then signs. It takes nobody's word that a message is safe.
+package slashing
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Why a duty was not signed, beside the guard's reasons.
+var (
+	ErrLate  = errors.New("it is outside its slot's signing window")
+	ErrStore = errors.New("the slashing store could not be written")
+)
+
+// SignRequest asks for a partial signature on one message for one duty.
+type SignRequest struct {
+	Duty    duty.Duty
+	Message duty.Message
+}
+
+// SignResult is a partial signature, or why there is none.
+type SignResult struct {
+	SignRequest
+	Partial tbls.Point
+	Err     error
+}
+
+// Shares holds an operator's share in each of its terms.
+type Shares map[cluster.GenerationID]*tbls.SecretKey
+
+type keyring struct {
+	cluster *cluster.Cluster
+	shares  Shares
+}
+
+// Signer signs for one operator. Sign serves one caller at a time.
+type Signer struct {
+	keyring atomic.Pointer[keyring]
+	guard   *Guard
+	chain   *duty.Chain
+	now     func() time.Time
+	digests map[duty.Kind]lastDigest
+}
+
+// NewSigner returns a signer for the validators of a cluster.
+func NewSigner(c *cluster.Cluster, shares Shares, guard *Guard, chain *duty.Chain, now func() time.Time) *Signer {
+	s := &Signer{guard: guard, chain: chain, now: now, digests: map[duty.Kind]lastDigest{}}
+	s.Reseat(c, shares)
+	return s
+}
+
+// Reseat replaces the validators and shares, from the next Sign on. It may be called at any time.
+func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) { s.keyring.Store(&keyring{c, shares}) }
+
+// find returns the term that a duty falls in, and our share in it, or nil.
+func (s *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *tbls.SecretKey) {
+	v := s.cluster.During(d.Validator, c.EpochOf(d.Slot))
+	if v == nil {
+		return nil, nil
+	}
+	return v, s.shares[v.GenerationID()]
+}
+
+// Sign answers each request, in order, with one fsync for all of them.
+func (s *Signer) Sign(requests []SignRequest) []SignResult {
+	results, keys := make([]SignResult, len(requests)), s.keyring.Load()
+	for i, r := range requests {
+		results[i] = SignResult{SignRequest: r, Err: s.record(keys, r)}
+	}
+	stored := s.guard.Commit()
+
+	for i := range results {
+		r := &results[i]
+		switch {
+		case r.Err != nil:
+		case stored != nil:
+			r.Err = fmt.Errorf("%w: %w", ErrStore, stored)
+		case !s.inTime(r.Duty): // the fsync may have taken any time
+			r.Err = ErrLate
+		default:
+			_, share := keys.find(s.chain, r.Duty)
+			r.Partial = share.SignPartial(s.digest(r.SignRequest))
+		}
+	}
+	return results
+}
+
+func (s *Signer) record(keys *keyring, r SignRequest) error {
+	v, share := keys.find(s.chain, r.Duty)
+	if share == nil {
+		return fmt.Errorf("no share of validator %d for slot %d", r.Duty.Validator, r.Duty.Slot)
+	}
+	if err := r.Message.Check(s.chain, r.Duty); err != nil {
+		return err
+	}
+	if err := s.chain.CheckFork(max(s.chain.EpochOf(r.Duty.Slot), r.Message.SignedIn(s.chain))); err != nil {
+		return err
+	}
+	if !s.inTime(r.Duty) {
+		return ErrLate
+	}
+	return s.guard.Record(v, r.Duty.Slot, r.Message)
+}
+
+func (s *Signer) inTime(d duty.Duty) bool {
+	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot, d.Kind)
+}

@@ -1,0 +1,222 @@
+// Package slashing decides what an operator may still sign, and remembers it across restarts.
+//
+// It keeps no history, only a Floor for each validator, which never goes down. The Store holds
+// the floors in an append-only log. Since an old disk cannot be told from a current one, a fence
+// stands above the store after every start, until the other members or time bring it down.
+//
+// The package has no goroutine, clock or randomness, so it can run in a deterministic simulation.
+package slashing
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// A log is rewritten rather than grown past twice its validators plus this many entries.
+const spareEntries = 4096
+
+// Owner says whose store it is.
+type Owner struct {
+	Network  duty.Root // the genesis validators root
+	Identity [32]byte  // the operator's Ed25519 public key
+}
+
+// Store holds each validator's floor. It is safe for concurrent use.
+type Store struct {
+	fs        disk.FS
+	owner     Owner
+	asideName string
+
+	memory     sync.Mutex // never held during I/O
+	watermarks table
+	staged     []entry
+
+	writer  sync.Mutex // taken before memory
+	log     disk.File  // nil unless all in the file is known to be durable
+	logged  int        // entries in the file
+	corrupt bool       // the corrupt file may still have the log's name
+	closed  bool
+}
+
+// Open reads the store in fs, or starts one. A corrupt store is set aside and counts as empty; one of
+// another owner or version is refused. A disk that cannot be written is no error here, but in Commit.
+func Open(fs disk.FS, owner Owner) (*Store, error) {
+	s := &Store{fs: fs, owner: owner}
+	var err error
+	s.watermarks, err = load(fs, owner.check)
+	if s.corrupt = errors.Is(err, ErrCorrupt); s.corrupt {
+		s.asideName, err = freeName(fs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// What we read may be in the page cache alone, or end in a torn write, so the log starts out
+	// untrusted. Rewriting it now spares the first duty the wait; if that fails, Commit tries again.
+	_ = s.Commit()
+	return s, nil
+}
+
+// Read returns the floors in fs, whoever owns them, and changes nothing. A corrupt store gives ErrCorrupt.
+func Read(fs disk.FS) (map[tbls.PublicKey]Watermark, error) {
+	t, err := load(fs, func(Owner) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	watermarks := make(map[tbls.PublicKey]Watermark, len(t.entries))
+	for _, e := range t.entries {
+		watermarks[e.validator] = e.watermark
+	}
+	return watermarks, nil
+}
+
+func load(fs disk.FS, checkOwner func(Owner) error) (table, error) {
+	log, err := fs.ReadFile(logName)
+	if errors.Is(err, os.ErrNotExist) {
+		return table{}, nil
+	}
+	if err != nil {
+		return table{}, fmt.Errorf("reading the slashing store: %w", err)
+	}
+	owner, err := decodeOwner(log)
+	if err != nil {
+		return table{}, err
+	}
+	if err := checkOwner(owner); err != nil {
+		return table{}, fmt.Errorf("%w: put this operator's own data folder back", err)
+	}
+	return decodeEntries(log)
+}
+
+// check returns why a store that names found as its owner is not ours.
+func (o Owner) check(found Owner) error {
+	if found.Network != o.Network {
+		return fmt.Errorf("the slashing store is of another network (%v, not %v)", found.Network, o.Network)
+	}
+	if found.Identity != o.Identity {
+		return fmt.Errorf("the slashing store is of another operator (%#x, not %#x)", found.Identity, o.Identity)
+	}
+	return nil
+}
+
+// freeName finds a name for a corrupt store that no earlier one has.
+func freeName(fs disk.FS) (string, error) {
+	for n := 1; ; n++ {
+		name := fmt.Sprintf("%s.corrupt-%d", logName, n)
+		if _, err := fs.ReadFile(name); errors.Is(err, os.ErrNotExist) {
+			return name, nil
+		} else if err != nil {
+			return "", fmt.Errorf("setting the corrupt slashing store aside: %w", err)
+		}
+	}
+}
+
+// SetAside returns the name given to the corrupt store that Open found, or "" if it found none.
+func (s *Store) SetAside() string { return s.asideName }
+
+// Watermark returns a validator's floor, with what is raised but not yet committed. It never waits for the disk.
+func (s *Store) Watermark(validator tbls.PublicKey) Watermark {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	return s.watermarks.watermark(validator)
+}
+
+// Raise lifts a validator's floor to at least f, in memory. Nothing may rely on it before the next Commit.
+func (s *Store) Raise(validator tbls.PublicKey, f Watermark) {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	if e := (entry{validator, f}); s.watermarks.raise(e) {
+		s.staged = append(s.staged, e)
+	}
+}
+
+// Commit returns nil only when every earlier Raise is durable, as a rule after one write and one fsync.
+// A failed fsync can lose data that a later one will not report, so after any failure the
+// file is abandoned, and the next Commit, even with nothing new, writes all floors to a fresh one.
+func (s *Store) Commit() error {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	if s.closed {
+		return errors.New("the slashing store is closed")
+	}
+	entries, whole := s.unwritten()
+	write := s.extend
+	if whole {
+		write = s.rewrite
+	}
+	if err := write(entries); err != nil {
+		return fmt.Errorf("writing the slashing store: %w", errors.Join(err, s.closeLog()))
+	}
+	return nil
+}
+
+// unwritten takes the staged entries, or all floors if the log is untrusted or has grown too long.
+func (s *Store) unwritten() (entries []entry, whole bool) {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	entries, s.staged = s.staged, nil
+	if s.log == nil || s.logged+len(entries) > 2*len(s.watermarks.entries)+spareEntries {
+		return slices.Clone(s.watermarks.entries), true
+	}
+	return entries, false
+}
+
+func (s *Store) extend(entries []entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	settled := s.logged
+	s.logged += len(entries)
+	return disk.WriteSynced(s.log, appendEntries(nil, entries, settled))
+}
+
+func (s *Store) rewrite(entries []entry) error {
+	if err := errors.Join(s.closeLog(), s.moveAside()); err != nil {
+		return err
+	}
+	if err := disk.Replace(s.fs, logName, encodeLog(s.owner, entries)); err != nil {
+		return err
+	}
+	log, err := s.fs.Append(logName)
+	if err != nil {
+		return err
+	}
+	s.log, s.logged = log, len(entries)
+	return nil
+}
+
+// moveAside makes the corrupt file's new name durable, before a new log can take the old one.
+func (s *Store) moveAside() error {
+	if !s.corrupt {
+		return nil
+	}
+	// The file is missing if an earlier attempt renamed it and then failed to sync.
+	if err := s.fs.Rename(logName, s.asideName); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	err := s.fs.SyncDir()
+	s.corrupt = err != nil
+	return err
+}
+
+func (s *Store) closeLog() error {
+	log := s.log
+	if s.log = nil; log == nil {
+		return nil
+	}
+	return log.Close()
+}
+
+// Close releases the file. It commits nothing.
+func (s *Store) Close() error {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	s.closed = true
+	return s.closeLog()
+}

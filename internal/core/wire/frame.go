@@ -1,0 +1,206 @@
+// Package wire is the format of the frames that operators send each other.
+// The links authenticate the sender and check the format's version.
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+const (
+	// SmallFrame is the most that a frame takes, unless it carries a block.
+	SmallFrame = 64 << 10
+	// BlockFrame is the most that a frame with a block takes.
+	BlockFrame = duty.MaxBlock + SmallFrame
+	// MaxItems is how many shares or floors go in one frame, which keeps it small.
+	MaxItems = 256
+)
+
+// Frame is a *Consensus, *Partials, *Ask, *Answer, *Probe or *Echo.
+type Frame interface {
+	// code writes or reads the frame's fields, so that the two directions cannot disagree.
+	code(*coder)
+	tag() byte
+}
+
+// Instance names one run of consensus, and the signing that follows it.
+// Validators with the same operators share it.
+type Instance struct {
+	Committee cluster.CommitteeID
+	Slot      duty.Slot
+	Kind      duty.Kind
+	Part      uint64 // see duty.Duty.Part
+}
+
+// InstanceOf returns the instance in which a committee does a duty.
+func InstanceOf(c *cluster.Committee, d duty.Duty) Instance {
+	return Instance{c.ID, d.Slot, d.Kind, d.Part()}
+}
+
+// Name is what the instance's reports are signed for.
+func (id Instance) Name(network cluster.Network) []byte {
+	name := append(network.GenesisValidatorsRoot[:], id.Committee[:]...)
+	name = append(binary.BigEndian.AppendUint64(name, uint64(id.Slot)), byte(id.Kind))
+	if id.Kind.Parted() {
+		name = binary.BigEndian.AppendUint64(name, id.Part)
+	}
+	return name
+}
+
+// Consensus is a QBFT message.
+type Consensus struct {
+	Instance Instance
+	qbft.Message
+}
+
+// Partials are the sender's partial signatures on one message.
+type Partials struct {
+	Instance   Instance
+	Message    duty.Message
+	Signatures []PartialSignature
+}
+
+// PartialSignature is a partial signature for one validator.
+type PartialSignature struct {
+	Validator duty.ValidatorIndex
+	Point     tbls.Point
+}
+
+// Ask comes from an operator whose fence stands at Slot, and wants the floors of the validators that we share.
+type Ask struct{ Slot duty.Slot }
+
+// Answer gives floors, and promises that the sender will sign nothing slashable for Slot or before.
+type Answer struct {
+	Slot       duty.Slot
+	Final      bool // the sender is not catching up itself, so a high floor means that it really signed
+	Watermarks []ValidatorWatermark
+}
+
+// ValidatorWatermark is one validator's entry in an Answer.
+type ValidatorWatermark struct {
+	Validator  duty.ValidatorIndex
+	Key        [8]byte // how its public key ends: the index is only a beacon node's word
+	Generation uint32  // of the term that the sender speaks for
+	slashing.Watermark
+}
+
+// WatermarkOf returns the entry for a validator's term.
+func WatermarkOf(v *cluster.Validator, watermark slashing.Watermark) ValidatorWatermark {
+	return ValidatorWatermark{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, watermark}
+}
+
+// Probe asks for an Echo, to compare clocks over a round trip.
+type Probe struct {
+	ClockWasSet bool // the sender's clock has just jumped
+}
+
+// Echo answers the Probe that was stamped with this time.
+type Echo struct{ Probed time.Time }
+
+const (
+	tagConsensus byte = iota + 1
+	tagPartials
+	tagAsk
+	tagAnswer
+	tagProbe
+	tagEcho
+)
+
+func (*Consensus) tag() byte { return tagConsensus }
+func (*Partials) tag() byte  { return tagPartials }
+func (*Ask) tag() byte       { return tagAsk }
+func (*Answer) tag() byte    { return tagAnswer }
+func (*Probe) tag() byte     { return tagProbe }
+func (*Echo) tag() byte      { return tagEcho }
+
+// blank returns an empty frame to decode into, or nil if the tag is unknown.
+func blank(tag byte) Frame {
+	switch tag {
+	case tagConsensus:
+		return new(Consensus)
+	case tagPartials:
+		return new(Partials)
+	case tagAsk:
+		return new(Ask)
+	case tagAnswer:
+		return new(Answer)
+	case tagProbe:
+		return new(Probe)
+	case tagEcho:
+		return new(Echo)
+	}
+	return nil
+}
+
+// maxMembers is the largest committee.
+const maxMembers = 13
+
+func (id *Instance) code(c *coder) {
+	c.fixed(id.Committee[:])
+	number(c, &id.Slot)
+	number(c, &id.Kind)
+	if id.Kind.Parted() {
+		number(c, &id.Part)
+	}
+}
+
+func codeReport(c *coder, r *qbft.RoundChangeReport) {
+	number(c, &r.Signer)
+	number(c, &r.Round)
+	number(c, &r.Prepared)
+	codeDigest(c, &r.Digest)
+	list(c, &r.Voted, uint64(qbft.MaxRound), codeDigest)
+	c.fixed(r.Signature[:])
+}
+
+func codeDigest(c *coder, d *qbft.Digest) { c.fixed(d[:]) }
+
+func (f *Consensus) code(c *coder) {
+	f.Instance.code(c)
+	number(c, &f.Type)
+	number(c, &f.Round)
+	codeDigest(c, &f.Digest)
+	list(c, &f.Reports, maxMembers, codeReport)
+	c.blob(&f.Value)
+}
+
+func (f *Partials) code(c *coder) {
+	f.Instance.code(c)
+	var message []byte
+	if !c.reading {
+		message = f.Message.Bytes()
+	}
+	c.blob(&message)
+	if c.reading && c.err == nil {
+		f.Message, c.err = duty.ParseMessage(f.Instance.Kind, message)
+	}
+	list(c, &f.Signatures, MaxItems, func(c *coder, s *PartialSignature) {
+		number(c, &s.Validator)
+		c.fixed(s.Point[:])
+	})
+}
+
+func (f *Ask) code(c *coder) { number(c, &f.Slot) }
+
+func (f *Answer) code(c *coder) {
+	number(c, &f.Slot)
+	c.flag(&f.Final)
+	list(c, &f.Watermarks, MaxItems, func(c *coder, f *ValidatorWatermark) {
+		number(c, &f.Validator)
+		c.fixed(f.Key[:])
+		number(c, &f.Generation)
+		number(c, &f.Source)
+		number(c, &f.Target)
+		number(c, &f.Slot)
+	})
+}
+
+func (f *Probe) code(c *coder) { c.flag(&f.ClockWasSet) }
+
+func (f *Echo) code(c *coder) { c.moment(&f.Probed) }

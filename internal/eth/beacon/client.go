@@ -1,0 +1,204 @@
+// Package beacon is a client of the standard Beacon API, and an operator's only door to the chain. It does not
+// trust its nodes: each must prove its network, and every answer is bounded in size and time, and held against what was asked.
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Client talks to one or more beacon nodes of one network. It is safe for concurrent use.
+type Client struct {
+	nodes      []*node // in the order of preference
+	validators atomic.Pointer[validatorSet]
+	changed    chan struct{} // tells Follow of new validators
+
+	chain     atomic.Pointer[duty.Chain]
+	mu        sync.Mutex
+	required  *cluster.Network
+	schedules map[*node][]duty.Fork // the forks, as each node last gave them
+}
+
+// New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
+func New(addresses ...string) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no beacon node is named")
+	}
+	c := &Client{changed: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
+	for _, address := range addresses {
+		n, err := newNode(address)
+		if err != nil {
+			return nil, err
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	c.validators.Store(newValidatorSet(nil))
+	return c, nil
+}
+
+// Several reports whether there is more than one node. The word of one of them then does not show that a slot has begun.
+func (c *Client) Several() bool { return len(c.nodes) > 1 }
+
+// hedgeDelay is how long one node's silence may hold us up: 250 ms on Ethereum.
+func (c *Client) hedgeDelay() time.Duration {
+	if chain := c.chain.Load(); chain != nil {
+		return max(chain.SlotLength/48, 50*time.Millisecond)
+	}
+	return 250 * time.Millisecond
+}
+
+// ranked returns the nodes that answer before those that do not, and then by their heads:
+// one node's head opens a slot's duties, and another may not have that block yet.
+func (c *Client) ranked() []*node {
+	seen := make(map[*node]health, len(c.nodes))
+	var answering, failing []*node
+	for _, n := range c.nodes {
+		seen[n] = n.snapshot()
+		if seen[n].problem == nil {
+			answering = append(answering, n)
+		} else {
+			failing = append(failing, n)
+		}
+	}
+	slices.SortStableFunc(answering, func(a, b *node) int { return cmp.Compare(seen[b].head, seen[a].head) })
+	return append(answering, failing...)
+}
+
+// ask returns the first good answer, and troubles only the best node while that one answers promptly.
+func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (T, error) {
+	put := func(ctx context.Context, n *node) (T, error) {
+		if err := c.admit(ctx, n); err != nil {
+			var none T
+			return none, err
+		}
+		return question(ctx, n)
+	}
+	if !c.Several() {
+		return put(ctx, c.nodes[0])
+	}
+	return hedged(ctx, c.ranked(), c.hedgeDelay(), put)
+}
+
+// hedged begins with the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
+// While a silent one keeps it waiting, it asks those that failed again.
+func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put func(context.Context, *node) (T, error)) (none T, _ error) {
+	type reply struct {
+		rank  int
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply, len(nodes))
+	errs, pending := make([]error, len(nodes)), make([]bool, len(nodes)) // by rank
+	begin := func(rank int) {
+		pending[rank] = true
+		go func() {
+			value, err := put(ctx, nodes[rank])
+			replies <- reply{rank, value, err}
+		}()
+	}
+	for asked := 0; slices.Contains(errs, nil); { // until each has failed
+		if asked < len(nodes) {
+			begin(asked)
+			asked++
+		}
+		select {
+		case <-time.After(moment):
+			for rank := range asked {
+				if !pending[rank] {
+					begin(rank)
+				}
+			}
+		case r := <-replies:
+			errs[r.rank], pending[r.rank] = r.err, false
+			if r.err != nil {
+				continue
+			}
+			for rank, n := range nodes[:r.rank] {
+				if errs[rank] == nil {
+					n.markOvertaken()
+				}
+			}
+			return r.value, nil
+		}
+	}
+	return none, errors.Join(errs...)
+}
+
+// tell sends something to every node that is on our network.
+func (c *Client) tell(ctx context.Context, send func(context.Context, *node) error) error {
+	return c.each(ctx, func(ctx context.Context, n *node) error {
+		if err := c.admit(ctx, n); err != nil {
+			return err
+		}
+		return send(ctx, n)
+	})
+}
+
+// each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
+// Once every healthy node has failed, those that had a problem before get only a moment more.
+func (c *Client) each(ctx context.Context, put func(context.Context, *node) error) error {
+	if !c.Several() {
+		return put(ctx, c.nodes[0])
+	}
+	type reply struct {
+		err     error
+		awaited bool
+	}
+	replies, awaited := make(chan reply, len(c.nodes)), 0
+	for _, n := range c.nodes {
+		healthy := n.snapshot().problem == nil
+		if healthy {
+			awaited++
+		}
+		go func() {
+			ctx, cancel := outliving(ctx)
+			defer cancel()
+			replies <- reply{put(ctx, n), healthy}
+		}()
+	}
+	var errs []error
+	var impatient <-chan time.Time
+	for range c.nodes {
+		select {
+		case r := <-replies:
+			if r.err == nil {
+				return nil
+			}
+			errs = append(errs, r.err)
+			if r.awaited {
+				if awaited--; awaited == 0 {
+					impatient = time.After(c.hedgeDelay()) // the rest may hang, and the caller can try again
+				}
+			}
+		case <-impatient:
+			return errors.Join(errs...)
+		case <-ctx.Done():
+			return errors.Join(append(errs, ctx.Err())...)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// post tells every node the same.
+func (c *Client) post(ctx context.Context, r request) error {
+	return c.tell(ctx, func(ctx context.Context, n *node) error { return n.post(ctx, r) })
+}
+
+// outliving returns a context with ctx's deadline, which goes on when the caller has heard enough.
+func outliving(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		deadline = time.Now().Add(requestTimeout)
+	}
+	return context.WithDeadline(context.WithoutCancel(ctx), deadline)
+}

@@ -1,0 +1,166 @@
+package beacon
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
+	"github.com/attestantio/go-eth2-client/api/v1/fulu"
+	"github.com/attestantio/go-eth2-client/spec/altair"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// maxBlockAnswer leaves room for the largest payload that gossip carries and a full load of blobs, as hex.
+const maxBlockAnswer = 48 << 20
+
+// Fetch returns the value for a query, from a node that is neither syncing nor optimistic.
+func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
+	r, parse := questionFor(q)
+	if parse == nil {
+		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
+	}
+	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
+		chain := c.chain.Load()
+		epoch := chain.EpochOf(q.Slot)
+		if err := chain.CheckFork(epoch); err != nil {
+			return nil, err
+		}
+		if err := n.checkSyncIn(ctx, q.Slot); err != nil {
+			return nil, err
+		}
+		body, header, err := n.call(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header})
+		if err != nil {
+			return nil, n.failed(r, err)
+		}
+		return value, nil
+	})
+}
+
+// queryAnswer is a node's answer to a query.
+type queryAnswer struct {
+	duty.Query
+	fork   string
+	body   []byte
+	header http.Header
+}
+
+// parser reads the value in an answer.
+type parser func(queryAnswer) (duty.Value, error)
+
+// run parses an answer, and holds the value against the query.
+func (parse parser) run(answer queryAnswer) (value duty.Value, err error) {
+	// The library's JSON decoders were not written for hostile input.
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("malformed %v: %v", answer.Kind, r)
+		}
+	}()
+	if value, err = parse(answer); err != nil {
+		return nil, err
+	}
+	return value, value.Fits(duty.View{Query: answer.Query, Own: value})
+}
+
+// questionFor returns a nil parser for a kind that has no value to fetch.
+func questionFor(q duty.Query) (request, parser) {
+	at := func(format string, args ...any) request { return request{path: fmt.Sprintf(format, args...)} }
+	switch q.Kind {
+	case duty.KindAttestation:
+		return at("/eth/v1/validator/attestation_data?slot=%d&committee_index=0", q.Slot), parseAttestation
+	case duty.KindSyncMessage:
+		return at("/eth/v1/beacon/blocks/head/root"), parseHead
+	case duty.KindAggregate:
+		return at("/eth/v2/validator/aggregate_attestation?slot=%d&committee_index=%d&attestation_data_root=%v", q.Slot, q.CommitteeIndex, q.About), parseAggregate
+	case duty.KindContribution:
+		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v", q.Slot, q.CommitteeIndex, q.About), parseContribution
+	case duty.KindProposal:
+		r := at("/eth/v3/validator/blocks/%d?randao_reveal=%v", q.Slot, q.RandaoReveal)
+		if q.Graffiti != (duty.Graffiti{}) {
+			r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
+		}
+		if !q.Builder {
+			r.path += "&builder_boost_factor=0" // the node's own payload, whatever a builder bids
+		}
+		r.accept, r.limit = contentSSZ+";q=1.0,"+contentJSON+";q=0.9", maxBlockAnswer
+		return r, parseBlock
+	}
+	return request{}, nil
+}
+
+func parseAttestation(answer queryAnswer) (duty.Value, error) {
+	data, err := parseData[duty.Attestation](answer.body)
+	if err == nil && (data.Index != 0 || data.Head == duty.Root{}) {
+		err = fmt.Errorf("%+v is not attestation data", data)
+	}
+	return data, err
+}
+
+func parseHead(answer queryAnswer) (duty.Value, error) {
+	block, err := parseData[struct{ Root duty.Root }](answer.body)
+	if err == nil && block.Root == (duty.Root{}) {
+		err = errNoData
+	}
+	return duty.SyncMessage{Slot: answer.Slot, Head: block.Root}, err
+}
+
+func parseAggregate(answer queryAnswer) (duty.Value, error) {
+	sum, err := parseData[electra.Attestation](answer.body)
+	if err != nil {
+		return nil, err
+	}
+	a, err := duty.NewAggregate(&electra.AggregateAndProof{
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
+	})
+	if err == nil && a.Data.Root() != answer.About {
+		err = fmt.Errorf("the aggregate is of other votes: %+v", a.Data)
+	}
+	return a, err
+}
+
+func parseContribution(answer queryAnswer) (duty.Value, error) {
+	sum, err := parseData[altair.SyncCommitteeContribution](answer.body)
+	if err != nil {
+		return nil, err
+	}
+	c, err := duty.NewContribution(&altair.ContributionAndProof{
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Contribution: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
+	})
+	if err == nil && (c.Data != duty.SyncMessage{Slot: answer.Slot, Head: answer.About} || c.Subnet != answer.CommitteeIndex) {
+		err = fmt.Errorf("the contribution is of other messages: %+v in subnet %d", c.Data, c.Subnet)
+	}
+	return c, err
+}
+
+// parseBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
+func parseBlock(answer queryAnswer) (duty.Value, error) {
+	if version := answer.header.Get(versionHeader); !strings.EqualFold(version, answer.fork) {
+		return nil, fmt.Errorf("the block is of fork %.20q, not %s", version, answer.fork)
+	}
+	blinded, ssz := answer.header.Get(blindedHeader) == "true", strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
+	switch {
+	case blinded && ssz:
+		return duty.ParseBlindedBlock(answer.body)
+	case ssz:
+		return duty.ParseValue(duty.KindProposal, answer.body)
+	case blinded:
+		block, err := parseData[apielectra.BlindedBeaconBlock](answer.body)
+		if err != nil {
+			return nil, err
+		}
+		return duty.NewBlindedBlock(&block)
+	}
+	contents, err := parseData[fulu.BlockContents](answer.body)
+	if err != nil {
+		return nil, err
+	}
+	return duty.NewBlock(&contents)
+}

@@ -1,0 +1,128 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+var (
+	errSyncing    = errors.New("the node is syncing")
+	errOptimistic = errors.New("the node is optimistic: its execution client has not checked its head")
+	errOvertaken  = errors.New("another node answered sooner")
+)
+
+// maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
+const maxSlot = 1 << 32
+
+// health is what we have seen of a node.
+type health struct {
+	problem      error     // why it is asked last; nil once it has shown that it is in sync
+	head         duty.Slot // as of the last time that it was
+	inSyncBefore duty.Slot // it has been seen in sync in the slot before this one, and nothing has shown otherwise
+	clock        clockReading
+	clockOverdue bool // it did not show its clock in time, and has not since
+
+	admitted bool   // it is known to be on our network
+	losses   uint64 // of contact. After each, another node may be behind the address
+}
+
+// clockReading is what a node's clock showed, between two moments.
+type clockReading struct {
+	slot            duty.Slot
+	asked, answered time.Time
+	inSync          bool
+}
+
+func (n *node) snapshot() health {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.health
+}
+
+func (n *node) update(change func(*health)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change(&n.health)
+}
+
+// distrust forgets what a node has proved.
+func (n *node) distrust(why error) {
+	n.update(func(h *health) { h.problem, h.inSyncBefore, h.admitted, h.losses = why, 0, false, h.losses+1 })
+}
+
+// markOvertaken has a node asked last, until it next shows that it is in sync.
+func (n *node) markOvertaken() { n.update(func(h *health) { h.problem = errOvertaken }) }
+
+// note takes a sign of life from a node that has reached a slot. problem, if any, is why we may not sign on its word.
+func (h *health) note(reached, head duty.Slot, problem error) {
+	h.problem = problem
+	if problem != nil {
+		h.inSyncBefore = 0
+	} else {
+		h.head, h.inSyncBefore = head, max(h.inSyncBefore, reached+1)
+	}
+}
+
+// checkSync reads a node's clock and head, and returns an error unless it is in sync.
+// It ignores el_offline, which Prysm shows while all is well.
+func (n *node) checkSync(ctx context.Context) error {
+	r, asked := request{path: "/eth/v1/node/syncing"}, time.Now()
+	s, err := callForData[struct {
+		Head       duty.Slot `json:"head_slot,string"`
+		Distance   duty.Slot `json:"sync_distance,string"`
+		Syncing    bool      `json:"is_syncing"`
+		Optimistic bool      `json:"is_optimistic"`
+	}](ctx, n, r)
+	if err != nil {
+		return err
+	}
+	slot := s.Head + s.Distance // Prysm's distance wraps around when a block comes a moment early
+	switch {
+	case s.Head > maxSlot || slot > maxSlot:
+		return n.failed(r, errors.New("the slot is out of range"))
+	case s.Syncing:
+		err = n.failed(r, fmt.Errorf("%w, at slot %d of %d", errSyncing, s.Head, slot))
+	case s.Optimistic:
+		err = n.failed(r, errOptimistic)
+	}
+	n.update(func(h *health) {
+		h.note(slot, s.Head, err)
+		h.clockOverdue = false
+		if !asked.Before(h.clock.asked) {
+			h.clock = clockReading{slot, asked, time.Now(), err == nil}
+		}
+	})
+	return err
+}
+
+// checkSyncIn returns an error unless a node is in sync in a slot. Mostly its head event has said so, and nothing is sent.
+func (n *node) checkSyncIn(ctx context.Context, s duty.Slot) error {
+	if s < n.snapshot().inSyncBefore {
+		return nil
+	}
+	return n.checkSync(ctx)
+}
+
+// Health is how one node is doing, for an operator's status.
+type Health struct {
+	Address string    `json:"address"`
+	Head    duty.Slot `json:"head"`
+	Problem string    `json:"problem,omitempty"`
+}
+
+// Health describes each node.
+func (c *Client) Health() []Health {
+	all := make([]Health, len(c.nodes))
+	for i, n := range c.nodes {
+		h := n.snapshot()
+		all[i] = Health{Address: n.name, Head: h.head}
+		if h.problem != nil {
+			all[i].Problem = h.problem.Error()
+		}
+	}
+	return all
+}

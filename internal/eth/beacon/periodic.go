@@ -1,0 +1,125 @@
+package beacon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// reviewSlots is how often we look for news of forks and validators: each epoch, on Ethereum.
+const reviewSlots = 32
+
+// unusual is every status but ongoing. Asked for these, a node mostly answers with an empty list.
+var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
+
+// prepare tells every node the validators' fee recipients. A node forgets them after two epochs, and when it restarts.
+func (f *follower) prepare(ctx context.Context) error {
+	set := f.client.validators.Load()
+	if len(set.validators) == 0 {
+		return nil
+	}
+	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation})
+}
+
+// repeat does a chore now, whenever it is signalled, and every so many slots once the slot's attestations are out of the way.
+// After a failure it tries again in the next slot, and then ever more slowly.
+func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, periodicJob func(context.Context) error) {
+	for backoff := duty.Slot(1); ; {
+		bounded, cancel := context.WithTimeout(ctx, 2*f.chain.SlotLength)
+		err := periodicJob(bounded)
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		slot, _ := f.chain.SlotAt(f.now())
+		next := slot + every
+		if err == nil {
+			backoff = 1
+		} else {
+			f.trouble(ctx, err)
+			next, backoff = slot+backoff, min(2*backoff, every)
+		}
+		select {
+		case <-time.After(min(f.chain.Due(next).Sub(f.now()), time.Duration(every+1)*f.chain.SlotLength)): // the clock may be set meanwhile
+		case <-signal:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reviewer reports what a person should know of forks and validators.
+type reviewer struct {
+	*follower
+	statuses map[duty.ValidatorIndex]ValidatorStatus // the unusual ones, as last reported
+	begun    bool
+}
+
+func (r *reviewer) review(ctx context.Context) error {
+	err := r.reviewValidators(ctx)
+	if r.begun { // at first, each node is examined as it is admitted
+		nodes := r.client.nodes
+		fanout.Over(len(nodes), len(nodes), func(i int) { _ = r.client.examine(ctx, nodes[i]) }) // its stream reports a node that fails
+	}
+	r.begun = true
+	r.reviewForks(ctx)
+	return err
+}
+
+func (r *reviewer) reviewForks(ctx context.Context) {
+	slot, _ := r.chain.SlotAt(r.now())
+	epoch := r.chain.EpochOf(slot)
+	if err := r.chain.CheckFork(epoch); err != nil {
+		r.notice(ctx, slog.LevelError, "nothing is signed: %v", err)
+	}
+	for _, f := range r.chain.Forks() {
+		if err := r.chain.CheckFork(f.Epoch); err != nil && f.Epoch > epoch {
+			when := r.chain.Start(r.chain.FirstSlot(f.Epoch)).UTC().Format(time.DateTime)
+			r.notice(ctx, slog.LevelWarn, "upgrade splitkey before %s UTC: %v", when, err)
+			return
+		}
+	}
+}
+
+// reviewValidators changes no duty: the node's lists have those of an exiting or slashed validator for as long as it owes them.
+func (r *reviewer) reviewValidators(ctx context.Context) error {
+	var keys []tbls.PublicKey
+	for _, v := range r.client.validators.Load().validators {
+		keys = append(keys, v.PublicKey)
+	}
+	states, err := r.client.lookUp(ctx, keys, object{"statuses": unusual})
+	if err != nil {
+		return err
+	}
+	statuses, changed := map[duty.ValidatorIndex]ValidatorStatus{}, map[ValidatorStatus][]duty.ValidatorIndex{}
+	for _, s := range states {
+		if s.Status == ongoing {
+			continue
+		}
+		statuses[s.Index] = s.Status
+		if r.statuses[s.Index] != s.Status {
+			changed[s.Status] = append(changed[s.Status], s.Index)
+		}
+	}
+	r.statuses = statuses
+	for status, indices := range changed {
+		slices.Sort(indices)
+		if strings.HasSuffix(string(status), "_slashed") {
+			r.notice(ctx, slog.LevelError, "validators %v have been SLASHED. Find out whether their keys are in use elsewhere", indices)
+		} else {
+			r.notice(ctx, slog.LevelInfo, "validators %v are %.30s", indices, status)
+		}
+	}
+	return nil
+}
+
+func (f *follower) notice(ctx context.Context, level slog.Level, format string, args ...any) {
+	f.onLoop(ctx, func() { f.listener.Notice(level, fmt.Sprintf(format, args...)) })
+}

@@ -1,0 +1,128 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// idsAtOnce keeps an answer, at some 500 bytes a validator, well under maxAnswer.
+const idsAtOnce = 500
+
+// ValidatorStatus is the Beacon API's word for where a validator is in its life, such as pending_queued or active_ongoing.
+type ValidatorStatus string
+
+const ongoing ValidatorStatus = "active_ongoing"
+
+// Leaving reports whether the validator has begun its exit, or finished it.
+func (s ValidatorStatus) Leaving() bool {
+	return s != "" && s != ongoing && !strings.HasPrefix(string(s), "pending")
+}
+
+// Active reports whether the validator has duties. One that is exiting or slashed still does.
+func (s ValidatorStatus) Active() bool { return strings.HasPrefix(string(s), "active") }
+
+// ValidatorState is what the chain's registry says of a validator.
+type ValidatorState struct {
+	Index  duty.ValidatorIndex
+	Status ValidatorStatus
+}
+
+// Validators looks keys up in the head state. Those that the chain does not know yet are left out.
+func (c *Client) Validators(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]ValidatorState, error) {
+	return c.lookUp(ctx, keys, object{})
+}
+
+func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter object) (map[tbls.PublicKey]ValidatorState, error) {
+	type entry struct {
+		Index     duty.ValidatorIndex `json:"index,string"`
+		Status    ValidatorStatus
+		Validator struct{ Pubkey tbls.PublicKey }
+	}
+	known := map[tbls.PublicKey]ValidatorState{}
+	for chunk := range slices.Chunk(keys, idsAtOnce) {
+		filter["ids"] = chunk
+		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
+		entries, err := ask(ctx, c, func(ctx context.Context, n *node) ([]entry, error) {
+			entries, err := callForData[[]entry](ctx, n, r)
+			if slices.ContainsFunc(entries, func(e entry) bool { return !slices.Contains(chunk, e.Validator.Pubkey) }) {
+				err = n.failed(r, errors.New("the answer has a validator that was not asked for"))
+			}
+			return entries, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			known[e.Validator.Pubkey] = ValidatorState{e.Index, e.Status}
+		}
+	}
+	return known, nil
+}
+
+// Liveness says of every one of the validators whether it was seen at work in an epoch: the current one, or the one before.
+// Only a node that is in sync is believed.
+func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
+	return ask(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
+		if err := n.checkSync(ctx); err != nil {
+			return nil, err
+		}
+		live := make(map[duty.ValidatorIndex]bool, len(indices))
+		for chunk := range slices.Chunk(indices, idsAtOnce) {
+			if err := n.liveness(ctx, epoch, chunk, live); err != nil {
+				return nil, err
+			}
+		}
+		return live, nil
+	})
+}
+
+func (n *node) liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool) error {
+	r := request{path: fmt.Sprintf("/eth/v1/validator/liveness/%d", epoch), body: encode(numbers(indices))}
+	entries, err := callForData[[]struct {
+		Index duty.ValidatorIndex `json:"index,string"`
+		Live  *bool               `json:"is_live"`
+	}](ctx, n, r)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if e.Live != nil && slices.Contains(indices, e.Index) {
+			live[e.Index] = live[e.Index] || *e.Live
+		}
+	}
+	for _, index := range indices {
+		if _, told := live[index]; !told { // silence must not pass for absence
+			return n.failed(r, fmt.Errorf("the answer says nothing of validator %d", index))
+		}
+	}
+	return nil
+}
+
+// Justified returns the epoch of the head state's current justified checkpoint.
+func (c *Client) Justified(ctx context.Context) (duty.Epoch, error) {
+	r := request{path: "/eth/v1/beacon/states/head/finality_checkpoints"}
+	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Epoch, error) {
+		checkpoints, err := callForData[struct {
+			Justified *duty.Checkpoint `json:"current_justified"`
+		}](ctx, n, r)
+		if err != nil {
+			return 0, err
+		}
+		if checkpoints.Justified == nil || checkpoints.Justified.Epoch > maxSlot {
+			return 0, n.failed(r, errors.New("the answer has no justified checkpoint in range"))
+		}
+		return checkpoints.Justified.Epoch, nil
+	})
+}
+
+// SubmitExit publishes a voluntary exit, signed over duty.Chain.ExitRoot.
+func (c *Client) SubmitExit(ctx context.Context, epoch duty.Epoch, index duty.ValidatorIndex, signature tbls.Signature) error {
+	exit := signed{object{"epoch": number(epoch), "validator_index": number(index)}, signature}
+	return c.post(ctx, request{path: "/eth/v1/beacon/pool/voluntary_exits", body: encode(exit)})
+}

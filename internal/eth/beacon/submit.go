@@ -1,0 +1,123 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
+	"github.com/attestantio/go-eth2-client/api/v1/fulu"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// signed is the Beacon API's usual form of a message with its signature.
+type signed struct {
+	Message   any            `json:"message"`
+	Signature tbls.Signature `json:"signature"`
+}
+
+type singleAttestation struct {
+	Committee uint64              `json:"committee_index,string"`
+	Attester  duty.ValidatorIndex `json:"attester_index,string"`
+	Data      duty.Attestation    `json:"data"`
+	Signature tbls.Signature      `json:"signature"`
+}
+
+// Submit publishes duties done, through every node: each block in a request of its own, and one request for each other kind.
+// A failure does not hold back the rest.
+func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
+	chain, err := c.Chain(ctx)
+	if err != nil {
+		return err
+	}
+	type list struct{ path, fork string }
+	lists := map[list][]any{}
+	var sends []func() error
+	for _, s := range done {
+		fork := chain.ForkAt(chain.EpochOf(s.Duty.Slot)).Name
+		if s.Duty.Kind == duty.KindProposal {
+			sends = append(sends, func() error { return c.submitBlock(ctx, s, fork) })
+		} else if path, item := itemFor(s); item != nil {
+			lists[list{path, fork}] = append(lists[list{path, fork}], item)
+		} else {
+			sends = append(sends, func() error { return fmt.Errorf("a beacon node takes no %v", s.Duty.Kind) })
+		}
+	}
+	for l, items := range lists {
+		sends = append(sends, func() error { return c.post(ctx, request{path: l.path, fork: l.fork, body: encode(items)}) })
+	}
+	if len(sends) == 1 {
+		return sends[0]()
+	}
+	errs := make([]error, len(sends))
+	fanout.Over(len(sends), len(sends), func(i int) { errs[i] = sends[i]() })
+	return errors.Join(errs...)
+}
+
+// itemFor returns where a duty is published, and as what.
+func itemFor(s duty.Signed) (path string, item any) {
+	switch v := s.Value.(type) {
+	case duty.Attestation:
+		return "/eth/v2/beacon/pool/attestations", singleAttestation{s.Duty.CommitteeIndex, s.Duty.Validator, v, s.Signature}
+	case duty.Aggregate:
+		return "/eth/v2/validator/aggregate_and_proofs", signed{v.Spec(), s.Signature}
+	case duty.SyncMessage:
+		return "/eth/v1/beacon/pool/sync_committees",
+			object{"slot": number(v.Slot), "beacon_block_root": v.Head, "validator_index": number(s.Duty.Validator), "signature": s.Signature}
+	case duty.Contribution:
+		return "/eth/v1/validator/contribution_and_proofs", signed{v.Spec(), s.Signature}
+	}
+	if registration, ok := s.Message.(duty.Registration); ok {
+		return "/eth/v1/validator/register_validator", signed{registration, s.Signature}
+	}
+	return "", nil
+}
+
+func (c *Client) submitBlock(ctx context.Context, s duty.Signed, fork string) (err error) {
+	var block interface{ MarshalSSZ() ([]byte, error) }
+	r, signature := request{fork: fork, contentType: contentSSZ}, phase0.BLSSignature(s.Signature)
+	switch v := s.Value.(type) {
+	case *duty.BlindedBlock:
+		r.path, block = "/eth/v2/beacon/blinded_blocks", &apielectra.SignedBlindedBeaconBlock{Message: v.Spec(), Signature: signature}
+	case *duty.Block:
+		r.path, block = "/eth/v2/beacon/blocks", &fulu.SignedBlockContents{
+			SignedBlock: &electra.SignedBeaconBlock{Message: v.Contents().Block, Signature: signature},
+			KZGProofs:   v.Contents().KZGProofs,
+			Blobs:       v.Contents().Blobs,
+		}
+	default:
+		return fmt.Errorf("%T is not a block", v)
+	}
+	if r.body, err = block.MarshalSSZ(); err != nil {
+		return err
+	}
+	return c.tell(ctx, func(ctx context.Context, n *node) error {
+		err := n.post(ctx, r)
+		if refusedWith(err, http.StatusUnsupportedMediaType) {
+			return n.post(ctx, request{path: r.path, fork: fork, body: encode(block)})
+		}
+		return err
+	})
+}
+
+// Subscribe tells every node that validators will aggregate, so that it gathers their committees' votes.
+func (c *Client) Subscribe(ctx context.Context, aggregators []duty.Duty) error {
+	return c.post(ctx, subscription(aggregators, true))
+}
+
+func subscription(attesters []duty.Duty, aggregating bool) request {
+	items := make([]object, len(attesters))
+	for i, d := range attesters {
+		items[i] = object{
+			"validator_index": number(d.Validator), "slot": number(d.Slot), "is_aggregator": aggregating,
+			"committee_index": number(d.CommitteeIndex), "committees_at_slot": number(d.CommitteesAtSlot),
+		}
+	}
+	return request{path: "/eth/v1/validator/beacon_committee_subscriptions", body: encode(items)}
+}

@@ -1,0 +1,104 @@
+package dkg
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Dealing is what a dealer broadcasts. It commits to its polynomial by the public keys
+// of the values at 0, 1, ..., n, which says what Feldman's commitment to the coefficients does.
+type Dealing struct {
+	Keys      []tbls.PublicKey   `codec:"1,commitment"`
+	Proof     tbls.Proof         `codec:"2,proof"` // that the dealer knows the value at 0, so that it cannot cancel the others' out
+	Signature manifest.Signature `codec:"3,signature"`
+	Unknown   codec.Unknown
+}
+
+// Deal is a dealing with one member's share of it. It travels only over the link between the two.
+type Deal struct {
+	Session manifest.Digest `codec:"1,session"`
+	Dealing `codec:"2,dealing"`
+	Share   []byte `codec:"3,share"`
+	Unknown codec.Unknown
+}
+
+// Sighting is a short proof that a dealer broadcast a dealing. Zero stands for none.
+type Sighting struct {
+	Dealing   manifest.Digest    `codec:"1,dealing_digest"`
+	Signature manifest.Signature `codec:"2,signature"`
+}
+
+func (d *Dealing) sighting() Sighting {
+	unsigned := *d
+	unsigned.Signature = manifest.Signature{}
+	return Sighting{manifest.Hash(dealingFormat, unsigned), d.Signature}
+}
+
+func (s Sighting) statement(session manifest.Digest) manifest.Digest {
+	return manifest.Hash(broadcastFormat, broadcast{session, s.Dealing})
+}
+
+func (s Sighting) signedBy(dealer manifest.Member, session manifest.Digest) bool {
+	return dealer.Identity.Signed(s.statement(session), s.Signature)
+}
+
+func proofContext(session manifest.Digest, dealer manifest.Key) []byte {
+	return append(session[:], dealer[:]...)
+}
+
+// Split deals a secret to an item's members, by place.
+func (it *Session) Split(secret *tbls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
+	session := it.Digest()
+	shares, err := tbls.Split(secret, len(it.Members), it.Members.Threshold(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	d := Dealing{Keys: []tbls.PublicKey{secret.PublicKey()}}
+	for _, share := range shares {
+		d.Keys = append(d.Keys, share.PublicKey())
+	}
+	if d.Proof, err = secret.Prove(proofContext(session, manifest.KeyOf(dealer)), rand.Reader); err != nil {
+		return nil, err
+	}
+	d.Signature = manifest.Sign(dealer, d.sighting().statement(session))
+	deals := make([]Deal, len(shares))
+	for place, share := range shares {
+		deals[place] = Deal{Session: session, Dealing: d, Share: share.Bytes()}
+	}
+	return deals, nil
+}
+
+var errUnsigned = errors.New("it sent a dealing that it had not signed")
+
+// checkDealing returns what is wrong with the dealing of the dealer at a place.
+func (it *Session) checkDealing(session manifest.Digest, place int, d *Dealing) error {
+	dealer := it.Dealers()[place]
+	switch {
+	case !d.sighting().signedBy(dealer, session):
+		return errUnsigned
+	case len(d.Keys) != len(it.Members)+1:
+		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(it.Members)+1)
+	case slices.Contains(d.Keys, tbls.Zero):
+		return errors.New("its commitment has a point that is not a valid public key")
+	case it.Previous != nil && d.Keys[0] != it.Previous.Shares[place]:
+		return errors.New("it dealt something else than its share")
+	case !d.Proof.Holds(d.Keys[0], proofContext(session, dealer.Identity)):
+		return errors.New("its proof of knowledge is false")
+	}
+	return tbls.CheckSharing(d.Keys[0], d.Keys[1:], it.Members.Threshold())
+}
+
+// share reads what a checked dealing owes the member at a place. It returns nil for anything else.
+func (d *Dealing) share(place int, b []byte) *tbls.SecretKey {
+	if share, err := tbls.SecretKeyFromBytes(b); err == nil && share.PublicKey() == d.Keys[place+1] {
+		return share
+	}
+	return nil
+}

@@ -1,0 +1,301 @@
+package dkg
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+type id = cluster.OperatorID
+
+// liar is the one party that the tests corrupt.
+const liar id = 2
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func identity(of id) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(of)))
+}
+
+func committee(ids ...id) (c manifest.Committee) {
+	for _, member := range ids {
+		c = append(c, manifest.Member{ID: member, Identity: manifest.KeyOf(identity(member))})
+	}
+	return c
+}
+
+// stage is one item, with every party's part of it.
+type stage struct {
+	*Coordinator
+	parts map[id]*Participant
+
+	// What the liar does.
+	withhold func(to id) bool
+	report   func(*DealReview)
+	answer   func(*Justification)
+	disclose func(Justification) []byte
+}
+
+func newStage(it Session, shares map[id]*tbls.SecretKey) *stage {
+	s := &stage{Coordinator: NewCoordinator(it), parts: map[id]*Participant{}}
+	for _, m := range it.Parties() {
+		s.parts[m.ID] = must(NewParticipant(it, m.ID, identity(m.ID), shares[m.ID]))
+	}
+	return s
+}
+
+// redeal has the liar sign what change makes of its dealing.
+func (s *stage) redeal(change func(place int, d *Deal)) {
+	for place := range s.parts[liar].dealt {
+		d := &s.parts[liar].dealt[place]
+		d.Keys = slices.Clone(d.Keys)
+		if s.Members[place].ID != liar {
+			change(place, d)
+			d.Signature = manifest.Sign(identity(liar), d.sighting().statement(s.Name))
+		}
+	}
+	own := s.Dealers().Place(liar)
+	s.parts[liar].received[own].dealing = s.parts[liar].dealt[0].Dealing
+}
+
+func (s *stage) run() (*manifest.Sharing, map[id]*tbls.SecretKey, error) {
+	var complaints []Complaint
+	dealers := s.Dealing()
+	for _, m := range s.Members {
+		p := s.parts[m.ID]
+		for _, dealer := range dealers {
+			if deal, _ := s.parts[dealer].DealFor(m.ID); dealer != liar || s.withhold == nil || !s.withhold(m.ID) {
+				_ = p.Receive(dealer, deal)
+			}
+		}
+		if m.ID == liar && s.disclose != nil {
+			p.received[0] = intake{} // to accuse the first dealer
+		}
+		r := must(p.Review(dealers))
+		if m.ID == liar && s.report != nil {
+			s.report(&r)
+		}
+		complaints = append(complaints, s.Hear(m.ID, r)...)
+	}
+	for _, a := range complaints {
+		justification, err := s.parts[a.Dealer].Justify(a)
+		if a.Dealer == liar && s.answer != nil {
+			s.answer(&justification)
+		}
+		if err != nil {
+			s.Strike(a.Dealer, err)
+		} else if !s.HearJustification(a, justification) {
+			continue
+		} else if a.From == liar && s.disclose != nil {
+			s.HearDisclosure(justification, s.disclose(justification))
+		} else if disclosed := must(s.parts[a.From].OpenJustification(justification)); disclosed != nil {
+			s.HearDisclosure(justification, disclosed)
+		}
+	}
+	if err := s.Lost(); err != nil {
+		return nil, nil, err
+	}
+	shares := map[id]*tbls.SecretKey{}
+	for _, member := range s.Holding() {
+		sharing, share, err := s.parts[member].Finish(s.Choose())
+		if err != nil {
+			return nil, nil, err
+		}
+		shares[member] = share
+		s.HearReceipt(member, sharing, manifest.Sign(identity(member), sharing.Digest()))
+	}
+	sharing, _, err := s.Close()
+	return sharing, shares, err
+}
+
+func newKey(members ...id) Session {
+	return Session{ValidatorParameters: manifest.ValidatorParameters{Gwei: 1}, Members: committee(members...)}
+}
+
+func checkShares(t *testing.T, r *manifest.Sharing, shares map[id]*tbls.SecretKey) {
+	t.Helper()
+	if err := tbls.CheckSharing(r.PublicKey, r.Shares, r.Members.Threshold()); err != nil {
+		t.Fatal(err)
+	}
+	for place, m := range r.Members {
+		if share := shares[m.ID]; m.ID != liar && (share == nil || share.PublicKey() != r.Shares[place]) {
+			t.Errorf("honest member %d has no share", m.ID)
+		}
+	}
+}
+
+func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
+	other := func() *tbls.SecretKey { return must(tbls.GenerateKey(rand.Reader)) }
+	withKeys := func(s *stage, threshold int) {
+		secret := other()
+		shares := must(tbls.Split(secret, len(s.Members), threshold, rand.Reader))
+		proof := must(secret.Prove(proofContext(s.Name, manifest.KeyOf(identity(liar))), rand.Reader))
+		s.redeal(func(place int, d *Deal) {
+			d.Keys, d.Share, d.Proof = []tbls.PublicKey{secret.PublicKey()}, shares[place].Bytes(), proof
+			for _, share := range shares {
+				d.Keys = append(d.Keys, share.PublicKey())
+			}
+		})
+	}
+	for name, c := range map[string]struct {
+		cheat  func(*stage)
+		blame  string // empty if it does no harm
+		proved bool
+	}{
+		"nothing":             {func(*stage) {}, "", false},
+		"withholds on a link": {func(s *stage) { s.withhold = func(to id) bool { return to == 3 } }, "", false},
+		"withholds for good": {func(s *stage) {
+			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(s *Justification) { *s = Justification{} }
+		}, "did not sign its answer", false},
+		"one bad share": {func(s *stage) { s.parts[liar].dealt[2].Share = other().Bytes() }, "does not fit", true},
+		"a box that does not open": {func(s *stage) {
+			s.withhold = func(to id) bool { return to == 3 }
+			s.answer = func(s *Justification) { s.Box[40]++; s.Signature = manifest.Sign(identity(liar), s.statement()) }
+		}, "does not fit", true},
+		"a long commitment":  {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = append(d.Keys, d.Keys[0]) }) }, "points, not", true},
+		"a short commitment": {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = nil }) }, "points, not", true},
+		"a higher degree":    {func(s *stage) { withKeys(s, 4) }, "one polynomial|than its share", true},
+		"a lower degree":     {func(s *stage) { withKeys(s, 2) }, "fewer than|than its share", true},
+		"a point at infinity": {func(s *stage) {
+			s.redeal(func(_ int, d *Deal) { d.Keys[4] = tbls.PublicKey{0xc0} })
+		}, "not a valid public key", true},
+		"a false proof": {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Proof[70]++ }) }, "proof of knowledge", true},
+		"another's dealing": {func(s *stage) {
+			s.redeal(func(place int, d *Deal) { *d = s.parts[1].dealt[place] })
+		}, "proof of knowledge|than its share", true},
+		"two dealings": {func(s *stage) {
+			own := s.parts[liar]
+			secret := must(tbls.CombineSecrets([]int{1, 2, 3}, []*tbls.SecretKey{
+				must(tbls.SecretKeyFromBytes(own.dealt[0].Share)), must(tbls.SecretKeyFromBytes(own.dealt[1].Share)), must(tbls.SecretKeyFromBytes(own.dealt[2].Share)),
+			}))
+			own.dealt[2] = must(s.Split(secret, identity(liar)))[2]
+		}, "two different", true},
+		"a forged sighting": {func(s *stage) { s.report = func(r *DealReview) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
+		"a short report":    {func(s *stage) { s.report = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
+		"an appeal that cannot be answered": {func(s *stage) {
+			s.report = func(r *DealReview) {
+				a := Complaint{Session: s.Name, From: liar, Dealer: 1, Key: make([]byte, 32)}
+				a.Signature = manifest.Sign(identity(liar), a.statement())
+				r.Sightings[0], r.Complaints = Sighting{}, []Complaint{a}
+			}
+		}, "neither a dealing", false},
+		"a false accusation": {func(s *stage) {
+			s.disclose = func(Justification) []byte { return must(s.parts[liar].received[0].key.Bytes()) }
+		}, "falsely", false},
+		"a false key": {func(s *stage) {
+			s.disclose = func(Justification) []byte { return must(must(kem.GenerateKey()).Bytes()) }
+		}, "falsely", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, shares, err := newStage(newKey(1, 2, 3, 4), nil).run()
+			if err != nil {
+				t.Fatal(err)
+			}
+			refresh := newKey(1, 2, 3, 5)
+			refresh.Previous = &manifest.Certificate{Sharing: *first}
+			for _, it := range []Session{newKey(1, 2, 3, 4), refresh} {
+				s := newStage(it, shares)
+				c.cheat(s)
+				sharing, shares, err := s.run()
+				if failed := c.blame != "" && it.Previous == nil; failed != (err != nil) {
+					t.Fatalf("resharing %v: %v, with %v", it.Previous != nil, err, s.Faults)
+				} else if !failed {
+					checkShares(t, sharing, shares)
+				}
+				if it.Previous != nil && sharing.PublicKey != first.PublicKey {
+					t.Error("the key has changed")
+				}
+				named := c.blame == ""
+				for _, f := range s.Faults {
+					if f.Operator != liar || c.blame == "" {
+						t.Errorf("operator %d is blamed: %v", f.Operator, f.Err)
+					}
+					for want := range strings.SplitSeq(c.blame, "|") {
+						named = named || strings.Contains(f.Err.Error(), want) && (f.Evidence != nil) == c.proved
+					}
+				}
+				if !named {
+					t.Errorf("resharing %v: got %v, want %q", it.Previous != nil, s.Faults, c.blame)
+				}
+			}
+		})
+	}
+}
+
+func TestAPoolCannotDrawOutAShare(t *testing.T) {
+	s := newStage(newKey(1, 2, 3, 4), nil)
+	complaint := must(s.parts[3].Review([]id{1})).Complaints[0]
+	forged := complaint
+	forged.Key = must(kem.GenerateKey()).PublicKey().Bytes()
+	if _, err := s.parts[1].Justify(forged); err == nil {
+		t.Error("a dealer sealed a share to the pool's key")
+	}
+	justification := must(s.parts[1].Justify(complaint))
+	spoilt := justification
+	spoilt.Box = slices.Concat(justification.Box, []byte{0})
+	if key, err := s.parts[3].OpenJustification(spoilt); key != nil || err == nil {
+		t.Error("a member disclosed its key over a box that the pool spoilt")
+	}
+	for range 2 {
+		if key, _ := s.parts[3].OpenJustification(justification); key != nil {
+			t.Error("a member disclosed the key to a good share")
+		}
+	}
+	for _, dealers := range [][]int{{0, 2}, {0, 0, 2, 2}, {0, 1, 2, 3}, {-1, 0, 2, 9}} {
+		if _, _, err := s.parts[3].Finish(dealers); err == nil {
+			t.Errorf("a member made its share from dealers %v", dealers)
+		}
+	}
+}
+
+func TestADealCountsOnlyFromItsDealerAndForItsAttempt(t *testing.T) {
+	s, again := newStage(newKey(1, 2, 3, 4), nil), newKey(1, 2, 3, 4)
+	again.Attempt[0]++
+	deal, _ := s.parts[1].DealFor(3)
+	for name, err := range map[string]error{
+		"from a stranger":      s.parts[3].Receive(9, deal),
+		"from another member":  s.parts[3].Receive(2, deal),
+		"for another member":   s.parts[4].Receive(1, deal),
+		"in another attempt":   newStage(again, nil).parts[3].Receive(1, deal),
+		"in another committee": newStage(newKey(1, 2, 3, 5), nil).parts[3].Receive(1, deal),
+	} {
+		if err == nil {
+			t.Errorf("a deal was taken %s", name)
+		}
+	}
+}
+
+func FuzzWhatOthersSay(f *testing.F) {
+	it := newKey(1, 2, 3, 4)
+	s := newStage(it, nil)
+	deal, _ := s.parts[1].DealFor(3)
+	report := must(s.parts[3].Review([]id{1}))
+	for _, seed := range []any{deal, report, report.Complaints[0], must(s.parts[1].Justify(report.Complaints[0]))} {
+		f.Add([]byte(codec.Marshal(seed)))
+	}
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		d, _ := codec.Unmarshal[Deal](data)
+		r, _ := codec.Unmarshal[DealReview](data)
+		a, _ := codec.Unmarshal[Complaint](data)
+		justification, _ := codec.Unmarshal[Justification](data)
+		_ = s.parts[3].Receive(1, d)
+		_, _ = s.parts[1].Justify(a)
+		_, _ = s.parts[3].OpenJustification(justification)
+		c := NewCoordinator(it)
+		c.Hear(3, r)
+		c.HearJustification(report.Complaints[0], justification)
+	})
+}

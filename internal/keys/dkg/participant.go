@@ -1,0 +1,193 @@
+package dkg
+
+import (
+	"crypto/ed25519"
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Participant is one operator's side of one item. It is never stored: after a crash, the pool starts a new attempt.
+type Participant struct {
+	Session
+	digest   manifest.Digest
+	self     cluster.OperatorID
+	identity ed25519.PrivateKey
+	place    int      // among the members; -1 if we only deal
+	dealt    []Deal   // by member; none if we only receive
+	received []intake // by dealer
+}
+
+// intake is what we have from one dealer.
+type intake struct {
+	dealing   Dealing
+	share     *tbls.SecretKey // nil until we have a good one
+	complaint manifest.Digest // the statement of our appeal against it, if we made one
+	key       hpke.PrivateKey // which opens the answer to that
+}
+
+// DealReview is what a member has from each dealer, and its appeals against the rest.
+type DealReview struct {
+	Sightings  []Sighting  `codec:"1,sightings"` // by dealer
+	Complaints []Complaint `codec:"2,complaints"`
+	Unknown    codec.Unknown
+}
+
+// NewParticipant joins a checked item. To deal in a resharing it needs our share, and without one we only receive.
+func NewParticipant(it Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *tbls.SecretKey) (p *Participant, err error) {
+	if !slices.Contains(it.Parties(), manifest.Member{ID: self, Identity: manifest.KeyOf(identity)}) {
+		return nil, errors.New("we have no part in it")
+	}
+	p = &Participant{Session: it, digest: it.Digest(), self: self, identity: identity, place: it.Members.Place(self)}
+	p.received = make([]intake, len(it.Dealers()))
+	own := it.Dealers().Place(self)
+	if own >= 0 && it.Previous == nil {
+		if secret, err = tbls.GenerateKey(rand.Reader); err != nil {
+			return nil, err
+		}
+	}
+	if own < 0 || secret == nil {
+		return p, nil
+	}
+	if p.dealt, err = it.Split(secret, identity); err != nil {
+		return nil, err
+	}
+	if p.place >= 0 {
+		deal := p.dealt[p.place]
+		p.received[own] = intake{dealing: deal.Dealing, share: deal.share(p.place, deal.Share)}
+	}
+	return p, nil
+}
+
+// Deals reports whether we have dealt.
+func (p *Participant) Deals() bool { return p.dealt != nil }
+
+// DealFor returns what we owe a member. It alone may be called while other methods run.
+func (p *Participant) DealFor(member cluster.OperatorID) (Deal, bool) {
+	if place := p.Members.Place(member); place >= 0 && p.Deals() {
+		return p.dealt[place], true
+	}
+	return Deal{}, false
+}
+
+// Receive checks a deal that came from an authenticated dealer, and keeps it if it is good.
+func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
+	dealer := p.Dealers().Place(from)
+	if dealer < 0 || p.place < 0 || p.received[dealer].share != nil {
+		return errors.New("we expect no deal from it")
+	}
+	if err := p.checkDealing(p.digest, dealer, &d.Dealing); err != nil {
+		return err
+	}
+	share := d.share(p.place, d.Share)
+	if share == nil {
+		return errBadShare
+	}
+	p.received[dealer] = intake{dealing: d.Dealing, share: share} // the key of any appeal goes, or Unseal could disclose it
+	return nil
+}
+
+var errBadShare = errors.New("it dealt a share that does not fit its commitment")
+
+// Review appeals against each of these dealers from which we have no good deal.
+func (p *Participant) Review(dealers []cluster.OperatorID) (r DealReview, err error) {
+	for i, dealer := range p.Dealers() {
+		var seen Sighting
+		if in := &p.received[i]; in.share != nil {
+			seen = in.dealing.sighting()
+		} else if slices.Contains(dealers, dealer.ID) {
+			if in.key, err = kem.GenerateKey(); err != nil {
+				return r, err
+			}
+			a := Complaint{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
+			in.complaint = a.statement()
+			a.Signature = manifest.Sign(p.identity, in.complaint)
+			r.Complaints = append(r.Complaints, a)
+		}
+		r.Sightings = append(r.Sightings, seen)
+	}
+	return r, nil
+}
+
+// Justify seals a member's share to the key in its appeal. The member's signature keeps the pool from naming a key of its own.
+func (p *Participant) Justify(a Complaint) (Justification, error) {
+	deal, owed := p.DealFor(a.From)
+	if !owed || a.Session != p.digest || a.Dealer != p.self || !p.Members[p.Members.Place(a.From)].Identity.Signed(a.statement(), a.Signature) {
+		return Justification{}, errors.New("this is no member's appeal against us")
+	}
+	box, err := a.seal(deal.Share)
+	s := Justification{Complaint: a, Dealing: deal.Dealing, Box: box}
+	s.Signature = manifest.Sign(p.identity, s.statement())
+	return s, err
+}
+
+// OpenJustification takes the answer to one of our appeals. If the dealer has signed a bad one, it returns the key that shows this.
+// An honest dealer never does, so that no good share is ever disclosed.
+func (p *Participant) OpenJustification(s Justification) (disclosed []byte, err error) {
+	dealer := p.Dealers().Place(s.Complaint.Dealer)
+	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].complaint != s.Complaint.statement() ||
+		!p.Dealers()[dealer].Identity.Signed(s.statement(), s.Signature) {
+		return nil, errors.New("this is no dealer's answer to an appeal of ours")
+	}
+	key := p.received[dealer].key
+	p.received[dealer].key = nil
+	if p.Receive(s.Complaint.Dealer, Deal{Dealing: s.Dealing, Share: s.open(key)}) == nil {
+		return nil, nil
+	}
+	return key.Bytes()
+}
+
+// Finish makes our share, and the record of it, from the deals of the dealers at these places.
+// The record's transcript covers their dealings, so members that sign the same record saw the same broadcast.
+func (p *Participant) Finish(dealers []int) (manifest.Sharing, *tbls.SecretKey, error) {
+	if len(dealers) != p.needed() {
+		return manifest.Sharing{}, nil, fmt.Errorf("it takes %d dealers, not %d", p.needed(), len(dealers))
+	}
+	var seen []manifest.Digest
+	for i, dealer := range dealers {
+		if dealer < 0 || dealer >= len(p.received) || i > 0 && dealer <= dealers[i-1] || p.received[dealer].share == nil {
+			return manifest.Sharing{}, nil, errors.New("we have no good deal from each of these dealers")
+		}
+		seen = append(seen, p.received[dealer].dealing.sighting().Dealing)
+	}
+	share, keys, err := p.mix(dealers)
+	if err != nil {
+		return manifest.Sharing{}, nil, err
+	}
+	if p.Previous != nil && keys[0] != p.Previous.PublicKey {
+		return manifest.Sharing{}, nil, errors.New("the former members' shares do not make the validator's key")
+	}
+	return p.sharing(keys, manifest.Hash(transcriptFormat, transcript{p.digest, dealers, seen})), share, nil
+}
+
+// mix returns our share, and the validator's key followed by the share keys.
+// Those of a new key are the sums of the deals, and those of a resharing are interpolated from them.
+func (p *Participant) mix(dealers []int) (*tbls.SecretKey, []tbls.PublicKey, error) {
+	var xs []int
+	var shares []*tbls.SecretKey
+	for _, dealer := range dealers {
+		xs, shares = append(xs, dealer+1), append(shares, p.received[dealer].share)
+	}
+	mixSecrets, mixKeys := tbls.SumSecrets, tbls.SumKeys
+	if p.Previous != nil {
+		mixSecrets = func(s []*tbls.SecretKey) (*tbls.SecretKey, error) { return tbls.CombineSecrets(xs, s) }
+		mixKeys = func(k []tbls.PublicKey) (tbls.PublicKey, error) { return tbls.CombineKeys(xs, k) }
+	}
+	share, err := mixSecrets(shares)
+	keys := make([]tbls.PublicKey, len(p.Members)+1)
+	for x := 0; x < len(keys) && err == nil; x++ {
+		var column []tbls.PublicKey
+		for _, dealer := range dealers {
+			column = append(column, p.received[dealer].dealing.Keys[x])
+		}
+		keys[x], err = mixKeys(column)
+	}
+	return share, keys, err
+}

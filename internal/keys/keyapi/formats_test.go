@@ -1,0 +1,44 @@
+package keyapi
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/lab/samples"
+)
+
+func TestSampleRecords(t *testing.T) {
+	samples.CheckFilled(t, RequestFormat)
+	samples.CheckFilled(t, ResponseFormat)
+	samples.CheckFilled(t, consentFormat)
+}
+
+type exchange[Q, A any] struct {
+	Question Q `codec:"1,question"`
+	Answer   A `codec:"2,answer"`
+}
+
+// checkStep holds a step's name, question and answer to a sample, under the version of the steps.
+func checkStep[Q, A any](t *testing.T, s Step[Q, A]) {
+	t.Helper()
+	samples.CheckFilled(t, codec.Format[exchange[Q, A]]{Schema: codec.Schema{Kind: fmt.Sprint("step ", s.Name), Version: Version, Type: reflect.TypeFor[exchange[Q, A]]()}})
+}
+
+func TestSampleSteps(t *testing.T) {
+	checkStep(t, Greet)
+	checkStep(t, Meet)
+	checkStep(t, Open)
+	checkStep(t, Exchange)
+	checkStep(t, Justify)
+	checkStep(t, OpenJustification)
+	checkStep(t, Store)
+	checkStep(t, Handover)
+	checkStep(t, Commit)
+	checkStep(t, List)
+	checkStep(t, Survey)
+	checkStep(t, ListPeerStats)
+	checkStep(t, Exit)
+	checkStep(t, Discard)
+}

@@ -1,0 +1,197 @@
+// Package keyapi is what a pool asks of an operator, and how.
+//
+// It runs over a TLS connection that the pool's key has signed for, with randomness fresh from the operator,
+// so nothing that was said on one connection can be replayed on another, not even to an operator that lost its disk.
+package keyapi
+
+import (
+	"cmp"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	// MaxQuestions is the most that one request holds.
+	MaxQuestions = 8192
+	// maxEach is the most bytes that one question or answer takes, in the largest committee.
+	maxEach = 24 << 10
+	// maxRequest is the most bytes of questions in one request, and so what a pool can make an operator hold.
+	maxRequest = 4 << 20
+	maxRefusal = 300
+)
+
+// The two records of a conversation. The questions and answers inside them have the version of the steps.
+var (
+	RequestFormat  = codec.Define[Request]("pool request", 1)
+	ResponseFormat = codec.Define[Response]("operator response", 1)
+)
+
+var consentFormat = codec.Define[consent]("guardian consent", 1)
+
+// consent is what the guardian signs to let shares move on one connection.
+type consent struct {
+	Exporter []byte `codec:"1,tls_exporter"`
+}
+
+// Conn is one conversation. Its requests take turns.
+type Conn struct {
+	net.Conn
+	// Binding is the same at both ends, and on no other connection. The guardian signs it.
+	Binding manifest.Digest
+}
+
+// Over begins a conversation on an authenticated connection.
+func Over(conn *tls.Conn) (*Conn, error) {
+	state := conn.ConnectionState()
+	secret, err := state.ExportKeyingMaterial("EXPORTER-splitkey-guardian", nil, 32)
+	return &Conn{conn, manifest.Hash(consentFormat, consent{secret})}, err
+}
+
+// Step is a kind of request: a list of questions Q, each of which gets its own answer A.
+type Step[Q, A any] struct{ Name string }
+
+// Result answers one question, or says why not.
+type Result[A any] struct {
+	Answer  A      `codec:"1,answer"`
+	Refusal string `codec:"2,refusal"`
+	Unknown codec.Unknown
+}
+
+// Err returns the refusal, made fit to print.
+func (r Result[A]) Err() error {
+	if r.Refusal == "" {
+		return nil
+	}
+	printable := strings.Map(func(c rune) rune {
+		if !unicode.IsPrint(c) {
+			return ' '
+		}
+		return c
+	}, r.Refusal)
+	return fmt.Errorf("it says: %.*s", maxRefusal, printable)
+}
+
+// Request is a step as the operator reads it.
+type Request struct {
+	Step      string        `codec:"1,step"`
+	Wait      time.Duration `codec:"2,wait_ns"` // how long it may wait for other operators
+	Questions []codec.Raw   `codec:"3,questions"`
+	Unknown   codec.Unknown
+}
+
+// Response has a result for each question of a request. A refusal comes with no answer.
+type Response struct {
+	Results []Result[codec.Raw] `codec:"1,results"`
+	Unknown codec.Unknown
+}
+
+// Ask puts questions to the operator. For each request that they take, it has so long for its own work and so long to wait for others.
+func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (results []Result[A], _ error) {
+	for len(results) < len(questions) {
+		r, size := Request{Step: s.Name, Wait: wait}, 0
+		for _, q := range questions[len(results):] {
+			encoded := codec.Marshal(q)
+			r.Questions, size = append(r.Questions, encoded), size+len(encoded)
+			if len(r.Questions) == MaxQuestions || size > maxRequest-maxEach {
+				break
+			}
+		}
+		if err := cmp.Or(c.SetDeadline(time.Now().Add(work+wait)), c.write(RequestFormat.Encode(&r))); err != nil {
+			return nil, err
+		}
+		response, err := read(c, ResponseFormat, len(r.Questions)*maxEach)
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Results) != len(r.Questions) {
+			return nil, fmt.Errorf("it gave %d answers to %d questions", len(response.Results), len(r.Questions))
+		}
+		for _, encoded := range response.Results {
+			result := Result[A]{Refusal: encoded.Refusal}
+			if result.Refusal == "" {
+				if result.Answer, err = decode[A](encoded.Answer); err != nil {
+					return nil, err
+				}
+			}
+			results = append(results, result)
+		}
+	}
+	return results, nil
+}
+
+func decode[T any](encoded codec.Raw) (decoded T, err error) {
+	if len(encoded) > maxEach {
+		return decoded, errors.New("a question or answer is too long")
+	}
+	if decoded, err = codec.Unmarshal[T](encoded); err != nil {
+		return decoded, fmt.Errorf("a question or answer is malformed: %w", err)
+	}
+	return decoded, nil
+}
+
+// Next reads the pool's next request.
+func (c *Conn) Next(timeout time.Duration) (r Request, err error) {
+	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return r, err
+	}
+	request, err := read(c, RequestFormat, maxRequest+maxEach)
+	if err != nil {
+		return r, err
+	}
+	if len(request.Questions) > MaxQuestions {
+		return r, errors.New("a request has too many questions")
+	}
+	return *request, nil
+}
+
+// Serve answers a request for this step. An error from answer stands for one question's refusal.
+func (s Step[Q, A]) Serve(c *Conn, r Request, answer func([]Q) ([]A, []error)) error {
+	var questions []Q
+	for _, encoded := range r.Questions {
+		question, err := decode[Q](encoded)
+		if err != nil {
+			return err
+		}
+		questions = append(questions, question)
+	}
+	answers, refusals := answer(questions)
+	results := make([]Result[codec.Raw], len(questions))
+	for i := range results {
+		if refusals[i] != nil {
+			results[i].Refusal = refusals[i].Error()
+		} else {
+			results[i].Answer = codec.Marshal(answers[i])
+		}
+	}
+	return c.write(ResponseFormat.Encode(&Response{Results: results}))
+}
+
+func (c *Conn) write(record []byte) error {
+	_, err := c.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...))
+	return err
+}
+
+func read[T any](c *Conn, format codec.Format[T], limit int) (*T, error) {
+	var size uint32
+	if err := binary.Read(c, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if int(size) > limit {
+		return nil, fmt.Errorf("a message of %d bytes is too long", size)
+	}
+	data, err := io.ReadAll(io.LimitReader(c, int64(size)))
+	if err != nil {
+		return nil, err
+	}
+	return format.Decode(data)
+}

@@ -1,0 +1,91 @@
+// Package manifest holds the public statements that operators and pools sign: who an operator is, what a pool
+// is, and who holds a validator's shares. Each can be checked offline, with nothing but its own contents.
+package manifest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/disk"
+)
+
+type (
+	// Key is an Ed25519 public key.
+	Key [ed25519.PublicKeySize]byte
+	// Signature is an Ed25519 signature. Zero stands for none.
+	Signature [ed25519.SignatureSize]byte
+	// Digest names a statement, and is what gets signed.
+	Digest [sha256.Size]byte
+)
+
+// KeyOf returns a private key's public half.
+func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed25519.PublicKey)) }
+
+// Hash returns the digest of a statement's record. The record's kind and version keep one statement from passing for another.
+func Hash[T any](format codec.Format[T], statement T) Digest {
+	return sha256.Sum256(format.Encode(&statement))
+}
+
+// Sign signs a digest.
+func Sign(private ed25519.PrivateKey, d Digest) Signature {
+	return Signature(ed25519.Sign(private, d[:]))
+}
+
+// Signed reports whether s is k's signature on d.
+func (k Key) Signed(d Digest, s Signature) bool {
+	return s != Signature{} && ed25519.Verify(k[:], d[:], s[:])
+}
+
+// Load reads a file of one format, and leaves the checking of its signatures to the caller.
+func Load[T any](path string, format codec.Format[T]) (*T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the %s: %w", format.Kind, err)
+	}
+	read, err := format.DecodeText(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return read, nil
+}
+
+// Save writes a file as JSON, atomically and durably. The contents are in one of Ethereum's formats,
+// or are a record that has a text form.
+func Save(path string, contents any) error {
+	if record, ok := contents.(interface{ Text() []byte }); ok {
+		return disk.Save(path, record.Text())
+	}
+	data, err := json.MarshalIndent(contents, "", "\t")
+	if err != nil {
+		return err
+	}
+	return disk.Save(path, append(data, '\n'))
+}
+
+// Files returns the paths of a folder's JSON files, sorted. A folder that cannot be read has none.
+func Files(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".json" {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths
+}
+
+func loadVerified[T interface{ Verify() error }](path string, format codec.Format[T]) (T, error) {
+	var none T
+	read, err := Load(path, format)
+	if err != nil {
+		return none, err
+	}
+	if err := (*read).Verify(); err != nil {
+		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	return *read, nil
+}

@@ -1,0 +1,133 @@
+package migrate
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/vectors"
+)
+
+type attempt struct {
+	Pubkey  tbls.PublicKey
+	Slot    duty.Slot  `json:",string"`
+	Source  duty.Epoch `json:"source_epoch,string"`
+	Target  duty.Epoch `json:"target_epoch,string"`
+	Succeed bool       `json:"should_succeed"`
+}
+
+type vector struct {
+	Network duty.Root `json:"genesis_validators_root"`
+	Steps   []struct {
+		Succeed              bool `json:"should_succeed"`
+		Interchange          json.RawMessage
+		Blocks, Attestations []attempt
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each step imports into the real store, cuts the power, and asks the real rules.
+func TestInterchangeVectors(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(vectors.Dir(t, "slashing-interchange"), "generated", "*.json"))
+	if len(paths) == 0 {
+		t.Fatal("no vectors")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			var v vector
+			data, _ := os.ReadFile(path)
+			must(t, json.Unmarshal(data, &v))
+			fs := memdisk.New()
+			store, err := slashing.Open(fs, slashing.Owner{})
+			must(t, err)
+			for i, step := range v.Steps {
+				watermarks, err := ParseInterchange(step.Interchange, v.Network)
+				if (err == nil) != step.Succeed {
+					t.Fatalf("step %d: importing gave %v", i, err)
+				}
+				for key, watermark := range watermarks {
+					store.Raise(key, watermark)
+				}
+				must(t, store.Commit())
+				fs = fs.Durable()
+				store, err = slashing.Open(fs, slashing.Owner{})
+				must(t, err)
+				guard := slashing.NewGuard(store, &duty.Chain{SlotsPerEpoch: 32})
+				try := func(a attempt, m duty.Message) {
+					if err := guard.Record(&cluster.Validator{PublicKey: a.Pubkey}, a.Slot, m); (err == nil) != a.Succeed {
+						t.Errorf("step %d: %+v gave %v", i, a, err)
+					}
+				}
+				for _, a := range step.Blocks {
+					try(a, duty.Header{Slot: a.Slot})
+				}
+				for _, a := range step.Attestations {
+					try(a, duty.Attestation{Source: duty.Checkpoint{Epoch: a.Source}, Target: duty.Checkpoint{Epoch: a.Target}})
+				}
+			}
+		})
+	}
+}
+
+func TestPrysmsExportComesBackTheSame(t *testing.T) {
+	data, _ := os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), "prysm_slashing_export.json"))
+	var f interchangeFile
+	must(t, json.Unmarshal(data, &f))
+	watermarks, err := ParseInterchange(data, *f.Metadata.Network)
+	must(t, err)
+	data, err = MarshalInterchange(watermarks, *f.Metadata.Network)
+	must(t, err)
+	again, err := ParseInterchange(data, *f.Metadata.Network)
+	must(t, err)
+	if first := watermarks[*f.Data[0].PublicKey]; first.Slot <= 143 || first.Target == 0 || !maps.Equal(watermarks, again) {
+		t.Errorf("read %v, and then %v", watermarks, again)
+	}
+}
+
+var good = fmt.Sprintf(`{"metadata":{"interchange_format_version":"5","genesis_validators_root":"%v"},"data":[{"pubkey":"%v",
+	"signed_blocks":[{"slot":"7"}],"signed_attestations":[{"source_epoch":"8","target_epoch":"9"}]}]}`, duty.Root{}, tbls.PublicKey{})
+
+func TestNothingIsGuessed(t *testing.T) {
+	for _, c := range [][2]string{
+		{`"5"`, `"4"`}, {`"genesis_`, `"`}, {`"data"`, `"date"`}, {`"pubkey"`, `"key"`}, {`"slot"`, `"sot"`},
+		{`"source_`, `"`}, {`"target_`, `"`}, {`"9"`, `null`}, {`"9"`, `"-1"`}, {`"signed_`, `"`},
+		{`"7"`, `"18446744073709551615"`}, {`"9"`, `"18446744073709551615"`},
+	} {
+		if watermarks, err := ParseInterchange([]byte(strings.ReplaceAll(good, c[0], c[1])), duty.Root{}); err == nil {
+			t.Errorf("%s for %s gave %v", c[1], c[0], watermarks)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(good))
+	f.Add([]byte(strings.Replace(good, `"8"`, `"80"`, 1)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		watermarks, err := ParseInterchange(data, duty.Root{})
+		if err != nil {
+			return
+		}
+		data, _ = MarshalInterchange(watermarks, duty.Root{})
+		again, err := ParseInterchange(data, duty.Root{})
+		for key, watermark := range watermarks {
+			if err == nil && again[key].Max(watermark) != again[key] {
+				t.Errorf("%v was lowered to %v", watermark, again[key])
+			}
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package sharedb_test
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// BenchmarkLargeVault saves and opens 20,000 shares of new keys, each in a committee of four.
+func BenchmarkLargeVault(b *testing.B) {
+	c, keys, _ := dealt()
+	key := keys.Cluster.Validator(0).PublicKey
+	c.Change(key, func(v *sharedb.ValidatorShares) {
+		held := v.Newest()
+		for _, field := range [][]byte{held.Signature[:], held.Pool[:], held.Guardian[:], held.Transcript[:], held.Credentials[:], held.Network[:], held.FeeRecipient[:]} {
+			ok(rand.Read(field))
+		}
+		held.Gwei, held.Receipts = 32e9, slices.Repeat([]manifest.Signature{held.Signature}, 4)
+	})
+	for v := c.Validators[key]; len(c.Validators) < 20_000; c.Validators[key] = v {
+		binary.BigEndian.PutUint32(key[:], uint32(len(c.Validators)))
+	}
+	folder, password := ok(disk.OS(b.TempDir())), vault.PasswordOf("for tests only")
+	l := ok(sharedb.Create(folder, password, vault.Light, c))
+	size := len(ok(folder.ReadFile(sharedb.File)))
+	b.Run("save", func(b *testing.B) {
+		for b.Loop() {
+			ok(0, l.Update(func(*sharedb.Contents) bool { return true }))
+		}
+		b.ReportMetric(float64(size), "file-bytes")
+	})
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			ok(sharedb.Open(folder, password))
+		}
+	})
+}

@@ -1,0 +1,103 @@
+// Package sharedb is all that an operator must not lose: its identity, its shares, and the certificates that
+// say when each may sign. It lives in one encrypted file, so that every change is atomic and one backup is whole.
+package sharedb
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	// File is the vault's name in an operator's folder.
+	File = "keys.vault"
+	kind = "operator"
+)
+
+// DB is an unlocked vault. It is safe for concurrent use, by the one process that holds the folder.
+type DB struct {
+	contents atomic.Pointer[Contents]
+	changed  chan struct{}
+
+	updating sync.Mutex
+	file     *vault.Vault
+}
+
+// NewContents returns the contents of an operator that has no seat yet.
+func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *Contents {
+	return &Contents{
+		Identity:   identity,
+		Record:     record,
+		Peers:      map[cluster.OperatorID]manifest.OperatorRecord{},
+		Validators: map[tbls.PublicKey]ValidatorShares{},
+		Pending:    map[manifest.Digest]PendingShare{},
+	}
+}
+
+// Create writes a new ledger, and never overwrites one.
+func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (*DB, error) {
+	b := bytes.NewBuffer(make([]byte, 0, c.size()))
+	if err := c.encode(b); err != nil {
+		return nil, err
+	}
+	defer clear(b.Bytes())
+	file, err := vault.Create(fs, File, kind, password, cost, b.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	return newDB(file, c), nil
+}
+
+// Open unlocks a ledger.
+func Open(fs disk.FS, password vault.Password) (*DB, error) {
+	file, data, err := vault.Open(fs, File, kind, password)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(data)
+	c, err := decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", File, vault.ErrVersion, err)
+	}
+	return newDB(file, c), nil
+}
+
+func newDB(file *vault.Vault, c *Contents) *DB {
+	l := &DB{file: file, changed: make(chan struct{}, 1)}
+	l.contents.Store(c)
+	return l
+}
+
+// Contents returns the latest state that is on disk. It never waits, and the state never changes.
+func (l *DB) Contents() *Contents { return l.contents.Load() }
+
+// Changed yields, to one listener, after one or more updates.
+func (l *DB) Changed() <-chan struct{} { return l.changed }
+
+// Update has change work on a copy of the contents. If it reports that it changed anything,
+// the copy is made durable, and only then becomes the ledger's state.
+func (l *DB) Update(change func(*Contents) bool) error {
+	l.updating.Lock()
+	defer l.updating.Unlock()
+	c := *l.Contents()
+	c.Peers, c.Validators, c.Pending = maps.Clone(c.Peers), maps.Clone(c.Validators), maps.Clone(c.Pending)
+	if !change(&c) {
+		return nil
+	}
+	if err := l.file.SaveFrom(c.size(), c.encode); err != nil {
+		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
+	}
+	l.contents.Store(&c)
+	wait.Signal(l.changed)
+	return nil
+}

@@ -1,0 +1,99 @@
+package sharedb
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// The vault holds a sequence of records: the head, an entry for each validator, and then each pending share.
+// As one record, a large share database would be in memory twice at each save.
+var (
+	headFormat    = codec.Define[head]("share database", 1)
+	entryFormat   = codec.Define[entry]("share database entry", 1)
+	pendingFormat = codec.Define[PendingShare]("pending share", 1)
+)
+
+// head is all but the validators and the pending shares, and says how many of each follow.
+type head struct {
+	Identity   ed25519.PrivateKey                             `codec:"1,identity"`
+	Self       manifest.OperatorRecord                        `codec:"2,operator_record"`
+	Peers      map[cluster.OperatorID]manifest.OperatorRecord `codec:"3,peers"`
+	Validators int                                            `codec:"4,entry_count"`
+	Pending    int                                            `codec:"5,pending_share_count"`
+	Unknown    codec.Unknown
+}
+
+type entry struct {
+	Key       tbls.PublicKey  `codec:"1,pubkey"`
+	Validator ValidatorShares `codec:"2,validator"`
+}
+
+// size is, as a rule, a little more than encode writes.
+func (c *Contents) size() int {
+	const seatSize, memberSize = 768, 160
+	size := 4096 + seatSize*(len(c.Peers)+len(c.Validators)+len(c.Pending))
+	for _, members := range c.SharedSeats() {
+		size += memberSize * members
+	}
+	return size
+}
+
+// encode writes the same bytes for the same contents.
+func (c *Contents) encode(w io.Writer) error {
+	record := headFormat.Append(make([]byte, 0, 32<<10), &head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), c.Unknown})
+	_, err := w.Write(record)
+	defer func() { clear(record[:cap(record)]) }()
+	var e entry
+	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		if e = (entry{key, c.Validators[key]}); err == nil {
+			record = entryFormat.Append(record[:0], &e)
+			_, err = w.Write(record)
+		}
+	}
+	var p PendingShare
+	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }) {
+		if p = c.Pending[digest]; err == nil {
+			record = pendingFormat.Append(record[:0], &p)
+			_, err = w.Write(record)
+		}
+	}
+	return err
+}
+
+func decode(data []byte) (*Contents, error) {
+	h, data, err := headFormat.DecodeFirst(data)
+	if err != nil {
+		return nil, err
+	}
+	c := NewContents(h.Identity, h.Self)
+	c.Unknown = h.Unknown
+	maps.Copy(c.Peers, h.Peers)
+	for i := range h.Validators {
+		var e *entry
+		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
+			return nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
+		}
+		c.Validators[e.Key] = e.Validator
+	}
+	for i := range h.Pending {
+		var p *PendingShare
+		if p, data, err = pendingFormat.DecodeFirst(data); err != nil {
+			return nil, fmt.Errorf("pending share %d of %d: %w", i+1, h.Pending, err)
+		}
+		c.Pending[p.Digest()] = *p
+	}
+	if len(data) > 0 || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
+		return nil, errors.New("the share database does not hold the records that its head counts: restore it from a backup")
+	}
+	return c, nil
+}

@@ -1,0 +1,151 @@
+package sharedb
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// DoppelgangerEpochs is how many quiet epochs in a row clear an imported key.
+const DoppelgangerEpochs = 2
+
+// Ticket names a validator from its plan onwards, before it has a key.
+type Ticket struct {
+	Pool   manifest.Key
+	Number manifest.Digest
+}
+
+// TicketOf returns a record's ticket.
+func TicketOf(r *manifest.Sharing) Ticket { return Ticket{r.Pool, r.Ticket} }
+
+// Certified returns the newest seat of every validator, by its ticket.
+func (c *Contents) Certified() map[Ticket]*CertifiedShare {
+	seats := make(map[Ticket]*CertifiedShare, len(c.Validators))
+	for _, v := range c.Validators {
+		seats[TicketOf(&v.Newest().Sharing)] = v.Newest()
+	}
+	return seats
+}
+
+// Taken returns the validators that take up our capacity: those of which we hold a share, or have signed for one.
+// Each has its key, unless that may still change.
+func (c *Contents) Taken() map[Ticket]tbls.PublicKey {
+	taken := map[Ticket]tbls.PublicKey{}
+	for _, p := range c.Pending {
+		if ticket := TicketOf(&p.Sharing); p.Generation > 0 {
+			taken[ticket] = p.PublicKey
+		} else if _, listed := taken[ticket]; !listed {
+			taken[ticket] = tbls.PublicKey{}
+		}
+	}
+	for key, v := range c.Validators {
+		if v.Newest().Share != nil {
+			taken[TicketOf(&v.Newest().Sharing)] = key
+		}
+	}
+	return taken
+}
+
+// ForgetStrangers drops the card of each operator that no seat or pending share names, which frees its id.
+func (c *Contents) ForgetStrangers() {
+	named := map[cluster.OperatorID]bool{}
+	name := func(lists ...[]cluster.OperatorID) {
+		for _, id := range slices.Concat(lists...) {
+			named[id] = true
+		}
+	}
+	for _, v := range c.Validators {
+		name(v.Former, v.Newest().Members.IDs())
+	}
+	for _, p := range c.Pending {
+		name(p.Members.IDs(), p.Former.IDs())
+	}
+	maps.DeleteFunc(c.Peers, func(id cluster.OperatorID, _ manifest.OperatorRecord) bool { return !named[id] })
+}
+
+// ErrUnknown says that we have nothing to do with a validator.
+var ErrUnknown = errors.New("we have no share of it")
+
+// awaits reports whether a certificate settles a pending share, for it or against it.
+func (c *Contents) awaits(cert *manifest.Certificate) bool {
+	if _, signed := c.Pending[cert.Digest()]; signed {
+		return true
+	}
+	for _, p := range c.Pending {
+		if p.PublicKey == cert.PublicKey && p.ValidatorParameters == cert.ValidatorParameters && p.Generation <= cert.Generation {
+			return true
+		}
+	}
+	return false
+}
+
+// Weigh reports whether a certificate is news to us, or why it is none of ours. It does not check the signatures.
+func (c *Contents) Weigh(cert *manifest.Certificate) (news bool, err error) {
+	v, known := c.Validators[cert.PublicKey]
+	if !known {
+		if !c.awaits(cert) {
+			return false, ErrUnknown
+		}
+		return true, nil
+	}
+	switch ours := v.Newest(); {
+	case cert.ValidatorParameters != ours.ValidatorParameters:
+		return false, errors.New("we serve this key on other terms")
+	case cert.Generation != ours.Generation:
+		return cert.Generation > ours.Generation, nil
+	case cert.Digest() != ours.Digest():
+		return false, errors.New("we have another certificate for this generation")
+	default: // an import may be tried again with a later floor, as long as nothing was signed
+		return v.Doppelganger.State != DoppelgangerCleared && cert.LowWatermark != ours.LowWatermark && cert.LowWatermark.Covers(ours.LowWatermark), nil
+	}
+}
+
+// Learn takes in verified certificates, and reports whether any was news.
+func (c *Contents) Learn(certificates []*manifest.Certificate, beforeGenesis bool) (changed bool) {
+	var added []tbls.PublicKey
+	for _, cert := range certificates {
+		if news, _ := c.Weigh(cert); !news {
+			continue
+		}
+		if _, known := c.Validators[cert.PublicKey]; !known {
+			added = append(added, cert.PublicKey)
+		}
+		changed = true
+		c.Change(cert.PublicKey, func(v *ValidatorShares) {
+			v.succeed(CertifiedShare{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
+			fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // it can have run nowhere yet
+			if cert.Imported() && cert.Generation == 0 && !fromGenesis {
+				v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs}
+			}
+		})
+	}
+	certified := c.Certified()
+	maps.DeleteFunc(c.Pending, func(_ manifest.Digest, p PendingShare) bool {
+		held := certified[TicketOf(&p.Sharing)]
+		return held != nil && held.Generation >= p.Generation
+	})
+	for _, key := range added {
+		if v, kept := c.Validators[key]; kept && !v.Held() {
+			delete(c.Validators, key) // its certificate was of use only to settle a pending share
+		}
+	}
+	return changed
+}
+
+// succeed makes heir the newest seat, and ends the older ones where it begins. One of the same generation only brings a later floor.
+func (v *ValidatorShares) succeed(successor CertifiedShare) {
+	if len(v.Generations) > 0 && v.Newest().Generation == successor.Generation {
+		v.Newest().Certificate = successor.Certificate
+		return
+	}
+	for i := range v.Generations {
+		v.Former = append(v.Former, v.Generations[i].Members.IDs()...)
+		v.Generations[i].LowerSigningLimit(successor.LowWatermark)
+	}
+	v.Generations = append(slices.DeleteFunc(v.Generations, func(s CertifiedShare) bool { return s.Share == nil }), successor)
+	v.Former = slices.DeleteFunc(cluster.Union(v.Former, successor.Former.IDs()), successor.Members.Has)
+}

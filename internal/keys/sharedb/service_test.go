@@ -1,0 +1,114 @@
+package sharedb_test
+
+import (
+	"crypto/rand"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+func ok[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// dealt is operator 1 with validators 0 and 1. Validator 1 has a pending heir in which operator 5 takes the seat of 4.
+func dealt() (*sharedb.Contents, *dealer.Keys, manifest.Sharing) {
+	keys := ok(dealer.Deal(dealer.Order{
+		Addresses: slices.Repeat([]string{"host:1"}, 5), Committees: [][]uint32{{1, 2, 3, 4}, {1, 2, 3, 4}}, Successors: map[int][]uint32{1: {1, 2, 3, 5}},
+	}, rand.Reader))
+	records, successor := ok(keys.Records(2)), keys.Successors[1]
+	c, sharing := keys.ShareDB(1, records), keys.Sharing(&successor, records)
+	c.Peers[5], c.Pending[sharing.Digest()] = records[5], sharedb.PendingShare{Sharing: sharing, Share: keys.Secrets[1].Shares[successor.GenerationID()]}
+	return c, keys, sharing
+}
+
+func TestEachEpochHasOneGenerationInService(t *testing.T) {
+	c, keys, successor := dealt()
+	generations := func() (got []int) {
+		seats, shares, err := c.InService()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for epoch := range duty.Epoch(4) {
+			if v := seats.During(1, epoch); v == nil {
+				got = append(got, -1)
+			} else if got = append(got, int(v.Generation)); shares[v.GenerationID()] != keys.Secrets[1].Shares[v.GenerationID()] {
+				t.Errorf("epoch %d has the wrong share", epoch)
+			}
+		}
+		return got
+	}
+	for _, step := range []struct {
+		do   func()
+		want []int
+	}{
+		{func() {}, []int{0, 0, 0, 0}},
+		{func() {
+			c.Change(successor.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(slashing.Watermark{Target: 2}) })
+		}, []int{0, 0, -1, -1}},
+		{func() {
+			c.Learn([]*manifest.Certificate{{Sharing: successor, LowWatermark: slashing.Watermark{Target: 3}}}, false)
+		}, []int{0, 0, -1, 1}},
+		{func() { c.Erase(2) }, []int{0, 0, -1, 1}},
+		{func() { c.Erase(3) }, []int{-1, -1, -1, 1}},
+	} {
+		if step.do(); !slices.Equal(generations(), step.want) {
+			t.Fatalf("the generations by epoch are %v, want %v", generations(), step.want)
+		}
+	}
+}
+
+func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
+	for name, test := range map[string]struct {
+		spoil     func(*sharedb.ValidatorShares)
+		malformed bool
+	}{
+		"unknown to the chain": {spoil: func(v *sharedb.ValidatorShares) { v.Indexed = false }},
+		"watched":              {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
+		"live elsewhere":       {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
+		"a ceiling of zero": {spoil: func(v *sharedb.ValidatorShares) {
+			v.Newest().LowerSigningLimit(slashing.Watermark{})
+		}},
+		"an impostor":     {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
+		"a share too few": {func(v *sharedb.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
+	} {
+		c, _, successor := dealt()
+		c.Change(successor.PublicKey, test.spoil)
+		if seats, _, err := c.InService(); seats.During(1, 1) != nil || seats.During(0, 1) == nil || (err != nil) != test.malformed {
+			t.Errorf("%s: %d validators are in service: %v", name, len(seats.Validators()), err)
+		}
+	}
+}
+
+func TestPendingSharesCountAsSharedSeats(t *testing.T) {
+	c, _, _ := dealt()
+	if got, want := c.SharedSeats(), (map[cluster.OperatorID]int{1: 3, 2: 3, 3: 3, 4: 2, 5: 1}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestContentsComeBackFromTheVault(t *testing.T) {
+	c, keys, successor := dealt()
+	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *sharedb.ValidatorShares) {
+		v.Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []cluster.OperatorID{9}
+		v.Newest().Receipts, v.Newest().PendingReshare = []manifest.Signature{{}, {1}}, &manifest.PendingReshare{Sharing: successor}
+		v.Newest().LowerSigningLimit(slashing.Watermark{Source: 1, Target: 2, Slot: 3})
+	})
+	disk, password := memdisk.New(), vault.PasswordOf("for tests only")
+	ok(sharedb.Create(disk, password, vault.Light, c))
+	if got := ok(sharedb.Open(disk.Durable(), password)).Contents(); !reflect.DeepEqual(got, c) {
+		t.Errorf("got %+v, want %+v", got, c)
+	}
+}

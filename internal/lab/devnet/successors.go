@@ -1,0 +1,33 @@
+package devnet
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// writeSuccessors records the newest shares of each of the scenario's validators that the run's pool has reshared.
+func writeSuccessors(dir string, founders int) error {
+	public, err := manifest.LoadClusterFile(filepath.Join(dir, poolDir, coordinator.ClusterFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // a dealer made the keys
+	} else if err != nil {
+		return err
+	}
+	var successors []record.Successor
+	for i, c := range public.Validators {
+		if i < founders && c.Generation > 0 {
+			h := record.Successor{Validator: record.Validator{Index: duty.ValidatorIndex(i), PublicKey: c.PublicKey, Shares: c.Shares}, FromEpoch: c.LowWatermark.Target}
+			for _, m := range c.Members {
+				h.Operators = append(h.Operators, uint32(m.ID))
+			}
+			successors = append(successors, h)
+		}
+	}
+	return record.Successors.Save(dir, successors)
+}

@@ -1,0 +1,99 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// reading is what one beacon node said.
+type reading struct {
+	name            string
+	chain           *duty.Chain
+	slot            duty.Slot
+	asked, answered time.Time
+	err             error
+}
+
+// readNode asks a node by itself, so that a spare cannot hide its fault.
+func (e *exam) readNode(ctx context.Context, url string) (r reading) {
+	node, err := beacon.New(url)
+	if err != nil {
+		return reading{err: err}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	node.Require(e.record.Network)
+	r.name = node.Health()[0].Address
+	if r.chain, r.err = node.Chain(ctx); r.err != nil {
+		return r
+	}
+	r.asked = time.Now()
+	slots, err := node.CurrentSlot(ctx)
+	r.slot, r.answered, r.err = slots.Latest, time.Now(), err
+	return r
+}
+
+// beaconNodes returns the readings of those that are sound.
+func (e *exam) beaconNodes(ctx context.Context) (sound []reading) {
+	if len(e.Config.Beacon) == 0 {
+		e.note(Failure, "Set beacon to a node's URL.", "none is named")
+	}
+	readings := make([]reading, len(e.Config.Beacon))
+	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.readNode(ctx, e.Config.Beacon[i]) })
+	sound = slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.err != nil })
+	for _, r := range readings {
+		switch {
+		case errors.Is(r.err, beacon.ErrWrongNetwork):
+			e.note(Failure, "Point beacon at a node of this operator's network.", "%v", r.err)
+		case r.err != nil && len(sound) > 0:
+			e.note(Warning, "Mend or remove it. Another node serves meanwhile.", "%v", r.err)
+		case r.err != nil:
+			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, and that it and its execution client are in sync.", "%v", r.err)
+		default:
+			e.judgeNode(r)
+		}
+	}
+	return sound
+}
+
+func (e *exam) judgeNode(r reading) {
+	const forksAhead = 7 * 225 // a week of Ethereum's epochs
+	epoch := r.chain.EpochOf(r.slot)
+	if err := r.chain.CheckFork(epoch); err != nil {
+		e.note(Failure, "Upgrade splitkey.", "%v", err)
+	} else if err := r.chain.CheckFork(epoch + forksAhead); err != nil {
+		e.note(Warning, "Upgrade splitkey before then.", "%v", err)
+	} else if err := e.Config.SetDeadlines(r.chain); err != nil {
+		e.note(Failure, "Lower that setting, or leave it out.", "%v", err)
+	} else {
+		e.note(Healthy, "", "%s is in sync at slot %d, and answered in %v", r.name, r.slot, r.answered.Sub(r.asked).Round(time.Millisecond/10))
+	}
+}
+
+// clock has three witnesses. A node names only a slot, so it is the coarsest; the peers are the finest.
+func (e *exam) clock(readings []reading) {
+	const fix = "Run a time service such as chrony, and see that `chronyc tracking` shows a small offset."
+	skew, before := e.Config.MaxClockSkew, len(e.findings)
+	for _, r := range readings {
+		earliest, _ := r.chain.SlotAt(r.asked.Add(-skew))
+		latest, _ := r.chain.SlotAt(r.answered.Add(skew))
+		if r.slot < earliest || r.slot > latest {
+			e.note(Failure, fix+" Do the same on the node's machine.", "%s is in slot %d, and our clock in slot %d", r.name, r.slot, latest)
+		}
+	}
+	if e.live != nil && e.live.ClockWrong {
+		e.note(Failure, fix, "it is more than %v from most peers', so signing has stopped", skew)
+	}
+	if len(e.findings) == before && len(readings) > 0 {
+		e.note(Healthy, "", "it shows the same slot as the beacon node")
+	}
+	if clockUnsynchronised() {
+		e.note(Warning, fix, "the kernel says that no time service keeps it")
+	}
+}

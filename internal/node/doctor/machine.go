@@ -1,0 +1,99 @@
+package doctor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+const (
+	// A duty waits for its own fsync and the one under way, and on Ethereum a block has 4 s for all that it needs.
+	slowSync     = 100 * time.Millisecond
+	hopelessSync = time.Second
+	leastFree    = 256 << 20
+)
+
+func (e *exam) disk() {
+	dir := e.path(operator.DataDir)
+	if _, err := os.Stat(dir); err != nil { // the first start makes it
+		dir = e.Dir
+	}
+	if times, err := timeSyncs(dir); err != nil {
+		e.note(Failure, "Free space, repair the disk, or run this as the folder's owner.", "%v", err)
+	} else {
+		e.judgeSyncs(times)
+	}
+	var fs unix.Statfs_t
+	err := unix.Statfs(dir, &fs)
+	if free := fs.Bavail * uint64(fs.Bsize); err == nil && free < leastFree {
+		e.note(Warning, "Free some space: on a full disk, signing stops.", "only %d MiB are free", free>>20)
+	}
+	if e.live != nil && e.live.StoreFailing {
+		e.note(Failure, tracker.DiskFailed.Advice().Fix, "%s", tracker.DiskFailed.Advice().Meaning)
+	}
+	if e.live != nil && e.live.SetAside != "" {
+		e.note(Warning, "Check the disk. Do not vouch for it.", "the store was corrupt at this start, and was set aside as %s", e.live.SetAside)
+	}
+}
+
+// timeSyncs appends and syncs as the store does, for a second at most, and returns the times in order.
+func timeSyncs(dir string) (times []time.Duration, err error) {
+	file, err := os.CreateTemp(dir, "doctor-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
+	for end := time.Now().Add(time.Second); len(times) < 20 && (times == nil || time.Now().Before(end)); {
+		began := time.Now()
+		if _, err := file.Write(make([]byte, 512)); err != nil {
+			return nil, err
+		}
+		if err := file.Sync(); err != nil {
+			return nil, err
+		}
+		times = append(times, time.Since(began))
+	}
+	slices.Sort(times)
+	return times, nil
+}
+
+func (e *exam) judgeSyncs(times []time.Duration) {
+	const fix = "Put the data folder on a local SSD that the beacon node and execution client do not keep busy."
+	median, worst := times[len(times)/2], times[len(times)-1]
+	found := fmt.Sprintf("an fsync takes %v, and at worst %v", median.Round(10*time.Microsecond), worst.Round(10*time.Microsecond))
+	switch {
+	case median > hopelessSync:
+		e.note(Failure, fix, "%s", found)
+	case worst > slowSync:
+		e.note(Warning, fix, "%s", found)
+	default:
+		e.note(Healthy, "", "%s", found)
+	}
+}
+
+// limits goes by the running operator's own, which need not be this shell's.
+func (e *exam) limits() {
+	const besidesLinks = 256 // guests, requests to beacon nodes, and files
+	limit, whose, needed := monitor.FileLimit(), "this shell", uint64(besidesLinks)
+	if e.live != nil {
+		limit, whose = e.live.FileLimit, "the operator"
+		needed += 2 * uint64(e.live.Links.Peers) // while one link replaces another
+	}
+	found := fmt.Sprintf("%s may open %d files, and needs %d", whose, limit, needed)
+	if limit < needed {
+		e.note(Failure, "Raise LimitNOFILE in the systemd unit, or `ulimit -n`.", "%s", found)
+	} else {
+		e.note(Healthy, "", "%s", found)
+	}
+	if e.live != nil && e.live.Validators >= e.record.Capacity {
+		e.note(Warning, "Raise it with `splitkey card`, if the machine has room.", "its %d seats fill its card's capacity, so it takes no more", e.live.Validators)
+	}
+}

@@ -1,0 +1,239 @@
+package keymanager_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
+)
+
+var (
+	chain    = &duty.Chain{Genesis: time.Unix(1_800_000_000, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 10, Deadline: 4 * time.Second}
+	password = vault.PasswordOf("for tests only")
+	key      = tbls.PublicKey{1}
+	errDown  = errors.New("the node is down")
+)
+
+// rig is a keeper, and the beacon node that it asks.
+type rig struct {
+	*testing.T
+	keeper *keymanager.ChainFollower
+	disk   *memdisk.Disk
+	slot   duty.Slot
+
+	behind   duty.Slot // the node's clock, from ours
+	down     bool
+	registry map[tbls.PublicKey]beacon.ValidatorState
+	liveIn   map[duty.Epoch]bool
+	lookUps  int
+	asked    func() // runs while the node is asked about liveness
+}
+
+func (r *rig) CurrentSlot(context.Context) (beacon.Slots, error) {
+	if r.down {
+		return beacon.Slots{}, errDown
+	}
+	return beacon.Slots{Earliest: r.slot - r.behind, Latest: r.slot}, nil
+}
+
+func (r *rig) Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
+	if r.down {
+		return nil, errDown
+	}
+	r.lookUps++
+	return r.registry, nil
+}
+
+func (r *rig) Liveness(_ context.Context, e duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
+	if e+1 != chain.EpochOf(r.slot-r.behind) {
+		r.Errorf("asked in slot %d about epoch %d", r.slot-r.behind, e)
+	}
+	if r.asked != nil {
+		r.asked()
+	}
+	return map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}, nil
+}
+
+func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedShare {
+	share, err := tbls.GenerateKey(rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := sharedb.CertifiedShare{Share: share}
+	s.Generation, s.LowWatermark = generation, slashing.Watermark{Target: from}
+	return s
+}
+
+func newRig(t *testing.T, validators map[tbls.PublicKey]sharedb.ValidatorShares) *rig {
+	r := &rig{T: t, disk: memdisk.New(), registry: map[tbls.PublicKey]beacon.ValidatorState{}, liveIn: map[duty.Epoch]bool{}}
+	contents := sharedb.NewContents(nil, manifest.OperatorRecord{})
+	contents.Validators = validators
+	if _, err := sharedb.Create(r.disk, password, vault.Light, contents); err != nil {
+		t.Fatal(err)
+	}
+	r.restart()
+	return r
+}
+
+// restart starts from what a power cut is sure to leave.
+func (r *rig) restart() {
+	r.disk = r.disk.Durable()
+	l, err := sharedb.Open(r.disk, password)
+	if err != nil {
+		r.Fatal(err)
+	}
+	now := func() time.Time { return chain.Due(r.slot) }
+	r.keeper = &keymanager.ChainFollower{ShareDB: l, Node: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
+}
+
+// rounds does one in each slot from first to last, and reports whether the keeper then still waits for anything.
+func (r *rig) rounds(first, last duty.Slot) (waiting bool) {
+	r.Helper()
+	for r.slot = first; r.slot <= last; r.slot++ {
+		var err error
+		if waiting, err = r.keeper.Round(r.Context()); (err != nil) != r.down {
+			r.Fatalf("slot %d: %v", r.slot, err)
+		}
+	}
+	return waiting
+}
+
+func (r *rig) validator() sharedb.ValidatorShares { return r.keeper.ShareDB.Contents().Validators[key] }
+
+func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}}})
+	r.down = true
+	r.rounds(53, 53)
+	if r.down = false; !r.rounds(54, 69) || r.lookUps != 2 {
+		t.Fatalf("%d look-ups in two epochs, or it has given up", r.lookUps)
+	}
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "pending_queued"}
+	r.rounds(70, 70)
+	r.restart()
+	if v := r.validator(); r.rounds(80, 99) || r.lookUps != 3 || !v.Indexed || v.Index != 77 {
+		t.Errorf("after %d look-ups: index %d, known: %v", r.lookUps, v.Index, v.Indexed)
+	}
+}
+
+func TestIndexOfAnotherValidatorIsNotKept(t *testing.T) {
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{
+		key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}},
+		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
+	})
+	r.registry[key] = beacon.ValidatorState{Index: 77}
+	if _, err := r.keeper.Round(t.Context()); err == nil || r.validator().Indexed {
+		t.Errorf("the index was taken, or nothing was said: %v", err)
+	}
+}
+
+func TestShareIsErasedOnlyWhenBothClocksSayThatItsSuccessorHasBegun(t *testing.T) {
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0), held(t, 1, 6)}, Indexed: true}})
+	r.rounds(50, 59)
+	r.behind = 3
+	r.rounds(60, 62)
+	r.behind, r.down = 0, true
+	if r.rounds(63, 63); len(r.validator().Generations) != 2 {
+		t.Fatal("erased too soon")
+	}
+	r.down = false
+	r.rounds(64, 64)
+	r.restart()
+	if seats := r.validator().Generations; len(seats) != 1 || seats[0].Generation != 1 || r.rounds(65, 65) {
+		t.Errorf("%d seats are left, or it still waits", len(seats))
+	}
+}
+
+// watched has a key imported in epoch 4, to be watched from epoch 5.
+func watched(t *testing.T, status beacon.ValidatorStatus) *rig {
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 7)}, Doppelganger: sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5}}})
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: status}
+	r.liveIn[4] = true // its old client was stopped only just in time
+	r.rounds(45, 59)
+	return r
+}
+
+// verdictIn runs until a slot, and wants the watch to end in just that one.
+func (r *rig) verdictIn(slot duty.Slot, want sharedb.DoppelgangerCheck) {
+	r.Helper()
+	if r.rounds(r.slot, slot-1); r.validator().Doppelganger.State != sharedb.DoppelgangerChecking {
+		r.Fatalf("the watch ended before slot %d: %+v", slot, r.validator().Doppelganger)
+	}
+	r.rounds(slot, slot)
+	if r.restart(); r.validator().Doppelganger != want {
+		r.Fatalf("in slot %d the watch is %+v, want %+v", slot, r.validator().Doppelganger, want)
+	}
+}
+
+func TestTwoWholeQuietEpochsClearAKey(t *testing.T) {
+	watched(t, "active_ongoing").verdictIn(70, sharedb.DoppelgangerCheck{})
+}
+
+func TestKeyThatIsSeenIsRefused(t *testing.T) {
+	r := watched(t, "active_ongoing")
+	r.liveIn[6] = true
+	r.verdictIn(70, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 6})
+
+	r = watched(t, "active_ongoing")
+	r.rounds(60, 66)
+	r.liveIn[5] = true // a vote that reached the chain late
+	r.verdictIn(67, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 5})
+}
+
+func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
+	for name, spoil := range map[string]func(*rig){
+		"the node was down": func(r *rig) {
+			r.down = true
+			r.rounds(60, 69)
+			r.down = false
+		},
+		"we restarted": func(r *rig) {
+			r.rounds(60, 63)
+			r.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := watched(t, "active_ongoing")
+			spoil(r)
+			r.verdictIn(80, sharedb.DoppelgangerCheck{})
+		})
+	}
+}
+
+func TestKeyIsNotQuietForHavingNoDuties(t *testing.T) {
+	r := watched(t, "pending_queued")
+	r.rounds(60, 89)
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
+	r.verdictIn(110, sharedb.DoppelgangerCheck{})
+}
+
+func TestOurClockAloneDoesNotEndAWatch(t *testing.T) {
+	r := watched(t, "active_ongoing")
+	r.rounds(60, 69)
+	r.behind = 4
+	r.verdictIn(74, sharedb.DoppelgangerCheck{})
+}
+
+func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
+	r := watched(t, "active_ongoing")
+	r.rounds(60, 69)
+	r.asked = func() {
+		r.asked = nil
+		_ = r.keeper.ShareDB.Update(func(c *sharedb.Contents) bool {
+			c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger.Epoch = 8 })
+			return true
+		})
+	}
+	r.verdictIn(100, sharedb.DoppelgangerCheck{})
+}

@@ -1,0 +1,68 @@
+package monitor
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/monitor/page"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// routes serves all that anyone who reaches the port may read. Nothing is worked out until it is asked for.
+func routes(op Operator) *http.ServeMux {
+	mux := http.NewServeMux()
+	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
+	mux.Handle("GET /", page.Handler())
+	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().Status) })
+	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().overview()) })
+	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, tracker.Catalogue) })
+	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
+		slot, validator := r.FormValue("slot"), r.FormValue("validator")
+		inSlot, slotOK := matcher(slot)
+		ofValidator, validatorOK := matcher(validator)
+		if !slotOK || !validatorOK {
+			http.Error(w, "slot and validator must be whole numbers, or left out", http.StatusBadRequest)
+			return
+		}
+		reply(w, op.Observe().Tracker.Duties(mostDuties, func(d duty.Duty, _ tracker.Outcome) bool {
+			return inSlot(uint64(d.Slot)) && ofValidator(uint64(d.Validator))
+		}))
+	})
+	get("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		op.Observe().writeMetrics(w)
+	})
+	get("/healthz", func(w http.ResponseWriter, _ *http.Request) {
+		var problems []string
+		if op.Observe().stuck() {
+			problems = []string{"the engine has stopped keeping time; restart the operator"}
+		}
+		verdict(w, problems)
+	})
+	get("/readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, op.Observe().problems()) })
+	return mux
+}
+
+// matcher takes a number, or nothing for any.
+func matcher(text string) (matches func(uint64) bool, ok bool) {
+	wanted, err := strconv.ParseUint(text, 10, 64)
+	return func(n uint64) bool { return text == "" || n == wanted }, text == "" || err == nil
+}
+
+func reply(w http.ResponseWriter, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
+}
+
+// verdict answers a health check.
+func verdict(w http.ResponseWriter, problems []string) {
+	if len(problems) > 0 {
+		http.Error(w, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
+	} else {
+		fmt.Fprintln(w, "ok")
+	}
+}

@@ -1,0 +1,85 @@
+package monitor
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// Client speaks to one running operator.
+type Client struct{ contact contact }
+
+// Find returns a client of the operator that wrote contactFile.
+func Find(contactFile string) (*Client, error) {
+	c := new(Client)
+	data, err := os.ReadFile(contactFile)
+	if err == nil {
+		err = json.Unmarshal(data, &c.contact)
+	}
+	if err != nil {
+		return nil, notRunning(err)
+	}
+	return c, nil
+}
+
+// Status asks how the operator is doing.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, statusPath)
+}
+
+// Overview asks for all that the status page shows.
+func (c *Client) Overview(ctx context.Context) (Overview, error) {
+	return get[Overview](ctx, c, overviewPath)
+}
+
+// Duties asks for the remembered duties of a slot, or of a validator, or both. An empty string is any.
+func (c *Client) Duties(ctx context.Context, slot, validator string) ([]tracker.Duty, error) {
+	return get[[]tracker.Duty](ctx, c, dutiesPath+"?"+url.Values{"slot": {slot}, "validator": {validator}}.Encode())
+}
+
+// URL returns where the service is.
+func (c *Client) URL() string { return c.contact.URL }
+
+func get[T any](ctx context.Context, c *Client, path string) (answer T, err error) {
+	body, err := c.call(ctx, http.MethodGet, path)
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	return answer, err
+}
+
+// Vouch drops the operator's present fence.
+func (c *Client) Vouch(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodPost, vouchPath)
+	return err
+}
+
+func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.contact.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	request.Header.Set("Authorization", "Bearer "+c.contact.Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, notRunning(err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("the operator refused: %s", bytes.TrimSpace(body))
+	}
+	return body, err
+}
+
+func notRunning(err error) error {
+	return fmt.Errorf("no operator answers for this folder; start it with `splitkey run` (%w)", err)
+}

@@ -1,0 +1,197 @@
+package monitor
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+var (
+	started      = time.Now()
+	labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+)
+
+// exposition writes Prometheus's text format. No label has a value for each validator or peer.
+type exposition struct{ io.Writer }
+
+// sample writes one value of a family. labels are names and values in turn.
+type sample func(value any, labels ...string)
+
+// family begins a metric, whose name says what type it is.
+func (e exposition) family(name, help string) sample {
+	kind := "gauge"
+	if strings.HasSuffix(name, "_total") {
+		kind = "counter"
+	}
+	e.describe(name, kind, help)
+	return e.series(name)
+}
+
+func (e exposition) describe(name, kind, help string) {
+	fmt.Fprintf(e, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
+}
+
+func (e exposition) series(name string) sample {
+	return func(value any, labels ...string) {
+		var pairs []string
+		for i := 0; i < len(labels); i += 2 {
+			pairs = append(pairs, labels[i]+`="`+labelEscaper.Replace(labels[i+1])+`"`)
+		}
+		series := name
+		if len(pairs) > 0 {
+			series += "{" + strings.Join(pairs, ",") + "}"
+		}
+		switch value {
+		case true:
+			value = 1
+		case false:
+			value = 0
+		}
+		fmt.Fprintln(e, series, value)
+	}
+}
+
+func (s Snapshot) writeMetrics(w io.Writer) {
+	e, totals, peers := exposition{w}, s.Tracker.Totals(), s.peers()
+	risk := s.risk(peers)
+	e.family("splitkey_build_info", "Always 1.")(1, "version", buildinfo.Version())
+	e.family("splitkey_ready", "1 if /readyz finds no problem.")(len(s.problems()) == 0)
+	e.family("splitkey_clock_wrong", "1 while most peers' clocks differ from ours.")(s.ClockWrong)
+	e.family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
+	e.family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
+	e.family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
+	e.family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
+	e.family("splitkey_validators_fenced", "Validators that we may not sign for until we have caught up.")(s.Fenced)
+	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(risk.Brink)
+	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear.")(risk.Stopped)
+	e.family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
+	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
+	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
+	e.duties(totals)
+	e.phases(totals)
+	e.peers(s.Status, peers, totals)
+	e.beacons(s.Status)
+	e.process()
+}
+
+func (e exposition) beacons(r Status) {
+	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(r.Counters.BeaconErrors)
+	healthy := e.family("splitkey_beacon_node_healthy", "1 if the beacon node is up and in sync.")
+	for i, node := range r.Beacons {
+		healthy(node.Problem == "", "node", node.Address, "place", fmt.Sprint(i+1)) // two may be on one host
+	}
+	head := e.family("splitkey_beacon_node_head_slot", "The beacon node's latest block.")
+	for i, node := range r.Beacons {
+		head(node.Head, "node", node.Address, "place", fmt.Sprint(i+1))
+	}
+}
+
+// duties writes every series from the start, so that increase() sees the first miss.
+func (e exposition) duties(totals tracker.Totals) {
+	ended := e.family("splitkey_duties_total", "Duties, by how they ended for this operator.")
+	for kind := duty.KindAttestation; kind.Known(); kind++ {
+		if !kind.Submitted() {
+			continue
+		}
+		for _, o := range []tracker.Outcome{tracker.Submitted, tracker.Signed, tracker.Missed} {
+			ended(totals.Endings[tracker.Ending{Kind: kind, Outcome: o}], "kind", kind.String(), "outcome", string(o))
+		}
+	}
+	missed := e.family("splitkey_duties_missed_total", "Duties in which we did not do our part, by the reason.")
+	for _, advice := range tracker.Catalogue {
+		missed(totals.Reasons[advice.Reason], "reason", string(advice.Reason))
+	}
+}
+
+func (e exposition) phases(totals tracker.Totals) {
+	const name = "splitkey_phase_seconds"
+	e.describe(name, "histogram", "The time that attestations spent in each phase.")
+	for i, h := range totals.Phases {
+		phase, count := string(tracker.Phases[i]), 0
+		for k, n := range h.Buckets {
+			count += n
+			bound := "+Inf"
+			if k < len(tracker.Bounds) {
+				bound = fmt.Sprint(tracker.Bounds[k].Seconds())
+			}
+			e.series(name+"_bucket")(count, "phase", phase, "le", bound)
+		}
+		e.series(name+"_sum")(h.Sum.Seconds(), "phase", phase)
+		e.series(name+"_count")(count, "phase", phase)
+	}
+}
+
+func (e exposition) peers(r Status, peers []Peer, totals tracker.Totals) {
+	e.family("splitkey_peers", "Operators that we sit with.")(r.Links.Peers)
+	e.family("splitkey_peers_linked", "Peers with a link that answers.")(r.Links.Linked)
+	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(r.Links.Twins))
+	e.family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(r.Links.SelfTwinReporters))
+	counts := map[tracker.Conduct]int{}
+	for _, p := range peers {
+		counts[p.Conduct]++
+	}
+	now := e.family("splitkey_peers_by_conduct", "Peers, by how they did in their last attestation with us.")
+	for _, c := range append([]tracker.Conduct{tracker.Present, tracker.Unjudged}, tracker.Faults...) {
+		now(counts[c], "conduct", string(c))
+	}
+	ever := e.family("splitkey_peer_faults_total", "Times that another member failed in a duty.")
+	for _, c := range tracker.Faults {
+		ever(totals.Conducts[c], "conduct", string(c))
+	}
+	dropped := e.family("splitkey_frames_dropped_total", "Frames that were not sent, or not used.")
+	dropped(r.Links.Dropped, "why", "unsent")
+	dropped(r.Links.Oversize, "why", "oversize")
+	dropped(r.Counters.Malformed, "why", "malformed")
+	dropped(r.Counters.Untimely, "why", "untimely")
+	dropped(r.Counters.Crowded, "why", "over_allowance")
+}
+
+// process writes the customary metrics, under their customary names. It leaves out what the system does not tell.
+func (e exposition) process() {
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	e.family("go_goroutines", "Goroutines that exist.")(runtime.NumGoroutine())
+	e.family("go_memstats_heap_alloc_bytes", "Heap in use, garbage included.")(heap[0].Value.Uint64())
+	e.family("process_start_time_seconds", "When the process started, in Unix time.")(started.Unix())
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		e.family("process_cpu_seconds_total", "User and system CPU time.")(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())
+	}
+	if limit := FileLimit(); limit != 0 {
+		e.family("process_max_fds", "The limit on open files.")(limit)
+	}
+	if open, err := os.ReadDir("/proc/self/fd"); err == nil {
+		e.family("process_open_fds", "Open files.")(len(open))
+	}
+	var size, resident int
+	statm, _ := os.ReadFile("/proc/self/statm")
+	if _, err := fmt.Sscan(string(statm), &size, &resident); err == nil {
+		e.family("process_resident_memory_bytes", "Resident memory.")(resident * os.Getpagesize())
+	}
+}
+
+// FileLimit returns how many files this process may have open.
+func FileLimit() uint64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // leaves it zero if it fails
+	return limit.Cur
+}
+
+func folderBytes(dir string) (total int64) {
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil { // else a compaction has just removed it
+			total += info.Size()
+		}
+	}
+	return total
+}

@@ -1,0 +1,212 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// Overview is all that the status page shows at once. Its size does not grow with the seats.
+type Overview struct {
+	Status
+	Name     string   `json:"name"`
+	Problems []string `json:"problems"` // why it cannot sign now; /readyz says the same
+
+	// These are zero until it knows its chain.
+	NowMS         int64  `json:"now_ms"` // Unix, by its own clock
+	GenesisMS     int64  `json:"genesis_ms"`
+	SlotMS        int64  `json:"slot_ms"`
+	DeadlineMS    int64  `json:"deadline_ms"`
+	SlotsPerEpoch uint64 `json:"slots_per_epoch"`
+
+	Slots   []tracker.Slot    `json:"slots"`   // the last 64 that had a duty, oldest first
+	Latency []tracker.Latency `json:"latency"` // in the order of outcome.Phases
+	Misses  []tracker.Duty    `json:"misses"`  // the last 20, newest first
+	Peers   []Peer            `json:"peers"`   // the worst 200, worst first
+	Risk    Risk              `json:"risk"`
+}
+
+// Peer is how another operator is doing, as seen from here.
+type Peer struct {
+	ID      cluster.OperatorID `json:"id"`
+	Name    string             `json:"name"`
+	Address string             `json:"address"`
+	Seats   int                `json:"seats"` // shared with us
+	Linked  bool               `json:"linked"`
+	Conduct tracker.Conduct    `json:"conduct"` // in its last attestation with us; lying, if it has lied of late
+	tracker.ConductCounts
+}
+
+// Risk counts the validators that have members failing: unlinked, absent, late or lying, or we ourselves.
+type Risk struct {
+	Stopped    int               `json:"stopped"`    // more than f members
+	Brink      int               `json:"brink"`      // just f, so one failure from stopping
+	Validators []ValidatorAtRisk `json:"validators"` // the worst 100 of those and of the fenced, worst first
+}
+
+// ValidatorAtRisk is a validator at risk.
+type ValidatorAtRisk struct {
+	Index   duty.ValidatorIndex  `json:"index"`
+	Members int                  `json:"members"`
+	Failing []cluster.OperatorID `json:"failing"`
+	Spare   int                  `json:"spare"`  // how many more may fail; below 0 it has stopped
+	Fenced  bool                 `json:"fenced"` // we may not sign for it yet, and so are among the failing
+}
+
+// Snapshot is an operator's state at one moment. The overview, the metrics and the health checks are all made from it.
+type Snapshot struct {
+	Status
+	Name    string
+	Now     time.Time
+	Records map[cluster.OperatorID]manifest.OperatorRecord
+	Seats   map[cluster.OperatorID]int // shared with each peer
+	Tracker *tracker.Tracker
+	Store   string // its folder
+
+	// Nil until the engine runs.
+	Chain   *duty.Chain
+	Cluster *cluster.Cluster
+}
+
+// These bound the lists in an answer.
+const (
+	mostMisses     = 20
+	mostPeers      = 200
+	mostValidators = 100
+	mostDuties     = 200
+)
+
+func (s Snapshot) overview() Overview {
+	peers := s.peers()
+	o := Overview{
+		Status: s.Status, Name: s.Name, Slots: s.Tracker.Slots(), Latency: s.Tracker.Latency(),
+		Misses: s.Tracker.Duties(mostMisses, func(_ duty.Duty, o tracker.Outcome) bool { return o == tracker.Missed }),
+		Peers:  peers[:min(len(peers), mostPeers)], Risk: s.risk(peers), Problems: s.problems(),
+	}
+	if c := s.Chain; c != nil {
+		o.NowMS, o.GenesisMS, o.SlotsPerEpoch = s.Now.UnixMilli(), c.Genesis.UnixMilli(), c.SlotsPerEpoch
+		o.SlotMS, o.DeadlineMS = c.SlotLength.Milliseconds(), c.Deadline.Milliseconds()
+	}
+	return o
+}
+
+// Failing reports whether the peer cannot be counted on now.
+func (p Peer) Failing() bool {
+	return !p.Linked || slices.Contains(tracker.Faults, p.Conduct)
+}
+
+func (p Peer) String() string {
+	state := string(p.Conduct)
+	if !p.Linked && p.Conduct != tracker.Lying {
+		state = "not linked"
+	}
+	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us", p.Name, p.ID, p.Address, state, p.Absent, p.Late, p.Duties)
+}
+
+// badness ranks liars first, then those that fail now, and within each by the share of duties failed.
+func (p Peer) badness() float64 {
+	share := float64(p.Absent+p.Late) / float64(p.Duties+1)
+	switch {
+	case p.Conduct == tracker.Lying:
+		return share + 2
+	case p.Failing():
+		return share + 1
+	}
+	return share
+}
+
+func (s Snapshot) peers() []Peer {
+	peers, standings := []Peer{}, s.Tracker.Peers(nil)
+	for id, seats := range s.Seats {
+		if id == s.Operator || seats == 0 {
+			continue
+		}
+		_, unlinked := slices.BinarySearch(s.Links.Unlinked, p2p.ID(id))
+		record, standing := s.Records[id], standings[id]
+		peers = append(peers, Peer{id, record.Name, record.Address, seats, !unlinked, cmp.Or(standing.Conduct, tracker.Unjudged), standing.ConductCounts})
+	}
+	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
+	return peers
+}
+
+func (s Snapshot) risk(peers []Peer) Risk {
+	risk := Risk{Validators: []ValidatorAtRisk{}}
+	if s.Cluster == nil {
+		return risk
+	}
+	failing := map[cluster.OperatorID]bool{}
+	for _, p := range peers {
+		if p.Failing() {
+			failing[p.ID] = true
+		}
+	}
+	cannotSign, epoch := s.cannotSign(), s.Chain.EpochOf(s.Slot)
+	for _, v := range s.Cluster.Validators() {
+		_, fenced := slices.BinarySearch(s.Waiting, v.Index)
+		failing[s.Operator] = cannotSign || fenced
+		sound := func(id cluster.OperatorID) bool { return !failing[id] }
+		spare := v.Committee().F()
+		for _, id := range v.Operators {
+			if !sound(id) {
+				spare--
+			}
+		}
+		if spare > 0 && !fenced {
+			continue
+		}
+		if s.Cluster.During(v.Index, epoch) != v {
+			continue // another committee has the validator in this epoch
+		}
+		if spare < 0 {
+			risk.Stopped++
+		} else if spare == 0 {
+			risk.Brink++
+		}
+		// The list stays sorted and short as it grows: v goes behind all that are no better off, and pushes out the last.
+		at := sort.Search(len(risk.Validators), func(i int) bool { return risk.Validators[i].Spare > spare })
+		if at < mostValidators {
+			listed := ValidatorAtRisk{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), sound), spare, fenced}
+			risk.Validators = slices.Insert(risk.Validators[:min(len(risk.Validators), mostValidators-1)], at, listed)
+		}
+	}
+	return risk
+}
+
+// cannotSign reports whether we can sign for no validator at all.
+func (r Status) cannotSign() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
+
+func (r Status) hasBeaconNode() bool {
+	return slices.ContainsFunc(r.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
+}
+
+// problems lists why the operator is not ready.
+func (r Status) problems() []string {
+	problems := []string{}
+	note := func(holds bool, format string, args ...any) {
+		if holds {
+			problems = append(problems, fmt.Sprintf(format, args...))
+		}
+	}
+	note(!r.Ready, "it has not learnt its chain from a beacon node yet")
+	note(r.Ready && !r.hasBeaconNode(), "no beacon node is up and in sync")
+	note(r.ClockWrong, "its clock differs from most peers'")
+	note(r.StoreFailing, "the slashing store cannot be written")
+	note(r.Fenced > 0, "%d of its validators wait behind the fence", r.Fenced)
+	note(r.Links.Peers > 0 && r.Links.Linked == 0, "it has no link to any peer")
+	return problems
+}
+
+// stuck reports whether the engine has stopped keeping time, which only a restart would mend.
+func (s Snapshot) stuck() bool {
+	const slack = 30 * time.Second
+	return s.Chain != nil && s.Slot != 0 && s.Now.After(s.Chain.Start(s.Slot+1).Add(slack))
+}

@@ -1,0 +1,38 @@
+// Package monitor is how a running operator is seen and spoken to from its own machine:
+// an HTTP service with its health, metrics and outcomes, and the client that finds it through the operator's folder.
+package monitor
+
+import (
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// Status is how an operator is doing.
+type Status struct {
+	Operator cluster.OperatorID `json:"operator"`
+	sharedb.Count
+	Ready     bool            `json:"ready"` // it knows its chain, and the engine runs
+	Links     p2p.Stats       `json:"links"`
+	Beacons   []beacon.Health `json:"beacon_nodes"`
+	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
+	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
+	FileLimit uint64          `json:"file_limit"`
+	engine.State
+}
+
+// contact is the file that leads to the service. Whoever can read it may vouch for the disk.
+type contact struct {
+	URL   string `json:"url"`
+	Token string `json:"token"`
+}
+
+const (
+	statusPath   = "/v1/status"
+	overviewPath = "/v1/overview"
+	dutiesPath   = "/v1/duties"
+	vouchPath    = "/v1/vouch"
+)

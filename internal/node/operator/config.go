@@ -1,0 +1,147 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// What an operator's folder holds, besides its ledger.
+const (
+	ConfigFile = "config.yaml"
+	RecordFile = "card.json"
+	PoolsDir   = "pools" // the charters of the pools that it serves
+	DataDir    = "data"  // the slashing store
+	RunDir     = "run"   // what means nothing once the process has ended
+	StatusFile = RunDir + "/status.json"
+)
+
+// Config is the configuration file. A zero field takes its default. A new field needs a line in Settings.
+type Config struct {
+	Listen          string        `yaml:"listen"`
+	Beacon          URLs          `yaml:"beacon"`
+	PasswordFile    string        `yaml:"password_file,omitempty"` // from the folder, unless it is absolute
+	StatusListen    string        `yaml:"status_listen,omitempty"`
+	Deadline        time.Duration `yaml:"deadline,omitempty"`
+	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
+	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
+	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
+	LogFormat       string        `yaml:"log_format,omitempty"`
+
+	duty.Preferences `yaml:",inline"`
+}
+
+// URLs is a list, or a single URL.
+type URLs []string
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (u *URLs) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind == yaml.ScalarNode {
+		*u = URLs{node.Value}
+		return nil
+	}
+	return node.Decode((*[]string)(u))
+}
+
+// MarshalYAML implements yaml.Marshaler.
+func (u URLs) MarshalYAML() (any, error) {
+	if len(u) == 1 {
+		return u[0], nil
+	}
+	return []string(u), nil
+}
+
+// pace is what links and first requests are timed by, since they begin before the chain is known.
+func (c Config) pace() time.Duration { return cmp.Or(c.Deadline, 4*time.Second) }
+
+// SetDeadlines gives a chain the configured deadline, if there is one, in place of its specification's.
+func (c Config) SetDeadlines(chain *duty.Chain) error {
+	if c.Deadline != 0 {
+		chain.Deadline, chain.ProposalDeadline = c.Deadline, 0
+	}
+	switch {
+	case chain.Deadline > chain.SlotLength:
+		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s", c.Deadline, chain.SlotLength, ConfigFile)
+	case c.AttestationWait >= chain.Deadline:
+		return fmt.Errorf("attestation_wait is %v, but this chain's attestations are due after %v; lower it in %s", c.AttestationWait, chain.Deadline, ConfigFile)
+	}
+	return nil
+}
+
+// LoadConfig reads a configuration file, applies the overrides, and checks the result.
+func LoadConfig(path string, overrides ...Override) (Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("%w; --dir must name an operator's folder", err)
+	}
+	var c Config
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&c); err != nil && !errors.Is(err, io.EOF) {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := c.Apply(overrides...); err != nil {
+		return c, err
+	}
+	if c, err = c.Complete(); err != nil {
+		sources := []string{path}
+		for _, o := range overrides {
+			sources = append(sources, o.Source)
+		}
+		return c, fmt.Errorf("%s: %w", strings.Join(sources, ", "), err)
+	}
+	return c, nil
+}
+
+// Complete fills in the defaults, and checks the result.
+func (c Config) Complete() (Config, error) {
+	c.StatusListen = cmp.Or(c.StatusListen, "127.0.0.1:0")
+	c.AttestationWait = cmp.Or(c.AttestationWait, c.Deadline/2)
+	c.MaxClockSkew = cmp.Or(c.MaxClockSkew, 500*time.Millisecond)
+	return c, c.check()
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Listen == "":
+		return errors.New("set listen to the host:port on which peers reach this operator")
+	case c.pace() < 100*time.Millisecond:
+		return fmt.Errorf("deadline is %v; make it 100ms or more, such as 4s", c.Deadline)
+	case c.AttestationWait < 0 || c.Deadline != 0 && c.AttestationWait >= c.Deadline:
+		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline", c.AttestationWait)
+	case c.MaxClockSkew < 10*time.Millisecond:
+		return fmt.Errorf("max_clock_skew is %v; make it 10ms or more, such as 500ms", c.MaxClockSkew)
+	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":
+		return fmt.Errorf("log_format is %q; make it text or json", c.LogFormat)
+	}
+	return nil
+}
+
+// Logger returns the log that the configuration asks for.
+func (c Config) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}
+
+// Save writes the configuration file, so that a power cut leaves the old one or the new.
+func (c Config) Save(path string) error {
+	data, err := yaml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return disk.Save(path, data)
+}

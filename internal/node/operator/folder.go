@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// Unlock returns the password of an operator's vault, given the file that its configuration names, if any.
+type Unlock func(configured string) (vault.Password, error)
+
+// PasswordPath returns the path of the configured password file, or "".
+func (c Config) PasswordPath(dir string) string {
+	if c.PasswordFile == "" || filepath.IsAbs(c.PasswordFile) {
+		return c.PasswordFile
+	}
+	return filepath.Join(dir, c.PasswordFile)
+}
+
+// OpenShareDB unlocks the ledger in an operator's folder. Only the holder of the folder's lock may update it.
+func OpenShareDB(dir string, password vault.Password) (*sharedb.DB, error) {
+	folder, err := disk.OS(dir)
+	if err != nil {
+		return nil, err
+	}
+	l, err := sharedb.Open(folder, password)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: restore it from a backup, or make a new operator with `splitkey init`", dir, sharedb.File)
+	}
+	return l, err
+}
+
+// Lock claims an operator's folder, so that no operator runs from it until the result is closed.
+func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, RunDir)) }
+
+// openShareDB holds the ledger against the card, which was read first so that the beacon node could be asked meanwhile.
+func (o *operator) openShareDB(password vault.Password) (err error) {
+	if o.shareDB, err = OpenShareDB(o.dir, password); err != nil {
+		return err
+	}
+	if own := o.shareDB.Contents().Record; own.Member() != o.record.Member() || own.Network != o.record.Network {
+		return fmt.Errorf("%s is not the card of the operator in %s, whose name is %s: put its own card back", RecordFile, sharedb.File, own.Name)
+	}
+	return nil
+}

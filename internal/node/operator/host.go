@@ -1,0 +1,82 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// Send implements desk.Host.
+func (o *operator) Send(to cluster.OperatorID, frame []byte) {
+	o.peerList.mu.Lock() // the links may be opening
+	links := o.links
+	o.peerList.mu.Unlock()
+	links.Send(p2p.ID(to), frame)
+}
+
+// Meet implements desk.Host.
+func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
+	l := &o.peerList
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dkgs = append(l.dkgs, &records)
+	o.relink()
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.load(o.shareDB.Contents()) // a peer that the ceremony has just seated must not lose its link meanwhile
+		l.dkgs = slices.DeleteFunc(l.dkgs, func(m *[]manifest.OperatorRecord) bool { return m == &records })
+		o.relink()
+	}
+}
+
+// Chain implements desk.Host.
+func (o *operator) Chain() *duty.Chain {
+	if d := o.driver.Load(); d != nil {
+		return d.chain
+	}
+	return nil
+}
+
+// Now implements desk.Host.
+func (o *operator) Now() time.Time { return o.seams.Now() }
+
+// SetSigningLimit implements desk.Host. It never cuts the current epoch short.
+func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked slashing.Watermark) (slashing.Watermark, error) {
+	d := o.driver.Load()
+	if d == nil {
+		return slashing.Watermark{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
+	}
+	v := o.shareDB.Contents().Validators[key]
+	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
+	if i < 0 {
+		return slashing.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
+	}
+	// Once the engine has taken a second event it is done with the first, and has fenced off any pause or jump of the clock.
+	o.post(engine.Tick{})
+	o.post(engine.Tick{})
+	slot, _ := d.chain.SlotAt(o.Now())
+	asked.Target = max(asked.Target, d.chain.EpochOf(slot)+1)
+	validatorGeneration := v.Generations[i].ValidatorWithLimit(v.Index)
+	return d.guard.SetSigningLimit(&validatorGeneration, asked), nil
+}
+
+// PeerStats implements desk.Host.
+func (o *operator) PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats {
+	seen := map[cluster.OperatorID]keyapi.PeerStats{}
+	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
+		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
+	}
+	return seen
+}

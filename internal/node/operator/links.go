@@ -1,0 +1,68 @@
+package operator
+
+import (
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
+)
+
+// openLinks holds the peer list's lock, so that a guest who calls at once waits until there are links.
+func (o *operator) openLinks() (_ io.Closer, err error) {
+	o.peerList.mu.Lock()
+	defer o.peerList.mu.Unlock()
+	contents := o.shareDB.Contents()
+	o.peerList.load(contents)
+	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log})
+	o.links, err = o.seams.Links(p2p.Config{
+		Self:     p2p.ID(o.record.ID),
+		Identity: contents.Identity,
+		Network:  o.record.Network.GenesisValidatorsRoot,
+		Listen:   o.config.Listen,
+		Peers:    o.peers(),
+		Clients:  o.keyManager,
+		Timeout:  o.config.pace() / 2,
+		Log:      o.log,
+	}, o)
+	return o.links, err
+}
+
+// budget is a peer's fair share of our work. It would cover every seat that we share having
+// a duty in every slot, round changes included, so it holds back only a flood.
+func (o *operator) budget(seats int) p2p.Budget {
+	frames := 64 + 16*seats
+	bytes := 2*wire.BlockFrame + 4096*seats
+	window := o.config.pace().Seconds()
+	return p2p.Budget{
+		FrameBurst: frames, FramesPerSecond: float64(frames) / window,
+		ByteBurst: bytes, BytesPerSecond: float64(bytes) / window / 4,
+	}
+}
+
+// Frame implements mesh.Handler.
+func (o *operator) Frame(from p2p.ID, frame []byte) {
+	if len(frame) > 0 && frame[0] == keymanager.Tag {
+		o.keyManager.Frame(cluster.OperatorID(from), frame)
+	} else if o.running() {
+		o.post(engine.Received{From: cluster.OperatorID(from), Frame: frame})
+	}
+}
+
+// MaxFrame implements mesh.Handler.
+func (o *operator) MaxFrame(from p2p.ID) int {
+	if expected := o.blockSenders.Load(); expected != nil && slices.Contains(expected.From, cluster.OperatorID(from)) {
+		return wire.BlockFrame
+	}
+	return wire.SmallFrame
+}
+
+// Linked implements mesh.Handler.
+func (o *operator) Linked(peer p2p.ID) {
+	o.log.Debug("linked", "peer", peer)
+	o.keyManager.Linked(cluster.OperatorID(peer))
+}

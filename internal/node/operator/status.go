@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+func (o *operator) serveStatus() (io.Closer, error) {
+	return monitor.Serve(o.config.StatusListen, filepath.Join(o.dir, StatusFile), o)
+}
+
+// outcomes returns an empty book until the engine runs.
+func (o *operator) outcomes() *tracker.Tracker {
+	if d := o.driver.Load(); d != nil {
+		return d.duties
+	}
+	return tracker.New(o.record.ID, nil)
+}
+
+// Observe implements status.Operator.
+func (o *operator) Observe() monitor.Snapshot {
+	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
+	s.Status = monitor.Status{
+		Operator:  o.record.ID,
+		Count:     o.shareDB.Contents().Count(),
+		Ready:     s.Chain != nil,
+		Links:     o.links.Stats(),
+		Beacons:   o.node.Health(),
+		SetAside:  o.store.SetAside(),
+		Total:     s.Tracker.Totals().Tally,
+		FileLimit: monitor.FileLimit(),
+	}
+	if s.Ready {
+		s.Cluster = o.inService.Load()
+	}
+	o.peerList.mu.Lock()
+	s.Records, s.Seats = o.peerList.records, o.peerList.seats
+	o.peerList.mu.Unlock()
+	o.statusMu.Lock()
+	s.State = o.status
+	o.statusMu.Unlock()
+	return s
+}
+
+// Vouch implements status.Operator.
+func (o *operator) Vouch(context.Context) error {
+	if !o.running() {
+		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
+	}
+	o.post(engine.Vouch{})
+	return nil
+}
+
+// settle books the duties that are over, and has one line in the log speak for all the misses among them.
+func (d *driver) settle(traces []engine.DutyTrace) {
+	missed, example := d.duties.Settle(traces)
+	if missed == 0 {
+		return
+	}
+	advice := example.Reason.Advice()
+	facts := []any{"reason", example.Reason}
+	if example.Detail != "" {
+		facts = append(facts, "detail", example.Detail)
+	}
+	for _, conduct := range tracker.Faults {
+		if ids := example.Culprits(conduct); len(ids) > 0 {
+			facts = append(facts, string(conduct), ids)
+		}
+	}
+	d.log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, such as validator %d's %s: %s",
+		example.Slot, missed, len(traces), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
+}

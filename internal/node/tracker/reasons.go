@@ -1,0 +1,56 @@
+package tracker
+
+// Reason is why a duty was missed.
+type Reason string
+
+// The reasons.
+const (
+	ClockWrong     Reason = "clock_wrong"
+	Fenced         Reason = "fenced"
+	BeaconNode     Reason = "beacon_node"
+	Refused        Reason = "refused"
+	DiskFailed     Reason = "disk_failed"
+	DiskSlow       Reason = "disk_slow"
+	CutOff         Reason = "cut_off"
+	NoQuorum       Reason = "no_quorum"
+	NoAgreement    Reason = "no_agreement"
+	TooFewPartials Reason = "too_few_partials"
+	BadShares      Reason = "bad_shares"
+	TooLate        Reason = "too_late"
+	NotAccepted    Reason = "not_accepted"
+)
+
+// Advice says what a reason means, and what to do about it.
+type Advice struct {
+	Reason  Reason `json:"reason"`
+	Ours    bool   `json:"ours"` // the place to look is this machine or its beacon node, not the other members
+	Meaning string `json:"meaning"`
+	Fix     string `json:"fix"`
+}
+
+// Catalogue has every reason.
+var Catalogue = []Advice{
+	{ClockWrong, true, "our clock is wrong", "Repair the time service. Signing resumes by itself."},
+	{Fenced, true, "it lies behind the fence", "After a start, a pause or a jump of the clock, wait: the fence falls once the other members answer. If it stays, see who is down."},
+	{BeaconNode, true, "our beacon node gave us nothing to sign", "Check that the node is up, in sync and has the right time. List a spare under `beacon`."},
+	{Refused, true, "signing it could have been slashable", "Once after a reorg or a handover, nothing. If it recurs, compare the beacon node with another. Never delete the store."},
+	{DiskFailed, true, "the slashing store could not be written", "Free space or repair the disk. Signing resumes by itself."},
+	{DiskSlow, true, "the slashing store was not synced in time", "Give the data folder a faster disk, or one of its own. `splitkey doctor` times it."},
+	{CutOff, true, "no other member was heard", "Check our network and firewall, and that peers reach the address on our card."},
+	{NoQuorum, false, "too few members took part in time", "Tell the absent members, or have the pool replace them."},
+	{NoAgreement, false, "the members did not agree in time", "Compare our beacon node's head with another's. If it is right, look at the late and lying members."},
+	{TooFewPartials, false, "too few good partial signatures came", "A late member may have a slow disk. Have the pool replace one that lies."},
+	{BadShares, false, "the shares do not add up to the validator's key", "Tell the pool, which can check the certificate with `splitkey verify`."},
+	{TooLate, false, "it was agreed too late to finish", "The timeline shows which phase took the time. Look at the late members, and at this machine's load."},
+	{NotAccepted, true, "our beacon node did not accept the signature in time", "Read the node's log. Another collector may still have delivered it."},
+}
+
+// Advice returns the reason's entry in the catalogue.
+func (r Reason) Advice() Advice {
+	for _, a := range Catalogue {
+		if a.Reason == r {
+			return a
+		}
+	}
+	return Advice{Reason: r}
+}

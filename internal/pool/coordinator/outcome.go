@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Outcome is what came of a command for many validators. Those that failed are left for the same command to try again.
+type Outcome struct {
+	Done      int
+	Failed    map[string]int // by reason
+	Blamed    []Blame        // by operator. A resharing can succeed in spite of them.
+	Deposits  string         // the path of the new deposit data, if there is any
+	Recovered string         // the path of any that an earlier command may have given out
+	Resumed   bool           // an earlier command made some of the validators in Deposits
+	Epoch     duty.Epoch     // from which the last of the changes holds
+}
+
+// Blame is what one operator did to one or more validators' ceremonies.
+type Blame struct {
+	Operator   manifest.OperatorRecord
+	Validators int
+	Reason     string // the first, or the one that is proved
+	Evidence   string // the path of what it signed, if that proves it a cheat
+}
+
+// Err says how many validators failed, if any did.
+func (o *Outcome) Err() error {
+	var failed int
+	for _, count := range o.Failed {
+		failed += count
+	}
+	if failed == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d validators are not done; the same command tries them again", failed, failed+o.Done)
+}
+
+// String lists the failures and who is to blame.
+func (o *Outcome) String() string {
+	var b strings.Builder
+	if o.Resumed && o.Deposits != "" {
+		b.WriteString("An earlier command began some of these. If this folder was restored from a backup since, their deposits may have been sent already.\n")
+	}
+	if o.Recovered != "" {
+		fmt.Fprintf(&b, "The book was behind. The deposits in %s may have been sent already: look each key up on the chain, and in its queue of deposits, first.\n", o.Recovered)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
+		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
+	}
+	for _, blame := range o.Blamed {
+		fmt.Fprintf(&b, "operator %s, in %d validators: %s\n", blame.Operator.Name, blame.Validators, blame.Reason)
+		if blame.Evidence != "" {
+			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that; it keeps its seats, and gets new ones, until you replace it\n", blame.Evidence)
+		}
+	}
+	return b.String()
+}
+
+// sum returns the outcome of jobs, and saves one piece of evidence against each cheat.
+func (p *Pool) sum(jobs []*job) (*Outcome, error) {
+	o, blamed := &Outcome{Failed: map[string]int{}}, map[cluster.OperatorID]*Blame{}
+	for _, j := range jobs {
+		if j.err != nil {
+			o.Failed[j.err.Error()]++
+		} else {
+			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.LowWatermark.Target)
+		}
+		counted := map[cluster.OperatorID]bool{}
+		for _, f := range j.faults {
+			b := blamed[f.Operator]
+			if b == nil {
+				b = &Blame{Operator: p.registry.Operators[f.Operator], Reason: f.Err.Error()}
+				blamed[f.Operator] = b
+			}
+			if !counted[f.Operator] {
+				b.Validators, counted[f.Operator] = b.Validators+1, true
+			}
+			if f.Evidence != nil && b.Evidence == "" {
+				file := evidenceFile{Operator: b.Operator, Fault: f.Err.Error(), Evidence: *f.Evidence}
+				b.Reason, b.Evidence = f.Err.Error(), p.path(EvidenceDir, fmt.Sprintf("%s-%.4x.json", b.Operator.Name, [32]byte(manifest.Hash(evidenceFormat, file))))
+				if err := disk.Save(b.Evidence, evidenceFormat.EncodeText(&file)); err != nil {
+					return o, err
+				}
+			}
+		}
+	}
+	for _, b := range blamed {
+		o.Blamed = append(o.Blamed, *b)
+	}
+	slices.SortFunc(o.Blamed, func(a, b Blame) int { return cmp.Compare(a.Operator.ID, b.Operator.ID) })
+	return o, nil
+}
+
+var evidenceFormat = codec.Define[evidenceFile]("evidence file", 1)
+
+// evidenceFile keeps what a Byzantine operator has signed, for a person to read.
+type evidenceFile struct {
+	Operator manifest.OperatorRecord `codec:"1,operator_record"`
+	Fault    string                  `codec:"2,fault"`
+	Evidence dkg.Evidence            `codec:"3,evidence"`
+	Unknown  codec.Unknown
+}

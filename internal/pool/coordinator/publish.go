@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// depositFiles names the files of one command's deposits, where there are any. The deposits of one file are a lot.
+type depositFiles struct {
+	fresh     string
+	resumed   bool   // an earlier command made some of the fresh one's keys
+	recovered string // these may have been sent already
+}
+
+// publish saves the book, and writes the public files from it.
+func (p *Pool) publish() (depositFiles, error) {
+	files, err := p.writeDeposits()
+	if err != nil {
+		return depositFiles{}, err
+	}
+	return files, p.saveWithCluster()
+}
+
+func (p *Pool) saveWithCluster() error {
+	if err := p.save(); err != nil {
+		return err
+	}
+	// A validator that was found may have a member whose card is yet to be added again.
+	lacksRecords := func(c *manifest.Certificate) bool { return !p.hasRecords(c) }
+	file := manifest.ClusterFile{Definition: p.definition, Operators: p.Operators(), Validators: slices.DeleteFunc(p.Validators(), lacksRecords)}
+	file.Sign(p.key)
+	return manifest.Save(p.path(ClusterFile), file)
+}
+
+// writeDeposits puts the deposits that are in no lot yet into new ones. A file that grew,
+// or came back after it was moved away, could be sent to the launchpad twice.
+func (p *Pool) writeDeposits() (files depositFiles, err error) {
+	for err == nil {
+		waiting := p.entries(func(e *entry) bool { return e.Deposit != tbls.Signature{} && e.DepositBatch == 0 })
+		if len(waiting) == 0 {
+			break
+		}
+		p.registry.DepositBatches++
+		folder := p.path(DepositsDir, strconv.Itoa(p.registry.DepositBatches))
+		existing := manifest.Files(folder)
+		switch fresh := filter(waiting, func(e *entry) bool { return !e.Recovered }); {
+		case len(existing) > 0: // from an interrupted command, or the book is a backup: either way it may have been sent
+			files.recovered = existing[0]
+			err = p.noteDepositBatch(files.recovered)
+		case len(fresh) > 0:
+			files.fresh = filepath.Join(folder, "deposit_data.json")
+			files.resumed = slices.ContainsFunc(fresh, func(e *entry) bool { return !e.madeNow })
+			err = p.writeDepositBatch(files.fresh, fresh)
+		default:
+			files.recovered = filepath.Join(folder, "perhaps_sent_already.json")
+			err = p.writeDepositBatch(files.recovered, waiting)
+		}
+	}
+	return files, err
+}
+
+// writeDepositBatch writes the deposits of these validators as the latest lot.
+func (p *Pool) writeDepositBatch(path string, entries []*entry) error {
+	deposits := make([]deposit.Data, len(entries))
+	for i, e := range entries {
+		e.DepositBatch = p.registry.DepositBatches
+		deposits[i] = deposit.Data{Message: e.Certificate.Deposit(), Signature: e.Deposit, GenesisForkVersion: p.definition.Network.GenesisForkVersion}
+	}
+	return manifest.Save(path, deposits)
+}
+
+// noteDepositBatch takes a file that is there as the latest lot.
+func (p *Pool) noteDepositBatch(path string) error {
+	var deposits []deposit.Data
+	written, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(written, &deposits)); err != nil {
+		return fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
+	}
+	listed := map[tbls.PublicKey]bool{}
+	for _, d := range deposits {
+		listed[d.PublicKey] = true
+	}
+	for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.DepositBatch == 0 && listed[e.Certificate.PublicKey] }) {
+		e.DepositBatch = p.registry.DepositBatches
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package coordinator_test
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"path/filepath"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+func put[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], wait time.Duration, q Q) (a A, _ error) {
+	results, err := step.Ask(conn, []Q{q}, time.Minute, wait)
+	if err != nil {
+		return a, err
+	}
+	return results[0].Answer, results[0].Err()
+}
+
+func ask[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], question Q) error {
+	_, err := put(conn, step, 0, question)
+	return err
+}
+
+func (w *world) secret(file, kind string) ed25519.PrivateKey {
+	path := filepath.Join(w.dir, file)
+	_, record, err := vault.Open(must(disk.OS(filepath.Dir(path))), filepath.Base(path), kind, password)
+	w.ok(err)
+	return ed25519.NewKeyFromSeed(record[len(record)-ed25519.SeedSize:]) // the seed is its last field
+}
+
+// consent is what a caller shows as the guardian's signature on a connection.
+type consent func(*keyapi.Conn) manifest.Signature
+
+func consentOf(guardian ed25519.PrivateKey) consent {
+	return func(conn *keyapi.Conn) manifest.Signature { return manifest.Sign(guardian, conn.Binding) }
+}
+
+// visit calls an operator with a pool's key, and with a consent unless that is nil, and shows it cards.
+func (w *world) visit(of id, key manifest.Key, guardian consent, records ...manifest.OperatorRecord) *keyapi.Conn {
+	conn := must(w.nodes[of].call(key))
+	w.Cleanup(func() { _ = conn.Close() })
+	g := keyapi.Greeting{Version: keyapi.Version}
+	if guardian != nil {
+		g.Guardian = guardian(conn)
+	}
+	w.ok(ask(conn, keyapi.Greet, g))
+	for _, record := range records {
+		w.ok(ask(conn, keyapi.Meet, record))
+	}
+	return conn
+}
+
+// greet visits operator 1, and shows it every card.
+func (w *world) greet(key manifest.Key, guardian consent) *keyapi.Conn {
+	return w.visit(1, key, guardian, w.pool.Operators()...)
+}
+
+// dropPending has operators drop their pending shares of a new key, which also stands for an old disk.
+func (w *world) dropPending(ticket manifest.Digest, operators ...id) {
+	for _, m := range operators {
+		w.ok(ask(w.visit(m, w.pool.Definition().Key, nil), keyapi.Discard, ticket))
+	}
+}
+
+func (w *world) openEverywhere(it dkg.Session, guardian consent) map[id]*keyapi.Conn {
+	conns := map[id]*keyapi.Conn{}
+	for _, m := range it.Parties() {
+		conns[m.ID] = w.visit(m.ID, it.Pool, guardian, w.pool.Operators()...)
+		w.ok(ask(conns[m.ID], keyapi.Open, keyapi.Opening{Session: it}))
+	}
+	return conns
+}
+
+// planned returns the item of the book's first plan. Any member is told the same when the pool opens it.
+func (w *world) planned() dkg.Session {
+	var b struct {
+		Validators []struct {
+			Plan struct {
+				Parameters struct {
+					Credentials deposit.Credentials `json:"withdrawal_credentials"`
+					Gwei        uint64              `json:"gwei"`
+				} `json:"parameters"`
+				Ticket  manifest.Digest `json:"ticket"`
+				Members []id            `json:"members"`
+			} `json:"plan"`
+		} `json:"validators"`
+	}
+	w.ok(json.Unmarshal(w.registry(), &b))
+	p, parameters := b.Validators[0].Plan, w.pool.Definition().DefaultParameters()
+	parameters.Credentials, parameters.Gwei = p.Parameters.Credentials, p.Parameters.Gwei
+	it := dkg.Session{ValidatorParameters: parameters, Ticket: p.Ticket}
+	it.Members = w.committee(p.Members...)
+	return it
+}
+
+// finish takes open parts to a certificate that only the pool key has sealed, and commits it.
+func (w *world) finish(it dkg.Session, conns map[id]*keyapi.Conn, watermark slashing.Watermark) (*manifest.Certificate, error) {
+	c := &manifest.Certificate{LowWatermark: watermark}
+	for _, m := range it.Members {
+		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, keyapi.Awaited{Session: it.Digest(), Dealers: it.Members.IDs()})
+		r, err := put(conns[m.ID], keyapi.Store, 0, keyapi.Choice{Session: it.Digest(), Dealers: []int{0, 1, 2, 3}})
+		if err != nil {
+			return nil, err
+		}
+		c.Sharing, c.Receipts = r.Sharing, append(c.Receipts, r.Signature)
+	}
+	c.Seal(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
+	for _, conn := range conns {
+		if err := ask(conn, keyapi.Commit, *c); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}

@@ -1,0 +1,137 @@
+// Package placement chooses the operators of each committee. It keeps within their capacity, spreads the seats
+// evenly, and lets no more than f members of a committee share a label, so that no provider or region can stop it.
+//
+// It has no clock, file or randomness of its own.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+)
+
+// Operator is one that may be given seats. Labels are compared without regard to case. One that it lacks binds it to nobody.
+type Operator struct {
+	ID       cluster.OperatorID
+	Name     string // for reports
+	Capacity int
+	Seats    int // taken already
+	Labels   map[string]string
+}
+
+func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
+
+func (o Operator) room() int { return max(o.Capacity-o.Seats, 0) }
+
+// rank is lowest for the operator that should have the next seat. The full come after all others.
+func (o Operator) rank() int {
+	if o.room() == 0 {
+		return math.MaxInt32 + o.Seats - o.Capacity
+	}
+	return o.Seats
+}
+
+// Seat returns a committee, sorted, for each of the sizes. It does not change ops.
+func Seat(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
+	r := newRoster(slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.room() == 0 }))
+	if err := r.couldSeat(sizes); err != nil {
+		return nil, err
+	}
+	queue := r.byRank(rng)
+	committees := make([][]int, len(sizes))
+	for c, size := range sizes {
+		if committees[c] = r.complete(nil, size, queue, rng); committees[c] == nil {
+			return nil, errNoCommittee(size)
+		}
+		for _, member := range committees[c] {
+			r.ops[member].Seats++
+			r.requeue(queue, member, rng)
+		}
+	}
+	if err := r.relieve(committees); err != nil {
+		return nil, err
+	}
+	seated := make([][]cluster.OperatorID, len(committees))
+	for c, members := range committees {
+		seated[c] = r.ids(members)
+	}
+	return seated, nil
+}
+
+// Refit returns a committee of the given size, sorted, and counts its new members' seats in ops. If keep fits, all
+// of it stays, whatever its labels. Otherwise as many stay as the labels allow. The preferred come first among those
+// who stay and among those who join. To keep an operator out, leave it out of ops or give it no capacity.
+func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []cluster.OperatorID, rng *rand.Rand) ([]cluster.OperatorID, error) {
+	if err := cluster.CheckSize(size); err != nil {
+		return nil, fmt.Errorf("the committee asked for: %w", err)
+	}
+	r := newRoster(ops)
+	var staying, joining []int
+	for _, o := range r.byRank(rng) {
+		if slices.Contains(keep, ops[o].ID) {
+			staying = append(staying, o)
+		} else if ops[o].room() > 0 {
+			joining = append(joining, o)
+		}
+	}
+	if len(staying) != len(keep) {
+		return nil, fmt.Errorf("of the members %v, only %v are known", keep, r.ids(staying))
+	}
+	preferredFirst := func(list []int) []int {
+		var first, rest []int
+		for _, o := range list {
+			if slices.Contains(preferred, ops[o].ID) {
+				first = append(first, o)
+			} else {
+				rest = append(rest, o)
+			}
+		}
+		return append(first, rest...)
+	}
+	candidates := preferredFirst(joining)
+	if len(staying) > size {
+		staying, candidates = nil, append(preferredFirst(staying), candidates...)
+	}
+	if lacking := size - len(staying) - len(candidates); lacking > 0 {
+		return nil, fmt.Errorf("a committee of %d lacks %d of its members, since no other operator that may join has a free seat: add operators or capacity", size, lacking)
+	}
+	members := r.complete(staying, size, candidates, rng)
+	if members == nil {
+		kept := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return !slices.Contains(keep, o.ID) })
+		return nil, fmt.Errorf("starting from %v, %w", kept, errNoCommittee(size))
+	}
+	for _, o := range members {
+		if !slices.Contains(keep, ops[o].ID) {
+			ops[o].Seats++
+		}
+	}
+	return r.ids(members), nil
+}
+
+func errNoCommittee(size int) error {
+	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a label: add operators that differ from the others in every label", size, cluster.Tolerated(size))
+}
+
+// byRank lists the operators, with equals in random order.
+func (r *roster) byRank(rng *rand.Rand) []int {
+	queue := rng.Perm(len(r.ops))
+	slices.SortStableFunc(queue, func(a, b int) int { return cmp.Compare(r.ops[a].rank(), r.ops[b].rank()) })
+	return queue
+}
+
+// requeue moves an operator whose rank has risen to a random place among its new equals, or the same few would always sit together.
+func (r *roster) requeue(queue []int, o int, rng *rand.Rand) {
+	at := slices.Index(queue, o)
+	behind := queue[at+1:]
+	place := func(rank int) int {
+		i, _ := slices.BinarySearchFunc(behind, rank, func(o, rank int) int { return cmp.Compare(r.ops[o].rank(), rank) })
+		return i
+	}
+	first, last := place(r.ops[o].rank()), place(r.ops[o].rank()+1)
+	passed := copy(queue[at:], behind[:first+rng.IntN(last-first+1)])
+	queue[at+passed] = o
+}
