@@ -72,7 +72,7 @@ func newStage(t *testing.T, watched string) *stage {
 		s.chain, _ = must(beacon.New("http://" + s.address)).Chain(t.Context())
 		return s.chain != nil
 	})
-	network := cluster.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
+	network := duty.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
 	password := vault.PasswordOf(stagePassword)
 	definition := must(coordinator.Init(s.path("pool"), coordinator.Founding{
 		Definition:   manifest.PoolDefinition{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},

@@ -8,7 +8,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -48,7 +47,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err != nil {
 			return err
 		}
-		record.Network = cluster.NetworkOf(chain)
+		record.Network = chain.Network()
 		if record, err = record.Sign(identity); err != nil {
 			return err
 		}

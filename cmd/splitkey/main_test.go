@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -71,7 +70,7 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	definition, err := manifest.LoadPoolDefinition("p/charter.json")
 	s.must(err)
 	key := newKey()
-	publish := func(name string, network cluster.Network) {
+	publish := func(name string, network duty.Network) {
 		definition.Name, definition.Network = name, network
 		signed, err := definition.Sign(key, newKey())
 		s.must(err)
@@ -79,7 +78,7 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	}
 	publish("victim", definition.Network)
 	publish("thief", definition.Network)
-	publish("abroad", cluster.Network{})
+	publish("abroad", duty.Network{})
 	s.ok("serve --dir a victim.json", "now serves")
 	s.fails("serve --dir a thief.json", "is not the same")
 	s.fails("serve --dir a abroad.json", "is on network")

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -58,7 +57,7 @@ func askPassword(read passwordReader, path, what, flag string) (vault.Password, 
 }
 
 // findChain asks beacon nodes for their chain. If a network is given, they must be on it.
-func findChain(ctx context.Context, urls []string, network *cluster.Network) (*beacon.Client, *duty.Chain, error) {
+func findChain(ctx context.Context, urls []string, network *duty.Network) (*beacon.Client, *duty.Chain, error) {
 	node, err := beacon.New(urls...)
 	if err != nil {
 		return nil, nil, err

@@ -14,7 +14,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -46,7 +45,7 @@ so keep that on another disk, under another password. The withdrawal address can
 		if err != nil {
 			return err
 		}
-		f.Definition.Network, f.GuardianFile = cluster.NetworkOf(chain), o.guardian
+		f.Definition.Network, f.GuardianFile = chain.Network(), o.guardian
 		if f.Password, err = o.newPassword(); err != nil {
 			return err
 		}

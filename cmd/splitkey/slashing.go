@@ -11,13 +11,13 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-type watermarks = map[tbls.PublicKey]slashing.Watermark
+type watermarks = map[tbls.PublicKey]duty.Watermark
 
 func slashingCommand(o *options) *cobra.Command {
 	return commandGroup("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
@@ -54,7 +54,7 @@ So you are asked first if it reaches into the future, or if no beacon node can t
 	return cmd
 }
 
-func highestOf(history watermarks) (highest slashing.Watermark) {
+func highestOf(history watermarks) (highest duty.Watermark) {
 	for _, watermark := range history {
 		highest = highest.Max(watermark)
 	}
@@ -62,7 +62,7 @@ func highestOf(history watermarks) (highest slashing.Watermark) {
 }
 
 // confirmIfFuture asks before a floor that would keep a validator from signing, perhaps for ever.
-func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, watermark slashing.Watermark) error {
+func (o *options) confirmIfFuture(cmd *cobra.Command, network duty.Network, watermark duty.Watermark) error {
 	config, err := o.config(cmd)
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, network cluster.Network, w
 	return confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
 }
 
-func readHistory(path string, network cluster.Network) (watermarks, error) {
+func readHistory(path string, network duty.Network) (watermarks, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -152,7 +152,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	} else if err != nil {
 		return err
 	}
-	var fence slashing.Watermark
+	var fence duty.Watermark
 	if !diskOnly {
 		if fence, err = fenceNow(cmd.Context(), config, network); err != nil {
 			return err
@@ -188,10 +188,10 @@ func (o *options) addStore(history watermarks) error {
 }
 
 // fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is later.
-func fenceNow(ctx context.Context, config operator.Config, network cluster.Network) (slashing.Watermark, error) {
+func fenceNow(ctx context.Context, config operator.Config, network duty.Network) (duty.Watermark, error) {
 	node, chain, err := findChain(ctx, config.Beacon, &network)
 	if err != nil {
-		return slashing.Watermark{}, err
+		return duty.Watermark{}, err
 	}
 	nodes, err := node.CurrentSlot(ctx)
 	ours, _ := chain.SlotAt(time.Now().Add(config.MaxClockSkew))

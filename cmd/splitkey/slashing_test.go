@@ -4,12 +4,11 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 )
 
-func (s *shell) writeHistory(path string, history watermarks, network cluster.Network) {
+func (s *shell) writeHistory(path string, history watermarks, network duty.Network) {
 	data, err := migrate.MarshalInterchange(history, network.GenesisValidatorsRoot)
 	s.must(err)
 	s.write(path, string(data))
@@ -21,7 +20,7 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	old, ahead := tbls.PublicKey{1}, tbls.PublicKey{2}
 	history := watermarks{old: {Source: 1, Target: 3, Slot: 5}, ahead: {Source: 8000, Target: 9000, Slot: 7}}
 	s.writeHistory("ours.json", history, record.Network)
-	s.writeHistory("theirs.json", history, cluster.Network{})
+	s.writeHistory("theirs.json", history, duty.Network{})
 	s.fails("slashing import --dir a theirs.json", "another network")
 	s.ok("slashing import --dir a ours.json --yes", "2 validators")
 	s.fails("slashing export --dir a a/keys.vault", "left as it is")
@@ -35,7 +34,7 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	got, err := readHistory("all.json", record.Network)
 	s.must(err)
 	// The chain began in epoch 1000.
-	present := slashing.Watermark{Source: 999, Target: 1001, Slot: 2001}
+	present := duty.Watermark{Source: 999, Target: 1001, Slot: 2001}
 	if got[old].Max(present) != got[old] || got[ahead].Max(present).Max(history[ahead]) != got[ahead] {
 		t.Errorf("exported %v", got)
 	}
@@ -44,15 +43,15 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 func TestAHistoryOfTheFutureIsImportedOnlyIfConfirmed(t *testing.T) {
 	s := newShell(t)
 	record := s.newOperator("a")
-	write := func(watermark slashing.Watermark) {
+	write := func(watermark duty.Watermark) {
 		s.writeHistory("history.json", watermarks{{1}: watermark}, record.Network)
 	}
-	for _, watermark := range []slashing.Watermark{{Target: 99999999999}, {Source: 5000, Target: 3}, {Slot: 9000}} {
+	for _, watermark := range []duty.Watermark{{Target: 99999999999}, {Source: 5000, Target: 3}, {Slot: 9000}} {
 		write(watermark)
 		s.fails("slashing import --dir a history.json", "reaches into the future")
 	}
 	s.ok("slashing export --dir a disk.json --disk-only", "0 validators")
-	write(slashing.Watermark{Source: 998, Target: 1000, Slot: 2000})
+	write(duty.Watermark{Source: 998, Target: 1000, Slot: 2000})
 	s.ok("slashing import --dir a history.json", "1 validator")
 	t.Setenv("SPLITKEY_BEACON", "http://127.0.0.1:1")
 	s.fails("slashing import --dir a history.json", "cannot be compared")

@@ -25,15 +25,6 @@ func Union(lists ...[]OperatorID) []OperatorID {
 	return slices.Compact(ids)
 }
 
-// Network names the chain that the validators are on.
-type Network struct {
-	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root" codec:"1,genesis_validators_root"`
-	GenesisForkVersion    duty.Version `json:"genesis_fork_version" codec:"2,genesis_fork_version"`
-}
-
-// NetworkOf returns the network of a chain.
-func NetworkOf(c *duty.Chain) Network { return Network{c.GenesisValidatorsRoot, c.GenesisForkVersion} }
-
 // Operator is a holder of shares.
 type Operator struct {
 	ID       OperatorID
@@ -95,7 +86,7 @@ func committeeID(members []OperatorID) CommitteeID {
 
 // Cluster is a checked set of operators and validators. What its methods return must not be changed.
 type Cluster struct {
-	Network Network
+	Network duty.Network
 
 	operators  []Operator
 	validators []*Validator
@@ -107,7 +98,7 @@ type Cluster struct {
 
 // New checks a cluster's shape. It does no curve arithmetic: whether the shares fit the keys is not its concern.
 // It keeps the slices inside each operator and validator.
-func New(network Network, operators []Operator, validators []Validator) (*Cluster, error) {
+func New(network duty.Network, operators []Operator, validators []Validator) (*Cluster, error) {
 	c, malformed := Sift(network, slices.Clone(operators), slices.Clone(validators))
 	if err := cmp.Or(c.checkOperators(), malformed); err != nil {
 		return nil, err
@@ -117,7 +108,7 @@ func New(network Network, operators []Operator, validators []Validator) (*Cluste
 
 // Sift always returns a cluster. It leaves out the malformed validators, so that they cannot stop the
 // others, and says what is wrong with the first. It takes over both slices, and the operators on trust.
-func Sift(network Network, operators []Operator, validators []Validator) (*Cluster, error) {
+func Sift(network duty.Network, operators []Operator, validators []Validator) (*Cluster, error) {
 	c := assemble(network, operators, validators)
 	malformed, err := c.checkValidators()
 	if err != nil {
@@ -127,7 +118,7 @@ func Sift(network Network, operators []Operator, validators []Validator) (*Clust
 }
 
 // assemble takes over both slices, sorts them, and forms the committees.
-func assemble(network Network, operators []Operator, validators []Validator) *Cluster {
+func assemble(network duty.Network, operators []Operator, validators []Validator) *Cluster {
 	slices.SortFunc(operators, func(a, b Operator) int { return cmp.Compare(a.ID, b.ID) })
 	slices.SortFunc(validators, byIndexAndGeneration)
 	c := &Cluster{

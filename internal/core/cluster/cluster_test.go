@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-var network = Network{duty.Root{1}, duty.Version{2}}
+var network = duty.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: duty.Version{2}}
 
 // parts gives nine operators, of which the last has no seat, and three validators, two on the same set.
 func parts() (operators []Operator, validators []Validator) {

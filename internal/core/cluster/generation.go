@@ -7,19 +7,11 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// Watermark parts what a validator signs in two. Votes under it have a source of at most Source and a target below Target,
-// and blocks a slot below Slot; those over it have at least each. So nothing under it conflicts with anything over it.
-type Watermark struct {
-	Source duty.Epoch `json:"source" codec:"1,source"`
-	Target duty.Epoch `json:"target" codec:"2,target"`
-	Slot   duty.Slot  `json:"slot" codec:"3,slot"`
-}
-
 // GenerationBounds is the time for which one sharing of a key is in office. Its zero value is for ever.
 type GenerationBounds struct {
-	Generation   uint32    // how often the key had been reshared
-	LowWatermark Watermark // all that its shares sign lies over this,
-	SigningLimit Watermark // and under this, if it is Capped
+	Generation   uint32         // how often the key had been reshared
+	LowWatermark duty.Watermark // all that its shares sign lies over this,
+	SigningLimit duty.Watermark // and under this, if it is Capped
 }
 
 // HasSigningLimit reports whether the term has an end.

@@ -72,7 +72,7 @@ type member struct {
 
 // newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
 func newNetwork(t testing.TB, size int, successors ...uint32) *network {
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Successors: map[int][]uint32{}}
+	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Successors: map[int][]uint32{}}
 	var ids []uint32
 	for id := range slices.Max(append([]uint32{uint32(size)}, successors...)) {
 		ids, order.Addresses = append(ids, id+1), append(order.Addresses, fmt.Sprint("127.0.0.1:", id+1))

@@ -15,7 +15,7 @@ import (
 )
 
 // handover is at the start of the second epoch.
-var handover = cluster.Watermark{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
+var handover = duty.Watermark{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
 
 // handedOver returns the cluster with both terms of every validator.
 func (n *network) handedOver() *cluster.Cluster {
@@ -121,7 +121,7 @@ func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
 	n.reseat(c)
 	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
 	vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
-	right := wire.WatermarkOf(c.Generations(5)[len(c.Generations(5))-1], slashing.Watermark{})
+	right := wire.WatermarkOf(c.Generations(5)[len(c.Generations(5))-1], duty.Watermark{})
 	otherGeneration, otherKey := right, right
 	otherGeneration.Generation--
 	otherKey.Key[0]++

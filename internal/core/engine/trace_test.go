@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -132,7 +131,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 		},
 		"a conflict": func(r roles) (*member, string) {
 			v := r.third.Cluster.Validator(0)
-			r.third.Guard.SetSigningLimit(v, slashing.Watermark{})
+			r.third.Guard.SetSigningLimit(v, duty.Watermark{})
 			return r.third, "refused, with a detail"
 		},
 		"a wrong clock": func(r roles) (*member, string) {

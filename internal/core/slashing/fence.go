@@ -12,21 +12,21 @@ import (
 // and comes down only as far as the other members show to be safe.
 type fence struct {
 	slot    duty.Slot
-	worst   Watermark
+	worst   duty.Watermark
 	tallies map[cluster.GenerationID]*tally // nil until there is a fence
 }
 
 // tally is the catch-up of one term of a validator. Its members can speak only for what was signed in it.
 type tally struct {
-	answers   []Watermark // from the 3f others. A missing answer counts as the worst.
-	heard     uint16      // bit i: answers[i] is not missing
-	watermark Watermark
+	answers   []duty.Watermark // from the 3f others. A missing answer counts as the worst.
+	heard     uint16           // bit i: answers[i] is not missing
+	watermark duty.Watermark
 }
 
 // Worst returns the floor that lies above all that can have been signed up to and including a slot.
-func Worst(c *duty.Chain, s duty.Slot) Watermark {
+func Worst(c *duty.Chain, s duty.Slot) duty.Watermark {
 	epoch := c.EpochOf(s)
-	return Watermark{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
+	return duty.Watermark{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
 }
 
 func newFence(c *duty.Chain, s duty.Slot) fence {
@@ -34,7 +34,7 @@ func newFence(c *duty.Chain, s duty.Slot) fence {
 	return fence{slot: s, worst: worst, tallies: map[cluster.GenerationID]*tally{}}
 }
 
-func (f *fence) watermark(v *cluster.Validator) Watermark {
+func (f *fence) watermark(v *cluster.Validator) duty.Watermark {
 	if t := f.tallies[v.GenerationID()]; t != nil {
 		return t.watermark
 	}
@@ -45,10 +45,10 @@ func (f *fence) watermark(v *cluster.Validator) Watermark {
 //
 // A signature that exists or could be completed has at least f honest signers among the others,
 // and each answers at least that high. So the f-th highest answer covers it, whatever liars say.
-func (f *fence) hear(v *cluster.Validator, other int, answer Watermark) {
+func (f *fence) hear(v *cluster.Validator, other int, answer duty.Watermark) {
 	t := f.tallies[v.GenerationID()]
 	if t == nil {
-		t = &tally{answers: slices.Repeat([]Watermark{f.worst}, len(v.Operators)-1), watermark: f.worst}
+		t = &tally{answers: slices.Repeat([]duty.Watermark{f.worst}, len(v.Operators)-1), watermark: f.worst}
 		f.tallies[v.GenerationID()] = t
 	}
 	t.heard |= 1 << other
@@ -57,12 +57,12 @@ func (f *fence) hear(v *cluster.Validator, other int, answer Watermark) {
 	kept.Source, kept.Target = min(kept.Source, answer.Source), min(kept.Target, answer.Target)
 
 	rank := v.Committee().F()
-	t.watermark.Source = min(f.worst.Source, t.highest(rank, func(a Watermark) duty.Epoch { return a.Source }))
-	t.watermark.Target = min(f.worst.Target, t.highest(rank, func(a Watermark) duty.Epoch { return a.Target }))
+	t.watermark.Source = min(f.worst.Source, t.highest(rank, func(a duty.Watermark) duty.Epoch { return a.Source }))
+	t.watermark.Target = min(f.worst.Target, t.highest(rank, func(a duty.Watermark) duty.Epoch { return a.Target }))
 }
 
 // highest returns the rank-th highest of one field of the answers, counting from 1.
-func (t *tally) highest(rank int, field func(Watermark) duty.Epoch) duty.Epoch {
+func (t *tally) highest(rank int, field func(duty.Watermark) duty.Epoch) duty.Epoch {
 	epochs := make([]duty.Epoch, 0, 12)
 	for _, a := range t.answers {
 		epochs = append(epochs, field(a))

@@ -13,7 +13,7 @@ import (
 
 func (s seat) hears(slot duty.Slot, source, target duty.Epoch, from ...cluster.OperatorID) {
 	for _, id := range from {
-		s.Hear(slot, s.validator, s.self, id, slashing.Watermark{Source: source, Target: target})
+		s.Hear(slot, s.validator, s.self, id, duty.Watermark{Source: source, Target: target})
 	}
 }
 

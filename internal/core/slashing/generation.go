@@ -8,20 +8,20 @@ import (
 // SetSigningLimit ends a term, and returns its ceiling: all that we have signed or will sign in it lies under that. It is the
 // one asked for, unless we may have signed higher. A term's first ceiling stays, since it may have been promised.
 // The guard forgets it at a restart, so it must be on disk, as the term's, before anyone else hears of it.
-func (g *Guard) SetSigningLimit(v *cluster.Validator, asked Watermark) Watermark {
+func (g *Guard) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) duty.Watermark {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if promised, capped := g.limits[v.GenerationID()]; capped {
-		return Watermark(promised)
+		return promised
 	}
 	if v.HasSigningLimit() {
-		return Watermark(v.SigningLimit)
+		return v.SigningLimit
 	}
 	limit := asked.Max(g.watermark(v))
 	// It is put at an epoch's start, so that each epoch's duties of every kind have one committee.
 	limit.Target = max(limit.Target, g.chain.EpochOf(max(limit.Slot, 1)-1)+1)
 	limit.Slot = max(limit.Slot, g.chain.FirstSlot(limit.Target))
-	g.limits[v.GenerationID()] = cluster.Watermark(limit)
+	g.limits[v.GenerationID()] = limit
 	return limit
 }
 
@@ -29,7 +29,7 @@ func (g *Guard) SetSigningLimit(v *cluster.Validator, asked Watermark) Watermark
 func (g *Guard) inGeneration(v *cluster.Validator, s duty.Slot, m duty.Message) bool {
 	epoch := g.chain.EpochOf(s)
 	under := func(t cluster.GenerationBounds) bool {
-		return !t.HasSigningLimit() || !t.EndedBefore(epoch) && Watermark(t.SigningLimit).Max(watermarkAfter(m)) == Watermark(t.SigningLimit)
+		return !t.HasSigningLimit() || !t.EndedBefore(epoch) && t.SigningLimit.Max(watermarkAfter(m)) == t.SigningLimit
 	}
-	return epoch >= v.LowWatermark.Target && Watermark(v.LowWatermark).admits(m) && under(v.GenerationBounds) && under(cluster.GenerationBounds{SigningLimit: g.limits[v.GenerationID()]})
+	return epoch >= v.LowWatermark.Target && admits(v.LowWatermark, m) && under(v.GenerationBounds) && under(cluster.GenerationBounds{SigningLimit: g.limits[v.GenerationID()]})
 }

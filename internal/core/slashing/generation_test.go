@@ -8,16 +8,16 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-func (s seat) capsAt(asked slashing.Watermark, source, target duty.Epoch) {
+func (s seat) capsAt(asked duty.Watermark, source, target duty.Epoch) {
 	s.t.Helper()
-	if got, want := s.SetSigningLimit(s.validator, asked), (slashing.Watermark{Source: source, Target: target, Slot: decimalChain.FirstSlot(target)}); got != want {
+	if got, want := s.SetSigningLimit(s.validator, asked), (duty.Watermark{Source: source, Target: target, Slot: decimalChain.FirstSlot(target)}); got != want {
 		s.t.Fatalf("ceiling %+v, want %+v", got, want)
 	}
 }
 
 func TestGenerationSignsOnlyBetweenItsWatermarkAndItsLimit(t *testing.T) {
 	s := newSeat(t)
-	s.validator.GenerationBounds = cluster.GenerationBounds{LowWatermark: cluster.Watermark{Source: 3, Target: 5, Slot: 52}, SigningLimit: cluster.Watermark{Source: 4, Target: 7, Slot: 70}}
+	s.validator.GenerationBounds = cluster.GenerationBounds{LowWatermark: duty.Watermark{Source: 3, Target: 5, Slot: 52}, SigningLimit: duty.Watermark{Source: 4, Target: 7, Slot: 70}}
 	s.hasWatermark(3, 5, 52)
 	s.records(49, duty.RandaoReveal{Epoch: 4}, slashing.ErrOutsideGeneration)
 	s.votes(49, 3, slashing.ErrOutsideGeneration)
@@ -34,7 +34,7 @@ func TestGenerationSignsOnlyBetweenItsWatermarkAndItsLimit(t *testing.T) {
 }
 
 func TestLimitCoversAllThatMayHaveBeenSigned(t *testing.T) {
-	low := slashing.Watermark{Source: 1, Target: 2}
+	low := duty.Watermark{Source: 1, Target: 2}
 	for _, test := range []struct {
 		before         func(seat)
 		source, target duty.Epoch
@@ -43,7 +43,7 @@ func TestLimitCoversAllThatMayHaveBeenSigned(t *testing.T) {
 		{func(s seat) { s.votes(53, 3, nil) }, 3, 6},
 		{func(s seat) { s.proposes(60, nil) }, 1, 7},
 		{func(s seat) { s.Fence(53) }, 4, 6},
-		{func(s seat) { s.validator.LowWatermark = cluster.Watermark{Source: 7, Target: 9, Slot: 90} }, 7, 9},
+		{func(s seat) { s.validator.LowWatermark = duty.Watermark{Source: 7, Target: 9, Slot: 90} }, 7, 9},
 	} {
 		s := newSeat(t)
 		test.before(s)
@@ -53,8 +53,8 @@ func TestLimitCoversAllThatMayHaveBeenSigned(t *testing.T) {
 
 func TestCapHoldsAtOnceAndForGood(t *testing.T) {
 	s := newSeat(t)
-	s.capsAt(slashing.Watermark{Source: 4, Target: 6}, 4, 6)
-	s.capsAt(slashing.Watermark{Source: 8, Target: 10}, 4, 6)
+	s.capsAt(duty.Watermark{Source: 4, Target: 6}, 4, 6)
+	s.capsAt(duty.Watermark{Source: 8, Target: 10}, 4, 6)
 	s.Fence(53)
 	s.Vouch()
 	s.votes(59, 4, nil)

@@ -25,13 +25,13 @@ type Guard struct {
 
 	mu       sync.Mutex
 	fence    fence
-	promised duty.Slot                                  // peers were told that we sign nothing slashable below this slot
-	limits   map[cluster.GenerationID]cluster.Watermark // from Cap
+	promised duty.Slot                               // peers were told that we sign nothing slashable below this slot
+	limits   map[cluster.GenerationID]duty.Watermark // from Cap
 }
 
 // NewGuard returns a guard with no fence yet. Only before genesis may it stay so.
 func NewGuard(store *Store, chain *duty.Chain) *Guard {
-	return &Guard{store: store, chain: chain, limits: map[cluster.GenerationID]cluster.Watermark{}}
+	return &Guard{store: store, chain: chain, limits: map[cluster.GenerationID]duty.Watermark{}}
 }
 
 // Fence assumes that anything may have been signed up to and including a slot. It replaces the last fence.
@@ -42,7 +42,7 @@ func (g *Guard) Fence(s duty.Slot) {
 }
 
 // Hear takes what another member answered to operator self for slot s. An answer counts for no other slot's fence.
-func (g *Guard) Hear(s duty.Slot, v *cluster.Validator, self, from cluster.OperatorID, answer Watermark) {
+func (g *Guard) Hear(s duty.Slot, v *cluster.Validator, self, from cluster.OperatorID, answer duty.Watermark) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	other, own := v.X(from), v.X(self)
@@ -82,14 +82,14 @@ func (g *Guard) open(s duty.Slot, k duty.Kind) bool {
 }
 
 // Watermark returns what we obey and answer for a validator.
-func (g *Guard) Watermark(v *cluster.Validator) Watermark {
+func (g *Guard) Watermark(v *cluster.Validator) duty.Watermark {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.watermark(v)
 }
 
-func (g *Guard) watermark(v *cluster.Validator) Watermark {
-	return g.store.Watermark(v.PublicKey).Max(g.fence.watermark(v)).Max(Watermark(v.LowWatermark))
+func (g *Guard) watermark(v *cluster.Validator) duty.Watermark {
+	return g.store.Watermark(v.PublicKey).Max(g.fence.watermark(v)).Max(v.LowWatermark)
 }
 
 // Allows returns why a validator may not sign a message in slot s.
@@ -105,9 +105,9 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 		return ErrClosed
 	case !g.inGeneration(v, s, m):
 		return ErrOutsideGeneration
-	case !g.store.Watermark(v.PublicKey).admits(m):
+	case !admits(g.store.Watermark(v.PublicKey), m):
 		return ErrConflict
-	case !g.fence.watermark(v).admits(m):
+	case !admits(g.fence.watermark(v), m):
 		return ErrFenced
 	}
 	return nil
@@ -118,7 +118,7 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 func (g *Guard) Holders(v *cluster.Validator, self cluster.OperatorID, m duty.Message) (holders []cluster.OperatorID, answered int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.fence.worst.admits(m) || g.fence.watermark(v).admits(m) {
+	if admits(g.fence.worst, m) || admits(g.fence.watermark(v), m) {
 		return nil, 0
 	}
 	t, other := g.fence.tallies[v.GenerationID()], 0
@@ -126,7 +126,7 @@ func (g *Guard) Holders(v *cluster.Validator, self cluster.OperatorID, m duty.Me
 		if id != self {
 			if t == nil || t.heard&(1<<other) == 0 {
 				holders = append(holders, id)
-			} else if !t.answers[other].admits(m) {
+			} else if !admits(t.answers[other], m) {
 				holders, answered = slices.Insert(holders, answered, id), answered+1
 			}
 			other++
@@ -143,7 +143,7 @@ func (g *Guard) Record(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 	if err := g.allows(v, s, m); err != nil {
 		return err
 	}
-	if after := watermarkAfter(m); after != (Watermark{}) {
+	if after := watermarkAfter(m); after != (duty.Watermark{}) {
 		g.store.Raise(v.PublicKey, after)
 	}
 	return nil
@@ -154,7 +154,7 @@ func (g *Guard) Commit() error { return g.store.Commit() }
 
 // admits holds the slashing rules. Targets only rise, so no vote is a double or is
 // surrounded by an earlier one; sources never fall, so none surrounds an earlier one.
-func (f Watermark) admits(m duty.Message) bool {
+func admits(f duty.Watermark, m duty.Message) bool {
 	switch m := m.(type) {
 	case duty.Attestation:
 		return m.Source.Epoch >= f.Source && m.Target.Epoch >= f.Target
@@ -165,12 +165,12 @@ func (f Watermark) admits(m duty.Message) bool {
 }
 
 // watermarkAfter returns the floor that rules out all that conflicts with a message.
-func watermarkAfter(m duty.Message) Watermark {
+func watermarkAfter(m duty.Message) duty.Watermark {
 	switch m := m.(type) {
 	case duty.Attestation:
-		return Watermark{Source: m.Source.Epoch, Target: m.Target.Epoch + 1}
+		return duty.Watermark{Source: m.Source.Epoch, Target: m.Target.Epoch + 1}
 	case duty.Header:
-		return Watermark{Slot: m.Slot + 1}
+		return duty.Watermark{Slot: m.Slot + 1}
 	}
-	return Watermark{}
+	return duty.Watermark{}
 }

@@ -68,7 +68,7 @@ func (s seat) proposes(slot duty.Slot, want error) {
 
 func (s seat) hasWatermark(source, target duty.Epoch, slot duty.Slot) {
 	s.t.Helper()
-	if got, want := s.Watermark(s.validator), (slashing.Watermark{Source: source, Target: target, Slot: slot}); got != want {
+	if got, want := s.Watermark(s.validator), (duty.Watermark{Source: source, Target: target, Slot: slot}); got != want {
 		s.t.Fatalf("floor %+v, want %+v", got, want)
 	}
 }

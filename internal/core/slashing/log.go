@@ -94,7 +94,7 @@ func decodeEntries(log []byte) (table, error) {
 		b := body[i*entrySize:][:entrySize]
 		switch first, last := b[0], b[entrySize-1]; {
 		case last == entryMark && endsInChecksum(b[:entrySize-1]):
-			watermark := Watermark{duty.Epoch(order.Uint64(b[49:])), duty.Epoch(order.Uint64(b[57:])), duty.Slot(order.Uint64(b[65:]))}
+			watermark := duty.Watermark{Source: duty.Epoch(order.Uint64(b[49:])), Target: duty.Epoch(order.Uint64(b[57:])), Slot: duty.Slot(order.Uint64(b[65:]))}
 			watermarks.raise(entry{tbls.PublicKey(b[1:]), watermark})
 			settled = max(settled, order.Uint32(b[73:]))
 		case first == 0 || last == 0:

@@ -64,12 +64,12 @@ func Open(fs disk.FS, owner Owner) (*Store, error) {
 }
 
 // Read returns the floors in fs, whoever owns them, and changes nothing. A corrupt store gives ErrCorrupt.
-func Read(fs disk.FS) (map[tbls.PublicKey]Watermark, error) {
+func Read(fs disk.FS) (map[tbls.PublicKey]duty.Watermark, error) {
 	t, err := load(fs, func(Owner) error { return nil })
 	if err != nil {
 		return nil, err
 	}
-	watermarks := make(map[tbls.PublicKey]Watermark, len(t.entries))
+	watermarks := make(map[tbls.PublicKey]duty.Watermark, len(t.entries))
 	for _, e := range t.entries {
 		watermarks[e.validator] = e.watermark
 	}
@@ -121,14 +121,14 @@ func freeName(fs disk.FS) (string, error) {
 func (s *Store) SetAside() string { return s.asideName }
 
 // Watermark returns a validator's floor, with what is raised but not yet committed. It never waits for the disk.
-func (s *Store) Watermark(validator tbls.PublicKey) Watermark {
+func (s *Store) Watermark(validator tbls.PublicKey) duty.Watermark {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	return s.watermarks.watermark(validator)
 }
 
 // Raise lifts a validator's floor to at least f, in memory. Nothing may rely on it before the next Commit.
-func (s *Store) Raise(validator tbls.PublicKey, f Watermark) {
+func (s *Store) Raise(validator tbls.PublicKey, f duty.Watermark) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	if e := (entry{validator, f}); s.watermarks.raise(e) {

@@ -28,7 +28,7 @@ const (
 
 var storeOwner = slashing.Owner{Network: duty.Root{1}, Identity: [32]byte{2}}
 
-type watermarks = map[tbls.PublicKey]slashing.Watermark
+type watermarks = map[tbls.PublicKey]duty.Watermark
 
 func noError(t testing.TB, err error) {
 	t.Helper()
@@ -48,7 +48,7 @@ func openStore(t testing.TB, fs disk.FS) *slashing.Store {
 func raiseAll(s *slashing.Store, raised watermarks, n, level int) {
 	for i := range n {
 		key := tbls.PublicKey{byte(i), byte(i >> 8)}
-		raised[key] = slashing.Watermark{Source: duty.Epoch(level), Target: duty.Epoch(level + 2), Slot: duty.Slot(level*32 + i)}
+		raised[key] = duty.Watermark{Source: duty.Epoch(level), Target: duty.Epoch(level + 2), Slot: duty.Slot(level*32 + i)}
 		s.Raise(key, raised[key])
 	}
 }
@@ -111,12 +111,12 @@ func newHistory(t testing.TB) history {
 func TestWatermarksOnlyRiseAndSurviveOnARealDisk(t *testing.T) {
 	fs, err := disk.OS(t.TempDir())
 	noError(t, err)
-	key, want := tbls.PublicKey{1}, slashing.Watermark{Source: 5, Target: 9, Slot: 1 << 40}
+	key, want := tbls.PublicKey{1}, duty.Watermark{Source: 5, Target: 9, Slot: 1 << 40}
 	s := openStore(t, fs)
-	s.Raise(key, slashing.Watermark{Source: 5, Target: 7})
-	s.Raise(key, slashing.Watermark{Source: 2, Target: 9})
-	s.Raise(key, slashing.Watermark{Slot: 1 << 40})
-	if s.Watermark(key) != want || s.Watermark(tbls.PublicKey{2}) != (slashing.Watermark{}) {
+	s.Raise(key, duty.Watermark{Source: 5, Target: 7})
+	s.Raise(key, duty.Watermark{Source: 2, Target: 9})
+	s.Raise(key, duty.Watermark{Slot: 1 << 40})
+	if s.Watermark(key) != want || s.Watermark(tbls.PublicKey{2}) != (duty.Watermark{}) {
 		t.Errorf("before the commit: %v", s.Watermark(key))
 	}
 	noError(t, errors.Join(s.Commit(), s.Close()))

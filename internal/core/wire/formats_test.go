@@ -7,15 +7,13 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	stored "github.com/splitkey/splitkey/internal/lab/samples"
 )
 
 func TestSampleFrames(t *testing.T) {
-	watermark := wire.ValidatorWatermark{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Watermark: slashing.Watermark{Source: 4, Target: 5, Slot: 6}}
+	watermark := wire.ValidatorWatermark{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Watermark: duty.Watermark{Source: 4, Target: 5, Slot: 6}}
 	for name, want := range map[string]wire.Frame{
 		"consensus":          consensus(1, 2, attestation.Bytes()),
 		"partial-signatures": partials(attestation, 2),
@@ -30,6 +28,6 @@ func TestSampleFrames(t *testing.T) {
 		}
 	}
 	// A QBFT report's signature covers the instance's name.
-	name := instance(duty.KindAttestation).Name(cluster.Network{GenesisValidatorsRoot: duty.Root{9, 31: 10}})
+	name := instance(duty.KindAttestation).Name(duty.Network{GenesisValidatorsRoot: duty.Root{9, 31: 10}})
 	stored.Same(t, fmt.Sprintf("instance-name.v%d.bin", p2p.Version), name)
 }

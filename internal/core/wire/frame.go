@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -44,7 +43,7 @@ func InstanceOf(c *cluster.Committee, d duty.Duty) Instance {
 }
 
 // Name is what the instance's reports are signed for.
-func (id Instance) Name(network cluster.Network) []byte {
+func (id Instance) Name(network duty.Network) []byte {
 	name := append(network.GenesisValidatorsRoot[:], id.Committee[:]...)
 	name = append(binary.BigEndian.AppendUint64(name, uint64(id.Slot)), byte(id.Kind))
 	if id.Kind.Parted() {
@@ -87,11 +86,11 @@ type ValidatorWatermark struct {
 	Validator  duty.ValidatorIndex
 	Key        [8]byte // how its public key ends: the index is only a beacon node's word
 	Generation uint32  // of the term that the sender speaks for
-	slashing.Watermark
+	duty.Watermark
 }
 
 // WatermarkOf returns the entry for a validator's term.
-func WatermarkOf(v *cluster.Validator, watermark slashing.Watermark) ValidatorWatermark {
+func WatermarkOf(v *cluster.Validator, watermark duty.Watermark) ValidatorWatermark {
 	return ValidatorWatermark{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, watermark}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -49,7 +48,7 @@ func consensus(reports, votes int, value []byte) *wire.Consensus {
 
 func answer(watermarks int) *wire.Answer {
 	const most = math.MaxUint64
-	watermark := wire.ValidatorWatermark{Validator: most, Watermark: slashing.Watermark{Source: most - 1, Target: most - 2, Slot: most - 3}}
+	watermark := wire.ValidatorWatermark{Validator: most, Watermark: duty.Watermark{Source: most - 1, Target: most - 2, Slot: most - 3}}
 	return &wire.Answer{Slot: 70, Final: true, Watermarks: slices.Repeat([]wire.ValidatorWatermark{watermark}, watermarks)}
 }
 
@@ -143,12 +142,12 @@ func TestHostileFramesAreMalformed(t *testing.T) {
 }
 
 func TestInstanceNamesDiffer(t *testing.T) {
-	base, network := instance(duty.KindAttestation), cluster.Network{}
+	base, network := instance(duty.KindAttestation), duty.Network{}
 	committee, slot := base, base
 	committee.Committee[7]++
 	slot.Slot += 1 << 32
 	for what, name := range map[string][]byte{
-		"network":   base.Name(cluster.Network{GenesisValidatorsRoot: duty.Root{31: 1}}),
+		"network":   base.Name(duty.Network{GenesisValidatorsRoot: duty.Root{31: 1}}),
 		"committee": committee.Name(network),
 		"slot":      slot.Name(network),
 		"kind":      instance(duty.KindProposal).Name(network),

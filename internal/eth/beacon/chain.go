@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -55,7 +54,7 @@ type fork struct {
 }
 
 // Require refuses the nodes of any other network. It comes before all other calls; without it, the first node to answer sets the network.
-func (c *Client) Require(network cluster.Network) {
+func (c *Client) Require(network duty.Network) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.required = &network
@@ -125,7 +124,7 @@ func (n *node) readChain(ctx context.Context) (*duty.Chain, error) {
 func (c *Client) adopt(n *node, theirs *duty.Chain) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	network := cluster.NetworkOf(theirs)
+	network := theirs.Network()
 	if want := cmp.Or(c.required, &network); network != *want {
 		return fmt.Errorf("it is on network %v with genesis fork %v, not on %v with %v",
 			network.GenesisValidatorsRoot, network.GenesisForkVersion, want.GenesisValidatorsRoot, want.GenesisForkVersion)

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -23,7 +22,7 @@ type Client struct {
 
 	chain     atomic.Pointer[duty.Chain]
 	mu        sync.Mutex
-	required  *cluster.Network
+	required  *duty.Network
 	schedules map[*node][]duty.Fork // the forks, as each node last gave them
 }
 

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -25,7 +24,7 @@ const testSlot = time.Second
 var (
 	electraVersion, fuluVersion, unknownVersion = duty.Version{5}, duty.Version{6}, duty.Version{7}
 
-	testNetwork = cluster.Network{GenesisValidatorsRoot: duty.Root{1}}
+	testNetwork = duty.Network{GenesisValidatorsRoot: duty.Root{1}}
 )
 
 // rig is some beacon nodes and a listener, on synctest's clock. Its own node is the first.

@@ -4,7 +4,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -83,7 +82,7 @@ type Receipt struct {
 // HandoverRequest asks a former member to stop, at the ceiling or as soon after as it can, in favour of a record.
 type HandoverRequest struct {
 	manifest.PendingReshare `codec:"1,pending_reshare"`
-	SigningLimit            slashing.Watermark `codec:"2,signing_limit"`
+	SigningLimit            duty.Watermark `codec:"2,signing_limit"`
 	Unknown                 codec.Unknown
 }
 

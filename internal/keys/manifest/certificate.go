@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -33,8 +32,8 @@ type handoverStatement struct {
 
 // importWatermark is the choice that the owner of an imported key proves.
 type importWatermark struct {
-	Record       Digest             `codec:"1,record_digest"`
-	LowWatermark slashing.Watermark `codec:"2,low_watermark"`
+	Record       Digest         `codec:"1,record_digest"`
+	LowWatermark duty.Watermark `codec:"2,low_watermark"`
 }
 
 // Member is an operator in a committee.
@@ -168,7 +167,7 @@ func (r *Sharing) Follows(c *Certificate) bool {
 // Handover is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
 type Handover struct {
 	From         cluster.OperatorID `codec:"1,from"`
-	SigningLimit slashing.Watermark `codec:"2,signing_limit"`
+	SigningLimit duty.Watermark     `codec:"2,signing_limit"`
 	Signature    Signature          `codec:"3,signature"`
 	Unknown      codec.Unknown
 }
@@ -185,9 +184,9 @@ type Certificate struct {
 	Receipts  []Signature `codec:"2,receipts"` // by place
 	Handovers []Handover  `codec:"3,handovers"`
 	// LowWatermark lies above all that the key signed before. Its Target is the first epoch of these members.
-	LowWatermark      slashing.Watermark `codec:"4,low_watermark"`
-	Signature         Signature          `codec:"5,signature"`
-	GuardianSignature Signature          `codec:"6,guardian_signature"` // for a resharing
+	LowWatermark      duty.Watermark `codec:"4,low_watermark"`
+	Signature         Signature      `codec:"5,signature"`
+	GuardianSignature Signature      `codec:"6,guardian_signature"` // for a resharing
 	// Owner shows, for an import, that whoever has the whole key chose the floor. A thief of the pool key could lower it, or raise it out of reach.
 	Owner   tbls.Proof `codec:"7,owner_proof"`
 	Unknown codec.Unknown
@@ -203,7 +202,7 @@ func (c *Certificate) owned() []byte {
 }
 
 // SetLowWatermark gives an import its floor, which is then to be sealed.
-func (c *Certificate) SetLowWatermark(watermark slashing.Watermark, whole *tbls.SecretKey) (err error) {
+func (c *Certificate) SetLowWatermark(watermark duty.Watermark, whole *tbls.SecretKey) (err error) {
 	c.LowWatermark = watermark
 	c.Owner, err = whole.Prove(c.owned(), rand.Reader)
 	return err
@@ -213,7 +212,7 @@ func (c *Certificate) SetLowWatermark(watermark slashing.Watermark, whole *tbls.
 func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	return cluster.Validator{
 		Pool:             c.Pool,
-		GenerationBounds: cluster.GenerationBounds{Generation: c.Generation, LowWatermark: cluster.Watermark(c.LowWatermark)},
+		GenerationBounds: cluster.GenerationBounds{Generation: c.Generation, LowWatermark: c.LowWatermark},
 		Index:            index, PublicKey: c.PublicKey, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti, Operators: c.Members.IDs(), Shares: c.Shares,
 	}
 }
@@ -246,7 +245,7 @@ func (c *Certificate) Verify() error {
 		return c.checkHandovers()
 	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.owned()):
 		return errors.New("the key's owner did not choose its floor")
-	case !c.Imported() && c.LowWatermark != slashing.Watermark{}:
+	case !c.Imported() && c.LowWatermark != duty.Watermark{}:
 		return errors.New("a new key has no floor")
 	}
 	return nil

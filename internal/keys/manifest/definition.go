@@ -7,7 +7,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -18,11 +17,11 @@ var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 1)
 
 // PoolDefinition is what a pool hands to operators, and what an operator agrees to when it serves the pool.
 type PoolDefinition struct {
-	Name       string          `codec:"1,name"`
-	Network    cluster.Network `codec:"2,network"`
-	Key        Key             `codec:"3,pool_key"`     // asks for everything
-	Guardian   Key             `codec:"4,guardian_key"` // is kept apart, and must join in whatever moves a share
-	Withdrawal duty.Address    `codec:"5,withdrawal_address"`
+	Name       string       `codec:"1,name"`
+	Network    duty.Network `codec:"2,network"`
+	Key        Key          `codec:"3,pool_key"`     // asks for everything
+	Guardian   Key          `codec:"4,guardian_key"` // is kept apart, and must join in whatever moves a share
+	Withdrawal duty.Address `codec:"5,withdrawal_address"`
 
 	// What a validator gets unless its plan says otherwise.
 	FeeRecipient duty.Address `codec:"6,fee_recipient"`

@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/samples"
@@ -20,7 +19,7 @@ import (
 // signedSamples returns the same statements at each call: a cluster file with a reshared validator and an
 // imported one, and the pending reshare that led to the first. Every statement is signed with these unknown fields in it.
 func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
-	random, network := rand.NewChaCha8([32]byte{}), cluster.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{8}}
+	random, network := rand.NewChaCha8([32]byte{}), duty.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{8}}
 	file := &ClusterFile{Unknown: unknown, Definition: must(PoolDefinition{
 		Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}, Graffiti: "hello", Unknown: unknown,
 	}.Sign(poolKey, guardianKey))}
@@ -40,7 +39,7 @@ func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
 			r.Shares = append(r.Shares, share.PublicKey())
 		}
 		change(&r)
-		c := &Certificate{Sharing: r, LowWatermark: slashing.Watermark{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
+		c := &Certificate{Sharing: r, LowWatermark: duty.Watermark{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
 		for _, m := range r.Members {
 			c.Receipts = append(c.Receipts, Sign(private(m.ID), r.Digest()))
 		}
@@ -51,7 +50,7 @@ func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
 		r.Generation, r.Former, r.Credentials, r.Gwei = 2, members[:4], deposit.Credentials{0: 1, 12: 1}, 32e9
 	})
 	for _, m := range reshared.Former {
-		r := Handover{From: m.ID, SigningLimit: slashing.Watermark{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
+		r := Handover{From: m.ID, SigningLimit: duty.Watermark{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
 		r.Signature = Sign(private(m.ID), r.Digest(reshared.Digest()))
 		reshared.Handovers = append(reshared.Handovers, r)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -30,7 +29,7 @@ var poolKey, guardianKey = private(100), private(101)
 func sample(stage string, change func(*ClusterFile, *Certificate)) *ClusterFile {
 	file := &ClusterFile{Definition: must(PoolDefinition{Name: "p", Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{1}}.Sign(poolKey, guardianKey))}
 	secret := must(tbls.GenerateKey(rand.Reader))
-	c := &Certificate{Sharing: Sharing{ValidatorParameters: file.Definition.DefaultParameters(), PublicKey: secret.PublicKey(), Generation: 1}, LowWatermark: slashing.Watermark{Source: 3, Target: 5, Slot: 160}}
+	c := &Certificate{Sharing: Sharing{ValidatorParameters: file.Definition.DefaultParameters(), PublicKey: secret.PublicKey(), Generation: 1}, LowWatermark: duty.Watermark{Source: 3, Target: 5, Slot: 160}}
 	file.Validators = []*Certificate{c}
 	for i, share := range must(tbls.Split(secret, 4, 3, rand.Reader)) {
 		id := cluster.OperatorID(i + 1)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 const maxLabels = 16
@@ -34,7 +35,7 @@ type OperatorRecord struct {
 	ID        cluster.OperatorID `codec:"1,id"`
 	Name      string             `codec:"2,name"`
 	Identity  Key                `codec:"3,identity"`
-	Network   cluster.Network    `codec:"4,network"`
+	Network   duty.Network       `codec:"4,network"`
 	Address   string             `codec:"5,address"`  // host:port, as peers and pools reach it
 	Capacity  int                `codec:"6,capacity"` // the most validators that it will serve, for all pools together
 	Labels    map[string]string  `codec:"7,labels"`

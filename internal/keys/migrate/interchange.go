@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -42,7 +41,7 @@ type (
 )
 
 // ParseInterchange returns, for each validator in a file, the floor that forbids all that could conflict with its history.
-func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.PublicKey]slashing.Watermark, error) {
+func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.PublicKey]duty.Watermark, error) {
 	var f interchangeFile
 	if err := json.Unmarshal(data, &f); err != nil {
 		return nil, fmt.Errorf("it is damaged, or no EIP-3076 history: %w", err)
@@ -55,7 +54,7 @@ func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.Pu
 	case *m.Network != genesisValidatorsRoot:
 		return nil, fmt.Errorf("it is of another network: its genesis validators root is %v, not %v", m.Network, genesisValidatorsRoot)
 	}
-	watermarks := make(map[tbls.PublicKey]slashing.Watermark, len(f.Data))
+	watermarks := make(map[tbls.PublicKey]duty.Watermark, len(f.Data))
 	for i, h := range f.Data {
 		watermark, err := h.watermark()
 		if err != nil {
@@ -66,7 +65,7 @@ func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.Pu
 	return watermarks, nil
 }
 
-func (h history) watermark() (watermark slashing.Watermark, err error) {
+func (h history) watermark() (watermark duty.Watermark, err error) {
 	if h.PublicKey == nil || h.Blocks == nil && h.Votes == nil {
 		return watermark, errors.New("no pubkey, or neither signed_blocks nor signed_attestations")
 	}
@@ -74,20 +73,20 @@ func (h history) watermark() (watermark slashing.Watermark, err error) {
 		if b.Slot == nil || *b.Slot == math.MaxUint64 {
 			return watermark, errors.New("a block with no possible slot")
 		}
-		watermark = watermark.Max(slashing.Watermark{Slot: *b.Slot + 1})
+		watermark = watermark.Max(duty.Watermark{Slot: *b.Slot + 1})
 	}
 	for _, v := range h.Votes {
 		if v.Source == nil || v.Target == nil || *v.Target == math.MaxUint64 {
 			return watermark, errors.New("an attestation with no possible source or target")
 		}
-		watermark = watermark.Max(slashing.Watermark{Source: *v.Source, Target: *v.Target + 1})
+		watermark = watermark.Max(duty.Watermark{Source: *v.Source, Target: *v.Target + 1})
 	}
 	return watermark, nil
 }
 
 // MarshalInterchange writes each floor as one block and one attestation, which need never have been signed.
 // They have no signing root, so no client will sign them again.
-func MarshalInterchange(watermarks map[tbls.PublicKey]slashing.Watermark, genesisValidatorsRoot duty.Root) ([]byte, error) {
+func MarshalInterchange(watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root) ([]byte, error) {
 	f := interchangeFile{Data: []history{}}
 	f.Metadata.Version, f.Metadata.Network = interchangeVersion, &genesisValidatorsRoot
 	for _, key := range slices.SortedFunc(maps.Keys(watermarks), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {

@@ -7,7 +7,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -52,15 +51,15 @@ func (v ValidatorShares) Held() bool { return v.Generations[0].Share != nil }
 type CertifiedShare struct {
 	manifest.Certificate `codec:"1,certificate"`
 	Share                *tbls.SecretKey          `codec:"2,share"`           // nil if we have none
-	SigningLimit         *slashing.Watermark      `codec:"3,signing_limit"`   // nil until we release it, or hear of its heir's certificate
+	SigningLimit         *duty.Watermark          `codec:"3,signing_limit"`   // nil until we release it, or hear of its heir's certificate
 	PendingReshare       *manifest.PendingReshare `codec:"4,pending_reshare"` // the one that we released it to
 	Unknown              codec.Unknown
 }
 
 // LowerSigningLimit brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.
-func (s *CertifiedShare) LowerSigningLimit(limit slashing.Watermark) {
+func (s *CertifiedShare) LowerSigningLimit(limit duty.Watermark) {
 	if old := s.SigningLimit; old != nil {
-		limit = slashing.Watermark{Source: min(old.Source, limit.Source), Target: min(old.Target, limit.Target), Slot: min(old.Slot, limit.Slot)}
+		limit = limit.Min(*old)
 	}
 	s.SigningLimit = &limit
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/samples"
@@ -65,7 +65,7 @@ func sampleContents(t *testing.T) *Contents {
 	c, pending := NewContents(identity, self), samples.Fill[PendingShare]()
 	c.Peers[8], c.Pending[pending.Digest()] = samples.Fill[manifest.OperatorRecord](), pending
 	handedOver := samples.Fill[CertifiedShare]()
-	handedOver.LowWatermark, handedOver.SigningLimit = slashing.Watermark{Source: 1, Target: 2, Slot: 64}, &slashing.Watermark{Source: 10, Target: 12, Slot: 384}
+	handedOver.LowWatermark, handedOver.SigningLimit = duty.Watermark{Source: 1, Target: 2, Slot: 64}, &duty.Watermark{Source: 10, Target: 12, Slot: 384}
 	c.Validators[tbls.PublicKey{1}] = ValidatorShares{
 		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []cluster.OperatorID{4}, Index: 70, Indexed: true,
 		Doppelganger: DoppelgangerCheck{State: DoppelgangerDetected, Epoch: 11},
@@ -121,7 +121,7 @@ func TestFieldsOfALaterReleaseSurviveASave(t *testing.T) {
 		}
 	})
 	change := func(c *Contents) bool {
-		c.Change(key, func(v *ValidatorShares) { v.Generations[0].LowerSigningLimit(slashing.Watermark{Target: 5}) })
+		c.Change(key, func(v *ValidatorShares) { v.Generations[0].LowerSigningLimit(duty.Watermark{Target: 5}) })
 		return true
 	}
 	l, fs, err := open(t, encoded(t, c))

@@ -15,7 +15,7 @@ import (
 func (s *CertifiedShare) ValidatorWithLimit(index duty.ValidatorIndex) cluster.Validator {
 	generation := s.Validator(index)
 	if s.SigningLimit != nil {
-		generation.SigningLimit = cluster.Watermark(*s.SigningLimit)
+		generation.SigningLimit = *s.SigningLimit
 		generation.SigningLimit.Target = max(generation.SigningLimit.Target, 1) // zero would stand for none
 	}
 	return generation

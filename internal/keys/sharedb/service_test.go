@@ -8,7 +8,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -56,10 +55,10 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 	}{
 		{func() {}, []int{0, 0, 0, 0}},
 		{func() {
-			c.Change(successor.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(slashing.Watermark{Target: 2}) })
+			c.Change(successor.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(duty.Watermark{Target: 2}) })
 		}, []int{0, 0, -1, -1}},
 		{func() {
-			c.Learn([]*manifest.Certificate{{Sharing: successor, LowWatermark: slashing.Watermark{Target: 3}}}, false)
+			c.Learn([]*manifest.Certificate{{Sharing: successor, LowWatermark: duty.Watermark{Target: 3}}}, false)
 		}, []int{0, 0, -1, 1}},
 		{func() { c.Erase(2) }, []int{0, 0, -1, 1}},
 		{func() { c.Erase(3) }, []int{-1, -1, -1, 1}},
@@ -79,7 +78,7 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 		"watched":              {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
 		"live elsewhere":       {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
 		"a ceiling of zero": {spoil: func(v *sharedb.ValidatorShares) {
-			v.Newest().LowerSigningLimit(slashing.Watermark{})
+			v.Newest().LowerSigningLimit(duty.Watermark{})
 		}},
 		"an impostor":     {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
 		"a share too few": {func(v *sharedb.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
@@ -104,7 +103,7 @@ func TestContentsComeBackFromTheVault(t *testing.T) {
 	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *sharedb.ValidatorShares) {
 		v.Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []cluster.OperatorID{9}
 		v.Newest().Receipts, v.Newest().PendingReshare = []manifest.Signature{{}, {1}}, &manifest.PendingReshare{Sharing: successor}
-		v.Newest().LowerSigningLimit(slashing.Watermark{Source: 1, Target: 2, Slot: 3})
+		v.Newest().LowerSigningLimit(duty.Watermark{Source: 1, Target: 2, Slot: 3})
 	})
 	disk, password := memdisk.New(), vault.PasswordOf("for tests only")
 	ok(sharedb.Create(disk, password, vault.Light, c))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -131,7 +130,7 @@ func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
 	high := a.gangRandom(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
 	for _, v := range a.Cluster.Validators() {
 		if v.X(asker) != 0 {
-			f := wire.WatermarkOf(v, slashing.Watermark{})
+			f := wire.WatermarkOf(v, duty.Watermark{})
 			if high {
 				f.Source, f.Target, f.Slot = math.MaxUint64, math.MaxUint64, math.MaxUint64
 			}

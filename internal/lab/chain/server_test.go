@@ -20,7 +20,6 @@ import (
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
@@ -43,7 +42,7 @@ type testbed struct {
 
 func newTestbed(t *testing.T, scenario string) *testbed {
 	plan := planOf("{" + scenario + "}")
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: ethspec.GenesisVersion}, Committees: plan.Committees}
+	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: ethspec.GenesisVersion}, Committees: plan.Committees}
 	for id := range plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("127.0.0.1:%d", 9000+id))
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -109,7 +108,7 @@ func (w *World) add(f scenario.Fault) {
 func (w *World) FirstSlot() duty.Slot { return w.first }
 
 // Chain returns the clock and the signing domain of a chain whose measured slot 0 begins at start.
-func (w *World) Chain(start time.Time, network cluster.Network) *duty.Chain {
+func (w *World) Chain(start time.Time, network duty.Network) *duty.Chain {
 	chain := &duty.Chain{
 		Genesis:               start.Add(w.Start(0)),
 		SlotLength:            w.slot,

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -128,13 +127,13 @@ func (c *cheat) handover(h keyapi.HandoverRequest, r *manifest.Handover) trick {
 	t := c.inRecord(h.Sharing)
 	switch t {
 	case hugeLimit:
-		r.SigningLimit = slashing.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+		r.SigningLimit = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
 	case lateLimit:
 		r.SigningLimit.Source += 2
 		r.SigningLimit.Target += 2
 		r.SigningLimit.Slot += 2 * duty.Slot(c.Host.Chain().SlotsPerEpoch)
 	case noLimit:
-		r.SigningLimit = slashing.Watermark{}
+		r.SigningLimit = duty.Watermark{}
 	}
 	r.Signature = manifest.Sign(c.identity, r.Digest(h.Sharing.Digest()))
 	return t

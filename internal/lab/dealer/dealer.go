@@ -19,7 +19,7 @@ import (
 
 // Order says which keys to make.
 type Order struct {
-	Network    cluster.Network
+	Network    duty.Network
 	Addresses  []string         // of operators 1, 2, ...
 	Committees [][]uint32       // the operators of validators 0, 1, ...
 	Successors map[int][]uint32 // for those that are to be handed over, the operators of the next generation

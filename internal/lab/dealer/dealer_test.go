@@ -8,12 +8,11 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 func order(committees ...[]uint32) Order {
-	o := Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: committees}
+	o := Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: committees}
 	for i := range 8 {
 		o.Addresses = append(o.Addresses, fmt.Sprintf("127.0.0.1:%d", 9000+i))
 	}

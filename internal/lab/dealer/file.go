@@ -10,13 +10,14 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/hextext"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 const fileVersion = 1
 
 type file struct {
 	Version    int                 `json:"version"`
-	Network    cluster.Network     `json:"network"`
+	Network    duty.Network        `json:"network"`
 	Operators  []fileOperator      `json:"operators"`
 	Validators []cluster.Validator `json:"validators"`
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // createPool makes a pool, has every prepared operator serve it, and plans the scenario's committees.
-func createPool(ctx context.Context, job Job, network cluster.Network) (_ *coordinator.Pool, err error) {
+func createPool(ctx context.Context, job Job, network duty.Network) (_ *coordinator.Pool, err error) {
 	dir, password := filepath.Join(job.Dir, poolDir), rand.Text()
 	if err := writePassword(dir, password); err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func createPool(ctx context.Context, job Job, network cluster.Network) (_ *coord
 }
 
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
-func createKeys(ctx context.Context, job Job, network cluster.Network) (err error) {
+func createKeys(ctx context.Context, job Job, network duty.Network) (err error) {
 	began := time.Now()
 	p, err := createPool(ctx, job, network)
 	if err != nil {

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -36,8 +35,8 @@ type setup struct {
 	BeganMS    int64          `json:"began_ms"` // when the preparation did
 }
 
-func (s *setup) network() cluster.Network {
-	return cluster.Network{GenesisValidatorsRoot: s.ID, GenesisForkVersion: ethspec.GenesisVersion}
+func (s *setup) network() duty.Network {
+	return duty.Network{GenesisValidatorsRoot: s.ID, GenesisForkVersion: ethspec.GenesisVersion}
 }
 
 func loadSetup(dir string) (*setup, error) {

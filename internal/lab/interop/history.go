@@ -9,12 +9,11 @@ import (
 	"syscall"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 )
 
-type watermarks = map[tbls.PublicKey]slashing.Watermark
+type watermarks = map[tbls.PublicKey]duty.Watermark
 
 // A history is an EIP-3076 file.
 type history struct {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -65,8 +64,8 @@ func (a *scriptWriter) drawHandover(former []uint32) *handover {
 type succession struct {
 	generations [2]*cluster.Validator
 	sharing     manifest.Sharing // of the heirs
-	releases    map[cluster.OperatorID]slashing.Watermark
-	watermark   *slashing.Watermark                  // of the certificate, once there is one
+	releases    map[cluster.OperatorID]duty.Watermark
+	watermark   *duty.Watermark                      // of the certificate, once there is one
 	heard       map[cluster.OperatorID]time.Duration // when each operator last took that in
 }
 
@@ -77,7 +76,7 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 		old, successor := s.keys.Cluster.Validator(duty.ValidatorIndex(index)), s.keys.Successors[duty.ValidatorIndex(index)]
 		c := &succession{
 			sharing:  s.keys.Sharing(&successor, records),
-			releases: map[cluster.OperatorID]slashing.Watermark{}, heard: map[cluster.OperatorID]time.Duration{},
+			releases: map[cluster.OperatorID]duty.Watermark{}, heard: map[cluster.OperatorID]time.Duration{},
 		}
 		c.generations = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{successor})).Validators()[0]}
 		s.successions[old.Index] = c
@@ -88,7 +87,7 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 	}
 	s.at(s.handover.At, func() {
 		if epoch := s.chain.EpochOf(s.trueSlot()+2) + 1; !s.handover.Careless {
-			s.asked = slashing.Watermark{Source: s.world.Source(epoch - 1), Target: epoch, Slot: s.chain.FirstSlot(epoch)}
+			s.asked = duty.Watermark{Source: s.world.Source(epoch - 1), Target: epoch, Slot: s.chain.FirstSlot(epoch)}
 		}
 		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
 		for _, id := range s.handover.Former {
@@ -111,7 +110,7 @@ func (m *machine) call(after time.Duration, do func(*process)) {
 // release is what an operator's Cap and its desk do. A liar promises to have signed nothing, and carries on.
 func (p *process) release() {
 	p.step(engine.Tick{})
-	asked := p.asked.Max(slashing.Watermark{Target: p.chain.EpochOf(p.ownSlot()) + 1})
+	asked := p.asked.Max(duty.Watermark{Target: p.chain.EpochOf(p.ownSlot()) + 1})
 	var certified []*succession
 	p.promised = true
 	p.update(func(vault *sharedb.Contents) {
@@ -120,7 +119,7 @@ func (p *process) release() {
 			if c.watermark != nil {
 				continue
 			}
-			c.releases[p.id] = slashing.Watermark{}
+			c.releases[p.id] = duty.Watermark{}
 			vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) {
 				if generation := v.Newest().ValidatorWithLimit(v.Index); !p.lies {
 					c.releases[p.id] = p.honest.Guard.SetSigningLimit(&generation, asked)
@@ -133,7 +132,7 @@ func (p *process) release() {
 		}
 	})
 	for _, c := range certified {
-		c.watermark = new(slashing.Watermark)
+		c.watermark = new(duty.Watermark)
 		for _, limit := range c.releases {
 			*c.watermark = c.watermark.Max(limit)
 		}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
@@ -62,7 +61,7 @@ type simulation struct {
 	machines []*machine // operator id - 1
 
 	successions map[duty.ValidatorIndex]*succession
-	asked       slashing.Watermark // of the former members, by the pool
+	asked       duty.Watermark // of the former members, by the pool
 
 	random *rand.Rand
 	now    time.Duration
@@ -79,7 +78,7 @@ type simulation struct {
 func (s *simulation) setUp(seed uint64) {
 	s.script = drawScript(seed)
 	s.world = chain.NewWorld(s.plan)
-	order := dealer.Order{Network: cluster.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
+	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
 	for i := range s.plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
 	}

@@ -86,7 +86,7 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
 		p.genuine[tbls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
-		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.SigningLimit == cluster.Watermark{} && promised}
+		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.SigningLimit == duty.Watermark{} && promised}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
 }
@@ -146,7 +146,7 @@ func (p *process) witnessRelease(f *wire.Partials) {
 }
 
 // covers reports whether a floor rules out all that conflicts with a message.
-func covers(watermark slashing.Watermark, m duty.Message) bool {
+func covers(watermark duty.Watermark, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
 		return watermark.Source >= vote.Source.Epoch && watermark.Target > vote.Target.Epoch
 	}

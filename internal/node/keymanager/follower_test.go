@@ -10,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -72,7 +71,7 @@ func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedSha
 		t.Fatal(err)
 	}
 	s := sharedb.CertifiedShare{Share: share}
-	s.Generation, s.LowWatermark = generation, slashing.Watermark{Target: from}
+	s.Generation, s.LowWatermark = generation, duty.Watermark{Target: from}
 	return s
 }
 

@@ -18,7 +18,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -34,7 +33,7 @@ type Host interface {
 	Chain() *duty.Chain
 	Now() time.Time
 	// SetSigningLimit forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
-	SetSigningLimit(key tbls.PublicKey, generation uint32, asked slashing.Watermark) (slashing.Watermark, error)
+	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)
 	// PeerStats says how the other members have done in one pool's duties.
 	PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -53,15 +52,15 @@ func (o *operator) Chain() *duty.Chain {
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
 // SetSigningLimit implements desk.Host. It never cuts the current epoch short.
-func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked slashing.Watermark) (slashing.Watermark, error) {
+func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
 	d := o.driver.Load()
 	if d == nil {
-		return slashing.Watermark{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
+		return duty.Watermark{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
 	}
 	v := o.shareDB.Contents().Validators[key]
 	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
 	if i < 0 {
-		return slashing.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
+		return duty.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
 	}
 	// Once the engine has taken a second event it is done with the first, and has fenced off any pause or jump of the clock.
 	o.post(engine.Tick{})

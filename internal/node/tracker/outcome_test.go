@@ -29,7 +29,7 @@ func signed(s duty.Slot, fourth engine.MemberTrace) engine.DutyTrace {
 }
 
 func TestTheCatalogueIsInTheDocuments(t *testing.T) {
-	text, err := os.ReadFile("../../docs/outcomes.md")
+	text, err := os.ReadFile("../../../docs/outcomes.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,7 +18,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -61,7 +61,7 @@ func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
 	if len(secrets) == 0 {
 		return
 	}
-	must(w.finish(it, conns, slashing.Watermark{}))
+	must(w.finish(it, conns, duty.Watermark{}))
 	w.done(w.pool.Create(t.Context()))
 	t.Errorf("the thief knows %d dealers' secrets; it holds the key of the real pool's deposit: %v",
 		len(secrets), must(tbls.SumSecrets(secrets)).PublicKey() == w.deposits()[0].PublicKey)
@@ -82,7 +82,7 @@ func TestAThiefSetsNoWatermarkOnANewKey(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
 	it := w.planned()
-	if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Watermark{Target: 1 << 60}); err != nil {
+	if _, err := w.finish(it, w.openEverywhere(it, nil), duty.Watermark{Target: 1 << 60}); err != nil {
 		return
 	}
 	must(w.pool.Create(t.Context()))
@@ -292,7 +292,7 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 		for _, s := range shares {
 			previous.Shares = append(previous.Shares, s.PublicKey())
 		}
-		w.ok(previous.SetLowWatermark(slashing.Watermark{}, secret))
+		w.ok(previous.SetLowWatermark(duty.Watermark{}, secret))
 		sign(previous)
 		it := dkg.Session{ValidatorParameters: previous.ValidatorParameters, Members: append(manifest.Committee{w.nodes[1].record.Member()}, fakes[:3]...), Previous: previous}
 		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: it})
@@ -317,7 +317,7 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	keys[0].History = slashing.Watermark{Source: 19, Target: 21}
+	keys[0].History = duty.Watermark{Source: 19, Target: 21}
 	o, err := w.pool.Import(t.Context(), keys, 4, 30, coordinator.ValidatorOptions{})
 	if watermark := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark; err == nil && o.Err() == nil && watermark.Target < 30 {
 		t.Errorf("it succeeds, and the members' floor is %+v", watermark)
@@ -362,7 +362,7 @@ func TestALiarsLimitCostsNoBlock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
-	w.nodes[1].limit = slashing.Watermark{Slot: 95}
+	w.nodes[1].limit = duty.Watermark{Slot: 95}
 	w.done(w.pool.Refresh(t.Context(), nil))
 	if got := w.pool.Validators()[0].LowWatermark; got.Slot != 88 {
 		t.Errorf("the floor is %+v, and the epoch begins in slot 88", got)

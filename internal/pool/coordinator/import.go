@@ -9,7 +9,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -20,7 +19,7 @@ import (
 // WholeKey is a validator key that the staker holds, and all that it has signed.
 type WholeKey struct {
 	Secret  *tbls.SecretKey
-	History slashing.Watermark
+	History duty.Watermark
 }
 
 // Import splits keys on this machine, and seats them on committees of a size. They sign from the first epoch on, or if that
@@ -50,7 +49,7 @@ func (p *Pool) Import(ctx context.Context, keys []WholeKey, size int, first duty
 		case sharesLost(c, found.summaries[c.PublicKey]):
 			j.dealAgain(found)
 		default:
-			p.renew(j, found.summaries[c.PublicKey], keys[i].History.Max(slashing.Watermark{Target: first}))
+			p.renew(j, found.summaries[c.PublicKey], keys[i].History.Max(duty.Watermark{Target: first}))
 		}
 	}
 	return p.run(ctx, jobs)
@@ -176,9 +175,9 @@ func (j *job) dealAgain(found findings) {
 const mostLead = 2000
 
 // importWatermark leaves the watch its epochs, after the present one and after all of the history.
-func importWatermark(now moment, history slashing.Watermark, first duty.Epoch) (slashing.Watermark, error) {
+func importWatermark(now moment, history duty.Watermark, first duty.Epoch) (duty.Watermark, error) {
 	var earliest duty.Epoch
-	if now.begun || history != (slashing.Watermark{}) {
+	if now.begun || history != (duty.Watermark{}) {
 		earliest = max(now.epoch()+1, history.Target, now.EpochOf(history.Slot)) + sharedb.DoppelgangerEpochs
 	}
 	if first == 0 {
@@ -191,11 +190,11 @@ func importWatermark(now moment, history slashing.Watermark, first duty.Epoch) (
 		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())
 	}
 	// The history may be older than the key's last vote, whose source was at most the one that is justified now.
-	return history.Max(slashing.Watermark{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
+	return history.Max(duty.Watermark{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
 // renew gives a later floor to an imported key that does not sign yet, if a member has seen it live or the staker asks for one.
-func (p *Pool) renew(j *job, s ValidatorSummary, asked slashing.Watermark) {
+func (p *Pool) renew(j *job, s ValidatorSummary, asked duty.Watermark) {
 	c := j.Certificate
 	if c.LowWatermark.Covers(asked) && len(s.DoppelgangerDetected) == 0 {
 		return

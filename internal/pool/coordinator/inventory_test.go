@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -75,7 +75,7 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 
 func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 	t.Parallel()
-	for _, history := range []slashing.Watermark{{}, {Source: 8, Target: 9}} {
+	for _, history := range []duty.Watermark{{}, {Source: 8, Target: 9}} {
 		w := newWorld(t, 4, 10)
 		ours := must(tbls.GenerateKey(rand.Reader))
 		it := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
@@ -85,7 +85,7 @@ func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 			return
 		}
 		it.Attempt[0]++
-		if _, err := w.finish(it, w.openEverywhere(it, nil), slashing.Watermark{}); err != nil {
+		if _, err := w.finish(it, w.openEverywhere(it, nil), duty.Watermark{}); err != nil {
 			return
 		}
 		o := must(w.pool.Import(t.Context(), []coordinator.WholeKey{{Secret: ours, History: history}}, 4, 0, coordinator.ValidatorOptions{}))
@@ -224,7 +224,7 @@ func TestMembersReleaseToNoSuccessorThatTheGuardianDidNotSign(t *testing.T) {
 		reshare.Receipts = append(reshare.Receipts, manifest.Sign(w.nodes[m.ID].stored().Identity, reshare.Sharing.Digest()))
 	}
 	conn := w.visit(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
-	w.refused("did not approve", ask(conn, keyapi.Handover, keyapi.HandoverRequest{PendingReshare: reshare, SigningLimit: slashing.Watermark{Target: 12}}))
+	w.refused("did not approve", ask(conn, keyapi.Handover, keyapi.HandoverRequest{PendingReshare: reshare, SigningLimit: duty.Watermark{Target: 12}}))
 }
 
 // A thief of the pool key and one liar: nothing in a new key's certificate shows that its members have the key.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -121,12 +121,12 @@ func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
 
 func TestALiarsLimitDoesNotPutOffTheHandover(t *testing.T) {
 	t.Parallel()
-	for _, limit := range []slashing.Watermark{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
+	for _, limit := range []duty.Watermark{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
 		w := newWorld(t, 4, 10)
 		w.create(four)
 		w.nodes[1].limit = limit
 		w.done(w.pool.Refresh(t.Context(), nil))
-		if got := w.pool.Validators()[0].LowWatermark; got != (slashing.Watermark{Source: 9, Target: 11, Slot: 88}) {
+		if got := w.pool.Validators()[0].LowWatermark; got != (duty.Watermark{Source: 9, Target: 11, Slot: 88}) {
 			t.Errorf("with %+v the floor is %+v", limit, got)
 		}
 	}
@@ -181,7 +181,7 @@ func TestImport(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	secret := must(tbls.GenerateKey(rand.Reader))
-	key, keys := secret.PublicKey(), []coordinator.WholeKey{{Secret: secret, History: slashing.Watermark{Source: 9, Target: 11, Slot: 70}}}
+	key, keys := secret.PublicKey(), []coordinator.WholeKey{{Secret: secret, History: duty.Watermark{Source: 9, Target: 11, Slot: 70}}}
 	if _, err := w.pool.Import(t.Context(), keys, 4, 12, coordinator.ValidatorOptions{}); err == nil || !strings.Contains(err.Error(), "13 at the earliest") {
 		t.Fatalf("a first epoch inside the watch: %v", err)
 	}
@@ -197,7 +197,7 @@ func TestImport(t *testing.T) {
 	for range 2 {
 		w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 		c := w.pool.Validators()
-		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].LowWatermark != (slashing.Watermark{Source: 9, Target: 13, Slot: 104}) ||
+		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].LowWatermark != (duty.Watermark{Source: 9, Target: 13, Slot: 104}) ||
 			watch(1) != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 11}) || w.deposits() != nil {
 			t.Fatalf("%+v, watch %+v", c[0], watch(1))
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
@@ -117,7 +116,7 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 		}
 		c.Sharing, c.Receipts, conns = r.Sharing, append(c.Receipts, r.Signature), append(conns, conn)
 	}
-	w.ok(c.SetLowWatermark(slashing.Watermark{Target: 13}, thiefs))
+	w.ok(c.SetLowWatermark(duty.Watermark{Target: 13}, thiefs))
 	c.Seal(stolen, nil)
 	for _, conn := range conns {
 		_ = ask(conn, keyapi.Commit, c)
@@ -260,7 +259,7 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 	for i := range c.Members {
 		c.Members[i].ID, c.Former[i].ID = math.MaxUint32, math.MaxUint32
 	}
-	big := slashing.Watermark{Source: 9999999, Target: 9999999, Slot: 999999999}
+	big := duty.Watermark{Source: 9999999, Target: 9999999, Slot: 999999999}
 	for i := range c.Handovers {
 		c.Handovers[i].From, c.Handovers[i].SigningLimit = math.MaxUint32, big
 		// A Byzantine member may pad its handover with as many unknown fields as a reader takes.

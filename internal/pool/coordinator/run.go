@@ -7,7 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
@@ -17,7 +17,7 @@ type job struct {
 	*entry
 	members   []cluster.OperatorID // that are to be dealt shares; none once they hold them
 	secret    *tbls.SecretKey      // of an import
-	watermark slashing.Watermark   // of an import
+	watermark duty.Watermark       // of an import
 	// reseat, for a resharing, chooses its members anew, with none of these as a newcomer.
 	reseat func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
 

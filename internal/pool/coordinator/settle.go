@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -20,10 +19,10 @@ const mostDelay = 2
 
 // handover returns the floor to ask for: the first epoch that starts after the members can have heard of it.
 // Its source is the highest that the former members will need, which the chain has reached by then if it goes on as it is.
-func (t *talk) handover(now moment, validators int) slashing.Watermark {
+func (t *talk) handover(now moment, validators int) duty.Watermark {
 	slots := duty.Slot(t.timeFor(validators)/now.SlotLength) + 2
 	epoch := now.EpochOf(now.slot+slots) + 1
-	watermark := slashing.Watermark{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
+	watermark := duty.Watermark{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
 	if now.justified+1 >= now.epoch() {
 		watermark.Source = max(watermark.Source, max(epoch, 2)-2)
 	}

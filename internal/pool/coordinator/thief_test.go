@@ -8,8 +8,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -102,7 +102,7 @@ func (w *world) planned() dkg.Session {
 }
 
 // finish takes open parts to a certificate that only the pool key has sealed, and commits it.
-func (w *world) finish(it dkg.Session, conns map[id]*keyapi.Conn, watermark slashing.Watermark) (*manifest.Certificate, error) {
+func (w *world) finish(it dkg.Session, conns map[id]*keyapi.Conn, watermark duty.Watermark) (*manifest.Certificate, error) {
 	c := &manifest.Certificate{LowWatermark: watermark}
 	for _, m := range it.Members {
 		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, keyapi.Awaited{Session: it.Digest(), Dealers: it.Members.IDs()})

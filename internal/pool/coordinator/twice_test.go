@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -273,7 +273,7 @@ func TestOtherMembersUnderAPlansTicketGetNoDeposit(t *testing.T) {
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
 	it := w.planned()
 	it.Members = w.committee(5, 6, 7, 8)
-	thiefs := must(w.finish(it, w.openEverywhere(it, nil), slashing.Watermark{}))
+	thiefs := must(w.finish(it, w.openEverywhere(it, nil), duty.Watermark{}))
 	must(w.pool.Create(t.Context()))
 	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", coordinator.DepositsDir, "*", "*.json"))) {
 		if bytes.Contains(must(os.ReadFile(path)), fmt.Appendf(nil, "%x", thiefs.PublicKey[:])) {

@@ -18,7 +18,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -32,7 +31,7 @@ import (
 type id = cluster.OperatorID
 
 var (
-	network  = cluster.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{1}}
+	network  = duty.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{1}}
 	password = vault.PasswordOf("a password for tests")
 )
 
@@ -57,7 +56,7 @@ type node struct {
 
 	mu      sync.Mutex
 	process *process // nil while it is down
-	limit   slashing.Watermark
+	limit   duty.Watermark
 }
 
 type process struct {
@@ -318,7 +317,7 @@ func (n *node) Now() time.Time                        { return time.Now() }
 
 func (n *node) PeerStats(manifest.Key) map[id]keyapi.PeerStats { return nil }
 
-func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked slashing.Watermark) (slashing.Watermark, error) {
+func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked duty.Watermark) (duty.Watermark, error) {
 	return asked.Max(n.limit), nil
 }
 
