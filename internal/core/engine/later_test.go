@@ -90,6 +90,7 @@ func (b *busyNetwork) serve(m *member, action engine.Action) bool {
 		if !tbls.Verify(b.keys.Cluster.Validator(a.Duty.Validator).PublicKey, tbls.Hash(root[:]), a.Signature) {
 			b.t.Fatalf("operator %d submitted a bad signature on a %v", m.Self, a.Duty.Kind)
 		}
+		m.duties.Delivered([]duty.Signed{a.Signed}, b.now, nil)
 		b.done[deed{a.Duty.Kind, a.Duty.Slot}] = append(b.done[deed{a.Duty.Kind, a.Duty.Slot}], b.now.Sub(chain.Start(a.Duty.Slot)))
 	default:
 		return false
@@ -142,7 +143,7 @@ func TestEveryKindLandsInItsOwnWindow(t *testing.T) {
 		b.expectDone(duty.KindRegistration, s, 4, 10, 11)
 	}
 	b.runTo(firstSlot+2, 0)
-	if c := b.members[1].State().Counters; c.Missed != 0 || c.Done < 2*8 || b.pairings != 0 {
+	if c := b.members[1].duties.Totals().Tally; c.Missed != 0 || c.Done() < 2*8 || b.pairings != 0 {
 		t.Errorf("%+v, and %d pairings", c, b.pairings)
 	}
 }

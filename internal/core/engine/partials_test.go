@@ -90,7 +90,7 @@ func TestOneBadPartialDoesNotSpoilTheSignature(t *testing.T) {
 				}
 			}
 			for id := cluster.OperatorID(2); id <= 4; id++ {
-				if done := n.members[id].State().Counters.Done; done != 4 {
+				if done := n.members[id].duties.Totals().Done(); done != 4 {
 					t.Errorf("operator %d did its part in %d of 4 duties", id, done)
 				}
 			}

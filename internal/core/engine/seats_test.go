@@ -60,7 +60,7 @@ func TestHandoverCostsNoDuty(t *testing.T) {
 					after = "xxxx"
 				}
 				n.expectReleased(m, before+after)
-				if missed := m.State().Counters.Missed; missed != 0 {
+				if missed := m.duties.Totals().Missed; missed != 0 {
 					t.Errorf("operator %d counts %d duties as missed", id, missed)
 				}
 			}

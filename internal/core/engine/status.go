@@ -16,8 +16,6 @@ type State struct {
 
 // Counters count from the engine's start.
 type Counters struct {
-	Done     uint64 `json:"duties_done"`   // we released our partial and, if it was ours to collect, saw the whole signature
-	Missed   uint64 `json:"duties_missed"` // we did not, though the others may have done without us
 	Partials uint64 `json:"partials_released"`
 	Refused  uint64 `json:"partials_refused"`
 	Combines uint64 `json:"combines"` // times that the partials did not all come and fit, so a pairing was needed

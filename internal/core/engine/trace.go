@@ -115,10 +115,7 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	a := DutyTrace{Duty: d, Pool: e.validatorOf(d).Pool}
 	t := e.slot.taskByID[e.instanceOf(d)]
 	a.Done = t != nil && t.done(d.Validator)
-	if a.Done {
-		e.counters.Done++
-	} else {
-		e.counters.Missed++
+	if !a.Done {
 		if before := e.taskBefore(d); before != nil && !before.done(d.Validator) && d.Kind == duty.KindProposal {
 			t = before // it got no further than its reveal
 		}

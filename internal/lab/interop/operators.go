@@ -177,13 +177,13 @@ func (o *operators) finish(ctx context.Context, slots duty.Slot) []finding {
 func (o *operators) allSign(ctx context.Context) error {
 	for i := range o.running {
 		r, err := o.report(ctx, i)
-		if err == nil && (r.Fenced > 0 || r.Counters.Done == 0) {
-			err = fmt.Errorf("%d duties done since its start, %d validators behind its fence", r.Counters.Done, r.Fenced)
+		if err == nil && (r.Fenced > 0 || r.Total.Done() == 0) {
+			err = fmt.Errorf("%d duties done since its start, %d validators behind its fence", r.Total.Done(), r.Fenced)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", operatorDir(i), err)
 		}
-		o.site.say("%s, since its last start: %d duties done, %d missed, %d beacon errors", operatorDir(i), r.Counters.Done, r.Counters.Missed, r.Counters.BeaconErrors)
+		o.site.say("%s, since its last start: %d duties done, %d missed, %d beacon errors", operatorDir(i), r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
 	}
 	return nil
 }

@@ -34,6 +34,9 @@ type Totals struct {
 	Phases   [len(Phases)]Histogram // of attestations
 }
 
+// Done counts the duties in which we did our part.
+func (t Tally) Done() int { return t.Submitted + t.Signed }
+
 func (t *Tally) add(e *entry) {
 	switch e.outcome() {
 	case Submitted:
