@@ -54,6 +54,11 @@ func (v *Validator) X(id OperatorID) int { return slices.Index(v.Operators, id) 
 // Committee returns the committee of a validator that came from a Cluster.
 func (v *Validator) Committee() *Committee { return v.committee }
 
+// PublicShares returns what it takes to check and combine the partials of a validator that came from a Cluster.
+func (v *Validator) PublicShares() tbls.PublicShares {
+	return tbls.PublicShares{Key: v.PublicKey, Shares: v.Shares, Threshold: v.committee.Threshold()}
+}
+
 // CommitteeID depends on the members alone, so every operator works out the same one.
 type CommitteeID [8]byte
 

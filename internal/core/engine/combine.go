@@ -60,21 +60,20 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 		if c.handBack(job, &results[i]) {
 			continue
 		}
-		if partials := c.sift(job, &results[i], slices.Clone(job.Trusted), job.Suspect); partials != nil {
-			hopeful, claims = append(hopeful, i), append(claims, job.claim(partials))
+		claim, bad, enough := job.Validator.PublicShares().Propose(c.digest, job.Trusted, job.Suspect)
+		c.noteBad(job, &results[i], bad)
+		if enough {
+			hopeful, claims = append(hopeful, i), append(claims, claim)
 		}
 	}
 	for k, valid := range tbls.VerifyBatch(c.digest, claims) {
-		job, result, claim := jobs[hopeful[k]], &results[hopeful[k]], claims[k]
-		if !valid && !c.handBack(job, result) {
-			result.Bad = nil
-			if partials := c.sift(job, result, nil, slices.Concat(job.Trusted, job.Suspect)); partials != nil {
-				claim = job.claim(partials)
-				valid = tbls.Verify(claim.Key, c.digest, claim.Signature)
-			}
-		}
-		if valid {
-			result.Signature = &claim.Signature
+		switch job, result := jobs[hopeful[k]], &results[hopeful[k]]; {
+		case valid:
+			result.Signature = &claims[k].Signature
+		case !c.handBack(job, result):
+			var bad []int
+			result.Signature, bad = job.Validator.PublicShares().Recover(c.digest, nil, slices.Concat(job.Trusted, job.Suspect))
+			c.noteBad(job, result, bad)
 		}
 	}
 	return results
@@ -88,29 +87,12 @@ func (c *Combiner) handBack(job Combine, result *Combined) bool {
 	return result.HandedBack
 }
 
-// sift adds to good the candidates that check, and returns a threshold of partials or nil.
-func (c *Combiner) sift(job Combine, result *Combined, good, candidates []tbls.Partial) []tbls.Partial {
-	threshold := job.Validator.Committee().Threshold()
-	for _, p := range candidates {
-		switch {
-		case len(good) >= threshold:
-		case tbls.Verify(job.Validator.Shares[p.X-1], c.digest, p.Point.Compress()):
-			good = append(good, p)
-		default:
-			result.Bad = append(result.Bad, p.X)
-			if id := job.Validator.Operators[p.X-1]; !slices.Contains(c.caught, id) {
-				c.caught = append(c.caught, id)
-			}
+// noteBad reports the bad partials of a job, and remembers their senders.
+func (c *Combiner) noteBad(job Combine, result *Combined, bad []int) {
+	result.Bad = bad
+	for _, x := range bad {
+		if id := job.Validator.Operators[x-1]; !slices.Contains(c.caught, id) {
+			c.caught = append(c.caught, id)
 		}
 	}
-	if len(good) < threshold {
-		return nil
-	}
-	return good[:threshold]
-}
-
-// claim sums the partials. If one is no curve point, the claim is simply false.
-func (job Combine) claim(partials []tbls.Partial) tbls.Claim {
-	signature, _ := tbls.Combine(partials)
-	return tbls.Claim{Key: job.Validator.PublicKey, Signature: signature}
 }

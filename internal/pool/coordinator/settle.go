@@ -148,27 +148,17 @@ func (j *job) combine(root duty.Root, encoded [][]byte) (tbls.Signature, error) 
 			partials = append(partials, tbls.Partial{X: place + 1, Point: tbls.Point(b)})
 		}
 	}
-	combineFirst := func() (tbls.Signature, bool) {
-		needed := c.Members.Threshold()
-		if len(partials) < needed {
-			return tbls.Signature{}, false
-		}
-		signature, err := tbls.Combine(partials[:needed])
-		return signature, err == nil && tbls.Verify(c.PublicKey, digest, signature)
-	}
-	if signature, good := combineFirst(); good {
-		return signature, nil
+	shares := tbls.PublicShares{Key: c.PublicKey, Shares: c.Shares, Threshold: c.Members.Threshold()}
+	if signature, _ := shares.Recover(digest, partials, nil); signature != nil {
+		return *signature, nil
 	}
 	// Only now is each partial worth a pairing of its own.
-	partials = filter(partials, func(p tbls.Partial) bool {
-		good := tbls.Verify(c.Shares[p.X-1], digest, p.Point.Compress())
-		if !good {
-			j.blame(c.Members[p.X-1].ID, errors.New("its partial signature is false"))
-		}
-		return good
-	})
-	if signature, good := combineFirst(); good {
-		return signature, nil
+	signature, bad := shares.Recover(digest, nil, partials)
+	for _, x := range bad {
+		j.blame(c.Members[x-1].ID, errors.New("its partial signature is false"))
 	}
-	return tbls.Signature{}, errors.New("too few of its members signed")
+	if signature == nil {
+		return tbls.Signature{}, errors.New("too few of its members signed")
+	}
+	return *signature, nil
 }
