@@ -1,3 +1,6 @@
+SHELL       := bash
+.SHELLFLAGS := -o pipefail -c
+
 LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 SOAK   ?= 10m
 # A count, since with a duration Go's fuzzer now and then reports its own deadline as a failure.
@@ -8,7 +11,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test test-scenarios test-clockless race endurance lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test test-scenarios test-clockless test-others race endurance lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -20,26 +23,35 @@ demo: build ## a small network with a crash and a liar
 	bin/devnet run scenarios/demo.yaml --out runs/demo
 
 # The scenarios keep real time and mostly sleep. What reads no clock runs in their pauses, and the rest after them.
-CLOCKLESS := bls ceremony eip2335 engine keystore qbft lab/adversary lab/audit lab/sim
+CLOCKLESS := base/tbls base/vault core/engine core/qbft keys/dkg keys/migrate lab/adversary lab/audit lab/sim
 IN_PAUSES  = $(shell chrt -i 0 true 2>/dev/null && echo chrt -i 0 || echo nice -n 19)
 clockless  = $(addprefix github.com/splitkey/splitkey/internal/,$(CLOCKLESS))
 # The longest goes first.
-others     = $(filter-out $(clockless),$(shell go list ./internal/pool ./cmd/... ./internal/...))
+others     = $(filter-out $(clockless),$(shell go list ./internal/pool/coordinator ./cmd/... ./internal/...))
+# Each group of tests keeps its events for the summary, and shows its results as they come.
+TEST_LOGS := runs/test
+logged     = | tee $(TEST_LOGS)/$@.json | $(TEST_LOGS)/testsummary
 
 test: ## unit tests, the simulation, and the small scenarios as real processes
-	@$(MAKE) --no-print-directory -j2 test-scenarios test-clockless
-	@go test -parallel 8 $(others)
+	@rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/testsummary
+	@status=0; \
+	$(MAKE) --no-print-directory -k -j2 test-scenarios test-clockless || status=1; \
+	$(MAKE) --no-print-directory test-others || status=1; \
+	$(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
 
 test-scenarios:
 	@echo "The scenarios keep real time, and print nothing for some minutes."
-	go test -count=1 -timeout 20m ./e2e/
+	@go test -json -count=1 -timeout 20m ./e2e/ $(logged)
 
 test-clockless:
-	@$(IN_PAUSES) go test -timeout 20m $(clockless)
+	@$(IN_PAUSES) go test -json -timeout 20m $(clockless) $(logged)
 	@$(IN_PAUSES) go list -export -test $(others) >/dev/null # compiles the other tests
 
-race: ## the beacon client, the ledger, the status port and the upkeep, under the race detector
-	go test -race $(addprefix ./internal/,beacon ledger status upkeep)
+test-others:
+	@go test -json -parallel 8 $(others) $(logged)
+
+race: ## the beacon client, the share database, the status port and the key manager, under the race detector
+	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
@@ -55,7 +67,7 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, fo
 	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
 
-key-faults: ## kills at every step of a ceremony; then replace a dead operator in 316 committees, with one liar and with three: nine minutes
+key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one liar and with three: nine minutes
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml

@@ -35,16 +35,41 @@ func TestImportsPointDownTheArchitecturesList(t *testing.T) {
 	}
 }
 
-// Only the lab imports the lab, so cmd/splitkey links none of it.
-func TestImportsKeepTheLabOutOfProduction(t *testing.T) {
+// mayImport says what each folder may import besides itself. Neither node nor pool knows the other, and cmd/splitkey links none of the lab.
+var mayImport = map[string][]string{
+	"cmd/devnet":   {"lab", "node", "pool", "keys", "core", "eth", "base"},
+	"cmd/splitkey": {"node", "pool", "keys", "core", "eth", "base"},
+	"lab":          {"node", "pool", "keys", "core", "eth", "base"},
+	"node":         {"keys", "core", "eth", "base"},
+	"pool":         {"keys", "core", "eth", "base"},
+	"keys":         {"core", "eth", "base"},
+	"core":         {"eth", "base"},
+	"eth":          {"base"},
+	"base":         {},
+}
+
+func TestImportsKeepToTheFolders(t *testing.T) {
 	for name, imported := range importsByPackage(t) {
-		if i := slices.IndexFunc(imported, inLab); i >= 0 && !inLab(name) {
-			t.Errorf("%s imports %s", name, imported[i])
+		allowed, known := mayImport[folderOf(name)]
+		if !known {
+			t.Errorf("%s lies outside the folders of %s", name, architecture)
+		}
+		for _, other := range imported {
+			if folderOf(other) != folderOf(name) && !slices.Contains(allowed, folderOf(other)) {
+				t.Errorf("%s imports %s, but may import only from its own folder and %v", name, other, allowed)
+			}
 		}
 	}
 }
 
-func inLab(name string) bool { return name == "cmd/devnet" || strings.HasPrefix(name, "lab/") }
+func folderOf(name string) string {
+	if folder, _, _ := strings.Cut(name, "/"); folder != "cmd" {
+		return folder
+	}
+	return name
+}
+
+func inLab(name string) bool { return name == "cmd/devnet" || folderOf(name) == "lab" }
 
 // listedPackages returns the names in the first column of the document's tables of packages, in order.
 func listedPackages(t *testing.T) (names []string) {
