@@ -65,7 +65,7 @@ groups:
         expr: splitkey_peers_twinned > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A peer runs twice, and counts as a liar. Tell its owner."}
+        annotations: {summary: "A peer runs twice, and counts as Byzantine. Tell its owner."}
       - alert: SplitkeySlowSigning
         expr: histogram_quantile(0.99, rate(splitkey_phase_seconds_bucket{phase="sign"}[15m])) > 0.5
         for: 20m

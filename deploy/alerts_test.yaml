@@ -50,7 +50,7 @@ tests:
           - {labels: '{alertname="SplitkeyValidatorsStopped",severity="page"}', value: 1}
           - {labels: '{alertname="SplitkeyFenced",severity="page"}', value: 1}
 
-  - name: steady misses page, with their share of all kinds
+  - name: steady misses page, with their fraction of all kinds
     interval: 1m
     input_series:
       - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+98x40}

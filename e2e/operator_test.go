@@ -64,7 +64,7 @@ func TestOperatorsCommands(t *testing.T) {
 	r.must(os.Rename(filepath.Join(other, operator.DataDir), filepath.Join(dir, operator.DataDir)))
 	expect("", "run", 1, "of another operator")
 	r.must(os.Rename(filepath.Join(other, operator.RecordFile), filepath.Join(dir, operator.RecordFile)))
-	expect("", "run", 1, "is not the card")
+	expect("", "run", 1, "is not the record")
 	r.must(os.Rename(filepath.Join(other, sharedb.File), filepath.Join(dir, sharedb.File)))
 	expect("", "run", 1, "wrong password")
 	r.must(os.Remove(filepath.Join(dir, sharedb.File)))

@@ -61,7 +61,7 @@ func TestStatusPage(t *testing.T) {
 	b.press("#slots", "ArrowLeft", leftArrow)
 	b.see("#slots:has(.chosen) + p", "Slot")
 	b.press("#verdict a", "Enter", enter)
-	b.see("#duty-card:focus", "missed", "agree stuck", "absent")
+	b.see("#duty-panel:focus", "missed", "agree stuck", "absent")
 	b.inspect()
 	b.eval(`document.querySelector("#index").value = "12345"`)
 	b.press("#index", "Enter", enter)

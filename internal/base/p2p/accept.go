@@ -12,84 +12,85 @@ import (
 )
 
 const (
-	// sparePlaces is the lobby's room beyond one place for each peer.
+	// sparePlaces is how many handshakes may be pending, beyond one for each peer.
 	sparePlaces = 64
-	// handshakeBurst is how many handshakes a peer may ask for at once. It
-	// earns one more with each Patience.
+	// handshakeBurst is how many handshakes a peer may ask for at once.
+	// The peer earns one more with each Config.Timeout.
 	handshakeBurst = 8
 )
 
-func (m *network) accept() {
+func (n *network) accept() {
 	for {
-		conn, err := m.listener.Accept()
+		conn, err := n.listener.Accept()
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			s := &socket{TCPConn: tcp}
-			m.pending.enter(s)
-			go m.serve(s)
+			n.pending.enter(s)
+			go n.serve(s)
 			continue
 		}
-		if !wait.Sleep(m.ctx, m.timeout/10) {
+		if !wait.Sleep(n.ctx, n.timeout/10) {
 			return
 		}
-		m.warnSparingly("cannot accept links; check the limit on open files", "error", err)
+		n.warnSparingly("cannot accept links; check the limit on open files", "error", err)
 	}
 }
 
-// serve runs one inbound handshake. Its goroutine then ends, which frees the stack that TLS has grown; only a guest keeps it.
-func (m *network) serve(s *socket) {
-	defer context.AfterFunc(m.ctx, s.hangUp)()
-	err := m.answer(s)
-	m.pending.leave(s)
+// serve runs one inbound handshake. The goroutine then ends, which frees the stack that TLS has grown.
+// For a client, the goroutine lasts until the client has been served.
+func (n *network) serve(s *socket) {
+	defer context.AfterFunc(n.ctx, s.hangUp)()
+	err := n.answer(s)
+	n.pending.leave(s)
 	if err != nil {
 		s.hangUp()
 	}
 	if errors.Is(err, errRefused) {
-		m.warnSparingly("refused a caller", "from", s.RemoteAddr(), "error", err)
+		n.warnSparingly("refused a caller", "from", s.RemoteAddr(), "error", err)
 	}
 }
 
 // answer is the inbound side of a handshake, as call is the outbound.
-func (m *network) answer(s *socket) error {
-	if err := m.prepareHandshake(s); err != nil {
+func (n *network) answer(s *socket) error {
+	if err := n.prepareHandshake(s); err != nil {
 		return err
 	}
-	// Said even to those we refuse, so that they can tell their user why.
-	if err := m.self.write(s); err != nil {
+	// We say hello even to callers that we refuse, so that a refused caller can tell its user why.
+	if err := n.self.write(s); err != nil {
 		return err
 	}
-	claimed, err := readHello(s, m.self.network)
+	claimed, err := readHello(s, n.self.network)
 	if err != nil {
 		return err
 	}
-	if claimed == clientHello(m.self.network) {
-		return m.receiveClient(s, claimed)
+	if claimed == clientHello(n.self.network) {
+		return n.receiveClient(s, claimed)
 	}
-	p := m.peers()[claimed.id]
+	p := n.peers()[claimed.id]
 	if p == nil {
-		// No cause for a warning: in every ceremony, some members learn of the others first.
+		// No cause for a warning: in every DKG or resharing, some members learn of the others first.
 		err := fmt.Errorf("operator %d is not among our peers", claimed.id)
-		m.log.Debug("refused a caller", "from", s.RemoteAddr(), "error", err)
+		n.log.Debug("refused a caller", "from", s.RemoteAddr(), "error", err)
 		return err
 	}
 	p.mu.Lock()
 	serial := p.serial
 	p.mu.Unlock()
 	defer p.endTurn(s)
-	// The caller is charged when its first TLS message arrives: calls that it
-	// gave up while we were paused cost us nothing, and so cost it nothing.
+	// The caller is charged only when its first TLS message arrives.
+	// A call that was given up while we were paused costs us no cryptography, and so is free for the caller.
 	conn := tls.Server(s, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return m.tls, p.allowHandshake(s, claimed.incarnation, serial)
+		return n.tls, p.allowHandshake(s, claimed.incarnation, serial)
 	}})
 	if err := p.authenticate(conn, claimed); err != nil {
 		return err
 	}
-	m.pending.leave(s) // a link must not be evicted
+	n.pending.leave(s) // a link must not be evicted
 	return p.attach(s, conn, claimed.incarnation)
 }
 
-// allowHandshake decides whether to spend cryptography on a caller that claimed
-// to be p when p.serial was serial. The claim is not proven yet, so only calls from
-// p's own host use its allowance or its turn: an impostor elsewhere cannot shut p out.
+// allowHandshake decides whether to spend cryptography on a caller that claimed to be p when p.serial was serial.
+// The claim is not proven yet, so only calls from p's own host use p's allowance or p's turn.
+// An impostor on another host therefore cannot shut p out.
 func (p *peer) allowHandshake(s *socket, incarnation uint64, serial header) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -22,13 +22,13 @@ type Peer struct {
 	Address  string
 	Identity ed25519.PublicKey
 	Budget   Budget
-	// Passive is for a peer that we have no business with now. It is admitted, but
-	// dialled only when there is something to send, and not counted in the Status.
+	// Passive is for a peer that we have no business with now. A passive peer may call us.
+	// We dial a passive peer only when there is something to send, and do not count it in Stats.
 	Passive bool
 }
 
-// Budget limits what we read from a peer. Over budget we read more slowly. A peer that
-// stays over it for Patience loses its link, and the backlog with it. A rate of zero is no limit.
+// Budget limits what we read from a peer. Over budget we read more slowly.
+// A peer that stays over budget for Config.Timeout loses its link and its backlog. A rate of zero is no limit.
 type Budget struct {
 	FramesPerSecond, BytesPerSecond float64
 	FrameBurst, ByteBurst           int
@@ -59,7 +59,7 @@ type Handler interface {
 	Linked(peer ID)
 }
 
-// Links is the sending side of the mesh.
+// Links is the sending side of the links to all peers.
 type Links interface {
 	// Send never blocks. The frame is shared and must not change afterwards.
 	Send(to ID, frame []byte)

@@ -18,38 +18,38 @@ import (
 type ClientHandler interface {
 	// Admits is asked once the caller has proved that it holds key.
 	Admits(key ed25519.PublicKey) bool
-	// Serve has the connection, with no deadline, until it returns or the mesh is closed.
+	// Serve has the connection, with no deadline, until Serve returns or the Links are closed.
 	Serve(conn *tls.Conn, key ed25519.PublicKey)
 }
 
 // What Call can fail with, besides a broken connection or another protocol or network.
 var (
 	errUnreachable   = errors.New("no operator answers")
-	errOtherIdentity = errors.New("the operator there has another identity than its card")
-	errNotAdmitted   = errors.New("the operator does not serve this pool: its owner must accept the charter with `splitkey serve`")
+	errOtherIdentity = errors.New("the operator there has another identity than its operator record")
+	errNotAdmitted   = errors.New("the operator does not serve this pool: its owner must accept the pool definition with `splitkey serve`")
 )
 
 const (
-	// maxClients bounds the guests that are served at once, and the hosts remembered for them.
+	// maxClients bounds the clients that are served at once, and the hosts remembered for them.
 	maxClients = 64
 	// maxClientHosts bounds the hosts that have an allowance of their own. When it is reached, all start afresh.
 	maxClientHosts = 16 * maxClients
-	// A guest hears one byte after the hellos.
+	// After the hellos, one byte tells a client whether it is admitted.
 	turnedAway, admitted byte = 0, 1
-	// clientKeepAlive finds a guest or an operator that has vanished in a long call.
+	// clientKeepAlive finds a client or an operator that has vanished in a long call.
 	clientKeepAlive = 15 * time.Second
 )
 
 // clientHello has neither id nor incarnation.
 func clientHello(network [32]byte) hello { return hello{network: network} }
 
-// clientState is all that we keep about guests.
+// clientState is all that we keep about clients.
 type clientState struct {
 	clients ClientHandler
 	served  pendingHandshakes
 
 	mu sync.Mutex
-	// Hosts from which a guest was admitted have an allowance of handshakes apart, so strangers cannot shut a pool out.
+	// Hosts from which a client was admitted have a separate allowance of handshakes, so that strangers cannot shut a pool out.
 	knownHosts                 []netip.Addr
 	fromKnownHosts, fromOthers bucket
 	byHost                     map[netip.Addr]*bucket // and each host has its own
@@ -61,65 +61,65 @@ func newClientState(clients ClientHandler) clientState {
 }
 
 // allowHandshake charges the host first, so that no one host can use up what all share.
-func (g *clientState) allowHandshake(host netip.Addr) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.byHost[host] == nil {
-		if len(g.byHost) >= maxClientHosts {
-			clear(g.byHost)
+func (c *clientState) allowHandshake(host netip.Addr) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byHost[host] == nil {
+		if len(c.byHost) >= maxClientHosts {
+			clear(c.byHost)
 		}
-		g.byHost[host] = &bucket{perSecond: 5, burst: 2 * maxClients}
+		c.byHost[host] = &bucket{perSecond: 5, burst: 2 * maxClients}
 	}
-	shared := &g.fromOthers
-	if slices.Contains(g.knownHosts, host) {
-		shared = &g.fromKnownHosts
+	shared := &c.fromOthers
+	if slices.Contains(c.knownHosts, host) {
+		shared = &c.fromKnownHosts
 	}
-	return g.byHost[host].allow(time.Now()) && shared.allow(time.Now())
+	return c.byHost[host].allow(time.Now()) && shared.allow(time.Now())
 }
 
-func (g *clientState) remember(host netip.Addr) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if !slices.Contains(g.knownHosts, host) {
-		if len(g.knownHosts) == maxClients {
-			g.knownHosts = g.knownHosts[1:]
+func (c *clientState) remember(host netip.Addr) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.knownHosts, host) {
+		if len(c.knownHosts) == maxClients {
+			c.knownHosts = c.knownHosts[1:]
 		}
-		g.knownHosts = append(g.knownHosts, host)
+		c.knownHosts = append(c.knownHosts, host)
 	}
 }
 
-// receiveClient returns when the guest has been served.
-func (m *network) receiveClient(s *socket, claimed hello) error {
-	g := &m.clientState
-	if !g.allowHandshake(s.remote()) {
-		return fmt.Errorf("%w: too many calls from guests", errRefused)
+// receiveClient returns when the client has been served.
+func (n *network) receiveClient(s *socket, claimed hello) error {
+	c := &n.clientState
+	if !c.allowHandshake(s.remote()) {
+		return fmt.Errorf("%w: too many calls from clients", errRefused)
 	}
-	conn := tls.Server(s, m.tls)
-	if err := repeatHellos(conn, m.self, claimed); err != nil {
+	conn := tls.Server(s, n.tls)
+	if err := repeatHellos(conn, n.self, claimed); err != nil {
 		return err
 	}
 	key := provenKey(conn)
-	if g.clients == nil || key == nil || !g.clients.Admits(key) {
+	if c.clients == nil || key == nil || !c.clients.Admits(key) {
 		_, _ = conn.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
-	m.pending.leave(s)
-	g.remember(s.remote())
-	g.served.enter(s)
-	defer g.served.leave(s)
+	n.pending.leave(s)
+	c.remember(s.remote())
+	c.served.enter(s)
+	defer c.served.leave(s)
 	s.trusted = true
 	_, err := conn.Write([]byte{admitted})
-	// Unlike a peer, a guest may take its time over reading.
+	// Unlike a peer, a client may take its time over reading.
 	err = errors.Join(err, s.SetDeadline(time.Time{}), setUserTimeout(s.TCPConn, 0),
 		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: clientKeepAlive, Interval: clientKeepAlive}))
 	if err != nil {
 		return err
 	}
-	g.clients.Serve(conn, key)
+	c.clients.Serve(conn, key)
 	return conn.Close()
 }
 
-// Call connects, as a guest with the key own, to the operator that holds identity. ctx bounds the connecting only.
+// Call connects, as a client with the key own, to the operator that holds identity. ctx bounds the connecting only.
 func Call(ctx context.Context, address string, identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey) (*tls.Conn, error) {
 	if len(own) != ed25519.PrivateKeySize || len(identity) != ed25519.PublicKeySize {
 		return nil, errors.New("a call needs an Ed25519 key on each side")

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// parrot serves one guest.
+// parrot serves one client.
 type parrot struct{ client ed25519.PublicKey }
 
 func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.client.Equal(key) }
@@ -27,7 +27,7 @@ func (n *node) callAs(client ID) (*tls.Conn, error) {
 	return Call(n.t.Context(), n.address(), n.entry().Identity, n.cfg.Network, key(client))
 }
 
-func TestClientIsServedUntilTheMeshCloses(t *testing.T) {
+func TestClientIsServedUntilTheLinksClose(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	conn := must(n.callAs(7))

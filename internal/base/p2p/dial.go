@@ -19,10 +19,10 @@ const (
 	concurrentDials = 64
 	permitLease     = 100 * time.Millisecond
 
-	// eagerDials is how often we dial into silence before we back off. By then
-	// the other side's keep-alive has told it that its link is dead.
+	// eagerDials is how many unanswered dials we make before we back off.
+	// By then TCP keep-alive has told the peer that its link is dead.
 	eagerDials = 100
-	// maxDoublings caps the wait between dials at 64 times Patience.
+	// maxDoublings caps the wait between dials at 64 times Config.Timeout.
 	maxDoublings = 6
 )
 
@@ -39,11 +39,11 @@ type dialler struct {
 	failures   int  // in a row
 }
 
-// dialAt plans a dial, unless an earlier one is planned or running. Dials of one
-// peer are always half a Patience apart. The caller holds p.mu.
+// dialAt plans a dial, unless an earlier one is planned or running.
+// Dials of one peer are at least half of Config.Timeout apart. The caller holds p.mu.
 func (p *peer) dialAt(at time.Time) {
 	d := &p.dialler
-	if earliest := d.began.Add(p.mesh.timeout / 2); at.Before(earliest) {
+	if earliest := d.began.Add(p.network.timeout / 2); at.Before(earliest) {
 		at = earliest
 	}
 	needless := p.passive && p.waiting.empty() && p.inService() == 0
@@ -68,14 +68,14 @@ func (p *peer) dial() {
 	if !begun {
 		return
 	}
-	p.mesh.dialPermits <- struct{}{}
-	release := sync.OnceFunc(func() { <-p.mesh.dialPermits })
+	p.network.dialPermits <- struct{}{}
+	release := sync.OnceFunc(func() { <-p.network.dialPermits })
 	lease := time.AfterFunc(permitLease, release)
 	err := p.connect(address)
 	lease.Stop()
 	release()
 	if errors.Is(err, errRefused) {
-		p.mesh.warnSparingly("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
+		p.network.warnSparingly("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
 	}
 	p.endDial(err)
 }
@@ -103,7 +103,7 @@ func (p *peer) endDial(err error) {
 	}
 	p.expireWaiting(now)
 	d.failures++
-	pause := p.mesh.timeout
+	pause := p.network.timeout
 	switch {
 	case d.frameWaits:
 		pause = 0
@@ -120,15 +120,15 @@ func (p *peer) connect(address string) error {
 	if linked, _ := p.state(); linked {
 		return nil
 	}
-	deadline := time.Now().Add(max(p.mesh.timeout, time.Second))
+	deadline := time.Now().Add(max(p.network.timeout, time.Second))
 	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
-	conn, err := dialer.DialContext(p.mesh.ctx, "tcp", address)
+	conn, err := dialer.DialContext(p.network.ctx, "tcp", address)
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return err
 	}
 	s := &socket{TCPConn: tcp}
-	defer context.AfterFunc(p.mesh.ctx, s.hangUp)()
+	defer context.AfterFunc(p.network.ctx, s.hangUp)()
 	if err = p.call(s, deadline); err != nil {
 		s.hangUp()
 	}
@@ -137,20 +137,20 @@ func (p *peer) connect(address string) error {
 
 // call runs an outbound handshake, if p says hello by the deadline.
 func (p *peer) call(s *socket, deadline time.Time) error {
-	m := p.mesh
-	if err := errors.Join(s.SetDeadline(deadline), m.self.write(s)); err != nil {
+	n := p.network
+	if err := errors.Join(s.SetDeadline(deadline), n.self.write(s)); err != nil {
 		return err
 	}
-	claimed, err := readHello(s, m.self.network)
+	claimed, err := readHello(s, n.self.network)
 	if err != nil {
 		return err
 	}
 	if claimed.id != p.ID {
-		return fmt.Errorf("%w: operator %d answers at this address; the card that gave it may be old", errRefused, claimed.id)
+		return fmt.Errorf("%w: operator %d answers at this address; the operator record that gave the address may be old", errRefused, claimed.id)
 	}
 	if _, onlySilent := p.state(); onlySilent {
 		// A peer that has just woken is about to answer on the link that we have.
-		wait.Sleep(m.ctx, m.timeout/4)
+		wait.Sleep(n.ctx, n.timeout/4)
 	}
 	p.mu.Lock()
 	if p.linked() || p.turn.taken(claimed.incarnation) {
@@ -160,10 +160,10 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	p.takeTurn(s, claimed.incarnation)
 	p.mu.Unlock()
 	defer p.endTurn(s)
-	if err := m.prepareHandshake(s); err != nil {
+	if err := n.prepareHandshake(s); err != nil {
 		return err
 	}
-	conn := tls.Client(s, m.tls)
+	conn := tls.Client(s, n.tls)
 	if err := p.authenticate(conn, claimed); err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}

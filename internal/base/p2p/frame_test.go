@@ -45,10 +45,10 @@ func FuzzReadFrames(f *testing.F) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	var sound bytes.Buffer
-	must(0, hello{id: 7, incarnation: 9}.write(&sound))
-	f.Add(sound.Bytes())
-	f.Add(sound.Bytes()[:20])
+	var valid bytes.Buffer
+	must(0, hello{id: 7, incarnation: 9}.write(&valid))
+	f.Add(valid.Bytes())
+	f.Add(valid.Bytes()[:20])
 	f.Add([]byte(magic + "\x00\x02"))
 	f.Add([]byte("GET / HTTP/1.1\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {

@@ -43,17 +43,17 @@ func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 // prepareHandshake bounds the handshake's time, and has the kernel end the
 // connection whenever what we sent stays unacknowledged. A paused or starved
 // peer's kernel still acknowledges; a cut cable or a dead machine does not.
-func (m *network) prepareHandshake(s *socket) error {
+func (n *network) prepareHandshake(s *socket) error {
 	return errors.Join(
 		s.SetDeadline(time.Now().Add(handshakeTime)),
-		setUserTimeout(s.TCPConn, max(2*m.timeout, 2*time.Second)),
+		setUserTimeout(s.TCPConn, max(2*n.timeout, 2*time.Second)),
 		// Until the link is up, brisk keep-alives end a handshake that a partition has cut.
 		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
 	)
 }
 
-// turn is the one handshake that the lower id lets run with an incarnation of a
-// peer. Dials cross often on a busy machine, and the second would be wasted.
+// turn is the one handshake that may run with one incarnation of a peer. The side with the lower id chooses it.
+// On a busy machine both sides often dial at once, and the second handshake would be wasted.
 type turn struct {
 	holder      *socket
 	incarnation uint64
@@ -85,10 +85,10 @@ func (p *peer) authenticate(conn *tls.Conn, claimed hello) error {
 		return err
 	}
 	if !p.Identity.Equal(provenKey(conn)) {
-		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; the card that we have of it may be old", errRefused, p.ID)
+		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; our copy of its operator record may be old", errRefused, p.ID)
 	}
 	// The dialler thus learns that it was admitted before it counts on the link.
-	return repeatHellos(conn, p.mesh.self, claimed)
+	return repeatHellos(conn, p.network.self, claimed)
 }
 
 // provenKey returns the key that the other side has proved to hold, or nil.

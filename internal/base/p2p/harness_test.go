@@ -43,7 +43,7 @@ func eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
-// node is a mesh that records what it receives and logs.
+// node is a network that records what it receives and logs.
 type node struct {
 	*network
 	t       testing.TB

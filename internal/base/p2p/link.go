@@ -39,14 +39,14 @@ type link struct {
 	readDone   bool
 	writeDone  bool
 
-	watch    watchState
+	liveness liveness
 	alarm    *time.Timer
 	alarmDue time.Time
 	heardAt  time.Time
 	aliveAt  header // the peer's serial when we sent the latest ping that was answered
 
-	toldTwin    bool // we have told it that it has a twin
-	reportsTwin bool // it has told us that we have
+	toldTwin    bool // we have told the peer that it has a twin
+	reportsTwin bool // the peer has told us that we have a twin
 }
 
 func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
@@ -56,10 +56,10 @@ func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 }
 
 func (l *link) send(e entry) {
-	m := l.peer.mesh
-	m.dropped.Add(l.queue.expire(e.sent.Add(-4 * m.timeout))) // a slot old, and of no use
+	n := l.peer.network
+	n.dropped.Add(l.queue.expire(e.sent.Add(-4 * n.timeout))) // a slot old, and of no use
 	if !l.queue.push(e) {
-		m.dropped.Add(1)
+		n.dropped.Add(1)
 	}
 	l.expectAnswer(e.sent)
 	l.wakeWriter()
@@ -72,7 +72,7 @@ func (l *link) retire() {
 		return
 	}
 	l.retired = true
-	l.stopWatching()
+	l.stopAlarm()
 	_ = l.socket.SetDeadline(time.Now().Add(lingerTime)) // fails only on a closed socket
 	l.peer.passOnQueue(l)
 	l.wakeWriter()
@@ -85,10 +85,10 @@ func (l *link) drop(reason error) {
 	if i < 0 {
 		return
 	}
-	p.mesh.log.Debug("link down", "peer", p.ID, "reason", reason)
+	p.network.log.Debug("link down", "peer", p.ID, "reason", reason)
 	p.links = slices.Delete(p.links, i, i+1)
 	l.retired, l.writeDone = true, true
-	l.stopWatching()
+	l.stopAlarm()
 	l.stop()
 	l.socket.hangUp()
 	p.passOnQueue(l)
@@ -184,7 +184,7 @@ func (l *link) takeSignal() (signal header) {
 
 func (l *link) read() {
 	l.busy.Store(true)
-	l.peer.mesh.handler.Linked(l.peer.ID)
+	l.peer.network.handler.Linked(l.peer.ID)
 	err := readFrames(l, l)
 	if errors.Is(err, io.EOF) {
 		err = nil
@@ -211,7 +211,7 @@ func (l *link) spend(budget *bucket, n int) error {
 	now := time.Now()
 	l.heard(now)
 	debt := budget.charge(now, n)
-	if budget.exhaustedFor(l.peer.mesh.timeout) {
+	if budget.exhaustedFor(l.peer.network.timeout) {
 		// What waits in the kernels' buffers could take minutes to read, and hold up the peer's votes long after its flood.
 		l.drop(errors.New("it stays over its budget"))
 	}
@@ -228,9 +228,9 @@ func (l *link) spend(budget *bucket, n int) error {
 // A link is the receiver of its own frames.
 
 func (l *link) admit() error       { return l.spend(&l.peer.frames, 1) }
-func (l *link) maxFrame() int      { return l.peer.mesh.handler.MaxFrame(l.peer.ID) }
-func (l *link) frame(frame []byte) { l.peer.mesh.handler.Frame(l.peer.ID, frame) }
-func (l *link) skipped()           { l.peer.mesh.oversize.Add(1) }
+func (l *link) maxFrame() int      { return l.peer.network.handler.MaxFrame(l.peer.ID) }
+func (l *link) frame(frame []byte) { l.peer.network.handler.Frame(l.peer.ID, frame) }
+func (l *link) skipped()           { l.peer.network.oversize.Add(1) }
 
 func (l *link) signal(h header) {
 	l.peer.mu.Lock()
@@ -240,8 +240,8 @@ func (l *link) signal(h header) {
 		l.pong = signalPong | h.argument()
 		l.wakeWriter()
 	case signalPong:
-		// Only ever forwards, and never past what we asked: so the peer cannot
-		// switch its twins on and off to fill our log.
+		// aliveAt only moves forwards, and never past the serial of our latest ping.
+		// A peer therefore cannot switch its twins on and off to fill our log.
 		l.aliveAt = max(l.aliveAt, min(h.argument(), l.peer.serial))
 		l.peer.reviewTwins()
 	case signalTwin:

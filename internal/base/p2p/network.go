@@ -43,17 +43,17 @@ type network struct {
 // Open listens, starts to dial every peer, and returns without waiting for any.
 func Open(cfg Config, handler Handler) (Links, error) {
 	if err := cfg.check(); err != nil {
-		return nil, fmt.Errorf("mesh: %w", err)
+		return nil, fmt.Errorf("p2p: %w", err)
 	}
 	listener, err := listen(cfg.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("mesh: cannot listen for peers: %w", err)
+		return nil, fmt.Errorf("p2p: cannot listen for peers: %w", err)
 	}
-	m, err := start(cfg, handler, listener)
+	n, err := start(cfg, handler, listener)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("mesh: %w", err), listener.Close())
+		return nil, errors.Join(fmt.Errorf("p2p: %w", err), listener.Close())
 	}
-	return m, nil
+	return n, nil
 }
 
 func listen(address string) (net.Listener, error) {
@@ -67,7 +67,7 @@ func (cfg Config) check() error {
 		return errors.New("our identity is not an Ed25519 private key")
 	}
 	if cfg.Timeout <= 0 {
-		return errors.New("patience must be positive")
+		return errors.New("the timeout must be positive")
 	}
 	return nil
 }
@@ -94,7 +94,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 	if err != nil {
 		return nil, err
 	}
-	m := &network{
+	n := &network{
 		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64()},
 		timeout:     cfg.Timeout,
 		handler:     handler,
@@ -105,38 +105,38 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		clientState: newClientState(cfg.Clients),
 		warnings:    bucket{perSecond: 0.1, burst: 10},
 	}
-	m.ctx, m.stop = context.WithCancel(context.Background())
-	m.list.Store(&map[ID]*peer{})
-	if err := m.SetPeers(cfg.Peers); err != nil {
-		m.stop()
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.list.Store(&map[ID]*peer{})
+	if err := n.SetPeers(cfg.Peers); err != nil {
+		n.stop()
 		return nil, err
 	}
-	go m.accept()
-	return m, nil
+	go n.accept()
+	return n, nil
 }
 
-func (m *network) peers() map[ID]*peer { return *m.list.Load() }
+func (n *network) peers() map[ID]*peer { return *n.list.Load() }
 
-func (m *network) SetPeers(list []Peer) error {
+func (n *network) SetPeers(list []Peer) error {
 	if err := checkPeers(list); err != nil {
 		return err
 	}
-	m.listMu.Lock()
-	defer m.listMu.Unlock()
-	before, after := m.peers(), make(map[ID]*peer, len(list))
+	n.listMu.Lock()
+	defer n.listMu.Unlock()
+	before, after := n.peers(), make(map[ID]*peer, len(list))
 	for _, listed := range list {
-		if listed.ID == m.self.id {
+		if listed.ID == n.self.id {
 			continue
 		}
 		p := before[listed.ID]
 		if p == nil || !p.Identity.Equal(listed.Identity) {
-			p = newPeer(m, listed.ID, listed.Identity)
+			p = newPeer(n, listed.ID, listed.Identity)
 		}
 		p.update(listed)
 		after[p.ID] = p
 	}
-	m.list.Store(&after)
-	m.pending.resize(len(list) + sparePlaces)
+	n.list.Store(&after)
+	n.pending.resize(len(list) + sparePlaces)
 	for id, p := range before {
 		if after[id] != p {
 			p.close()
@@ -150,17 +150,17 @@ func (m *network) SetPeers(list []Peer) error {
 	return nil
 }
 
-func (m *network) Send(to ID, frame []byte) {
-	if p := m.peers()[to]; p != nil {
+func (n *network) Send(to ID, frame []byte) {
+	if p := n.peers()[to]; p != nil {
 		p.send(frame)
 	} else {
-		m.dropped.Add(1)
+		n.dropped.Add(1)
 	}
 }
 
-func (m *network) Stats() Stats {
-	s := Stats{Dropped: m.dropped.Load(), Oversize: m.oversize.Load()}
-	for _, p := range m.peers() {
+func (n *network) Stats() Stats {
+	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Load()}
+	for _, p := range n.peers() {
 		p.report(&s)
 	}
 	slices.Sort(s.Unlinked)
@@ -169,10 +169,10 @@ func (m *network) Stats() Stats {
 	return s
 }
 
-func (m *network) Close() error {
-	m.stop()
-	err := m.listener.Close()
-	for _, p := range m.peers() {
+func (n *network) Close() error {
+	n.stop()
+	err := n.listener.Close()
+	for _, p := range n.peers() {
 		p.close()
 	}
 	if errors.Is(err, net.ErrClosed) {
@@ -181,15 +181,15 @@ func (m *network) Close() error {
 	return err
 }
 
-func (m *network) closed() bool { return m.ctx.Err() != nil }
+func (n *network) closed() bool { return n.ctx.Err() != nil }
 
 // warnSparingly logs a warning that strangers can provoke, so only now and then.
-func (m *network) warnSparingly(message string, args ...any) {
-	m.warningsMu.Lock()
-	allowed := m.warnings.allow(time.Now())
-	m.warningsMu.Unlock()
+func (n *network) warnSparingly(message string, args ...any) {
+	n.warningsMu.Lock()
+	allowed := n.warnings.allow(time.Now())
+	n.warningsMu.Unlock()
 	if allowed {
-		m.log.Warn(message, args...)
+		n.log.Warn(message, args...)
 	}
 }
 

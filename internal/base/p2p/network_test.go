@@ -130,12 +130,12 @@ func TestFramesWaitBrieflyForALink(t *testing.T) {
 
 func TestStuckPeerHoldsUpNobodyAndItsQueueIsBounded(t *testing.T) {
 	t.Parallel()
-	a, stuck, sound := newNode(t, 1), newNode(t, 2), newNode(t, 3)
+	a, stuck, healthy := newNode(t, 1), newNode(t, 2), newNode(t, 3)
 	a.cfg.Timeout = time.Minute
 	stuck.onFrame = func(ID, []byte) { <-t.Context().Done() }
 	stuck.run(listed(1, nowhere))
-	sound.run(listed(1, nowhere))
-	a.run(stuck.entry(), sound.entry()).awaitLinks(2)
+	healthy.run(listed(1, nowhere))
+	a.run(stuck.entry(), healthy.entry()).awaitLinks(2)
 	for _, frame := range [][]byte{make([]byte, 1<<20), make([]byte, smallFrame)} {
 		before := a.Stats().Dropped
 		for range 200 {
@@ -146,7 +146,7 @@ func TestStuckPeerHoldsUpNobodyAndItsQueueIsBounded(t *testing.T) {
 		}
 	}
 	a.Send(3, []byte("unhindered"))
-	sound.awaitFrame("unhindered")
+	healthy.awaitFrame("unhindered")
 }
 
 func TestBurstOverBudgetIsSlowedAndArrivesWhole(t *testing.T) {
@@ -183,8 +183,8 @@ func TestOnlyAnUnbrokenFloodExhaustsABudget(t *testing.T) {
 		exhausted bool
 	}{
 		"at the full rate":               {1, 10 * time.Millisecond, false},
-		"bursts just within patience":    {105, timeout / 10, false},
-		"bursts just beyond patience":    {115, timeout / 10, true},
+		"bursts just within the timeout": {105, timeout / 10, false},
+		"bursts just beyond the timeout": {115, timeout / 10, true},
 		"bursts with too short a breath": {105, timeout / 100, true},
 	} {
 		b, now, exhausted := bucket{perSecond: 100, burst: 10}, time.Unix(0, 0), false
@@ -217,7 +217,7 @@ func TestFloodLeavesNoBacklog(t *testing.T) {
 func TestOpenExplainsBadConfig(t *testing.T) {
 	for want, spoil := range map[string]func(*Config){
 		"private key":   func(c *Config) { c.Identity = nil },
-		"patience":      func(c *Config) { c.Timeout = 0 },
+		"timeout":       func(c *Config) { c.Timeout = 0 },
 		"listed twice":  func(c *Config) { c.Peers = append(c.Peers, c.Peers...) },
 		"public key":    func(c *Config) { c.Peers[0].Identity = nil },
 		"host:port":     func(c *Config) { c.Peers[0].Address = "nowhere" },

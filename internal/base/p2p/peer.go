@@ -19,7 +19,7 @@ const maxLinks = 4
 type peer struct {
 	ID       ID
 	Identity ed25519.PublicKey
-	mesh     *network
+	network  *network
 
 	mu      sync.Mutex
 	address string
@@ -38,9 +38,9 @@ type peer struct {
 	callsFromHome, callsFromElsewhere bucket
 }
 
-func newPeer(m *network, id ID, identity ed25519.PublicKey) *peer {
-	calls := bucket{perSecond: 1 / m.timeout.Seconds(), burst: handshakeBurst}
-	return &peer{ID: id, Identity: identity, mesh: m, callsFromHome: calls, callsFromElsewhere: calls}
+func newPeer(n *network, id ID, identity ed25519.PublicKey) *peer {
+	calls := bucket{perSecond: 1 / n.timeout.Seconds(), burst: handshakeBurst}
+	return &peer{ID: id, Identity: identity, network: n, callsFromHome: calls, callsFromElsewhere: calls}
 }
 
 // update takes over what the list says now. A link that is up stays, even to a former address.
@@ -68,7 +68,7 @@ func (p *peer) dialIfNew() {
 	}
 }
 
-func (p *peer) closed() bool { return p.removed || p.mesh.closed() }
+func (p *peer) closed() bool { return p.removed || p.network.closed() }
 
 func (p *peer) send(frame []byte) {
 	p.mu.Lock()
@@ -86,7 +86,7 @@ func (p *peer) send(frame []byte) {
 	}
 	p.expireWaiting(e.sent)
 	if p.closed() || !p.waiting.push(e) {
-		p.mesh.dropped.Add(1)
+		p.network.dropped.Add(1)
 	}
 	p.dialler.frameWaits = true
 	p.dialAt(e.sent)
@@ -116,17 +116,17 @@ func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
 		}
 	}
 	p.expireWaiting(time.Now())
-	p.mesh.dropped.Add(p.waiting.moveTo(&l.queue))
+	p.network.dropped.Add(p.waiting.moveTo(&l.queue))
 	l.wakeWriter()
 	p.reviewLinks()
 	go l.read()
 	return nil
 }
 
-// weChoose tells whether it is for us to choose between two links to p. The two
-// sides may see them come up in different orders, so only the lower id does. The
-// other keeps both until one is retired or proves dead.
-func (p *peer) weChoose() bool { return p.mesh.self.id < p.ID }
+// weChoose reports whether we choose between two links to p, or p does.
+// The two sides may see the links come up in different orders, so only the side with the lower id chooses.
+// The other side keeps both links until one is retired or proves dead.
+func (p *peer) weChoose() bool { return p.network.self.id < p.ID }
 
 // makeRoom drops links so that one more fits, with two incarnations at most.
 func (p *peer) makeRoom(incarnation uint64) {
@@ -160,18 +160,18 @@ func (p *peer) current(incarnation uint64) *link {
 // passOnQueue hands the unsent frames of a link that takes no more to the link that replaces it, or keeps them for the next.
 func (p *peer) passOnQueue(l *link) {
 	if next := p.current(l.incarnation); next != nil {
-		p.mesh.dropped.Add(l.queue.moveTo(&next.queue))
+		p.network.dropped.Add(l.queue.moveTo(&next.queue))
 		next.wakeWriter()
 	} else if p.inService() == 0 {
-		p.mesh.dropped.Add(l.queue.moveTo(&p.waiting))
+		p.network.dropped.Add(l.queue.moveTo(&p.waiting))
 	} else {
-		p.mesh.dropped.Add(uint64(len(l.queue.entries)))
+		p.network.dropped.Add(uint64(len(l.queue.entries)))
 		l.queue = queue{}
 	}
 }
 
 func (p *peer) expireWaiting(now time.Time) {
-	p.mesh.dropped.Add(p.waiting.expire(now.Add(-p.mesh.timeout)))
+	p.network.dropped.Add(p.waiting.expire(now.Add(-p.network.timeout)))
 }
 
 // reviewLinks follows every change to the links: it starts or stops the dialling,
@@ -181,13 +181,13 @@ func (p *peer) reviewLinks() {
 		p.dialler.cancel()
 		p.dialler.failures = 0
 	} else {
-		p.dialAt(time.Now().Add(jitter(p.mesh.timeout / 4)))
+		p.dialAt(time.Now().Add(jitter(p.network.timeout / 4)))
 	}
 	p.reviewTwins()
 }
 
 func (p *peer) linked() bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && l.watch != silent })
+	return slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && l.liveness != silent })
 }
 
 // inService counts the links that are not retired, silent or not.
@@ -233,7 +233,7 @@ func (p *peer) close() {
 	defer p.mu.Unlock()
 	p.removed = true
 	p.dialler.cancel()
-	p.twins = false // not worth a log line: it is we who go
+	p.twins = false // not worth a log line: we are closing the links ourselves
 	for len(p.links) > 0 {
 		p.links[0].drop(net.ErrClosed)
 	}

@@ -24,8 +24,8 @@ type queue struct {
 
 func (q *queue) empty() bool { return len(q.entries) == 0 }
 
-// account returns the counter that a frame counts in, and its limit.
-func (q *queue) account(frame []byte) (used *int, room int) {
+// usage returns the counter that a frame counts in, and that counter's limit.
+func (q *queue) usage(frame []byte) (used *int, room int) {
 	if len(frame) > smallFrame {
 		return &q.large, largeRoom
 	}
@@ -34,7 +34,7 @@ func (q *queue) account(frame []byte) (used *int, room int) {
 
 // push reports false if there is no room.
 func (q *queue) push(e entry) bool {
-	used, room := q.account(e.frame)
+	used, room := q.usage(e.frame)
 	if *used+len(e.frame)+entrySize > room {
 		return false
 	}
@@ -45,7 +45,7 @@ func (q *queue) push(e entry) bool {
 
 func (q *queue) pop() entry {
 	e := q.entries[0]
-	used, _ := q.account(e.frame)
+	used, _ := q.usage(e.frame)
 	*used -= len(e.frame) + entrySize
 	q.entries[0] = entry{}
 	q.entries = q.entries[1:]

@@ -20,8 +20,8 @@ import (
 
 // TestMain lets the test binary play an operator in a process of its own.
 func TestMain(m *testing.M) {
-	if addresses := os.Getenv("MESH_TEST_PEERS"); addresses != "" {
-		runEcho(strings.Fields(addresses), must(time.ParseDuration(os.Getenv("MESH_TEST_PATIENCE"))))
+	if addresses := os.Getenv("P2P_TEST_PEERS"); addresses != "" {
+		runEcho(strings.Fields(addresses), must(time.ParseDuration(os.Getenv("P2P_TEST_TIMEOUT"))))
 		return
 	}
 	os.Exit(m.Run())
@@ -44,7 +44,7 @@ func (e echo) Frame(from ID, frame []byte) {
 
 // runEcho is operator 0, with peers 1, 2, ..., until its standard input ends.
 func runEcho(addresses []string, timeout time.Duration) {
-	cfg := Config{Identity: key(0), Listen: os.Getenv("MESH_TEST_LISTEN"), Timeout: timeout}
+	cfg := Config{Identity: key(0), Listen: os.Getenv("P2P_TEST_LISTEN"), Timeout: timeout}
 	for i, address := range addresses {
 		cfg.Peers = append(cfg.Peers, listed(ID(i+1), address))
 	}
@@ -66,8 +66,8 @@ func startEcho(t testing.TB, count int, timeout time.Duration, onFrame func(ID, 
 		nodes, addresses = append(nodes, n.run(listed(0, listenAt))), append(addresses, n.address())
 	}
 	cmd := exec.Command(must(os.Executable()))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "MESH_TEST_PEERS="+strings.Join(addresses, " "),
-		"MESH_TEST_LISTEN="+listenAt, "MESH_TEST_PATIENCE="+timeout.String())
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "P2P_TEST_PEERS="+strings.Join(addresses, " "),
+		"P2P_TEST_LISTEN="+listenAt, "P2P_TEST_TIMEOUT="+timeout.String())
 	cmd.Stderr = os.Stderr
 	must(cmd.StdinPipe())
 	must(0, cmd.Start())

@@ -13,11 +13,11 @@ import (
 
 const proofDomain = "splitkey proof of knowledge v1"
 
-// Zero is the public key of a secret that is zero. A liar can give itself such a share, and it harms nobody.
+// Zero is the public key of a secret that is zero. A Byzantine member can give itself such a share, which harms nobody.
 var Zero = PublicKey{0xc0}
 
-// CheckSharing returns why the share keys, at x = 1, 2, ..., are not a sharing of key
-// that takes exactly threshold shares: no more would do harm to liveness, and no fewer to secrecy.
+// CheckSharing returns why the share keys, at x = 1, 2, ..., are not a sharing of key that takes exactly threshold shares.
+// A sharing that took more shares would harm liveness. One that took fewer would harm secrecy.
 func CheckSharing(key PublicKey, shares []PublicKey, threshold int) error {
 	if threshold < 1 || threshold > len(shares) {
 		return fmt.Errorf("a threshold of %d is not between 1 and the %d shares", threshold, len(shares))

@@ -47,7 +47,7 @@ func (c committee) others(xs []int) []int {
 	return slices.DeleteFunc(subsets(c.n, c.n)[0], func(x int) bool { return slices.Contains(xs, x) })
 }
 
-// along gives the liars' best offsets: multiples of p on a polynomial that is 0 at as many honest positions as its degree allows.
+// along gives the Byzantine members' best offsets: multiples of p on a polynomial that is 0 at as many honest positions as its degree allows.
 func along(p *blst.P2, roots []int) func(x int) *blst.P2 {
 	return func(x int) *blst.P2 {
 		y := big.NewInt(1)
@@ -156,25 +156,25 @@ func TestReconcileRefusesUpToFFalsePartials(t *testing.T) {
 	strays := []*blst.P2{blst.P2Generator(), pointOfOrder(t, 13), pointOfOrder(t, 23), pointOfOrder(t, 2713)}
 	eachCommittee(t, func(c committee) {
 		for size := 1; size <= c.f; size++ {
-			for _, liars := range subsets(c.n, size) {
-				honest := c.others(liars)
+			for _, byzantine := range subsets(c.n, size) {
+				honest := c.others(byzantine)
 				var lies [][]Partial
 				for _, p := range strays {
 					lies = append(lies,
-						c.shifted(liars, along(p, nil)),
-						c.shifted(liars, along(p, honest[:c.threshold-1])),
-						c.shifted(liars, along(p, honest[len(honest)-c.threshold+1:])))
+						c.shifted(byzantine, along(p, nil)),
+						c.shifted(byzantine, along(p, honest[:c.threshold-1])),
+						c.shifted(byzantine, along(p, honest[len(honest)-c.threshold+1:])))
 				}
 				for _, p := range []Point{infinity, {}, expand(c.whole), c.partials[honest[0]-1].Point} {
 					partials := slices.Clone(c.partials)
-					for _, x := range liars {
+					for _, x := range byzantine {
 						partials[x-1].Point = p
 					}
 					lies = append(lies, partials)
 				}
 				for i, partials := range lies {
 					if _, ok := Reconcile(partials, c.threshold); ok {
-						c.Fatalf("lie %d at %v passed", i, liars)
+						c.Fatalf("lie %d at %v passed", i, byzantine)
 					}
 				}
 			}
@@ -182,19 +182,19 @@ func TestReconcileRefusesUpToFFalsePartials(t *testing.T) {
 	})
 }
 
-// The attack above is a real one: it works with one liar more.
+// The attack above is a real one: it works with one Byzantine member more.
 func TestReconcileIsFooledByFPlusOne(t *testing.T) {
 	p := pointOfOrder(t, 13)
 	eachCommittee(t, func(c committee) {
-		liars := c.others(subsets(c.threshold-1, c.threshold-1)[0])
-		got, ok := Reconcile(c.shifted(liars, along(p, c.others(liars))), c.threshold)
+		byzantine := c.others(subsets(c.threshold-1, c.threshold-1)[0])
+		got, ok := Reconcile(c.shifted(byzantine, along(p, c.others(byzantine))), c.threshold)
 		if !ok || got == c.whole || Verify(c.public, digest, got) {
 			c.Errorf("got %v, %v", got, ok)
 		}
 	})
 }
 
-// With 16 members, positions 14 to 16 are 1 to 3 again for a point of order 13. Three liars, fewer than f,
+// With 16 members, positions 14 to 16 are 1 to 3 again for a point of order 13. Three Byzantine members, fewer than f,
 // then put every partial on one polynomial whose value at 0 is false. That is why Reconcile stops at 13.
 func TestBeyondMaxReconciledFewerThanFLiarsWouldPass(t *testing.T) {
 	c := newCommittee(t, 5)
@@ -223,13 +223,13 @@ func TestCombineAndVerifyTakeNoSignatureButTheTrueOne(t *testing.T) {
 	eachCommittee(t, func(c committee) {
 		sets, refused := subsets(c.n, c.threshold), 0
 		for i := 0; i < len(sets); i += 1 + len(sets)/20 {
-			liars, honest := sets[i][:c.f], sets[i][c.f:]
+			byzantine, honest := sets[i][:c.f], sets[i][c.f:]
 			for _, p := range strays {
 				for _, roots := range [][]int{nil, honest, append([]int{0}, honest...)} {
-					got, err := Combine(pick(c.shifted(liars, along(p, roots)), sets[i]))
+					got, err := Combine(pick(c.shifted(byzantine, along(p, roots)), sets[i]))
 					valid, batch := Verify(c.public, digest, got), VerifyBatch(digest, []Claim{{c.public, got}, {c.public, c.whole}})
 					if err != nil || valid != (got == c.whole) || batch[0] != valid {
-						c.Fatalf("liars %v of %v: true %v, valid %v, in a batch %v, error %v", liars, sets[i], got == c.whole, valid, batch[0], err)
+						c.Fatalf("Byzantine members %v of %v: true %v, valid %v, in a batch %v, error %v", byzantine, sets[i], got == c.whole, valid, batch[0], err)
 					}
 					if !valid {
 						refused++

@@ -1,5 +1,5 @@
-// Package cluster says who sits where: the operators, the validators, and the committees
-// that hold their shares. All of it is public, and none of it changes once built.
+// Package cluster lists the operators, the validators, and the committees that hold the validators' shares.
+// All of a Cluster is public, and none of it changes once built.
 package cluster
 
 import (
@@ -32,16 +32,16 @@ type Operator struct {
 	Identity ed25519.PublicKey
 }
 
-// Validator is one key and its holders. Operators[k] holds the share whose public key is Shares[k].
-// Around a handover a cluster has a validator once for each term.
+// Validator is one generation of one key, with the holders of its shares. Operators[k] holds the share whose public key is Shares[k].
+// During a resharing, a cluster has one Validator for each generation of the key.
 type Validator struct {
-	Pool             [32]byte `json:"-"` // the key of whoever chose its members
+	Pool             [32]byte `json:"-"` // the key of the pool that chose the committee
 	GenerationBounds `json:"-"`
 
 	Index        duty.ValidatorIndex `json:"index"`
 	PublicKey    tbls.PublicKey      `json:"pubkey"`
 	FeeRecipient duty.Address        `json:"fee_recipient"`
-	Graffiti     string              `json:"graffiti,omitempty"` // its pool's, which goes before the operators' own
+	Graffiti     string              `json:"graffiti,omitempty"` // set by the pool; overrides the operators' own
 	Operators    []OperatorID        `json:"operators"`
 	Shares       []tbls.PublicKey    `json:"shares"`
 
@@ -111,8 +111,8 @@ func New(network duty.Network, operators []Operator, validators []Validator) (*C
 	return c, nil
 }
 
-// Sift always returns a cluster. It leaves out the malformed validators, so that they cannot stop the
-// others, and says what is wrong with the first. It takes over both slices, and the operators on trust.
+// Sift is like New, but always returns a cluster. Sift leaves out malformed validators, so that they cannot stop the others.
+// The error says what is wrong with the first of them. Sift takes over both slices, and does not check the operators.
 func Sift(network duty.Network, operators []Operator, validators []Validator) (*Cluster, error) {
 	c := assemble(network, operators, validators)
 	malformed, err := c.checkValidators()
@@ -171,7 +171,7 @@ func (c *Cluster) Operator(id OperatorID) *Operator {
 // Validators returns all validators, by index and generation.
 func (c *Cluster) Validators() []*Validator { return c.validators }
 
-// Generations returns a validator once for each of its terms, oldest first.
+// Generations returns every generation of a validator, oldest first.
 func (c *Cluster) Generations(index duty.ValidatorIndex) []*Validator {
 	first, _ := slices.BinarySearch(c.indices, index)
 	end := first
@@ -181,7 +181,7 @@ func (c *Cluster) Generations(index duty.ValidatorIndex) []*Validator {
 	return c.validators[first:end]
 }
 
-// Validator returns a validator's newest term, or nil for an unknown index. For a duty, see During.
+// Validator returns a validator's newest generation, or nil for an unknown index. For a duty, see During.
 func (c *Cluster) Validator(index duty.ValidatorIndex) *Validator {
 	if generations := c.Generations(index); len(generations) > 0 {
 		return generations[len(generations)-1]

@@ -10,7 +10,7 @@ import (
 )
 
 // catchUp is how the fence comes down to what was really signed: once its slot is over, we ask the other members
-// for their floors. What their answers are worth is the guard's rule.
+// for their low watermarks. What their answers are worth is the guard's rule.
 type catchUp struct {
 	blocked []duty.ValidatorIndex // those whose next attestation the fence would block, at the last count
 	source  duty.Epoch            // the latest that the beacon node offered
@@ -116,7 +116,7 @@ func (e *Engine) answerAll() {
 	}
 }
 
-// answer gives a peer our floors, but only once we are done with its slot for good. While our own clock
+// answer gives a peer our low watermarks, but only once we are done with its slot for good. While our own clock
 // is in doubt we keep quiet: the promise could be for a slot that has in truth not yet come.
 func (e *Engine) answer(p *peer) {
 	ask := &p.catchUp

@@ -26,7 +26,7 @@ type clock struct {
 	askAfter  time.Duration // on the monotonic clock, before which the beacon node is not asked again
 }
 
-// poll is what one pool's peers think of our clock, by the seats that they share with us: liars can be most of our peers by head,
+// poll is what one pool's peers think of our clock, by the seats that they share with us: Byzantine members can be most of our peers by head,
 // but never more than a third by seats. That holds only of a pool that chooses its members well, so it must not speak for another.
 type poll [opinions]int
 

@@ -14,9 +14,9 @@ type Combine struct {
 	Duty      duty.Duty
 	Validator *cluster.Validator
 	Root      duty.Root      // the signing root
-	Trusted   []tbls.Partial // checked only if their sum is wrong
+	Trusted   []tbls.Partial // checked one by one only if they combine to a wrong signature
 	Suspect   []tbls.Partial // from members that sent a bad one lately: checked first, used last
-	Again     bool           // it is not the first for this duty, and must not be handed back
+	Again     bool           // an earlier Combine for this duty has come back, so this one must not be handed back
 }
 
 // Combined answers a Combine.
@@ -33,7 +33,7 @@ type Combined struct {
 type Combiner struct {
 	root   duty.Root
 	digest *tbls.Digest         // of root
-	caught []cluster.OperatorID // with a bad partial on root
+	caught []cluster.OperatorID // the members that sent a bad partial on root
 }
 
 // Run answers each job, in order. Neighbours with the same root share one pairing check.
@@ -79,7 +79,8 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	return results
 }
 
-// handBack spares the queue behind a liar's first bad partial, where each job would take five pairings to find it again.
+// handBack returns a job unchecked if one of its trusted members has since been caught with a bad partial.
+// Otherwise each job in the queue would take five pairings to find the same Byzantine member again.
 func (c *Combiner) handBack(job Combine, result *Combined) bool {
 	result.HandedBack = !job.Again && slices.ContainsFunc(job.Trusted, func(p tbls.Partial) bool {
 		return slices.Contains(c.caught, job.Validator.Operators[p.X-1])

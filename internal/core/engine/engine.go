@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// Config is who an engine is.
+// Config is an engine's identity, validators and settings.
 type Config struct {
 	Self     cluster.OperatorID
 	Identity ed25519.PrivateKey
@@ -26,7 +26,7 @@ type Config struct {
 	Guard    *slashing.Guard
 
 	AttestationWait time.Duration // how long into a slot an attester waits for its block
-	MaxSkew         time.Duration // how far a sound clock may be off
+	MaxSkew         time.Duration // how far a healthy operator's clock may be off
 	Preferences     duty.Preferences
 }
 
@@ -53,22 +53,22 @@ type Engine struct {
 	catchUp      catchUp
 	storeFailing bool
 	counters     Counters
-	settled      time.Time // all that was due by then has been accounted for
+	settled      time.Time // every duty that was due by then has had its trace reported
 }
 
 // peer is all that is kept about another operator.
 type peer struct {
 	id     cluster.OperatorID
-	shared []*cluster.Validator // a validator counts once for each term
+	shared []*cluster.Validator // the validators that we both serve, once for each generation
 
-	blockRoom    int       // the largest frame that it sent before we were ready
+	blockRoom    int       // the size of the largest frame that the peer sent before we were ready
 	heldBytes    int       // of its frames in Engine.held
-	suspectUntil duty.Slot // it sent a bad partial, so its partials are used last
+	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
 	catchUp      peerCatchUp
 }
 
-// New returns an engine that takes over from a startup that has Heard. It is fenced from birth.
+// New returns an engine, which starts behind a fence. startup.Heard must be true.
 func New(cfg Config, startup *Startup) *Engine {
 	now, beaconSlot := startup.lastLook, startup.beaconSlot
 	e := &Engine{
@@ -131,7 +131,7 @@ func (e *Engine) onFrame(r Received) {
 		e.counters.Malformed++
 		return
 	case from == nil:
-		e.counters.Untimely++ // it has taken a seat sooner than we, or left one later
+		e.counters.Untimely++ // the peer has taken up a seat sooner than we have, or left one later
 		return
 	}
 	e.compareClock(from, frame, sent)

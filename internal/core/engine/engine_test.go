@@ -88,7 +88,7 @@ func TestNonsenseFromEveryBeaconNodeIsNotSigned(t *testing.T) {
 	}
 }
 
-func TestFailingDiskStopsSigningUntilItIsSound(t *testing.T) {
+func TestFailingDiskStopsSigningUntilItWorksAgain(t *testing.T) {
 	n := newNetwork(t, 4)
 	m := n.members[1]
 	m.disk.SetHook(func(op memdisk.Op) error {

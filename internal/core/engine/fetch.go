@@ -9,9 +9,9 @@ import (
 
 // fetch is the beacon node's answer to one query, which all the slot's attestations share.
 type fetch struct {
-	duty      duty.Duty // the first that asked
+	duty      duty.Duty // the first duty that needed this answer
 	value     duty.Value
-	fresh     bool  // the value was asked for after the duty opened, so it is one to propose
+	fresh     bool  // the value was asked for after the duty opened, so we may propose it
 	err       error // from the last request
 	pending   bool
 	opened    bool // the duty was open when the pending request went out
@@ -22,9 +22,9 @@ type fetch struct {
 // retryPause spaces the requests to a beacon node that fails.
 func (e *Engine) retryPause() time.Duration { return e.Chain.Deadline / 20 }
 
-// fetchFor returns what the beacon node has said for a task, and asks it if that is not enough.
-// Before the block arrives it is asked only if a peer has begun: a value's validity does not
-// depend on the head, so a member whose block is late need not hold up the rest.
+// fetchFor returns the beacon node's answer for a task, and sends a new request if that answer is not enough.
+// Before the slot's block arrives, we ask only if a peer has begun the task.
+// A value's validity does not depend on the head, so a member whose block is late can still vote on the others' values.
 func (e *Engine) fetchFor(t *task) *fetch {
 	f := e.slot.fetches[t.view.Query]
 	if f == nil {

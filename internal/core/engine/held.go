@@ -6,9 +6,9 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// heldFrame is a vote or partials that came before we were ready for them: a peer's clock,
-// beacon node or decision can be ahead of ours. Each peer has its own allowance for these,
-// so one that floods us crowds out only itself.
+// heldFrame is a vote or partials that came before we were ready for them.
+// That happens when a peer's clock, beacon node or decision is ahead of ours.
+// Each peer has its own allowance for held frames, so a peer that floods us crowds out only itself.
 type heldFrame struct {
 	from  *peer
 	frame wire.Frame
@@ -69,7 +69,7 @@ func (e *Engine) hold(id wire.Instance, h heldFrame) {
 	allowance := wire.SmallFrame + heldPerDuty*len(h.from.shared)/int(e.Chain.SlotsPerEpoch)
 	allowance += heldPerDuty * min(e.slot.syncDuties, len(h.from.shared))
 	if slices.Contains(e.blockSenders, h.from.id) {
-		// Room for one block, of whatever size, and not for as many as would fill the largest.
+		// The peer gets room for one block of any size. A fixed allowance for the largest block would hold many small ones.
 		h.from.blockRoom = max(h.from.blockRoom, h.cost())
 		allowance += h.from.blockRoom
 	}

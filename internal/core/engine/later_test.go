@@ -26,13 +26,13 @@ const committeeLength = 6
 type busyNetwork struct {
 	*network
 	chain      *duty.Chain
-	sums       func(cluster.OperatorID) byte // the votes that a member's node has gathered
-	done       map[deed][]time.Duration      // when each submission came, into the slot
-	subscribed map[duty.Slot][]duty.Slot     // when each member asked
-	signed     map[deed]int
+	sums       func(cluster.OperatorID) byte   // the votes that a member's node has gathered
+	done       map[kindAndSlot][]time.Duration // when each submission came, into the slot
+	subscribed map[duty.Slot][]duty.Slot       // when each member asked
+	signed     map[kindAndSlot]int
 }
 
-type deed struct {
+type kindAndSlot struct {
 	kind duty.Kind
 	slot duty.Slot
 }
@@ -40,7 +40,7 @@ type deed struct {
 func newBusyNetwork(t *testing.T, aggregators uint64) *busyNetwork {
 	b := &busyNetwork{
 		network: newNetwork(t, 4), sums: func(cluster.OperatorID) byte { return 1 },
-		done: map[deed][]time.Duration{}, subscribed: map[duty.Slot][]duty.Slot{}, signed: map[deed]int{},
+		done: map[kindAndSlot][]time.Duration{}, subscribed: map[duty.Slot][]duty.Slot{}, signed: map[kindAndSlot]int{},
 		chain: &duty.Chain{
 			Genesis: chain.Genesis, SlotLength: chain.SlotLength, SlotsPerEpoch: slotsPerEpoch, GenesisValidatorsRoot: chain.GenesisValidatorsRoot,
 			Deadline: 8 * time.Second, ProposalDeadline: 4 * time.Second,
@@ -80,7 +80,7 @@ func (b *busyNetwork) serve(m *member, action engine.Action) bool {
 		b.post(m.Self, engine.Fetched{Query: a.Query, Value: value, Err: err})
 	case engine.Sign:
 		for _, r := range a.Requests {
-			b.signed[deed{r.Duty.Kind, r.Duty.Slot}]++
+			b.signed[kindAndSlot{r.Duty.Kind, r.Duty.Slot}]++
 		}
 		return false
 	case engine.Subscribe:
@@ -91,7 +91,7 @@ func (b *busyNetwork) serve(m *member, action engine.Action) bool {
 			b.t.Fatalf("operator %d submitted a bad signature on a %v", m.Self, a.Duty.Kind)
 		}
 		m.duties.Delivered([]duty.Signed{a.Signed}, b.now, nil)
-		b.done[deed{a.Duty.Kind, a.Duty.Slot}] = append(b.done[deed{a.Duty.Kind, a.Duty.Slot}], b.now.Sub(chain.Start(a.Duty.Slot)))
+		b.done[kindAndSlot{a.Duty.Kind, a.Duty.Slot}] = append(b.done[kindAndSlot{a.Duty.Kind, a.Duty.Slot}], b.now.Sub(chain.Start(a.Duty.Slot)))
 	default:
 		return false
 	}
@@ -124,7 +124,7 @@ func (b *busyNetwork) valueFor(id cluster.OperatorID, q duty.Query) (duty.Value,
 func (b *busyNetwork) expectDone(k duty.Kind, s duty.Slot, count int, from, before time.Duration) {
 	b.t.Helper()
 	b.runTo(s+1, -step)
-	got := b.done[deed{k, s}]
+	got := b.done[kindAndSlot{k, s}]
 	if len(got) < count || got[0] < from*time.Second || got[len(got)-1] >= before*time.Second {
 		b.t.Errorf("slot %d: %v submitted at %v, want %d between seconds %d and %d", s, k, got, count, from, before)
 	}
@@ -163,7 +163,7 @@ func TestOnlyTheSelectedAggregateAndTheirNodesHearOfItAhead(t *testing.T) {
 			want = 4
 		}
 		asked := b.subscribed[s]
-		if len(asked) != want || want > 0 && asked[3] != s-2 || b.signed[deed{duty.KindSelection, s}] != want || len(b.done[deed{duty.KindAggregate, s}]) != want/2 {
+		if len(asked) != want || want > 0 && asked[3] != s-2 || b.signed[kindAndSlot{duty.KindSelection, s}] != want || len(b.done[kindAndSlot{duty.KindAggregate, s}]) != want/2 {
 			t.Errorf("slot %d: want %d members; subscribed in %d, signed %v, done %v", s, want, asked, b.signed, b.done)
 		}
 	}
@@ -184,7 +184,7 @@ func TestAMemberThatMissedTheEarlySelectionStillAggregates(t *testing.T) {
 	b.runTo(firstSlot+2, time.Second)
 	b.restart(2)
 	b.runTo(firstSlot+3, 0)
-	if b.signed[deed{duty.KindContribution, firstSlot + 2}] != 3*duty.SyncSubnets {
+	if b.signed[kindAndSlot{duty.KindContribution, firstSlot + 2}] != 3*duty.SyncSubnets {
 		t.Error("a member took part in the slot of its start")
 	}
 	b.kill(1)
@@ -240,7 +240,7 @@ func TestABlockIsDueWhileAttestationsGoOn(t *testing.T) {
 			b.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
 		}
 		b.expectDone(duty.KindAttestation, firstSlot, 2, 4, 8)
-		if proposal := (deed{duty.KindProposal, firstSlot}); (b.signed[proposal] > 0) != want || (b.done[proposal] != nil) != want {
+		if proposal := (kindAndSlot{duty.KindProposal, firstSlot}); (b.signed[proposal] > 0) != want || (b.done[proposal] != nil) != want {
 			t.Errorf("a block built after %v was signed by %d, and submitted at %v", built, b.signed[proposal], b.done[proposal])
 		}
 	}

@@ -17,7 +17,7 @@ type Machine interface {
 	Wake() time.Time
 }
 
-// Instant is a reading of both clocks. When they part, the wall clock was set.
+// Instant is a reading of both clocks. If the two advance by different amounts, the wall clock was set.
 type Instant struct {
 	Wall time.Time
 	Mono time.Duration // since any fixed moment, by a clock that is not slewed
@@ -42,7 +42,7 @@ type (
 	// BeaconSlot answers an AskSlot, if the beacon node did.
 	BeaconSlot struct {
 		Slot   duty.Slot // of several nodes, the latest
-		Spread duty.Slot // and how far the earliest is behind it
+		Spread duty.Slot // how far the earliest node is behind Slot
 		Ask    AskSlot
 	}
 	// Duties replaces an epoch's duties of one kind.
@@ -59,7 +59,7 @@ type (
 	}
 	// Signed answers one or more Signs, in their order.
 	Signed struct{ Results []slashing.SignResult }
-	// Reseat replaces the Config's Cluster: seats have come, gone, or been given an end.
+	// Reseat replaces the Config's Cluster: seats have come, gone, or been given a signing limit.
 	Reseat struct{ Cluster *cluster.Cluster }
 	// Vouch says that a person vouches for the disk.
 	Vouch struct{}
@@ -97,7 +97,7 @@ type (
 	Subscribe struct{ Duty duty.Duty }
 	// ExpectBlocks names the only peers that have a reason to send a large frame, until the next one.
 	ExpectBlocks struct{ From []cluster.OperatorID }
-	// Settled gives account of duties that are over, in the order of their slots. The driver may keep it.
+	// Settled has the traces of duties that are over, in the order of their slots. The driver may keep the slice.
 	Settled struct{ Traces []DutyTrace }
 	// Caught says that a peer has provably lied, in one of a pool's duties or in a step towards one.
 	Caught struct {

@@ -70,7 +70,7 @@ type member struct {
 	duties     *tracker.Tracker
 }
 
-// newNetwork starts operators 1 to size. If there are heirs, each validator has a second sharing among them.
+// newNetwork starts operators 1 to size. If there are successors, each validator has a second sharing among them.
 func newNetwork(t testing.TB, size int, successors ...uint32) *network {
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Successors: map[int][]uint32{}}
 	var ids []uint32

@@ -18,10 +18,10 @@ import (
 type partialSet struct {
 	duty      duty.Duty
 	validator *cluster.Validator
-	heard     uint16 // bit x: the member at x has had its one say
+	heard     uint16 // bit x: the member at x has sent a partial. Only a member's first partial counts
 	partials  []tbls.Partial
-	released  bool      // our own
-	waitUntil time.Time // for the last partials, once it has a threshold
+	released  bool      // we have released our own partial
+	waitUntil time.Time // how long to wait for the last partials, once a threshold has come
 	combining bool
 	tried     bool // a Combine has come back
 	signature *tbls.Signature
@@ -33,20 +33,22 @@ type partialSet struct {
 const (
 	// suspectSlots is how long a bad partial is held against its sender.
 	suspectSlots = 64
-	// patienceShare: a suspect's partial is checked only after an eighth of the deadline has brought no other in its place.
-	suspectWaitShare = 8
-	// tooLateShare: in the last hundredth of the deadline, a partial could no longer be of use, and stays here.
-	tooLateShare = 100
+	// suspectWaitDivisor: a suspect's partial is checked only after an eighth of the deadline has brought no other in its place.
+	suspectWaitDivisor = 8
+	// tooLateDivisor: in the last hundredth of the deadline, a partial could no longer be of use, and is not released.
+	tooLateDivisor = 100
 )
 
 // done reports whether we have done our part for a validator.
 func (t *task) done(v duty.ValidatorIndex) bool {
-	s := t.partialSets[v]
-	return s != nil && (s.signature != nil || s.released && !t.collecting)
+	set := t.partialSets[v]
+	return set != nil && (set.signature != nil || set.released && !t.collecting)
 }
 
-// Collectors returns who combines the partials of an instance. Of any f+1 members one is sound, and that is enough
-// to submit. Every member needs a signature that was not agreed on: for another duty, or for its own beacon node.
+// Collectors returns the members that combine the partials of an instance.
+// As a rule there are f+1: at least one of them is healthy, and one is enough to submit the signature.
+// For a kind that needs no agreement, such as a RANDAO reveal, every member collects.
+// Each member needs that signature for a further duty, or for its own beacon node.
 func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
 	if !id.Kind.Agreed() {
 		return c.Members
@@ -54,8 +56,9 @@ func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
 	return inTurn(c, id, c.F()+1)
 }
 
-// recipients returns who gets our partials: the collectors, and if we are one, the next member too. With f+1
-// others, a sound member sees every partial that we release, so that a double one never goes unwitnessed.
+// recipients returns who gets our partials: the collectors and, if we are a collector, the next member too.
+// That makes f+1 other members, so a healthy member sees every partial that we release.
+// Two conflicting partials therefore never go unwitnessed.
 func (t *task) recipients() []cluster.OperatorID {
 	to := Collectors(t.committee, t.id)
 	if t.collecting && len(to) < len(t.committee.Members) {
@@ -85,7 +88,7 @@ func (e *Engine) requestPartials(t *task) {
 	}
 }
 
-// partialSetOf returns a duty's task and seat, unless the slot's work was dropped meanwhile.
+// partialSetOf returns a duty's task and partial set, unless the slot's work was dropped meanwhile.
 func (e *Engine) partialSetOf(d duty.Duty) (*task, *partialSet) {
 	if !e.working() || e.clock.wrong || e.validatorOf(d) == nil {
 		return nil, nil
@@ -103,27 +106,27 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 	signatures := map[*task][]wire.PartialSignature{}
 	for _, r := range results {
 		e.noteStore(r.Err)
-		t, s := e.partialSetOf(r.Duty)
-		if s == nil {
+		t, set := e.partialSetOf(r.Duty)
+		if set == nil {
 			continue
 		}
 		if r.Err != nil {
 			e.counters.Refused++
-			s.err = r.Err
+			set.err = r.Err
 			continue
 		}
 		// Even a step of the clock that is too small to count as a jump can have left the slot behind, or ahead.
-		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.timeLeft(t) < e.Chain.Deadline/tooLateShare {
+		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.timeLeft(t) < e.Chain.Deadline/tooLateDivisor {
 			continue
 		}
 		if signatures[t] == nil {
 			tasks = append(tasks, t)
 		}
 		signatures[t] = append(signatures[t], wire.PartialSignature{Validator: r.Duty.Validator, Point: r.Partial})
-		s.released = true
-		e.mark(&s.releasedAt)
+		set.released = true
+		e.mark(&set.releasedAt)
 		e.counters.Partials++
-		e.collect(t, s, e.Self, r.Partial)
+		e.collect(t, set, e.Self, r.Partial)
 	}
 	for _, t := range tasks {
 		for chunk := range slices.Chunk(signatures[t], wire.MaxItems) {
@@ -132,7 +135,7 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 	}
 }
 
-// noteStore says when the store fails, and when it is sound again.
+// noteStore gives notice when the slashing store fails, and when it works again.
 func (e *Engine) noteStore(err error) {
 	switch {
 	case errors.Is(err, slashing.ErrStore) && !e.storeFailing:
@@ -151,62 +154,63 @@ func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
 	}
 	e.mark(&t.memberTrace(from.id).Partial)
 	for _, signature := range frame.Signatures {
-		if s := t.partialSets[signature.Validator]; s != nil {
-			e.collect(t, s, from.id, signature.Point)
+		if set := t.partialSets[signature.Validator]; set != nil {
+			e.collect(t, set, from.id, signature.Point)
 		}
 	}
 }
 
-func (e *Engine) collect(t *task, s *partialSet, from cluster.OperatorID, partial tbls.Point) {
-	x := s.validator.X(from)
-	if !t.collecting || s.heard&(1<<x) != 0 || s.signature != nil {
+func (e *Engine) collect(t *task, set *partialSet, from cluster.OperatorID, partial tbls.Point) {
+	x := set.validator.X(from)
+	if !t.collecting || set.heard&(1<<x) != 0 || set.signature != nil {
 		return
 	}
-	s.heard |= 1 << x
-	s.partials = append(s.partials, tbls.Partial{X: x, Point: partial})
-	if len(s.partials) == len(t.committee.Members) {
-		if signature, ok := tbls.Reconcile(s.partials, t.committee.Threshold()); ok {
-			e.finish(t, s, signature)
+	set.heard |= 1 << x
+	set.partials = append(set.partials, tbls.Partial{X: x, Point: partial})
+	if len(set.partials) == len(t.committee.Members) {
+		if signature, ok := tbls.Reconcile(set.partials, t.committee.Threshold()); ok {
+			e.finish(t, set, signature)
 			return
 		}
 	}
-	e.combine(t, s)
+	e.combine(t, set)
 }
 
 // combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
-func (e *Engine) combine(t *task, s *partialSet) {
-	if s.signature != nil || s.combining || len(s.partials) < t.committee.Threshold() {
+func (e *Engine) combine(t *task, set *partialSet) {
+	if set.signature != nil || set.combining || len(set.partials) < t.committee.Threshold() {
 		return
 	}
-	job := Combine{Duty: s.duty, Validator: s.validator, Again: s.tried}
-	for _, partial := range s.partials {
-		if e.suspects(s.validator.Operators[partial.X-1]) {
+	job := Combine{Duty: set.duty, Validator: set.validator, Again: set.tried}
+	for _, partial := range set.partials {
+		if e.suspects(set.validator.Operators[partial.X-1]) {
 			job.Suspect = append(job.Suspect, partial)
 		} else {
 			job.Trusted = append(job.Trusted, partial)
 		}
 	}
-	if wait := e.worthWaiting(t, s, len(job.Trusted)); wait > 0 {
-		if s.waitUntil.IsZero() {
-			s.waitUntil = e.now.Wall.Add(wait)
-			t.waiting = append(t.waiting, s)
+	if wait := e.worthWaiting(t, set, len(job.Trusted)); wait > 0 {
+		if set.waitUntil.IsZero() {
+			set.waitUntil = e.now.Wall.Add(wait)
+			t.waiting = append(t.waiting, set)
 		}
-		if !e.due(s.waitUntil) {
+		if !e.due(set.waitUntil) {
 			return
 		}
 	}
-	s.combining, job.Root = true, e.Chain.SigningRoot(t.message)
+	set.combining, job.Root = true, e.Chain.SigningRoot(t.message)
 	e.do(job)
 }
 
-// worthWaiting returns how long a seat that has a threshold of partials should hope for more. All of them
-// together need no pairing, at a twentieth of the cost. A suspect's needs one of its own, most likely in vain.
-func (e *Engine) worthWaiting(t *task, s *partialSet, trusted int) time.Duration {
+// worthWaiting returns how long a set that has a threshold of partials should wait for more.
+// With every member's partial, the signature needs no pairing check and costs a twentieth as much.
+// A suspect's partial needs a pairing check of its own, which will most likely fail.
+func (e *Engine) worthWaiting(t *task, set *partialSet, trusted int) time.Duration {
 	members := len(t.committee.Members)
 	switch {
-	case bits.OnesCount16(s.heard) == members:
+	case bits.OnesCount16(set.heard) == members:
 	case trusted < t.committee.Threshold():
-		return min(e.Chain.Deadline/suspectWaitShare, e.timeLeft(t)/2)
+		return min(e.Chain.Deadline/suspectWaitDivisor, e.timeLeft(t)/2)
 	case slices.ContainsFunc(t.committee.Members, e.suspects):
 	case t.id.Kind.Unhurried():
 		return e.timeLeft(t) / 2
@@ -221,48 +225,48 @@ func (e *Engine) suspects(id cluster.OperatorID) bool {
 	return p != nil && e.slot.number < p.suspectUntil
 }
 
-// stopWaiting goes on with the seats that have waited long enough.
+// stopWaiting combines the partial sets that have waited long enough.
 func (e *Engine) stopWaiting(t *task) {
-	t.waiting = slices.DeleteFunc(t.waiting, func(s *partialSet) bool { return s.signature != nil || s.combining || s.waitUntil.IsZero() })
-	for _, s := range t.waiting {
-		if e.due(s.waitUntil) {
-			e.combine(t, s)
+	t.waiting = slices.DeleteFunc(t.waiting, func(set *partialSet) bool { return set.signature != nil || set.combining || set.waitUntil.IsZero() })
+	for _, set := range t.waiting {
+		if e.due(set.waitUntil) {
+			e.combine(t, set)
 		}
 	}
 }
 
 func (e *Engine) onCombined(c Combined) {
 	e.counters.Combines++
-	t, s := e.partialSetOf(c.Duty)
-	if s == nil {
+	t, set := e.partialSetOf(c.Duty)
+	if set == nil {
 		return
 	}
-	s.combining, s.tried, s.waitUntil = false, true, time.Time{}
+	set.combining, set.tried, set.waitUntil = false, true, time.Time{}
 	for _, x := range c.Bad {
-		e.blame(s.validator, x, c.Duty.Slot)
-		e.catch(t, s.validator.Operators[x-1], s.validator)
-		s.partials = slices.DeleteFunc(s.partials, func(p tbls.Partial) bool { return p.X == x })
+		e.blame(set.validator, x, c.Duty.Slot)
+		e.catch(t, set.validator.Operators[x-1], set.validator)
+		set.partials = slices.DeleteFunc(set.partials, func(p tbls.Partial) bool { return p.X == x })
 	}
 	switch {
-	case s.signature != nil:
+	case set.signature != nil:
 	case c.Signature != nil:
-		e.finish(t, s, *c.Signature)
+		e.finish(t, set, *c.Signature)
 	case len(c.Bad) > 0 || c.HandedBack:
-		e.combine(t, s)
+		e.combine(t, set)
 	default:
-		s.combining = true // for good: no other partial can help
-		s.err = ErrBadShares
+		set.combining = true // for good: no other partial can help
+		set.err = ErrBadShares
 	}
 }
 
-func (e *Engine) finish(t *task, s *partialSet, signature tbls.Signature) {
-	s.signature, s.partials = &signature, nil
-	e.mark(&s.combinedAt)
+func (e *Engine) finish(t *task, set *partialSet, signature tbls.Signature) {
+	set.signature, set.partials = &signature, nil
+	e.mark(&set.combinedAt)
 	switch {
 	case t.id.Kind.Submitted():
-		e.do(Submit{duty.Signed{Duty: s.duty, Message: t.message, Value: t.value, Signature: signature}})
+		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.value, Signature: signature}})
 	case t.id.Kind == duty.KindEarlySelection:
-		e.onEarlySelection(s.duty, signature)
+		e.onEarlySelection(set.duty, signature)
 	default:
 		e.slot.alarm = e.now.Wall // another duty needs this signature
 	}

@@ -41,7 +41,7 @@ func (e *Engine) plan() {
 	e.advanceAll()
 }
 
-// agenda leaves out what the beacon node names for seats that are yet to come, or have just gone.
+// agenda returns a slot's duties. It leaves out those of validators whose seats we have not taken up yet, or have just left.
 func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], e.Preferences.Builder)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
@@ -56,8 +56,8 @@ func (e *Engine) await(t time.Time) bool {
 	return ahead
 }
 
-// passedOver reports whether an early selection has shown that a validator will not aggregate. One that will
-// signs its selection again in the slot itself, for the sake of members that missed the early one.
+// passedOver reports whether an early selection has shown that a validator will not aggregate.
+// A validator that will aggregate signs its selection again in the slot itself, for members that missed the early one.
 func (e *Engine) passedOver(d duty.Duty) bool {
 	if d.Kind != duty.KindSelection && d.Kind != duty.KindAggregate {
 		return false

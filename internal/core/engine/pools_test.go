@@ -14,16 +14,16 @@ import (
 func TestASilentPoolDoesNotKeepTheFenceUp(t *testing.T) {
 	for _, seats := range []int{0, 1} {
 		n := newNetwork(t, 4, 1, 5, 6, 7)
-		var generations []cluster.Validator
+		var validators []cluster.Validator
 		for _, v := range n.keys.Cluster.Validators() {
-			generations = append(generations, *v)
+			validators = append(validators, *v)
 		}
 		for range seats {
 			v := n.keys.Successors[0]
 			v.Pool, v.GenerationBounds, v.Index, v.PublicKey = [32]byte{1}, cluster.GenerationBounds{}, duty.ValidatorIndex(100), tbls.PublicKey{1}
-			generations = append(generations, v)
+			validators = append(validators, v)
 		}
-		c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
+		c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), validators)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -112,7 +112,7 @@ func TestSplitHeadsLandThoughFLeadersVoteAndNeverPropose(t *testing.T) {
 	}
 }
 
-// Each liar proposes just before its round ends, to f+1 members. These start the votes' timer, and the other f cannot move on alone.
+// Each Byzantine leader proposes just before its round ends, to f+1 members. Those members start the votes' timer, and the other f cannot move on alone.
 func TestLeadersThatProposeLateToSomeCannotUseUpTheSlot(t *testing.T) {
 	for _, size := range []int{4, 7, 10, 13} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// validatorOf returns the term in which a duty falls, or nil if the duty is not ours.
+// validatorOf returns the generation of the validator that signs a duty, or nil if the duty is not ours.
 func (e *Engine) validatorOf(d duty.Duty) *cluster.Validator {
 	return e.Cluster.During(d.Validator, e.Chain.EpochOf(d.Slot))
 }
 
-// reseat takes the next cluster if one waits, but only while there is no task: at the slot's
-// end at the latest. So no task ever sees its committee change. What we know of a peer that stays is kept.
+// reseat switches to the next cluster, if there is one. The switch waits until there is no task, at the latest until the slot ends.
+// So no task ever sees its committee change. What we know of a peer that stays is kept.
 func (e *Engine) reseat() {
 	if e.nextCluster == nil || e.working() {
 		return

@@ -17,15 +17,15 @@ import (
 // handover is at the start of the second epoch.
 var handover = duty.Watermark{Source: 9, Target: 11, Slot: firstSlot + slotsPerEpoch}
 
-// handedOver returns the cluster with both terms of every validator.
+// handedOver returns the cluster with both generations of every validator.
 func (n *network) handedOver() *cluster.Cluster {
-	var generations []cluster.Validator
+	var validators []cluster.Validator
 	for _, v := range n.keys.Cluster.Validators() {
 		old, successor := *v, n.keys.Successors[v.Index]
 		old.SigningLimit, successor.LowWatermark = handover, handover
-		generations = append(generations, old, successor)
+		validators = append(validators, old, successor)
 	}
-	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), validators)
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -89,19 +89,19 @@ func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 	n.expectReleased(n.members[1], "........xx")
 }
 
-// Operators 1 to 4 serve one pool, and all are honest. Another pool seats operator 1 more often, with three of its own making.
+// Operators 1 to 4 serve one pool, and all are honest. Another pool gives operator 1 more seats, each with three members that this pool controls.
 func TestAnotherPoolsMembersDoNotOutvoteOurClock(t *testing.T) {
 	n := newNetwork(t, 4, 1, 5, 6, 7)
-	var generations []cluster.Validator
+	var validators []cluster.Validator
 	for _, v := range n.keys.Cluster.Validators() {
-		generations = append(generations, *v)
+		validators = append(validators, *v)
 	}
 	for i := range 9 {
 		v := n.keys.Successors[0]
 		v.Pool, v.GenerationBounds, v.Index, v.PublicKey = [32]byte{1}, cluster.GenerationBounds{}, duty.ValidatorIndex(100+i), tbls.PublicKey{byte(i + 1)}
-		generations = append(generations, v)
+		validators = append(validators, v)
 	}
-	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), generations)
+	c, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), validators)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -24,7 +24,7 @@ type slot struct {
 	tasks    []*task
 	taskByID map[wire.Instance]*task
 	fetches  map[duty.Query]*fetch
-	voted    map[wire.Instance]duty.Message // of the tasks that are past, for those that aggregate the same votes
+	voted    map[wire.Instance]duty.Message // what each dropped task voted for; the tasks that aggregate those votes need it
 }
 
 // working reports whether there is a task that can still be done.
@@ -117,7 +117,8 @@ func (e *Engine) passMilestone() {
 	}
 }
 
-// dropIfPast reports whether a task was dropped. Its vote is kept, decided or not, for the aggregate to ask about.
+// dropIfPast drops a task whose deadline has passed, and reports whether it did.
+// The task's vote is kept, decided or not, because the aggregate's query names that vote.
 func (e *Engine) dropIfPast(t *task) bool {
 	if !e.past(t.id.Kind, t.id.Slot) {
 		return false

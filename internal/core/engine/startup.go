@@ -19,11 +19,11 @@ type Startup struct {
 	beaconSlot duty.Slot     // what it said
 }
 
-// NewStartup begins to watch.
+// NewStartup takes the first reading of the clock.
 func NewStartup(now Instant) *Startup { return &Startup{lastLook: now, quietSince: now} }
 
 // Look takes a reading, which was due at most expected after the last one. After a jump or a
-// pause another copy of us may have run, so the watch begins again, and the beacon node must be asked again.
+// pause another copy of us may have run, so the Startup begins again, and the beacon node must be asked again.
 func (s *Startup) Look(now Instant, expected, maxSkew time.Duration) {
 	if set, overslept := jump(s.lastLook, now, expected, maxSkew); set != 0 || overslept != 0 {
 		s.quietSince, s.heard = now, false

@@ -16,22 +16,22 @@ type task struct {
 	committee *cluster.Committee
 	duties    []duty.Duty
 
-	before *task  // the one whose signature it needed
-	heard  uint16 // bit i: the member in place i has sent something for this task, so it is not gone
+	before *task  // the task whose signature this task needed, such as a proposal's RANDAO reveal
+	heard  uint16 // bit i: the member in place i has sent something for this task, and so is alive
 
 	view      duty.View // what we judge a value by
 	voters    qbft.Committee
 	consensus *qbft.Instance // nil until we join
 	offered   bool           // consensus has our own value
-	timed     qbft.Phase     // the phase that the timer runs for
-	timedFrom time.Time      // when the timer was started
-	roundFrom time.Time      // when the timer was last started for any reason but a proposal
+	timed     qbft.Phase     // the phase that the round timer runs for
+	timedFrom time.Time      // when the round timer was started
+	roundFrom time.Time      // when the round timer was last started for any reason but a proposal
 
 	value       duty.Value   // the decided one
 	message     duty.Message // what to sign, once that is settled
 	partialSets map[duty.ValidatorIndex]*partialSet
 	collecting  bool
-	waiting     []*partialSet // those that have a threshold of partials, and hope for the rest
+	waiting     []*partialSet // the sets that have a threshold of partials, and wait for the rest
 
 	trace  *TaskTrace
 	misfit error // why another member's value was last found invalid
@@ -44,7 +44,7 @@ func (e *Engine) advance(t *task) {
 	}
 	if t.message == nil {
 		only := t.duties[0].OnlyMessage(e.Chain, e.proposerConfigOf(t.duties[0]))
-		if only != nil && !e.hasBegun(t.id.Slot) { // which a node that is not in sync never says
+		if only != nil && !e.hasBegun(t.id.Slot) { // a beacon node that is not in sync never says that a slot has begun
 			return
 		}
 		t.message = only
@@ -90,7 +90,7 @@ func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	return proposer
 }
 
-// agree joins consensus once it can judge a value, offers our own once we have one, and keeps the round's timer running.
+// agree joins consensus once we can judge a value, offers our own value once we have one, and keeps the round timer running.
 func (e *Engine) agree(t *task) {
 	f := e.fetchFor(t)
 	t.view.Own = f.value
@@ -112,7 +112,7 @@ func (e *Engine) agree(t *task) {
 	}
 	e.releaseHeld(t)
 	if t.message == nil && e.opened(t) {
-		e.runTimer(t)
+		e.runRoundTimer(t)
 	}
 }
 
@@ -146,8 +146,8 @@ func (e *Engine) join(t *task) {
 	t.consensus = qbft.New(t.voters, qbft.Member(t.committee.Position(e.Self)), e.Identity, valid)
 }
 
-// Voters returns who takes part in an instance. The lead moves on with every slot,
-// and differs between committees, so that no operator leads all of its own at once.
+// Voters returns the QBFT committee of an instance. The first leader changes with every slot.
+// The first leader also differs between committees, so that no operator leads all of its committees at once.
 func Voters(c *cluster.Cluster, id wire.Instance) qbft.Committee {
 	members := c.Committee(id.Committee).Members
 	keys := make([]ed25519.PublicKey, len(members))

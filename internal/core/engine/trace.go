@@ -44,8 +44,8 @@ type MemberTrace struct {
 // Failure is how things stood when a duty was given up.
 type Failure struct {
 	ClockWrong bool
-	Closed     bool // by the fence
-	NotBegun   bool // the beacon node never said that the slot had
+	Closed     bool // the fence forbade the slot
+	NotBegun   bool // the beacon node never said that the slot had begun
 
 	Beacon  error                // why we had no value of our own
 	Misfit  error                // why we would not vote for another's
@@ -53,7 +53,7 @@ type Failure struct {
 	Lacking []cluster.OperatorID // as a collector, those from whom we had no good partial
 }
 
-// mark sets a time of an account to now, unless it is set already.
+// mark sets one of a trace's times to now, unless that time is set already.
 func (e *Engine) mark(at *time.Duration) {
 	if *at == 0 {
 		*at = max(1, e.now.Wall.Sub(e.Chain.Start(e.slot.number)))
@@ -72,16 +72,17 @@ func (t *task) memberTrace(id cluster.OperatorID) *MemberTrace {
 	return &t.trace.Members[t.committee.Position(id)]
 }
 
-// catch notes a lie. It is told at once, since a reveal or a selection has no account, and a suspect's next partials go unchecked.
-func (e *Engine) catch(t *task, liar cluster.OperatorID, v *cluster.Validator) {
-	if s := t.memberTrace(liar); !s.Lied && liar != e.Self {
-		s.Lied = true
-		e.do(Caught{liar, v.Pool, t.id.Slot})
+// catch notes that a member provably lied, and tells the driver at once.
+// The duty trace would not do: a RANDAO reveal or a selection has no trace, and a suspect's later partials go unchecked.
+func (e *Engine) catch(t *task, culprit cluster.OperatorID, v *cluster.Validator) {
+	if trace := t.memberTrace(culprit); !trace.Lied && culprit != e.Self {
+		trace.Lied = true
+		e.do(Caught{culprit, v.Pool, t.id.Slot})
 	}
 }
 
-// settle gives account of the duties that are due by a moment, those of slots that we slept through included.
-// An aggregate is owed once we know it to be selected.
+// settle reports the traces of the duties that are due by until, including those of slots that we slept through.
+// An aggregate counts as a duty only if we know that its validator was selected.
 func (e *Engine) settle(until time.Time) {
 	if end := e.Chain.Start(e.slot.number + 1); end.Before(until) {
 		until = end
@@ -112,27 +113,27 @@ func (e *Engine) settle(until time.Time) {
 }
 
 func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
-	a := DutyTrace{Duty: d, Pool: e.validatorOf(d).Pool}
+	trace := DutyTrace{Duty: d, Pool: e.validatorOf(d).Pool}
 	t := e.slot.taskByID[e.instanceOf(d)]
-	a.Done = t != nil && t.done(d.Validator)
-	if !a.Done {
+	trace.Done = t != nil && t.done(d.Validator)
+	if !trace.Done {
 		if before := e.taskBefore(d); before != nil && !before.done(d.Validator) && d.Kind == duty.KindProposal {
-			t = before // it got no further than its reveal
+			t = before // the proposal got no further than its RANDAO reveal
 		}
-		a.Failure = e.failure(t, d)
+		trace.Failure = e.failure(t, d)
 	}
 	if t == nil {
-		a.Trace = new(TaskTrace)
-		return a
+		trace.Trace = new(TaskTrace)
+		return trace
 	}
-	a.Trace = t.trace
+	trace.Trace = t.trace
 	if t.consensus != nil {
 		t.trace.Round = uint8(t.consensus.Phase().Round)
 	}
-	if s := t.partialSets[d.Validator]; s != nil {
-		a.Released, a.Combined = s.releasedAt, s.combinedAt
+	if set := t.partialSets[d.Validator]; set != nil {
+		trace.Released, trace.Combined = set.releasedAt, set.combinedAt
 	}
-	return a
+	return trace
 }
 
 func (e *Engine) failure(t *task, d duty.Duty) *Failure {
@@ -144,16 +145,16 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	if answer := e.slot.fetches[t.view.Query]; answer != nil {
 		f.Beacon = answer.err
 	}
-	s := t.partialSets[d.Validator]
-	if s == nil {
+	set := t.partialSets[d.Validator]
+	if set == nil {
 		if t.view.Own != nil {
 			f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message())
 		}
 		return f
 	}
-	f.Refusal = s.err
-	for i, id := range s.validator.Operators {
-		if t.collecting && !slices.ContainsFunc(s.partials, func(p tbls.Partial) bool { return p.X == i+1 }) {
+	f.Refusal = set.err
+	for i, id := range set.validator.Operators {
+		if t.collecting && !slices.ContainsFunc(set.partials, func(p tbls.Partial) bool { return p.X == i+1 }) {
 			f.Lacking = append(f.Lacking, id)
 		}
 	}

@@ -16,13 +16,13 @@ import (
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
-// expectEnd wants a slot's one duty to have one account: its reason or else its outcome, and its culprits.
+// expectEnd wants a slot's one duty to have one trace: its reason or else its outcome, and its culprits.
 func (n *network) expectEnd(m *member, s duty.Slot, want string) {
 	n.t.Helper()
 	n.runTo(s+1, -step)
 	duties := m.duties.Duties(2, func(d duty.Duty, _ tracker.Outcome) bool { return d.Slot == s })
 	if len(duties) != 1 {
-		n.t.Fatalf("operator %d has %d accounts of slot %d", m.Self, len(duties), s)
+		n.t.Fatalf("operator %d has %d traces of slot %d", m.Self, len(duties), s)
 	}
 	got := string(duties[0].Reason)
 	if got == "" {
@@ -151,7 +151,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 	}
 }
 
-func TestAPauseLosesNoAccountAndSpoilsNoneThatWasDone(t *testing.T) {
+func TestAPauseLosesNoTraceAndSpoilsNoneThatWasDone(t *testing.T) {
 	n := newNetwork(t, 4)
 	m := n.members[n.collectors(firstSlot)[0]]
 	n.runTo(firstSlot, time.Second)
@@ -163,7 +163,7 @@ func TestAPauseLosesNoAccountAndSpoilsNoneThatWasDone(t *testing.T) {
 	n.expectEnd(m, firstSlot, "submitted")
 }
 
-func TestALieInARevealGoesOnTheLiarsRecord(t *testing.T) {
+func TestALieInARandaoRevealCountsAgainstItsSender(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.kill(4) // so that every partial is needed, and checked
 	n.intercept = func(_ *member, action engine.Action) bool { _, fetch := action.(engine.Fetch); return fetch }
@@ -175,7 +175,7 @@ func TestALieInARevealGoesOnTheLiarsRecord(t *testing.T) {
 	for id := cluster.OperatorID(1); id <= 3; id++ {
 		n.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
 	}
-	n.runTo(firstSlot, time.Second) // before any account
+	n.runTo(firstSlot, time.Second) // before any trace
 	if peers := n.members[1].duties.Peers(nil); peers[3].Conduct != tracker.Lying || peers[3].Lies != 1 || peers[2].Lies != 0 {
 		t.Errorf("%+v", peers)
 	}

@@ -20,28 +20,28 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 		return ErrMalformed
 	}
 	hasValue, reports := len(m.Value) > 0, len(m.Reports)
-	var sound bool
+	var shaped bool
 	switch m.Type {
 	case Propose:
 		if !c.Led(m.Round) || from != c.Leader(m.Round) {
 			return ErrNotLeader
 		}
-		sound = hasValue && (m.Round > 1 || reports == 0)
+		shaped = hasValue && (m.Round > 1 || reports == 0)
 	case Prepare:
-		sound = hasValue != c.Led(m.Round) && reports == 0 && m.Digest != Digest{}
+		shaped = hasValue != c.Led(m.Round) && reports == 0 && m.Digest != Digest{}
 	case Commit:
-		sound = !hasValue && reports == 0
+		shaped = !hasValue && reports == 0
 	case RoundChange:
 		if to == c.Leader(m.Round) {
-			sound = reports == 1 && m.Reports[0].Signer == from && hasValue == (m.Reports[0].Prepared != 0)
+			shaped = reports == 1 && m.Reports[0].Signer == from && hasValue == (m.Reports[0].Prepared != 0)
 		} else {
-			sound = !hasValue && reports == 0
+			shaped = !hasValue && reports == 0
 		}
-		sound = sound && m.Round > 1
+		shaped = shaped && m.Round > 1
 	case Decided:
-		sound = hasValue && reports == 0
+		shaped = hasValue && reports == 0
 	}
-	if !sound || !c.wellFormed(m.Reports, m.Round) {
+	if !shaped || !c.wellFormed(m.Reports, m.Round) {
 		return ErrMalformed
 	}
 	return nil

@@ -20,7 +20,7 @@ const (
 )
 
 // FuzzReceive signs what the fuzzer asks for with any member's key, since random bytes would stop at the
-// signature. With that many liars nothing is left of agreement, but a member must still keep its own word.
+// signature. With that many Byzantine members nothing is left of agreement, but a member must still keep its own word.
 func FuzzReceive(f *testing.F) {
 	f.Add(false, []byte{1, 0, 1, 0, 4, 0, 0, 2, 0, 1, 0, 0, 0, 0, 2, 2, 1, 0, 0, 0, 0, 3, 0, 1, 0, 0, 0, 0, 3, 2, 1, 0, 0, 0, 0})
 	f.Add(true, []byte{2, 0, 1, 0, 4, 0, 0, 2, 2, 1, 0, 6, 0, 0, 4, 0, 2, 1, 4, 1, 1, 4, 2, 2, 0, 0, 4, 4, 1, 2, 3, 2, 5, 13, 13})

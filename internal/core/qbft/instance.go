@@ -11,7 +11,7 @@ type Outgoing struct {
 	Message
 }
 
-// Phase is where an instance stands. The caller starts the timer afresh whenever it changes.
+// Phase is where an instance stands. The caller keeps the round timer, and starts it afresh whenever the Phase changes.
 type Phase struct {
 	Round Round
 	// Underway says that a quorum has reached the round. Nobody leaves a round before
@@ -23,8 +23,9 @@ type Phase struct {
 	Proposed bool
 }
 
-// Instance is one member's part in agreeing on one value. A member that has decided cannot prove
-// it, and a liar may have let it decide alone. So it goes on voting, and only its timer stops.
+// Instance is one member's part in agreeing on one value.
+// A member that has decided cannot prove the decision, and a Byzantine member may have let it decide alone.
+// So a member goes on voting after it decides, and only its round timer stops.
 type Instance struct {
 	committee Committee
 	self      Member
@@ -92,7 +93,7 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 	return i.settle(), err
 }
 
-// Timeout says that the timer of the present phase ran out (Algorithm 3, line 1).
+// Timeout says that the round timer ran out for the present phase (Algorithm 3, line 1).
 func (i *Instance) Timeout() []Outgoing {
 	switch {
 	case i.decision != nil:

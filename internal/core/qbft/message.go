@@ -51,7 +51,7 @@ type Message struct {
 	Reports []RoundChangeReport
 }
 
-// RoundChangeReport is a member's signed account of what it did before it entered a round.
+// RoundChangeReport is a member's signed statement of what it did before it entered a round.
 type RoundChangeReport struct {
 	Signer    Member
 	Round     Round
@@ -68,7 +68,7 @@ type Committee struct {
 	Keys        []ed25519.PublicKey // by Member; there are 3f+1
 	FirstLeader Member
 	// Leaderless has each member vote for its own input in round 1. It suits values
-	// that are small and that sound members mostly share: no one member can hold that round up.
+	// that are small and that healthy members mostly share: no one member can hold that round up.
 	Leaderless bool
 }
 

@@ -158,7 +158,7 @@ func TestMembersThatDecidedAloneBringTheOthersAlong(t *testing.T) {
 			}
 			n.post()
 			for _, a := range n.honest[f+1:] {
-				a.timesOut() // too soon to commit, so that the liars' Commits are needed
+				a.timesOut() // too soon to commit, so that the Byzantine members' Commits are needed
 			}
 			n.drain()
 			for k, a := range n.honest {
@@ -174,7 +174,7 @@ func TestMembersThatDecidedAloneBringTheOthersAlong(t *testing.T) {
 	}
 }
 
-func TestLiarsCauseNoRoundChangeWhereTheHonestAgree(t *testing.T) {
+func TestByzantineMembersCauseNoRoundChangeWhereTheHonestAgree(t *testing.T) {
 	for how, lies := range map[string]func(*network, qbft.Member) []letter{
 		"silent":    func(*network, qbft.Member) []letter { return nil },
 		"as one":    func(n *network, m qbft.Member) []letter { return n.prepares(1, "b", m) },
@@ -186,8 +186,8 @@ func TestLiarsCauseNoRoundChangeWhereTheHonestAgree(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, n=%d", how, 3*f+1), func(t *testing.T) {
 				n := newNetwork(newCast(t, 3*f+1).leaderless(), firstMembers(f), nothing)
 				for _, a := range n.honest {
-					for _, liar := range n.faulty {
-						a.hears(lies(n, liar)...)
+					for _, byzantine := range n.faulty {
+						a.hears(lies(n, byzantine)...)
 					}
 					a.offers("a")
 				}

@@ -27,7 +27,7 @@ func TestAgreementValidityAndTerminationWithByzantineMembers(t *testing.T) {
 			a.playRound(r)
 		}
 
-		// Now the network heals, and the liars fall silent.
+		// Now the network heals, and the Byzantine members fall silent.
 		a.drain()
 		for range c.F() + 2 {
 			a.timeOut()
@@ -41,9 +41,9 @@ func (a attack) playRound(r qbft.Round) {
 	for _, step := range []qbft.Type{qbft.RoundChange, qbft.Propose, qbft.Prepare, qbft.Commit, qbft.Decided} {
 		hurry := step < qbft.Commit || step == qbft.RoundChange // early decisions would end the game
 		for _, victim := range a.honest {
-			for _, liar := range a.faulty {
-				if m, ok := a.lie(step, r, liar, victim); ok && a.chance(hurry) {
-					sent, _ := victim.Receive(liar, a.addressed(victim.self, m).Message) // being caught is the liar's own risk
+			for _, byzantine := range a.faulty {
+				if m, ok := a.lie(step, r, byzantine, victim); ok && a.chance(hurry) {
+					sent, _ := victim.Receive(byzantine, a.addressed(victim.self, m).Message) // being caught is the Byzantine member's own risk
 					victim.said = append(victim.said, sent...)
 				}
 			}
@@ -63,15 +63,15 @@ func (a attack) chance(likely bool) bool {
 }
 
 // lie makes the best message that it can for a step, whether or not that is good enough.
-func (a attack) lie(step qbft.Type, r qbft.Round, liar qbft.Member, victim *actor) (m letter, ok bool) {
+func (a attack) lie(step qbft.Type, r qbft.Round, byzantine qbft.Member, victim *actor) (m letter, ok bool) {
 	value := rapid.SampledFrom(vocabulary).Draw(a.random, "value")
 	switch step {
 	case qbft.Propose:
-		return a.falseProposal(r, value), a.Led(r) && liar == a.Leader(r)
+		return a.falseProposal(r, value), a.Led(r) && byzantine == a.Leader(r)
 	case qbft.RoundChange:
-		return a.falseReport(liar, r, a.earlierRound(r), value), r > 1
+		return a.falseReport(byzantine, r, a.earlierRound(r), value), r > 1
 	case qbft.Decided:
-		return a.decided(value, liar)[0], a.chance(false)
+		return a.decided(value, byzantine)[0], a.chance(false)
 	}
 	// A vote does most where it tells the victim what it wants to hear.
 	for _, own := range a.seen(qbft.Prepare, r) {
@@ -79,28 +79,28 @@ func (a attack) lie(step qbft.Type, r qbft.Round, liar qbft.Member, victim *acto
 			value = word(own.Digest)
 		}
 	}
-	return a.vote(step, liar, r, value), true
+	return a.vote(step, byzantine, r, value), true
 }
 
 func (a attack) earlierRound(r qbft.Round) qbft.Round {
 	return qbft.Round(rapid.IntRange(0, int(r)-1).Draw(a.random, "prepared"))
 }
 
-func (a attack) falseReport(liar qbft.Member, r, prepared qbft.Round, value string) letter {
+func (a attack) falseReport(byzantine qbft.Member, r, prepared qbft.Round, value string) letter {
 	voted := slices.Repeat([]string{value}, int(r))
 	if prepared == 0 {
-		return a.witness(liar, r, voted...)
+		return a.witness(byzantine, r, voted...)
 	}
-	return a.claim(liar, r, prepared, value, voted...)
+	return a.claim(byzantine, r, prepared, value, voted...)
 }
 
-// falseProposal tries each claim that the liars could make, and takes one that the victim would let pass, if any.
+// falseProposal tries each claim that the Byzantine members could make, and takes one that the victim would let pass, if any.
 func (a attack) falseProposal(r qbft.Round, value string) (m letter) {
 	if r == 1 {
 		return a.firstProposal(value)
 	}
 	for prepared := range r {
-		own := each(a.faulty, func(liar qbft.Member) letter { return a.falseReport(liar, r, prepared, value) })
+		own := each(a.faulty, func(byzantine qbft.Member) letter { return a.falseReport(byzantine, r, prepared, value) })
 		m = a.proposal(r, value, append(own, a.reports(r)...)...)
 		if a.Free(m.Reports) || a.Bound(m.Reports, digest(value)) {
 			break
@@ -109,7 +109,7 @@ func (a attack) falseProposal(r qbft.Round, value string) (m letter) {
 	return m
 }
 
-// onlyDecidable returns the one value for which the liars could give anyone a quorum of Commits.
+// onlyDecidable returns the one value for which the Byzantine members could give anyone a quorum of Commits.
 func (a attack) onlyDecidable() string {
 	decidable := map[string]bool{}
 	for r := qbft.Round(1); r <= qbft.MaxRound; r++ {

@@ -102,7 +102,7 @@ func (i *Instance) winner(t *tally, votes int) []byte {
 	return nil
 }
 
-// giveUpSplit: a round with no leader is left as soon as no value can win it. Liars alone cannot bring that about.
+// giveUpSplit: a round with no leader is left as soon as no value can win it. Byzantine members alone cannot bring that about.
 func (i *Instance) giveUpSplit() bool {
 	if i.committee.Led(i.round) || i.decision != nil {
 		return false
@@ -132,7 +132,7 @@ func (i *Instance) skipAhead() bool {
 }
 
 // answerLaggards: a member that asks for another round is told our decision (Algorithm 3, line 17), once for each round that it reaches.
-// Rounds beyond our next count as one, or a liar could draw the value from us in each of them.
+// Rounds beyond our next count as one, or a Byzantine member could draw the value from us in each of them.
 func (i *Instance) answerLaggards() {
 	if i.decision == nil {
 		return

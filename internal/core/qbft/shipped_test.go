@@ -32,12 +32,12 @@ func TestShippedBugDecidedValueTakenUncheckedFromAJustification(t *testing.T) {
 }
 
 // refusesForgedQuorums puts what forge makes in each kind of justification: one that leaves the leader free,
-// and one that binds it. forge is given the reports of a sound one, by members 0, 1 and 2.
-func refusesForgedQuorums(c *cast, why error, forge func(sound []letter) []letter) {
+// and one that binds it. forge is given the reports of a valid one, by members 0, 1 and 2.
+func refusesForgedQuorums(c *cast, why error, forge func(justified []letter) []letter) {
 	c.t.Helper()
-	for _, sound := range [][]letter{c.roundChanges(2, 0, 1, 2), {c.claim(0, 2, 1, "a", "a"), c.witness(1, 2, "a"), c.witness(2, 2)}} {
-		c.actor(3).hears(c.proposal(2, "a", sound...))
-		c.actor(3).refuses(c.proposal(2, "a", forge(sound)...), why)
+	for _, justified := range [][]letter{c.roundChanges(2, 0, 1, 2), {c.claim(0, 2, 1, "a", "a"), c.witness(1, 2, "a"), c.witness(2, 2)}} {
+		c.actor(3).hears(c.proposal(2, "a", justified...))
+		c.actor(3).refuses(c.proposal(2, "a", forge(justified)...), why)
 	}
 }
 

@@ -16,14 +16,14 @@ type fence struct {
 	tallies map[cluster.GenerationID]*tally // nil until there is a fence
 }
 
-// tally is the catch-up of one term of a validator. Its members can speak only for what was signed in it.
+// tally is the catch-up of one generation of a validator. Its members can speak only for what was signed in it.
 type tally struct {
 	answers   []duty.Watermark // from the 3f others. A missing answer counts as the worst.
 	heard     uint16           // bit i: answers[i] is not missing
 	watermark duty.Watermark
 }
 
-// Worst returns the floor that lies above all that can have been signed up to and including a slot.
+// Worst returns the low watermark that lies above all that can have been signed up to and including a slot.
 func Worst(c *duty.Chain, s duty.Slot) duty.Watermark {
 	epoch := c.EpochOf(s)
 	return duty.Watermark{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: s + 1}
@@ -44,7 +44,7 @@ func (f *fence) watermark(v *cluster.Validator) duty.Watermark {
 // hear counts an answer from one of the 3f other members, which are numbered from 0 without us.
 //
 // A signature that exists or could be completed has at least f honest signers among the others,
-// and each answers at least that high. So the f-th highest answer covers it, whatever liars say.
+// and each answers at least that high. So the f-th highest answer covers it, whatever Byzantine members say.
 func (f *fence) hear(v *cluster.Validator, other int, answer duty.Watermark) {
 	t := f.tallies[v.GenerationID()]
 	if t == nil {

@@ -5,13 +5,13 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// SetSigningLimit ends a term, and returns its ceiling: all that we have signed or will sign in it lies under that. It is the
-// one asked for, unless we may have signed higher. A term's first ceiling stays, since it may have been promised.
-// The guard forgets it at a restart, so it must be on disk, as the term's, before anyone else hears of it.
+// SetSigningLimit ends a generation, and returns its signing limit: all that we have signed or will sign in it lies under that. It is the
+// one asked for, unless we may have signed higher. A generation's first signing limit stays, since it may have been promised.
+// The guard forgets it at a restart, so it must be on disk, as the generation's, before anyone else hears of it.
 func (g *Guard) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) duty.Watermark {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if promised, capped := g.limits[v.GenerationID()]; capped {
+	if promised, limited := g.limits[v.GenerationID()]; limited {
 		return promised
 	}
 	if v.HasSigningLimit() {
@@ -25,11 +25,11 @@ func (g *Guard) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) duty
 	return limit
 }
 
-// inGeneration holds a message to the term's bounds, and to the ceiling from Cap, which the term may not show yet.
+// inGeneration holds a message to the generation's bounds, and to the limit from SetSigningLimit, which v may not show yet.
 func (g *Guard) inGeneration(v *cluster.Validator, s duty.Slot, m duty.Message) bool {
 	epoch := g.chain.EpochOf(s)
-	under := func(t cluster.GenerationBounds) bool {
-		return !t.HasSigningLimit() || !t.EndedBefore(epoch) && t.SigningLimit.Max(watermarkAfter(m)) == t.SigningLimit
+	under := func(b cluster.GenerationBounds) bool {
+		return !b.HasSigningLimit() || !b.EndedBefore(epoch) && b.SigningLimit.Max(watermarkAfter(m)) == b.SigningLimit
 	}
 	return epoch >= v.LowWatermark.Target && admits(v.LowWatermark, m) && under(v.GenerationBounds) && under(cluster.GenerationBounds{SigningLimit: g.limits[v.GenerationID()]})
 }

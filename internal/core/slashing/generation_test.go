@@ -8,68 +8,68 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-func (s seat) capsAt(asked duty.Watermark, source, target duty.Epoch) {
-	s.t.Helper()
-	if got, want := s.SetSigningLimit(s.validator, asked), (duty.Watermark{Source: source, Target: target, Slot: decimalChain.FirstSlot(target)}); got != want {
-		s.t.Fatalf("ceiling %+v, want %+v", got, want)
+func (g guardRig) capsAt(asked duty.Watermark, source, target duty.Epoch) {
+	g.t.Helper()
+	if got, want := g.SetSigningLimit(g.validator, asked), (duty.Watermark{Source: source, Target: target, Slot: decimalChain.FirstSlot(target)}); got != want {
+		g.t.Fatalf("signing limit %+v, want %+v", got, want)
 	}
 }
 
 func TestGenerationSignsOnlyBetweenItsWatermarkAndItsLimit(t *testing.T) {
-	s := newSeat(t)
-	s.validator.GenerationBounds = cluster.GenerationBounds{LowWatermark: duty.Watermark{Source: 3, Target: 5, Slot: 52}, SigningLimit: duty.Watermark{Source: 4, Target: 7, Slot: 70}}
-	s.hasWatermark(3, 5, 52)
-	s.records(49, duty.RandaoReveal{Epoch: 4}, slashing.ErrOutsideGeneration)
-	s.votes(49, 3, slashing.ErrOutsideGeneration)
-	s.votes(50, 2, slashing.ErrOutsideGeneration)
-	s.proposes(51, slashing.ErrOutsideGeneration)
-	s.votes(50, 3, nil)
-	s.proposes(52, nil)
-	s.votes(69, 5, slashing.ErrOutsideGeneration) // the heirs may vote from source 4, around it
-	s.votes(69, 4, nil)
-	s.proposes(69, nil)
-	s.votes(70, 4, slashing.ErrOutsideGeneration)
-	s.proposes(70, slashing.ErrOutsideGeneration)
-	s.records(70, duty.RandaoReveal{Epoch: 7}, slashing.ErrOutsideGeneration)
+	g := newGuardRig(t)
+	g.validator.GenerationBounds = cluster.GenerationBounds{LowWatermark: duty.Watermark{Source: 3, Target: 5, Slot: 52}, SigningLimit: duty.Watermark{Source: 4, Target: 7, Slot: 70}}
+	g.hasWatermark(3, 5, 52)
+	g.records(49, duty.RandaoReveal{Epoch: 4}, slashing.ErrOutsideGeneration)
+	g.votes(49, 3, slashing.ErrOutsideGeneration)
+	g.votes(50, 2, slashing.ErrOutsideGeneration)
+	g.proposes(51, slashing.ErrOutsideGeneration)
+	g.votes(50, 3, nil)
+	g.proposes(52, nil)
+	g.votes(69, 5, slashing.ErrOutsideGeneration) // the next generation may vote from source 4, around this vote
+	g.votes(69, 4, nil)
+	g.proposes(69, nil)
+	g.votes(70, 4, slashing.ErrOutsideGeneration)
+	g.proposes(70, slashing.ErrOutsideGeneration)
+	g.records(70, duty.RandaoReveal{Epoch: 7}, slashing.ErrOutsideGeneration)
 }
 
 func TestLimitCoversAllThatMayHaveBeenSigned(t *testing.T) {
 	low := duty.Watermark{Source: 1, Target: 2}
 	for _, test := range []struct {
-		before         func(seat)
+		before         func(guardRig)
 		source, target duty.Epoch
 	}{
-		{func(seat) {}, 1, 2},
-		{func(s seat) { s.votes(53, 3, nil) }, 3, 6},
-		{func(s seat) { s.proposes(60, nil) }, 1, 7},
-		{func(s seat) { s.Fence(53) }, 4, 6},
-		{func(s seat) { s.validator.LowWatermark = duty.Watermark{Source: 7, Target: 9, Slot: 90} }, 7, 9},
+		{func(guardRig) {}, 1, 2},
+		{func(g guardRig) { g.votes(53, 3, nil) }, 3, 6},
+		{func(g guardRig) { g.proposes(60, nil) }, 1, 7},
+		{func(g guardRig) { g.Fence(53) }, 4, 6},
+		{func(g guardRig) { g.validator.LowWatermark = duty.Watermark{Source: 7, Target: 9, Slot: 90} }, 7, 9},
 	} {
-		s := newSeat(t)
-		test.before(s)
-		s.capsAt(low, test.source, test.target)
+		g := newGuardRig(t)
+		test.before(g)
+		g.capsAt(low, test.source, test.target)
 	}
 }
 
-func TestCapHoldsAtOnceAndForGood(t *testing.T) {
-	s := newSeat(t)
-	s.capsAt(duty.Watermark{Source: 4, Target: 6}, 4, 6)
-	s.capsAt(duty.Watermark{Source: 8, Target: 10}, 4, 6)
-	s.Fence(53)
-	s.Vouch()
-	s.votes(59, 4, nil)
-	s.votes(60, 4, slashing.ErrOutsideGeneration)
+func TestSigningLimitHoldsAtOnceAndForGood(t *testing.T) {
+	g := newGuardRig(t)
+	g.capsAt(duty.Watermark{Source: 4, Target: 6}, 4, 6)
+	g.capsAt(duty.Watermark{Source: 8, Target: 10}, 4, 6)
+	g.Fence(53)
+	g.Vouch()
+	g.votes(59, 4, nil)
+	g.votes(60, 4, slashing.ErrOutsideGeneration)
 
-	successor := *s.validator
+	successor := *g.validator
 	successor.Generation++
-	seat{s.Guard, t, &successor, s.self}.votes(60, 5, nil)
+	guardRig{g.Guard, t, &successor, g.self}.votes(60, 5, nil)
 }
 
 func TestAnswersCountForOneGeneration(t *testing.T) {
-	s := newSeat(t)
-	successor := *s.validator
+	g := newGuardRig(t)
+	successor := *g.validator
 	successor.Generation++
-	s.Fence(53)
-	s.hears(53, 0, 0, 2, 3, 4)
-	seat{s.Guard, t, &successor, s.self}.hasWatermark(4, 6, 54)
+	g.Fence(53)
+	g.hears(53, 0, 0, 2, 3, 4)
+	guardRig{g.Guard, t, &successor, g.self}.hasWatermark(4, 6, 54)
 }

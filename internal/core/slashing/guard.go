@@ -17,7 +17,7 @@ var (
 	ErrOutsideGeneration = errors.New("it lies outside what this committee may sign")
 )
 
-// Guard decides what may be signed. It obeys the higher of the store and the fence, and keeps each term within its bounds.
+// Guard decides what may be signed. It obeys the higher of the store and the fence, and keeps each generation within its bounds.
 // The signer and the engine use it at once, and neither waits for the other's disk.
 type Guard struct {
 	store *Store
@@ -26,7 +26,7 @@ type Guard struct {
 	mu       sync.Mutex
 	fence    fence
 	promised duty.Slot                               // peers were told that we sign nothing slashable below this slot
-	limits   map[cluster.GenerationID]duty.Watermark // from Cap
+	limits   map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
 }
 
 // NewGuard returns a guard with no fence yet. Only before genesis may it stay so.
@@ -62,7 +62,7 @@ func (g *Guard) Vouch() {
 	g.fence.vouch()
 }
 
-// CloseThrough refuses all that is slashable up to slot s from now on, so that Floor is the last word on it.
+// CloseThrough refuses all that is slashable up to slot s from now on, so that Watermark is the last word on it.
 func (g *Guard) CloseThrough(s duty.Slot) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -76,7 +76,7 @@ func (g *Guard) Open(s duty.Slot, k duty.Kind) bool {
 	return g.open(s, k)
 }
 
-// A floor says nothing of what cannot be slashed, so a promise does not close the slot to that.
+// A low watermark says nothing of what cannot be slashed, so a promise does not close the slot to that.
 func (g *Guard) open(s duty.Slot, k duty.Kind) bool {
 	return s >= g.fence.worst.Slot && (s >= g.promised || !k.Slashable())
 }
@@ -164,7 +164,7 @@ func admits(f duty.Watermark, m duty.Message) bool {
 	return !m.Kind().Slashable()
 }
 
-// watermarkAfter returns the floor that rules out all that conflicts with a message.
+// watermarkAfter returns the low watermark that rules out all that conflicts with a message.
 func watermarkAfter(m duty.Message) duty.Watermark {
 	switch m := m.(type) {
 	case duty.Attestation:

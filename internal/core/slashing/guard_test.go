@@ -18,8 +18,8 @@ import (
 // Ten slots to an epoch, so that slot 53 is plainly in epoch 5.
 var decimalChain = &duty.Chain{SlotsPerEpoch: 10}
 
-// seat is one operator's guard over one validator.
-type seat struct {
+// guardRig is one operator's guard over one validator.
+type guardRig struct {
 	*slashing.Guard
 	t         testing.TB
 	validator *cluster.Validator
@@ -37,39 +37,39 @@ func dealValidators(t testing.TB, n int) []*cluster.Validator {
 	return keys.Cluster.Validators()
 }
 
-func seatOf(t testing.TB, v *cluster.Validator, self cluster.OperatorID) seat {
-	return seat{slashing.NewGuard(openStore(t, memdisk.New()), decimalChain), t, v, self}
+func guardRigOf(t testing.TB, v *cluster.Validator, self cluster.OperatorID) guardRig {
+	return guardRig{slashing.NewGuard(openStore(t, memdisk.New()), decimalChain), t, v, self}
 }
 
-// newSeat is operator 1 of 4, with an empty disk and no fence.
-func newSeat(t testing.TB) seat { return seatOf(t, dealValidators(t, 4)[0], 1) }
+// newGuardRig is operator 1 of 4, with an empty disk and no fence.
+func newGuardRig(t testing.TB) guardRig { return guardRigOf(t, dealValidators(t, 4)[0], 1) }
 
 func voteIn(s duty.Slot, source duty.Epoch) duty.Attestation {
 	return duty.Attestation{Slot: s, Source: duty.Checkpoint{Epoch: source}, Target: duty.Checkpoint{Epoch: decimalChain.EpochOf(s)}}
 }
 
 // records expects Allows and Record to give the same verdict.
-func (s seat) records(slot duty.Slot, m duty.Message, want error) {
-	s.t.Helper()
-	if allowed, recorded := s.Allows(s.validator, slot, m), s.Record(s.validator, slot, m); !errors.Is(allowed, want) || !errors.Is(recorded, want) {
-		s.t.Fatalf("%v in slot %d: Allows says %v and Record says %v, want %v", m.Kind(), slot, allowed, recorded, want)
+func (g guardRig) records(slot duty.Slot, m duty.Message, want error) {
+	g.t.Helper()
+	if allowed, recorded := g.Allows(g.validator, slot, m), g.Record(g.validator, slot, m); !errors.Is(allowed, want) || !errors.Is(recorded, want) {
+		g.t.Fatalf("%v in slot %d: Allows says %v and Record says %v, want %v", m.Kind(), slot, allowed, recorded, want)
 	}
 }
 
-func (s seat) votes(slot duty.Slot, source duty.Epoch, want error) {
-	s.t.Helper()
-	s.records(slot, voteIn(slot, source), want)
+func (g guardRig) votes(slot duty.Slot, source duty.Epoch, want error) {
+	g.t.Helper()
+	g.records(slot, voteIn(slot, source), want)
 }
 
-func (s seat) proposes(slot duty.Slot, want error) {
-	s.t.Helper()
-	s.records(slot, duty.Header{Slot: slot}, want)
+func (g guardRig) proposes(slot duty.Slot, want error) {
+	g.t.Helper()
+	g.records(slot, duty.Header{Slot: slot}, want)
 }
 
-func (s seat) hasWatermark(source, target duty.Epoch, slot duty.Slot) {
-	s.t.Helper()
-	if got, want := s.Watermark(s.validator), (duty.Watermark{Source: source, Target: target, Slot: slot}); got != want {
-		s.t.Fatalf("floor %+v, want %+v", got, want)
+func (g guardRig) hasWatermark(source, target duty.Epoch, slot duty.Slot) {
+	g.t.Helper()
+	if got, want := g.Watermark(g.validator), (duty.Watermark{Source: source, Target: target, Slot: slot}); got != want {
+		g.t.Fatalf("low watermark %+v, want %+v", got, want)
 	}
 }
 
@@ -97,41 +97,41 @@ func TestGuardNeverRecordsTwoVotesThatConflict(t *testing.T) {
 }
 
 func TestGuardAllowsWhatComesNextAndNothingAgain(t *testing.T) {
-	s := newSeat(t)
-	s.votes(0, 0, nil) // in the first epoch, source and target are the same
-	s.votes(1, 0, slashing.ErrConflict)
-	s.proposes(0, nil)
-	s.proposes(0, slashing.ErrConflict)
-	s.hasWatermark(0, 1, 1)
+	g := newGuardRig(t)
+	g.votes(0, 0, nil) // in the first epoch, source and target are the same
+	g.votes(1, 0, slashing.ErrConflict)
+	g.proposes(0, nil)
+	g.proposes(0, slashing.ErrConflict)
+	g.hasWatermark(0, 1, 1)
 
-	s.votes(50, 3, nil)
-	s.votes(60, 2, slashing.ErrConflict)
-	s.votes(60, 3, nil)
-	s.proposes(60, nil)
-	s.proposes(59, slashing.ErrConflict)
-	s.proposes(61, nil)
-	s.records(61, duty.RandaoReveal{Epoch: 6}, nil)
-	s.records(61, duty.RandaoReveal{Epoch: 6}, nil)
-	s.hasWatermark(3, 7, 62)
+	g.votes(50, 3, nil)
+	g.votes(60, 2, slashing.ErrConflict)
+	g.votes(60, 3, nil)
+	g.proposes(60, nil)
+	g.proposes(59, slashing.ErrConflict)
+	g.proposes(61, nil)
+	g.records(61, duty.RandaoReveal{Epoch: 6}, nil)
+	g.records(61, duty.RandaoReveal{Epoch: 6}, nil)
+	g.hasWatermark(3, 7, 62)
 }
 
 func TestCloseThroughHoldsForGood(t *testing.T) {
-	s := newSeat(t)
-	s.CloseThrough(53)
-	for _, undo := range []func(){func() {}, func() { s.CloseThrough(40) }, func() { s.Fence(20) }, s.Vouch} {
+	g := newGuardRig(t)
+	g.CloseThrough(53)
+	for _, undo := range []func(){func() {}, func() { g.CloseThrough(40) }, func() { g.Fence(20) }, g.Vouch} {
 		undo()
-		s.votes(53, 4, slashing.ErrClosed)
-		s.proposes(52, slashing.ErrClosed)
-		if s.Open(53, duty.KindAttestation) || s.Open(53, duty.KindProposal) || !s.Open(54, duty.KindAttestation) {
+		g.votes(53, 4, slashing.ErrClosed)
+		g.proposes(52, slashing.ErrClosed)
+		if g.Open(53, duty.KindAttestation) || g.Open(53, duty.KindProposal) || !g.Open(54, duty.KindAttestation) {
 			t.Fatal("want slot 53 closed and slot 54 open")
 		}
 	}
-	s.votes(54, 4, nil)
+	g.votes(54, 4, nil)
 }
 
 func TestWatermarkCoversWhatIsRecordedButNotYetCommitted(t *testing.T) {
-	s := newSeat(t)
-	s.votes(53, 4, nil)
-	s.CloseThrough(53)
-	s.hasWatermark(4, 6, 0)
+	g := newGuardRig(t)
+	g.votes(53, 4, nil)
+	g.CloseThrough(53)
+	g.hasWatermark(4, 6, 0)
 }

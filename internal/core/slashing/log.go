@@ -84,7 +84,7 @@ func decodeOwner(log []byte) (Owner, error) {
 }
 
 // decodeEntries folds a log, whose header decodeOwner has accepted, into a table.
-// It keeps what is whole of a torn write: a floor that is too high is safe.
+// The whole entries of a torn write are kept: a low watermark that is too high is safe.
 func decodeEntries(log []byte) (table, error) {
 	var watermarks table
 	settled, body := order.Uint32(log[76:]), log[headerSize:]

@@ -1,5 +1,3 @@
-// Package slashing is the only holder of shares. It checks the slashing store, records,
-// fsyncs, looks at the clock, and only then signs. It takes nobody's word that a message is safe.
 package slashing
 
 import (
@@ -32,7 +30,7 @@ type SignResult struct {
 	Err     error
 }
 
-// Shares holds an operator's share in each of its terms.
+// Shares holds an operator's share for each generation of each validator.
 type Shares map[cluster.GenerationID]*tbls.SecretKey
 
 type keyring struct {
@@ -40,7 +38,9 @@ type keyring struct {
 	shares  Shares
 }
 
-// Signer signs for one operator. Sign serves one caller at a time.
+// Signer is the only code that signs duties with an operator's shares. The Signer takes nobody's word that a message is safe.
+// It asks the guard, records the message, fsyncs the slashing store, looks at the clock, and only then signs.
+// Sign serves one caller at a time.
 type Signer struct {
 	keyring atomic.Pointer[keyring]
 	guard   *Guard
@@ -59,13 +59,13 @@ func NewSigner(c *cluster.Cluster, shares Shares, guard *Guard, chain *duty.Chai
 // Reseat replaces the validators and shares, from the next Sign on. It may be called at any time.
 func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) { s.keyring.Store(&keyring{c, shares}) }
 
-// find returns the term that a duty falls in, and our share in it, or nil.
-func (s *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *tbls.SecretKey) {
-	v := s.cluster.During(d.Validator, c.EpochOf(d.Slot))
+// find returns the generation that signs a duty, and our share of that generation, or nil.
+func (k *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *tbls.SecretKey) {
+	v := k.cluster.During(d.Validator, c.EpochOf(d.Slot))
 	if v == nil {
 		return nil, nil
 	}
-	return v, s.shares[v.GenerationID()]
+	return v, k.shares[v.GenerationID()]
 }
 
 // Sign answers each request, in order, with one fsync for all of them.

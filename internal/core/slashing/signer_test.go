@@ -111,7 +111,7 @@ func propose(v duty.ValidatorIndex, s duty.Slot, body byte) slashing.SignRequest
 	}
 }
 
-func reveal(v duty.ValidatorIndex, s duty.Slot) slashing.SignRequest {
+func randaoReveal(v duty.ValidatorIndex, s duty.Slot) slashing.SignRequest {
 	return slashing.SignRequest{Duty: duty.Duty{Kind: duty.KindRandaoReveal, Slot: s, Validator: v}, Message: duty.RandaoReveal{Epoch: chain.EpochOf(s)}}
 }
 
@@ -121,7 +121,7 @@ func TestOneWriteAndOneFsyncComeBeforeTheLastLookAtTheClock(t *testing.T) {
 		r.steps = append(r.steps, string(op.Kind))
 		return nil
 	})
-	r.sign(nil, attest(0, 50, 4), attest(1, 50, 4), reveal(0, 50), propose(0, 50, 1))
+	r.sign(nil, attest(0, 50, 4), attest(1, 50, 4), randaoReveal(0, 50), propose(0, 50, 1))
 	want := []string{"clock", "clock", "clock", "clock", "write", "sync", "clock", "clock", "clock", "clock"}
 	if !slices.Equal(r.steps, want) {
 		t.Errorf("steps %v, want %v", r.steps, want)
@@ -136,7 +136,7 @@ func TestConflictsAreRefusedBeforeAndAfterAPowerCut(t *testing.T) {
 		r.sign(slashing.ErrConflict, attest(0, 60, 2)) // a surrounding vote
 		r.sign(slashing.ErrConflict, attest(0, 40, 3)) // an older target, as after the clock went back
 		r.sign(slashing.ErrConflict, propose(0, 50, 2))
-		r.sign(nil, reveal(0, 50))
+		r.sign(nil, randaoReveal(0, 50))
 		r.restart()
 	}
 	r.sign(nil, attest(1, 51, 2), propose(0, 51, 2))
@@ -150,7 +150,7 @@ func TestOneBatchCannotHoldAConflict(t *testing.T) {
 	r.check(r.signer.Sign(batch), nil, slashing.ErrConflict, nil, slashing.ErrConflict, nil)
 }
 
-func TestNoSignatureUntilTheStoreIsSoundAgain(t *testing.T) {
+func TestNoSignatureUntilTheStoreWorksAgain(t *testing.T) {
 	for name, fault := range map[string]struct {
 		in  memdisk.Kind
 		err error
@@ -169,7 +169,7 @@ func TestNoSignatureUntilTheStoreIsSoundAgain(t *testing.T) {
 				return nil
 			})
 			r.sign(slashing.ErrStore, attest(0, 51, 4))
-			r.sign(slashing.ErrStore, reveal(1, 52)) // though it has nothing to write
+			r.sign(slashing.ErrStore, randaoReveal(1, 52)) // though it has nothing to write
 			r.sign(slashing.ErrStore, propose(1, 52, 1))
 
 			r.disk.SetHook(nil)
@@ -209,7 +209,7 @@ func TestNoSignatureIfTheSlotEndsDuringTheFsync(t *testing.T) {
 func TestFenceIsObeyed(t *testing.T) {
 	r := newRig(t)
 	r.guard.Fence(50)
-	r.sign(errAny, propose(0, 50, 1), reveal(0, 50))
+	r.sign(errAny, propose(0, 50, 1), randaoReveal(0, 50))
 	r.sign(slashing.ErrFenced, attest(0, 51, 4))
 	r.sign(nil, attest(0, 60, 5))
 }
@@ -227,7 +227,7 @@ func TestMessageMustFitItsDuty(t *testing.T) {
 		slashing.SignRequest{Duty: attest(0, 50, 4).Duty, Message: propose(0, 50, 1).Message},
 		slashing.SignRequest{Duty: propose(0, 50, 1).Duty, Message: propose(1, 50, 1).Message},
 		slashing.SignRequest{Duty: propose(0, 50, 1).Duty, Message: propose(0, 51, 1).Message},
-		slashing.SignRequest{Duty: reveal(0, 50).Duty, Message: reveal(0, 60).Message},
+		slashing.SignRequest{Duty: randaoReveal(0, 50).Duty, Message: randaoReveal(0, 60).Message},
 	)
 	r.sign(nil, attest(0, 50, 4), propose(0, 50, 1))
 }

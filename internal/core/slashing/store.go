@@ -1,10 +1,3 @@
-// Package slashing decides what an operator may still sign, and remembers it across restarts.
-//
-// It keeps no history, only a Floor for each validator, which never goes down. The Store holds
-// the floors in an append-only log. Since an old disk cannot be told from a current one, a fence
-// stands above the store after every start, until the other members or time bring it down.
-//
-// The package has no goroutine, clock or randomness, so it can run in a deterministic simulation.
 package slashing
 
 import (
@@ -28,7 +21,7 @@ type Owner struct {
 	Identity [32]byte  // the operator's Ed25519 public key
 }
 
-// Store holds each validator's floor. It is safe for concurrent use.
+// Store is the slashing store: it holds each validator's low watermark. It is safe for concurrent use.
 type Store struct {
 	fs        disk.FS
 	owner     Owner
@@ -63,7 +56,7 @@ func Open(fs disk.FS, owner Owner) (*Store, error) {
 	return s, nil
 }
 
-// Read returns the floors in fs, whoever owns them, and changes nothing. A corrupt store gives ErrCorrupt.
+// Read returns the low watermarks in fs, whoever owns them, and changes nothing. A corrupt store gives ErrCorrupt.
 func Read(fs disk.FS) (map[tbls.PublicKey]duty.Watermark, error) {
 	t, err := load(fs, func(Owner) error { return nil })
 	if err != nil {
@@ -120,14 +113,14 @@ func freeName(fs disk.FS) (string, error) {
 // SetAside returns the name given to the corrupt store that Open found, or "" if it found none.
 func (s *Store) SetAside() string { return s.asideName }
 
-// Watermark returns a validator's floor, with what is raised but not yet committed. It never waits for the disk.
+// Watermark returns a validator's low watermark, with what is raised but not yet committed. It never waits for the disk.
 func (s *Store) Watermark(validator tbls.PublicKey) duty.Watermark {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	return s.watermarks.watermark(validator)
 }
 
-// Raise lifts a validator's floor to at least f, in memory. Nothing may rely on it before the next Commit.
+// Raise lifts a validator's low watermark to at least f, in memory. Nothing may rely on it before the next Commit.
 func (s *Store) Raise(validator tbls.PublicKey, f duty.Watermark) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
@@ -138,7 +131,7 @@ func (s *Store) Raise(validator tbls.PublicKey, f duty.Watermark) {
 
 // Commit returns nil only when every earlier Raise is durable, as a rule after one write and one fsync.
 // A failed fsync can lose data that a later one will not report, so after any failure the
-// file is abandoned, and the next Commit, even with nothing new, writes all floors to a fresh one.
+// file is abandoned, and the next Commit, even with nothing new, writes all low watermarks to a fresh one.
 func (s *Store) Commit() error {
 	s.writer.Lock()
 	defer s.writer.Unlock()
@@ -156,7 +149,7 @@ func (s *Store) Commit() error {
 	return nil
 }
 
-// unwritten takes the staged entries, or all floors if the log is untrusted or has grown too long.
+// unwritten takes the staged entries, or all low watermarks if the log is untrusted or has grown too long.
 func (s *Store) unwritten() (entries []entry, whole bool) {
 	s.memory.Lock()
 	defer s.memory.Unlock()

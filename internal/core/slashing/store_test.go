@@ -65,7 +65,7 @@ func logOf(t testing.TB, fs disk.FS) []byte {
 	return log
 }
 
-// checkBetween checks that fs holds a sound store with no floor below low or above high.
+// checkBetween checks that fs holds an intact store with no low watermark below low or above high.
 func checkBetween(t *testing.T, when string, fs disk.FS, low, high watermarks) {
 	t.Helper()
 	got, err := slashing.Read(fs)

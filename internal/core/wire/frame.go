@@ -17,7 +17,7 @@ const (
 	SmallFrame = 64 << 10
 	// BlockFrame is the most that a frame with a block takes.
 	BlockFrame = duty.MaxBlock + SmallFrame
-	// MaxItems is how many shares or floors go in one frame, which keeps it small.
+	// MaxItems is how many partial signatures or watermarks go in one frame, which keeps the frame small.
 	MaxItems = 256
 )
 
@@ -71,25 +71,25 @@ type PartialSignature struct {
 	Point     tbls.Point
 }
 
-// Ask comes from an operator whose fence stands at Slot, and wants the floors of the validators that we share.
+// Ask comes from an operator whose fence stands at Slot. It asks for the low watermarks of the validators that we both serve.
 type Ask struct{ Slot duty.Slot }
 
-// Answer gives floors, and promises that the sender will sign nothing slashable for Slot or before.
+// Answer gives low watermarks, and promises that the sender will sign nothing slashable for Slot or before.
 type Answer struct {
 	Slot       duty.Slot
-	Final      bool // the sender is not catching up itself, so a high floor means that it really signed
+	Final      bool // the sender is not catching up itself, so a high low watermark means that it really signed
 	Watermarks []ValidatorWatermark
 }
 
 // ValidatorWatermark is one validator's entry in an Answer.
 type ValidatorWatermark struct {
 	Validator  duty.ValidatorIndex
-	Key        [8]byte // how its public key ends: the index is only a beacon node's word
-	Generation uint32  // of the term that the sender speaks for
+	Key        [8]byte // the last bytes of the validator's public key, since the index is only a beacon node's word
+	Generation uint32  // the generation that the sender speaks for
 	duty.Watermark
 }
 
-// WatermarkOf returns the entry for a validator's term.
+// WatermarkOf returns the entry for one generation of a validator.
 func WatermarkOf(v *cluster.Validator, watermark duty.Watermark) ValidatorWatermark {
 	return ValidatorWatermark{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, watermark}
 }

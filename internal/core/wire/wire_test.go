@@ -29,9 +29,9 @@ func instance(k duty.Kind) wire.Instance {
 	return wire.Instance{Committee: cluster.CommitteeID{1, 7: 8}, Slot: 70, Kind: k}
 }
 
-func partials(m duty.Message, shares int) *wire.Partials {
+func partials(m duty.Message, count int) *wire.Partials {
 	signature := wire.PartialSignature{Validator: math.MaxUint64, Point: tbls.Point{1, 191: 2}}
-	return &wire.Partials{Instance: instance(m.Kind()), Message: m, Signatures: slices.Repeat([]wire.PartialSignature{signature}, shares)}
+	return &wire.Partials{Instance: instance(m.Kind()), Message: m, Signatures: slices.Repeat([]wire.PartialSignature{signature}, count)}
 }
 
 func consensus(reports, votes int, value []byte) *wire.Consensus {
@@ -91,14 +91,14 @@ func TestEveryFrameRoundTrips(t *testing.T) {
 	checkRoundTrip(t, time.UnixMilli(-1), &wire.Probe{}) // a clock that was never set must still be able to say so
 }
 
-// A release that changed a frame and kept its version would link to older ones, and be taken for a liar.
+// A build that changed a frame and kept its version would link to older builds, which would take it for Byzantine.
 func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	hash := sha256.New()
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
 	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 5: 2b98df9b9a3f1c55" {
-		t.Errorf("got %q. If a frame has changed, raise mesh.Version; then put the new line here", got)
+		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }
 
@@ -126,8 +126,8 @@ func TestHostileFramesAreMalformed(t *testing.T) {
 	for what, f := range map[string]wire.Frame{
 		"too many reports":        consensus(14, 0, nil),
 		"too many votes":          consensus(1, int(qbft.MaxRound)+1, nil),
-		"too many shares":         partials(attestation, wire.MaxItems+1),
-		"too many floors":         answer(wire.MaxItems + 1),
+		"too many partials":       partials(attestation, wire.MaxItems+1),
+		"too many watermarks":     answer(wire.MaxItems + 1),
 		"message of another kind": mislabelled,
 		"message of no kind":      unknown,
 	} {

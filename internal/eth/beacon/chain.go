@@ -119,8 +119,8 @@ func (n *node) readChain(ctx context.Context) (*duty.Chain, error) {
 	return chain, nil
 }
 
-// adopt holds a node's chain against ours, and takes in its forks. A fork counts from the earliest
-// epoch that any node gives it, so one node that has not been upgraded cannot hide it.
+// adopt compares a node's chain with ours, and takes in the node's forks.
+// A fork counts from the earliest epoch that any node gives, so one node that has not been upgraded cannot hide the fork.
 func (c *Client) adopt(n *node, theirs *duty.Chain) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,5 +1,6 @@
-// Package beacon is a client of the standard Beacon API, and an operator's only door to the chain. It does not
-// trust its nodes: each must prove its network, and every answer is bounded in size and time, and held against what was asked.
+// Package beacon is a client of the standard Beacon API, and an operator's only way to the chain.
+// The client does not trust its nodes. Each node must prove its network.
+// Every answer is bounded in size and time, and is checked against the request.
 package beacon
 
 import (
@@ -71,7 +72,7 @@ func (c *Client) ranked() []*node {
 	return append(answering, failing...)
 }
 
-// ask returns the first good answer, and troubles only the best node while that one answers promptly.
+// ask returns the first good answer. Only the best node is asked, as long as that node answers promptly.
 func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (T, error) {
 	put := func(ctx context.Context, n *node) (T, error) {
 		if err := c.admit(ctx, n); err != nil {
@@ -86,8 +87,8 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, *
 	return hedged(ctx, c.ranked(), c.hedgeDelay(), put)
 }
 
-// hedged begins with the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
-// While a silent one keeps it waiting, it asks those that failed again.
+// hedged asks the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
+// While hedged waits for a silent node, it asks the nodes that failed again.
 func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put func(context.Context, *node) (T, error)) (none T, _ error) {
 	type reply struct {
 		rank  int

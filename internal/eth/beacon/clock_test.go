@@ -52,7 +52,7 @@ func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 	})
 }
 
-// A node once gave validator 2's key a wrong index, which the ledger has kept. This is an honest node's list after that.
+// A node once gave validator 2's key a wrong index, which the share database has kept. This is an honest node's list after that.
 func TestOneWrongIndexSpoilsOnlyItsOwnValidator(t *testing.T) {
 	s := dutySource{validatorSet: newValidatorSet([]FollowedValidator{{Index: 1, PublicKey: tbls.PublicKey{1}}, {Index: 7, PublicKey: tbls.PublicKey{2}}})}
 	list, err := s.parse(listID{duty.KindAttestation, 0}, 0, 7, []byte(`{"data":[`+dutyJSON(1, 1, 3)+","+dutyJSON(9, 7, 4)+"]}"))

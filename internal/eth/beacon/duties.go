@@ -47,7 +47,7 @@ type assignment struct {
 	SyncPlaces []string            `json:"validator_sync_committee_indices"`
 }
 
-// fetch returns a list. patience is the longest that a node may be silent.
+// fetch returns a list of duties. timeout is the longest that a node may be silent.
 func (s dutySource) fetch(ctx context.Context, id listID, timeout time.Duration) (dutyList, error) {
 	first, last := s.chain.FirstSlot(id.epoch), s.chain.FirstSlot(id.epoch+1)-1
 	if id.kind != duty.KindSyncMessage || (id.epoch+1)%s.chain.SyncPeriod != 0 {

@@ -57,7 +57,7 @@ func (f *follower) stream(ctx context.Context, n *node) {
 	}
 }
 
-// hear passes a head on, unless the node has not checked it or has lost our trust since the stream opened.
+// hear passes a head on, unless the node has not verified that block, or has lost our trust since the stream opened.
 func (f *follower) hear(ctx context.Context, n *node, h head) {
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
@@ -74,7 +74,7 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 }
 
 // streamHeads reports head events until the stream fails, and returns why it did.
-// It waits patience for the stream to open, and silence for each sign of life after that.
+// The stream must open within timeout, and after that must never be quiet for longer than silence.
 func (n *node) streamHeads(ctx context.Context, timeout, silence time.Duration, opened func(), report func(head)) error {
 	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", timeout: timeout}
 	stream, err := n.open(ctx, r)

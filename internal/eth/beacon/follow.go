@@ -73,15 +73,15 @@ type follower struct {
 	dutySource
 	now      func() time.Time
 	listener Listener
-	timeout  time.Duration // with a request that gets no answer
+	timeout  time.Duration // for a request that gets no answer
 	pause    time.Duration // before trying again
 
 	workers      sync.WaitGroup
 	inbox        chan func()
 	prepareAgain chan struct{} // has the fee recipients sent again
 	lists        map[listID]*listState
-	newest       duty.Slot // of the heads so far
-	newestFrom   *node     // the first to have it
+	newest       duty.Slot // the slot of the newest head so far
+	newestFrom   *node     // the first node that announced that head
 	began        time.Time
 	offset       time.Duration // of now from the monotonic clock; a change shows a jump
 }

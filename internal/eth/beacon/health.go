@@ -20,14 +20,14 @@ const maxSlot = 1 << 32
 
 // health is what we have seen of a node.
 type health struct {
-	problem      error     // why it is asked last; nil once it has shown that it is in sync
-	head         duty.Slot // as of the last time that it was
-	inSyncBefore duty.Slot // it has been seen in sync in the slot before this one, and nothing has shown otherwise
+	problem      error     // why the node is asked last; nil once the node has shown that it is in sync
+	head         duty.Slot // the node's head when it was last in sync
+	inSyncBefore duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
 	clock        clockReading
-	clockOverdue bool // it did not show its clock in time, and has not since
+	clockOverdue bool // the node did not show its clock in time, and has not since
 
 	admitted bool   // it is known to be on our network
-	losses   uint64 // of contact. After each, another node may be behind the address
+	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
 }
 
 // clockReading is what a node's clock showed, between two moments.

@@ -91,20 +91,20 @@ func refusedWith(err error, status int) bool {
 	return ok && r.status == status
 }
 
-// watchedResponse is one whose body gives up when the node falls silent.
-type watchedResponse struct {
+// timedResponse is a response whose body gives up when the node falls silent.
+type timedResponse struct {
 	*http.Response
 	timeout  time.Duration
 	watchdog *time.Timer
 	cancel   context.CancelCauseFunc
 }
 
-func (a *watchedResponse) Read(p []byte) (int, error) {
+func (a *timedResponse) Read(p []byte) (int, error) {
 	a.watchdog.Reset(a.timeout)
 	return a.Body.Read(p)
 }
 
-func (a *watchedResponse) close() {
+func (a *timedResponse) close() {
 	if a.Response != nil {
 		_ = a.Body.Close()
 	}
@@ -113,13 +113,13 @@ func (a *watchedResponse) close() {
 }
 
 // open sends a request and returns its successful answer, which the caller closes.
-func (n *node) open(ctx context.Context, r request) (*watchedResponse, error) {
+func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	a := &watchedResponse{timeout: cmp.Or(r.timeout, requestTimeout), cancel: cancel}
+	a := &timedResponse{timeout: cmp.Or(r.timeout, requestTimeout), cancel: cancel}
 	a.watchdog = time.AfterFunc(a.timeout, func() { cancel(errSilent) })
 
 	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))

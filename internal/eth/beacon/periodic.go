@@ -28,12 +28,12 @@ func (f *follower) prepare(ctx context.Context) error {
 	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation})
 }
 
-// repeat does a chore now, whenever it is signalled, and every so many slots once the slot's attestations are out of the way.
-// After a failure it tries again in the next slot, and then ever more slowly.
-func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, periodicJob func(context.Context) error) {
+// repeat runs a periodic job: now, on each signal, and every so many slots once the slot's attestations are out of the way.
+// After a failure the job runs again in the next slot, and then ever more slowly.
+func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, job func(context.Context) error) {
 	for backoff := duty.Slot(1); ; {
 		bounded, cancel := context.WithTimeout(ctx, 2*f.chain.SlotLength)
-		err := periodicJob(bounded)
+		err := job(bounded)
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -88,7 +88,8 @@ func (r *reviewer) reviewForks(ctx context.Context) {
 	}
 }
 
-// reviewValidators changes no duty: the node's lists have those of an exiting or slashed validator for as long as it owes them.
+// reviewValidators reports changes in the validators' statuses. It changes no duty:
+// the node keeps listing the duties of an exiting or slashed validator for as long as they are owed.
 func (r *reviewer) reviewValidators(ctx context.Context) error {
 	var keys []tbls.PublicKey
 	for _, v := range r.client.validators.Load().validators {

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// FollowedValidator is one whose duties we do.
+// FollowedValidator is a validator whose duties Follow reports.
 type FollowedValidator struct {
 	Index        duty.ValidatorIndex
 	PublicKey    tbls.PublicKey

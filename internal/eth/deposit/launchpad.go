@@ -12,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// toolVersion is the release of Ethereum's own deposit tool whose files ours are like. The launchpad asks for one.
+// toolVersion is the version of Ethereum's own deposit tool whose file format we write. The launchpad asks for a version.
 const toolVersion = "2.7.0"
 
 // networks names the chains by their genesis fork version.

@@ -73,8 +73,8 @@ func (k Kind) WaitsForHead() bool { return kinds[k].waitsForHead }
 // Slashable reports whether two signatures of this kind can conflict.
 func (k Kind) Slashable() bool { return kinds[k].slashable }
 
-// Leaderless reports whether sound members mostly have the same value, so that none need propose it.
-// They do where it comes from what the network has seen; a block of their own, they each build differently.
+// Leaderless reports whether healthy members mostly have the same value, so that the first round needs no leader.
+// That holds for a value that comes from what the network has seen. It does not hold for a block, which each member builds differently.
 func (k Kind) Leaderless() bool { return kinds[k].leaderless }
 
 // Agreed reports whether a committee must agree on a value.
@@ -119,9 +119,9 @@ func (d Duty) Part() uint64 {
 }
 
 // OnlyMessage returns the one message that a duty can have, or nil where a committee must agree on one.
-func (d Duty) OnlyMessage(c *Chain, w ProposerConfig) Message {
+func (d Duty) OnlyMessage(c *Chain, config ProposerConfig) Message {
 	if only := kinds[d.Kind].onlyMessage; only != nil {
-		return only(c, d, w)
+		return only(c, d, config)
 	}
 	return nil
 }
@@ -169,11 +169,11 @@ type Query struct {
 
 // NewQuery returns the query for a duty. needed is the signature that Kind.Needs asks for,
 // and about the root of the message that Kind.SumsUp does.
-func (c *Chain) NewQuery(d Duty, w ProposerConfig, needed tbls.Signature, about Root) Query {
+func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, about Root) Query {
 	q := Query{Kind: d.Kind, Slot: d.Slot}
 	switch d.Kind {
 	case KindProposal:
-		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, w.FeeRecipient, needed, w.Graffiti, w.Builder
+		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, config.FeeRecipient, needed, config.Graffiti, config.Builder
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindAggregate, KindContribution:
 		q.Aggregator, q.Proof, q.CommitteeIndex, q.About = d.Validator, needed, d.CommitteeIndex, about
@@ -181,7 +181,7 @@ func (c *Chain) NewQuery(d Duty, w ProposerConfig, needed tbls.Signature, about 
 	return q
 }
 
-// View is what a member knows by itself, and holds other members' values against.
+// View is what a member knows by itself. The member checks other members' values against its View.
 type View struct {
 	Query
 	Own Value // its beacon node's answer, nil until there is one

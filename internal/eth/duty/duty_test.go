@@ -27,7 +27,7 @@ func voteWith(change func(*Attestation)) Attestation {
 	return a
 }
 
-// contents is a block of slot 100 by validator 7, whose reveal starts with 8 and fee recipient with 9.
+// contents is a block of slot 100 by validator 7, whose RANDAO reveal starts with 8 and fee recipient with 9.
 func contents(transactions ...bellatrix.Transaction) *fulu.BlockContents {
 	return &fulu.BlockContents{Block: &electra.BeaconBlock{Slot: 100, ProposerIndex: 7, Body: &electra.BeaconBlockBody{
 		RANDAOReveal:     [96]byte{8},

@@ -46,7 +46,7 @@ type ProposerConfig struct {
 	GasLimit     uint64
 }
 
-// For returns a validator's wishes.
+// For returns a validator's proposer configuration.
 func (p Preferences) For(key tbls.PublicKey, feeRecipient Address) ProposerConfig {
 	graffiti, own := p.GraffitiOf[key]
 	if !own && p.Graffiti != nil {

@@ -19,8 +19,8 @@ var registrationTraits = traits{
 	forEveryNode: true,
 	part:         func(d Duty) uint64 { return uint64(d.Validator) },
 	parseMessage: parseRegistration,
-	onlyMessage: func(c *Chain, d Duty, w ProposerConfig) Message {
-		return Registration{w.FeeRecipient, w.GasLimit, c.registeredAt(d.Slot), w.Key}
+	onlyMessage: func(c *Chain, d Duty, config ProposerConfig) Message {
+		return Registration{config.FeeRecipient, config.GasLimit, c.registeredAt(d.Slot), config.Key}
 	},
 }
 

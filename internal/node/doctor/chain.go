@@ -20,7 +20,7 @@ type reading struct {
 	err             error
 }
 
-// readNode asks a node by itself, so that a spare cannot hide its fault.
+// readNode asks one beacon node alone, so that a spare node cannot hide that node's fault.
 func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	node, err := beacon.New(url)
 	if err != nil {
@@ -39,19 +39,19 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	return r
 }
 
-// beaconNodes returns the readings of those that are sound.
-func (e *exam) beaconNodes(ctx context.Context) (sound []reading) {
+// beaconNodes returns the readings of those that are healthy.
+func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 	if len(e.Config.Beacon) == 0 {
 		e.note(Failure, "Set beacon to a node's URL.", "none is named")
 	}
 	readings := make([]reading, len(e.Config.Beacon))
 	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.readNode(ctx, e.Config.Beacon[i]) })
-	sound = slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.err != nil })
+	healthy = slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.err != nil })
 	for _, r := range readings {
 		switch {
 		case errors.Is(r.err, beacon.ErrWrongNetwork):
 			e.note(Failure, "Point beacon at a node of this operator's network.", "%v", r.err)
-		case r.err != nil && len(sound) > 0:
+		case r.err != nil && len(healthy) > 0:
 			e.note(Warning, "Mend or remove it. Another node serves meanwhile.", "%v", r.err)
 		case r.err != nil:
 			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, and that it and its execution client are in sync.", "%v", r.err)
@@ -59,7 +59,7 @@ func (e *exam) beaconNodes(ctx context.Context) (sound []reading) {
 			e.judgeNode(r)
 		}
 	}
-	return sound
+	return healthy
 }
 
 func (e *exam) judgeNode(r reading) {
@@ -76,7 +76,8 @@ func (e *exam) judgeNode(r reading) {
 	}
 }
 
-// clock has three witnesses. A node names only a slot, so it is the coarsest; the peers are the finest.
+// clock checks our clock against the time service, the beacon nodes and the peers.
+// A beacon node names only a slot, so its check is the coarsest. The peers' check is the finest.
 func (e *exam) clock(readings []reading) {
 	const fix = "Run a time service such as chrony, and see that `chronyc tracking` shows a small offset."
 	skew, before := e.Config.MaxClockSkew, len(e.findings)

@@ -74,7 +74,7 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	}
 	var err error
 	if e.record, err = manifest.LoadOperatorRecord(e.path(operator.RecordFile)); err != nil {
-		e.note(Failure, "Put the operator's own card back, from a backup or from a pool that has it.", "%v", err)
+		e.note(Failure, "Put the operator's own record back, from a backup or from a pool that has it.", "%v", err)
 		return e.findings
 	}
 	e.live = e.askOperator(ctx)
@@ -113,7 +113,7 @@ func (e *exam) configuration(ctx context.Context) {
 		e.secretFile(path, "Name the file that holds the password, with password_file.")
 	}
 	if len(manifest.Files(e.path(operator.PoolsDir))) == 0 {
-		e.note(Warning, "Take a pool's charter with `splitkey serve`.", "it serves no pool")
+		e.note(Warning, "Take a pool's definition with `splitkey serve`.", "it serves no pool")
 	}
 	if !operator.IsLoopback(e.Config.StatusListen) {
 		e.note(Warning, "Put a firewall before it, or use 127.0.0.1.", "the status is open to all who reach %s, and names our validators and peers", e.Config.StatusListen)

@@ -79,9 +79,9 @@ func (e *exam) judgeSyncs(times []time.Duration) {
 	}
 }
 
-// limits goes by the running operator's own, which need not be this shell's.
+// limits checks the running operator's resource limits, which need not be this shell's.
 func (e *exam) limits() {
-	const besidesLinks = 256 // guests, requests to beacon nodes, and files
+	const besidesLinks = 256 // clients, requests to beacon nodes, and files
 	limit, whose, needed := monitor.FileLimit(), "this shell", uint64(besidesLinks)
 	if e.live != nil {
 		limit, whose = e.live.FileLimit, "the operator"
@@ -94,6 +94,6 @@ func (e *exam) limits() {
 		e.note(Healthy, "", "%s", found)
 	}
 	if e.live != nil && e.live.Validators >= e.record.Capacity {
-		e.note(Warning, "Raise it with `splitkey card`, if the machine has room.", "its %d seats fill its card's capacity, so it takes no more", e.live.Validators)
+		e.note(Warning, "Raise it with `splitkey record`, if the machine has room.", "its %d seats fill the capacity in its operator record, so it takes no more", e.live.Validators)
 	}
 }

@@ -83,14 +83,14 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.process()
 }
 
-func (e exposition) beacons(r Status) {
-	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(r.Counters.BeaconErrors)
+func (e exposition) beacons(s Status) {
+	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(s.Counters.BeaconErrors)
 	healthy := e.family("splitkey_beacon_node_healthy", "1 if the beacon node is up and in sync.")
-	for i, node := range r.Beacons {
+	for i, node := range s.Beacons {
 		healthy(node.Problem == "", "node", node.Address, "place", fmt.Sprint(i+1)) // two may be on one host
 	}
 	head := e.family("splitkey_beacon_node_head_slot", "The beacon node's latest block.")
-	for i, node := range r.Beacons {
+	for i, node := range s.Beacons {
 		head(node.Head, "node", node.Address, "place", fmt.Sprint(i+1))
 	}
 }
@@ -130,11 +130,11 @@ func (e exposition) phases(totals tracker.Totals) {
 	}
 }
 
-func (e exposition) peers(r Status, peers []Peer, totals tracker.Totals) {
-	e.family("splitkey_peers", "Operators that we sit with.")(r.Links.Peers)
-	e.family("splitkey_peers_linked", "Peers with a link that answers.")(r.Links.Linked)
-	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(r.Links.Twins))
-	e.family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(r.Links.SelfTwinReporters))
+func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
+	e.family("splitkey_peers", "Operators that we sit with.")(s.Links.Peers)
+	e.family("splitkey_peers_linked", "Peers with a link that answers.")(s.Links.Linked)
+	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(s.Links.Twins))
+	e.family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(s.Links.SelfTwinReporters))
 	counts := map[tracker.Conduct]int{}
 	for _, p := range peers {
 		counts[p.Conduct]++
@@ -148,11 +148,11 @@ func (e exposition) peers(r Status, peers []Peer, totals tracker.Totals) {
 		ever(totals.Conducts[c], "conduct", string(c))
 	}
 	dropped := e.family("splitkey_frames_dropped_total", "Frames that were not sent, or not used.")
-	dropped(r.Links.Dropped, "why", "unsent")
-	dropped(r.Links.Oversize, "why", "oversize")
-	dropped(r.Counters.Malformed, "why", "malformed")
-	dropped(r.Counters.Untimely, "why", "untimely")
-	dropped(r.Counters.Crowded, "why", "over_allowance")
+	dropped(s.Links.Dropped, "why", "unsent")
+	dropped(s.Links.Oversize, "why", "oversize")
+	dropped(s.Counters.Malformed, "why", "malformed")
+	dropped(s.Counters.Untimely, "why", "untimely")
+	dropped(s.Counters.Crowded, "why", "over_allowance")
 }
 
 // process writes the customary metrics, under their customary names. It leaves out what the system does not tell.

@@ -29,7 +29,7 @@ type Overview struct {
 	SlotsPerEpoch uint64 `json:"slots_per_epoch"`
 
 	Slots   []tracker.Slot    `json:"slots"`   // the last 64 that had a duty, oldest first
-	Latency []tracker.Latency `json:"latency"` // in the order of outcome.Phases
+	Latency []tracker.Latency `json:"latency"` // in the order of tracker.Phases
 	Misses  []tracker.Duty    `json:"misses"`  // the last 20, newest first
 	Peers   []Peer            `json:"peers"`   // the worst 200, worst first
 	Risk    Risk              `json:"risk"`
@@ -112,27 +112,27 @@ func (p Peer) String() string {
 	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us", p.Name, p.ID, p.Address, state, p.Absent, p.Late, p.Duties)
 }
 
-// badness ranks liars first, then those that fail now, and within each by the share of duties failed.
+// badness ranks first the peers that lied, then those that fail now. Within each group it ranks by the fraction of duties failed.
 func (p Peer) badness() float64 {
-	share := float64(p.Absent+p.Late) / float64(p.Duties+1)
+	fraction := float64(p.Absent+p.Late) / float64(p.Duties+1)
 	switch {
 	case p.Conduct == tracker.Lying:
-		return share + 2
+		return fraction + 2
 	case p.Failing():
-		return share + 1
+		return fraction + 1
 	}
-	return share
+	return fraction
 }
 
 func (s Snapshot) peers() []Peer {
-	peers, standings := []Peer{}, s.Tracker.Peers(nil)
+	peers, conducts := []Peer{}, s.Tracker.Peers(nil)
 	for id, seats := range s.Seats {
 		if id == s.Operator || seats == 0 {
 			continue
 		}
 		_, unlinked := slices.BinarySearch(s.Links.Unlinked, p2p.ID(id))
-		record, standing := s.Records[id], standings[id]
-		peers = append(peers, Peer{id, record.Name, record.Address, seats, !unlinked, cmp.Or(standing.Conduct, tracker.Unjudged), standing.ConductCounts})
+		record, conduct := s.Records[id], conducts[id]
+		peers = append(peers, Peer{id, record.Name, record.Address, seats, !unlinked, cmp.Or(conduct.Conduct, tracker.Unjudged), conduct.ConductCounts})
 	}
 	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
 	return peers
@@ -153,10 +153,10 @@ func (s Snapshot) risk(peers []Peer) Risk {
 	for _, v := range s.Cluster.Validators() {
 		_, fenced := slices.BinarySearch(s.Waiting, v.Index)
 		failing[s.Operator] = cannotSign || fenced
-		sound := func(id cluster.OperatorID) bool { return !failing[id] }
+		healthy := func(id cluster.OperatorID) bool { return !failing[id] }
 		spare := v.Committee().F()
 		for _, id := range v.Operators {
-			if !sound(id) {
+			if !healthy(id) {
 				spare--
 			}
 		}
@@ -174,7 +174,7 @@ func (s Snapshot) risk(peers []Peer) Risk {
 		// The list stays sorted and short as it grows: v goes behind all that are no better off, and pushes out the last.
 		at := sort.Search(len(risk.Validators), func(i int) bool { return risk.Validators[i].Spare > spare })
 		if at < mostValidators {
-			listed := ValidatorAtRisk{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), sound), spare, fenced}
+			listed := ValidatorAtRisk{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), healthy), spare, fenced}
 			risk.Validators = slices.Insert(risk.Validators[:min(len(risk.Validators), mostValidators-1)], at, listed)
 		}
 	}
@@ -182,26 +182,26 @@ func (s Snapshot) risk(peers []Peer) Risk {
 }
 
 // cannotSign reports whether we can sign for no validator at all.
-func (r Status) cannotSign() bool { return r.ClockWrong || r.StoreFailing || !r.hasBeaconNode() }
+func (s Status) cannotSign() bool { return s.ClockWrong || s.StoreFailing || !s.hasBeaconNode() }
 
-func (r Status) hasBeaconNode() bool {
-	return slices.ContainsFunc(r.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
+func (s Status) hasBeaconNode() bool {
+	return slices.ContainsFunc(s.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
 }
 
 // problems lists why the operator is not ready.
-func (r Status) problems() []string {
+func (s Status) problems() []string {
 	problems := []string{}
 	note := func(holds bool, format string, args ...any) {
 		if holds {
 			problems = append(problems, fmt.Sprintf(format, args...))
 		}
 	}
-	note(!r.Ready, "it has not learnt its chain from a beacon node yet")
-	note(r.Ready && !r.hasBeaconNode(), "no beacon node is up and in sync")
-	note(r.ClockWrong, "its clock differs from most peers'")
-	note(r.StoreFailing, "the slashing store cannot be written")
-	note(r.Fenced > 0, "%d of its validators wait behind the fence", r.Fenced)
-	note(r.Links.Peers > 0 && r.Links.Linked == 0, "it has no link to any peer")
+	note(!s.Ready, "it has not learnt its chain from a beacon node yet")
+	note(s.Ready && !s.hasBeaconNode(), "no beacon node is up and in sync")
+	note(s.ClockWrong, "its clock differs from most peers'")
+	note(s.StoreFailing, "the slashing store cannot be written")
+	note(s.Fenced > 0, "%d of its validators wait behind the fence", s.Fenced)
+	note(s.Links.Peers > 0 && s.Links.Linked == 0, "it has no link to any peer")
 	return problems
 }
 

@@ -17,11 +17,11 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// What an operator's folder holds, besides its ledger.
+// What an operator's folder holds, besides its share database.
 const (
 	ConfigFile = "config.yaml"
 	RecordFile = "card.json"
-	PoolsDir   = "pools" // the charters of the pools that it serves
+	PoolsDir   = "pools" // the definitions of the pools that it serves
 	DataDir    = "data"  // the slashing store
 	RunDir     = "run"   // what means nothing once the process has ended
 	StatusFile = RunDir + "/status.json"

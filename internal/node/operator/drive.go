@@ -42,11 +42,11 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 	}
 	defer d.workers.Wait()
 	d.guard = slashing.NewGuard(o.store, chain)
-	seats, shares := o.takeSeats()
+	inService, shares := o.takeSeats()
 	cfg := engine.Config{
 		Self:            o.record.ID,
 		Identity:        o.shareDB.Contents().Identity,
-		Cluster:         seats,
+		Cluster:         inService,
 		Chain:           chain,
 		Guard:           d.guard,
 		AttestationWait: cmp.Or(o.config.AttestationWait, chain.ProposalDeadline), // a third of the slot
@@ -56,7 +56,7 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 	honest := engine.New(cfg, startup)
 	machine := o.seams.Machine(honest, cfg)
 	o.driver.Store(d)
-	d.startWorkers(ctx, slashing.NewSigner(seats, shares, cfg.Guard, chain, o.seams.Now))
+	d.startWorkers(ctx, slashing.NewSigner(inService, shares, cfg.Guard, chain, o.seams.Now))
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()

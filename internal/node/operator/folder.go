@@ -23,29 +23,30 @@ func (c Config) PasswordPath(dir string) string {
 	return filepath.Join(dir, c.PasswordFile)
 }
 
-// OpenShareDB unlocks the ledger in an operator's folder. Only the holder of the folder's lock may update it.
+// OpenShareDB unlocks the share database in an operator's folder. Only the holder of the folder's lock may update it.
 func OpenShareDB(dir string, password vault.Password) (*sharedb.DB, error) {
 	folder, err := disk.OS(dir)
 	if err != nil {
 		return nil, err
 	}
-	l, err := sharedb.Open(folder, password)
+	db, err := sharedb.Open(folder, password)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s: restore it from a backup, or make a new operator with `splitkey init`", dir, sharedb.File)
 	}
-	return l, err
+	return db, err
 }
 
 // Lock claims an operator's folder, so that no operator runs from it until the result is closed.
 func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, RunDir)) }
 
-// openShareDB holds the ledger against the card, which was read first so that the beacon node could be asked meanwhile.
+// openShareDB unlocks the share database, and checks that the operator record belongs to it.
+// The record was read first, so that the beacon node could be asked while the vault opens.
 func (o *operator) openShareDB(password vault.Password) (err error) {
 	if o.shareDB, err = OpenShareDB(o.dir, password); err != nil {
 		return err
 	}
 	if own := o.shareDB.Contents().Record; own.Member() != o.record.Member() || own.Network != o.record.Network {
-		return fmt.Errorf("%s is not the card of the operator in %s, whose name is %s: put its own card back", RecordFile, sharedb.File, own.Name)
+		return fmt.Errorf("%s is not the record of the operator in %s, whose name is %s: put its own record back", RecordFile, sharedb.File, own.Name)
 	}
 	return nil
 }

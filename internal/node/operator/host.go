@@ -16,7 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// Send implements desk.Host.
+// Send implements keymanager.Host.
 func (o *operator) Send(to cluster.OperatorID, frame []byte) {
 	o.peerList.mu.Lock() // the links may be opening
 	links := o.links
@@ -24,7 +24,7 @@ func (o *operator) Send(to cluster.OperatorID, frame []byte) {
 	links.Send(p2p.ID(to), frame)
 }
 
-// Meet implements desk.Host.
+// Meet implements keymanager.Host.
 func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
 	l := &o.peerList
 	l.mu.Lock()
@@ -34,13 +34,13 @@ func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.load(o.shareDB.Contents()) // a peer that the ceremony has just seated must not lose its link meanwhile
+		l.load(o.shareDB.Contents()) // a peer that the session has just made a fellow member must not lose its link meanwhile
 		l.dkgs = slices.DeleteFunc(l.dkgs, func(m *[]manifest.OperatorRecord) bool { return m == &records })
 		o.relink()
 	}
 }
 
-// Chain implements desk.Host.
+// Chain implements keymanager.Host.
 func (o *operator) Chain() *duty.Chain {
 	if d := o.driver.Load(); d != nil {
 		return d.chain
@@ -48,10 +48,10 @@ func (o *operator) Chain() *duty.Chain {
 	return nil
 }
 
-// Now implements desk.Host.
+// Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
-// SetSigningLimit implements desk.Host. It never cuts the current epoch short.
+// SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
 func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
 	d := o.driver.Load()
 	if d == nil {
@@ -62,16 +62,17 @@ func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked 
 	if i < 0 {
 		return duty.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
 	}
-	// Once the engine has taken a second event it is done with the first, and has fenced off any pause or jump of the clock.
+	// The engine takes the second Tick only when it is done with the first.
+	// By then the engine has raised its fence over any pause or jump of the clock.
 	o.post(engine.Tick{})
 	o.post(engine.Tick{})
 	slot, _ := d.chain.SlotAt(o.Now())
 	asked.Target = max(asked.Target, d.chain.EpochOf(slot)+1)
-	validatorGeneration := v.Generations[i].ValidatorWithLimit(v.Index)
-	return d.guard.SetSigningLimit(&validatorGeneration, asked), nil
+	validator := v.Generations[i].ValidatorWithLimit(v.Index)
+	return d.guard.SetSigningLimit(&validator, asked), nil
 }
 
-// PeerStats implements desk.Host.
+// PeerStats implements keymanager.Host.
 func (o *operator) PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
 	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {

@@ -12,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
-// openLinks holds the peer list's lock, so that a guest who calls at once waits until there are links.
+// openLinks holds the peer list's lock, so that a client who calls at once waits until there are links.
 func (o *operator) openLinks() (_ io.Closer, err error) {
 	o.peerList.mu.Lock()
 	defer o.peerList.mu.Unlock()
@@ -32,8 +32,8 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 	return o.links, err
 }
 
-// budget is a peer's fair share of our work. It would cover every seat that we share having
-// a duty in every slot, round changes included, so it holds back only a flood.
+// budget is a peer's fair part of our work. The budget covers a duty in every slot for every validator that we both serve,
+// round changes included. So the budget holds back only a flood.
 func (o *operator) budget(seats int) p2p.Budget {
 	frames := 64 + 16*seats
 	bytes := 2*wire.BlockFrame + 4096*seats
@@ -44,7 +44,7 @@ func (o *operator) budget(seats int) p2p.Budget {
 	}
 }
 
-// Frame implements mesh.Handler.
+// Frame implements p2p.Handler.
 func (o *operator) Frame(from p2p.ID, frame []byte) {
 	if len(frame) > 0 && frame[0] == keymanager.Tag {
 		o.keyManager.Frame(cluster.OperatorID(from), frame)
@@ -53,7 +53,7 @@ func (o *operator) Frame(from p2p.ID, frame []byte) {
 	}
 }
 
-// MaxFrame implements mesh.Handler.
+// MaxFrame implements p2p.Handler.
 func (o *operator) MaxFrame(from p2p.ID) int {
 	if expected := o.blockSenders.Load(); expected != nil && slices.Contains(expected.From, cluster.OperatorID(from)) {
 		return wire.BlockFrame
@@ -61,7 +61,7 @@ func (o *operator) MaxFrame(from p2p.ID) int {
 	return wire.SmallFrame
 }
 
-// Linked implements mesh.Handler.
+// Linked implements p2p.Handler.
 func (o *operator) Linked(peer p2p.ID) {
 	o.log.Debug("linked", "peer", peer)
 	o.keyManager.Linked(cluster.OperatorID(peer))

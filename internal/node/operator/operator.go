@@ -25,7 +25,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
-// Seams are where the world enters. Each one left nil is the real thing.
+// Seams are where the lab can replace the clock, the disk, the links or the engine. A nil field means the real one.
 type Seams struct {
 	Now     func() time.Time // the wall clock
 	FS      func(dir string) (disk.FS, error)
@@ -63,7 +63,7 @@ type operator struct {
 	links      p2p.Links
 	done       <-chan struct{}
 	events     chan engine.Event
-	reseat     chan struct{} // the ledger has changed
+	reseat     chan struct{} // the share database has changed
 
 	driver       atomic.Pointer[driver]          // nil until the engine runs, and its frames are dropped until then
 	inService    atomic.Pointer[cluster.Cluster] // the seats last handed to the engine
@@ -78,10 +78,10 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	seams.fillDefaults()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
-	var periodicJobs sync.WaitGroup
+	var background sync.WaitGroup
 	defer func() {
 		stop()
-		periodicJobs.Wait()
+		background.Wait()
 		for _, closer := range slices.Backward(opened) {
 			err = errors.Join(err, closer.Close())
 		}
@@ -127,8 +127,8 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		opened = append(opened, closer)
 	}
 	close(folderOpen)
-	periodicJobs.Go(func() { o.keyManager.Run(ctx) })
-	periodicJobs.Go(func() { o.followShareDB(ctx) })
+	background.Go(func() { o.keyManager.Run(ctx) })
+	background.Go(func() { o.followShareDB(ctx) })
 	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-chainFound; err != nil {

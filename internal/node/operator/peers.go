@@ -12,23 +12,23 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// dkgFrames is how many more small frames a second a peer may send while a ceremony runs.
+// dkgFrames is how many more small frames a second a peer may send during a DKG or a resharing.
 const dkgFrames = 64
 
-// peerList is whom we link to: the ledger's peers, and for a time those of the ceremonies under way.
+// peerList is whom we link to: the peers in the share database, and the members of each DKG or resharing under way.
 type peerList struct {
 	mu      sync.Mutex // held until the links have the list
 	records map[cluster.OperatorID]manifest.OperatorRecord
 	seats   map[cluster.OperatorID]int   // shared with us
-	dkgs    []*[]manifest.OperatorRecord // the members of each
+	dkgs    []*[]manifest.OperatorRecord // the members of each DKG or resharing under way
 }
 
-// load takes the peers from a state of the ledger. The caller holds l.mu.
+// load takes the peers from a state of the share database. The caller holds l.mu.
 func (l *peerList) load(contents *sharedb.Contents) {
 	l.records, l.seats = contents.Peers, contents.SharedSeats()
 }
 
-// peers returns the list as the links take it. Those who sit with us no more are passive.
+// peers returns the list in the form that the links take. A peer that is no longer in any of our committees is passive.
 func (o *operator) peers() []p2p.Peer {
 	l := &o.peerList
 	records, inDKG := map[cluster.OperatorID]manifest.OperatorRecord{}, map[cluster.OperatorID]bool{}

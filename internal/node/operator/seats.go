@@ -11,7 +11,8 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
-// followShareDB keeps the links in step with the ledger, whether or not the engine runs, and passes each change on to the driver.
+// followShareDB keeps the links in step with the share database, whether or not the engine runs.
+// It also tells the driver of each change.
 func (o *operator) followShareDB(ctx context.Context) {
 	for wait.ForSignal(ctx, o.shareDB.Changed()) {
 		o.peerList.mu.Lock()
@@ -22,7 +23,8 @@ func (o *operator) followShareDB(ctx context.Context) {
 	}
 }
 
-// takeSeats returns what the ledger lets us sign now, and has the beacon node follow all whose duties may become ours.
+// takeSeats returns the validators and shares that the share database lets us sign with now.
+// It also has the beacon client follow every validator whose duties may become ours.
 func (o *operator) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	contents := o.shareDB.Contents()
 	var followed []beacon.FollowedValidator
@@ -32,23 +34,23 @@ func (o *operator) takeSeats() (*cluster.Cluster, slashing.Shares) {
 		}
 	}
 	o.node.SetValidators(followed)
-	seats, shares, err := contents.InService()
+	inService, shares, err := contents.InService()
 	if err != nil {
 		o.log.Error("some validators are left out; tell their pool", "error", err)
 	}
-	o.inService.Store(seats)
-	return seats, shares
+	o.inService.Store(inService)
+	return inService, shares
 }
 
-// keepSeats hands each change of the ledger to the signer, the engine and the upkeep.
+// keepSeats hands each change of the share database to the signer, the engine and the chain follower.
 func (d *driver) keepSeats(ctx context.Context, s *slashing.Signer) {
-	keeper := &keymanager.ChainFollower{ShareDB: d.shareDB, Node: d.node, Chain: d.chain, Now: d.seams.Now, Log: d.log, Trouble: d.Trouble}
+	follower := &keymanager.ChainFollower{ShareDB: d.shareDB, Node: d.node, Chain: d.chain, Now: d.seams.Now, Log: d.log, Trouble: d.Trouble}
 	changed := make(chan struct{}, 1)
-	d.workers.Go(func() { keeper.Run(ctx, changed) })
+	d.workers.Go(func() { follower.Run(ctx, changed) })
 	for wait.ForSignal(ctx, d.reseat) {
-		seats, shares := d.takeSeats()
-		s.Reseat(seats, shares)
-		d.post(engine.Reseat{Cluster: seats})
+		inService, shares := d.takeSeats()
+		s.Reseat(inService, shares)
+		d.post(engine.Reseat{Cluster: inService})
 		wait.Signal(changed)
 	}
 }

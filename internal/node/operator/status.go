@@ -16,7 +16,7 @@ func (o *operator) serveStatus() (io.Closer, error) {
 	return monitor.Serve(o.config.StatusListen, filepath.Join(o.dir, StatusFile), o)
 }
 
-// outcomes returns an empty book until the engine runs.
+// outcomes returns the tracker of duties, or an empty one until the engine runs.
 func (o *operator) outcomes() *tracker.Tracker {
 	if d := o.driver.Load(); d != nil {
 		return d.duties
@@ -24,7 +24,7 @@ func (o *operator) outcomes() *tracker.Tracker {
 	return tracker.New(o.record.ID, nil)
 }
 
-// Observe implements status.Operator.
+// Observe implements monitor.Operator.
 func (o *operator) Observe() monitor.Snapshot {
 	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
 	s.Status = monitor.Status{
@@ -49,7 +49,7 @@ func (o *operator) Observe() monitor.Snapshot {
 	return s
 }
 
-// Vouch implements status.Operator.
+// Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {
 	if !o.running() {
 		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
@@ -58,7 +58,7 @@ func (o *operator) Vouch(context.Context) error {
 	return nil
 }
 
-// settle books the duties that are over, and has one line in the log speak for all the misses among them.
+// settle gives the tracker the duties that are over, and logs one line for all the misses among them.
 func (d *driver) settle(traces []engine.DutyTrace) {
 	missed, example := d.duties.Settle(traces)
 	if missed == 0 {

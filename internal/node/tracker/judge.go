@@ -15,7 +15,7 @@ import (
 
 const longestDetail = 300
 
-// entry is an account with our beacon node's part in it, and the verdict. It is not changed once judged.
+// entry is a duty trace, with our beacon node's answer and the verdict. An entry is not changed once judged.
 type entry struct {
 	engine.DutyTrace
 	delivery
@@ -100,8 +100,8 @@ func (e *entry) whyUnsigned() Reason {
 func (e *entry) cutoff() time.Duration { return e.due - (e.due-e.opens)/4 }
 
 func (e *entry) tookPart() bool {
-	sound := e.Failure == nil || !e.Failure.ClockWrong && !e.Failure.Closed
-	return sound && (e.Trace.Round != 0 || e.Trace.Decided != 0)
+	healthy := e.Failure == nil || !e.Failure.ClockWrong && !e.Failure.Closed
+	return healthy && (e.Trace.Round != 0 || e.Trace.Decided != 0)
 }
 
 // alone reports whether we heard no other member.

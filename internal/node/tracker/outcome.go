@@ -1,5 +1,5 @@
 // Package tracker says how each duty ended, why, and through whose fault. It judges the engine's
-// accounts, and remembers a bounded number of them. docs/outcomes.md has the catalogue.
+// duty traces, and remembers a bounded number of them. docs/outcomes.md has the catalogue.
 package tracker
 
 import (
@@ -26,7 +26,7 @@ const (
 	Late     Conduct = "late"     // it spoke only in the last quarter of the time, or its partial never came
 	Absent   Conduct = "absent"   // nothing came from it
 	Lying    Conduct = "lying"    // it sent what no honest member can: a false partial, or a vote with a false proof
-	Unjudged Conduct = "unjudged" // it is we, or we took no part
+	Unjudged Conduct = "unjudged" // the member is this operator, or we took no part
 )
 
 // Faults lists the kinds of conduct that count against a member.

@@ -6,56 +6,57 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// periodEpochs is how long one set of records is added to. Two are kept: on Ethereum, the last 3 to 7 hours.
+// periodEpochs is how long one set of counts is added to. Two sets are kept: on Ethereum, the last 3 to 7 hours.
 const periodEpochs = 32
 
-// peerRecords holds how the peers have done. Only attestations count for absence, since in their first round every sound member
-// speaks unasked: in a round with a leader, a lying one can make an honest member look silent.
-type peerRecords struct {
+// peerHistory holds how the peers have done. Only attestations count for absence, because every healthy member speaks unasked
+// in an attestation's first round. In a round with a leader, a Byzantine leader can make an honest member look silent.
+type peerHistory struct {
 	period    duty.Epoch
-	now, past map[poolPeer]peerRecord
+	now, past map[poolPeer]peerCounts
 }
 
-// poolPeer keeps pools apart, so that none can spoil an operator's name with another, or learn of the other's seats.
+// poolPeer keeps each pool's counts apart. So no pool can spoil an operator's name with another pool, or learn of that pool's seats.
 type poolPeer struct {
 	pool [32]byte
 	peer cluster.OperatorID
 }
 
-type peerRecord struct {
+type peerCounts struct {
 	ConductCounts
 	latest Conduct
 	slot   duty.Slot // of the latest conduct
 }
 
-// PeerConduct is a peer's record, and how it does now: as in its last attestation, unless its record holds a lie.
+// PeerConduct is a peer's counts and its present conduct.
+// The conduct is Lying if the counts hold a lie, and otherwise that of the peer's last attestation.
 type PeerConduct struct {
 	Conduct Conduct `json:"conduct"`
 	ConductCounts
 }
 
 // turnTo begins a new period, if the epoch is in one.
-func (r *peerRecords) turnTo(epoch duty.Epoch) {
-	if period := epoch / periodEpochs; r.now == nil || period != r.period {
-		r.period, r.past, r.now = period, r.now, map[poolPeer]peerRecord{}
+func (h *peerHistory) turnTo(epoch duty.Epoch) {
+	if period := epoch / periodEpochs; h.now == nil || period != h.period {
+		h.period, h.past, h.now = period, h.now, map[poolPeer]peerCounts{}
 	}
 }
 
-// Caught puts a lie on a peer's record.
-func (b *Tracker) Caught(lie engine.Caught) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.peers.turnTo(b.chain.EpochOf(lie.Slot))
+// Caught counts a lie against a peer.
+func (t *Tracker) Caught(lie engine.Caught) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peers.turnTo(t.chain.EpochOf(lie.Slot))
 	key := poolPeer{lie.Pool, lie.Peer}
-	rec := b.peers.now[key]
-	rec.Lies++
-	b.peers.now[key] = rec
-	b.totals.Conducts[Lying]++
+	counts := t.peers.now[key]
+	counts.Lies++
+	t.peers.now[key] = counts
+	t.totals.Conducts[Lying]++
 }
 
-func (r *peerRecords) add(e *entry, epoch duty.Epoch) {
-	r.turnTo(epoch)
-	if !e.attests() || !e.tookPart() || e.alone() { // to hear nobody says more of us than of them
+func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
+	h.turnTo(epoch)
+	if !e.attests() || !e.tookPart() || e.alone() { // if we heard nobody, the fault is more likely ours than theirs
 		return
 	}
 	for _, member := range e.Trace.Members {
@@ -63,19 +64,19 @@ func (r *peerRecords) add(e *entry, epoch duty.Epoch) {
 		if member.ID == e.self {
 			continue
 		}
-		rec := r.now[key]
-		rec.Duties++
+		counts := h.now[key]
+		counts.Duties++
 		switch conduct {
 		case Absent:
-			rec.Absent++
+			counts.Absent++
 		case Late:
-			rec.Late++
+			counts.Late++
 		}
-		// A slow disk shows only to a collector, so only there does a late member clear its name.
-		if rec.latest != Late || conduct != Present || e.awaitedPartials() {
-			rec.latest, rec.slot = conduct, e.Duty.Slot
+		// A slow disk shows only to a collector. So a late member counts as prompt again only in a duty that we collected.
+		if counts.latest != Late || conduct != Present || e.awaitedPartials() {
+			counts.latest, counts.slot = conduct, e.Duty.Slot
 		}
-		r.now[key] = rec
+		h.now[key] = counts
 	}
 }
 
@@ -84,24 +85,24 @@ func (r ConductCounts) plus(o ConductCounts) ConductCounts {
 }
 
 // Peers returns how each peer has done in the duties of one pool, or with nil, of all.
-func (b *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	standings, newest := map[cluster.OperatorID]PeerConduct{}, map[cluster.OperatorID]duty.Slot{}
-	for _, records := range []map[poolPeer]peerRecord{b.peers.past, b.peers.now} {
-		for key, rec := range records {
+func (t *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	conducts, newest := map[cluster.OperatorID]PeerConduct{}, map[cluster.OperatorID]duty.Slot{}
+	for _, period := range []map[poolPeer]peerCounts{t.peers.past, t.peers.now} {
+		for key, counts := range period {
 			if pool != nil && key.pool != *pool {
 				continue
 			}
-			s := standings[key.peer]
-			s.ConductCounts = s.plus(rec.ConductCounts)
+			s := conducts[key.peer]
+			s.ConductCounts = s.plus(counts.ConductCounts)
 			if s.Lies > 0 {
 				s.Conduct = Lying
-			} else if rec.slot >= newest[key.peer] {
-				s.Conduct, newest[key.peer] = rec.latest, rec.slot
+			} else if counts.slot >= newest[key.peer] {
+				s.Conduct, newest[key.peer] = counts.latest, counts.slot
 			}
-			standings[key.peer] = s
+			conducts[key.peer] = s
 		}
 	}
-	return standings
+	return conducts
 }

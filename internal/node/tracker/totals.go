@@ -76,10 +76,10 @@ func (t *Totals) add(e *entry) (took time.Duration) {
 }
 
 // Totals returns the counts so far.
-func (b *Tracker) Totals() Totals {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	t := b.totals
-	t.Reasons, t.Endings, t.Conducts = maps.Clone(t.Reasons), maps.Clone(t.Endings), maps.Clone(t.Conducts)
-	return t
+func (t *Tracker) Totals() Totals {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	totals := t.totals
+	totals.Reasons, totals.Endings, totals.Conducts = maps.Clone(totals.Reasons), maps.Clone(totals.Endings), maps.Clone(totals.Conducts)
+	return totals
 }

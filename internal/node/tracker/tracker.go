@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// What a book remembers, however many seats there are.
+// What a Tracker remembers, however many seats there are.
 const (
 	keptSlots  = 64
 	keptDuties = 4096 // of those slots
@@ -29,52 +29,52 @@ type Tracker struct {
 	recent     []*entry
 	misses     []*entry
 	totals     Totals
-	peers      peerRecords
+	peers      peerHistory
 }
 
-// New returns an empty book.
+// New returns an empty Tracker.
 func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
 	return &Tracker{self: self, chain: chain, deliveries: map[duty.Duty]delivery{}, totals: Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}}}
 }
 
 // Delivered notes what the beacon node said to whole signatures.
-func (b *Tracker) Delivered(done []duty.Signed, at time.Time, err error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+func (t *Tracker) Delivered(done []duty.Signed, at time.Time, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, s := range done {
 		d := delivery{err: err}
 		if err == nil {
-			d.accepted = max(1, at.Sub(b.chain.Start(s.Duty.Slot)))
+			d.accepted = max(1, at.Sub(t.chain.Start(s.Duty.Slot)))
 		}
-		b.deliveries[s.Duty] = d
+		t.deliveries[s.Duty] = d
 	}
 }
 
-// Settle judges accounts, and returns how many are misses, with the last of those.
-func (b *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+// Settle judges duty traces, and returns how many are misses, with the last of those.
+func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	var latest duty.Slot
 	for _, a := range traces {
 		latest = a.Duty.Slot
-		start := b.chain.Start(latest)
-		opens, due := b.chain.Window(a.Duty.Kind, latest)
-		e := &entry{DutyTrace: a, delivery: b.deliveries[a.Duty], self: b.self, opens: opens.Sub(start), due: due.Sub(start)}
+		start := t.chain.Start(latest)
+		opens, due := t.chain.Window(a.Duty.Kind, latest)
+		e := &entry{DutyTrace: a, delivery: t.deliveries[a.Duty], self: t.self, opens: opens.Sub(start), due: due.Sub(start)}
 		e.reason, _ = e.explain()
 		if e.missed() {
 			missed++
-			b.misses = append(b.misses, e)
+			t.misses = append(t.misses, e)
 		}
-		b.recent = append(b.recent, e)
-		took := b.totals.add(e)
-		b.slot(latest).add(e, took)
-		b.peers.add(e, b.chain.EpochOf(latest))
+		t.recent = append(t.recent, e)
+		took := t.totals.add(e)
+		t.slot(latest).add(e, took)
+		t.peers.add(e, t.chain.EpochOf(latest))
 	}
-	maps.DeleteFunc(b.deliveries, func(d duty.Duty, _ delivery) bool { return d.Slot < latest })
-	b.slots, b.misses, b.recent = keepLast(b.slots, keptSlots), keepLast(b.misses, keptMisses), keepLast(b.recent, keptDuties)
-	b.recent = slices.DeleteFunc(b.recent, func(e *entry) bool { return e.Duty.Slot < b.slots[0].Slot })
+	maps.DeleteFunc(t.deliveries, func(d duty.Duty, _ delivery) bool { return d.Slot < latest })
+	t.slots, t.misses, t.recent = keepLast(t.slots, keptSlots), keepLast(t.misses, keptMisses), keepLast(t.recent, keptDuties)
+	t.recent = slices.DeleteFunc(t.recent, func(e *entry) bool { return e.Duty.Slot < t.slots[0].Slot })
 	if missed > 0 {
-		example = b.misses[len(b.misses)-1].view()
+		example = t.misses[len(t.misses)-1].view()
 	}
 	return missed, example
 }
@@ -83,14 +83,14 @@ func (b *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
 
 // slot returns the summary to add to. Those of later slots came from a clock that has since gone back.
-func (b *Tracker) slot(s duty.Slot) *Slot {
-	for len(b.slots) > 0 && b.slots[len(b.slots)-1].Slot > s {
-		b.slots = b.slots[:len(b.slots)-1]
+func (t *Tracker) slot(s duty.Slot) *Slot {
+	for len(t.slots) > 0 && t.slots[len(t.slots)-1].Slot > s {
+		t.slots = t.slots[:len(t.slots)-1]
 	}
-	if len(b.slots) == 0 || b.slots[len(b.slots)-1].Slot < s {
-		b.slots = append(b.slots, Slot{Slot: s})
+	if len(t.slots) == 0 || t.slots[len(t.slots)-1].Slot < s {
+		t.slots = append(t.slots, Slot{Slot: s})
 	}
-	return &b.slots[len(b.slots)-1]
+	return &t.slots[len(t.slots)-1]
 }
 
 func (s *Slot) add(e *entry, took time.Duration) {
@@ -99,10 +99,10 @@ func (s *Slot) add(e *entry, took time.Duration) {
 }
 
 // Slots returns the latest slots that had a duty, oldest first.
-func (b *Tracker) Slots() []Slot {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	slots := slices.Clone(b.slots)
+func (t *Tracker) Slots() []Slot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	slots := slices.Clone(t.slots)
 	for i := range slots {
 		slots[i].Reasons = maps.Clone(slots[i].Reasons)
 	}
@@ -110,15 +110,15 @@ func (b *Tracker) Slots() []Slot {
 }
 
 // remembered returns copies, so that the reader does its work without holding up the engine.
-func (b *Tracker) remembered() (misses, recent []*entry) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.Clone(b.misses), slices.Clone(b.recent)
+func (t *Tracker) remembered() (misses, recent []*entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.misses), slices.Clone(t.recent)
 }
 
 // Duties returns up to most of the remembered duties that are wanted: the misses first, and of each sort the newest first.
-func (b *Tracker) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
-	misses, recent := b.remembered()
+func (t *Tracker) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty {
+	misses, recent := t.remembered()
 	found := []Duty{}
 	done := slices.DeleteFunc(recent, (*entry).missed)
 	for _, e := range slices.Backward(append(done, misses...)) {
@@ -130,9 +130,9 @@ func (b *Tracker) Duties(most int, wanted func(duty.Duty, Outcome) bool) []Duty 
 }
 
 // Latency returns how long each phase took in the remembered attestations.
-func (b *Tracker) Latency() []Latency {
+func (t *Tracker) Latency() []Latency {
 	var spans [len(Phases)][]time.Duration
-	_, recent := b.remembered()
+	_, recent := t.remembered()
 	for _, e := range recent {
 		if e.attests() {
 			e.eachPhase(func(i int, from, to time.Duration) { spans[i] = append(spans[i], to-from) })

@@ -58,8 +58,8 @@ export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1);
 // prose sets `quoted` words as code.
 export const prose = text => text.split("`").map((part, i) => (i % 2 ? el("code", part) : part));
 
-// share rounds down, so that 100% means all, but never to nothing.
-export const share = (part, whole) => (part > 0 && part < whole / 1000 ? "<0.1%" : `${Math.floor(1000 * part / whole) / 10}%`);
+// fraction rounds down, so that 100% means all, but never to nothing.
+export const fraction = (part, whole) => (part > 0 && part < whole / 1000 ? "<0.1%" : `${Math.floor(1000 * part / whole) / 10}%`);
 
 // percent is a length in a chart.
 export const percent = (part, whole) => `${Math.min(Math.max(100 * part / whole || 0, 0), 100).toFixed(2)}%`;

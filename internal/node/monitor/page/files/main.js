@@ -6,14 +6,14 @@ import { addressOf, showDuty, showLatency, showMisses } from "./duties.js";
 import { showBeacons, showPeers, showRisk } from "./members.js";
 import { judge, recentMiss, showClock, showFigures, showSlots, showVerdict, slotsShown } from "./summary.js";
 
-const patience = 4000;
+const timeoutMS = 4000;
 
 let catalogue, overview, answeredAt, paused = false, chosenSlot;
 let found = { duties: [] }; // for the fragment that was asked
 const unfolded = new Set();
 
 async function ask(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(patience) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMS) });
   if (!response.ok) throw new Error((await response.text()).trim());
   return JSON.parse(await response.text(), (_, value) => value ?? []); // only an empty list is ever null
 }
@@ -117,7 +117,7 @@ addEventListener("hashchange", async () => {
   if (!overview) return;
   await findDuty();
   drawDuty();
-  if (!byId("find").contains(document.activeElement)) byId("duty-card").focus();
+  if (!byId("find").contains(document.activeElement)) byId("duty-panel").focus();
 });
 
 for (;;) {

@@ -1,6 +1,6 @@
 // Peers, validators at risk, and beacon nodes.
 
-import { count, el, rowHead, share, show, table, tag } from "./dom.js";
+import { count, el, rowHead, fraction, show, table, tag } from "./dom.js";
 import { tones } from "./duties.js";
 
 // A list shows so many rows until it is unfolded.
@@ -16,7 +16,7 @@ function showList(id, unfolded, items, total, headings, cells) {
 
 export function showPeers(o, unfolded) {
   if (!o.peers.length) return show("peers", el("p.quiet", "This operator sits with nobody yet."));
-  const rate = (n, peer) => el("td.number", n ? share(n, peer.duties) : el("span.quiet", "–"));
+  const rate = (n, peer) => el("td.number", n ? fraction(n, peer.duties) : el("span.quiet", "–"));
   const headings = [["th", "Peer"], ["th", "Now"], ["th.number.wide", "Seats"], ["th.number", "Absent"], ["th.number", "Late"], ["th.number", "Lies"]];
   showList("peers", unfolded, o.peers, o.links.peers, headings, peer => [
     rowHead(el("span", { title: `${peer.id} at ${peer.address}` }, o.nameOf(peer.id))),

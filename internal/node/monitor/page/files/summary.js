@@ -1,6 +1,6 @@
 // The top of the page: the clock, the verdict, four figures, and the slots.
 
-import { byId, count, el, ms, percent, plural, prose, sentence, share, show } from "./dom.js";
+import { byId, count, el, ms, percent, plural, prose, sentence, fraction, show } from "./dom.js";
 import { culprits, linkTo } from "./duties.js";
 
 // A miss stays in the verdict for so many slots.
@@ -38,7 +38,7 @@ export function judge(o) {
     brink && `${plural(brink, "validator is", "validators are")} one failure from stopping.`,
     o.fenced_validators && `${plural(o.fenced_validators, "validator is", "validators are")} fenced until the other members answer.`,
     unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
-    o.validators_live_elsewhere && `${plural(o.validators_live_elsewhere, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign.`,
+    o.validators_doppelganger_detected && `${plural(o.validators_doppelganger_detected, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign (doppelganger detected).`,
     o.links.self_twin_reporters?.length && "Peers see this operator run twice. Stop the other copy.",
     o.links.twins?.length && `Running twice: ${o.links.twins.map(o.nameOf).join(", ")}.`,
     o.store_set_aside && `The slashing store was damaged, and is set aside as ${o.store_set_aside}.`,
@@ -64,10 +64,10 @@ export function showFigures(o) {
   const figure = (name, value, note, tone) => el(tone ? `div.${tone}` : "div", el("dt", name), el("dd", el("b", value), el("span.note", note)));
   const good = sum(o.slots, done), all = good + sum(o.slots, slot => slot.missed);
   const { stopped, brink } = o.risk;
-  const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_watched, "watched first"], [o.validators_handing_over, "changing hands"]];
+  const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_doppelganger_checking, "in their doppelganger check"], [o.validators_handing_over, "being handed over"]];
   show("figures",
     figure("Validators", count(o.validators), waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each"),
-    figure("Duties with our part done", all ? share(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
+    figure("Duties with our part done", all ? fraction(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
     figure("One failure from stopping", count(brink), [el(stopped ? "span.loud.bad" : "span", `${count(stopped)} stopped`), `, ${count(o.fenced_validators)}\u00a0fenced`], brink && "warn"),
     figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"));
 }
@@ -81,20 +81,20 @@ export function slotsShown(o) {
 
 // showSlots draws the duties above a line and their time below it. The chosen slot, or else the last with a duty, is read out.
 export function showSlots(o, chosen) {
-  const slots = slotsShown(o), floor = 72, depth = 28;
+  const slots = slotsShown(o), baseline = 72, depth = 28;
   const most = Math.max(1, ...slots.filter(s => !s.idle).map(s => done(s) + s.missed));
   const picked = slots.find(s => s.slot === chosen), told = picked ?? slots.findLast(s => !s.idle) ?? slots.at(-1);
   const box = (tone, i, y, height, inset = 0.1) => el(`rect.${tone}`, { x: percent(i + inset, slots.length), width: percent(1 - 2 * inset, slots.length), y, height });
-  const tall = n => (n ? Math.max(4, Math.round(floor * n / most)) : 0); // one miss among a thousand must show
-  const label = (i, anchor) => slots[i].slot >= 0 && el("text", { x: i ? "100%" : 0, y: floor + depth + 18, "text-anchor": anchor }, String(slots[i].slot));
-  show("slots", el("svg", { height: floor + depth + 20, "aria-hidden": true },
-    picked && box("chosen", slots.indexOf(picked), -3, floor + depth + 8, 0),
-    slots.map((s, i) => s.idle ? box("idle", i, floor - 2, 2) : [
-      box("good", i, floor - tall(done(s) + s.missed), tall(done(s) + s.missed) - tall(s.missed)),
-      box("bad", i, floor - tall(s.missed), tall(s.missed)),
-      box("pale", i, floor + 2, Math.ceil(depth * Math.min(s.slowest_ms / o.deadline_ms || 0, 1))),
+  const tall = n => (n ? Math.max(4, Math.round(baseline * n / most)) : 0); // one miss among a thousand must show
+  const label = (i, anchor) => slots[i].slot >= 0 && el("text", { x: i ? "100%" : 0, y: baseline + depth + 18, "text-anchor": anchor }, String(slots[i].slot));
+  show("slots", el("svg", { height: baseline + depth + 20, "aria-hidden": true },
+    picked && box("chosen", slots.indexOf(picked), -3, baseline + depth + 8, 0),
+    slots.map((s, i) => s.idle ? box("idle", i, baseline - 2, 2) : [
+      box("good", i, baseline - tall(done(s) + s.missed), tall(done(s) + s.missed) - tall(s.missed)),
+      box("bad", i, baseline - tall(s.missed), tall(s.missed)),
+      box("pale", i, baseline + 2, Math.ceil(depth * Math.min(s.slowest_ms / o.deadline_ms || 0, 1))),
     ]),
-    el("line", { x2: "100%", y1: floor + depth + 2.5, y2: floor + depth + 2.5, "stroke-dasharray": "3 3" }),
+    el("line", { x2: "100%", y1: baseline + depth + 2.5, y2: baseline + depth + 2.5, "stroke-dasharray": "3 3" }),
     label(0, "start"), label(slots.length - 1, "end")));
 
   const reasons = Object.entries(told.reasons ?? {}).map(([reason, n]) => `${count(n)} missed: ${o.advice(reason).meaning}`);

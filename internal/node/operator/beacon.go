@@ -63,7 +63,7 @@ func (d *driver) askSlot(ctx context.Context, ask engine.AskSlot) {
 		d.complain(ctx, err) // the engine asks again
 		return
 	}
-	// Sound clocks are a slot apart for a moment, as one begins.
+	// Healthy clocks are a slot apart for a moment, as one begins.
 	spread := slots.Latest - slots.Earliest
 	if spread > 1 || spread == 1 && d.seams.Now().Sub(d.chain.Start(slots.Latest)).Abs() > d.config.MaxClockSkew {
 		d.Trouble(clocksDiffer(slots))
@@ -89,9 +89,9 @@ func (d *driver) subscribe(ctx context.Context, aggregators []duty.Duty) {
 	d.sendUntilDue(ctx, d.chain.Start(aggregators[0].Slot), func(ctx context.Context) error { return d.node.Subscribe(ctx, aggregators) })
 }
 
-// sendUntilDue sends at least once, and again until it is due: we may be the committee's only sound collector.
-// It returns once the first try has ended or a moment has passed, so that what comes meanwhile makes one batch.
-// To wait longer would not do: a node may hang, or be busy with a block or a builder.
+// sendUntilDue calls send at least once, and retries until due: we may be the committee's only healthy collector.
+// sendUntilDue returns once the first try has ended or a moment has passed, so that what comes meanwhile makes one batch.
+// A longer wait would not do: a node may hang, or be busy with a block or a builder.
 func (d *driver) sendUntilDue(ctx context.Context, due time.Time, send func(context.Context) error) {
 	firstTry, tried := context.WithTimeout(ctx, d.chain.Deadline/40)
 	d.workers.Go(func() {

@@ -41,44 +41,44 @@ func TestTheCatalogueIsInTheDocuments(t *testing.T) {
 }
 
 func TestMemoryIsBoundedAndAnOldMissOutlastsTheRest(t *testing.T) {
-	b := New(1, chain)
+	tracker := New(1, chain)
 	miss := engine.DutyTrace{Duty: duty.Duty{Kind: duty.KindProposal}, Trace: new(engine.TaskTrace), Failure: &engine.Failure{Closed: true}}
-	b.Settle([]engine.DutyTrace{miss})
+	tracker.Settle([]engine.DutyTrace{miss})
 	for s := range duty.Slot(3000) {
-		b.Delivered([]duty.Signed{{Duty: duty.Duty{Slot: s}}}, chain.Start(s), nil)
-		b.Settle(slices.Repeat([]engine.DutyTrace{signed(s, engine.MemberTrace{})}, 100))
+		tracker.Delivered([]duty.Signed{{Duty: duty.Duty{Slot: s}}}, chain.Start(s), nil)
+		tracker.Settle(slices.Repeat([]engine.DutyTrace{signed(s, engine.MemberTrace{})}, 100))
 	}
-	if len(b.slots) != keptSlots || len(b.recent) != keptDuties || len(b.deliveries) > 1 || b.Totals().Signed != 300_000 {
-		t.Errorf("%d slots, %d duties, %d deliveries, %+v", len(b.slots), len(b.recent), len(b.deliveries), b.Totals().Tally)
+	if len(tracker.slots) != keptSlots || len(tracker.recent) != keptDuties || len(tracker.deliveries) > 1 || tracker.Totals().Signed != 300_000 {
+		t.Errorf("%d slots, %d duties, %d deliveries, %+v", len(tracker.slots), len(tracker.recent), len(tracker.deliveries), tracker.Totals().Tally)
 	}
-	if all := b.Duties(2, func(duty.Duty, Outcome) bool { return true }); all[0].Reason != Fenced || all[1].Slot != 2999 {
+	if all := tracker.Duties(2, func(duty.Duty, Outcome) bool { return true }); all[0].Reason != Fenced || all[1].Slot != 2999 {
 		t.Errorf("%+v", all)
 	}
-	if record := b.Peers(nil)[4]; record.Absent != 100*(3000-1024) {
-		t.Errorf("the record is not that of the last two terms: %+v", record)
+	if counts := tracker.Peers(nil)[4]; counts.Absent != 100*(3000-1024) {
+		t.Errorf("the counts are not those of the last two periods: %+v", counts)
 	}
-	b.Settle(slices.Repeat([]engine.DutyTrace{miss}, 1000)) // and the clock has gone back
-	if len(b.misses) != keptMisses || len(b.slots) != 1 {
-		t.Errorf("%d misses, %d slots", len(b.misses), len(b.slots))
+	tracker.Settle(slices.Repeat([]engine.DutyTrace{miss}, 1000)) // and the clock has gone back
+	if len(tracker.misses) != keptMisses || len(tracker.slots) != 1 {
+		t.Errorf("%d misses, %d slots", len(tracker.misses), len(tracker.slots))
 	}
 }
 
 func TestAPhaseThatOthersCarriedUsPastEndsWithTheNext(t *testing.T) {
-	b, a := New(1, chain), signed(0, engine.MemberTrace{})
+	tracker, a := New(1, chain), signed(0, engine.MemberTrace{})
 	a.Trace.Opened, a.Trace.Fetched = 2*time.Second, 0
-	b.Settle([]engine.DutyTrace{a})
+	tracker.Settle([]engine.DutyTrace{a})
 	want := []Step{{"wait", 0, 20, false}, {"fetch", 20, 20, false}, {"agree", 20, 20, false}, {"sign", 20, 30, false}}
-	if got := b.recent[0].view().Steps; !slices.Equal(got, want) || b.Latency()[3] != (Latency{"sign", 1, 10, 10, 10}) {
-		t.Errorf("%v\n%v", got, b.Latency())
+	if got := tracker.recent[0].view().Steps; !slices.Equal(got, want) || tracker.Latency()[3] != (Latency{"sign", 1, 10, 10, 10}) {
+		t.Errorf("%v\n%v", got, tracker.Latency())
 	}
 }
 
-func TestOnlyWhatAnHonestMemberCannotBeMadeToDoGoesOnItsRecord(t *testing.T) {
-	b := New(1, chain)
+func TestOnlyWhatAnHonestMemberCannotBeMadeToDoCountsAgainstIt(t *testing.T) {
+	tracker := New(1, chain)
 	expect := func(why string, a engine.DutyTrace, want PeerConduct) {
 		t.Helper()
-		if b.Settle([]engine.DutyTrace{a}); b.Peers(new([32]byte))[4] != want {
-			t.Errorf("%s: %+v, want %+v", why, b.Peers(new([32]byte))[4], want)
+		if tracker.Settle([]engine.DutyTrace{a}); tracker.Peers(new([32]byte))[4] != want {
+			t.Errorf("%s: %+v, want %+v", why, tracker.Peers(new([32]byte))[4], want)
 		}
 	}
 	led, foreign, alone := signed(0, engine.MemberTrace{}), signed(0, engine.MemberTrace{}), signed(0, engine.MemberTrace{})

@@ -5,13 +5,13 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// entry is one validator's floor.
+// entry is one validator's low watermark.
 type entry struct {
 	validator tbls.PublicKey
 	watermark duty.Watermark
 }
 
-// table holds floors in the order in which their validators first came, so that
+// table holds low watermarks in the order in which their validators first came, so that
 // the same calls always write the same bytes. Its zero value is empty.
 type table struct {
 	entries []entry
@@ -25,7 +25,7 @@ func (t *table) watermark(validator tbls.PublicKey) duty.Watermark {
 	return duty.Watermark{}
 }
 
-// raise lifts a validator's floor to at least the entry's, and reports whether it changed anything.
+// raise lifts a validator's low watermark to at least the entry's, and reports whether it changed anything.
 func (t *table) raise(e entry) bool {
 	old := t.watermark(e.validator)
 	if e.watermark = e.watermark.Max(old); e.watermark == old {

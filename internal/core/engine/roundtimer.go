@@ -11,10 +11,12 @@ import (
 // grace is how long it is worth waiting for something that would save work: 50 ms of a 4 s deadline.
 func (e *Engine) grace() time.Duration { return e.Chain.Deadline / 80 }
 
-// runTimer tells consensus if its phase has timed out, and starts the timer afresh for each new phase.
-func (e *Engine) runTimer(t *task) {
+// runRoundTimer runs the leader's round timer, which is QBFT's timeout.
+// When the timer expires, the leader has had its chance, and consensus asks for the next round and its leader.
+// The timer starts afresh for each new phase. RoundEnd gives the length of a round.
+func (e *Engine) runRoundTimer(t *task) {
 	if t.timed == t.consensus.Phase() {
-		if !e.due(e.timeout(t)) {
+		if !e.due(e.roundTimeout(t)) {
 			return
 		}
 		e.counters.Timeouts++
@@ -25,33 +27,35 @@ func (e *Engine) runTimer(t *task) {
 		t.roundFrom = e.now.Wall
 	}
 	t.timed, t.timedFrom = phase, e.now.Wall
-	e.due(e.timeout(t))
+	e.due(e.roundTimeout(t))
 }
 
-// timeout returns when the timed phase ends. It cuts a round short if its leader has given no sign
-// of life in this duty. That is only our own impatience: it never changes who leads.
-func (e *Engine) timeout(t *task) time.Time {
+// roundTimeout returns when the round timer expires for the present phase.
+// A round is halved if its leader has given no sign of life in this duty.
+// That shortens only our own wait, and never changes who leads.
+func (e *Engine) roundTimeout(t *task) time.Time {
 	end := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.timedFrom)
 	if t.timed.Proposed {
 		return e.votesEnd(t, end)
 	}
 	heard := t.heard | 1<<t.committee.Position(e.Self)
 	if !t.voters.Led(t.timed.Round) && bits.OnesCount16(heard) < t.voters.Quorum() {
-		// The sound members are a quorum, so the links are slow, and a later round would fare no better.
+		// The healthy members make a quorum, and we have not heard one. So the links are slow, and a later round would fare no better.
 		return end.Add(paceOf(e.Config, t.id).shortestRound(&t.voters))
 	}
 	if t.before != nil {
 		heard |= t.before.heard
 	}
-	expected := t.timed.Round > 1 || t.before != nil && !t.voters.Leaderless // a sound leader has spoken by now
+	expected := t.timed.Round > 1 || t.before != nil && !t.voters.Leaderless // a healthy leader has spoken by now
 	if t.timed.Underway && expected && heard&(1<<t.voters.Leader(t.timed.Round)) == 0 {
 		return t.timedFrom.Add(end.Sub(t.timedFrom) / 2)
 	}
 	return end
 }
 
-// votesEnd grants the votes' own timer only out of time that the first f+1 leaders can spare.
-// Else each liar among them could double its round, by proposing at the last moment to some members only.
+// votesEnd returns when the wait for votes ends, after a leader has proposed.
+// The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
+// Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
 func (e *Engine) votesEnd(t *task, wanted time.Time) time.Time {
 	leadersLeft := t.voters.F() + 1 - int(t.timed.Round)
 	if t.voters.Leaderless {
@@ -74,7 +78,7 @@ func (e *Engine) timeLeft(t *task) time.Duration { return paceOf(e.Config, t.id)
 // pace is the time that an instance has.
 type pace struct {
 	opens time.Time
-	ready time.Time // by when every sound member should have its value
+	ready time.Time // by when every healthy member should have its value
 	due   time.Time
 }
 
@@ -94,18 +98,18 @@ func (p pace) shortestRound(c *qbft.Committee) time.Duration {
 	return p.due.Sub(p.ready) / time.Duration(c.F()+2)
 }
 
-// RoundEnd returns when a round ends that gets underway at from. It leaves room for f faulty
-// leaders, an honest one and the partials, even if the duty opened as late as it may.
+// RoundEnd returns when the round timer expires for a round that gets underway at from.
+// The timer leaves room for f faulty leaders, an honest one and the partials, even if the duty opened as late as it may.
 func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
 	p := paceOf(cfg, id)
 	shortest := p.shortestRound(c)
 	if !c.Led(r) {
-		// It cannot have failed before the last sound member has voted, and a split ends it sooner.
+		// A round with no leader cannot have failed before the last healthy member has voted. A split vote ends the round sooner.
 		if from.Before(p.ready) {
 			from = p.ready
 		}
 		return from.Add(shortest * 2 / 3)
 	}
-	share := p.due.Sub(from) / time.Duration(c.F()+2)
-	return from.Add(min(max(share, shortest), p.due.Sub(p.opens)/4))
+	portion := p.due.Sub(from) / time.Duration(c.F()+2)
+	return from.Add(min(max(portion, shortest), p.due.Sub(p.opens)/4))
 }
