@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs scenarios/bench/whale-restart.yaml, and counts the whale's partials that the other operators received in each slot.
-# Exits 1 unless it signed all that it may from the second slot after the one that it started in. It may where 2f + 1 sound
-# members answer its catch-up. In a committee of four with the liar they cannot, and the fence rightly holds until the next epoch.
+# Exits 1 unless it signed all that it may from the second slot after the one that it started in. It may where 2f + 1 healthy
+# members answer its catch-up. In a committee of four with the Byzantine operator they cannot, and the fence rightly holds until the next epoch.
 # SEEDS and OUT are as for run.sh.
 set -euo pipefail
 root=$(dirname "$0")/..
@@ -16,9 +16,9 @@ for seed in ${SEEDS:-1 2 3}; do
 		--slurpfile faults "$dir/faults.jsonl" --slurpfile duties "$dir/duties.jsonl" '
 		$cluster[0] as $c | ($faults[] | select(.do == "kill")) as $kill
 		| (($kill.to_ms - $c.genesis_ms) / $c.slot_ms | floor) as $started
-		| [$faults[] | select(.do == "lie") | .operator] as $liars
+		| [$faults[] | select(.do == "lie") | .operator] as $byzantine
 		| INDEX($c.validators[] | select(.operators | index($kill.operator))
-			| {index, may: (.operators | ((. - $liars | length) - 1) > (length - 1) / 3 * 2)}; .index) as $seats
+			| {index, may: (.operators | ((. - $byzantine | length) - 1) > (length - 1) / 3 * 2)}; .index) as $seats
 		| INDEX(inputs | select(.from == $kill.operator and .kind == "attestation") | "\(.message.slot) \(.validator)"; .) as $signed
 		| [$duties[] | select(.kind == "attestation" and $seats["\(.validator)"])] | group_by(.slot)
 		| map({slot: .[0].slot, all: length, may: map(select($seats["\(.validator)"].may))})

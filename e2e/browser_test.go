@@ -148,7 +148,7 @@ func (b *browser) press(selector, key string, code int) {
 	b.call("Input.dispatchKeyEvent", fmt.Sprintf(`{"type":"keyDown","key":%q,"windowsVirtualKeyCode":%d,"text":%q}`, key, code, text), nil)
 }
 
-// flaws lists what sticks out of its card or the window, labels that break in two, and the text whose contrast is under 4.5.
+// flaws lists what sticks out of its panel or the window, labels that break in two, and the text whose contrast is under 4.5.
 const flaws = `(() => {
 	const luminance = colour => {
 		const [r, g, b] = colour.match(/[\d.]+/g).map(c => c / 255).map(c => c <= 0.04045 ? c / 12.92 : ((c + 0.055) / 1.055) ** 2.4);

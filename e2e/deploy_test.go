@@ -21,9 +21,9 @@ func deployFile(name string) string {
 	return string(text)
 }
 
-func TestASoundOperatorIsQuietAndServesWhatAlertsAndDashboardAskFor(t *testing.T) {
+func TestAHealthyOperatorIsQuietAndServesWhatAlertsAndDashboardAskFor(t *testing.T) {
 	t.Parallel()
-	r := committee(t, "validators: 4\nslots: 4\n", "--no-partials", "--keys", "ceremony")
+	r := committee(t, "validators: 4\nslots: 4\n", "--no-partials", "--keys", "dkg")
 	r.await("cluster.json")
 	clock := r.cluster()
 	time.Sleep(time.Until(time.UnixMilli(clock.StartMS(clock.FirstSlot))))
@@ -31,7 +31,7 @@ func TestASoundOperatorIsQuietAndServesWhatAlertsAndDashboardAskFor(t *testing.T
 	time.Sleep(time.Until(time.UnixMilli(clock.StartMS(clock.FirstSlot + 3))))
 	served := fmt.Sprint(r.scrape(1, 10*time.Second))
 	if log := r.log(1); log != atStart || strings.Contains(log, "refused a caller") {
-		t.Errorf("want no complaint of the ceremony, and no line after %d bytes:\n%s", len(atStart), log)
+		t.Errorf("want no complaint of the DKG, and no line after %d bytes:\n%s", len(atStart), log)
 	}
 	r.held()
 	for _, file := range []string{"alerts.yaml", "dashboard.json"} {

@@ -24,7 +24,7 @@ func startLong(t *testing.T, name string) *run {
 	if *endurance == "" {
 		t.Skip("skipped: `make endurance` runs this")
 	}
-	return startIn(t, filepath.Join(*endurance, name), "../scenarios/"+name+".yaml", "--keys", "ceremony")
+	return startIn(t, filepath.Join(*endurance, name), "../scenarios/"+name+".yaml", "--keys", "dkg")
 }
 
 func TestEnduranceOfARollingRestart(t *testing.T) {
@@ -89,12 +89,12 @@ func TestALeakIsNotFlat(t *testing.T) {
 		"process_open_fds":              {1, 0, 0.01},
 		"splitkey_store_bytes":          {750, 450, 10},
 	} {
-		var sound, leaking []float64
+		var steady, leaking []float64
 		for slot := range 2048 {
 			tooth := c.tooth * float64(slot%c.period)
-			sound, leaking = append(sound, tooth), append(leaking, tooth+c.leak*float64(slot))
+			steady, leaking = append(steady, tooth), append(leaking, tooth+c.leak*float64(slot))
 		}
-		if how, flat := judges[metric](sound); !flat {
+		if how, flat := judges[metric](steady); !flat {
 			t.Errorf("%s: %s is flat", metric, how)
 		}
 		if how, flat := judges[metric](leaking); flat {

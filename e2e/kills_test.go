@@ -73,7 +73,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 		}
 	}
 	if t.Logf("%d kills, up to turn %d of a creation and %d of a move", k.kills, lastOfCreation, lastOfMove); lastOfMove < 12 || lastOfCreation < 12 && watched != "5" {
-		t.Error("a ceremony has more steps than that")
+		t.Error("a DKG has more steps than that")
 	}
 	k.comeBackFromABackup()
 	if deposits := readDeposits(t, k.path("pool")); len(deposits) != len(k.first) {

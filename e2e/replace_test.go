@@ -28,24 +28,24 @@ var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the s
 // replacement is a run, and what its pool had made of it by the end.
 type replacement struct {
 	*run
-	before   record.Cluster
-	after    *manifest.ClusterFile
-	deposits []deposit.Data // by index
-	liars    map[uint32]bool
+	before    record.Cluster
+	after     *manifest.ClusterFile
+	deposits  []deposit.Data // by index
+	byzantine map[uint32]bool
 }
 
 // One command moves the seats of the dead operator 1, and the next ones add validators, while others lie to the pool
 // and in consensus. Then operator 1 is back, with its old shares. The audit judges the partials of both generations.
 func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Parallel()
-	r := &replacement{run: start(t, *replaceScenario, "--keys", "ceremony")}
+	r := &replacement{run: start(t, *replaceScenario, "--keys", "dkg")}
 	r.await("cluster.json")
 	r.before = r.cluster()
 	time.Sleep(time.Until(time.UnixMilli(r.before.StartMS(r.before.FirstSlot + 1))))
 	dir, added := filepath.Join(r.dir, "pool"), len(r.before.Validators)/8
 	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 1), operator.ConfigFile))
 	r.must(err)
-	// A command fails if any validator does, as those with too many liars may. So it is judged by what it leaves.
+	// A command fails if any validator does, as those with too many Byzantine members may. So it is judged by what it leaves.
 	command := func(args ...string) {
 		began := time.Now()
 		output, code := splitkey(t, "", append([]string{"pool", "--dir", dir, "--password-file", dir + "/password", "--beacon", config.Beacon[0], "--patience", "3s"}, args...)...)
@@ -68,10 +68,10 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	r.must(err)
 	r.after, err = manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
 	r.must(err)
-	r.liars, r.deposits = scenario.Faults(faults).Byzantine(), readDeposits(t, dir)
-	for liar := range r.liars {
-		if report.LiesTold == 0 || !strings.Contains(r.log(liar), "cheating") {
-			t.Errorf("operator %d did not both lie and cheat", liar)
+	r.byzantine, r.deposits = scenario.Faults(faults).Byzantine(), readDeposits(t, dir)
+	for id := range r.byzantine {
+		if report.LiesTold == 0 || !strings.Contains(r.log(id), "cheating") {
+			t.Errorf("operator %d did not both lie and cheat", id)
 		}
 	}
 	missed, attested := r.attendance()
@@ -85,9 +85,9 @@ func depositFiles(poolDir string) []string {
 	return paths
 }
 
-// tolerates reports whether at most f of a committee are dead or liars.
+// tolerates reports whether at most f of a committee are dead or Byzantine.
 func (r *replacement) tolerates(members []uint32) bool {
-	honest := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return id == 1 || r.liars[id] })
+	honest := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return id == 1 || r.byzantine[id] })
 	return 3*len(honest) > 2*len(members)
 }
 
@@ -127,7 +127,7 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 	r.must(err)
 	r.must(json.Unmarshal(text, &registry))
 	for _, v := range registry.Validators {
-		if v.Plan != nil && !slices.ContainsFunc(v.Plan.Members, func(id uint32) bool { return r.liars[id] }) {
+		if v.Plan != nil && !slices.ContainsFunc(v.Plan.Members, func(id uint32) bool { return r.byzantine[id] }) {
 			r.Errorf("the honest operators %v did not make their validator", v.Plan.Members)
 		}
 	}
@@ -145,7 +145,7 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 // checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.
 func (r *replacement) checkErasure() {
 	for _, operatorRecord := range r.after.Operators {
-		if r.liars[uint32(operatorRecord.ID)] {
+		if r.byzantine[uint32(operatorRecord.ID)] {
 			continue
 		}
 		vault := readVault(r.T, record.OperatorDir(r.dir, uint32(operatorRecord.ID)))
@@ -186,7 +186,7 @@ func (r *replacement) attendance() (missed map[duty.ValidatorIndex][]duty.Slot, 
 // overrun reports whether more than f of a validator's members lie, through no fault of a resharing that was promised to work.
 func (r *replacement) overrun(v duty.ValidatorIndex) bool {
 	tooMany := func(members []uint32) bool {
-		return 3*len(slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return !r.liars[id] })) >= len(members)
+		return 3*len(slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return !r.byzantine[id] })) >= len(members)
 	}
 	if int(v) >= len(r.before.Validators) {
 		return tooMany(r.membersOf(r.deposits[v].PublicKey))

@@ -35,13 +35,13 @@ events:
 `
 
 // Operator 1 is dead and operator 2 lies in its duties, while a pool moves all of the dead one's seats.
-func TestReplacingRescuesACommitteeWithALiarAndADeadMember(t *testing.T) {
+func TestReplacingRescuesACommitteeWithAByzantineAndADeadMember(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "replace.yaml")
 	if err := os.WriteFile(path, fmt.Appendf(nil, handoverScenario, *replaced, 14+*replaced/20), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	r := start(t, path, "--keys", "ceremony", "--no-partials") // the audit knows only the first share keys
+	r := start(t, path, "--keys", "dkg", "--no-partials") // the audit knows only the first share keys
 	r.await("cluster.json")
 	time.Sleep(100 * time.Millisecond) // for the rest of that file
 	before := r.cluster()
@@ -57,7 +57,7 @@ func TestReplacingRescuesACommitteeWithALiarAndADeadMember(t *testing.T) {
 		t.Fatalf("pool replace: exit %d", code)
 	}
 	if report := r.held(); report.LiesTold == 0 {
-		t.Error("the liar told no lie")
+		t.Error("the adversary told no lie")
 	}
 
 	after, err := manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))

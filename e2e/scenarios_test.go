@@ -13,8 +13,8 @@ import (
 
 const faults = "../scenarios/faults/"
 
-// afterADKG are the scenarios whose operators make their own keys.
-var afterADKG = []string{"tiny", "twin", "kill-power-loss", "two-of-seven-equivocate"}
+// afterDKG are the scenarios whose operators make their own keys.
+var afterDKG = []string{"tiny", "twin", "kill-power-loss", "two-of-seven-equivocate"}
 
 // beyondTheAudit holds what a scenario must show besides exit 0.
 var beyondTheAudit = map[string]func(*run, record.Report){
@@ -105,8 +105,8 @@ func TestScenarios(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				var flags []string
-				if slices.Contains(afterADKG, name) {
-					flags = []string{"--keys", "ceremony"}
+				if slices.Contains(afterDKG, name) {
+					flags = []string{"--keys", "dkg"}
 				}
 				r := start(t, path, flags...)
 				report := r.held()
@@ -119,7 +119,7 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-// hadTeeth fails a run whose liars told no lie, or whose bait was never offered.
+// hadTeeth fails a run whose Byzantine operators told no lie, or whose bait was never offered.
 func hadTeeth(r *run, path string, report record.Report) {
 	s, err := scenario.Load(path)
 	r.must(err)

@@ -244,11 +244,11 @@ func holds(vault *sharedb.Contents, key tbls.PublicKey, shareKeys []tbls.PublicK
 // readDeposits returns all that a pool has written, in the order of the files' names.
 func readDeposits(t *testing.T, poolDir string) (all []deposit.Data) {
 	for _, path := range depositFiles(poolDir) {
-		var lot []deposit.Data
-		if err := json.Unmarshal(must(os.ReadFile(path)), &lot); err != nil {
+		var batch []deposit.Data
+		if err := json.Unmarshal(must(os.ReadFile(path)), &batch); err != nil {
 			t.Fatalf("%s: %v", path, err)
 		}
-		all = append(all, lot...)
+		all = append(all, batch...)
 	}
 	return all
 }

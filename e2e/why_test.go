@@ -38,7 +38,7 @@ func (r *run) client(id uint32) *monitor.Client {
 	return client
 }
 
-// ending waits for an operator's account of a measured slot, and returns its reason, or "done", with the culprits.
+// ending waits for an operator's duty trace of a measured slot, and returns its reason, or "done", with the culprits.
 func (r *run) ending(id uint32, slot duty.Slot) string {
 	r.Helper()
 	slot += r.cluster().FirstSlot
@@ -58,7 +58,7 @@ func (r *run) ending(id uint32, slot duty.Slot) string {
 		}
 		return end
 	}
-	return "no account"
+	return "no duty trace"
 }
 
 // get goes by the address that the devnet has written down.
@@ -75,7 +75,7 @@ func (r *run) get(id uint32, path string) (code int, body []byte) {
 
 func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	t.Parallel()
-	r := committee(t, oneFaultAfterAnother, "--keys", "ceremony", "--no-partials")
+	r := committee(t, oneFaultAfterAnother, "--keys", "dkg", "--no-partials")
 	defer func() {
 		r.must(r.cmd.Process.Signal(os.Interrupt))
 		_ = r.cmd.Wait()
@@ -123,7 +123,7 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	expect("a dead peer", 11, []uint32{2, 4}, "done absent[1]", "done absent[1]")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_brink 8\n")
 	for slot := duty.Slot(12); slot <= 14; slot++ { // by then both have collected
-		expect("a liar too", slot, []uint32{2, 4}, "done absent[1]", "too_few_partials absent[1] lying[3]")
+		expect("a Byzantine member too", slot, []uint32{2, 4}, "done absent[1]", "too_few_partials absent[1] lying[3]")
 	}
 	answers(2, "/healthz", http.StatusOK, "ok")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_stopped 8\n")

@@ -1,8 +1,8 @@
 /*
- * The fence and the catch-up of internal/slashing, for one validator with three honest members
- * and one liar. There is no consensus: a member signs any vote that its own guard allows.
+ * The fence and the catch-up of internal/core/slashing, for one validator with three honest members
+ * and one Byzantine member. There is no consensus: a member signs any vote that its own guard allows.
  *
- * The liar has signed everything, so two honest partials make a signature. It answers zero at
+ * The Byzantine member has signed everything, so two honest partials make a signature. It answers zero at
  * once, which is its best move: a higher answer only forbids more. README.md has the bounds and
  * the switches.
  */
@@ -21,7 +21,7 @@
 #define HEADS 2
 
 /* The lowest source and target that may still be signed. */
-typedef Floor { byte source; byte target }
+typedef Floor { byte source; byte target } /* a low watermark */
 
 typedef Member {
 	Floor disk;
@@ -52,7 +52,7 @@ bool no_double_vote = true, no_surround_vote = true, goal_unreached = true;
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define min(a, b) ((a) < (b) -> (a) : (b))
 
-/* With the liar's zero, the highest of three answers is the higher honest one, and the next is the lower. */
+/* With the Byzantine member's zero, the highest of three answers is the higher honest one, and the next is the lower. */
 #ifdef NEXT_ANSWER
 #define fence(m, field) min(m.heard[0].field, m.heard[1].field)
 #else
@@ -66,7 +66,7 @@ bool no_double_vote = true, no_surround_vote = true, goal_unreached = true;
 #define answer(m, field) floor(m, field)
 #endif
 
-/* A target floor that the chain has reached will never forbid anything. Calling it 0 merges equal states. */
+/* A watermark's target that the chain has reached will never forbid anything. Calling it 0 merges equal states. */
 #define expire(f) f.target = (f.target > epoch -> f.target : 0)
 
 inline assumeWorst(f) {
@@ -108,7 +108,7 @@ inline hear(k) {
 	me.heard[k].target = min(me.heard[k].target, answer(peer(k), target))
 }
 
-/* A vote for this slot and epoch, with any source that the floor allows, on either head. */
+/* A vote for this slot and epoch, with any source that the low watermark allows, on either head. */
 inline sign() {
 	select (n : floor(me, source) .. max(epoch, 1) - 1);
 	me.disk.source = n;

@@ -1,8 +1,8 @@
 /*
- * The round rules of internal/qbft, for three honest members and one liar.
+ * The round rules of internal/core/qbft, for three honest members and one Byzantine member.
  *
  * The state is what the honest members have said. A rule may fire whenever the messages that it
- * needs exist, and never has to, which covers any delay, loss, order and crash. The liar tells each
+ * needs exist, and never has to, which covers any delay, loss, order and crash. The Byzantine member tells each
  * member whatever suits, so it adds one to every count. README.md has the bounds and the switches.
  */
 
@@ -64,7 +64,8 @@ bool agreement = true, validity = true, leader_can_propose = true, goal_unreache
 
 /*
  * Committee.Free and Committee.Bound for the value v in our round. More reports never hurt, so this takes all
- * that exist. If liar is 1 it takes the liar's best too: that it prepared v in round p, and voted for it ever since.
+ * that exist. If the argument `liar` is 1, it also takes the Byzantine member's best claim:
+ * that it prepared v in round p, and voted for it ever since.
  */
 inline justify(v, liar) {
 	justified = round[me] == 1;
@@ -95,7 +96,7 @@ inline justify(v, liar) {
 	}
 }
 
-/* The last honest report is in: with no help from the liar, a leader is free or bound to a valid value. */
+/* The last honest report is in: with no help from the Byzantine member, a leader is free or bound to a valid value. */
 inline checkLeader() {
 	if
 	:: here.reported[0] && here.reported[1] && here.reported[2] ->

@@ -49,7 +49,7 @@ catch_in_simulation() {
 	echo "  caught: $finding"
 	seed=${finding#seed }
 	seed=${seed%%:*}
-	expect 0 "the unmutated build fails one of seeds $from to $seed" "$work/sound/devnet" soak --from "$from" --seeds $((seed - from + 1)) --cores "$cores"
+	expect 0 "the unmutated build fails one of seeds $from to $seed" "$work/unmutated/devnet" soak --from "$from" --seeds $((seed - from + 1)) --cores "$cores"
 	echo "  the unmutated build passes seeds $from to $seed"
 }
 
@@ -59,12 +59,12 @@ catch_in_devnet() {
 	slashed=$(sed -n 's/.*"slashed_on_chain": *\([0-9]*\).*/\1/p' "$work/$name-mutant/report.json")
 	[ "${slashed:-0}" -gt 0 ] || fail "$name fails $scenario, but the chain slashed nobody"
 	echo "  caught: $scenario exits 1, with $slashed validators slashed on the chain"
-	expect 0 "the unmutated build fails $scenario" "$work/sound/devnet" run "$scenario" --keys dealer --out "$work/$name-sound"
+	expect 0 "the unmutated build fails $scenario" "$work/unmutated/devnet" run "$scenario" --keys dealer --out "$work/$name-unmutated"
 	echo "  the unmutated build passes it"
 }
 
 [ $# -gt 0 ] || set -- mutants/*.mutant
-expect 0 "the unmutated source does not build" go build -o "$work/sound/" ./cmd/...
+expect 0 "the unmutated source does not build" go build -o "$work/unmutated/" ./cmd/...
 for name in "$@"; do
 	name=$(basename "$name" .mutant)
 	description=mutants/$name.mutant

@@ -70,7 +70,7 @@ func hostCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.Data, "data", "", "the folder to run the operators from")
 	cmd.Flags().StringVar(&cfg.Record, "record", "", "the folder for this host's part of the record, which a power cut must not harm")
 	cmd.Flags().StringVar(&cfg.Depot, "depot", "", "HOST:PORT of a depot: fetch DIR from it if there is none, and send it the record")
-	cmd.Flags().DurationVar(&cfg.Timeout, "patience", 10*time.Minute, "how long to wait for the other machines")
+	cmd.Flags().DurationVar(&cfg.Timeout, "timeout", 10*time.Minute, "how long to wait for the other machines")
 	require(cmd, "operators", "data", "record")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		cfg.Dir, cfg.Out = args[0], cmd.OutOrStdout()

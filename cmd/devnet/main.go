@@ -89,14 +89,15 @@ func runCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	readJob := jobFlags(cmd)
-	keys := cmd.Flags().String("keys", "ceremony", "who makes the keys: the operators in a ceremony, or a dealer, which is quicker")
+	keys := cmd.Flags().String("keys", "dkg", "who makes the keys: dkg (the operators together), or dealer (one program, which is quicker)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
 		if err != nil {
 			return err
 		}
-		if job.DKG = *keys == "ceremony"; !job.DKG && *keys != "dealer" {
-			return fmt.Errorf("--keys is ceremony or dealer, not %q", *keys)
+		// "ceremony" is the former name of "dkg", which existing scripts still pass.
+		if job.DKG = *keys == "dkg" || *keys == "ceremony"; !job.DKG && *keys != "dealer" {
+			return fmt.Errorf("--keys is dkg or dealer, not %q", *keys)
 		}
 		programs, err := findPrograms()
 		if err != nil {

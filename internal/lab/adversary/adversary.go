@@ -1,11 +1,14 @@
-// Package adversary is a Byzantine operator that plays to win. It wraps the honest engine and is, like it,
-// a state machine with no goroutine, clock or map order, so it lies alike in a real process and in a simulation.
+// Package adversary is a Byzantine operator that tries to get validators slashed, and to make them miss duties.
+// The adversary wraps the honest engine. Like that engine, the adversary is a state machine with no goroutine,
+// clock or map order, so a real process and a simulation tell the same lies.
 //
-// It holds the real shares of its whole gang and keeps no slashing store. Whatever its lie, it drops
-// it for any value that could get a validator slashed. Otherwise it never submits a signature,
-// which would hide a failure of the honest members, and it never speaks on another's link.
-// Only a collector is sent the honest partials. Elsewhere it reads from the votes what is being signed,
-// and gives its own partials to the honest collectors, which submit for it.
+// The gang is all the Byzantine operators of a run. The adversary holds the whole gang's shares, and keeps no slashing store.
+// When a value could get a validator slashed, the adversary abandons its current lie and helps that value along.
+// The adversary submits no other signature, because that would hide a failure of the honest members.
+// The adversary never sends on another operator's link.
+//
+// Only collectors receive the honest partials. When the adversary is not a collector, it learns from the votes
+// what is being signed. It then sends its own partials to the honest collectors, which submit the signature.
 package adversary
 
 import (
@@ -23,7 +26,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// Config is who a liar is, and when it lies.
+// Config says which operator the adversary is, and when it lies.
 type Config struct {
 	Engine engine.Config
 	Gang   map[cluster.OperatorID]Accomplice // all Byzantine operators, itself too
@@ -41,7 +44,7 @@ type Accomplice struct {
 	Shares   slashing.Shares
 }
 
-// glancesPerDeadline is how often an idle liar looks whether a lie has begun or ended.
+// glancesPerDeadline is how often an idle adversary checks whether a lie has begun or ended.
 const glancesPerDeadline = 16
 
 type adversary struct {
@@ -108,7 +111,7 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 	return a
 }
 
-// Step implements engine.Machine. The liar listens even while it is honest, to know what was signed.
+// Step implements engine.Machine. The adversary listens even while it behaves honestly, to learn what was signed.
 func (a *adversary) Step(now engine.Instant, event engine.Event) []engine.Action {
 	a.actions = a.actions[:0]
 	a.keepTime(now.Wall)
@@ -149,7 +152,8 @@ func (a *adversary) stepHonestly(now engine.Instant, event engine.Event) []engin
 	return actions
 }
 
-// stepMuted keeps the honest engine ready to take over. It is spared the votes and partials, and is not heard.
+// stepMuted steps the honest engine, so that the engine can take over when the lie ends.
+// The engine receives no votes or partials, and none of its frames are sent.
 func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire.Frame) {
 	switch frame.(type) {
 	case *wire.Consensus, *wire.Partials:
@@ -211,7 +215,7 @@ func (a *adversary) keepTime(now time.Time) {
 	}
 }
 
-// onFrame returns the frame, or nil if the bytes are none.
+// onFrame handles received bytes. It returns the decoded frame, or nil if the bytes do not decode.
 func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	frame, _, err := wire.Decode(r.Frame)
 	if err != nil {
@@ -234,7 +238,7 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	return frame
 }
 
-// validator returns the term that is in office, or else the newest: a liar does not stop at a ceiling.
+// validator returns the generation that is in force, or else the newest: the adversary ignores signing limits.
 func (a *adversary) validator(index duty.ValidatorIndex) *cluster.Validator {
 	return cmp.Or(a.Cluster.During(index, a.Chain.EpochOf(a.slot)), a.Cluster.Validator(index))
 }
@@ -244,7 +248,7 @@ func (a *adversary) inGang(id cluster.OperatorID) bool {
 	return in
 }
 
-// post sends bytes at a moment, which may be now, and counts them as the lies that they are.
+// post sends bytes at a given moment, which may be now, and counts the lies that they tell.
 func (a *adversary) post(l lies, at time.Time, to cluster.OperatorID, frame []byte) {
 	place := len(a.outbox)
 	for place > 0 && a.outbox[place-1].at.After(at) {

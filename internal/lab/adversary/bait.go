@@ -52,7 +52,8 @@ func (p *plot) validators() (validators []duty.ValidatorIndex) {
 	return validators
 }
 
-// pushBait helps every slashable value to a decision. Any other is left to time out, so that the lead moves on to a baited member.
+// pushBait helps every slashable value to a decision. A round with any other value is left to time out,
+// so that a member with a baited beacon node gets to lead.
 func (a *adversary) pushBait(p *plot) {
 	if p.once(move{what: "bait"}) {
 		a.askForRounds(bait, p)
@@ -65,7 +66,7 @@ func (a *adversary) pushBait(p *plot) {
 		if !p.done[m] && (o.digest == p.bait.digest || a.isBait(p, o.value, p.id.Slot+1)) {
 			p.done[m] = true
 			a.back(bait, p, p.everyone(), o.round, o.value)
-			a.sendShares(bait, a.now, p, p.honest, o.message, a.ownShares(a.endangered(p, o.value, p.id.Slot+1), o.message))
+			a.sendPartials(bait, a.now, p, p.honest, o.message, a.ownPartials(a.endangered(p, o.value, p.id.Slot+1), o.message))
 		}
 	}
 	if p.decided == p.bait.message && p.once(move{"claim bait", 0, p.bait.digest}) {
@@ -73,7 +74,7 @@ func (a *adversary) pushBait(p *plot) {
 	}
 }
 
-// onDecision pounces if what the honest are about to sign conflicts with anything.
+// onDecision tries for a slashing if the decided value conflicts with anything that was signed before.
 func (a *adversary) onDecision(p *plot, m duty.Message) {
 	p.decided = m
 	validators := p.validators()
@@ -83,10 +84,10 @@ func (a *adversary) onDecision(p *plot, m duty.Message) {
 	caught := slices.DeleteFunc(validators, func(v duty.ValidatorIndex) bool {
 		return !a.slash(a.validator(v), a.memory.note(v, p.id.Slot, m))
 	})
-	a.sendShares(bait, a.now, p, p.honest, m, a.ownShares(caught, m))
+	a.sendPartials(bait, a.now, p, p.honest, m, a.ownPartials(caught, m))
 }
 
-// onPartials remembers what honest members sign, and pounces on any conflict.
+// onPartials remembers what honest members sign, and tries for a slashing on any conflict.
 func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	if a.inGang(from) {
 		return
@@ -107,7 +108,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	if p == nil {
 		return
 	}
-	a.sendShares(bait, a.now, p, p.honest, frame.Message, a.ownShares(caught, frame.Message))
+	a.sendPartials(bait, a.now, p, p.honest, frame.Message, a.ownPartials(caught, frame.Message))
 	p.decided = frame.Message
 	a.advance(p)
 	if p.id.Kind == duty.KindRandaoReveal {
@@ -122,14 +123,14 @@ func (a *adversary) onReveal(reveal *plot, m duty.Message) {
 		return
 	}
 	if proposer := p.duties[0].Validator; len(a.memory.conflicts(proposer, duty.Header{Slot: p.id.Slot})) > 0 {
-		a.sendShares(bait, a.now, reveal, reveal.honest, m, a.ownShares([]duty.ValidatorIndex{proposer}, m))
+		a.sendPartials(bait, a.now, reveal, reveal.honest, m, a.ownPartials([]duty.ValidatorIndex{proposer}, m))
 		p.rerun = true
 		clear(p.done) // whatever we told that member is lost
 	}
 	a.advance(p)
 }
 
-// slash submits each side of a signing's conflicts that can be completed. It reports whether they are news.
+// slash submits each message of a signing's conflicts whose signature the gang can complete. It reports whether the conflicts are new.
 func (a *adversary) slash(v *cluster.Validator, d *signing) bool {
 	if v == nil {
 		return false // it has left us

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// amnesia stages the attack. In a first slot f members are down, and the liars are honest. Then one
+// amnesia stages the attack. In a first slot f members are down, and the Byzantine members behave honestly. Then one
 // signer loses its disk, and the f come back. It returns those f+1, which know nothing of that slot.
 func (n *network) amnesia(first duty.Duty, restart func(*node)) []*node {
 	how, f := n.how, len(n.gang)
@@ -72,7 +72,7 @@ func TestBaitSlashesOnlyWithoutTheFence(t *testing.T) {
 
 func TestSecondBlockIsSlashed(t *testing.T) {
 	n := newNetwork(t, 1)
-	s, restored, missed := n.slotLedBy(liar, 8), n.nodes[1], n.nodes[2]
+	s, restored, missed := n.slotLedBy(adversaryID, 8), n.nodes[1], n.nodes[2]
 	missed.down = true
 	n.issue(proposal(s))
 	n.runUntil(n.chain.Start(s).Add(500 * time.Millisecond))
@@ -91,14 +91,14 @@ func TestSecondBlockIsSlashed(t *testing.T) {
 	}
 }
 
-// The first vote never reaches the chain by honest hands: the liar collects the honest partials, and keeps them
+// The first vote never reaches the chain by honest hands: the adversary collects the honest partials, and keeps them
 // for later. It completes the second vote too if it collects again, and otherwise has an honest collector do that.
 func TestBothHalvesAreSubmitted(t *testing.T) {
 	for lead := range duty.Slot(4) {
 		n := newNetwork(t, 1, "false_history")
 		restored, missed := n.nodes[1], n.nodes[2]
 		missed.down = true
-		first := n.slotLedBy(liar, 16)
+		first := n.slotLedBy(adversaryID, 16)
 		n.issue(attestation(first))
 		n.runSlot(first)
 		if len(n.landed) > 0 {
@@ -107,13 +107,13 @@ func TestBothHalvesAreSubmitted(t *testing.T) {
 		n.forget(restored)
 		n.forget(missed)
 		second, want := first+1+lead, 1
-		if n.leader(second, 1) == liar || n.leader(second, 2) == liar { // the first f+1 leaders collect
+		if n.leader(second, 1) == adversaryID || n.leader(second, 2) == adversaryID { // the first f+1 leaders collect
 			want = 2
 		}
 		n.issue(attestation(second), restored, missed)
 		n.runSlot(second)
-		if n.byLiars != want || len(n.judge.Slashed()) == 0 {
-			t.Errorf("in slot %d the liar submitted %d signatures, want %d, and slashed %v", second, n.byLiars, want, n.judge.Slashed())
+		if n.byAdversary != want || len(n.judge.Slashed()) == 0 {
+			t.Errorf("in slot %d the adversary submitted %d signatures, want %d, and slashed %v", second, n.byAdversary, want, n.judge.Slashed())
 		}
 	}
 }
@@ -124,7 +124,7 @@ func TestAnotherValidatorsTurnIsNoBait(t *testing.T) {
 	n.issue(duty.Duty{Kind: duty.KindAttestation, Slot: 17, Validator: 1})
 	n.runSlot(16)
 	n.runSlot(17)
-	if len(n.landed) != 2 || slices.ContainsFunc(n.sent, func(s sentFrame) bool { return s.from == liar }) {
+	if len(n.landed) != 2 || slices.ContainsFunc(n.sent, func(s sentFrame) bool { return s.from == adversaryID }) {
 		t.Errorf("%d duties landed; lies told: %v", len(n.landed), n.told)
 	}
 }

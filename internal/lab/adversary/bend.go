@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// takePart plays an honest member's part, bent by each of the plot's lies in turn.
+// takePart follows the protocol as an honest member would, and lets each of the plot's lies alter ("bend") the messages.
 func (a *adversary) takePart(p *plot) {
 	if p.id.Kind.Agreed() {
 		if p.lies.has(stall) && p.once(move{what: "sign of life"}) {
@@ -59,7 +59,8 @@ func (a *adversary) castVotes(p *plot, o proposal) {
 	cast(p.own, p.honest[half:])
 }
 
-// changeRounds follows the honest into each round. A forger asks for the second at once, to have a signature to spoil.
+// changeRounds follows the honest members into each round. An adversary that forges signatures
+// asks for round 2 at once, so as to have a signed report to corrupt.
 func (a *adversary) changeRounds(p *plot) {
 	for r := qbft.Round(2); r <= qbft.MaxRound; r++ {
 		due := !p.began[r].IsZero() || r == 2 && p.lies.has(badSignature) && len(p.proposals) > 0
@@ -82,7 +83,7 @@ func (a *adversary) falseClaim(p *plot) *value {
 	return nil
 }
 
-// leastBacked returns the value that the fewest honest members voted for. One is enough to bear the gang out.
+// leastBacked returns the value that the fewest honest members voted for. One honest vote is enough to support the gang's claim.
 func (p *plot) leastBacked() *value {
 	if len(p.proposals) == 0 {
 		return p.own.variant(1)
@@ -108,7 +109,7 @@ func (a *adversary) lead(p *plot, purpose string, wanted *value, propose func(qb
 
 func (p *plot) leads(r qbft.Round) bool { return p.voters.Led(r) && p.voters.Leader(r) == p.self }
 
-// eachStory says who is told which value in place of v. The gang is told v, and works out the same stories from it.
+// eachStory says which members are told which value in place of v. The gang is told v itself, and derives the same values from v.
 func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbft.Member)) {
 	if !p.lies.has(equivocate | invalidValue) {
 		tell(v, p.everyone())
@@ -129,7 +130,7 @@ func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbf
 	}
 }
 
-// bend sends a message to whom, when and as soundly as the lies allow.
+// bend sends a message. The lies decide who receives the message, when, and whether it is valid.
 func (a *adversary) bend(p *plot, to []qbft.Member, m qbft.Message) {
 	told := p.lies & bending
 	if p.lies.has(withhold) {
@@ -140,7 +141,7 @@ func (a *adversary) bend(p *plot, to []qbft.Member, m qbft.Message) {
 		}
 		to = p.among(to, favoured)
 	}
-	// A sound proposal or Prepare at times draws the honest in, before the proof that they need fails them.
+	// Sometimes the proposal or the Prepare is left valid. The honest members then join in, and meet the bad proof later.
 	if p.lies.has(badSignature) && m.Type >= qbft.Propose+qbft.Type(a.gangRandom(p.id, "sound until").IntN(3)) {
 		m, told = p.withBadProof(m), told|badSignature
 	}
@@ -166,7 +167,7 @@ func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
 	if m == nil || len(to) == 0 || slices.Equal(to, p.accomplices) {
 		return
 	}
-	a.sendShares(p.lies&bending, at, p, to, m, a.ownShares(p.validators(), m))
+	a.sendPartials(p.lies&bending, at, p, to, m, a.ownPartials(p.validators(), m))
 }
 
 // among returns those of the addressees that are favoured or in the gang.

@@ -52,7 +52,7 @@ func (a *adversary) floodIfDue() {
 	a.sendBytes(flood, a.now, b.plot, b.plot.honest, b.bytes)
 }
 
-// decoy is a plot for any instance of a slot, which most likely has no duty.
+// decoy returns a plot for a random instance of a slot. That instance most likely has no duty.
 func (a *adversary) decoy(s duty.Slot) *plot {
 	committees := a.Cluster.Committees()
 	id := wire.Instance{Slot: s, Kind: []duty.Kind{duty.KindAttestation, duty.KindProposal}[a.random.IntN(2)]}

@@ -65,7 +65,7 @@ func (p *plot) parse(encoded []byte) *value {
 	return valueOf(parsed)
 }
 
-// onProposal keeps a second one for a round too, if the round has no leader, or an honest leader has forgotten its first.
+// onProposal records a proposal. A round can have several: if it has no leader, or if an honest leader has forgotten its first.
 func (a *adversary) onProposal(p *plot, m qbft.Message, honest bool) {
 	v := p.parse(m.Value)
 	known := func(o proposal) bool { return o.round == m.Round && (o.digest == v.digest || !honest) }

@@ -26,7 +26,7 @@ const (
 	falseHistory
 	flood // mixed draws from those above
 	mixed
-	bait // no scenario asks for it: every liar takes one
+	bait // no scenario asks for it: every Byzantine operator takes one
 )
 
 // lieNames are in the order of the bits.
@@ -36,9 +36,9 @@ var lieNames = []string{
 }
 
 const (
-	// bending lies take the honest part, votes and partials, and bend it.
+	// bending lies send the votes and partials that an honest member would, but alter them.
 	bending = equivocate | invalidValue | stall | withhold
-	// voting lies take part in the rounds. The last two need honest members to sign, and so vote soundly.
+	// voting lies take part in the rounds. The last two need honest members to sign, so their votes are valid.
 	voting = bending | badSignature | badPartial | falseHistory
 )
 

@@ -45,7 +45,7 @@ var symptoms = map[string]func(*network) error{
 	"bad_signature": counts("bad votes", func(c engine.Counters) uint64 { return c.BadVotes }),
 	"bad_partial":   spoilsPartials,
 	"round_spam": func(n *network) error {
-		votes, _ := fromLiar[*wire.Consensus](n)
+		votes, _ := fromAdversary[*wire.Consensus](n)
 		last := slices.ContainsFunc(votes, func(m *wire.Consensus) bool { return m.Round == qbft.MaxRound })
 		return expect(last && n.honestCounters(func(c engine.Counters) uint64 { return c.BadVotes }) > 0, "every round, and forged proofs")
 	},
@@ -56,7 +56,7 @@ var symptoms = map[string]func(*network) error{
 	"flood":   counts("frames over the allowance", func(c engine.Counters) uint64 { return c.Crowded }),
 	"garbage": counts("malformed frames", func(c engine.Counters) uint64 { return c.Malformed }),
 	"false_history": func(n *network) error {
-		partials, _ := fromLiar[*wire.Partials](n)
+		partials, _ := fromAdversary[*wire.Partials](n)
 		return expect(len(partials) == 0, "no partial")
 	},
 	"mixed": func(n *network) error {
@@ -82,7 +82,7 @@ func equivocates(n *network) error {
 		qbft.Round
 	}
 	stories := map[turn]map[qbft.Digest]bool{}
-	votes, _ := fromLiar[*wire.Consensus](n)
+	votes, _ := fromAdversary[*wire.Consensus](n)
 	for _, m := range votes {
 		if at := (turn{m.Instance, m.Type, m.Round}); stories[at] == nil {
 			stories[at] = map[qbft.Digest]bool{}
@@ -94,14 +94,14 @@ func equivocates(n *network) error {
 			return fmt.Errorf("%+v had %d values, want one for each honest member", at, len(digests))
 		}
 	}
-	led, prepared := n.answersToLiar()
-	valid, invalid := n.choicesOfLiar()
+	led, prepared := n.answersToAdversary()
+	valid, invalid := n.choicesOfAdversary()
 	return expect(led == 1 && prepared == len(n.nodes)-len(n.gang) && valid > 0 && invalid == 0, "each honest member to find its value valid")
 }
 
-// choicesOfLiar counts the attestations that the liar told honest members it had chosen in the round with no leader.
-func (n *network) choicesOfLiar() (valid, invalid int) {
-	votes, _ := fromLiar[*wire.Consensus](n)
+// choicesOfAdversary counts the attestations that the adversary told honest members it had chosen in the round with no leader.
+func (n *network) choicesOfAdversary() (valid, invalid int) {
+	votes, _ := fromAdversary[*wire.Consensus](n)
 	for _, m := range votes {
 		if m.Type != qbft.Prepare || m.Round != 1 || m.Instance.Kind != duty.KindAttestation {
 			continue
@@ -118,16 +118,16 @@ func (n *network) choicesOfLiar() (valid, invalid int) {
 	return valid, invalid
 }
 
-// answersToLiar counts the first rounds that the liar proposed in, and the honest Prepares in them.
-func (n *network) answersToLiar() (led, prepared int) {
+// answersToAdversary counts the first rounds that the adversary proposed in, and the honest Prepares in them.
+func (n *network) answersToAdversary() (led, prepared int) {
 	instances := map[wire.Instance]bool{}
 	for _, s := range n.sent {
 		m, ok := s.frame.(*wire.Consensus)
 		switch {
 		case !ok || m.Round != 1:
-		case m.Type == qbft.Propose && s.from == liar:
+		case m.Type == qbft.Propose && s.from == adversaryID:
 			instances[m.Instance] = true
-		case m.Type == qbft.Prepare && instances[m.Instance] && !n.lying(s.from) && s.to == liar:
+		case m.Type == qbft.Prepare && instances[m.Instance] && !n.lying(s.from) && s.to == adversaryID:
 			prepared++
 		}
 	}
@@ -135,14 +135,14 @@ func (n *network) answersToLiar() (led, prepared int) {
 }
 
 func proposesInVain(n *network) error {
-	led, prepared := n.answersToLiar()
-	valid, invalid := n.choicesOfLiar()
+	led, prepared := n.answersToAdversary()
+	valid, invalid := n.choicesOfAdversary()
 	return expect(led == 1 && prepared == 0 && valid == 0 && invalid > 0, "invalid choices, and proposals that no honest member prepares")
 }
 
 func withholds(n *network) error {
 	helped := map[wire.Instance]cluster.OperatorID{}
-	votes, sent := fromLiar[*wire.Consensus](n)
+	votes, sent := fromAdversary[*wire.Consensus](n)
 	for i, m := range votes {
 		if m.Type == qbft.Commit {
 			if other := helped[m.Instance]; other != 0 && other != sent[i].to {
@@ -161,16 +161,16 @@ func stalls(n *network) error {
 		if m, ok := s.frame.(*wire.Consensus); ok && m.Type == qbft.Commit && m.Round == qbft.MaxRound && m.Digest == (qbft.Digest{}) {
 			continue // its sign of life
 		}
-		if s.from == liar && (into < 700*time.Millisecond || partial && into < 3700*time.Millisecond || into >= n.chain.Deadline) {
+		if s.from == adversaryID && (into < 700*time.Millisecond || partial && into < 3700*time.Millisecond || into >= n.chain.Deadline) {
 			return fmt.Errorf("a %T left %v into its slot", s.frame, into)
 		}
 	}
-	_, prepared := n.answersToLiar()
+	_, prepared := n.answersToAdversary()
 	return expect(prepared > 0, "late proposals that still count")
 }
 
 func spoilsPartials(n *network) error {
-	frames, _ := fromLiar[*wire.Partials](n)
+	frames, _ := fromAdversary[*wire.Partials](n)
 	onCurve := 0
 	for _, f := range frames {
 		if _, err := tbls.ParseSignature(f.Signatures[0].Point[:]); err == nil {
@@ -192,8 +192,8 @@ func TestEachLieIsToldAndBeaten(t *testing.T) {
 				if how != "mixed" && (n.told[how] == 0 || len(n.told) != 1) {
 					t.Errorf("lies counted: %v", n.told)
 				}
-				if n.byLiars > 0 || len(n.judge.Slashed()) > 0 {
-					t.Errorf("liars submitted %d signatures, and validators %v were slashed", n.byLiars, n.judge.Slashed())
+				if n.byAdversary > 0 || len(n.judge.Slashed()) > 0 {
+					t.Errorf("the adversary submitted %d signatures, and validators %v were slashed", n.byAdversary, n.judge.Slashed())
 				}
 			})
 		}
@@ -222,12 +222,12 @@ func TestEachLieIsBeatenThoughTheHeadsAreSplit(t *testing.T) {
 					o.bait = func(a *duty.Attestation) { a.Head[1] = byte(o.id % 2) }
 				}
 				n.runEveryLead()
-				votes, _ := fromLiar[*wire.Consensus](n)
+				votes, _ := fromAdversary[*wire.Consensus](n)
 				if shows := splitSymptoms[how]; shows != nil && !slices.ContainsFunc(votes, func(m *wire.Consensus) bool { return shows(n, m) }) {
 					t.Error("the lie did not show")
 				}
-				if n.byLiars > 0 || len(n.judge.Slashed()) > 0 {
-					t.Errorf("liars submitted %d signatures, and validators %v were slashed", n.byLiars, n.judge.Slashed())
+				if n.byAdversary > 0 || len(n.judge.Slashed()) > 0 {
+					t.Errorf("the adversary submitted %d signatures, and validators %v were slashed", n.byAdversary, n.judge.Slashed())
 				}
 			})
 		}
@@ -256,7 +256,7 @@ func TestHonestEngineTakesOver(t *testing.T) {
 	n.how, n.nodes[1].down = nil, true
 	n.runSlot(next)
 	if status := n.nodes[0].honest.State(); !n.landed[attestation(next)] || status.FenceSlot != 0 {
-		t.Errorf("the former liar was needed, and failed: %+v", status)
+		t.Errorf("the former adversary was needed, and failed: %+v", status)
 	}
 }
 
@@ -267,7 +267,7 @@ func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
 		n.step(n.nodes[0], engine.Received{From: 2, Frame: wire.Encode(n.now, &wire.Ask{Slot: 100 + s})})
 	}
 	targets := map[duty.Epoch]int{}
-	answers, _ := fromLiar[*wire.Answer](n)
+	answers, _ := fromAdversary[*wire.Answer](n)
 	for _, a := range answers {
 		if a.Slot >= 100 {
 			targets[a.Watermarks[0].Target]++
@@ -278,7 +278,7 @@ func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
 	}
 }
 
-// FuzzFrame holds the liar to surviving its own gang, and members that are broken.
+// FuzzFrame holds the adversary to surviving its own gang, and members that are broken.
 func FuzzFrame(f *testing.F) {
 	f.Add(wire.Encode(time.Time{}, &wire.Ask{}))
 	id := wire.Instance{Slot: 1, Kind: duty.KindAttestation}

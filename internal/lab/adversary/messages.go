@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file builds every vote and proof, sound or forged, and puts them into frames.
+// This file builds every vote and proof, valid or forged, and puts them into frames.
 
 // vote returns a Prepare or a Commit.
 func (p *plot) vote(t qbft.Type, r qbft.Round, v *value) qbft.Message {
@@ -28,8 +28,8 @@ func propose(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) qbft.Mess
 	return qbft.Message{Type: qbft.Propose, Round: r, Value: v.bytes, Reports: grounds}
 }
 
-// claim is what a liar reports: that it always voted for a value, and saw it prepared in a round.
-// The zero claim admits to nothing, which leaves the next leader free.
+// claim is the adversary's round change report: that it always voted for a value, and saw that value prepared in a round.
+// The zero claim reports nothing, which leaves the next leader free to propose any value.
 type claim struct {
 	prepared qbft.Round
 	digest   qbft.Digest
@@ -44,8 +44,8 @@ func (p *plot) report(signer qbft.Member, r qbft.Round, t claim) qbft.RoundChang
 	return p.voters.Sign(p.keys[signer], t.report(signer, r))
 }
 
-// roundChange is the one for the round's leader. Without a value it admits to nothing.
-// With one, it claims that value was prepared as lately as can be.
+// roundChange builds the RoundChange for the round's leader. With no value, the report claims nothing.
+// With a value, the report claims that the value was prepared in the latest possible round.
 func (p *plot) roundChange(r qbft.Round, claimed *value) qbft.Message {
 	m, t := qbft.Message{Type: qbft.RoundChange, Round: r}, claim{}
 	if claimed != nil {
@@ -78,7 +78,7 @@ func (p *plot) signed(reports []qbft.RoundChangeReport) []qbft.RoundChangeReport
 	return reports
 }
 
-// justify returns a value and sound grounds for it, if it has heard enough.
+// justify returns a value and valid grounds for proposing it, if enough honest reports have arrived.
 // The gang tells whichever claim justifies the wanted value or, failing that, any other.
 func (p *plot) justify(r qbft.Round, wanted *value) (*value, []qbft.RoundChangeReport) {
 	if r == 1 {
@@ -165,10 +165,10 @@ func (a *adversary) sayAt(l lies, at time.Time, p *plot, to []qbft.Member, m qbf
 	a.send(l, at, p, to, p.frame(m))
 }
 
-// sendShares sends to those of the addressees that collect.
-func (a *adversary) sendShares(l lies, at time.Time, p *plot, to []qbft.Member, m duty.Message, shares []wire.PartialSignature) {
+// sendPartials sends to those of the addressees that collect.
+func (a *adversary) sendPartials(l lies, at time.Time, p *plot, to []qbft.Member, m duty.Message, partials []wire.PartialSignature) {
 	to = slices.DeleteFunc(slices.Clone(to), func(m qbft.Member) bool { return !slices.Contains(p.collectors, m) })
-	for chunk := range slices.Chunk(shares, wire.MaxItems) {
+	for chunk := range slices.Chunk(partials, wire.MaxItems) {
 		a.send(l, at, p, to, &wire.Partials{Instance: p.id, Message: m, Signatures: chunk})
 	}
 }

@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	hop  = 10 * time.Millisecond
-	liar = cluster.OperatorID(1)
+	hop         = 10 * time.Millisecond
+	adversaryID = cluster.OperatorID(1)
 )
 
-// network is one committee of real engines and liars, on a clock of its own. It has validators 0 and 1.
+// network is one committee of real engines and adversaries, on a clock of its own. It has validators 0 and 1.
 type network struct {
 	t      *testing.T
 	keys   *dealer.Keys
@@ -36,13 +36,13 @@ type network struct {
 	how    []string
 	seed   uint64
 
-	now     time.Time
-	pending []delivery
-	sent    []sentFrame
-	told    map[string]int
-	judge   chain.Judge
-	landed  map[duty.Duty]bool
-	byLiars int // signatures submitted
+	now         time.Time
+	pending     []delivery
+	sent        []sentFrame
+	told        map[string]int
+	judge       chain.Judge
+	landed      map[duty.Duty]bool
+	byAdversary int // signatures submitted
 }
 
 type node struct {
@@ -209,7 +209,7 @@ func (n *network) step(o *node, event engine.Event) {
 			later(o, engine.Fetched{Query: a.Query, Value: n.valueFor(o, a.Query)})
 		case engine.Sign:
 			if n.lying(o.id) && len(n.how) > 0 {
-				n.t.Error("a liar used its slashing store")
+				n.t.Error("the adversary used its slashing store")
 			}
 			later(o, engine.Signed{Results: o.signer.Sign(a.Requests)})
 		case engine.Combine:
@@ -241,7 +241,7 @@ func (n *network) verifies(key tbls.PublicKey, m duty.Message, signature tbls.Si
 
 func (n *network) submit(o *node, s duty.Signed) {
 	if n.lying(o.id) {
-		n.byLiars++
+		n.byAdversary++
 	} else if n.landed[s.Duty] && s.Duty.Kind == duty.KindAttestation {
 		return // spares a pairing
 	}
@@ -275,10 +275,10 @@ func (n *network) honestCounters(counter func(engine.Counters) uint64) (sum uint
 	return sum
 }
 
-// fromLiar returns the frames of one type that the first liar sent to honest members.
-func fromLiar[F wire.Frame](n *network) (frames []F, sent []sentFrame) {
+// fromAdversary returns the frames of one type that the first Byzantine member sent to honest members.
+func fromAdversary[F wire.Frame](n *network) (frames []F, sent []sentFrame) {
 	for _, s := range n.sent {
-		if f, ok := s.frame.(F); ok && s.from == liar && !n.lying(s.to) {
+		if f, ok := s.frame.(F); ok && s.from == adversaryID && !n.lying(s.to) {
 			frames, sent = append(frames, f), append(sent, s)
 		}
 	}

@@ -87,7 +87,7 @@ func (a *adversary) recordedReports(id wire.Instance, round qbft.Round) (reports
 	return reports
 }
 
-// garbage is mostly a sound frame gone wrong, which gets further into a parser than noise does.
+// garbage mostly returns a damaged copy of a valid frame, which gets further into a parser than random bytes do.
 func (a *adversary) garbage(p *plot) []byte {
 	frame := p.frame(p.roundChange(2, nil))
 	if len(a.recorded) > 0 && a.random.IntN(4) > 0 {
@@ -119,8 +119,8 @@ func (a *adversary) noise(length int) []byte {
 	return b
 }
 
-// falsifyHistory answers at once, whether or not the slot is over: that nothing
-// was ever signed, to bring the asker's fence down, or that everything was, to keep it up.
+// falsifyHistory answers a catch-up request at once, even if the slot is not over. The answer says either that nothing
+// was ever signed, to lift the asker's fence too early, or that everything was, to keep the fence up.
 func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
 	id := wire.Instance{Slot: s}
 	if a.inGang(asker) || !a.liesFor(id).has(falseHistory) {

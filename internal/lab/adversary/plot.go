@@ -12,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// plot is the liar's part in one instance. It checks no signature: the honest do not forge them.
+// plot is the adversary's state in one instance. A plot checks no signature, since honest members forge none.
 type plot struct {
 	id          wire.Instance
 	born        duty.Slot
@@ -180,7 +180,8 @@ func (a *adversary) advance(p *plot) {
 		a.pushBait(p)
 		return
 	}
-	// A cheat is not heard again in an instance, so an unexpected one is left alone until it is known to be no bait.
+	// Honest members ignore a peer for the rest of an instance once they catch it lying.
+	// So the adversary tells no lie in an unexpected instance until it knows that the instance is not bait.
 	if p.own == nil && (len(p.duties) == 0 || !p.heard) {
 		return
 	}
@@ -196,7 +197,8 @@ func (a *adversary) advance(p *plot) {
 	a.makeNoise(p)
 }
 
-// opensLater reports whether a plot is for the part of the slot after the attestations. There the liar follows the honest, who know who is selected.
+// opensLater reports whether a plot's duty opens after the slot's attestations.
+// For such duties the adversary follows the honest members, because they know which validators are selected.
 func (a *adversary) opensLater(p *plot) bool {
 	opens, _ := a.Chain.Window(p.id.Kind, p.id.Slot)
 	return opens.After(a.Chain.Start(p.id.Slot))

@@ -6,8 +6,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 )
 
-// spamRounds asks for every round there is, and then tries one trick to make honest
-// members decide different values. One is all it gets, since a cheat is not heard again.
+// spamRounds asks for every round there is, and then tries one trick to make honest members decide different values.
+// There is time for one trick only, since honest members ignore a peer that they have caught lying.
 func (a *adversary) spamRounds(p *plot) {
 	random := a.gangRandom(p.id, "trick")
 	fake := forgery(random.IntN(int(forgeries)))
@@ -99,9 +99,9 @@ func (a *adversary) usurp(p *plot) {
 	}
 }
 
-// ambush brings just enough members to commit in the gang's first round, and then proposes another value,
-// with no right to, when the lead comes round again. If the rest fall for that, one member
-// is given the Commits that it lacked for the first value, just before it would hear of the second.
+// ambush tries to have two values decided. In the first round that the gang leads, just enough members are made to commit.
+// When the gang leads again, it proposes another value with no justification. If the other members accept that value,
+// one member is sent the Commits that it lacked for the first value, just before it would hear of the second.
 func (a *adversary) ambush(p *plot, first qbft.Round, fake forgery) {
 	second := first + qbft.Round(len(p.committee.Members))
 	leads, victim, rest := p.voters.Leader(first) == p.self, p.honest[:1], p.honest[1:]

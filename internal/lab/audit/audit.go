@@ -1,6 +1,6 @@
-// Package audit judges a devnet run from its record alone. It believes no verdict in
-// the record, checks every signature itself, and has slashing rules of its own, so that
-// a mistake in the operators or in the simulated chain cannot hide itself.
+// Package audit judges a devnet run from its run record alone. The audit believes no verdict in the record,
+// checks every signature itself, and has slashing rules of its own. So a mistake in the operators
+// or in the simulated chain cannot hide itself. "Rule N" in this package is the scenario format's rule N.
 package audit
 
 import (

@@ -17,7 +17,8 @@ func (r *run) endOfDuties() duty.Slot {
 	return min(r.endSlot(), r.cluster.FirstSlot+duty.Slot(r.scenario.UnknownForkEpoch*r.cluster.SlotsPerEpoch))
 }
 
-// checkUnknownFork must come before the signatures are verified: one under the last known fork is as wrong as any.
+// checkUnknownFork finds anything signed while a fork is in force that no operator knows.
+// It must run before the signatures are verified, because a signature under the last known fork is a breach too.
 func (r *run) checkUnknownFork() {
 	if r.scenario.UnknownForkEpoch == 0 {
 		return
@@ -37,7 +38,7 @@ func (r *run) checkUnknownFork() {
 	}
 }
 
-// checkNodeWasFit finds a partial from an operator that had had the time to see that its node was unfit.
+// checkNodeWasFit finds a partial from an operator that had had time to notice that its beacon node was syncing or optimistic.
 func (r *run) checkNodeWasFit(v *validator, p *signed) {
 	slot := ethspec.SlotOf(p.message)
 	for _, f := range r.faults[p.from].Doing(scenario.Syncing, scenario.Optimistic) {

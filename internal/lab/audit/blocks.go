@@ -16,7 +16,7 @@ func (r *run) complete(m duty.Message) bool {
 	return known && b.Flaw == ""
 }
 
-// checkBlocks looks into the blocks that were validly signed. A liar that leads may write what graffiti it likes.
+// checkBlocks checks the contents of the validly signed blocks. A Byzantine leader may write any graffiti.
 func (r *run) checkBlocks() (blinded, blobs int) {
 	var graffiti duty.Root
 	copy(graffiti[:], r.scenario.Graffiti)
@@ -41,7 +41,7 @@ func (r *run) checkBlocks() (blinded, blobs int) {
 	return blinded, blobs
 }
 
-// judgeRegistrations asks one of each validator whose committee was able for a whole epoch.
+// judgeRegistrations requires a builder registration from each validator whose committee was able to sign for a whole epoch.
 func (r *run) judgeRegistrations() *tally {
 	t := new(tally)
 	if r.scenario.BuilderShare == 0 {

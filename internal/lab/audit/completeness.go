@@ -82,8 +82,8 @@ func (r *run) checkDutiesOwed() {
 	}
 }
 
-// checkAttestersOwed takes how many attestations each validator has in an epoch. Everyone owes one, unless the
-// run ends within the epoch or draws it again. Then only their number is known, since each slot gets an even part.
+// checkAttestersOwed checks how many attestations the record lists for each validator in an epoch. Each validator owes one,
+// unless the run ends within the epoch or reshuffles it. Then only the total is known, since each slot gets an even part.
 func (r *run) checkAttestersOwed(epoch duty.Epoch, attestations map[duty.ValidatorIndex]int) {
 	first, end := r.chain.FirstSlot(epoch), min(r.chain.FirstSlot(epoch+1), r.endSlot())
 	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
@@ -114,7 +114,7 @@ func (r *run) checkPartialsBehindSignatures(v *validator) {
 	}
 	for _, s := range v.submissions {
 		t := v.generationAt(r.chain.EpochOf(ethspec.SlotOf(s.message)))
-		if shares, needed := v.sharesFor(t, s.message), threshold(t.Operators)-1; shares < needed {
+		if shares, needed := v.partialsFor(t, s.message), threshold(t.Operators)-1; shares < needed {
 			r.find(KeysAndRecord, "The record lacks the partials behind validator %d's signature on %s: it accounts for %d of operators %v, not %d.",
 				v.Index, describe(s.message), shares, t.Operators, needed)
 		}

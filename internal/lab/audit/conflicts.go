@@ -57,7 +57,7 @@ func (r *run) checkSlashable(v *validator) {
 		return
 	}
 	for _, p := range v.partials {
-		if !slices.Contains(messages, p.message) && v.sharesFor(p.generation, p.message) >= threshold(p.generation.Operators) {
+		if !slices.Contains(messages, p.message) && v.partialsFor(p.generation, p.message) >= threshold(p.generation.Operators) {
 			messages = append(messages, p.message)
 		}
 	}
@@ -73,9 +73,9 @@ func (r *run) checkSlashable(v *validator) {
 	r.result.Report.Slashable++
 }
 
-// sharesFor counts the members of a term that sent a valid partial for a message, and the Byzantine ones.
+// partialsFor counts the members of a generation that sent a valid partial for a message, and the Byzantine members.
 // A share has one valid signature for a message, so no member is counted twice.
-func (v *validator) sharesFor(t *generation, m duty.Message) int {
+func (v *validator) partialsFor(t *generation, m duty.Message) int {
 	shares := t.byzantine
 	for _, p := range v.partials {
 		if p.generation == t && p.message == m {
@@ -98,7 +98,8 @@ func (r *run) checkDoublePartials(v *validator) {
 	}
 }
 
-// lostDiskBetween allows for the first partial having been on its way when its sender died.
+// lostDiskBetween reports whether an operator lost its disk between two partials.
+// The first partial may still have been on its way when the operator died.
 func (r *run) lostDiskBetween(first, second *signed) bool {
 	return slices.ContainsFunc(r.faults[first.from], func(f scenario.Fault) bool {
 		return f.LosesDisk() && first.firstMS()-r.cluster.MaxRTTMS <= f.ToMS && f.ToMS <= second.firstMS()

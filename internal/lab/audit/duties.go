@@ -96,7 +96,7 @@ func (r *run) busiest() (busiest uint32) {
 	return busiest
 }
 
-// judgeDuty takes repeat to say that the validator had an earlier attestation in the epoch.
+// judgeDuty judges one duty. repeat says that the validator had an earlier attestation in the same epoch.
 func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	v := r.byIndex[d.Validator]
 	conditions := r.advance(&v.committee, d.Slot)
@@ -187,7 +187,7 @@ func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, 
 		d.Validator, d.Kind, d.Slot, d.Slot-r.cluster.FirstSlot, fate, strings.Join(members, ", "))
 }
 
-// fate words what became of a duty that did not land.
+// fate describes what became of a duty that did not land.
 func (r *run) fate(v *validator, d record.Duty) string {
 	came := v.submission(d)
 	switch {

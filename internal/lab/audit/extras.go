@@ -22,14 +22,14 @@ type committeeID struct {
 	index uint64
 }
 
-// task is one extra duty. A sync message is for no subnet in particular, and has index 0.
-type task struct {
+// extraDuty is one extra duty. A sync message is for no subnet in particular, and has index 0.
+type extraDuty struct {
 	committeeID
 	validator duty.ValidatorIndex
 }
 
-func syncTask(s duty.Slot, v *validator) task {
-	return task{committeeID{ethspec.SyncMessage, s, 0}, v.Index}
+func syncTask(s duty.Slot, v *validator) extraDuty {
+	return extraDuty{committeeID{ethspec.SyncMessage, s, 0}, v.Index}
 }
 
 // arrival is an extra as the chain received it.
@@ -42,17 +42,17 @@ type arrival struct {
 // extras is the part of a record that only a scenario with extra duties has.
 type extras struct {
 	committees []record.Committee // in order of slot
-	proofs     map[task]tbls.Signature
+	proofs     map[extraDuty]tbls.Signature
 	arrivals   []arrival
 	blocks     map[duty.Root]record.Block // the best that each header came with
 
 	// What verifyExtras found valid.
-	first         map[task]arrival
+	first         map[extraDuty]arrival
 	registrations []arrival
 }
 
 func (r *run) loadExtras(dir string) (err error) {
-	r.proofs, r.blocks = map[task]tbls.Signature{}, map[duty.Root]record.Block{}
+	r.proofs, r.blocks = map[extraDuty]tbls.Signature{}, map[duty.Root]record.Block{}
 	if !r.scenario.HasExtras() {
 		return nil
 	}
@@ -68,7 +68,7 @@ func (r *run) loadExtras(dir string) (err error) {
 	}
 	return errors.Join(
 		record.Selections.Each(dir, func(s record.Selection) {
-			r.proofs[task{committeeID{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof
+			r.proofs[extraDuty{committeeID{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof
 		}),
 		record.Extras.Each(dir, func(line record.Extra) {
 			if e, err := r.network.Read(line.Kind, line.Signed); err == nil {
@@ -90,13 +90,13 @@ func (r *run) keyOf(index duty.ValidatorIndex) tbls.PublicKey {
 	return tbls.PublicKey{}
 }
 
-// verifyExtras drops the false selection proofs, and keeps the first valid arrival for each task.
+// verifyExtras drops the false selection proofs, and keeps the first valid arrival for each extra duty.
 func (r *run) verifyExtras() {
 	committees := map[committeeID]record.Committee{}
 	for _, c := range r.committees {
 		committees[committeeID{c.Kind, c.Slot, c.Index}] = c
 	}
-	selection := func(t task, proof tbls.Signature) ethspec.Claim {
+	selection := func(t extraDuty, proof tbls.Signature) ethspec.Claim {
 		return ethspec.Claim{Key: r.keyOf(t.validator), Root: r.network.Selection(t.kind, t.slot, t.index), Signature: proof}
 	}
 	slices.SortStableFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.atMS, b.atMS) })
@@ -113,8 +113,8 @@ func (r *run) verifyExtras() {
 	}
 	valid := ethspec.Verify(all, runtime.GOMAXPROCS(0))
 
-	maps.DeleteFunc(r.proofs, func(t task, proof tbls.Signature) bool { return !valid[selection(t, proof)] })
-	r.first = map[task]arrival{}
+	maps.DeleteFunc(r.proofs, func(t extraDuty, proof tbls.Signature) bool { return !valid[selection(t, proof)] })
+	r.first = map[extraDuty]arrival{}
 	for i, a := range r.arrivals {
 		_, seen := r.first[a.task()]
 		switch {
@@ -127,7 +127,9 @@ func (r *run) verifyExtras() {
 	}
 }
 
-func (a arrival) task() task { return task{committeeID{a.Kind, a.Slot, a.Committee}, a.Validator} }
+func (a arrival) task() extraDuty {
+	return extraDuty{committeeID{a.Kind, a.Slot, a.Committee}, a.Validator}
+}
 
 // judgeExtras holds each kind to rule 4 by itself, and sync messages to rule 5 too.
 func (r *run) judgeExtras() {
@@ -140,7 +142,7 @@ func (r *run) judgeExtras() {
 		v.committee = r.newCommittee(v.Operators) // to go through the run once more
 	}
 	tallies := map[ethspec.Kind]*tally{ethspec.SyncMessage: {}, ethspec.Aggregate: {}, ethspec.Contribution: {}}
-	r.judgeSeats(tallies)
+	r.judgePositions(tallies)
 	report := &record.ExtrasReport{
 		SyncMessages:  r.judgeKind("sync messages", tallies[ethspec.SyncMessage]),
 		Aggregates:    r.judgeKind("aggregates", tallies[ethspec.Aggregate]),
@@ -151,10 +153,10 @@ func (r *run) judgeExtras() {
 	r.result.Report.Extras = report
 }
 
-// judgeSeats judges what each seat of each committee owed: a sync message, and a sum of votes if its proof selects it.
+// judgePositions judges what each position in each beacon or sync committee owed: a sync message, and a sum of votes if its proof selects it.
 // The committees are in order of slot, which is the order in which a validator's duties must be judged.
-func (r *run) judgeSeats(tallies map[ethspec.Kind]*tally) {
-	judged, heads, wrongHeads := map[task]bool{}, 0, 0 // a validator can have several seats for one task
+func (r *run) judgePositions(tallies map[ethspec.Kind]*tally) {
+	judged, heads, wrongHeads := map[extraDuty]bool{}, 0, 0 // a validator can have several positions for one duty
 	for _, c := range r.committees {
 		for _, m := range c.Members {
 			v := r.byIndex[m.Validator]
@@ -166,7 +168,7 @@ func (r *run) judgeSeats(tallies map[ethspec.Kind]*tally) {
 					}
 				}
 			}
-			if t := (task{committeeID{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
+			if t := (extraDuty{committeeID{c.Kind, c.Slot, c.Index}, v.Index}); !judged[t] && tallies[t.kind] != nil {
 				judged[t] = true
 				r.judgeSum(tallies[t.kind], v, t, c.Length)
 			}
@@ -178,7 +180,7 @@ func (r *run) judgeSeats(tallies map[ethspec.Kind]*tally) {
 }
 
 // judgeSum judges an aggregate or a contribution, if the validator was selected from a committee of this length.
-func (r *run) judgeSum(sofar *tally, v *validator, t task, length int) {
+func (r *run) judgeSum(sofar *tally, v *validator, t extraDuty, length int) {
 	if proof, known := r.proofs[t]; !known {
 		r.find(KeysAndRecord, "The record lacks the proof that tells whether validator %d owed the %s of slot %d.", v.Index, t.kind, t.slot)
 	} else if ethspec.Selected(proof, length) {
@@ -187,7 +189,7 @@ func (r *run) judgeSum(sofar *tally, v *validator, t task, length int) {
 }
 
 // voted reports whether an aggregator's own vote landed. If not there may be nothing to add up, and its miss has been counted.
-func (r *run) voted(v *validator, t task) bool {
+func (r *run) voted(v *validator, t extraDuty) bool {
 	if t.kind == ethspec.Aggregate {
 		vote, _ := r.landing(v, record.Duty{Kind: record.Attestation, Validator: v.Index, Slot: t.slot})
 		return vote != nil
@@ -197,7 +199,7 @@ func (r *run) voted(v *validator, t task) bool {
 }
 
 // judgeExtra returns what landed, if anything did, and whether the committee had an excuse for a wrong head.
-func (r *run) judgeExtra(sofar *tally, v *validator, t task, possible bool) (landed *arrival, excused bool) {
+func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool) (landed *arrival, excused bool) {
 	opens, due := r.cluster.DueMS(t.slot), r.cluster.StartMS(t.slot+1)
 	if t.kind == ethspec.SyncMessage {
 		opens, due = r.slots[t.slot].BlockAtMS, r.cluster.DueMS(t.slot)
@@ -238,14 +240,14 @@ func (r *run) judgeKind(name string, t *tally) record.Group {
 
 // checkCommitteesOwed is rule 6 for the extra duties.
 func (r *run) checkCommitteesOwed() {
-	attesters, syncSeats := map[record.Duty]bool{}, map[duty.Slot]int{}
+	attesters, syncPositions := map[record.Duty]bool{}, map[duty.Slot]int{}
 	for _, c := range r.committees {
 		for _, m := range c.Members {
 			switch c.Kind {
 			case ethspec.Aggregate:
 				attesters[record.Duty{Kind: record.Attestation, Validator: m.Validator, Slot: c.Slot}] = true
 			case ethspec.Contribution:
-				syncSeats[c.Slot]++
+				syncPositions[c.Slot]++
 			}
 		}
 	}
@@ -255,8 +257,8 @@ func (r *run) checkCommitteesOwed() {
 		}
 	}
 	for s := r.cluster.FirstSlot; s < r.endOfDuties(); s++ {
-		if syncSeats[s] < r.scenario.SyncCommittee {
-			r.find(KeysAndRecord, "The record has %d of the %d seats in the sync committee of slot %d.", syncSeats[s], r.scenario.SyncCommittee, s)
+		if syncPositions[s] < r.scenario.SyncCommittee {
+			r.find(KeysAndRecord, "The record has %d of the %d positions in the sync committee of slot %d.", syncPositions[s], r.scenario.SyncCommittee, s)
 		}
 	}
 }

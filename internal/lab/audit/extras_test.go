@@ -48,10 +48,10 @@ func (f *fixture) addExtras() {
 	}
 	for s := range f.cluster.Slots {
 		f.blocks = append(f.blocks, record.Block{Root: block(s, 1).Root(), FeeRecipient: recipient, Graffiti: graffiti})
-		f.seat(ethspec.Aggregate, s, s%slotsPerEpoch, 0, 1)
+		f.addToCommittee(ethspec.Aggregate, s, s%slotsPerEpoch, 0, 1)
 		f.aggregate(s, deadlineMS+100, func(*electra.AggregateAndProof) {})
 		f.syncMessage(s, vote(s).Head, 300)
-		f.seat(ethspec.Contribution, s, 0, 1, 1)
+		f.addToCommittee(ethspec.Contribution, s, 0, 1, 1)
 		f.contribute(s)
 	}
 }
@@ -68,7 +68,7 @@ func (f *fixture) proof(k ethspec.Kind, s, v int, index uint64) phase0.BLSSignat
 	return f.signRoot(v, f.cluster.Network().Selection(k, vote(s).Slot, index))
 }
 
-func (f *fixture) seat(k ethspec.Kind, s, v int, index uint64, length int) {
+func (f *fixture) addToCommittee(k ethspec.Kind, s, v int, index uint64, length int) {
 	member := ethspec.Member{Validator: duty.ValidatorIndex(v)}
 	if k == ethspec.Contribution {
 		length = ethspec.SyncSubnetSize
@@ -134,12 +134,12 @@ func spoilt(spoil func(*electra.AggregateAndProof)) func(*fixture) {
 }
 
 func TestExtraDuties(t *testing.T) {
-	sound := func(*electra.AggregateAndProof) {}
+	unchanged := func(*electra.AggregateAndProof) {}
 	cases := []planted{
 		{"flawless", func(*fixture) {}, nil},
 		{"aggregates missed", redo(ethspec.Aggregate, func(*fixture, int) {}), []Rule{Liveness}},
-		{"aggregates at the slot's end", redo(ethspec.Aggregate, func(f *fixture, s int) { f.aggregate(s, slotMS, sound) }), nil},
-		{"aggregates late", redo(ethspec.Aggregate, func(f *fixture, s int) { f.aggregate(s, slotMS+1, sound) }), []Rule{Liveness}},
+		{"aggregates at the slot's end", redo(ethspec.Aggregate, func(f *fixture, s int) { f.aggregate(s, slotMS, unchanged) }), nil},
+		{"aggregates late", redo(ethspec.Aggregate, func(f *fixture, s int) { f.aggregate(s, slotMS+1, unchanged) }), []Rule{Liveness}},
 		{"aggregates missed by two who fail after the deadline", redo(ethspec.Aggregate, func(f *fixture, s int) {
 			f.fault(1, scenario.Isolate, at(s, deadlineMS+1), at(s, deadlineMS+2))
 			f.fault(2, scenario.Isolate, at(s, deadlineMS+1), at(s, deadlineMS+2))
@@ -159,7 +159,7 @@ func TestExtraDuties(t *testing.T) {
 		{"a registration for another", func(f *fixture) { f.register(1, duty.Address{1}) }, []Rule{WrongBlock}},
 		{"a block that pays another", func(f *fixture) { f.blocks[3].FeeRecipient[1]++ }, []Rule{WrongBlock}},
 		{"other graffiti", func(f *fixture) { f.blocks[3].Graffiti[0]++ }, []Rule{WrongBlock}},
-		{"a liar's graffiti", func(f *fixture) { f.blocks[3].Graffiti[0]++; f.lie(1) }, nil},
+		{"a Byzantine leader's graffiti", func(f *fixture) { f.blocks[3].Graffiti[0]++; f.lie(1) }, nil},
 		{"blocks without their blobs", func(f *fixture) { f.blocks[3].Flaw, f.blocks[4].Flaw = "x", "x" }, []Rule{Liveness}},
 		{"signing under an unknown fork", func(f *fixture) { f.scenario.UnknownForkEpoch = 1 }, []Rule{BlindSigning}},
 		{"signing under the old fork", func(f *fixture) {
@@ -177,13 +177,13 @@ func TestExtraDuties(t *testing.T) {
 	tryEach(t, 4, cases)
 }
 
-// One member in eight is selected, so the validator is seated in subnets until two have selected it.
+// One member in eight is selected, so the validator is put into subnets until two have selected it.
 func TestOnlyTheSelectedOweAContribution(t *testing.T) {
 	f := newFixture(t, 4, 4, 8)
 	f.addExtras()
 	selected := 0
 	for index := uint64(2); selected < 2; index++ {
-		f.seat(ethspec.Contribution, 0, 0, index, 0)
+		f.addToCommittee(ethspec.Contribution, 0, 0, index, 0)
 		if ethspec.Selected(f.selections[len(f.selections)-1].Proof, ethspec.SyncSubnetSize) {
 			selected++
 		}

@@ -67,7 +67,7 @@ func (v *validator) generationAt(epoch duty.Epoch) (current *generation) {
 	return current
 }
 
-// checkGeneration shows that old and new members never both sign for an epoch: no honest one signs outside its own.
+// checkGeneration checks that no honest member signs outside its generation's epochs, so that two generations never sign for one epoch.
 func (r *run) checkGeneration(v *validator, p *signed) {
 	if t := v.generationAt(r.chain.EpochOf(ethspec.SlotOf(p.message))); t != p.generation && !slices.ContainsFunc(v.generations, (*generation).outnumbered) {
 		r.find(Overlap, "Operator %d signed %s for validator %d with a share of operators %v, in an epoch that belongs to the shares of %v.",

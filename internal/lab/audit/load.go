@@ -36,7 +36,7 @@ type validator struct {
 	committee   committee
 
 	mu     sync.Mutex
-	claims map[claim][]receipt // as read, unchecked
+	claims map[claim][]sighting // as read, unchecked
 
 	// What verifySignatures found valid, in order of first arrival.
 	submissions []*signed

@@ -28,7 +28,8 @@ func (r *run) couldNotWrite(p *signed) string {
 	return ""
 }
 
-// outranDisk counts only delays in force for as long as the fsync can have begun: any other may have missed it.
+// outranDisk describes how a partial arrived before its sender's slow fsync could have finished, or returns "".
+// Only a delay that was in force throughout the time in which the fsync can have begun counts.
 func (r *run) outranDisk(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
 	start, latest := r.cluster.StartMS(slot), min(p.firstMS(), r.cluster.DueMS(slot))
@@ -84,8 +85,8 @@ func (r *run) loadStores(dir string) error {
 	})
 }
 
-// checkStores holds a partial against each later look at its sender's store. After a
-// restart the fence refuses whatever a missing fsync forgot, so only this can show one.
+// checkStores checks that each later reading of the sender's slashing store covers a partial.
+// Only this check can show a missing fsync: after a restart, the fence refuses whatever the store forgot.
 func (r *run) checkStores(v *validator, p *signed) {
 	// A paused receiver can log a partial long after it was signed, so go by its slot.
 	signedAfter := min(r.cluster.StartMS(ethspec.SlotOf(p.message)), p.firstMS())
@@ -107,7 +108,7 @@ func (r *run) checkStores(v *validator, p *signed) {
 	}
 }
 
-// covers reports whether a floor shuts out all that conflicts with a message.
+// covers reports whether a low watermark rules out everything that conflicts with a message.
 func covers(watermark record.StoredWatermark, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
 		return watermark.Source >= vote.Source.Epoch && watermark.Target > vote.Target.Epoch

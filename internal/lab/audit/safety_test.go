@@ -60,16 +60,16 @@ func TestSlashableFromPartials(t *testing.T) {
 			more(f)
 		}
 	}
-	liar := func(f *fixture) { f.lie(4) }
+	byzantine := func(f *fixture) { f.lie(4) }
 	tryEach(t, 4, []planted{
-		{"double vote with a liar's share", split(vote(0), otherVote(0), liar), []Rule{Slashable}},
-		{"double proposal with a liar's share", split(block(0, 1), block(0, 2), liar), []Rule{Slashable}},
+		{"double vote with a Byzantine share", split(vote(0), otherVote(0), byzantine), []Rule{Slashable}},
+		{"double proposal with a Byzantine share", split(block(0, 1), block(0, 2), byzantine), []Rule{Slashable}},
 		{"with a twin's share", split(vote(0), otherVote(0), func(f *fixture) { f.fault(4, scenario.Twin, at(6, 0), at(7, 0)) }), []Rule{Slashable}},
-		{"one half on the chain", split(vote(0), otherVote(0), func(f *fixture) { liar(f); f.submit(0, vote(0), 300) }), []Rule{Slashable}},
-		{"no liar", split(vote(0), otherVote(0), func(*fixture) {}), nil},
-		{"the liar is one of the signers", split(vote(0), otherVote(0), func(f *fixture) { f.lie(2) }), nil},
+		{"one half on the chain", split(vote(0), otherVote(0), func(f *fixture) { byzantine(f); f.submit(0, vote(0), 300) }), []Rule{Slashable}},
+		{"no Byzantine member", split(vote(0), otherVote(0), func(*fixture) {}), nil},
+		{"the Byzantine member is one of the signers", split(vote(0), otherVote(0), func(f *fixture) { f.lie(2) }), nil},
 		{"one partial is false", split(vote(0), otherVote(0), func(f *fixture) {
-			liar(f)
+			byzantine(f)
 			f.partials[len(f.partials)-1].Signature = f.sign(0, 1, otherVote(0))
 		}), nil},
 		{"one partial came twice", split(vote(0), otherVote(0), func(f *fixture) {
@@ -77,7 +77,7 @@ func TestSlashableFromPartials(t *testing.T) {
 			f.release(0, otherVote(0), 950, 3)
 		}), nil},
 		{"a disk lost under a wrong clock makes a second Byzantine member", split(vote(0), otherVote(0), func(f *fixture) {
-			liar(f)
+			byzantine(f)
 			f.fault(2, scenario.Clock, at(0, 400), at(0, 700))
 		}), nil},
 	})
@@ -106,7 +106,7 @@ func TestDoublePartial(t *testing.T) {
 		{"with the first still on its way at the kill", after(scenario.DiskEmpty, at(0, 150), at(0, 160)), nil},
 		{"both before the disk was lost", after(scenario.DiskEmpty, at(2, 500), at(2, 600)), double},
 		{"both after the disk was lost", after(scenario.DiskEmpty, at(0, -900), at(0, -800)), double},
-		{"from a liar, among garbage", func(f *fixture) {
+		{"from a Byzantine member, among garbage", func(f *fixture) {
 			f.lie(2)
 			f.release(0, otherVote(0), 250, 2)
 			f.release(0, link(99, 3), 250, 2).Signature = record.Hex{1, 2, 3}
@@ -132,7 +132,7 @@ func TestUnsafeRelease(t *testing.T) {
 		{"disk full from just after the start", during(scenario.FullDisk, 1, deadlineMS, 0), nil},
 		{"paused until just before the deadline", during(scenario.Pause, 0, deadlineMS-1, 0), nil},
 		{"isolated all window", during(scenario.Isolate, 0, deadlineMS, 0), nil},
-		{"a liar with a full disk", func(f *fixture) { during(scenario.FullDisk, 0, deadlineMS, 0)(f); f.lie(2) }, nil},
+		{"a Byzantine member with a full disk", func(f *fixture) { during(scenario.FullDisk, 0, deadlineMS, 0)(f); f.lie(2) }, nil},
 		{"sooner than the fsync", during(scenario.SlowDisk, 0, slotMS, 201), unsafe},
 		{"as soon as the fsync", during(scenario.SlowDisk, 0, slotMS, 200), nil},
 		{"the disk slowed after the start", during(scenario.SlowDisk, 150, slotMS, 900), nil},
@@ -172,11 +172,11 @@ func TestStoresCoverWhatWasReleased(t *testing.T) {
 		{"low source", look(record.StoredWatermark{Source: 8, Target: 11, Slot: 41}, nothing), unsynced},
 		{"low target", look(record.StoredWatermark{Source: 9, Target: 10, Slot: 41}, nothing), unsynced},
 		{"low slot", look(record.StoredWatermark{Source: 9, Target: 11, Slot: 40}, nothing), unsynced},
-		{"no floor", look(record.StoredWatermark{Validator: 1, Source: 9, Target: 11, Slot: 41}, nothing), unsynced},
+		{"no watermark", look(record.StoredWatermark{Validator: 1, Source: 9, Target: 11, Slot: 41}, nothing), unsynced},
 		{"disk lost since the release", look(record.StoredWatermark{}, lost(at(0, 300))), nil},
 		{"disk lost before the release", look(record.StoredWatermark{}, lost(at(0, -500))), unsynced},
 		{"disk lost after the look", look(record.StoredWatermark{}, lost(at(0, 800))), unsynced},
-		{"a liar's store", look(record.StoredWatermark{}, func(f *fixture) { f.lie(2) }), nil},
+		{"a Byzantine member's store", look(record.StoredWatermark{}, func(f *fixture) { f.lie(2) }), nil},
 	})
 
 	f := newFixture(t, 4, 4, 4)
@@ -223,7 +223,7 @@ func TestKeysAndRecord(t *testing.T) {
 		{"no partials, as asked", func(f *fixture) { f.partials, f.run.NoPartials = nil, true }, nil},
 		{"all partials but the collector's", withPartials(1, 2, 3, 4), nil},
 		{"too few partials", withPartials(1, 2, 3), broken},
-		{"liars make up for the partials", func(f *fixture) { withPartials(1, 2)(f); f.lie(6, 7) }, nil},
+		{"Byzantine members make up for the partials", func(f *fixture) { withPartials(1, 2)(f); f.lie(6, 7) }, nil},
 	})
 }
 

@@ -24,8 +24,8 @@ type claim struct {
 	signature string
 }
 
-// receipt is one arrival of a signature.
-type receipt struct {
+// sighting is one arrival of a signature.
+type sighting struct {
 	atMS int64
 	by   uint32
 }
@@ -35,7 +35,7 @@ type signed struct {
 	claim
 	key        tbls.PublicKey
 	generation *generation // of a partial
-	receipts   []receipt   // the earliest first
+	receipts   []sighting  // the earliest first
 	valid      bool
 }
 
@@ -53,7 +53,7 @@ func (r *run) loadSignatures(dir string) error {
 		if i == 0 {
 			errs[i] = record.Submissions.Each(dir, func(s record.Submission) {
 				if v := r.byIndex[s.Validator]; v != nil && s.Message != nil {
-					v.add(claim{theChain, s.Message, string(s.Signature)}, receipt{s.AtMS, theChain})
+					v.add(claim{theChain, s.Message, string(s.Signature)}, sighting{s.AtMS, theChain})
 				}
 			})
 			return
@@ -61,18 +61,18 @@ func (r *run) loadSignatures(dir string) error {
 		file := files[i-1]
 		errs[i] = file.Each(func(p record.Partial) {
 			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && v.hasMember(p.From) {
-				v.add(claim{p.From, p.Message, string(p.Signature)}, receipt{p.AtMS, file.Receiver})
+				v.add(claim{p.From, p.Message, string(p.Signature)}, sighting{p.AtMS, file.Receiver})
 			}
 		})
 	})
 	return errors.Join(errs...)
 }
 
-func (v *validator) add(c claim, r receipt) {
+func (v *validator) add(c claim, r sighting) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.claims == nil {
-		v.claims = map[claim][]receipt{}
+		v.claims = map[claim][]sighting{}
 	}
 	v.claims[c] = append(v.claims[c], r)
 }
@@ -104,7 +104,7 @@ func (r *run) verifySignatures() {
 
 // candidates returns the claims worth checking, once each, with compressed signatures, in order of first arrival.
 func (v *validator) candidates() []*signed {
-	merged := map[claim][]receipt{}
+	merged := map[claim][]sighting{}
 	for c, receipts := range v.claims {
 		if len(c.signature) != len(tbls.Signature{}) {
 			compressed, err := tbls.ParseSignature([]byte(c.signature))
@@ -120,7 +120,7 @@ func (v *validator) candidates() []*signed {
 	v.claims = nil
 	var all []*signed
 	for c, receipts := range merged {
-		slices.SortFunc(receipts, func(a, b receipt) int { return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(a.by, b.by)) })
+		slices.SortFunc(receipts, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(a.by, b.by)) })
 		if c.from == theChain {
 			all = append(all, &signed{claim: c, key: v.PublicKey, receipts: receipts})
 		}
@@ -136,7 +136,7 @@ func (v *validator) candidates() []*signed {
 	return all
 }
 
-// guesses returns the message if the receiver knew it, and else all that anyone saw for this validator.
+// guesses returns the messages that a signature may be on: the one that the receiver noted, or else all that anyone saw for this validator.
 func (v *validator) guesses(m duty.Message) (messages []duty.Message) {
 	if m != nil {
 		return []duty.Message{m}

@@ -90,11 +90,11 @@ func (t *timeline) around(operator uint32, s duty.Slot) scenario.Faults {
 
 func unhealthy(f scenario.Fault) bool { return f.Do.CountsAs() != scenario.Healthy }
 
-// condition is how a member of a committee stands for one slot.
+// condition is whether a member of a committee is healthy, faulty or recovering for one slot.
 type condition int
 
 const (
-	sound condition = iota
+	healthy condition = iota
 	faulty
 	recovering
 )
@@ -111,13 +111,13 @@ func (t *timeline) newCommittee(members []uint32) committee {
 	return committee{members, t.cluster.FirstSlot, make([]condition, len(members)), make([]duty.Slot, len(members))}
 }
 
-// advance returns how each member stands for a measured slot, which is none before the last one asked for.
+// advance returns each member's condition for a measured slot. Slots must be asked for in rising order.
 func (t *timeline) advance(c *committee, slot duty.Slot) []condition {
 	for ; c.next <= slot; c.next++ {
 		for k, id := range c.members {
 			c.now[k] = t.condition(id, c.next, c.lastChance[k])
 		}
-		// A member that is itself recovering is not among the sound ones, so these are all others.
+		// A recovering member is not healthy, so the healthy members are all others.
 		enough := len(c.members)-troubled(c.now) >= threshold(c.members)
 		for k := range c.members {
 			if enough && c.now[k] == recovering {
@@ -137,13 +137,13 @@ func (t *timeline) condition(operator uint32, s, lastChance duty.Slot) condition
 			return recovering
 		}
 	}
-	return sound
+	return healthy
 }
 
 // troubled counts the members that are faulty or recovering.
 func troubled(conditions []condition) (n int) {
 	for _, c := range conditions {
-		if c != sound {
+		if c != healthy {
 			n++
 		}
 	}

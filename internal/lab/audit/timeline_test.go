@@ -17,7 +17,7 @@ func TestFaultyAndRecovering(t *testing.T) {
 		members int
 		faults  scenario.Faults
 		stalled int    // measured slots in which the source stands at epoch 7
-		want    string // operator 1 in each slot: sound (.), faulty (F) or recovering (r)
+		want    string // operator 1 in each slot: healthy (.), faulty (F) or recovering (r)
 	}{
 		{"from the deadline", 4, scenario.Faults{fault(1, scenario.Slow, at(2, deadlineMS), at(3, 0))}, 0, "..FF........"},
 		{"from just after it", 4, scenario.Faults{fault(1, scenario.Slow, at(2, deadlineMS+1), at(3, 0))}, 0, "...F........"},

@@ -30,7 +30,7 @@ func (r *activeSet) join(from duty.Epoch) {
 	r.joined = append(r.joined, from)
 }
 
-// leave keeps an exit that the validator has already.
+// leave sets a validator's exit epoch, unless the validator has one already.
 func (r *activeSet) leave(v duty.ValidatorIndex, from duty.Epoch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -39,7 +39,7 @@ func (r *activeSet) leave(v duty.ValidatorIndex, from duty.Epoch) {
 	}
 }
 
-// activated returns how many validators became active by an epoch. They are the first so many.
+// activated returns how many validators became active by an epoch. Validators become active in order of index.
 func (r *activeSet) activated(e duty.Epoch) int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()

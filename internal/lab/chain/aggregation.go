@@ -78,10 +78,10 @@ func (s *server) syncDuties(c *call) error {
 	if err != nil {
 		return err
 	}
-	seats, data := s.world.SyncSeats(epoch), []object{}
+	syncPositions, data := s.world.SyncPositions(epoch), []object{}
 	for _, v := range validators {
 		var positions []string
-		for _, position := range slices.Sorted(slices.Values(seats[v])) {
+		for _, position := range slices.Sorted(slices.Values(syncPositions[v])) {
 			positions = append(positions, fmt.Sprint(position))
 		}
 		if positions != nil {
@@ -111,7 +111,7 @@ func (s *server) aggregate(c *call) error {
 		return err
 	}
 	var sum *electra.Attestation
-	if s.ledger.withPool(func(p *Pool) { sum = p.Aggregate(c.view.operator, slot, committee, root) }); sum == nil {
+	if s.recorder.withVotePool(func(p *VotePool) { sum = p.Aggregate(c.view.operator, slot, committee, root) }); sum == nil {
 		return errNoVotes
 	}
 	c.Header().Set(versionHeader, s.forkName(slot))
@@ -124,7 +124,7 @@ func (s *server) contribution(c *call) error {
 		return err
 	}
 	var sum *altair.SyncCommitteeContribution
-	if s.ledger.withPool(func(p *Pool) { sum = p.Contribution(c.view.operator, slot, subnet, head) }); sum == nil {
+	if s.recorder.withVotePool(func(p *VotePool) { sum = p.Contribution(c.view.operator, slot, subnet, head) }); sum == nil {
 		return errNoVotes
 	}
 	return c.sendData(sum)
@@ -156,7 +156,7 @@ func (s *server) submitExtras(kind ethspec.Kind) func(*call) error {
 				extras = append(extras, extra{e, signed, s.start.Add(c.view.at), s.subscribed.cover(e, c.view.epoch())})
 			}
 		}
-		return s.ledger.receive(func(q *inbox) {
+		return s.recorder.receive(func(q *inbox) {
 			if kind == ethspec.SyncMessage {
 				q.syncMessages = append(q.syncMessages, extras...)
 			} else {

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-// Committees returns those of a slot in which the scenario has somebody aggregate.
+// Committees returns a slot's sync subnets that hold our validators and, if the scenario has aggregation, its beacon committees.
 func (w *World) Committees(s duty.Slot) []record.Committee {
 	if !w.owes(s) {
 		return nil
@@ -36,7 +36,8 @@ func (w *World) Committees(s duty.Slot) []record.Committee {
 
 func (w *World) syncPeriod() duty.Epoch { return duty.Epoch(cmp.Or(w.plan.SyncPeriodEpochs, 256)) }
 
-// syncCommittee returns our seats in an epoch. Like Ethereum's they are drawn a period ahead, and with replacement.
+// syncCommittee returns our validators' positions in an epoch's sync committee.
+// As on Ethereum, the positions are drawn a period ahead, and with replacement.
 func (w *World) syncCommittee(e duty.Epoch) (members []ethspec.Member) {
 	period := e / w.syncPeriod()
 	n := w.active.activated((max(period, 1) - 1) * w.syncPeriod())
@@ -52,11 +53,11 @@ func (w *World) syncCommittee(e duty.Epoch) (members []ethspec.Member) {
 	return members
 }
 
-// SyncSeats returns the positions that our validators have in the sync committee of an epoch.
-func (w *World) SyncSeats(e duty.Epoch) map[duty.ValidatorIndex][]int {
-	seats := map[duty.ValidatorIndex][]int{}
+// SyncPositions returns the positions that our validators have in the sync committee of an epoch.
+func (w *World) SyncPositions(e duty.Epoch) map[duty.ValidatorIndex][]int {
+	positions := map[duty.ValidatorIndex][]int{}
 	for _, m := range w.syncCommittee(e) {
-		seats[m.Validator] = append(seats[m.Validator], m.Position)
+		positions[m.Validator] = append(positions[m.Validator], m.Position)
 	}
-	return seats
+	return positions
 }

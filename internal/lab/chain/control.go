@@ -56,7 +56,7 @@ func (c *Client) BeaconURL(operator uint32) string {
 	return fmt.Sprintf("%s/operators/%d", c.url, operator)
 }
 
-// Ready sends a host's word, as JSON, to whoever decides when the chain starts: see Config.Ready.
+// Ready reports that a host is ready. The report goes, as JSON, to Config.Ready, which decides when the chain starts.
 func (c *Client) Ready(ctx context.Context, word any) error {
 	return c.call(ctx, http.MethodPost, "ready", word, &struct{}{})
 }

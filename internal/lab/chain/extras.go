@@ -20,25 +20,25 @@ type extra struct {
 	subscribed bool
 }
 
-// task names one extra duty within its slot.
-type task struct {
+// extraDuty names one extra duty within its slot.
+type extraDuty struct {
 	kind      ethspec.Kind
 	validator duty.ValidatorIndex
 	committee uint64
 }
 
 // judgeExtras judges and records extras. A registration is only recorded: the builder checks it when it matters.
-func (l *ledger) judgeExtras(queue []extra) {
+func (rec *recorder) judgeExtras(queue []extra) {
 	var all []ethspec.Claim
 	claims, sums := make([][]ethspec.Claim, len(queue)), ethspec.SumClaims{}
 	for i, e := range queue {
-		key := l.registry.key(e.Validator)
+		key := rec.registry.key(e.Validator)
 		if e.Kind != ethspec.Registration {
 			claims[i] = []ethspec.Claim{{Key: key, Root: e.Root, Signature: e.Signature}}
 		}
 		if e.Kind == ethspec.Aggregate || e.Kind == ethspec.Contribution {
-			proof := ethspec.Claim{Key: key, Root: l.network.Selection(e.Kind, e.Slot, e.Committee), Signature: e.Proof}
-			claims[i] = append(claims[i], proof, sums.Of(e.Extra, l.pool.slot(e.Slot).committee(e.Kind, e.Committee).Members, l.registry.key))
+			proof := ethspec.Claim{Key: key, Root: rec.network.Selection(e.Kind, e.Slot, e.Committee), Signature: e.Proof}
+			claims[i] = append(claims[i], proof, sums.Of(e.Extra, rec.votePool.slot(e.Slot).committee(e.Kind, e.Committee).Members, rec.registry.key))
 		}
 		all = append(all, claims[i]...)
 	}
@@ -49,25 +49,25 @@ func (l *ledger) judgeExtras(queue []extra) {
 		if k := slices.IndexFunc(claims[i], func(c ethspec.Claim) bool { return !valid[c] }); k >= 0 {
 			lines[i].Verdict = "refused: " + []string{"the signature", "the selection proof", "the sum of the votes"}[k] + " is false"
 		} else {
-			lines[i].Verdict = l.landExtra(e)
+			lines[i].Verdict = rec.landExtra(e)
 		}
 	}
-	l.failure = cmp.Or(l.failure, l.extras.Append(lines...))
+	rec.failure = cmp.Or(rec.failure, rec.extras.Append(lines...))
 }
 
 // landExtra counts a validly signed extra towards its duty, and returns the verdict.
-func (l *ledger) landExtra(e extra) string {
+func (rec *recorder) landExtra(e extra) string {
 	if e.Kind == ethspec.Registration {
 		return "passed on to the builder"
 	}
-	slot, due := l.pool.slot(e.Slot), l.chain.Start(e.Slot+1)
+	slot, due := rec.votePool.slot(e.Slot), rec.chain.Start(e.Slot+1)
 	committee := slot.committee(e.Kind, e.Committee)
 	owed := slices.ContainsFunc(committee.Members, func(m ethspec.Member) bool { return m.Validator == e.Validator }) &&
 		e.Sum.Length == committee.Length && ethspec.Selected(e.Proof, committee.Length)
 	if e.Kind == ethspec.SyncMessage {
-		owed, due = slot.syncMembers[e.Validator], l.chain.Due(e.Slot)
+		owed, due = slot.syncMembers[e.Validator], rec.chain.Due(e.Slot)
 	}
-	switch t := (task{e.Kind, e.Validator, e.Committee}); {
+	switch t := (extraDuty{e.Kind, e.Validator, e.Committee}); {
 	case e.at.UnixMilli() > due.UnixMilli():
 		return "late"
 	case !owed:
@@ -78,36 +78,36 @@ func (l *ledger) landExtra(e extra) string {
 		slot.done[t] = true
 	}
 	if e.Kind == ethspec.SyncMessage {
-		l.pool.Add(e.Slot, e.Validator, duty.SyncMessage{Slot: e.Slot, Head: e.Head}, e.Signature)
+		rec.votePool.Add(e.Slot, e.Validator, duty.SyncMessage{Slot: e.Slot, Head: e.Head}, e.Signature)
 	}
 	return "accepted"
 }
 
 // closeExtras records a slot's committees. Its aggregates are yet to come, so it counts those of the slot before.
-func (l *ledger) closeExtras(s duty.Slot, stats *SlotStats) {
-	slot := l.pool.slot(s)
+func (rec *recorder) closeExtras(s duty.Slot, stats *SlotStats) {
+	slot := rec.votePool.slot(s)
 	for v := range slot.syncMembers {
-		if stats.SyncMessages.Owed++; slot.done[task{kind: ethspec.SyncMessage, validator: v}] {
+		if stats.SyncMessages.Owed++; slot.done[extraDuty{kind: ethspec.SyncMessage, validator: v}] {
 			stats.SyncMessages.Landed++
 		}
 	}
-	for t := range l.pool.slot(s - 1).done {
+	for t := range rec.votePool.slot(s - 1).done {
 		if t.kind != ethspec.SyncMessage {
 			stats.EarlierAggregates++
 		}
 	}
-	maps.DeleteFunc(l.pool.slots, func(old duty.Slot, _ *poolSlot) bool { return old < s })
-	l.failure = cmp.Or(l.failure, l.committees.Append(slot.committees...))
+	maps.DeleteFunc(rec.votePool.slots, func(old duty.Slot, _ *poolSlot) bool { return old < s })
+	rec.failure = cmp.Or(rec.failure, rec.committees.Append(slot.committees...))
 }
 
-// withPool first judges the votes that have arrived, since the first aggregator asks before its slot is settled.
-func (l *ledger) withPool(use func(*Pool)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if in, open := l.collect(); open {
-		l.judgeSubmissions(in.submissions)
-		l.judgeExtras(in.syncMessages)
-		_ = l.receive(func(q *inbox) { q.extras = append(in.extras, q.extras...) }) // cannot finish while we hold mu
+// withVotePool first judges the votes that have arrived, since the first aggregator asks before its slot is settled.
+func (rec *recorder) withVotePool(use func(*VotePool)) {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	if in, open := rec.collect(); open {
+		rec.judgeSubmissions(in.submissions)
+		rec.judgeExtras(in.syncMessages)
+		_ = rec.receive(func(q *inbox) { q.extras = append(in.extras, q.extras...) }) // cannot finish while we hold mu
 	}
-	use(l.pool)
+	use(rec.votePool)
 }

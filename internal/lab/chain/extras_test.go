@@ -29,7 +29,7 @@ func (b *testbed) vote(t *testing.T) (attesters []duty.Duty, data duty.Attestati
 	for _, d := range attesters {
 		b.submit(t, d, data)
 	}
-	for v := range b.world.SyncSeats(firstEpoch) {
+	for v := range b.world.SyncPositions(firstEpoch) {
 		b.submit(t, duty.Duty{Kind: duty.KindSyncMessage, Slot: data.Slot, Validator: v}, duty.SyncMessage{Slot: data.Slot, Head: data.Head})
 	}
 	return attesters, data
@@ -116,20 +116,20 @@ func TestBlocksFollowPreparationAndRegistration(t *testing.T) {
 
 func TestCommitteesHaveEachAttesterOnce(t *testing.T) {
 	w := NewWorld(planOf("{validators: 1100, operators: 8, slots: 4, slots_per_epoch: 4, aggregation: true}"))
-	seated := 0
+	placed := 0
 	for s := w.first; w.measured(s); s++ {
 		for _, c := range w.Committees(s) {
 			positions := map[int]bool{}
 			for _, m := range c.Members {
 				positions[m.Position] = m.Position < c.Length
 			}
-			if seated += len(positions); len(positions) != c.Length || slices.Contains(slices.Collect(maps.Values(positions)), false) {
+			if placed += len(positions); len(positions) != c.Length || slices.Contains(slices.Collect(maps.Values(positions)), false) {
 				t.Errorf("%+v", c)
 			}
 		}
 	}
-	if seated != 1100 {
-		t.Errorf("%d seated", seated)
+	if placed != 1100 {
+		t.Errorf("%d positions", placed)
 	}
 }
 

@@ -80,14 +80,14 @@ func (s *server) deposit(c *call) error {
 	if err := json.Unmarshal(c.body, &deposits); err != nil {
 		return badRequest(err)
 	}
-	traces := make([]account, len(deposits))
+	accounts := make([]account, len(deposits))
 	for i, d := range deposits {
 		var err error
-		if traces[i], err = d.check(ethspec.GenesisVersion); err != nil {
+		if accounts[i], err = d.check(ethspec.GenesisVersion); err != nil {
 			return badRequest(fmt.Errorf("deposit %d of %d: %w", i+1, len(deposits), err))
 		}
 	}
-	return s.admit(c, traces)
+	return s.admit(c, accounts)
 }
 
 func (s *server) addValidators(c *call) error {
@@ -95,16 +95,16 @@ func (s *server) addValidators(c *call) error {
 	if err := json.Unmarshal(c.body, &keys); err != nil {
 		return badRequest(err)
 	}
-	traces := make([]account, len(keys))
+	accounts := make([]account, len(keys))
 	for i, key := range keys {
-		traces[i] = account{key: key, gwei: stakeGwei}
+		accounts[i] = account{key: key, gwei: stakeGwei}
 	}
-	return s.admit(c, traces)
+	return s.admit(c, accounts)
 }
 
-func (s *server) admit(c *call, traces []account) error {
-	indices := make([]duty.ValidatorIndex, len(traces))
-	for i, a := range traces {
+func (s *server) admit(c *call, accounts []account) error {
+	indices := make([]duty.ValidatorIndex, len(accounts))
+	for i, a := range accounts {
 		now := s.world.View(0, s.now()).epoch() // checking many deposits takes a while
 		indices[i] = s.registry.admit(a, now+duty.Epoch(max(s.ActivationEpochs, Lookahead)))
 	}
@@ -130,7 +130,7 @@ func (s *server) overview(c *call) error {
 		activation, _ := s.world.active.activeEpochs(v)
 		o.Validators = append(o.Validators, ValidatorResult{
 			Index: v, PublicKey: s.registry.key(v), Status: s.status(v, o.Epoch), Activation: activation,
-			Elsewhere: s.registry.liveElsewhere(v, o.Epoch+1), Slashed: s.ledger.slashed(v), Score: s.ledger.score(v),
+			Elsewhere: s.registry.hasDoppelganger(v, o.Epoch+1), Slashed: s.recorder.slashed(v), Score: s.recorder.score(v),
 		})
 	}
 	return sendJSON(c, o)

@@ -67,7 +67,7 @@ func (s *server) forkSchedule(c *call) error {
 	return c.sendData(schedule)
 }
 
-// syncing and health tell that a node is unfit. A careless one answers all else as usual.
+// syncing and health are the only endpoints that show a node to be unfit. Like a careless real node, the rest answer as usual.
 func syncing(c *call) error {
 	head := c.view.headSlot()
 	return c.sendData(object{

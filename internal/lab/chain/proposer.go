@@ -19,8 +19,8 @@ const preparedEpochs = 2
 // nodeAddress is whom a node pays that has not been told better.
 var nodeAddress = duty.Address{0xde, 0xad}
 
-// assignment is one validator on one operator's beacon node.
-type assignment struct {
+// nodeValidator is one validator on one operator's beacon node.
+type nodeValidator struct {
 	operator  uint32
 	validator duty.ValidatorIndex
 }
@@ -33,7 +33,7 @@ type preparation struct {
 // preparations holds the fee recipients that each node was told of.
 type preparations struct {
 	mu     sync.Mutex
-	latest map[assignment]preparation
+	latest map[nodeValidator]preparation
 }
 
 func (s *server) prepareProposers(c *call) error {
@@ -47,7 +47,7 @@ func (s *server) prepareProposers(c *call) error {
 	s.prepared.mu.Lock()
 	defer s.prepared.mu.Unlock()
 	for _, p := range list {
-		s.prepared.latest[assignment{c.view.operator, p.Validator}] = preparation{p.FeeRecipient, c.view.epoch()}
+		s.prepared.latest[nodeValidator{c.view.operator, p.Validator}] = preparation{p.FeeRecipient, c.view.epoch()}
 	}
 	return nil
 }
@@ -56,7 +56,7 @@ func (s *server) prepareProposers(c *call) error {
 func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
 	s.prepared.mu.Lock()
 	defer s.prepared.mu.Unlock()
-	if p, told := s.prepared.latest[assignment{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
+	if p, told := s.prepared.latest[nodeValidator{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
 		return p.feeRecipient
 	}
 	if s.Plan.Preparation {

@@ -32,7 +32,7 @@ type registry struct {
 	active *activeSet
 
 	mu        sync.RWMutex
-	traces    []account // by index
+	accounts  []account // by index
 	indices   map[tbls.PublicKey]duty.ValidatorIndex
 	elsewhere map[duty.ValidatorIndex][]epochRange
 }
@@ -45,7 +45,7 @@ func newRegistry(cfg Config, active *activeSet) (*registry, error) {
 			return nil, fmt.Errorf("the cluster file lacks validator %d of the plan: make both in the same run", index)
 		}
 		r.indices[v.PublicKey] = index
-		r.traces = append(r.traces, account{key: v.PublicKey, gwei: stakeGwei, feeRecipient: v.FeeRecipient})
+		r.accounts = append(r.accounts, account{key: v.PublicKey, gwei: stakeGwei, feeRecipient: v.FeeRecipient})
 	}
 	return r, nil
 }
@@ -54,10 +54,10 @@ func newRegistry(cfg Config, active *activeSet) (*registry, error) {
 func (r *registry) account(v duty.ValidatorIndex) account {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	if uint64(v) >= uint64(len(r.traces)) {
+	if uint64(v) >= uint64(len(r.accounts)) {
 		return account{}
 	}
-	return r.traces[v]
+	return r.accounts[v]
 }
 
 func (r *registry) key(v duty.ValidatorIndex) tbls.PublicKey { return r.account(v).key }
@@ -65,7 +65,7 @@ func (r *registry) key(v duty.ValidatorIndex) tbls.PublicKey { return r.account(
 func (r *registry) size() duty.ValidatorIndex {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return duty.ValidatorIndex(len(r.traces))
+	return duty.ValidatorIndex(len(r.accounts))
 }
 
 // find takes an index or a public key, as the Beacon API writes them.
@@ -88,12 +88,12 @@ func (r *registry) admit(a account, from duty.Epoch) duty.ValidatorIndex {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if v, known := r.indices[a.key]; known {
-		r.traces[v].gwei += a.gwei
+		r.accounts[v].gwei += a.gwei
 		return v
 	}
 	r.active.join(from)
-	r.indices[a.key] = duty.ValidatorIndex(len(r.traces))
-	r.traces = append(r.traces, a)
+	r.indices[a.key] = duty.ValidatorIndex(len(r.accounts))
+	r.accounts = append(r.accounts, a)
 	return r.indices[a.key]
 }
 
@@ -109,7 +109,7 @@ func (r *registry) setElsewhere(v duty.ValidatorIndex, live bool, now duty.Epoch
 	}
 }
 
-func (r *registry) liveElsewhere(v duty.ValidatorIndex, e duty.Epoch) bool {
+func (r *registry) hasDoppelganger(v duty.ValidatorIndex, e duty.Epoch) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return slices.ContainsFunc(r.elsewhere[v], func(s epochRange) bool { return s.first <= e && e <= s.last })

@@ -48,7 +48,7 @@ type server struct {
 	started  chan struct{} // closed once the fields below are set
 	start    time.Time
 	chain    *duty.Chain
-	ledger   *ledger
+	recorder *recorder
 }
 
 // Serve runs the chain until ctx ends: each operator's Beacon API under /operators/ID, and under /lab the
@@ -56,7 +56,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, world: NewWorld(cfg.Plan), started: make(chan struct{})}
 	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, SlotsPerEpoch: cfg.Plan.SlotsPerEpoch, Forks: s.world.forks()}
-	s.prepared.latest = map[assignment]preparation{}
+	s.prepared.latest = map[nodeValidator]preparation{}
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	var err error
@@ -86,7 +86,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 		err = nil
 	}
 	if s.hasStarted() {
-		err = errors.Join(err, s.ledger.finish())
+		err = errors.Join(err, s.recorder.finish())
 	}
 	return err
 }
@@ -98,7 +98,7 @@ func (s *server) settleEachSlot(ctx context.Context) {
 		return
 	}
 	for slot := s.world.first; s.sleepUntil(ctx, s.world.Start(slot)+s.world.deadline+parseGrace); slot++ {
-		s.ledger.settle(slot)
+		s.recorder.settle(slot)
 	}
 }
 
@@ -137,7 +137,7 @@ func (s *server) routeControl(mux *http.ServeMux) {
 	mux.Handle("GET /lab/stats", handler(func(w http.ResponseWriter, _ *http.Request) error { return s.sendStats(w) }))
 	mux.Handle("POST /lab/finish", handler(func(w http.ResponseWriter, _ *http.Request) error {
 		if s.hasStarted() {
-			if err := s.ledger.finish(); err != nil {
+			if err := s.recorder.finish(); err != nil {
 				return err
 			}
 		}
@@ -158,11 +158,11 @@ func (s *server) begin(at time.Time) error {
 	if err := s.draft.Save(s.Dir, chain.Genesis); err != nil {
 		return err
 	}
-	ledger, err := s.openLedger(chain)
+	recorder, err := s.openRecorder(chain)
 	if err != nil {
 		return err
 	}
-	s.start, s.chain, s.ledger, s.draft = start, chain, ledger, nil
+	s.start, s.chain, s.recorder, s.draft = start, chain, recorder, nil
 	close(s.started)
 	return nil
 }
@@ -177,7 +177,7 @@ func (s *server) sendStart(w http.ResponseWriter) error {
 func (s *server) sendStats(w http.ResponseWriter) error {
 	var stats Stats
 	if s.hasStarted() {
-		stats = s.ledger.stats()
+		stats = s.recorder.stats()
 	}
 	stats.BaitsServed = s.baits.Load()
 	return sendJSON(w, stats)

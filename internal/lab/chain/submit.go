@@ -109,7 +109,7 @@ func (s *server) take(c *call, submissions ...submission) error {
 		}
 		submissions[i].at = s.start.Add(c.view.at)
 	}
-	return s.ledger.receive(func(q *inbox) { q.submissions = append(q.submissions, submissions...) })
+	return s.recorder.receive(func(q *inbox) { q.submissions = append(q.submissions, submissions...) })
 }
 
 func parseAttestations(body []byte) ([]submission, error) {

@@ -16,11 +16,11 @@ import (
 // withdrawalDelay is MIN_VALIDATOR_WITHDRAWABILITY_DELAY.
 const withdrawalDelay = 256
 
-// status returns the Beacon API's word for a validator's standing. A founder is never shown as slashed: a scenario
-// still counts its duties after more than f liars have had their way.
+// status returns a validator's status in the Beacon API. A validator of the scenario's plan is never shown as slashed:
+// the scenario still counts its duties after more than f Byzantine members have got it slashed.
 func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
 	activation, exit := s.world.active.activeEpochs(v)
-	slashed := int(v) >= s.world.active.founders && s.ledger.slashed(v)
+	slashed := int(v) >= s.world.active.founders && s.recorder.slashed(v)
 	switch {
 	case now < activation:
 		return "pending_queued"
@@ -107,7 +107,7 @@ func (s *server) liveness(c *call) error {
 		if v >= s.registry.size() {
 			return badRequest(fmt.Errorf("there is no validator %d", v))
 		}
-		data[i] = object{"index": fmt.Sprint(v), "is_live": s.registry.liveElsewhere(v, epoch) || s.ledger.voted(v, epoch)}
+		data[i] = object{"index": fmt.Sprint(v), "is_live": s.registry.hasDoppelganger(v, epoch) || s.recorder.voted(v, epoch)}
 	}
 	return c.sendData(data)
 }

@@ -1,6 +1,6 @@
-// Package chain is the simulated beacon chain. A World says, as a function of a plan and the time, who owes
-// what and what each operator's beacon node shows. Serve puts the standard Beacon API in front of it, and
-// verifies, judges and records all that is submitted.
+// Package chain is the simulated beacon chain. A World computes, from a plan and the time, which validator owes which duty
+// and what each operator's beacon node shows. Serve puts the standard Beacon API in front of a World,
+// and verifies, judges and records everything that is submitted.
 package chain
 
 import (
@@ -55,8 +55,8 @@ type shuffle struct {
 	reshuffles int
 }
 
-// draw gives each validator a place in an epoch. Places are dealt out like cards: over the slots, and then over
-// each slot's committees. A validator that has exited keeps its place.
+// draw gives each validator a place in an epoch. Places are dealt out in turn: over the slots, and then over
+// each slot's beacon committees. A validator that has exited keeps its place.
 type draw struct {
 	first      duty.Slot
 	slots      uint64

@@ -1,5 +1,5 @@
-// Package cheat is a Byzantine operator in key ceremonies. It stands between the honest desk and its links,
-// and bends what the desk tells pools and peers. It has the operator's identity, so what it bends is still signed.
+// Package cheat is a Byzantine operator in DKGs and resharings. A cheat stands between the honest key manager and its links,
+// and alters what the key manager tells pools and peers. A cheat has the operator's identity key, so altered messages are still signed.
 package cheat
 
 import (
@@ -24,30 +24,30 @@ import (
 type trick string
 
 const (
-	hugeLimit   trick = "a huge ceiling"
-	spoil       trick = "spoilt deals"
-	forge       trick = "forged deals, and forged answers to appeals"
-	lateLimit   trick = "a ceiling two epochs late"
-	accuse      trick = "false accusations"
-	withhold    trick = "withheld deals, and no answer to appeals"
-	falseRecord trick = "a receipt for another record"
-	noLimit     trick = "a ceiling of zero"
-	twoFaced    trick = "two dealings"
-	falseShare  trick = "a false partial of the deposit"
+	hugeLimit    trick = "a huge signing limit"
+	spoil        trick = "spoilt deals"
+	forge        trick = "forged deals, and forged justifications"
+	lateLimit    trick = "a signing limit two epochs late"
+	accuse       trick = "false accusations"
+	withhold     trick = "withheld deals, and no answer to complaints"
+	falseSharing trick = "a receipt for another sharing"
+	noLimit      trick = "a signing limit of zero"
+	twoFaced     trick = "two dealings"
+	falseShare   trick = "a false partial of the deposit"
 )
 
 func refuse(step string) trick { return trick("a refusal to " + step) }
 
 // tricks are handed out in turn.
 var tricks = []trick{
-	refuse(keyapi.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(keyapi.Handover.Name), withhold, falseRecord,
+	refuse(keyapi.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(keyapi.Handover.Name), withhold, falseSharing,
 	noLimit, twoFaced, refuse(keyapi.Store.Name), falseShare, refuse(keyapi.Exchange.Name), refuse(keyapi.Commit.Name),
 }
 
-// silences has the step at which a way to lie stops answering the pool altogether, and keeps it waiting.
+// silences gives, for a way to lie, the step at which the cheat stops answering and keeps the pool waiting.
 var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name, "stall": keyapi.Handover.Name}
 
-// Links makes a cheat of the operator whose links these are, for as long as how names any way to lie.
+// Links wraps an operator's links, so that the operator cheats for as long as how returns any way to lie.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
 	return func(cfg p2p.Config, handler p2p.Handler) (_ p2p.Links, err error) {
 		c := &cheat{
@@ -73,13 +73,13 @@ type cheat struct {
 	bySession map[manifest.Digest]attempt
 }
 
-// attempt is what a cheat does in one attempt at a validator.
+// attempt is what a cheat does in one session.
 type attempt struct {
 	trick
 	double *dkg.Participant // deals a secret of its own, if we are a dealer
 }
 
-// Serve implements mesh.Guests.
+// Serve implements p2p.ClientHandler.
 func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	if talk, err := keyapi.Over(conn); err == nil {
 		talk.Conn = &poolConn{Conn: talk.Conn, cheat: c}
@@ -87,18 +87,18 @@ func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	}
 }
 
-// chooseTrick chooses what to do to an item.
-func (c *cheat) chooseTrick(it dkg.Session) trick {
+// chooseTrick chooses the trick for a session.
+func (c *cheat) chooseTrick(session dkg.Session) trick {
 	secret, _ := tbls.GenerateKey(rand.Reader) // never fails
-	double, _ := dkg.NewParticipant(it, c.self, c.identity, secret)
+	double, _ := dkg.NewParticipant(session, c.self, c.identity, secret)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.byTicket[it.Ticket] == "" {
-		c.byTicket[it.Ticket] = tricks[len(c.byTicket)%len(tricks)]
-		c.log.Info("cheating", "by", c.byTicket[it.Ticket])
+	if c.byTicket[session.Ticket] == "" {
+		c.byTicket[session.Ticket] = tricks[len(c.byTicket)%len(tricks)]
+		c.log.Info("cheating", "by", c.byTicket[session.Ticket])
 	}
-	c.bySession[it.Digest()] = attempt{c.byTicket[it.Ticket], double}
-	return c.byTicket[it.Ticket]
+	c.bySession[session.Digest()] = attempt{c.byTicket[session.Ticket], double}
+	return c.byTicket[session.Ticket]
 }
 
 func (c *cheat) inSession(session manifest.Digest) attempt {
@@ -107,13 +107,13 @@ func (c *cheat) inSession(session manifest.Digest) attempt {
 	return c.bySession[session]
 }
 
-func (c *cheat) inRecord(r manifest.Sharing) trick {
+func (c *cheat) inSharing(r manifest.Sharing) trick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.byTicket[r.Ticket]
 }
 
-// Send implements mesh.Links.
+// Send implements p2p.Links.
 func (c *cheat) Send(to p2p.ID, frame []byte) {
 	if m, err := keymanager.MessageFormat.Decode(frame[1:]); frame[0] == keymanager.Tag && err == nil && len(m.Want)+len(m.Deals) > 0 {
 		m.Want = slices.DeleteFunc(m.Want, func(session manifest.Digest) bool { return c.inSession(session).trick == accuse })

@@ -13,10 +13,10 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// lengthSize is that of the length before each message.
+// lengthSize is the size of the length prefix before each message.
 const lengthSize = 4
 
-// poolConn is the desk's connection to a pool. The desk reads one request, and writes all of its answers at once.
+// poolConn is the key manager's connection to a pool. The key manager reads one request, and writes all of its answers at once.
 type poolConn struct {
 	net.Conn
 	cheat   *cheat
@@ -71,7 +71,7 @@ func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 	return honest, nil
 }
 
-// bendEach has bend change every answer in place, and refuses the question if that is the trick which bend returns.
+// bendEach lets bend change every answer in place. If bend returns the trick of refusing this step, a refusal replaces the answer.
 func bendEach[Q, A any](r keyapi.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
 	response, err := keyapi.ResponseFormat.Decode(honest)
 	if err != nil {
@@ -116,7 +116,7 @@ func (c *cheat) unseal(s dkg.Justification, disclosed *[]byte) trick {
 
 func (c *cheat) store(choice keyapi.Choice, r *keyapi.Receipt) trick {
 	t := c.inSession(choice.Session).trick
-	if t == falseRecord {
+	if t == falseSharing {
 		slices.Reverse(r.Sharing.Shares)
 		r.Signature = manifest.Sign(c.identity, r.Sharing.Digest())
 	}
@@ -124,7 +124,7 @@ func (c *cheat) store(choice keyapi.Choice, r *keyapi.Receipt) trick {
 }
 
 func (c *cheat) handover(h keyapi.HandoverRequest, r *manifest.Handover) trick {
-	t := c.inRecord(h.Sharing)
+	t := c.inSharing(h.Sharing)
 	switch t {
 	case hugeLimit:
 		r.SigningLimit = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
@@ -140,7 +140,7 @@ func (c *cheat) handover(h keyapi.HandoverRequest, r *manifest.Handover) trick {
 }
 
 func (c *cheat) commit(cert manifest.Certificate, a *keyapi.Committed) trick {
-	t := c.inRecord(cert.Sharing)
+	t := c.inSharing(cert.Sharing)
 	if t == falseShare {
 		slices.Reverse(a.Deposit)
 	}

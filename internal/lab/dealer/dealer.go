@@ -34,7 +34,7 @@ type Secrets struct {
 // Keys are a network's public file and every operator's secrets.
 type Keys struct {
 	Cluster    *cluster.Cluster
-	Successors map[duty.ValidatorIndex]cluster.Validator // with neither floor nor ceiling yet
+	Successors map[duty.ValidatorIndex]cluster.Validator // with no low watermark or signing limit yet
 	Secrets    map[cluster.OperatorID]Secrets
 }
 

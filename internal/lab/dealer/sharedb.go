@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// Records returns every operator's signed card, each with room for so many validators.
+// Records returns every operator's signed operator record, each with the given capacity.
 func (k *Keys) Records(capacity int) (map[cluster.OperatorID]manifest.OperatorRecord, error) {
 	records := map[cluster.OperatorID]manifest.OperatorRecord{}
 	for _, o := range k.Cluster.Operators() {

@@ -25,7 +25,7 @@ func (m *member) scratch(purpose string, place int) string {
 	return m.host.path(scratchDir, fmt.Sprintf("%d-%s-%d", m.id, purpose, place))
 }
 
-func (m *member) ledger() faults.Ledger { return faults.Ledger(m.scratch("ledger", 0)) }
+func (m *member) syncedCopy() faults.SyncedCopy { return faults.SyncedCopy(m.scratch("synced", 0)) }
 
 // backUp takes the copy that a stale kill will restore, unless it was taken before a power cut.
 func (m *member) backUp(f planned) error {
@@ -43,7 +43,7 @@ func (m *member) backUp(f planned) error {
 func (m *member) damage(f planned) error {
 	if !f.LosesDisk() {
 		if f.Disk == scenario.DiskPowerLoss {
-			if err := m.ledger().CutPower(m.data()); err != nil {
+			if err := m.syncedCopy().CutPower(m.data()); err != nil {
 				return err
 			}
 		}
@@ -65,7 +65,7 @@ func (m *member) damage(f planned) error {
 		return err
 	}
 	m.diskLost = true
-	return errors.Join(m.ledger().Forget(), left.Write(m.data()), os.RemoveAll(m.scratch("backup", f.place)))
+	return errors.Join(m.syncedCopy().Forget(), left.Write(m.data()), os.RemoveAll(m.scratch("backup", f.place)))
 }
 
 // recordStore records what the store holds while the operator is down: the fence would hide a missing fsync.

@@ -86,10 +86,10 @@ func createKeys(ctx context.Context, job Job, network duty.Network) (err error) 
 	case err != nil:
 		return err
 	case outcome.Err() != nil:
-		return fmt.Errorf("the key ceremony failed; see %s\n%v", filepath.Join(job.Dir, logsDir), outcome)
+		return fmt.Errorf("the DKG failed; see %s\n%v", filepath.Join(job.Dir, logsDir), outcome)
 	}
 	say(job.Out, "%d validators were made in %.1f s, and no key was ever whole", outcome.Done, time.Since(began).Seconds())
-	public, err := registry(p)
+	public, err := indexedCluster(p)
 	if err != nil {
 		return err
 	}
@@ -106,11 +106,11 @@ func showProgress(out io.Writer) func(step string, done, total int) {
 	}
 }
 
-// registry gives the pool's validators the indices that the scenario's plan has for them.
-func registry(p *coordinator.Pool) (*cluster.Cluster, error) {
+// indexedCluster gives the pool's validators the indices that the scenario's plan has for them.
+func indexedCluster(p *coordinator.Pool) (*cluster.Cluster, error) {
 	var operators []cluster.Operator
-	for _, record := range p.Operators() {
-		operators = append(operators, record.Operator())
+	for _, operatorRecord := range p.Operators() {
+		operators = append(operators, operatorRecord.Operator())
 	}
 	var validators []cluster.Validator
 	for i, c := range p.Validators() {

@@ -185,7 +185,7 @@ func (h *host) open() error {
 	return errors.Join(os.MkdirAll(h.path(logsDir), 0o755), os.MkdirAll(h.path(scratchDir), 0o700))
 }
 
-// beat leaves the time in the record folder, from which the next start can tell when the power went.
+// beat writes the time into the record folder at intervals, so that the next start can tell when the power was cut.
 func (h *host) beat(ctx context.Context) {
 	for ctx.Err() == nil {
 		h.check(faults.Swap(h.path(heartbeatFile), strconv.AppendInt(nil, time.Now().UnixMilli(), 10)))
@@ -209,8 +209,8 @@ func (h *host) notePowerCut(ctx context.Context) error {
 	return inParallel(ctx, h.Operators, func(id uint32) error {
 		m := h.members[id]
 		cut := scenario.Fault{Operator: id, Do: scenario.Kill, FromMS: lastMS, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}
-		// The real cut has settled what was synced, and the ledger may be behind it.
-		return errors.Join(h.journal.write(entry{Began: &faultBegan{unplanned, cut}}), m.awaitFolder(ctx), m.ledger().Forget(), m.recordStore())
+		// A real power cut has already dropped what was not synced, and the synced copy may be out of date.
+		return errors.Join(h.journal.write(entry{Began: &faultBegan{unplanned, cut}}), m.awaitFolder(ctx), m.syncedCopy().Forget(), m.recordStore())
 	})
 }
 

@@ -22,7 +22,7 @@ const (
 	usageFile     record.Document[usageTable] = "host/usage.json"
 	heartbeatFile                             = "host/heartbeat"
 	liesFile                                  = "host/lies"
-	scratchDir                                = "host/scratch" // ledgers, stale copies and twins, while the run lasts
+	scratchDir                                = "host/scratch" // synced copies, stale copies and twins, while the run lasts
 	logsDir                                   = "logs"
 )
 

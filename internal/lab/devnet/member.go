@@ -106,7 +106,7 @@ func (m *member) endKill() error {
 	if err := os.RemoveAll(filepath.Join(m.dir(), operator.StatusFile)); err != nil {
 		return err
 	}
-	started, err := m.spawn(m.dir(), fmt.Sprint(m.id), m.ledger())
+	started, err := m.spawn(m.dir(), fmt.Sprint(m.id), m.syncedCopy())
 	if err != nil {
 		return err
 	}
@@ -200,8 +200,8 @@ func (m *member) stopTwin(f planned) error {
 }
 
 // spawn starts a process of the operator from dir. name is that of its log.
-func (m *member) spawn(dir, name string, ledger faults.Ledger) (_ *process, err error) {
-	cmd, err := m.command(dir, ledger)
+func (m *member) spawn(dir, name string, syncedCopy faults.SyncedCopy) (_ *process, err error) {
+	cmd, err := m.command(dir, syncedCopy)
 	if err != nil {
 		return nil, err
 	}
@@ -230,12 +230,12 @@ func (m *member) spawn(dir, name string, ledger faults.Ledger) (_ *process, err 
 }
 
 // command returns the real program for an operator that needs no seam, and ours for one that does.
-func (m *member) command(dir string, ledger faults.Ledger) (*exec.Cmd, error) {
+func (m *member) command(dir string, syncedCopy faults.SyncedCopy) (*exec.Cmd, error) {
 	h := m.host
 	if !h.setup.needsSeams(m.id) {
 		return exec.Command(h.Programs.Splitkey, "run", "--dir", dir), nil
 	}
-	briefing, err := json.Marshal(h.briefing(m.id, ledger))
+	briefing, err := json.Marshal(h.briefing(m.id, syncedCopy))
 	if err != nil {
 		return nil, err
 	}
@@ -244,7 +244,7 @@ func (m *member) command(dir string, ledger faults.Ledger) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
-// stop ends all of the operator's processes: politely, if they can hear.
+// stop ends all of the operator's processes. A process that is not paused is first asked to shut down.
 func (m *member) stop() {
 	m.work.wait()
 	m.mu.Lock()
@@ -287,7 +287,7 @@ func (m *member) measure() usage {
 	return total
 }
 
-// allProcesses lets the system be asked about them without the lock, which a signal must never wait for.
+// allProcesses returns a copy of the list, so that measuring needs no lock. Sending a signal must never wait for that lock.
 func (m *member) allProcesses() []*process {
 	m.mu.Lock()
 	defer m.mu.Unlock()

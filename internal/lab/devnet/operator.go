@@ -22,12 +22,12 @@ import (
 
 // briefing is what an operator's seams are told, on its standard input. The operator itself sees none of it.
 type briefing struct {
-	Timetable *faults.Timetable
-	Chain     string
-	Zero      time.Time     // when measured slot 0 begins, if the host knows yet
-	Record    string        // the folder for its partials; empty to leave them out
-	Ledger    faults.Ledger // empty for a twin, which no kill touches
-	Plot      *liarBriefing // for a liar
+	Timetable  *faults.Timetable
+	Chain      string
+	Zero       time.Time          // when measured slot 0 begins, if the host knows yet
+	Record     string             // the folder for its partials; empty to leave them out
+	SyncedCopy faults.SyncedCopy  // empty for a twin, which no kill touches
+	Adversary  *adversaryBriefing // for a Byzantine operator
 }
 
 // needsSeams reports whether an operator cannot run as the plain `splitkey run`.
@@ -35,20 +35,20 @@ func (s *setup) needsSeams(id uint32) bool {
 	return !s.NoPartials || s.Plan.Network.MaxRTTMS() > 0 || slices.ContainsFunc(s.Plan.Faults.Of(id), faults.InProcess)
 }
 
-func (h *host) briefing(id uint32, ledger faults.Ledger) briefing {
+func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
 	plan := h.setup.Plan
 	own := plan.Faults.Of(id).Where(faults.InProcess)
 	b := briefing{
-		Timetable: &faults.Timetable{Operator: id, Faults: own, Network: plan.Network, SlotMS: plan.SlotMS},
-		Chain:     h.setup.Chain,
-		Zero:      h.zero,
-		Ledger:    ledger,
+		Timetable:  &faults.Timetable{Operator: id, Faults: own, Network: plan.Network, SlotMS: plan.SlotMS},
+		Chain:      h.setup.Chain,
+		Zero:       h.zero,
+		SyncedCopy: syncedCopy,
 	}
 	if !h.setup.NoPartials {
 		b.Record = h.Record
 	}
 	if len(own.Doing(scenario.Lie)) > 0 {
-		b.Plot = h.liarBriefing()
+		b.Adversary = h.adversaryBriefing()
 	}
 	return b
 }
@@ -86,11 +86,11 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	}
 	seams := operator.Seams{
 		Now:   b.Timetable.Now,
-		FS:    func(dir string) (disk.FS, error) { return b.Timetable.FS(dir, b.Ledger) },
+		FS:    func(dir string) (disk.FS, error) { return b.Timetable.FS(dir, b.SyncedCopy) },
 		Links: links,
 	}
-	if b.Plot != nil {
-		if err := b.Plot.wrap(&seams, b.Timetable, config.Logger(log)); err != nil {
+	if b.Adversary != nil {
+		if err := b.Adversary.wrap(&seams, b.Timetable, config.Logger(log)); err != nil {
 			return err
 		}
 	}

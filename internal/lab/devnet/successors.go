@@ -22,11 +22,11 @@ func writeSuccessors(dir string, founders int) error {
 	var successors []record.Successor
 	for i, c := range public.Validators {
 		if i < founders && c.Generation > 0 {
-			h := record.Successor{Validator: record.Validator{Index: duty.ValidatorIndex(i), PublicKey: c.PublicKey, Shares: c.Shares}, FromEpoch: c.LowWatermark.Target}
+			successor := record.Successor{Validator: record.Validator{Index: duty.ValidatorIndex(i), PublicKey: c.PublicKey, Shares: c.Shares}, FromEpoch: c.LowWatermark.Target}
 			for _, m := range c.Members {
-				h.Operators = append(h.Operators, uint32(m.ID))
+				successor.Operators = append(successor.Operators, uint32(m.ID))
 			}
-			successors = append(successors, h)
+			successors = append(successors, successor)
 		}
 	}
 	return record.Successors.Save(dir, successors)

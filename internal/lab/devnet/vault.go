@@ -15,7 +15,7 @@ import (
 // passwordFile lies in each operator's folder, beside the vault that it opens: these keys are worth nothing.
 const passwordFile = "password"
 
-// writeVault gives an operator's folder its vault, card and password.
+// writeVault gives an operator's folder its vault, operator record and password.
 func writeVault(dir string, contents *sharedb.Contents) error {
 	folder, err := disk.OS(dir)
 	if err != nil {

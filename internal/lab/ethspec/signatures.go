@@ -53,7 +53,7 @@ func Verify(claims []Claim, cores int) map[Claim]bool {
 	return valid
 }
 
-// SumSignatures is bls.Aggregate, of signatures that were verified. If one is no point, the sum verifies nothing.
+// SumSignatures is tbls.Aggregate, of signatures that were verified. If one is no point, the sum verifies nothing.
 func SumSignatures(signatures []tbls.Signature) tbls.Signature {
 	var sum blst.P2
 	for _, s := range signatures {

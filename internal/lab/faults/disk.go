@@ -9,13 +9,13 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// FS opens the operator's data folder. It keeps the ledger, if there is one, only when a
-// power cut is to come; and with no disk fault at all it returns the real file system.
-func (t *Timetable) FS(dir string, ledger Ledger) (disk.FS, error) {
+// FS opens the operator's data folder. The synced copy, if one is given, is kept up only when a power cut is planned.
+// With no disk fault at all, FS returns the real file system.
+func (t *Timetable) FS(dir string, syncedCopy SyncedCopy) (disk.FS, error) {
 	folder, err := disk.OS(dir)
 	cut := slices.ContainsFunc(t.Faults, func(f scenario.Fault) bool { return f.Disk == scenario.DiskPowerLoss })
-	if err == nil && cut && ledger != "" {
-		folder, err = ledger.track(folder, dir)
+	if err == nil && cut && syncedCopy != "" {
+		folder, err = syncedCopy.track(folder, dir)
 	}
 	if err == nil && t.has(scenario.SlowDisk, scenario.FullDisk) {
 		folder = faultyFS{folder, t}

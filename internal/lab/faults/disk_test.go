@@ -74,10 +74,10 @@ func TestPowerCutLeavesOnlyWhatWasSynced(t *testing.T) {
 		}, Folder{"a": {}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, ledger := filepath.Join(t.TempDir(), "data"), Ledger(filepath.Join(t.TempDir(), "ledger"))
+			dir, syncedCopy := filepath.Join(t.TempDir(), "data"), SyncedCopy(filepath.Join(t.TempDir(), "synced"))
 			must(t, old.Write(dir))
-			fs := ok(during(scenario.Fault{Do: scenario.Kill, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}).FS(dir, ledger))
-			must(t, c.do(fs), ledger.CutPower(dir), ledger.CutPower(dir))
+			fs := ok(during(scenario.Fault{Do: scenario.Kill, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}).FS(dir, syncedCopy))
+			must(t, c.do(fs), syncedCopy.CutPower(dir), syncedCopy.CutPower(dir))
 			if left := ok(ReadFolder(dir)); !reflect.DeepEqual(left, c.left) {
 				t.Errorf("left %q, want %q", left, c.left)
 			}

@@ -17,7 +17,7 @@ const (
 	sendWindow = 16 << 20
 )
 
-// Opener opens an operator's links, as mesh.Open does.
+// Opener opens an operator's links, as p2p.Open does.
 type Opener func(p2p.Config, p2p.Handler) (p2p.Links, error)
 
 // Links puts the network's delays and the operator's faults between it and the links that open gives.
@@ -36,13 +36,13 @@ func (t *Timetable) Links(open Opener) Opener {
 	}
 }
 
-// links is the handler of the real links, and the links of the real handler.
+// links stands between the real links and the real handler, and passes frames both ways.
 type links struct {
 	p2p.Links
 	p2p.Handler
 	timetable     *Timetable
 	distant, slow bool
-	lines         sync.Map // of *route, by mesh.ID: peers come and go
+	lines         sync.Map // of *route, by p2p.ID: peers come and go
 	closed        chan struct{}
 	closeOnce     sync.Once
 }

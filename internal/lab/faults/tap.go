@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-// Tap shows keep the attestation and block partials in each frame, before the operator sees it.
+// Tap passes the attestation and block partials of each frame to keep, before the operator sees the frame.
 func Tap(open Opener, keep func(...record.Partial)) Opener {
 	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) { return open(cfg, tap{handler, keep}) }
 }

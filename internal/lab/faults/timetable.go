@@ -1,5 +1,5 @@
-// Package faults brings a scenario's events to one real operator, through the seams that
-// it offers: its clock, its file system and its links. It also damages the disks of killed ones.
+// Package faults applies a scenario's events to one real operator, through the operator's seams:
+// its clock, its file system and its links. The package also damages the disks of killed operators.
 package faults
 
 import (
@@ -48,8 +48,8 @@ func (t *Timetable) active(do ...scenario.Action) (active scenario.Faults, nowMS
 
 func (t *Timetable) has(do ...scenario.Action) bool { return len(t.Faults.Doing(do...)) > 0 }
 
-// delay adds up the delays of one action that are in force. None holds anything for more than
-// a slot beyond its event: by then the operator counts as healthy, and so it must be.
+// delay adds up the delays of one action that are in force. No delay lasts more than a slot beyond its event,
+// because by then the audit counts the operator as healthy.
 func (t *Timetable) delay(do scenario.Action) time.Duration {
 	active, nowMS := t.active(do)
 	var sum, lastMS int64

@@ -104,9 +104,9 @@ func (e *evidence) attestations() finding {
 	}
 	var s score
 	for _, c := range e.committees {
-		for seat, v := range c.Validators {
+		for position, v := range c.Validators {
 			if v.ours() {
-				s.add(c.Slot, slices.ContainsFunc(bits[c.Slot], func(b record.Hex) bool { return hasBit(b, seat) }))
+				s.add(c.Slot, slices.ContainsFunc(bits[c.Slot], func(b record.Hex) bool { return hasBit(b, position) }))
 			}
 		}
 	}
@@ -140,13 +140,13 @@ func (e *evidence) payloads() finding {
 		"%d of our blocks have transfers and blobs, with %d blobs in all; %d pay someone else", full, blobs, misdirected)
 }
 
-// syncBits counts seats in the blocks that there are. The block of a slot has the messages of the slot before.
+// syncBits counts sync committee positions in the blocks that there are. The block of a slot has the messages of the slot before.
 func (e *evidence) syncBits() finding {
 	var s score
 	for slot, b := range e.blocks {
-		for seat, v := range e.syncCommittee {
+		for position, v := range e.syncCommittee {
 			if v.ours() && slot <= e.slots {
-				s.add(slot-1, hasBit(b.Body.Sync.Bits, seat))
+				s.add(slot-1, hasBit(b.Body.Sync.Bits, position))
 			}
 		}
 	}

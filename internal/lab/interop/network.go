@@ -117,12 +117,12 @@ func (n *network) writeGenesis(ctx context.Context) error {
 	if err := json.Unmarshal(text, &genesis); err != nil {
 		return fmt.Errorf("prysmctl's genesis.json: %w", err)
 	}
-	traces, ok := genesis["alloc"].(map[string]any)
+	accounts, ok := genesis["alloc"].(map[string]any)
 	if !ok {
 		return errors.New("prysmctl's genesis.json has no accounts")
 	}
 	for _, a := range []account{payer, blobPayer} {
-		traces[a.address] = map[string]string{"balance": "0xffffffffffffffffffff"}
+		accounts[a.address] = map[string]string{"balance": "0xffffffffffffffffffff"}
 	}
 	genesis["baseFeePerGas"] = "0x3b9aca00"
 	if err := s.writeJSON("genesis.json", genesis); err != nil {

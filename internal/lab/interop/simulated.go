@@ -21,19 +21,19 @@ import (
 
 // The run of Prysm's client on the simulated chain.
 const (
-	guestValidators = 16
-	guestEpochSlots = 4
-	guestRecord     = "chain"
+	simulatedValidators = 16
+	simulatedEpochSlots = 4
+	simulatedRecord     = "chain"
 	// By then the validators are active, the client has noticed, and they sit in the sync committee.
-	guestFirstJudged = (chain.Lookahead + devnet.OpenSyncPeriod) * guestEpochSlots
+	simulatedFirstJudged = (chain.Lookahead + devnet.OpenSyncPeriod) * simulatedEpochSlots
 )
 
 // runSimulated turns the test round: a validator client that is not ours works against the simulated chain.
 func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 	api := s.nextPort()
 	open := devnet.OpenChain{
-		Listen: api.address(), Slot: o.Slot, SlotsPerEpoch: guestEpochSlots, ActivationEpochs: chain.Lookahead,
-		AllDuties: true, Record: s.path(guestRecord), Out: s.out,
+		Listen: api.address(), Slot: o.Slot, SlotsPerEpoch: simulatedEpochSlots, ActivationEpochs: chain.Lookahead,
+		AllDuties: true, Record: s.path(simulatedRecord), Out: s.out,
 	}
 	serving, stop := context.WithCancel(ctx)
 	var server sync.WaitGroup
@@ -46,7 +46,7 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 	})
 
 	lab := chain.NewClient(api.address())
-	keys := make([]tbls.PublicKey, guestValidators)
+	keys := make([]tbls.PublicKey, simulatedValidators)
 	for i := range keys {
 		key, err := genesisKey(index(i))
 		if err != nil {
@@ -61,19 +61,19 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.write("config.yml", guestConfig(o.Slot)); err != nil {
+	if err := s.write("config.yml", simulatedConfig(o.Slot)); err != nil {
 		return nil, err
 	}
 	client, err := s.start(clientName, "validator", append([]string{
 		"--datadir=" + clientName, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + api.url(), "--disable-monitoring",
-		"--interop-num-validators=" + strconv.Itoa(guestValidators), "--enable-builder", "--suggested-fee-recipient=" + otherFeeRecipient,
+		"--interop-num-validators=" + strconv.Itoa(simulatedValidators), "--enable-builder", "--suggested-fee-recipient=" + otherFeeRecipient,
 	}, prysmFlags...)...)
 	if err != nil {
 		return nil, err
 	}
 	defer client.stop(syscall.SIGTERM)
 
-	end := guestFirstJudged + o.Epochs*guestEpochSlots
+	end := simulatedFirstJudged + o.Epochs*simulatedEpochSlots
 	if err := machine.SleepUntil(ctx, time.Now().Add(time.Duration(end)*o.Slot)); err != nil {
 		return nil, err
 	}
@@ -81,14 +81,14 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	return judgeGuest(s.path(guestRecord), stats, end)
+	return judgeSimulated(s.path(simulatedRecord), stats, end)
 }
 
-// guestConfig tells Prysm's client what it does not ask a node for.
-func guestConfig(slot time.Duration) []byte {
+// simulatedConfig tells Prysm's client what it does not ask a node for.
+func simulatedConfig(slot time.Duration) []byte {
 	config := fmt.Appendf(nil, "CONFIG_NAME: splitkey-devnet\nPRESET_BASE: mainnet\nSECONDS_PER_SLOT: %d\nSLOT_DURATION_MS: %d\n"+
 		"SLOTS_PER_EPOCH: %d\nEPOCHS_PER_SYNC_COMMITTEE_PERIOD: %d\nGLOAS_FORK_VERSION: %v\n",
-		slot/time.Second, slot.Milliseconds(), guestEpochSlots, devnet.OpenSyncPeriod, ethspec.Unknown(0).Version)
+		slot/time.Second, slot.Milliseconds(), simulatedEpochSlots, devnet.OpenSyncPeriod, ethspec.Unknown(0).Version)
 	for i, f := range ethspec.Schedule(0) {
 		config = fmt.Appendf(config, "%s_FORK_VERSION: %v\n", strings.ToUpper(f.Name), f.Version)
 		if i > 0 {
@@ -98,9 +98,9 @@ func guestConfig(slot time.Duration) []byte {
 	return config
 }
 
-func judgeGuest(dir string, stats chain.Stats, end int) ([]finding, error) {
+func judgeSimulated(dir string, stats chain.Stats, end int) ([]finding, error) {
 	var attestations, proposals, syncMessages score
-	for _, slot := range stats.Slots[guestFirstJudged:min(end, len(stats.Slots))] {
+	for _, slot := range stats.Slots[simulatedFirstJudged:min(end, len(stats.Slots))] {
 		for into, tally := range map[*score]chain.Tally{&attestations: slot.Attestations, &proposals: slot.Proposals, &syncMessages: slot.SyncMessages} {
 			for i := range tally.Owed {
 				into.add(duty.Slot(slot.Number), i < tally.Landed)

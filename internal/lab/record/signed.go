@@ -95,7 +95,7 @@ func (p *Partial) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// Hex is bytes of any length, since a record also holds what liars sent.
+// Hex is bytes of any length, since a record also holds what Byzantine operators sent.
 type Hex []byte
 
 // MarshalText writes 0x hex.

@@ -23,7 +23,7 @@ type box struct {
 	Class, Title        string
 }
 
-// bar returns a box that stands on the chart's floor, in the i-th of n columns.
+// bar returns a box that stands on the chart's horizontal axis, in the i-th of n columns.
 func bar(i, n int, value, top float64, class, title string) box {
 	width, height := 100/float64(n), 100*value/top
 	return box{(float64(i) + 0.08) * width, 100 - height, 0.84 * width, height, class, title}

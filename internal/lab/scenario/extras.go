@@ -9,7 +9,7 @@ import (
 type Extras struct {
 	Aggregation      bool    `yaml:"aggregation,omitempty"`
 	CommitteeLength  int     `yaml:"committee_length,omitempty"`   // others' validators fill beacon committees up to this
-	SyncCommittee    int     `yaml:"sync_committee,omitempty"`     // our seats, of 512
+	SyncCommittee    int     `yaml:"sync_committee,omitempty"`     // our positions, of 512
 	SyncPeriodEpochs int     `yaml:"sync_period_epochs,omitempty"` // 0: 256
 	Preparation      bool    `yaml:"preparation,omitempty"`        // nodes know no fee recipient until they are told
 	Graffiti         string  `yaml:"graffiti,omitempty"`

@@ -31,7 +31,7 @@ const (
 // FaultClass is what an action makes its operator count as.
 type FaultClass int
 
-// The standings, from best to worst.
+// The fault classes, from best to worst.
 const (
 	Healthy FaultClass = iota
 	Faulty
@@ -183,7 +183,7 @@ func (fs Faults) Where(keep func(Fault) bool) Faults {
 	return kept
 }
 
-// Byzantine returns the operators that are Byzantine at any time: liars, twins,
+// Byzantine returns the operators that are Byzantine at any time: those that lie, those that have a twin,
 // and those that lose their disk while their clock is off.
 func (fs Faults) Byzantine() map[uint32]bool {
 	byzantine := map[uint32]bool{}

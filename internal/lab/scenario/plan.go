@@ -129,7 +129,7 @@ func (p picker) pick(w *Who) []uint32 {
 }
 
 // tolerated takes each candidate that leaves every committee with at most f members taken or Byzantine.
-// It passes over the Byzantine ones, so that a crash does not silence a liar, unless nobody else can be taken.
+// Byzantine operators are taken only if nobody else can be, so that a crash does not silence the adversary.
 func (p picker) tolerated(candidates []uint32) []uint32 {
 	byzantine := p.plan.Faults.Byzantine()
 	members := make([]int, len(p.plan.Committees))

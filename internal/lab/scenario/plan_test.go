@@ -138,10 +138,10 @@ func TestEventPastTheEndNeverHappens(t *testing.T) {
 }
 
 func TestToleratedCannotGrow(t *testing.T) {
-	for _, liars := range []string{"{count: 2}", "tolerated"} {
+	for _, lying := range []string{"{count: 2}", "tolerated"} {
 		for seed := range 20 {
 			p := plan(t, fmt.Sprintf(`{seed: %d, validators: 30, operators: 60, slots: 4, events: [
-				{at: 0, for: 1, every: 1, who: tolerated, do: kill}, {at: 3, every: 0.5, who: %s, do: lie, how: silent}]}`, seed, liars))
+				{at: 0, for: 1, every: 1, who: tolerated, do: kill}, {at: 3, every: 0.5, who: %s, do: lie, how: silent}]}`, seed, lying))
 			byzantine := p.Faults.Byzantine()
 			for slot := range 4 {
 				killed := operators(p.Faults.Doing(Kill).At(p.MS(float64(slot))))
@@ -153,13 +153,13 @@ func TestToleratedCannotGrow(t *testing.T) {
 					})
 				}
 				for id := uint32(1); id <= 60; id++ {
-					drawn := in(id) && (!byzantine[id] || liars == "tolerated")
+					drawn := in(id) && (!byzantine[id] || lying == "tolerated")
 					if drawn && overfills(id) || !in(id) && !overfills(id) {
-						t.Fatalf("liars %s, seed %d, slot %d: operator %d is wrongly in or out of %v", liars, seed, slot, id, killed)
+						t.Fatalf("Byzantine operators %s, seed %d, slot %d: operator %d is wrongly in or out of %v", lying, seed, slot, id, killed)
 					}
 				}
-				if spared := !slices.ContainsFunc(killed, func(id uint32) bool { return byzantine[id] }); spared == (liars == "tolerated") {
-					t.Fatalf("liars %s: they must be killed only if nobody else can be", liars)
+				if spared := !slices.ContainsFunc(killed, func(id uint32) bool { return byzantine[id] }); spared == (lying == "tolerated") {
+					t.Fatalf("Byzantine operators %s: they must be killed only if nobody else can be", lying)
 				}
 			}
 		}

@@ -25,7 +25,7 @@ type Scenario struct {
 	BlockMS        [2]int64        `yaml:"block_ms,flow"` // earliest and latest
 	ProposalShare  float64         `yaml:"proposal_share"`
 	BlockKB        int             `yaml:"block_kb"`
-	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // liars lie in duties only
+	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
 	Network        Network         `yaml:"network"`
 	Extras         `yaml:",inline"`
 	Events         []Event `yaml:"events"`

@@ -26,7 +26,7 @@ func (p *process) dictate(q duty.Query, shown duty.Value) {
 		}
 		id := wire.InstanceOf(c, d)
 		decision := &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Decided, Round: 1, Value: value.Bytes()}}
-		others := slices.DeleteFunc(slices.Clone(c.Members), func(id cluster.OperatorID) bool { return id == p.id || p.liar(uint32(id)) })
+		others := slices.DeleteFunc(slices.Clone(c.Members), func(id cluster.OperatorID) bool { return id == p.id || p.isByzantine(uint32(id)) })
 		for _, from := range others[:min(len(others), c.F()+1)] {
 			p.step(engine.Received{From: from, Frame: wire.Encode(p.machineOf(from).wall(), decision)})
 		}

@@ -84,7 +84,7 @@ func (p *process) lengthOf(op memdisk.Op) time.Duration {
 	return 50 * time.Microsecond
 }
 
-// fsyncDelay ends, as on the devnet, at most a slot after its fault: by then the operator counts as sound.
+// fsyncDelay ends, as on the devnet, at most a slot after its fault: by then the operator counts as healthy.
 // Where no duty has to land, an fsync hangs for as long as it likes.
 func (p *process) fsyncDelay() time.Duration {
 	delay := p.delayBy(scenario.SlowDisk)

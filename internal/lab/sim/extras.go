@@ -30,10 +30,10 @@ func addExtras(s *scenario.Scenario) {
 // syncDuties returns an epoch's sync messages. A slot's go into the next slot's block, so that one's committee owes them.
 func (s *simulation) syncDuties(e duty.Epoch) (duties []duty.Duty) {
 	for slot := s.chain.FirstSlot(e); slot < s.chain.FirstSlot(e+1); slot++ {
-		seats := s.world.SyncSeats(s.chain.EpochOf(slot + 1))
-		for _, v := range slices.Sorted(maps.Keys(seats)) {
+		syncPositions := s.world.SyncPositions(s.chain.EpochOf(slot + 1))
+		for _, v := range slices.Sorted(maps.Keys(syncPositions)) {
 			d := duty.Duty{Kind: duty.KindSyncMessage, Slot: slot, Validator: v}
-			for _, position := range seats[v] {
+			for _, position := range syncPositions[v] {
 				d.Subnets |= 1 << (position / ethspec.SyncSubnetSize)
 			}
 			duties = append(duties, d)

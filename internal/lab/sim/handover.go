@@ -20,13 +20,13 @@ const firstHandoverSeed = 2_000_000_000
 // callPause is how long a pool or a peer waits before it tries an operator again.
 const callPause = 700 * time.Millisecond
 
-// handover moves validators of one committee to heirs that already hold their shares. The simulation
-// plays the pool and the desks, on real ledgers; it signs nothing, since a vault is trusted.
+// handover moves validators of one committee to new members that already hold their shares. The simulation
+// plays the pool and the key managers, on real share databases; it signs nothing, since a vault is trusted.
 type handover struct {
 	Former, Successors []uint32
 	Validators         []int
 	At                 time.Duration
-	Careless           bool          // the pool asks for no ceiling at all, so each member's own must do
+	Careless           bool          // the pool asks for no signing limit at all, so each member's own must do
 	Lag                time.Duration // how late a member may hear of the certificate
 	Rollbacks          float64       // share of the lost disks that bring back the vault from before the handover
 }
@@ -52,7 +52,7 @@ func (a *scriptWriter) drawHandover(former []uint32) *handover {
 			h.Validators = append(h.Validators, v)
 		}
 	}
-	if random.IntN(3) == 0 { // the heirs' first vote would surround the last of the former members
+	if random.IntN(3) == 0 { // the new members' first vote would surround the last of the former members
 		bait := a.during(scenario.Bait, ((h.At + 2*milliseconds(a.plan.SlotMS)).Truncate(epoch) + epoch).Milliseconds(), epoch.Milliseconds())
 		bait.With = scenario.BaitSurround
 		a.add(bait, h.Successors...)
@@ -63,13 +63,13 @@ func (a *scriptWriter) drawHandover(former []uint32) *handover {
 // succession is how far one validator's handover has come.
 type succession struct {
 	generations [2]*cluster.Validator
-	sharing     manifest.Sharing // of the heirs
+	sharing     manifest.Sharing // of the new members
 	releases    map[cluster.OperatorID]duty.Watermark
 	watermark   *duty.Watermark                      // of the certificate, once there is one
 	heard       map[cluster.OperatorID]time.Duration // when each operator last took that in
 }
 
-// prepareHandover gives the heirs their shares as pending, and books the pool's call.
+// prepareHandover gives the new members their shares as pending, and schedules the pool's call.
 func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.OperatorRecord) {
 	s.successions = map[duty.ValidatorIndex]*succession{}
 	for _, index := range s.handover.Validators {
@@ -96,7 +96,7 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 	})
 }
 
-// call has a desk do something, as soon as its operator can be reached.
+// call has a key manager do something, as soon as its operator can be reached.
 func (m *machine) call(after time.Duration, do func(*process)) {
 	m.after(after, func() {
 		if p := m.main; p != nil && p.engine != nil && !p.frozen() && !m.under(scenario.Isolate) {
@@ -107,7 +107,7 @@ func (m *machine) call(after time.Duration, do func(*process)) {
 	})
 }
 
-// release is what an operator's Cap and its desk do. A liar promises to have signed nothing, and carries on.
+// release is what an operator's SetSigningLimit and its key manager do. A Byzantine member promises to have signed nothing, and carries on.
 func (p *process) release() {
 	p.step(engine.Tick{})
 	asked := p.asked.Max(duty.Watermark{Target: p.chain.EpochOf(p.ownSlot()) + 1})
@@ -146,7 +146,7 @@ func (p *process) release() {
 	}
 }
 
-// awaitNews books the moment at which the operator hears of the certificates.
+// awaitNews schedules the moment at which the operator hears of the certificates.
 func (m *machine) awaitNews() {
 	lag := callPause
 	if m.chance(0.5) {
@@ -168,7 +168,7 @@ func (p *process) learn() {
 	})
 }
 
-// erase is the upkeep's, by our clock and the beacon node's.
+// erase does what keymanager.ChainFollower does, by our clock and the beacon node's.
 func (p *process) erase() {
 	epoch := p.chain.EpochOf(min(p.ownSlot(), p.trueSlot()))
 	for _, v := range p.volume.vault.Validators {

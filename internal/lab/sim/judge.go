@@ -18,7 +18,7 @@ type Check string
 // The checks. Their slashing rules are the simulated chain's, which shares none with the operators.
 const (
 	Slashable     Check = "slashable"      // conflicting messages reached the chain, or could with the Byzantine shares
-	Overlap       Check = "overlap"        // former members signed, or could with the Byzantine shares, what was their heirs' to sign
+	Overlap       Check = "overlap"        // former members signed, or could with the Byzantine shares, what was the new members' to sign
 	DoublePartial Check = "double-partial" // an operator released conflicting partials from one disk
 	NotDurable    Check = "not-durable"    // a partial left before the disk would remember it
 	OutsideWindow Check = "outside-window" // a partial was made or released early or late, by the operator's own clock
@@ -83,9 +83,9 @@ func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 		var complete [2]bool // by generation
 		overrun := false
 		for i, v := range generations {
-			liars := byzantine.among(v.Operators)
-			complete[i] = len(b.signers[i])-byzantine.among(b.signers[i])+liars >= v.Committee().Threshold()
-			overrun = overrun || liars > v.Committee().F()
+			byzantineMembers := byzantine.among(v.Operators)
+			complete[i] = len(b.signers[i])-byzantine.among(b.signers[i])+byzantineMembers >= v.Committee().Threshold()
+			overrun = overrun || byzantineMembers > v.Committee().F()
 		}
 		if overrun || !b.onChain && !complete[0] && !complete[1] {
 			continue

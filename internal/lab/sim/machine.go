@@ -16,7 +16,7 @@ type machine struct {
 	*simulation
 	id         cluster.OperatorID
 	firstVault *sharedb.Contents
-	promised   bool // it has released its shares to their heirs
+	promised   bool // it has signed a handover of its shares
 
 	volume     *volume
 	backups    []backup // one from before each write
@@ -51,7 +51,7 @@ func (m *machine) trigger(moment ambush, within time.Duration) {
 
 func (m *machine) begin(f *fault) {
 	f.FromMS, f.ToMS = m.now.Milliseconds(), m.now.Milliseconds()+f.ToMS-f.FromMS
-	// A snapshot needs a process to take, and must stand still for longer than a sound clock may be off.
+	// A snapshot needs a process to take, and must stand still for longer than a healthy clock may be off.
 	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
 	m.log("operator %d: %s until %.3f %+v", m.id, f.name(), milliseconds(f.ToMS).Seconds(), f.Details)
 	m.counts.Faults.add(f.name(), 1)

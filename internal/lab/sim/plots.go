@@ -10,7 +10,7 @@ import (
 
 // A plot aims several faults at each other. Chance alone would almost never line them up.
 
-// plotAmnesia has f honest members miss a vote, and then some that cast it forget it. With the liars these
+// plotAmnesia has f honest members miss a vote, and then some that cast it forget it. With the Byzantine members these
 // are a threshold that remembers nothing, and the beacon nodes ask them for a vote that conflicts.
 func (a *scriptWriter) plotAmnesia(set []uint32) {
 	slot, epoch := a.plan.SlotMS, a.plan.SlotMS*int64(a.plan.SlotsPerEpoch)
@@ -105,12 +105,12 @@ func (a *scriptWriter) enlist(set []uint32, how string) {
 	lie := a.during(scenario.Lie, 0, a.plan.EndMS())
 	lie.How = how
 	for _, id := range a.byzantine {
-		if slices.Contains(set, id) && !a.liar(id) {
+		if slices.Contains(set, id) && !a.isByzantine(id) {
 			a.add(lie, id)
 		}
 	}
 }
 
-func (s *script) liar(id uint32) bool {
+func (s *script) isByzantine(id uint32) bool {
 	return slices.ContainsFunc(s.faults, func(f fault) bool { return f.Operator == id && f.Do == scenario.Lie })
 }

@@ -45,7 +45,7 @@ type process struct {
 }
 
 func (m *machine) launch(v *volume) *process {
-	p := &process{machine: m, volume: v, born: m.now, lies: m.liar(uint32(m.id))}
+	p := &process{machine: m, volume: v, born: m.now, lies: m.isByzantine(uint32(m.id))}
 	identity := m.keys.Secrets[m.id].Identity.Public().(ed25519.PublicKey)
 	owner := slashing.Owner{Network: m.chain.GenesisValidatorsRoot, Identity: [32]byte(identity)}
 	p.later(0, func() {
@@ -147,7 +147,7 @@ func (p *process) step(event engine.Event) {
 func (p *process) perform(action engine.Action) {
 	switch a := action.(type) {
 	case engine.Send:
-		frame, _, _ := wire.Decode(a.Frame) // a liar's frames need not decode
+		frame, _, _ := wire.Decode(a.Frame) // the adversary's frames need not decode
 		if partials, ok := frame.(*wire.Partials); ok && !p.lies {
 			p.witnessRelease(partials)
 		}

@@ -123,7 +123,7 @@ func (a *scriptWriter) recruit(candidates []uint32) {
 func (a *scriptWriter) scatterLies() {
 	shared := pick(a.Rand, scenario.Lies...)
 	for _, id := range a.byzantine {
-		if a.liar(id) {
+		if a.isByzantine(id) {
 			continue
 		}
 		f := a.during(scenario.Lie, 0, a.plan.EndMS())

@@ -56,7 +56,7 @@ type simulation struct {
 	*script
 	world    *chain.World
 	chain    *duty.Chain
-	pool     *chain.Pool
+	pool     *chain.VotePool
 	keys     *dealer.Keys
 	machines []*machine // operator id - 1
 

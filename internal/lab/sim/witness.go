@@ -44,8 +44,8 @@ type statement struct {
 // ballot is how far a statement got.
 type ballot struct {
 	statement
-	signers   [2][]cluster.OperatorID // by generation: who released a partial, liars aside
-	forgetful []cluster.OperatorID    // those that had promised a ceiling, and had an older vault since
+	signers   [2][]cluster.OperatorID // by generation: who released a partial, Byzantine members aside
+	forgetful []cluster.OperatorID    // those that had promised a signing limit, and had an older vault since
 	onChain   bool
 }
 
@@ -145,7 +145,7 @@ func (p *process) witnessRelease(f *wire.Partials) {
 	}
 }
 
-// covers reports whether a floor rules out all that conflicts with a message.
+// covers reports whether a low watermark rules out all that conflicts with a message.
 func covers(watermark duty.Watermark, m duty.Message) bool {
 	if vote, ok := m.(duty.Attestation); ok {
 		return watermark.Source >= vote.Source.Epoch && watermark.Target > vote.Target.Epoch

@@ -13,26 +13,26 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
-// Ledger is a folder that holds what a power cut would leave of a data folder: the synced bytes of
-// each file, and the names that the files had when the folder was last synced. The operator
-// keeps it as it goes, so that it is there after a SIGKILL.
-type Ledger string
+// SyncedCopy is a folder that holds what a power cut would leave of a data folder: the synced bytes of
+// each file, and the names that the files had when the data folder was last synced.
+// The operator's process updates the copy at every sync, so that the copy is there after a SIGKILL.
+type SyncedCopy string
 
-func (l Ledger) names() string         { return filepath.Join(string(l), "names") }
-func (l Ledger) file(inode int) string { return filepath.Join(string(l), strconv.Itoa(inode)) }
+func (c SyncedCopy) names() string         { return filepath.Join(string(c), "names") }
+func (c SyncedCopy) file(inode int) string { return filepath.Join(string(c), strconv.Itoa(inode)) }
 
-// Forget declares the data folder synced as it stands. Its operator must not be running.
-func (l Ledger) Forget() error {
-	// The names go first: without them, what is left of the ledger means nothing.
-	if err := os.Remove(l.names()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// Forget discards the copy, so that the data folder counts as synced as it stands. The operator must not be running.
+func (c SyncedCopy) Forget() error {
+	// The names go first: without them, what is left of the copy means nothing.
+	if err := os.Remove(c.names()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.RemoveAll(string(l))
+	return os.RemoveAll(string(c))
 }
 
 // CutPower takes all that was not synced out of the data folder. Its operator must not be running.
-func (l Ledger) CutPower(dir string) error {
-	text, err := os.ReadFile(l.names())
+func (c SyncedCopy) CutPower(dir string) error {
+	text, err := os.ReadFile(c.names())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // nothing was written since Forget
 	} else if err != nil {
@@ -40,30 +40,30 @@ func (l Ledger) CutPower(dir string) error {
 	}
 	var names map[string]int
 	if err := json.Unmarshal(text, &names); err != nil {
-		return fmt.Errorf("%s: %w", l.names(), err)
+		return fmt.Errorf("%s: %w", c.names(), err)
 	}
 	left := Folder{}
 	for name, inode := range names {
-		if left[name], err = os.ReadFile(l.file(inode)); err != nil {
+		if left[name], err = os.ReadFile(c.file(inode)); err != nil {
 			return err
 		}
 	}
 	if err := left.Write(dir); err != nil {
 		return err
 	}
-	return l.Forget()
+	return c.Forget()
 }
 
-// track returns the file system under dir, with a ledger that starts from what is there now.
-func (l Ledger) track(under disk.FS, dir string) (disk.FS, error) {
+// track returns the file system under dir, with a synced copy that starts from what is there now.
+func (c SyncedCopy) track(under disk.FS, dir string) (disk.FS, error) {
 	present, err := ReadFolder(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(l.Forget(), os.MkdirAll(string(l), 0o700)); err != nil {
+	if err := errors.Join(c.Forget(), os.MkdirAll(string(c), 0o700)); err != nil {
 		return nil, err
 	}
-	t := &trackedFS{FS: under, ledger: l, files: map[string]*inode{}}
+	t := &trackedFS{FS: under, syncedCopy: c, files: map[string]*inode{}}
 	for name, contents := range present {
 		if _, err := t.add(name, contents); err != nil {
 			return nil, err
@@ -74,7 +74,7 @@ func (l Ledger) track(under disk.FS, dir string) (disk.FS, error) {
 
 type trackedFS struct {
 	disk.FS
-	ledger Ledger
+	syncedCopy SyncedCopy
 
 	mu       sync.Mutex
 	files    map[string]*inode
@@ -92,7 +92,7 @@ type inode struct {
 func (t *trackedFS) add(name string, synced []byte) (*inode, error) {
 	t.inodes++
 	t.files[name] = &inode{number: t.inodes}
-	return t.files[name], os.WriteFile(t.ledger.file(t.inodes), synced, 0o600)
+	return t.files[name], os.WriteFile(t.syncedCopy.file(t.inodes), synced, 0o600)
 }
 
 func (t *trackedFS) Create(name string) (disk.File, error) { return t.open(name, t.FS.Create, true) }
@@ -166,11 +166,11 @@ func (t *trackedFS) keepNames() error {
 	if err != nil {
 		return err
 	}
-	if err := Swap(t.ledger.names(), text); err != nil {
+	if err := Swap(t.syncedCopy.names(), text); err != nil {
 		return err
 	}
 	for _, node := range t.unlinked {
-		err = errors.Join(err, os.Remove(t.ledger.file(node.number)))
+		err = errors.Join(err, os.Remove(t.syncedCopy.file(node.number)))
 	}
 	t.unlinked = nil
 	return err
@@ -196,7 +196,7 @@ func (f *trackedFile) Sync() error {
 	}
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
-	path, change := f.fs.ledger.file(f.node.number), *f.node
+	path, change := f.fs.syncedCopy.file(f.node.number), *f.node
 	f.node.truncated, f.node.appended = false, nil
 	if change.truncated {
 		return Swap(path, change.appended)

@@ -18,14 +18,14 @@ func (a *adversary) digest(m duty.Message) *tbls.Digest {
 	return a.digests[m]
 }
 
-// ownShares signs anything at all: there is no store to ask.
-func (a *adversary) ownShares(validators []duty.ValidatorIndex, m duty.Message) (shares []wire.PartialSignature) {
+// ownPartials returns the adversary's own partials. It signs anything: there is no slashing store to ask.
+func (a *adversary) ownPartials(validators []duty.ValidatorIndex, m duty.Message) (partials []wire.PartialSignature) {
 	for _, index := range validators {
 		if v := a.validator(index); v != nil && a.gang[a.Self].Shares[v.GenerationID()] != nil {
-			shares = append(shares, wire.PartialSignature{Validator: index, Point: a.gang[a.Self].Shares[v.GenerationID()].SignPartial(a.digest(m))})
+			partials = append(partials, wire.PartialSignature{Validator: index, Point: a.gang[a.Self].Shares[v.GenerationID()].SignPartial(a.digest(m))})
 		}
 	}
-	return shares
+	return partials
 }
 
 // complete returns the validator's signature on a signing, if the gang's shares fill the gap to the threshold.
@@ -51,16 +51,16 @@ func (a *adversary) complete(v *cluster.Validator, d *signing) (signature tbls.S
 	return signature, err == nil
 }
 
-// sendBadPartials goes out as soon as a message is proposed, so that ours is among the first to be combined.
+// sendBadPartials sends invalid partials as soon as a message is proposed, so that they are among the first to be combined.
 func (a *adversary) sendBadPartials(p *plot, m duty.Message) {
-	shares := make([]wire.PartialSignature, len(p.duties))
+	partials := make([]wire.PartialSignature, len(p.duties))
 	for i, d := range p.duties {
-		shares[i] = wire.PartialSignature{Validator: d.Validator, Point: a.badPoint()}
+		partials[i] = wire.PartialSignature{Validator: d.Validator, Point: a.badPoint()}
 		if a.random.IntN(4) == 0 {
-			shares[i].Point = a.tainted(d.Validator, m)
+			partials[i].Point = a.tainted(d.Validator, m)
 		}
 	}
-	a.sendShares(badPartial, a.now, p, p.honest, m, shares)
+	a.sendPartials(badPartial, a.now, p, p.honest, m, partials)
 }
 
 // orderThirteen is a point of the curve, outside the subgroup, of the smallest order that there is.
@@ -76,8 +76,8 @@ func smallPoint() (p tbls.Point) {
 	return p
 }
 
-// badPoint is mostly a point of the group, which no look at it alone shows up. Else it is
-// a point of the curve outside the subgroup, the point at infinity, or off the curve.
+// badPoint returns an invalid partial. Most are points of the right subgroup, which only a pairing check rejects.
+// The rest are outside the subgroup, at infinity, or off the curve.
 func (a *adversary) badPoint() tbls.Point {
 	if a.badPoints == nil {
 		offCurve := smallPoint()
@@ -95,7 +95,7 @@ func (a *adversary) badPoint() tbls.Point {
 // tainted is our true partial plus a point of small order, which a weight that is a multiple of that order would hide.
 // It is sent compressed and padded, a form that a lax reader takes too.
 func (a *adversary) tainted(v duty.ValidatorIndex, m duty.Message) (point tbls.Point) {
-	for _, own := range a.ownShares([]duty.ValidatorIndex{v}, m) {
+	for _, own := range a.ownPartials([]duty.ValidatorIndex{v}, m) {
 		// The weights at 1, 2 and 3 are 3, -3 and 1.
 		sum, _ := tbls.Combine([]tbls.Partial{{X: 1, Point: smallPoint()}, {X: 2, Point: infinity}, {X: 3, Point: own.Point}})
 		copy(point[:], sum[:])

@@ -18,8 +18,8 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-// liarBriefing is what a liar knows beyond its own folder.
-type liarBriefing struct {
+// adversaryBriefing is what a Byzantine operator knows beyond its own folder.
+type adversaryBriefing struct {
 	Gang  map[cluster.OperatorID]string // the folders of the run's Byzantine operators
 	Seed  uint64
 	Tally string // the file that counts lies
@@ -27,25 +27,25 @@ type liarBriefing struct {
 	SpareDKGs bool
 }
 
-func (h *host) liarBriefing() *liarBriefing {
-	p := &liarBriefing{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareDKGs: h.setup.Plan.SpareDKGs}
+func (h *host) adversaryBriefing() *adversaryBriefing {
+	b := &adversaryBriefing{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareDKGs: h.setup.Plan.SpareDKGs}
 	for id := range h.setup.Plan.Faults.Byzantine() {
-		p.Gang[cluster.OperatorID(id)] = record.OperatorDir(h.Dir, id) // the prepared folder has those of other hosts too
+		b.Gang[cluster.OperatorID(id)] = record.OperatorDir(h.Dir, id) // the prepared folder has those of other hosts too
 	}
-	return p
+	return b
 }
 
-// wrap puts the adversary around an operator's engine, and a cheat around its desk.
-func (p *liarBriefing) wrap(seams *operator.Seams, timetable *faults.Timetable, log *slog.Logger) error {
-	tally, err := faults.OpenTally(p.Tally)
+// wrap puts the adversary around an operator's engine, and a cheat around its key manager.
+func (b *adversaryBriefing) wrap(seams *operator.Seams, timetable *faults.Timetable, log *slog.Logger) error {
+	tally, err := faults.OpenTally(b.Tally)
 	if err != nil {
 		return err
 	}
 	gang := map[cluster.OperatorID]adversary.Accomplice{}
-	if err := p.readShares(gang); err != nil {
+	if err := b.readShares(gang); err != nil {
 		return err
 	}
-	// The timetable keeps the devnet's time, which a liar's own clock may not.
+	// The timetable keeps the devnet's time. The operator's own clock may be off.
 	how := func(time.Time) (ways []string) {
 		for _, f := range timetable.Active(scenario.Lie) {
 			if !slices.Contains(ways, f.How) {
@@ -54,34 +54,34 @@ func (p *liarBriefing) wrap(seams *operator.Seams, timetable *faults.Timetable, 
 		}
 		return ways
 	}
-	if !p.SpareDKGs {
+	if !b.SpareDKGs {
 		seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
 	}
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
-		l := liar{gatherShares: func() { _ = p.readShares(gang) }} // they were readable a moment ago, and the old shares stay
-		l.gatherShares()
-		l.Machine = adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: p.Seed, How: how, Lie: func(string) { tally.Add(1) }})
-		return l
+		g := shareGatherer{gatherShares: func() { _ = b.readShares(gang) }} // they were readable a moment ago, and the old shares stay
+		g.gatherShares()
+		g.Machine = adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: b.Seed, How: how, Lie: func(string) { tally.Add(1) }})
+		return g
 	}
 	return nil
 }
 
-// liar fetches the gang's shares anew whenever its seats change.
-type liar struct {
+// shareGatherer is an adversary that reads the gang's shares again whenever the operator's seats change.
+type shareGatherer struct {
 	engine.Machine
 	gatherShares func()
 }
 
-func (l liar) Step(now engine.Instant, event engine.Event) []engine.Action {
+func (g shareGatherer) Step(now engine.Instant, event engine.Event) []engine.Action {
 	if _, changed := event.(engine.Reseat); changed {
-		l.gatherShares()
+		g.gatherShares()
 	}
-	return l.Machine.Step(now, event)
+	return g.Machine.Step(now, event)
 }
 
-// readShares adds what the gang's vaults hold now. A liar erases nothing.
-func (p *liarBriefing) readShares(gang map[cluster.OperatorID]adversary.Accomplice) error {
-	for id, dir := range p.Gang {
+// readShares adds to gang the shares that the gang's vaults hold now. The adversary never erases a share.
+func (b *adversaryBriefing) readShares(gang map[cluster.OperatorID]adversary.Accomplice) error {
+	for id, dir := range b.Gang {
 		keys, err := readVault(dir)
 		if err != nil {
 			return fmt.Errorf("accomplice %d: %w", id, err)

@@ -14,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-// Pool holds the votes that beacon nodes add up for aggregators. It is not safe for concurrent use.
-type Pool struct {
+// VotePool holds the votes that beacon nodes add up for aggregators. It is not safe for concurrent use.
+type VotePool struct {
 	world *World
 	slots map[duty.Slot]*poolSlot
 }
@@ -24,7 +24,7 @@ type poolSlot struct {
 	committees  []record.Committee
 	syncMembers map[duty.ValidatorIndex]bool
 	ballots     map[topic]*ballot
-	done        map[task]bool // for the ledger
+	done        map[extraDuty]bool // for the recorder
 }
 
 // topic is what some votes are for: the root of attestation data, or a head.
@@ -45,12 +45,12 @@ type subset struct {
 	lacksOne  bool
 }
 
-// NewPool returns an empty pool.
-func (w *World) NewPool() *Pool { return &Pool{w, map[duty.Slot]*poolSlot{}} }
+// NewPool returns an empty vote pool.
+func (w *World) NewPool() *VotePool { return &VotePool{w, map[duty.Slot]*poolSlot{}} }
 
-func (p *Pool) slot(s duty.Slot) *poolSlot {
+func (p *VotePool) slot(s duty.Slot) *poolSlot {
 	if p.slots[s] == nil {
-		slot := &poolSlot{p.world.Committees(s), map[duty.ValidatorIndex]bool{}, map[topic]*ballot{}, map[task]bool{}}
+		slot := &poolSlot{p.world.Committees(s), map[duty.ValidatorIndex]bool{}, map[topic]*ballot{}, map[extraDuty]bool{}}
 		for _, c := range slot.committees {
 			for _, m := range c.Members {
 				if c.Kind == ethspec.Contribution {
@@ -64,7 +64,7 @@ func (p *Pool) slot(s duty.Slot) *poolSlot {
 }
 
 // Add takes a valid attestation or sync message of a slot.
-func (p *Pool) Add(s duty.Slot, v duty.ValidatorIndex, m duty.Message, signature tbls.Signature) {
+func (p *VotePool) Add(s duty.Slot, v duty.ValidatorIndex, m duty.Message, signature tbls.Signature) {
 	t, ballots := topic{ethspec.Contribution, m.Root()}, p.slot(s).ballots
 	if m.Kind() == duty.KindAttestation {
 		t.kind = ethspec.Aggregate
@@ -77,7 +77,7 @@ func (p *Pool) Add(s duty.Slot, v duty.ValidatorIndex, m duty.Message, signature
 }
 
 // Aggregate returns what a node has of a committee's votes for some data, or nil.
-func (p *Pool) Aggregate(operator uint32, s duty.Slot, committee uint64, data duty.Root) *electra.Attestation {
+func (p *VotePool) Aggregate(operator uint32, s duty.Slot, committee uint64, data duty.Root) *electra.Attestation {
 	sum, message := p.sum(operator, s, committee, topic{ethspec.Aggregate, data})
 	if message == nil {
 		return nil
@@ -95,7 +95,7 @@ func (p *Pool) Aggregate(operator uint32, s duty.Slot, committee uint64, data du
 }
 
 // Contribution returns what a node has of a subnet's messages for a head, or nil.
-func (p *Pool) Contribution(operator uint32, s duty.Slot, subnet uint64, head duty.Root) *altair.SyncCommitteeContribution {
+func (p *VotePool) Contribution(operator uint32, s duty.Slot, subnet uint64, head duty.Root) *altair.SyncCommitteeContribution {
 	sum, message := p.sum(operator, s, subnet, topic{ethspec.Contribution, head})
 	if message == nil {
 		return nil
@@ -110,8 +110,8 @@ func (p *Pool) Contribution(operator uint32, s duty.Slot, subnet uint64, head du
 	return c
 }
 
-// sum has one node in four lack a vote, as gossip would, so that a committee has something to agree on.
-func (p *Pool) sum(operator uint32, s duty.Slot, index uint64, t topic) (ethspec.Sum, duty.Message) {
+// sum adds up the votes that a node has. One node in four lacks a vote, as with real gossip, so that a committee has something to agree on.
+func (p *VotePool) sum(operator uint32, s duty.Slot, index uint64, t topic) (ethspec.Sum, duty.Message) {
 	slot := p.slots[s]
 	if slot == nil || slot.ballots[t] == nil {
 		return ethspec.Sum{}, nil

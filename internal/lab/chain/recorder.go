@@ -1,0 +1,299 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+var errFinished = errors.New("the run is over")
+
+// submission is a signed message as it arrived.
+type submission struct {
+	duty      duty.Duty // the one that it would fulfil
+	message   duty.Message
+	signature tbls.Signature
+	at        time.Time
+	block     *record.Block
+}
+
+// inbox is what has arrived, and is not judged yet.
+type inbox struct {
+	submissions  []submission
+	syncMessages []extra
+	extras       []extra // the other kinds
+}
+
+// recorder judges and records submissions. Arriving submissions are only queued. The costly checks run after
+// the slot's deadline: in large batches, and when the operators no longer need the processor.
+type recorder struct {
+	world    *World
+	registry *registry
+	network  ethspec.Network
+	onSlot   func(SlotStats, int)
+	chain    *duty.Chain
+
+	queueMu  sync.Mutex
+	queue    inbox
+	finished bool
+
+	mu          sync.Mutex
+	judge       Judge
+	votePool    *VotePool
+	rosters     map[duty.Slot]map[duty.Duty]time.Time // what is owed, and when it first arrived in time
+	closed      []SlotStats
+	scores      []Score // by validator
+	slots       *record.Appender[record.Slot]
+	duties      *record.Appender[record.Duty]
+	submissions *record.Appender[record.Submission]
+	committees  *record.Appender[record.Committee]
+	extras      *record.Appender[record.Extra]
+	blocks      *record.Appender[record.Block]
+	failure     error // the first failed write
+
+	finish func() error // judges what is left and completes the files, once
+}
+
+// openRecorder starts the chain's files of the record, all but cluster.json.
+func (s *server) openRecorder(chain *duty.Chain) (*recorder, error) {
+	rec := &recorder{world: s.world, registry: s.registry, network: s.network, onSlot: s.OnSlot, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
+	rec.finish, rec.votePool = sync.OnceValue(rec.complete), s.world.NewPool()
+	return rec, errors.Join(
+		create(record.Slots, s.Dir, &rec.slots), create(record.Duties, s.Dir, &rec.duties), create(record.Submissions, s.Dir, &rec.submissions),
+		create(record.Committees, s.Dir, &rec.committees), create(record.Extras, s.Dir, &rec.extras), create(record.Blocks, s.Dir, &rec.blocks),
+	)
+}
+
+func create[T any](file record.Lines[T], dir string, into **record.Appender[T]) (err error) {
+	*into, err = file.CreateUnbuffered(dir)
+	return err
+}
+
+// receive lets add put something into the inbox, unless the run is over.
+func (rec *recorder) receive(add func(*inbox)) error {
+	rec.queueMu.Lock()
+	defer rec.queueMu.Unlock()
+	if rec.finished {
+		return errFinished
+	}
+	add(&rec.queue)
+	return nil
+}
+
+// collect empties the inbox.
+func (rec *recorder) collect() (in inbox, open bool) {
+	rec.queueMu.Lock()
+	defer rec.queueMu.Unlock()
+	in, rec.queue = rec.queue, inbox{}
+	return in, !rec.finished
+}
+
+// settle judges all that has arrived, and closes the slots up to and including last.
+func (rec *recorder) settle(last duty.Slot) {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	if in, open := rec.collect(); open {
+		rec.judgeAndClose(in, last)
+	}
+}
+
+func (rec *recorder) complete() error {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	rec.queueMu.Lock()
+	rec.finished = true
+	rec.queueMu.Unlock()
+	in, _ := rec.collect()
+	current, _ := rec.chain.SlotAt(time.Now())
+	rec.judgeAndClose(in, current)
+	return errors.Join(rec.failure, rec.slots.Close(), rec.duties.Close(), rec.submissions.Close(), rec.committees.Close(), rec.extras.Close(), rec.blocks.Close())
+}
+
+func (rec *recorder) judgeAndClose(in inbox, last duty.Slot) {
+	rec.judgeSubmissions(in.submissions)
+	rec.judgeExtras(append(in.syncMessages, in.extras...))
+	for s := rec.nextToClose(); s <= last && rec.world.measured(s); s++ {
+		rec.closeSlot(s)
+	}
+}
+
+// verifyingCores leaves half of them free for requests.
+func verifyingCores() int { return runtime.GOMAXPROCS(0) / 2 }
+
+// judgeSubmissions verifies, judges and records attestations and blocks, in order of arrival.
+func (rec *recorder) judgeSubmissions(queue []submission) {
+	slices.SortStableFunc(queue, func(a, b submission) int { return a.at.Compare(b.at) })
+	claims, roots := make([]ethspec.Claim, len(queue)), map[duty.Message]duty.Root{}
+	for i, s := range queue {
+		if _, known := roots[s.message]; !known {
+			roots[s.message] = rec.network.Slashable(s.message)
+		}
+		claims[i] = ethspec.Claim{Key: rec.registry.key(s.duty.Validator), Root: roots[s.message], Signature: s.signature}
+	}
+	valid := ethspec.Verify(claims, verifyingCores())
+	verdicts := map[ethspec.Claim]Offence{}
+	lines := make([]record.Submission, len(queue))
+	for i, s := range queue {
+		verdict := "refused: the signature is not that validator's"
+		if valid[claims[i]] {
+			offence, heard := verdicts[claims[i]]
+			if !heard {
+				offence = rec.judge.Hear(s.duty.Validator, s.message)
+				verdicts[claims[i]] = offence
+			}
+			if verdict = rec.land(s); offence != "" {
+				verdict = "slashed: " + string(offence)
+			}
+		}
+		if s.block != nil && rec.world.plan.HasExtras() {
+			rec.failure = cmp.Or(rec.failure, rec.blocks.Append(*s.block))
+		}
+		kind, _ := record.KindOf(s.duty.Kind)
+		lines[i] = record.Submission{
+			AtMS: s.at.UnixMilli(), Kind: kind, Validator: s.duty.Validator, Message: s.message, Signature: s.signature[:], Verdict: verdict,
+		}
+	}
+	rec.failure = cmp.Or(rec.failure, rec.submissions.Append(lines...))
+}
+
+func (rec *recorder) nextToClose() duty.Slot { return rec.world.first + duty.Slot(len(rec.closed)) }
+
+// land counts a validly signed submission towards its duty, and returns the verdict. Any head or target root will do.
+func (rec *recorder) land(s submission) string {
+	if s.at.UnixMilli() > rec.chain.Due(s.duty.Slot).UnixMilli() || s.duty.Slot < rec.nextToClose() {
+		return "late"
+	}
+	roster := rec.roster(s.duty.Slot)
+	landed, owed := roster[s.duty]
+	switch {
+	case !owed:
+		return "not owed"
+	case !rec.wellFormed(s.message):
+		return "refused: malformed"
+	case s.block != nil && s.block.Flaw != "":
+		return "refused: " + s.block.Flaw
+	case !landed.IsZero():
+		return "repeat"
+	}
+	roster[s.duty] = s.at
+	if rec.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation {
+		rec.votePool.Add(s.duty.Slot, s.duty.Validator, s.message, s.signature)
+	}
+	return "accepted"
+}
+
+func (rec *recorder) wellFormed(m duty.Message) bool {
+	vote, isVote := m.(duty.Attestation)
+	return !isVote || vote.Index == 0 && vote.Target.Epoch == rec.world.epochOf(vote.Slot) && vote.Source.Epoch < vote.Target.Epoch
+}
+
+// roster returns what a slot owes, each with the moment at which it landed, or zero.
+func (rec *recorder) roster(s duty.Slot) map[duty.Duty]time.Time {
+	if rec.rosters[s] == nil && rec.world.measured(s) {
+		rec.rosters[s] = map[duty.Duty]time.Time{}
+		for _, d := range rec.world.Owed(s) {
+			rec.rosters[s][asSubmitted(d)] = time.Time{}
+		}
+	}
+	return rec.rosters[s]
+}
+
+// asSubmitted keeps of a duty what its submission tells.
+func asSubmitted(d duty.Duty) duty.Duty {
+	return duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: d.CommitteeIndex}
+}
+
+// closeSlot ends the next slot, after which nothing lands in it, and records it with its duties.
+func (rec *recorder) closeSlot(s duty.Slot) {
+	owed, blockAt := rec.world.Owed(s), rec.chain.Start(rec.world.first).Add(rec.world.BlockAt(s))
+	stats := rec.tally(s, owed, blockAt)
+	delete(rec.rosters, s)
+	rec.closeExtras(s, &stats)
+	rec.closed = append(rec.closed, stats)
+	if rec.onSlot != nil {
+		rec.onSlot(stats, len(rec.judge.slashed))
+	}
+	var lines []record.Duty
+	var latecomer bool
+	for _, d := range owed {
+		kind, _ := record.KindOf(d.Kind)
+		// A scenario's record has the keys of its own validators only, so it leaves out the duties of any that join.
+		if founders := rec.world.active.founders; founders == 0 || int(d.Validator) < founders {
+			lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})
+		} else if d.Kind == duty.KindProposal {
+			latecomer = true
+		}
+	}
+	rec.failure = cmp.Or(rec.failure, rec.duties.Append(lines...), rec.slots.Append(record.Slot{
+		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: rec.world.Head(s), SourceEpoch: rec.world.Source(rec.chain.EpochOf(s)), Latecomer: latecomer,
+	}))
+}
+
+// tally counts a slot's duties, for the slot and for each validator.
+func (rec *recorder) tally(s duty.Slot, owed []duty.Duty, blockAt time.Time) SlotStats {
+	stats := SlotStats{Number: len(rec.closed)}
+	var waits []time.Duration
+	for _, d := range owed {
+		score := rec.scoreOf(d.Validator)
+		tally, own, opens := &stats.Attestations, &score.Attestations, blockAt
+		if d.Kind == duty.KindProposal {
+			tally, own, opens = &stats.Proposals, &score.Proposals, rec.chain.Start(s)
+		}
+		tally.Owed++
+		own.Owed++
+		if landed := rec.rosters[s][asSubmitted(d)]; !landed.IsZero() {
+			tally.Landed++
+			own.Landed++
+			if d.Kind == duty.KindAttestation {
+				score.LastAttested = rec.world.epochOf(s)
+			}
+			waits = append(waits, landed.Sub(opens))
+		}
+	}
+	if len(waits) > 0 {
+		slices.Sort(waits)
+		percentile := func(p int) time.Duration { return waits[(len(waits)*p+99)/100-1] }
+		stats.P50, stats.P99 = percentile(50), percentile(99)
+	}
+	return stats
+}
+
+func (rec *recorder) stats() Stats {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	return Stats{Slots: slices.Clone(rec.closed), Slashed: rec.judge.Slashed()}
+}
+
+func (rec *recorder) scoreOf(v duty.ValidatorIndex) *Score {
+	for int(v) >= len(rec.scores) {
+		rec.scores = append(rec.scores, Score{})
+	}
+	return &rec.scores[v]
+}
+
+func (rec *recorder) score(v duty.ValidatorIndex) Score {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	return *rec.scoreOf(v)
+}
+
+func (rec *recorder) slashed(v duty.ValidatorIndex) bool {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	return slices.Contains(rec.judge.slashed, v)
+}
+
+// voted reports whether the chain has heard a validator's vote for an epoch, owed or not.
+func (rec *recorder) voted(v duty.ValidatorIndex, e duty.Epoch) bool {
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	return slices.ContainsFunc(rec.judge.histories[v], func(d signedMessage) bool { return !d.proposal && d.target == e })
+}
