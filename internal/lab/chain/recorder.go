@@ -65,7 +65,7 @@ type recorder struct {
 // openRecorder starts the chain's files of the record, all but cluster.json.
 func (s *server) openRecorder(chain *duty.Chain) (*recorder, error) {
 	rec := &recorder{world: s.world, registry: s.registry, network: s.network, onSlot: s.OnSlot, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
-	rec.finish, rec.votePool = sync.OnceValue(rec.complete), s.world.NewPool()
+	rec.finish, rec.votePool = sync.OnceValue(rec.complete), s.world.NewVotePool()
 	return rec, errors.Join(
 		create(record.Slots, s.Dir, &rec.slots), create(record.Duties, s.Dir, &rec.duties), create(record.Submissions, s.Dir, &rec.submissions),
 		create(record.Committees, s.Dir, &rec.committees), create(record.Extras, s.Dir, &rec.extras), create(record.Blocks, s.Dir, &rec.blocks),

@@ -45,8 +45,8 @@ type subset struct {
 	lacksOne  bool
 }
 
-// NewPool returns an empty vote pool.
-func (w *World) NewPool() *VotePool { return &VotePool{w, map[duty.Slot]*poolSlot{}} }
+// NewVotePool returns an empty vote pool.
+func (w *World) NewVotePool() *VotePool { return &VotePool{w, map[duty.Slot]*poolSlot{}} }
 
 func (p *VotePool) slot(s duty.Slot) *poolSlot {
 	if p.slots[s] == nil {

@@ -90,7 +90,7 @@ func (s *simulation) setUp(seed uint64) {
 	}
 	s.keys = must(dealer.Deal(order, scenario.Stream(seed, "keys")))
 	s.chain = s.world.Chain(origin, order.Network)
-	s.pool = s.world.NewPool()
+	s.pool = s.world.NewVotePool()
 	s.evidence, s.curveCache = newEvidence(), newCurveCache(s.chain)
 
 	s.now = s.world.Start(s.world.FirstSlot() - 2)
