@@ -12,7 +12,7 @@ import (
 )
 
 // Scenarios keep real time, and their slots all begin on whole seconds. So what counts is the work that they bring to the start
-// of one slot, which differs tenfold between them. It is reckoned in units of about 2 ms each; see journal/ten-minutes.md.
+// of one slot, which differs tenfold between them. It is reckoned in units of about 2 ms each; see journal/decisions/ten-minutes.md.
 const (
 	roomOfACore = 260
 	leastWork   = 12 // what even the smallest takes, to start and to be audited

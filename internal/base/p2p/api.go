@@ -4,7 +4,7 @@
 // A link is TCP and TLS 1.3 between pinned Ed25519 identities. Delivery is best
 // effort: frames keep their order on a link and are never repeated, but those
 // under way when a link breaks are lost. An idle link costs one parked
-// goroutine and no traffic. journal/links.md has the reasons and the numbers.
+// goroutine and no traffic. journal/decisions/links.md has the reasons and the numbers.
 package p2p
 
 import (
