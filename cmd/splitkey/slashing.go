@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
@@ -193,7 +194,12 @@ func fenceNow(ctx context.Context, config operator.Config, network duty.Network)
 	if err != nil {
 		return duty.Watermark{}, err
 	}
-	nodes, err := node.CurrentSlot(ctx)
-	ours, _ := chain.SlotAt(time.Now().Add(config.MaxClockSkew))
-	return slashing.Worst(chain, max(ours, nodes.Latest)), err
+	readings, err := node.ReadClocks(ctx)
+	latest := time.Now()
+	for _, r := range readings {
+		if shown := r.Date.Add(time.Second); shown.After(latest) {
+			latest = shown
+		}
+	}
+	return recovery.WorstCase(chain, latest, config.MaxClockSkew), err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -26,7 +27,6 @@ type Config struct {
 	Guard    *slashing.Guard
 
 	AttestationWait time.Duration // how long into a slot an attester waits for its block
-	MaxSkew         time.Duration // how far a healthy operator's clock may be off
 	Preferences     duty.Preferences
 }
 
@@ -43,14 +43,14 @@ type Engine struct {
 
 	duties       map[duty.Slot][]duty.Duty
 	proofs       map[turn]tbls.Signature // from early selections
-	head         duty.Slot               // the latest slot whose block the beacon node has
-	slot         *slot                   // nil before genesis
+	head         Head
+	epochParent  duty.Root // the last head before the head's epoch
+	slot         *slot     // nil before genesis
 	held         map[wire.Instance][]heldFrame
 	blockSenders []cluster.OperatorID // of the last ExpectBlocks
 
-	clock        clock
-	fence        fence
-	catchUp      catchUp
+	recovery     *recovery.Machine
+	peersAhead   time.Duration // how far most peers' clocks seem ahead of ours, or 0 if that is not far
 	storeFailing bool
 	counters     Counters
 	settled      time.Time // every duty that was due by then has had its trace reported
@@ -65,41 +65,41 @@ type peer struct {
 	heldBytes    int       // of its frames in Engine.held
 	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
-	catchUp      peerCatchUp
+	answered     answered
 }
 
-// New returns an engine, which starts behind a fence. startup.Heard must be true.
-func New(cfg Config, startup *Startup) *Engine {
-	now, beaconSlot := startup.lastLook, startup.beaconSlot
+// New returns an engine, which signs nothing until the beacon nodes' clocks have placed its start.
+// The clock must have been looked at, at intervals, since the process began.
+func New(cfg Config, clock *recovery.Clock) *Engine {
 	e := &Engine{
 		Config: cfg,
-		now:    now,
-		wake:   now.Wall,
+		now:    clock.Now(),
+		wake:   clock.Now().Wall,
 		duties: map[duty.Slot][]duty.Duty{},
 		proofs: map[turn]tbls.Signature{},
 		held:   map[wire.Instance][]heldFrame{},
 	}
+	e.recovery = recovery.New(recovery.Config{
+		Self: cfg.Self, Chain: cfg.Chain, Guard: cfg.Guard, Clock: clock, AskAfter: (cfg.AttestationWait + cfg.Chain.Deadline) / 2,
+	}, cfg.Cluster)
 	e.meetPeers()
-	e.clock.begun = beaconSlot
-	e.probeAll(false)
-	e.raiseFenceAsOf(startup.fenceAt(cfg.Chain))
-	if latest, _ := cfg.Chain.SlotAt(now.Wall.Add(cfg.MaxSkew)); beaconSlot <= latest {
-		e.clock.confirmed = beaconSlot
-	}
 	return e
 }
 
 // Step implements Machine. Time is dealt with first, so no event is handled by a stale clock.
 func (e *Engine) Step(now Instant, event Event) []Action {
-	e.readClock(now)
-	e.keepTime()
+	e.recovery.Look(now, max(0, e.wake.Sub(e.now.Wall)))
+	e.now = now
+	e.obeyRecovery()
 	switch event := event.(type) {
 	case Received:
 		e.onFrame(event)
 	case Head:
 		e.onHead(event)
-	case BeaconSlot:
-		e.onBeaconSlot(event)
+	case ClocksRead:
+		e.recovery.HearClocks(event.Readings)
+	case PlansSaved:
+		e.onPlansSaved(event)
 	case Duties:
 		e.onDuties(event)
 	case Fetched:
@@ -111,9 +111,13 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case Reseat:
 		e.nextCluster = event.Cluster
 		e.reseat()
+	case SetSigningLimit:
+		limit, err := e.recovery.SetSigningLimit(event.Validator, event.Asked)
+		e.do(SigningLimitSet{limit, err})
 	case Vouch:
-		e.onVouch()
+		e.recovery.Vouch()
 	}
+	e.obeyRecovery()
 	e.wake = e.nextWake()
 	actions := e.actions
 	e.actions = nil
@@ -134,29 +138,28 @@ func (e *Engine) onFrame(r Received) {
 		e.counters.Untimely++ // the peer has taken up a seat sooner than we have, or left one later
 		return
 	}
-	e.compareClock(from, frame, sent)
+	from.clock.note(sent.Sub(e.now.Wall))
 	switch frame := frame.(type) {
 	case *wire.Consensus:
 		e.route(frame.Instance, heldFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
 		e.route(frame.Instance, heldFrame{from, frame, len(r.Frame)})
-	case *wire.Ask:
-		e.onAsk(from, frame.Slot)
-	case *wire.Answer:
-		e.onAnswer(from, frame)
-	case *wire.Probe:
-		e.send(from.id, &wire.Echo{Probed: sent})
+	case *wire.PlanRequest:
+		e.onPlanRequest(from, frame.Epoch)
+	case *wire.Plans:
+		e.onPlans(from, frame)
 	}
 }
 
 func (e *Engine) onHead(h Head) {
-	e.checkClockAgainstBeacon(h.Slot)
-	e.head = max(e.head, h.Slot)
-	if !h.OneOfSeveral {
-		e.clock.begun = max(e.clock.begun, h.Slot)
+	if e.Chain.EpochOf(h.Slot) > e.Chain.EpochOf(e.head.Slot) {
+		e.epochParent = e.head.Root
 	}
+	e.head = h
+	e.recovery.HearHead(h.Slot)
+	e.obeyRecovery()
 	if e.slot != nil {
-		e.slot.headSeen = e.slot.headSeen || e.head >= e.slot.number
+		e.slot.headSeen = e.slot.headSeen || h.Slot >= e.slot.number
 		e.advanceAll()
 	}
 }
@@ -171,8 +174,11 @@ func (e *Engine) onDuties(update Duties) {
 			e.duties[d.Slot] = append(e.duties[d.Slot], d)
 		}
 	}
+	if update.Kind == duty.KindAttestation {
+		e.recovery.HearAttesters(update.Epoch, update.Duties)
+	}
 	if e.slot != nil {
-		e.plan()
+		e.schedule()
 	}
 }
 

@@ -17,6 +17,9 @@ type fetch struct {
 	opened    bool // the duty was open when the pending request went out
 	retryAt   time.Time
 	notBefore time.Time // for a request before the duty is open
+
+	headWhenAsked duty.Slot
+	knowsTarget   bool // of attestation data: the node had a block of the target epoch
 }
 
 // retryPause spaces the requests to a beacon node that fails.
@@ -26,11 +29,7 @@ func (e *Engine) retryPause() time.Duration { return e.Chain.Deadline / 20 }
 // Before the slot's block arrives, we ask only if a peer has begun the task.
 // A value's validity does not depend on the head, so a member whose block is late can still vote on the others' values.
 func (e *Engine) fetchFor(t *task) *fetch {
-	f := e.slot.fetches[t.view.Query]
-	if f == nil {
-		f = &fetch{duty: t.duties[0]}
-		e.slot.fetches[t.view.Query] = f
-	}
+	f := e.fetchOf(t.view.Query, t.duties[0])
 	if _, sums := t.id.Kind.SumsUp(); sums && t.view.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
@@ -42,18 +41,44 @@ func (e *Engine) fetchFor(t *task) *fetch {
 			f.notBefore = e.now.Wall.Add(e.grace()) // mostly the block is a moment away, and one request will do
 		}
 	}
-	if wanted && !f.pending && e.due(f.retryAt) && (opened || e.due(f.notBefore)) {
-		f.pending, f.opened = true, opened
-		e.do(Fetch{t.view.Query})
+	if wanted && (opened || e.due(f.notBefore)) {
+		e.request(t.view.Query, f, opened)
 	}
 	return f
+}
+
+// fetchSource asks for attestation data when the plans need its source, whether or not any of our validators attests in this slot.
+func (e *Engine) fetchSource() {
+	if !e.recovery.WantsSource() || !e.slot.headSeen || e.slot.over {
+		return
+	}
+	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
+	q := duty.Query{Kind: d.Kind, Slot: d.Slot}
+	if f := e.fetchOf(q, d); !f.fresh {
+		e.request(q, f, true)
+	}
+}
+
+func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
+	if e.slot.fetches[q] == nil {
+		e.slot.fetches[q] = &fetch{duty: d}
+	}
+	return e.slot.fetches[q]
+}
+
+// request sends a query, unless one is under way or has only just failed.
+func (e *Engine) request(q duty.Query, f *fetch, opened bool) {
+	if !f.pending && e.due(f.retryAt) {
+		f.pending, f.opened, f.headWhenAsked = true, opened, e.head.Slot
+		e.do(Fetch{q})
+	}
 }
 
 // opened reports whether a task waits no longer for the slot's block.
 func (e *Engine) opened(t *task) bool { return e.slot.headSeen || !t.id.Kind.WaitsForHead() }
 
 func (e *Engine) onFetched(answer Fetched) {
-	if !e.working() {
+	if e.slot == nil {
 		return
 	}
 	f := e.slot.fetches[answer.Query]
@@ -70,7 +95,10 @@ func (e *Engine) onFetched(answer Fetched) {
 		f.retryAt = e.now.Wall.Add(e.retryPause())
 	} else {
 		f.value, f.fresh = answer.Value, f.opened
-		e.noteSource(answer.Value)
+		if data, attests := answer.Value.(duty.Attestation); attests {
+			f.knowsTarget = data.Head != data.Target.Root || e.Chain.EpochOf(f.headWhenAsked) >= data.Target.Epoch
+			e.recovery.HearSource(data)
+		}
 	}
 	e.advanceAll()
 }

@@ -51,7 +51,7 @@ func (e *Engine) deliver(t *task, h heldFrame) bool {
 	e.mark(&t.memberTrace(h.from.id).Heard)
 	switch frame := h.frame.(type) {
 	case *wire.Consensus:
-		if t.consensus == nil || e.clock.wrong {
+		if t.consensus == nil || e.recovery.State().ClockWrong {
 			return false
 		}
 		e.onConsensus(t, h.from, frame.Message)

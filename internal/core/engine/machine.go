@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -17,11 +18,8 @@ type Machine interface {
 	Wake() time.Time
 }
 
-// Instant is a reading of both clocks. If the two advance by different amounts, the wall clock was set.
-type Instant struct {
-	Wall time.Time
-	Mono time.Duration // since any fixed moment, by a clock that is not slewed
-}
+// Instant is a reading of the wall clock and the monotonic clock.
+type Instant = recovery.Instant
 
 // Event is something that happened.
 type Event interface{ isEvent() }
@@ -34,16 +32,22 @@ type (
 		From  cluster.OperatorID
 		Frame []byte
 	}
-	// Head says that the beacon node has a slot's block.
+	// Head names the beacon node's head block.
 	Head struct {
-		Slot         duty.Slot
-		OneOfSeveral bool // other nodes have a say in whether the slot has begun
+		Slot duty.Slot
+		Root duty.Root // zero if the node did not say
 	}
-	// BeaconSlot answers an AskSlot, if the beacon node did.
-	BeaconSlot struct {
-		Slot   duty.Slot // of several nodes, the latest
-		Spread duty.Slot // how far the earliest node is behind Slot
-		Ask    AskSlot
+	// ClocksRead answers a ReadClocks, even if no beacon node did.
+	ClocksRead struct{ Readings []recovery.Reading }
+	// PlansSaved answers a SavePlans.
+	PlansSaved struct {
+		SavePlans
+		Err error
+	}
+	// SetSigningLimit ends a generation, for a handover. The engine answers with a SigningLimitSet.
+	SetSigningLimit struct {
+		Validator *cluster.Validator
+		Asked     duty.Watermark
 	}
 	// Duties replaces an epoch's duties of one kind.
 	Duties struct {
@@ -65,16 +69,18 @@ type (
 	Vouch struct{}
 )
 
-func (Tick) isEvent()       {}
-func (Received) isEvent()   {}
-func (Head) isEvent()       {}
-func (BeaconSlot) isEvent() {}
-func (Duties) isEvent()     {}
-func (Fetched) isEvent()    {}
-func (Signed) isEvent()     {}
-func (Combined) isEvent()   {}
-func (Reseat) isEvent()     {}
-func (Vouch) isEvent()      {}
+func (Tick) isEvent()            {}
+func (Received) isEvent()        {}
+func (Head) isEvent()            {}
+func (ClocksRead) isEvent()      {}
+func (PlansSaved) isEvent()      {}
+func (SetSigningLimit) isEvent() {}
+func (Duties) isEvent()          {}
+func (Fetched) isEvent()         {}
+func (Signed) isEvent()          {}
+func (Combined) isEvent()        {}
+func (Reseat) isEvent()          {}
+func (Vouch) isEvent()           {}
 
 // Action is something for the driver to do, without making the machine wait.
 type Action interface{ isAction() }
@@ -87,8 +93,15 @@ type (
 	}
 	// Fetch asks the beacon node for a value.
 	Fetch struct{ Query duty.Query }
-	// AskSlot asks the beacon node which slot its own clock shows.
-	AskSlot struct{ At time.Duration } // on the monotonic clock
+	// ReadClocks asks every beacon node what time it is.
+	ReadClocks struct{}
+	// SavePlans asks for the slashing store to be committed, as a Sign does.
+	SavePlans struct{ Number uint64 }
+	// SigningLimitSet answers the SetSigningLimit of the same Step.
+	SigningLimitSet struct {
+		Limit duty.Watermark
+		Err   error
+	}
 	// Sign asks the signer for partials.
 	Sign struct{ Requests []slashing.SignRequest }
 	// Submit hands a signature to the beacon node.
@@ -112,14 +125,16 @@ type (
 	}
 )
 
-func (Send) isAction()         {}
-func (Fetch) isAction()        {}
-func (AskSlot) isAction()      {}
-func (Sign) isAction()         {}
-func (Combine) isAction()      {}
-func (Submit) isAction()       {}
-func (Subscribe) isAction()    {}
-func (ExpectBlocks) isAction() {}
-func (Settled) isAction()      {}
-func (Caught) isAction()       {}
-func (Notice) isAction()       {}
+func (Send) isAction()            {}
+func (Fetch) isAction()           {}
+func (ReadClocks) isAction()      {}
+func (SavePlans) isAction()       {}
+func (SigningLimitSet) isAction() {}
+func (Sign) isAction()            {}
+func (Combine) isAction()         {}
+func (Submit) isAction()          {}
+func (Subscribe) isAction()       {}
+func (ExpectBlocks) isAction()    {}
+func (Settled) isAction()         {}
+func (Caught) isAction()          {}
+func (Notice) isAction()          {}

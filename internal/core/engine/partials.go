@@ -90,7 +90,7 @@ func (e *Engine) requestPartials(t *task) {
 
 // partialSetOf returns a duty's task and partial set, unless the slot's work was dropped meanwhile.
 func (e *Engine) partialSetOf(d duty.Duty) (*task, *partialSet) {
-	if !e.working() || e.clock.wrong || e.validatorOf(d) == nil {
+	if !e.working() || e.recovery.State().ClockWrong || e.validatorOf(d) == nil {
 		return nil, nil
 	}
 	t := e.slot.taskByID[e.instanceOf(d)]

@@ -19,22 +19,18 @@ func (e *Engine) reseat() {
 		return
 	}
 	e.Cluster, e.nextCluster = e.nextCluster, nil
-	for _, p := range e.meetPeers() {
-		e.probe(p, false)
-	}
+	e.meetPeers()
+	e.recovery.SetCluster(e.Cluster)
 	for id, frames := range e.held {
 		e.held[id] = slices.DeleteFunc(frames, func(h heldFrame) bool { return e.peerByID[h.from.id] != h.from })
 	}
-	e.retakePolls()
-	e.judgeClock()
 	if e.slot != nil {
-		e.plan()
-		e.askAround()
+		e.schedule()
 	}
 }
 
-// meetPeers brings the peers into line with the cluster, and returns the new ones.
-func (e *Engine) meetPeers() (strangers []*peer) {
+// meetPeers brings the peers into line with the cluster.
+func (e *Engine) meetPeers() {
 	known := e.peerByID
 	e.peers, e.peerByID = nil, map[cluster.OperatorID]*peer{}
 	for _, v := range e.Cluster.Validators() {
@@ -46,7 +42,6 @@ func (e *Engine) meetPeers() (strangers []*peer) {
 			if p == nil {
 				if p = known[id]; p == nil {
 					p = &peer{id: id}
-					strangers = append(strangers, p)
 				}
 				p.shared = nil
 				e.peers, e.peerByID[id] = append(e.peers, p), p
@@ -54,5 +49,4 @@ func (e *Engine) meetPeers() (strangers []*peer) {
 			p.shared = append(p.shared, v)
 		}
 	}
-	return strangers
 }

@@ -30,11 +30,6 @@ type slot struct {
 // working reports whether there is a task that can still be done.
 func (e *Engine) working() bool { return e.slot != nil && len(e.slot.tasks) > 0 }
 
-// over reports whether a slot's deadline has passed.
-func (e *Engine) over(s duty.Slot) bool {
-	return e.slot != nil && (s < e.slot.number || s == e.slot.number && e.slot.over)
-}
-
 // past reports whether the work on a kind of duty has been dropped.
 func (e *Engine) past(k duty.Kind, s duty.Slot) bool {
 	_, due := e.Chain.Window(k, s)
@@ -77,8 +72,8 @@ func (e *Engine) nextWake() time.Time {
 	if e.slot != nil {
 		wake = e.slot.alarm
 	}
-	if reread := e.now.Wall.Add(rereadEvery); e.clock.unsteady && reread.Before(wake) {
-		return reread
+	if forRecovery := e.recovery.Wake(); forRecovery.Before(wake) {
+		return forRecovery
 	}
 	return wake
 }
@@ -86,7 +81,7 @@ func (e *Engine) nextWake() time.Time {
 func (e *Engine) beginSlot(number duty.Slot) {
 	e.slot = &slot{
 		number:   number,
-		headSeen: e.head >= number,
+		headSeen: e.head.Slot >= number,
 		reached:  e.Chain.Start(number),
 		taskByID: map[wire.Instance]*task{},
 		fetches:  map[duty.Query]*fetch{},
@@ -111,7 +106,7 @@ func (e *Engine) passMilestone() {
 	if closing {
 		s.over = true
 	}
-	e.plan()
+	e.schedule()
 	if closing {
 		e.doPeriodicJobs()
 	}
@@ -141,20 +136,17 @@ func (e *Engine) dropIfPast(t *task) bool {
 func (e *Engine) doPeriodicJobs() {
 	number := e.slot.number
 	// Our clock alone does not make a duty past: it may be ahead, and come back.
-	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head })
+	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head.Slot })
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool { return t.slot < number || t.slot > number+duty.SelectionLead })
-	if e.fenceCostsMoreThan(e.fence.raised.clockSlot) {
-		e.do(AskSlot{e.now.Mono}) // its answer may let the fence give way
-	}
-	e.probeDoubted()
-	e.askAround()
-	e.answerAll()
+	e.compareClocks()
 }
 
 func (e *Engine) advanceAll() {
-	if e.working() {
-		for _, t := range e.slot.tasks {
-			e.advance(t)
-		}
+	if e.slot == nil {
+		return
+	}
+	e.fetchSource()
+	for _, t := range e.slot.tasks {
+		e.advance(t)
 	}
 }

@@ -1,17 +1,18 @@
 package engine
 
-import "github.com/splitkey/splitkey/internal/eth/duty"
+import (
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
 
 // State is how an engine is doing.
 type State struct {
-	Slot         duty.Slot `json:"slot"`
-	FenceSlot    duty.Slot `json:"fence_slot"`
-	Fenced       int       `json:"fenced_validators"` // waiting to catch up, as of the last deadline
-	ClockWrong   bool      `json:"clock_wrong"`
-	StoreFailing bool      `json:"store_failing"`
-	Counters     Counters  `json:"counters"`
-
-	Waiting []duty.ValidatorIndex `json:"-"` // the fenced validators, in order. It must not be changed
+	Slot duty.Slot `json:"slot"`
+	recovery.State
+	// PeersAheadMS is how far most peers' clocks seem ahead of ours, or behind if it is negative. It is 0 while they seem to agree.
+	PeersAheadMS int64    `json:"peers_ahead_ms"`
+	StoreFailing bool     `json:"store_failing"`
+	Counters     Counters `json:"counters"`
 }
 
 // Counters count from the engine's start.
@@ -34,14 +35,7 @@ type Counters struct {
 
 // State returns how the engine is doing. Like Step, it is for the driver's one goroutine.
 func (e *Engine) State() State {
-	s := State{
-		FenceSlot:    e.fence.slot,
-		Fenced:       len(e.catchUp.blocked),
-		Waiting:      e.catchUp.blocked,
-		ClockWrong:   e.clock.wrong,
-		StoreFailing: e.storeFailing,
-		Counters:     e.counters,
-	}
+	s := State{State: e.recovery.State(), PeersAheadMS: e.peersAhead.Milliseconds(), StoreFailing: e.storeFailing, Counters: e.counters}
 	if e.slot != nil {
 		s.Slot = e.slot.number
 	}

@@ -39,12 +39,12 @@ type task struct {
 
 // advance takes a task as far as it can go now. It is safe to call at any time.
 func (e *Engine) advance(t *task) {
-	if len(t.duties) == 0 || e.clock.wrong {
+	if len(t.duties) == 0 || e.recovery.State().ClockWrong {
 		return
 	}
 	if t.message == nil {
 		only := t.duties[0].OnlyMessage(e.Chain, e.proposerConfigOf(t.duties[0]))
-		if only != nil && !e.hasBegun(t.id.Slot) { // a beacon node that is not in sync never says that a slot has begun
+		if only != nil && !e.hasBegun(t.id.Slot) {
 			return
 		}
 		t.message = only
@@ -93,7 +93,10 @@ func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 // agree joins consensus once we can judge a value, offers our own value once we have one, and keeps the round timer running.
 func (e *Engine) agree(t *task) {
 	f := e.fetchFor(t)
-	t.view.Own = f.value
+	t.view.Own, t.view.KnowsTarget = f.value, f.knowsTarget
+	if t.id.Slot == e.Chain.FirstSlot(e.Chain.EpochOf(t.id.Slot)) {
+		t.view.Parent = e.epochParent
+	}
 	if e.opened(t) {
 		e.mark(&t.trace.Opened)
 	}
@@ -101,7 +104,7 @@ func (e *Engine) agree(t *task) {
 		e.mark(&t.trace.Fetched)
 	}
 	if t.consensus == nil {
-		if !t.view.Complete() || !e.maySignAny(t) || !e.hasBegun(t.id.Slot) {
+		if !t.view.Complete() || !e.hasBegun(t.id.Slot) || !e.maySignAny(t) {
 			return
 		}
 		e.join(t)

@@ -137,7 +137,8 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 }
 
 func (e *Engine) failure(t *task, d duty.Duty) *Failure {
-	f := &Failure{ClockWrong: e.clock.wrong, Closed: !e.Guard.Open(d.Slot, d.Kind), NotBegun: e.clock.begun < d.Slot}
+	wait, known := e.recovery.Until(d.Slot)
+	f := &Failure{ClockWrong: e.recovery.State().ClockWrong, Closed: !e.Guard.Open(d.Slot), NotBegun: !known || wait > 0}
 	if t == nil {
 		return f
 	}

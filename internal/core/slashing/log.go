@@ -12,13 +12,14 @@ import (
 )
 
 // StoreVersion is that of the store's file.
-const StoreVersion = 1
+const StoreVersion = 2
 
 // The log is a header and then entries of one size, so there is no length that damage could bend.
 // Numbers are big-endian, and each CRC-32C covers the bytes before it in its header or entry.
 //
 //	header: "SKFLOORS", version (4), network (32), identity (32), settled (4), CRC (4)
-//	entry:  mark, validator (48), source (8), target (8), slot (8), settled (4), CRC (4), mark
+//	entry:  mark, validator (48), source (8), target (8), slot (8),
+//	        has a plan (1), its generation (4), slot (8) and source (8), settled (4), CRC (4), mark
 //
 // A later version must keep the header's size and checksum, or this one would take it for damage.
 //
@@ -30,7 +31,7 @@ const (
 	logName    = "slashing.log"
 	logMagic   = "SKFLOORS"
 	headerSize = 84
-	entrySize  = 82
+	entrySize  = 103
 	entryMark  = 0xA5
 )
 
@@ -58,6 +59,13 @@ func appendEntries(b []byte, entries []entry, settled int) []byte {
 		b = order.AppendUint64(b, uint64(e.watermark.Source))
 		b = order.AppendUint64(b, uint64(e.watermark.Target))
 		b = order.AppendUint64(b, uint64(e.watermark.Slot))
+		b = append(b, 0)
+		if e.plan.written {
+			b[len(b)-1] = 1
+		}
+		b = order.AppendUint32(b, e.plan.generation)
+		b = order.AppendUint64(b, uint64(e.plan.Slot))
+		b = order.AppendUint64(b, uint64(e.plan.Source))
 		b = order.AppendUint32(b, uint32(settled))
 		b = append(appendChecksum(b, start), entryMark)
 	}
@@ -78,7 +86,7 @@ func decodeOwner(log []byte) (Owner, error) {
 		return Owner{}, fmt.Errorf("%w: its header is damaged", ErrCorrupt)
 	}
 	if version := order.Uint32(log[8:]); version != StoreVersion {
-		return Owner{}, fmt.Errorf("the slashing store has version %d, and this release reads only version %d: run the release that wrote it", version, StoreVersion)
+		return Owner{}, fmt.Errorf("the slashing store has version %d, and this build reads only version %d: run the build that wrote it", version, StoreVersion)
 	}
 	return Owner{duty.Root(log[12:]), [32]byte(log[44:])}, nil
 }
@@ -94,9 +102,8 @@ func decodeEntries(log []byte) (table, error) {
 		b := body[i*entrySize:][:entrySize]
 		switch first, last := b[0], b[entrySize-1]; {
 		case last == entryMark && endsInChecksum(b[:entrySize-1]):
-			watermark := duty.Watermark{Source: duty.Epoch(order.Uint64(b[49:])), Target: duty.Epoch(order.Uint64(b[57:])), Slot: duty.Slot(order.Uint64(b[65:]))}
-			watermarks.raise(entry{tbls.PublicKey(b[1:]), watermark})
-			settled = max(settled, order.Uint32(b[73:]))
+			watermarks.merge(decodeEntry(b))
+			settled = max(settled, order.Uint32(b[94:]))
 		case first == 0 || last == 0:
 			firstTorn = min(firstTorn, i)
 		default:
@@ -107,4 +114,14 @@ func decodeEntries(log []byte) (table, error) {
 		return table{}, fmt.Errorf("%w: entry %d was synced, and is gone", ErrCorrupt, firstTorn)
 	}
 	return watermarks, nil
+}
+
+func decodeEntry(b []byte) entry {
+	epoch := func(at int) duty.Epoch { return duty.Epoch(order.Uint64(b[at:])) }
+	slot := func(at int) duty.Slot { return duty.Slot(order.Uint64(b[at:])) }
+	return entry{
+		validator: tbls.PublicKey(b[1:]),
+		watermark: duty.Watermark{Source: epoch(49), Target: epoch(57), Slot: slot(65)},
+		plan:      storedPlan{written: b[73] != 0, generation: order.Uint32(b[74:]), Plan: Plan{Slot: slot(78), Source: epoch(86)}},
+	}
 }

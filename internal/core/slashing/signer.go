@@ -74,14 +74,14 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 	for i, r := range requests {
 		results[i] = SignResult{SignRequest: r, Err: s.record(keys, r)}
 	}
-	stored := s.guard.Commit()
+	stored := s.Commit()
 
 	for i := range results {
 		r := &results[i]
 		switch {
 		case r.Err != nil:
 		case stored != nil:
-			r.Err = fmt.Errorf("%w: %w", ErrStore, stored)
+			r.Err = stored
 		case !s.inTime(r.Duty): // the fsync may have taken any time
 			r.Err = ErrLate
 		default:
@@ -110,5 +110,13 @@ func (s *Signer) record(keys *keyring, r SignRequest) error {
 }
 
 func (s *Signer) inTime(d duty.Duty) bool {
-	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot, d.Kind)
+	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot)
+}
+
+// Commit makes the plans that the guard has staged durable. It may be called at any time.
+func (s *Signer) Commit() error {
+	if err := s.guard.Commit(); err != nil {
+		return fmt.Errorf("%w: %w", ErrStore, err)
+	}
+	return nil
 }

@@ -27,9 +27,9 @@ type Store struct {
 	owner     Owner
 	asideName string
 
-	memory     sync.Mutex // never held during I/O
-	watermarks table
-	staged     []entry
+	memory sync.Mutex // never held during I/O
+	table  table
+	staged []entry
 
 	writer  sync.Mutex // taken before memory
 	log     disk.File  // nil unless all in the file is known to be durable
@@ -43,7 +43,7 @@ type Store struct {
 func Open(fs disk.FS, owner Owner) (*Store, error) {
 	s := &Store{fs: fs, owner: owner}
 	var err error
-	s.watermarks, err = load(fs, owner.check)
+	s.table, err = load(fs, owner.check)
 	if s.corrupt = errors.Is(err, ErrCorrupt); s.corrupt {
 		s.asideName, err = freeName(fs)
 	}
@@ -117,19 +117,29 @@ func (s *Store) SetAside() string { return s.asideName }
 func (s *Store) Watermark(validator tbls.PublicKey) duty.Watermark {
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	return s.watermarks.watermark(validator)
+	return s.table.find(validator).watermark
 }
 
 // Raise lifts a validator's low watermark to at least f, in memory. Nothing may rely on it before the next Commit.
 func (s *Store) Raise(validator tbls.PublicKey, f duty.Watermark) {
+	s.stage(entry{validator: validator, watermark: f})
+}
+
+func (s *Store) plan(validator tbls.PublicKey) storedPlan {
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	if e := (entry{validator, f}); s.watermarks.raise(e) {
-		s.staged = append(s.staged, e)
+	return s.table.find(validator).plan
+}
+
+func (s *Store) stage(e entry) {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	if merged, changed := s.table.merge(e); changed {
+		s.staged = append(s.staged, merged)
 	}
 }
 
-// Commit returns nil only when every earlier Raise is durable, as a rule after one write and one fsync.
+// Commit returns nil only when every earlier Raise and plan is durable, as a rule after one write and one fsync.
 // A failed fsync can lose data that a later one will not report, so after any failure the
 // file is abandoned, and the next Commit, even with nothing new, writes all low watermarks to a fresh one.
 func (s *Store) Commit() error {
@@ -154,8 +164,8 @@ func (s *Store) unwritten() (entries []entry, whole bool) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	entries, s.staged = s.staged, nil
-	if s.log == nil || s.logged+len(entries) > 2*len(s.watermarks.entries)+spareEntries {
-		return slices.Clone(s.watermarks.entries), true
+	if s.log == nil || s.logged+len(entries) > 2*len(s.table.entries)+spareEntries {
+		return slices.Clone(s.table.entries), true
 	}
 	return entries, false
 }

@@ -5,40 +5,51 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// entry is one validator's low watermark.
+// entry is all that the store keeps of one validator.
 type entry struct {
 	validator tbls.PublicKey
 	watermark duty.Watermark
+	plan      storedPlan // the last one that we wrote
 }
 
-// table holds low watermarks in the order in which their validators first came, so that
+type storedPlan struct {
+	Plan
+	generation uint32
+	written    bool // false if there is no plan
+}
+
+// table holds entries in the order in which their validators first came, so that
 // the same calls always write the same bytes. Its zero value is empty.
 type table struct {
 	entries []entry
 	places  map[tbls.PublicKey]int
 }
 
-func (t *table) watermark(validator tbls.PublicKey) duty.Watermark {
+func (t *table) find(validator tbls.PublicKey) entry {
 	if i, known := t.places[validator]; known {
-		return t.entries[i].watermark
+		return t.entries[i]
 	}
-	return duty.Watermark{}
+	return entry{validator: validator}
 }
 
-// raise lifts a validator's low watermark to at least the entry's, and reports whether it changed anything.
-func (t *table) raise(e entry) bool {
-	old := t.watermark(e.validator)
-	if e.watermark = e.watermark.Max(old); e.watermark == old {
-		return false
+// merge lifts a validator's low watermark to at least the entry's, and takes the entry's plan if it has one.
+// It returns the result, and whether that differs from what was there.
+func (t *table) merge(e entry) (_ entry, changed bool) {
+	old := t.find(e.validator)
+	if e.watermark = e.watermark.Max(old.watermark); !e.plan.written {
+		e.plan = old.plan
+	}
+	if e == old {
+		return e, false
 	}
 	if i, known := t.places[e.validator]; known {
 		t.entries[i] = e
-		return true
+		return e, true
 	}
 	if t.places == nil {
 		t.places = map[tbls.PublicKey]int{}
 	}
 	t.places[e.validator] = len(t.entries)
 	t.entries = append(t.entries, e)
-	return true
+	return e, true
 }

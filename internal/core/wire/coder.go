@@ -71,16 +71,6 @@ func (c *coder) blob(field *[]byte) {
 	}
 }
 
-func (c *coder) flag(field *bool) {
-	var bit uint8
-	if *field {
-		bit = 1
-	}
-	if number(c, &bit); c.reading {
-		*field = bit != 0
-	}
-}
-
 func (c *coder) moment(field *time.Time) {
 	ms := uint64(field.UnixMilli())
 	if number(c, &ms); c.reading {

@@ -4,11 +4,11 @@ package wire
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -17,11 +17,11 @@ const (
 	SmallFrame = 64 << 10
 	// BlockFrame is the most that a frame with a block takes.
 	BlockFrame = duty.MaxBlock + SmallFrame
-	// MaxItems is how many partial signatures or watermarks go in one frame, which keeps the frame small.
+	// MaxItems is how many partial signatures or plans go in one frame, which keeps the frame small.
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, *Partials, *Ask, *Answer, *Probe or *Echo.
+// Frame is a *Consensus, *Partials, *PlanRequest or *Plans.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -71,52 +71,36 @@ type PartialSignature struct {
 	Point     tbls.Point
 }
 
-// Ask comes from an operator whose fence stands at Slot. It asks for the low watermarks of the validators that we both serve.
-type Ask struct{ Slot duty.Slot }
+// PlanRequest comes from an operator that lacks a plan for an epoch. It asks for the plans of the validators that we both serve.
+type PlanRequest struct{ Epoch duty.Epoch }
 
-// Answer gives low watermarks, and promises that the sender will sign nothing slashable for Slot or before.
-type Answer struct {
-	Slot       duty.Slot
-	Final      bool // the sender is not catching up itself, so a high low watermark means that it really signed
-	Watermarks []ValidatorWatermark
-}
+// Plans answers a PlanRequest. It confirms that the sender follows these plans.
+type Plans struct{ Plans []ValidatorPlan }
 
-// ValidatorWatermark is one validator's entry in an Answer.
-type ValidatorWatermark struct {
+// ValidatorPlan is one validator's entry in Plans.
+type ValidatorPlan struct {
 	Validator  duty.ValidatorIndex
-	Key        [8]byte // the last bytes of the validator's public key, since the index is only a beacon node's word
-	Generation uint32  // the generation that the sender speaks for
-	duty.Watermark
+	Key        [8]byte // how its public key ends: the index is only a beacon node's word
+	Generation uint32
+	slashing.Plan
 }
 
-// WatermarkOf returns the entry for one generation of a validator.
-func WatermarkOf(v *cluster.Validator, watermark duty.Watermark) ValidatorWatermark {
-	return ValidatorWatermark{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, watermark}
+// PlanOf returns the entry for one generation of a validator.
+func PlanOf(v *cluster.Validator, p slashing.Plan) ValidatorPlan {
+	return ValidatorPlan{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, p}
 }
-
-// Probe asks for an Echo, to compare clocks over a round trip.
-type Probe struct {
-	ClockWasSet bool // the sender's clock has just jumped
-}
-
-// Echo answers the Probe that was stamped with this time.
-type Echo struct{ Probed time.Time }
 
 const (
 	tagConsensus byte = iota + 1
 	tagPartials
-	tagAsk
-	tagAnswer
-	tagProbe
-	tagEcho
+	tagPlanRequest
+	tagPlans
 )
 
-func (*Consensus) tag() byte { return tagConsensus }
-func (*Partials) tag() byte  { return tagPartials }
-func (*Ask) tag() byte       { return tagAsk }
-func (*Answer) tag() byte    { return tagAnswer }
-func (*Probe) tag() byte     { return tagProbe }
-func (*Echo) tag() byte      { return tagEcho }
+func (*Consensus) tag() byte   { return tagConsensus }
+func (*Partials) tag() byte    { return tagPartials }
+func (*PlanRequest) tag() byte { return tagPlanRequest }
+func (*Plans) tag() byte       { return tagPlans }
 
 // blank returns an empty frame to decode into, or nil if the tag is unknown.
 func blank(tag byte) Frame {
@@ -125,14 +109,10 @@ func blank(tag byte) Frame {
 		return new(Consensus)
 	case tagPartials:
 		return new(Partials)
-	case tagAsk:
-		return new(Ask)
-	case tagAnswer:
-		return new(Answer)
-	case tagProbe:
-		return new(Probe)
-	case tagEcho:
-		return new(Echo)
+	case tagPlanRequest:
+		return new(PlanRequest)
+	case tagPlans:
+		return new(Plans)
 	}
 	return nil
 }
@@ -185,21 +165,14 @@ func (f *Partials) code(c *coder) {
 	})
 }
 
-func (f *Ask) code(c *coder) { number(c, &f.Slot) }
+func (f *PlanRequest) code(c *coder) { number(c, &f.Epoch) }
 
-func (f *Answer) code(c *coder) {
-	number(c, &f.Slot)
-	c.flag(&f.Final)
-	list(c, &f.Watermarks, MaxItems, func(c *coder, f *ValidatorWatermark) {
-		number(c, &f.Validator)
-		c.fixed(f.Key[:])
-		number(c, &f.Generation)
-		number(c, &f.Source)
-		number(c, &f.Target)
-		number(c, &f.Slot)
+func (f *Plans) code(c *coder) {
+	list(c, &f.Plans, MaxItems, func(c *coder, p *ValidatorPlan) {
+		number(c, &p.Validator)
+		c.fixed(p.Key[:])
+		number(c, &p.Generation)
+		number(c, &p.Slot)
+		number(c, &p.Source)
 	})
 }
-
-func (f *Probe) code(c *coder) { c.flag(&f.ClockWasSet) }
-
-func (f *Echo) code(c *coder) { c.moment(&f.Probed) }

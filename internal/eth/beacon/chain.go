@@ -88,7 +88,7 @@ func (c *Client) examine(ctx context.Context, n *node) error {
 	if err := c.adopt(n, theirs); err != nil {
 		err = fmt.Errorf("beacon node %s: %w: %w", n.name, errOtherChain, err)
 		n.distrust(err)
-		n.update(func(h *health) { h.clock = clockReading{} })
+		n.update(func(h *health) { h.clock = ClockReading{} })
 		return err
 	}
 	n.update(func(h *health) { h.admitted = h.admitted || h.losses == losses })

@@ -44,8 +44,8 @@ func New(addresses ...string) (*Client, error) {
 	return c, nil
 }
 
-// Several reports whether there is more than one node. The word of one of them then does not show that a slot has begun.
-func (c *Client) Several() bool { return len(c.nodes) > 1 }
+// several reports whether there is more than one node. The word of one of them then does not show that a slot has begun.
+func (c *Client) several() bool { return len(c.nodes) > 1 }
 
 // hedgeDelay is how long one node's silence may hold us up: 250 ms on Ethereum.
 func (c *Client) hedgeDelay() time.Duration {
@@ -81,7 +81,7 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, *
 		}
 		return question(ctx, n)
 	}
-	if !c.Several() {
+	if !c.several() {
 		return put(ctx, c.nodes[0])
 	}
 	return hedged(ctx, c.ranked(), c.hedgeDelay(), put)
@@ -147,7 +147,7 @@ func (c *Client) tell(ctx context.Context, send func(context.Context, *node) err
 // each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
 // Once every healthy node has failed, those that had a problem before get only a moment more.
 func (c *Client) each(ctx context.Context, put func(context.Context, *node) error) error {
-	if !c.Several() {
+	if !c.several() {
 		return put(ctx, c.nodes[0])
 	}
 	type reply struct {

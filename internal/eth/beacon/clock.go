@@ -5,39 +5,56 @@ import (
 	"math"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// Slots spans what the nodes' own clocks show. A slot has begun only if it has by Earliest, and it may be as late as Latest.
-// So a node with a wrong clock can cost duties, but never allows what a node with the right one forbids.
+// ClockReading is what one node's clock showed, between two moments of the monotonic clock.
+//
+// The Beacon API has no clock. On some clients head_slot + sync_distance is one, but on others sync_distance is 0 whenever
+// the node is in sync. So the time comes from HTTP's Date header.
+type ClockReading struct {
+	Node            int       // its place among the client's nodes
+	Date            time.Time // cut to the second; zero if the node sent none
+	Asked, Answered time.Duration
+}
+
+// ReadClocks asks every node for the time, and returns the latest reading of each that has ever given one.
+// The error says that no node is in sync now. A node that is not in sync still knows the time.
+func (c *Client) ReadClocks(ctx context.Context) (readings []ClockReading, err error) {
+	err = c.readClocks(ctx)
+	for i, n := range c.nodes {
+		if r := n.snapshot().clock; r.Answered != 0 {
+			r.Node = i
+			readings = append(readings, r)
+		}
+	}
+	return readings, err
+}
+
+// Slots holds the slots that the slowest and the fastest node are known to have reached. Each may be a second behind its node.
+// So a node with a wrong clock can hold things up, but it never allows what a node with the right one forbids.
 type Slots struct{ Earliest, Latest duty.Slot }
 
-// CurrentSlot reads every node's clock, and fails unless one of them is in sync.
+// CurrentSlot reads every node's clock, and fails unless one of them is in sync. Chain must have succeeded.
 func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
-	began := time.Now()
-	if err := c.readClocks(ctx); err != nil {
+	began := monotonic.Now()
+	readings, err := c.ReadClocks(ctx)
+	if err != nil {
 		return Slots{}, err
 	}
-	chain := c.chain.Load()
-	slots := Slots{Earliest: math.MaxUint64}
-	for _, n := range c.nodes {
-		r := n.snapshot().clock
-		least, most := r.slot, r.slot
-		if r.asked.Before(began) {
-			// A node that falls silent still counts for an epoch, by the slots that its clock can have got to.
-			if time.Since(r.asked) > time.Duration(chain.SlotsPerEpoch)*chain.SlotLength {
-				continue
-			}
-			least += duty.Slot(time.Since(r.answered) / chain.SlotLength)
-			most += duty.Slot(time.Since(r.asked)/chain.SlotLength) + 1
+	chain, slots := c.chain.Load(), Slots{Earliest: math.MaxUint64}
+	for _, r := range readings {
+		if began-r.Answered > time.Duration(chain.SlotsPerEpoch)*chain.SlotLength {
+			continue // a node that falls silent still counts for an epoch
 		}
-		slots.Latest = max(slots.Latest, least)
-		if r.inSync { // a syncing node may name a slot short of its clock
-			slots.Earliest = min(slots.Earliest, most)
+		shown := r.Date.Add(monotonic.Now() - r.Answered)
+		if r.Date.IsZero() {
+			shown = time.Now()
 		}
-	}
-	if slots.Earliest > slots.Latest {
-		return Slots{}, errSyncing // it fell out of sync just now
+		slot, _ := chain.SlotAt(shown)
+		slot = max(slot, c.nodes[r.Node].snapshot().head) // a block proves that its slot has begun
+		slots = Slots{min(slots.Earliest, slot), max(slots.Latest, slot)}
 	}
 	return slots, nil
 }

@@ -19,6 +19,7 @@ const maxEvent = 16 << 10
 // head is the node's announcement of a new head block.
 type head struct {
 	Slot         duty.Slot `json:"slot,string"`
+	Block        duty.Root `json:"block"`
 	PreviousRoot duty.Root `json:"previous_duty_dependent_root"`
 	CurrentRoot  duty.Root `json:"current_duty_dependent_root"`
 	Optimistic   bool      `json:"execution_optimistic"`

@@ -13,8 +13,8 @@ import (
 
 // Listener hears what Follow learns. Its methods are called one at a time, and should return promptly.
 type Listener interface {
-	// Head gives the slot of the node's head block. A slot may repeat, or be lower than the last.
-	Head(duty.Slot)
+	// Head gives the slot of the node's head block, and its root if the node has named that. A slot may repeat, or be lower than the last.
+	Head(duty.Slot, duty.Root)
 	// Duties replaces one kind's duties for an epoch. The list includes slots that are past.
 	Duties(duty.Kind, duty.Epoch, []duty.Duty)
 	// Misnamed gives validators whose index, by the node, is another key's. They get no duties.
@@ -119,7 +119,7 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 		if err := n.checkSync(bounded); err != nil {
 			f.trouble(ctx, err) // the next event will do
 		} else {
-			f.onLoop(ctx, func() { f.listener.Head(n.snapshot().head) })
+			f.onLoop(ctx, func() { f.listener.Head(n.snapshot().head, duty.Root{}) })
 		}
 	})
 }
@@ -129,7 +129,7 @@ func (f *follower) onHead(n *node, h head) {
 		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
 	}
 	f.newestFrom, f.newest = n, h.Slot
-	defer f.listener.Head(h.Slot) // which opens the slot's attestations, so stale duties must be gone first
+	defer f.listener.Head(h.Slot, h.Block) // which opens the slot's attestations, so stale duties must be gone first
 	for id, state := range f.lists {
 		if state.fetching {
 			state.headMeanwhile = &h

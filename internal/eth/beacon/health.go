@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"net/http"
 
+	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -23,18 +24,11 @@ type health struct {
 	problem      error     // why the node is asked last; nil once the node has shown that it is in sync
 	head         duty.Slot // the node's head when it was last in sync
 	inSyncBefore duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
-	clock        clockReading
+	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
 	admitted bool   // it is known to be on our network
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
-}
-
-// clockReading is what a node's clock showed, between two moments.
-type clockReading struct {
-	slot            duty.Slot
-	asked, answered time.Time
-	inSync          bool
 }
 
 func (n *node) snapshot() health {
@@ -70,16 +64,23 @@ func (h *health) note(reached, head duty.Slot, problem error) {
 // checkSync reads a node's clock and head, and returns an error unless it is in sync.
 // It ignores el_offline, which Prysm shows while all is well.
 func (n *node) checkSync(ctx context.Context) error {
-	r, asked := request{path: "/eth/v1/node/syncing"}, time.Now()
-	s, err := callForData[struct {
+	r, asked := request{path: "/eth/v1/node/syncing"}, monotonic.Now()
+	body, header, err := n.call(ctx, r)
+	if err != nil {
+		return err
+	}
+	date, _ := http.ParseTime(header.Get("Date")) // zero if there is none
+	reading := ClockReading{Date: date, Asked: asked, Answered: monotonic.Now()}
+	s, err := parseData[struct {
 		Head       duty.Slot `json:"head_slot,string"`
 		Distance   duty.Slot `json:"sync_distance,string"`
 		Syncing    bool      `json:"is_syncing"`
 		Optimistic bool      `json:"is_optimistic"`
-	}](ctx, n, r)
+	}](body)
 	if err != nil {
-		return err
+		return n.failed(r, err)
 	}
+	// The node has reached this slot at least: some clients give a distance of 0 whenever they are in sync.
 	slot := s.Head + s.Distance // Prysm's distance wraps around when a block comes a moment early
 	switch {
 	case s.Head > maxSlot || slot > maxSlot:
@@ -92,8 +93,8 @@ func (n *node) checkSync(ctx context.Context) error {
 	n.update(func(h *health) {
 		h.note(slot, s.Head, err)
 		h.clockOverdue = false
-		if !asked.Before(h.clock.asked) {
-			h.clock = clockReading{slot, asked, time.Now(), err == nil}
+		if asked >= h.clock.Asked {
+			h.clock = reading
 		}
 	})
 	return err

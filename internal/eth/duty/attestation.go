@@ -62,11 +62,18 @@ func (a Attestation) Check(c *Chain, d Duty) error {
 	)
 }
 
-// Fits implements Value. Honest nodes can differ on the head and the target's root, so neither is compared.
+// Fits implements Value. Honest nodes can differ on the head, so that is not compared.
+//
+// A vote for another target than our node's would help to justify a chain that our node does not follow. Two cases are let through.
+// A node that has no block of this epoch yet contradicts nothing. And in the epoch's first slot, a vote may name the
+// block before it, as a member whose own node is late must.
 func (a Attestation) Fits(v View) error {
 	own, ok := v.Own.(Attestation)
 	if !ok {
 		return errors.New("no attestation data of our own to compare with")
+	}
+	if v.KnowsTarget && a.Target.Root != own.Target.Root && (v.Parent == Root{} || a.Target.Root != v.Parent) {
+		return differs("target root", a.Target.Root, own.Target.Root)
 	}
 	return cmp.Or(
 		differs("slot", a.Slot, v.Slot),

@@ -64,6 +64,7 @@ type adversary struct {
 	outbox  []pendingFrame // sorted by time
 
 	head     duty.Slot
+	source   duty.Epoch // in its node's latest attestation data
 	rosters  map[roster][]duty.Duty
 	planned  bool // the slot's own duties have their plots
 	opened   bool // and the attesters' wait for the head is over
@@ -127,6 +128,9 @@ func (a *adversary) Step(now engine.Instant, event engine.Event) []engine.Action
 		a.Cluster, a.planned = event.Cluster, false
 		a.dropPlots(func(p *plot) bool { return a.Cluster.Committee(p.id.Committee) == nil })
 	case engine.Fetched:
+		if data, ok := event.Value.(duty.Attestation); ok {
+			a.source = data.Source.Epoch
+		}
 		a.onFetched(event)
 	}
 	if a.lies == 0 {
@@ -161,7 +165,7 @@ func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire
 	}
 	for _, action := range a.honest.Step(now, event) {
 		switch action.(type) {
-		case engine.ExpectBlocks, engine.AskSlot:
+		case engine.ExpectBlocks, engine.ReadClocks, engine.SavePlans, engine.SigningLimitSet:
 			a.actions = append(a.actions, action)
 		}
 	}
@@ -226,11 +230,8 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.onConsensus(r.From, frame)
 	case *wire.Partials:
 		a.onPartials(r.From, frame)
-	case *wire.Ask:
-		a.falsifyHistory(r.From, frame.Slot)
-	case *wire.Probe: // it may just have started, and its fence stands in this slot or the next
-		a.falsifyHistory(r.From, a.slot)
-		a.falsifyHistory(r.From, a.slot+1)
+	case *wire.PlanRequest:
+		a.falsifyHistory(r.From, frame.Epoch)
 	}
 	if a.lies.has(replay|garbage|mixed) && !a.inGang(r.From) && len(r.Frame) <= wire.SmallFrame {
 		a.recorded = keepLast(a.recorded, frame, framesRecorded)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -119,25 +120,34 @@ func (a *adversary) noise(length int) []byte {
 	return b
 }
 
-// falsifyHistory answers a catch-up request at once, even if the slot is not over. The answer says either that nothing
-// was ever signed, to lift the asker's fence too early, or that everything was, to keep the fence up.
-func (a *adversary) falsifyHistory(asker cluster.OperatorID, s duty.Slot) {
-	id := wire.Instance{Slot: s}
+// falsifyHistory confirms plans that were never written. Mostly it confirms whatever its beacon node asks for last, bait included,
+// or a second vote in the next slot. Otherwise it names a source that is too low or too high.
+func (a *adversary) falsifyHistory(asker cluster.OperatorID, epoch duty.Epoch) {
+	id := wire.Instance{Slot: a.slot}
 	if a.inGang(asker) || !a.liesFor(id).has(falseHistory) {
 		return
 	}
-	var watermarks []wire.ValidatorWatermark
-	high := a.gangRandom(id, fmt.Sprint("history of ", asker)).IntN(3) == 0
+	latest := map[duty.ValidatorIndex]duty.Slot{}
+	for _, d := range a.rosters[roster{duty.KindAttestation, epoch}] {
+		latest[d.Validator] = max(latest[d.Validator], d.Slot)
+	}
+	var plans []wire.ValidatorPlan
+	way := a.gangRandom(id, fmt.Sprint("history of ", asker)).IntN(6)
 	for _, v := range a.Cluster.Validators() {
+		plan := slashing.Plan{Slot: max(latest[v.Index], a.Chain.FirstSlot(epoch)), Source: a.source}
+		switch way {
+		case 0:
+			plan.Source = math.MaxUint64
+		case 1:
+			plan.Source = 0
+		case 2, 3:
+			plan.Slot = a.slot + 1
+		}
 		if v.X(asker) != 0 {
-			f := wire.WatermarkOf(v, duty.Watermark{})
-			if high {
-				f.Source, f.Target, f.Slot = math.MaxUint64, math.MaxUint64, math.MaxUint64
-			}
-			watermarks = append(watermarks, f)
+			plans = append(plans, wire.PlanOf(v, plan))
 		}
 	}
-	for chunk := range slices.Chunk(watermarks, wire.MaxItems) {
-		a.post(falseHistory, a.now, asker, wire.Encode(a.now, &wire.Answer{Slot: s, Final: true, Watermarks: chunk}))
+	for chunk := range slices.Chunk(plans, wire.MaxItems) {
+		a.post(falseHistory, a.now, asker, wire.Encode(a.now, &wire.Plans{Plans: chunk}))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 )
@@ -52,7 +53,7 @@ func (p *process) listen() {
 	}
 	if head := node.Head(); head != p.head {
 		p.head = head
-		p.step(engine.Head{Slot: head.Slot})
+		p.step(engine.Head{Slot: head.Slot, Root: head.Block})
 	}
 	roots, epoch := map[dutyList]duty.Root{}, p.chain.EpochOf(slot)
 	for _, list := range []dutyList{
@@ -112,10 +113,16 @@ func (p *process) fetch(q duty.Query) {
 	})
 }
 
-func (p *process) askSlot(ask engine.AskSlot) {
-	if slot := p.trueSlot(); !p.node().Down() {
-		p.later(p.upTo(beaconDelay), func() { p.step(engine.BeaconSlot{Slot: slot, Ask: ask}) })
-	}
+func (p *process) readClocks() {
+	asked, down := p.instant().Mono, p.node().Down()
+	date := origin.Add(p.now).Truncate(time.Second)
+	p.later(p.upTo(beaconDelay), func() {
+		var answer engine.ClocksRead
+		if !down {
+			answer.Readings = []recovery.Reading{{Date: date, Asked: asked, Answered: p.instant().Mono}}
+		}
+		p.step(answer)
+	})
 }
 
 func (p *process) submit(done duty.Signed) {

@@ -110,7 +110,10 @@ func (m *machine) call(after time.Duration, do func(*process)) {
 // release is what an operator's SetSigningLimit and its key manager do. A Byzantine member promises to have signed nothing, and carries on.
 func (p *process) release() {
 	p.step(engine.Tick{})
-	asked := p.asked.Max(duty.Watermark{Target: p.chain.EpochOf(p.ownSlot()) + 1})
+	if state := p.honest.State(); !state.Placed || state.ClockWrong {
+		p.call(callPause, (*process).release)
+		return
+	}
 	var certified []*succession
 	p.promised = true
 	p.update(func(vault *sharedb.Contents) {
@@ -122,7 +125,8 @@ func (p *process) release() {
 			c.releases[p.id] = duty.Watermark{}
 			vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) {
 				if generation := v.Newest().ValidatorWithLimit(v.Index); !p.lies {
-					c.releases[p.id] = p.honest.Guard.SetSigningLimit(&generation, asked)
+					p.step(engine.SetSigningLimit{Validator: &generation, Asked: p.asked})
+					c.releases[p.id] = must(p.limitSet.Limit, p.limitSet.Err)
 					v.Newest().LowerSigningLimit(c.releases[p.id])
 				}
 			})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -25,7 +26,7 @@ const (
 type process struct {
 	*machine
 	volume  *volume
-	startup *engine.Startup
+	clock   *recovery.Clock
 	store   *slashing.Store
 	engine  engine.Machine // nil until it has opened its store and reached its beacon node
 	honest  *engine.Engine
@@ -40,6 +41,8 @@ type process struct {
 	alarm       time.Duration
 
 	signQueue []slashing.SignRequest
+	saveQueue *engine.SavePlans
+	limitSet  engine.SigningLimitSet
 	abandon   func() // ends the work on the disk; nil if there is none
 	beaconState
 }
@@ -51,7 +54,7 @@ func (m *machine) launch(v *volume) *process {
 	p.later(0, func() {
 		var store *slashing.Store
 		var err error
-		p.startup = engine.NewStartup(p.instant())
+		p.clock = recovery.NewClock(p.instant(), maxSkew)
 		p.awaitChain()
 		p.onDisk(func() { store, err = slashing.Open(v.Disk, owner) }, func() {
 			p.store = must(store, err)
@@ -74,10 +77,7 @@ func (p *process) tryStart() {
 	if p.engine != nil {
 		return
 	}
-	if !p.startup.Heard() && !p.node().Down() {
-		p.startup.Hear(p.instant(), p.trueSlot())
-	}
-	if p.startup.Look(p.instant(), startupPause+p.chain.Deadline, maxSkew); p.startup.Heard() && p.store != nil {
+	if p.clock.Look(p.instant(), startupPause+p.chain.Deadline); !p.node().Down() && p.store != nil {
 		p.start()
 	}
 }
@@ -92,10 +92,9 @@ func (p *process) start() {
 		Chain:           p.chain,
 		Guard:           slashing.NewGuard(p.store, p.chain),
 		AttestationWait: p.chain.Deadline / 2,
-		MaxSkew:         maxSkew,
 		Preferences:     duty.Preferences{Builder: p.plan.BuilderShare > 0},
 	}
-	p.honest = engine.New(cfg, p.startup)
+	p.honest = engine.New(cfg, p.clock)
 	p.engine = p.honest
 	p.signer = slashing.NewSigner(seats, shares, cfg.Guard, p.chain, p.wall)
 	if p.lies {
@@ -154,8 +153,13 @@ func (p *process) perform(action engine.Action) {
 		p.send(a, frame)
 	case engine.Fetch:
 		p.fetch(a.Query)
-	case engine.AskSlot:
-		p.askSlot(a)
+	case engine.ReadClocks:
+		p.readClocks()
+	case engine.SavePlans:
+		p.saveQueue = &a
+		p.later(0, p.sign)
+	case engine.SigningLimitSet:
+		p.limitSet = a
 	case engine.Sign:
 		p.witnessDecision(a.Requests)
 		p.signQueue = append(p.signQueue, a.Requests...)
@@ -171,6 +175,14 @@ func (p *process) perform(action engine.Action) {
 
 // sign serves all that is queued, unless the signer is busy.
 func (p *process) sign() {
+	if save := p.saveQueue; save != nil && p.abandon == nil {
+		p.saveQueue = nil
+		var err error
+		p.onDisk(func() { err = p.signer.Commit() }, func() {
+			p.later(0, func() { p.step(engine.PlansSaved{SavePlans: *save, Err: err}) })
+			p.sign()
+		})
+	}
 	requests := p.signQueue
 	if p.abandon != nil || len(requests) == 0 {
 		return

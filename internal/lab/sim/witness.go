@@ -93,7 +93,7 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 
 func reasonOf(err error) string {
 	for reason, cause := range map[string]error{
-		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
+		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "off plan": slashing.ErrOffPlan, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
 		"late": slashing.ErrLate, "store failed": slashing.ErrStore,
 	} {
 		if errors.Is(err, cause) {
@@ -217,8 +217,6 @@ func describeFrame(encoded []byte) string {
 			f.Instance.Committee[:2], f.Instance.Slot, f.Instance.Kind, types[min(int(f.Type), len(types)-1)], f.Digest[:4], f.Round, describeReports(f.Reports))
 	case *wire.Partials:
 		return fmt.Sprintf("%x: %d partials on %v", f.Instance.Committee[:2], len(f.Signatures), described{f.Message})
-	case *wire.Echo:
-		return "echo"
 	}
 	return fmt.Sprintf("%T %v", frame, frame)
 }

@@ -16,6 +16,7 @@ type reading struct {
 	name            string
 	chain           *duty.Chain
 	slot            duty.Slot
+	date            time.Time // its Date header; zero if it sent none
 	asked, answered time.Time
 	err             error
 }
@@ -34,8 +35,11 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 		return r
 	}
 	r.asked = time.Now()
-	slots, err := node.CurrentSlot(ctx)
-	r.slot, r.answered, r.err = slots.Latest, time.Now(), err
+	clocks, err := node.ReadClocks(ctx)
+	if r.answered, r.err = time.Now(), err; err == nil {
+		r.date = clocks[0].Date
+		r.slot, _ = r.chain.SlotAt(r.answered)
+	}
 	return r
 }
 
@@ -77,22 +81,27 @@ func (e *exam) judgeNode(r reading) {
 }
 
 // clock checks our clock against the time service, the beacon nodes and the peers.
-// A beacon node names only a slot, so its check is the coarsest. The peers' check is the finest.
+// A beacon node names the time only to the second. The running operator has narrowed that down, and has heard the peers.
 func (e *exam) clock(readings []reading) {
 	const fix = "Run a time service such as chrony, and see that `chronyc tracking` shows a small offset."
 	skew, before := e.Config.MaxClockSkew, len(e.findings)
 	for _, r := range readings {
-		earliest, _ := r.chain.SlotAt(r.asked.Add(-skew))
-		latest, _ := r.chain.SlotAt(r.answered.Add(skew))
-		if r.slot < earliest || r.slot > latest {
-			e.note(Failure, fix+" Do the same on the node's machine.", "%s is in slot %d, and our clock in slot %d", r.name, r.slot, latest)
+		switch {
+		case r.date.IsZero():
+			e.note(Warning, "Let the header through any proxy.", "%s sends no Date header, so it cannot check our clock", r.name)
+		case r.date.After(r.answered.Add(2*skew)) || r.date.Add(time.Second).Before(r.asked.Add(-2*skew)):
+			e.note(Failure, fix+" Do the same on the node's machine.", "%s shows %s, and our clock %s", r.name, r.date.UTC().Format(time.DateTime), r.answered.UTC().Format(time.DateTime))
 		}
 	}
-	if e.live != nil && e.live.ClockWrong {
-		e.note(Failure, fix, "it is more than %v from most peers', so signing has stopped", skew)
+	switch {
+	case e.live == nil:
+	case e.live.ClockWrong:
+		e.note(Failure, fix+" Do the same on the node's machine.", "it is more than %v from a beacon node's, so signing has stopped", 2*skew)
+	case e.live.PeersAheadMS != 0:
+		e.note(Warning, fix, "most peers' clocks seem %+d ms from it", e.live.PeersAheadMS)
 	}
 	if len(e.findings) == before && len(readings) > 0 {
-		e.note(Healthy, "", "it shows the same slot as the beacon node")
+		e.note(Healthy, "", "it shows the same time as the beacon node")
 	}
 	if clockUnsynchronised() {
 		e.note(Warning, fix, "the kernel says that no time service keeps it")

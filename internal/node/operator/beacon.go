@@ -13,12 +13,13 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // Head implements beacon.Listener.
-func (o *operator) Head(s duty.Slot) { o.post(engine.Head{Slot: s, OneOfSeveral: o.node.Several()}) }
+func (o *operator) Head(s duty.Slot, root duty.Root) { o.post(engine.Head{Slot: s, Root: root}) }
 
 // Duties implements beacon.Listener.
 func (o *operator) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
@@ -55,20 +56,16 @@ func (d *driver) fetch(ctx context.Context, q duty.Query) {
 	d.post(engine.Fetched{Query: q, Value: value, Err: err})
 }
 
-func (d *driver) askSlot(ctx context.Context, ask engine.AskSlot) {
+func (d *driver) readClocks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, d.chain.Deadline)
 	defer cancel()
-	slots, err := d.node.CurrentSlot(ctx)
-	if err != nil {
-		d.complain(ctx, err) // the engine asks again
-		return
+	readings, err := d.node.ReadClocks(ctx)
+	d.complain(ctx, err)
+	var answer engine.ClocksRead
+	for _, r := range readings {
+		answer.Readings = append(answer.Readings, recovery.Reading(r))
 	}
-	// Healthy clocks are a slot apart for a moment, as one begins.
-	spread := slots.Latest - slots.Earliest
-	if spread > 1 || spread == 1 && d.seams.Now().Sub(d.chain.Start(slots.Latest)).Abs() > d.config.MaxClockSkew {
-		d.Trouble(clocksDiffer(slots))
-	}
-	d.post(engine.BeaconSlot{Slot: slots.Latest, Spread: spread, Ask: ask})
+	d.post(answer)
 }
 
 func (d *driver) submit(ctx context.Context, done []duty.Signed) {

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -22,10 +22,10 @@ import (
 type driver struct {
 	*operator
 	chain         *duty.Chain
-	guard         *slashing.Guard
 	duties        *tracker.Tracker
 	workers       sync.WaitGroup
 	signs         *queue[slashing.SignRequest]
+	saves         *queue[engine.SavePlans]
 	combines      *queue[engine.Combine]
 	submits       *queue[duty.Signed]
 	subscriptions *queue[duty.Duty]
@@ -35,25 +35,23 @@ type driver struct {
 const combineBatch = 64
 
 // drive returns once ctx has ended and the workers with it.
-func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine.Startup) {
+func (o *operator) drive(ctx context.Context, chain *duty.Chain, clock *recovery.Clock) {
 	d := &driver{
 		operator: o, chain: chain, signs: newQueue[slashing.SignRequest](), combines: newQueue[engine.Combine](),
-		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: tracker.New(o.record.ID, chain),
+		saves: newQueue[engine.SavePlans](), submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: tracker.New(o.record.ID, chain),
 	}
 	defer d.workers.Wait()
-	d.guard = slashing.NewGuard(o.store, chain)
 	inService, shares := o.takeSeats()
 	cfg := engine.Config{
 		Self:            o.record.ID,
 		Identity:        o.shareDB.Contents().Identity,
 		Cluster:         inService,
 		Chain:           chain,
-		Guard:           d.guard,
+		Guard:           slashing.NewGuard(o.store, chain),
 		AttestationWait: cmp.Or(o.config.AttestationWait, chain.ProposalDeadline), // a third of the slot
 		Preferences:     o.config.Preferences,
-		MaxSkew:         o.config.MaxClockSkew,
 	}
-	honest := engine.New(cfg, startup)
+	honest := engine.New(cfg, clock)
 	machine := o.seams.Machine(honest, cfg)
 	o.driver.Store(d)
 	d.startWorkers(ctx, slashing.NewSigner(inService, shares, cfg.Guard, chain, o.seams.Now))
@@ -72,7 +70,7 @@ func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine
 		for _, action := range machine.Step(now, event) {
 			d.perform(ctx, action)
 		}
-		timer.Reset(machine.Wake().Sub(now.Wall) - (monotonic() - now.Mono))
+		timer.Reset(machine.Wake().Sub(now.Wall) - (monotonic.Now() - now.Mono))
 		o.statusMu.Lock()
 		o.status = honest.State()
 		o.statusMu.Unlock()
@@ -84,6 +82,11 @@ func (d *driver) startWorkers(ctx context.Context, s *slashing.Signer) {
 	d.workers.Go(func() { d.keepSeats(ctx, s) })
 	d.workers.Go(func() {
 		d.signs.serve(ctx, math.MaxInt, func(requests []slashing.SignRequest) { d.post(engine.Signed{Results: s.Sign(requests)}) })
+	})
+	d.workers.Go(func() {
+		d.saves.serve(ctx, math.MaxInt, func(saves []engine.SavePlans) {
+			d.post(engine.PlansSaved{SavePlans: saves[len(saves)-1], Err: s.Commit()})
+		})
 	})
 	d.workers.Go(func() { d.submits.serve(ctx, math.MaxInt, func(done []duty.Signed) { d.submit(ctx, done) }) })
 	d.workers.Go(func() {
@@ -110,8 +113,12 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 		d.links.Send(p2p.ID(a.To), a.Frame)
 	case engine.Fetch:
 		d.workers.Go(func() { d.fetch(ctx, a.Query) })
-	case engine.AskSlot:
-		d.workers.Go(func() { d.askSlot(ctx, a) })
+	case engine.ReadClocks:
+		d.workers.Go(func() { d.readClocks(ctx) })
+	case engine.SavePlans:
+		d.saves.push(a)
+	case engine.SigningLimitSet:
+		d.limits <- a
 	case engine.Sign:
 		d.signs.push(a.Requests...)
 	case engine.Combine:
@@ -140,19 +147,12 @@ func (o *operator) post(event engine.Event) {
 	}
 }
 
-// monotonic reads the clock that no time service slews. Go's own can be made to run a twelfth fast, and the fence counts on this one.
-func monotonic() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &t) // fails only for a clock that does not exist
-	return time.Duration(t.Nano())
-}
-
 // instant reads both clocks. It reads again if the process lost the processor between
 // the two, since that gap would look like a jump of the wall clock.
 func (o *operator) instant() engine.Instant {
 	for {
-		before := monotonic()
-		now := engine.Instant{Wall: o.seams.Now().Round(0), Mono: monotonic()}
+		before := monotonic.Now()
+		now := engine.Instant{Wall: o.seams.Now().Round(0), Mono: monotonic.Now()}
 		if now.Mono-before < time.Millisecond {
 			return now
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -53,23 +54,24 @@ func (o *operator) Now() time.Time { return o.seams.Now() }
 
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
 func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
-	d := o.driver.Load()
-	if d == nil {
-		return duty.Watermark{}, errors.New("this operator has not reached its beacon node yet, so it cannot say what it may have signed")
+	if !o.running() {
+		return duty.Watermark{}, recovery.ErrUnplaced
 	}
 	v := o.shareDB.Contents().Validators[key]
 	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
 	if i < 0 {
 		return duty.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
 	}
-	// The engine takes the second Tick only when it is done with the first.
-	// By then the engine has raised its fence over any pause or jump of the clock.
-	o.post(engine.Tick{})
-	o.post(engine.Tick{})
-	slot, _ := d.chain.SlotAt(o.Now())
-	asked.Target = max(asked.Target, d.chain.EpochOf(slot)+1)
 	validator := v.Generations[i].ValidatorWithLimit(v.Index)
-	return d.guard.SetSigningLimit(&validator, asked), nil
+	o.limitsMu.Lock()
+	defer o.limitsMu.Unlock()
+	o.post(engine.SetSigningLimit{Validator: &validator, Asked: asked})
+	select {
+	case set := <-o.limits:
+		return set.Limit, set.Err
+	case <-o.done:
+		return duty.Watermark{}, errors.New("this operator is stopping")
+	}
 }
 
 // PeerStats implements keymanager.Host.

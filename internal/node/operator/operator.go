@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -63,6 +64,8 @@ type operator struct {
 	links      p2p.Links
 	done       <-chan struct{}
 	events     chan engine.Event
+	limits     chan engine.SigningLimitSet
+	limitsMu   sync.Mutex    // held from a SetSigningLimit to its answer
 	reseat     chan struct{} // the share database has changed
 
 	driver       atomic.Pointer[driver]          // nil until the engine runs, and its frames are dropped until then
@@ -87,7 +90,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		}
 	}()
 	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
-	o := &operator{dir: dir, config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
+	o := &operator{dir: dir, config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1), limits: make(chan engine.SigningLimitSet, 1)}
 
 	if o.node, err = beacon.New(config.Beacon...); err != nil {
 		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
@@ -105,13 +108,13 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	if err != nil {
 		return err
 	}
-	startup := engine.NewStartup(o.instant())
+	clock := recovery.NewClock(o.instant(), o.config.MaxClockSkew)
 	folderOpen, chainFound := make(chan struct{}), make(chan error, 1)
 	o.node.Require(o.record.Network)
 	var chain *duty.Chain
 	go func() {
 		var err error
-		chain, err = o.awaitChain(ctx, startup, folderOpen)
+		chain, err = o.awaitChain(ctx, clock, folderOpen)
 		chainFound <- err
 	}()
 
@@ -135,7 +138,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		return err
 	}
 	if chain != nil {
-		o.drive(ctx, chain, startup)
+		o.drive(ctx, chain, clock)
 	}
 	log.Info("stopped")
 	return nil

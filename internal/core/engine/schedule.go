@@ -16,9 +16,9 @@ type turn struct {
 	validator duty.ValidatorIndex
 }
 
-// plan brings the slot's tasks into line with its duties, which a reorg can change at any moment.
+// schedule brings the slot's tasks into line with its duties, which a reorg can change at any moment.
 // A duty gets its task only once it opens, so later duties cost the earlier ones nothing.
-func (e *Engine) plan() {
+func (e *Engine) schedule() {
 	s := e.slot
 	e.expectBlocks()
 	s.milestone, s.syncDuties = e.Chain.Start(s.number+1), 0
@@ -31,7 +31,7 @@ func (e *Engine) plan() {
 			s.syncDuties++
 		}
 		opens, due := e.Chain.Window(d.Kind, d.Slot)
-		if !e.await(opens) && e.await(due) && e.Guard.Open(d.Slot, d.Kind) && !e.passedOver(d) {
+		if !e.await(opens) && e.await(due) && e.Guard.Open(d.Slot) && !e.passedOver(d) {
 			e.assign(d)
 		}
 	}
@@ -47,7 +47,7 @@ func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 
-// await reports whether a moment is still to come, and if so makes it a milestone, at which plan runs again.
+// await reports whether a moment is still to come, and if so makes it a milestone, at which schedule runs again.
 func (e *Engine) await(t time.Time) bool {
 	ahead := t.After(e.slot.reached)
 	if ahead && t.Before(e.slot.milestone) {

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file carries out the orders of package recovery, and carries its plans to and from the peers.
+
+// mostAnswers is how many of a peer's requests for plans are answered in one slot.
+const mostAnswers = 3
+
+// answered counts the answers that a peer has had in one slot.
+type answered struct {
+	slot  duty.Slot
+	count int
+}
+
+// obeyRecovery carries out the orders that have piled up, and brings the slot's work up to the present moment.
+func (e *Engine) obeyRecovery() {
+	orders := e.recovery.Orders()
+	for _, n := range orders.Notices {
+		e.do(Notice(n))
+	}
+	if orders.ReadClocks {
+		e.do(ReadClocks{})
+	}
+	if orders.SavePlans != 0 {
+		e.do(SavePlans{orders.SavePlans})
+	}
+	if len(orders.Ask) > 0 {
+		e.broadcast(orders.Ask, &wire.PlanRequest{Epoch: orders.Epoch})
+	}
+	if orders.Started && e.slot != nil {
+		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
+		e.slot = nil
+		for _, p := range e.peers {
+			p.clock = peerClock{}
+		}
+	}
+	e.keepTime()
+	if orders.Unblocked && e.slot != nil {
+		e.schedule()
+	}
+}
+
+// hasBegun reports whether every clock says that a slot has begun. If one is only a moment short, the tasks are looked at again then.
+func (e *Engine) hasBegun(s duty.Slot) bool {
+	wait, known := e.recovery.Until(s)
+	return known && e.due(e.now.Wall.Add(wait))
+}
+
+func (e *Engine) onPlansSaved(saved PlansSaved) {
+	if e.noteStore(saved.Err); saved.Err == nil {
+		e.recovery.Saved(saved.Number)
+	}
+}
+
+func (e *Engine) onPlanRequest(from *peer, epoch duty.Epoch) {
+	if slot, _ := e.Chain.SlotAt(e.now.Wall); slot != from.answered.slot {
+		from.answered = answered{slot: slot}
+	}
+	if from.answered.count++; from.answered.count > mostAnswers {
+		e.counters.Crowded++
+		return
+	}
+	for chunk := range slices.Chunk(e.recovery.Confirm(from.shared, epoch), wire.MaxItems) {
+		answer := new(wire.Plans)
+		for _, c := range chunk {
+			answer.Plans = append(answer.Plans, wire.PlanOf(c.Validator, c.Plan))
+		}
+		e.send(from.id, answer)
+	}
+}
+
+func (e *Engine) onPlans(from *peer, answer *wire.Plans) {
+	var confirmed []recovery.Confirmation
+	for _, p := range answer.Plans {
+		for _, v := range e.Cluster.Generations(p.Validator) {
+			if p == wire.PlanOf(v, p.Plan) { // the same key and generation
+				confirmed = append(confirmed, recovery.Confirmation{Validator: v, Plan: p.Plan})
+			}
+		}
+	}
+	e.recovery.HearPlans(from.id, confirmed)
+}

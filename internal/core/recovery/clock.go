@@ -1,0 +1,222 @@
+package recovery
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// stallLimit is how long past its wake-up a process may sleep before it counts as a resumed snapshot.
+	stallLimit = time.Second
+	// driftShare says how far the monotonic clock may run fast or slow: by one part in so many.
+	driftShare = 2000
+	// burstLength is how long the nodes' clocks are read in quick succession. A Date header is sure to change within it.
+	burstLength = 1250 * time.Millisecond
+)
+
+// Instant is a reading of both of the operator's own clocks. When they part, the wall clock was set.
+type Instant struct {
+	Wall time.Time
+	Mono time.Duration // since any fixed moment, by a clock that is not slewed
+}
+
+// Reading is one beacon node's answer to the question of what time it is.
+type Reading struct {
+	Node            int           // its place among the operator's nodes
+	Date            time.Time     // HTTP's Date header, which is cut to the second. Zero if the node sent none
+	Asked, Answered time.Duration // on the monotonic clock
+}
+
+// Clock knows when the process last started, and what time it can truly be.
+//
+// The rules need two facts about time. Nothing is done in a slot more than one skew before that slot truly begins.
+// And the start slot is no earlier than the slot that holds the true moment of the start, plus one skew.
+// Together they give that no earlier image of the operator has acted after the start slot.
+//
+// There are two kinds of witness: the operator's wall clock, and the clock of each beacon node.
+// It is enough that one witness is right, and it need not be known which. The wall clock is right if it is within one skew
+// of true time. A node's clock is right if it is within half a skew.
+//
+//   - A slot has begun once every witness says so. A node may say so half a skew early.
+//   - A start is placed by the latest witness: the wall clock plus two skews, or a node's clock plus one and a half.
+//
+// A node on the operator's own machine shares its wall clock, and so is no guard against it.
+//
+// The Beacon API has no clock: sync_distance is 0 on some clients whenever they are in sync, and a head can lag by any time.
+// So a node's clock is read from HTTP's Date header. One reading leaves a second open. Further readings, joined by the
+// monotonic clock, narrow that interval to a few hundredths.
+type Clock struct {
+	maxSkew time.Duration
+	now     Instant
+	start   Instant
+	wasSet  time.Duration // when the wall clock was last seen to be set; 0 if never
+
+	nodes      []nodeClock // those that have answered since the start
+	burstUntil time.Duration
+}
+
+// nodeClock says that at one moment of the monotonic clock, a node's clock showed a time between two others.
+type nodeClock struct {
+	node             int
+	at               time.Duration
+	earliest, latest time.Time
+	undated          bool // the node sends no Date header, so our own wall clock stands in
+}
+
+// NewClock returns the clock of a process that starts now. Call it as soon as no other process of the operator can be running.
+func NewClock(now Instant, maxSkew time.Duration) *Clock {
+	return &Clock{maxSkew: maxSkew, now: now, start: now}
+}
+
+// Look takes a reading of our own clocks, which was due at most expected after the last one.
+// If the reading counts as a start, Look says why.
+func (c *Clock) Look(now Instant, expected time.Duration) (cause string) {
+	elapsed := now.Mono - c.now.Mono
+	moved := now.Wall.Sub(c.now.Wall) - elapsed
+	c.now = now
+	switch {
+	case moved.Abs() > c.maxSkew:
+		cause, c.wasSet = fmt.Sprintf("the clock was moved by %v", moved.Round(time.Millisecond)), now.Mono
+	case elapsed-expected > stallLimit:
+		cause = fmt.Sprintf("this process stood still for %v or more", (elapsed - expected).Round(time.Millisecond))
+	default:
+		return ""
+	}
+	c.Restart()
+	return cause
+}
+
+// Now returns the last reading.
+func (c *Clock) Now() Instant { return c.now }
+
+// MaxSkew returns how far a healthy operator's wall clock may be from true time.
+func (c *Clock) MaxSkew() time.Duration { return c.maxSkew }
+
+// Restart says that another process of this operator may have run until the last Look.
+// It forgets the nodes' clocks, since the monotonic clock may have stood still.
+func (c *Clock) Restart() { c.start, c.nodes = c.now, nil }
+
+// asOf carries the interval to another moment, and widens it by the drift that the monotonic clock may have had.
+func (n nodeClock) asOf(mono time.Duration) nodeClock {
+	elapsed := mono - n.at
+	drift := elapsed.Abs() / driftShare
+	n.at, n.earliest, n.latest = mono, n.earliest.Add(elapsed-drift), n.latest.Add(elapsed+drift)
+	return n
+}
+
+func (n nodeClock) width() time.Duration { return n.latest.Sub(n.earliest) }
+
+// hear narrows a node's interval by a reading. A reading that contradicts the interval replaces it.
+// If the node's clock has leapt ahead of the monotonic clock, that is a start, and hear says so.
+func (c *Clock) hear(r Reading) (cause string) {
+	if r.Asked < c.start.Mono {
+		return "" // the answer may be from before a snapshot was taken
+	}
+	took := r.Answered - r.Asked
+	heard := nodeClock{node: r.Node, at: r.Answered, earliest: r.Date, latest: r.Date.Add(time.Second + took + took/driftShare)}
+	if r.Date.IsZero() {
+		heard = nodeClock{node: r.Node, at: c.now.Mono, earliest: c.now.Wall, latest: c.now.Wall, undated: true}
+	}
+	for i, known := range c.nodes {
+		if known.node != r.Node {
+			continue
+		}
+		if r.Answered <= known.at {
+			return "" // we have had this reading
+		}
+		known = known.asOf(heard.at)
+		switch leap := heard.earliest.Sub(known.latest); {
+		case leap > c.maxSkew:
+			c.Restart()
+			return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
+		case leap > 0 || heard.latest.Before(known.earliest) || heard.undated || known.undated:
+			c.burstUntil = c.now.Mono + burstLength
+		default:
+			heard.earliest, heard.latest = later(heard.earliest, known.earliest), earlier(heard.latest, known.latest)
+		}
+		c.nodes[i] = heard
+		return ""
+	}
+	c.nodes, c.burstUntil = append(c.nodes, heard), c.now.Mono+burstLength
+	return ""
+}
+
+// forgetSilent drops the nodes that have not answered for a time in which another one has.
+func (c *Clock) forgetSilent(limit time.Duration) {
+	newest := c.lastHeard()
+	kept := c.nodes[:0]
+	for _, n := range c.nodes {
+		if newest-n.at <= limit {
+			kept = append(kept, n)
+		}
+	}
+	c.nodes = kept
+}
+
+func (c *Clock) lastHeard() (mono time.Duration) {
+	for _, n := range c.nodes {
+		mono = max(mono, n.at)
+	}
+	return mono
+}
+
+// widest returns the interval that says least, as of now.
+func (c *Clock) widest() (widest nodeClock) {
+	for _, n := range c.nodes {
+		if n = n.asOf(c.now.Mono); n.width() >= widest.width() {
+			widest = n
+		}
+	}
+	return widest
+}
+
+// narrowing reports whether a burst of readings is under way, and still has something to gain.
+func (c *Clock) narrowing() bool {
+	return c.now.Mono < c.burstUntil && c.widest().width() > c.maxSkew/2
+}
+
+// offset returns how far our wall clock is surely ahead of a node's, or behind it, for the node that differs most.
+func (c *Clock) offset() (worst time.Duration) {
+	for _, n := range c.nodes {
+		n = n.asOf(c.now.Mono)
+		if offset := max(0, c.now.Wall.Sub(n.latest)) + min(0, c.now.Wall.Sub(n.earliest)); offset.Abs() > worst.Abs() {
+			worst = offset
+		}
+	}
+	return worst
+}
+
+// startTime returns the latest slot start that an earlier image can have taken for begun.
+// It also returns how early further readings could still put that time.
+func (c *Clock) startTime() (latest, earliest time.Time) {
+	latest = c.start.Wall.Add(2 * c.maxSkew)
+	earliest = latest
+	for _, n := range c.nodes {
+		n = n.asOf(c.start.Mono)
+		latest, earliest = later(latest, n.latest.Add(c.maxSkew*3/2)), later(earliest, n.earliest.Add(c.maxSkew*3/2))
+	}
+	return latest, earliest
+}
+
+// reached returns the latest time that every witness has reached. There must be a node.
+func (c *Clock) reached() time.Time {
+	reached := c.now.Wall
+	for _, n := range c.nodes {
+		reached = earlier(reached, n.asOf(c.now.Mono).earliest.Add(c.maxSkew/2))
+	}
+	return reached
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}

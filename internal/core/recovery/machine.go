@@ -1,0 +1,178 @@
+package recovery
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Config is whose recovery a Machine runs.
+type Config struct {
+	Self  cluster.OperatorID
+	Chain *duty.Chain
+	Guard *slashing.Guard
+	Clock *Clock // which has been looked at since the process began
+	// AskAfter is how far into each slot the other members are asked for plans. By then they should have written theirs.
+	AskAfter time.Duration
+}
+
+// Machine is one operator's recovery. It alone opens the guard's slots, and writes and adopts plans. It serves one goroutine.
+//
+// After each start it is unplaced: it does not yet know its start slot, and the guard is closed.
+// The beacon nodes' clocks place it. From then on it follows the epochs, and plans or adopts in each.
+type Machine struct {
+	Config
+	cluster   *cluster.Cluster
+	attesters map[duty.Epoch]*attesters
+	since     sinceStart
+	time      timeKeeping
+	written   uint64 // how many batches of plans were written,
+	saved     uint64 // and how many of those are known to be synced
+	orders    Orders
+}
+
+// sinceStart is all that a start forgets.
+type sinceStart struct {
+	placed     bool
+	startSlot  duty.Slot
+	startEpoch duty.Epoch
+	firstOwned duty.Epoch
+	vouched    bool
+	epoch      duty.Epoch // the latest that we have been in
+
+	lowestSources map[cluster.GenerationID]duty.Epoch // of the generations for which a plan was written or adopted
+	source        *source                             // from the beacon node's latest attestation data
+	catchUp       catchUp
+}
+
+// Orders is what a Machine wants its caller to do.
+type Orders struct {
+	Started    bool // there was a start, so all work under way must be dropped
+	Unblocked  bool // something that could not be signed may be signed now
+	ReadClocks bool // ask the beacon nodes for the time, and call HearClocks even if none answers
+	// SavePlans, unless it is 0, asks for a Commit of the guard. If that succeeds, call Saved with this number.
+	SavePlans uint64
+	Ask       []cluster.OperatorID // ask these members for their plans for Epoch
+	Epoch     duty.Epoch
+	Notices   []Notice
+}
+
+// Notice is something that a person should know.
+type Notice struct {
+	Level slog.Level
+	Text  string
+}
+
+// New returns a machine that is unplaced.
+func New(cfg Config, c *cluster.Cluster) *Machine {
+	m := &Machine{Config: cfg, cluster: c, attesters: map[duty.Epoch]*attesters{}}
+	m.forget()
+	return m
+}
+
+// Look takes a reading of our own clocks, which was due at most expected after the last one. Call it before any other input.
+func (m *Machine) Look(now Instant, expected time.Duration) {
+	if cause := m.Clock.Look(now, expected); cause != "" {
+		m.start(cause)
+	}
+	m.keepTime()
+	m.askIfDue()
+}
+
+// Orders returns what has piled up since the last call.
+func (m *Machine) Orders() Orders {
+	orders := m.orders
+	m.orders = Orders{}
+	return orders
+}
+
+// Wake returns the wall time at which Look should be called, if nothing else happens before.
+func (m *Machine) Wake() time.Time {
+	wake := m.Clock.now.Wall.Add(m.untilTimeKeeping())
+	if c := &m.since.catchUp; len(c.lacking) > 0 || m.saved < m.written {
+		wake = earlier(wake, c.nextAsk)
+	}
+	return wake
+}
+
+// start is called once the clock has taken the present moment for a start.
+func (m *Machine) start(cause string) {
+	m.notice(slog.LevelWarn, "%s, so we go on as after a restart", cause)
+	m.forget()
+	m.orders = Orders{Started: true, Notices: m.orders.Notices}
+}
+
+func (m *Machine) forget() {
+	m.Guard.Close()
+	m.since = sinceStart{lowestSources: map[cluster.GenerationID]duty.Epoch{}}
+	m.time.readAt, m.time.reading = m.Clock.now.Mono, false
+}
+
+// place fixes the start slot, as soon as the clocks agree and further readings would not make it earlier.
+func (m *Machine) place() {
+	latest, earliest := m.Clock.startTime()
+	slot, afterGenesis := m.Chain.SlotAt(latest)
+	if atBest, alsoAfter := m.Chain.SlotAt(earliest); (atBest != slot || alsoAfter != afterGenesis) && m.Clock.narrowing() {
+		return
+	}
+	s := &m.since
+	s.placed, s.startSlot, s.startEpoch = true, slot, m.Chain.EpochOf(slot)
+	if afterGenesis {
+		s.firstOwned = s.startEpoch + 1
+		m.Guard.OpenFrom(slot + 1)
+		m.notice(slog.LevelInfo, "started in slot %d; we sign from the next one on", slot)
+	} else {
+		m.Guard.OpenFrom(0) // nothing can have been signed yet
+	}
+	m.enter(s.startEpoch)
+}
+
+// enter makes an epoch the latest that we have been in.
+func (m *Machine) enter(epoch duty.Epoch) {
+	m.since.epoch, m.since.catchUp = epoch, catchUp{}
+	for e := range m.attesters {
+		if e < epoch {
+			delete(m.attesters, e)
+		}
+	}
+	m.orders.Unblocked = true
+	m.review()
+}
+
+// Vouch takes a person's word that the disk holds all that this operator ever planned or signed.
+// We then own the present epoch, and the lowest sources come from the store. It does nothing while we are unplaced.
+func (m *Machine) Vouch() {
+	s := &m.since
+	if !s.placed {
+		return
+	}
+	s.vouched, s.firstOwned = true, min(s.firstOwned, s.epoch)
+	clear(s.lowestSources)
+	m.notice(slog.LevelWarn, "the fence was dropped: a person vouched for this disk")
+	m.enter(s.epoch)
+}
+
+// State is how a recovery stands.
+type State struct {
+	Placed    bool      `json:"placed"` // false while it waits, after a start, for a beacon node's clock to agree with its own
+	StartSlot duty.Slot `json:"start_slot"`
+	// ClockWrong says that our clock and a beacon node's disagree. Nothing is signed meanwhile.
+	ClockWrong bool `json:"clock_wrong"`
+	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
+	Fenced  int                   `json:"fenced_validators"`
+	Waiting []duty.ValidatorIndex `json:"-"` // those validators, in order. It must not be changed
+}
+
+// State returns how the recovery stands.
+func (m *Machine) State() State {
+	s := &m.since
+	return State{Placed: s.placed, StartSlot: s.startSlot, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
+}
+
+func (m *Machine) notice(level slog.Level, format string, args ...any) {
+	m.orders.Notices = append(m.orders.Notices, Notice{level, fmt.Sprintf(format, args...)})
+}

@@ -1,0 +1,153 @@
+package recovery
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+const (
+	// silentSlots is for how long a beacon node that has fallen silent still counts as a witness.
+	silentSlots = 32
+	// restSlots is how long the nodes' clocks go unread while all is well.
+	restSlots = 4
+	// unsteadyPause is how often a wall clock that was lately set is looked at. A start is placed where it is noticed, so this keeps the next one early.
+	unsteadyPause = 50 * time.Millisecond
+	// earlyBlock is how long before its slot a beacon node may accept a block: the specification's MAXIMUM_GOSSIP_CLOCK_DISPARITY.
+	earlyBlock = 500 * time.Millisecond
+)
+
+// timeKeeping is when the beacon nodes' clocks are read, and what has come of it.
+type timeKeeping struct {
+	reading bool          // a ReadClocks is under way
+	readAt  time.Duration // when the next is due, on the monotonic clock
+	head    duty.Slot     // of the beacon node's latest head
+	wrong   bool          // the witnesses disagree
+	undated bool          // a person has been told that a node sends no Date header
+}
+
+// HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.
+func (m *Machine) HearClocks(readings []Reading) {
+	m.time.reading = false
+	for _, r := range readings {
+		if cause := m.Clock.hear(r); cause != "" {
+			m.start(cause)
+			m.keepTime()
+			return
+		}
+	}
+	m.Clock.forgetSilent(silentSlots * m.Chain.SlotLength)
+	if !m.time.undated && slices.ContainsFunc(m.Clock.nodes, func(n nodeClock) bool { return n.undated }) {
+		m.time.undated = true
+		m.notice(slog.LevelWarn, "a beacon node sends no Date header, so it cannot check our clock. Let the header through any proxy")
+	}
+	m.judgeClocks()
+	m.time.readAt = m.Clock.now.Mono + m.untilNextReading()
+	m.orders.Unblocked = true
+	m.keepTime()
+}
+
+// HearHead takes the slot of the beacon node's head. A block proves that its slot has begun.
+// So a block from the future shows that our clock is behind, as it is in a snapshot that has just been resumed.
+func (m *Machine) HearHead(s duty.Slot) {
+	wasAhead := m.headIsAhead()
+	if m.time.head = s; m.headIsAhead() && !wasAhead {
+		m.Clock.Restart()
+		m.start(fmt.Sprintf("the beacon node has a block of slot %d, which our clock has not reached", s))
+	}
+	m.keepTime()
+}
+
+func (m *Machine) headIsAhead() bool {
+	return m.time.head > 0 && m.Chain.Start(m.time.head).Sub(m.Clock.now.Wall) > 2*m.Clock.maxSkew+earlyBlock
+}
+
+// Until returns how long it is until every witness says that a slot has begun: zero or less if they do now.
+// ok is false while we are unplaced or the witnesses disagree. Orders then says when to ask again.
+func (m *Machine) Until(s duty.Slot) (wait time.Duration, ok bool) {
+	if !m.since.placed || m.time.wrong {
+		return 0, false
+	}
+	wait = m.Chain.Start(s).Sub(m.Clock.reached())
+	if wait > 0 {
+		wait += wait/(driftShare-1) + time.Microsecond // a node's interval widens meanwhile
+	}
+	return wait, true
+}
+
+// keepTime does all that the passing of time calls for, apart from the catch-up.
+func (m *Machine) keepTime() {
+	if !m.time.reading && m.Clock.now.Mono >= m.time.readAt {
+		m.time.reading, m.orders.ReadClocks = true, true
+	}
+	if m.judgeClocks(); m.time.wrong || len(m.Clock.nodes) == 0 {
+		return
+	}
+	if !m.since.placed {
+		m.place()
+	}
+	if slot, _ := m.Chain.SlotAt(m.Clock.reached()); m.since.placed && m.Chain.EpochOf(slot) > m.since.epoch {
+		m.enter(m.Chain.EpochOf(slot))
+	}
+}
+
+// judgeClocks stops all signing while the witnesses disagree by more than two healthy clocks can.
+// Safety does not need this. It keeps a wrong clock from signing late, or from placing a start far in the future.
+func (m *Machine) judgeClocks() {
+	if len(m.Clock.nodes) == 0 {
+		return
+	}
+	offset := m.Clock.offset()
+	if m.headIsAhead() {
+		offset = m.Clock.now.Wall.Sub(m.Chain.Start(m.time.head))
+	}
+	wrong := offset.Abs() > 2*m.Clock.maxSkew
+	switch {
+	case wrong && !m.time.wrong:
+		way := "ahead of"
+		if offset < 0 {
+			way = "behind"
+		}
+		m.notice(slog.LevelError, "signing has stopped: our clock is at least %v %s a beacon node's. Check the time service on both machines; signing resumes by itself",
+			offset.Abs().Round(time.Millisecond), way)
+	case !wrong && m.time.wrong:
+		m.orders.Unblocked = true
+		m.notice(slog.LevelInfo, "our clock agrees with the beacon nodes' again")
+	}
+	m.time.wrong = wrong
+}
+
+// untilNextReading spaces the readings. Outside a burst, it picks the moment at which the Date header of the
+// least known node may or may not have changed, so that either answer halves that node's interval.
+func (m *Machine) untilNextReading() time.Duration {
+	c, wait := m.Clock, restSlots*m.Chain.SlotLength
+	switch {
+	case len(c.nodes) == 0:
+		return m.Chain.SlotLength / 16
+	case c.narrowing():
+		return max(c.maxSkew/4, 25*time.Millisecond)
+	case m.time.wrong || c.widest().width() > c.maxSkew/4:
+		wait = m.Chain.SlotLength / 2
+	}
+	n := c.widest()
+	middle := n.earliest.Add(n.width()/2 + wait)
+	return wait + middle.Truncate(time.Second).Add(time.Second).Sub(middle)
+}
+
+// untilTimeKeeping returns how long keepTime can wait.
+func (m *Machine) untilTimeKeeping() time.Duration {
+	c, wait := m.Clock, m.Chain.SlotLength
+	if !m.time.reading {
+		wait = min(wait, m.time.readAt-c.now.Mono)
+	}
+	if untilEpoch, ok := m.Until(m.Chain.FirstSlot(m.since.epoch + 1)); ok {
+		wait = min(wait, untilEpoch)
+	}
+	if m.time.wrong || c.wasSet != 0 && c.now.Mono-c.wasSet < silentSlots*m.Chain.SlotLength {
+		wait = min(wait, unsteadyPause)
+	}
+	return wait
+}
