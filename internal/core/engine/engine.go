@@ -97,7 +97,7 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case Head:
 		e.onHead(event)
 	case ClocksRead:
-		e.recovery.HearClocks(event.Readings)
+		e.onClocksRead(event)
 	case PlansSaved:
 		e.onPlansSaved(event)
 	case Duties:

@@ -38,7 +38,10 @@ type (
 		Root duty.Root // zero if the node did not say
 	}
 	// ClocksRead answers a ReadClocks, even if no beacon node did.
-	ClocksRead struct{ Readings []recovery.Reading }
+	ClocksRead struct {
+		Readings []recovery.Reading
+		InSync   bool // one of the nodes is in sync, and not optimistic
+	}
 	// PlansSaved answers a SavePlans.
 	PlansSaved struct {
 		SavePlans
@@ -93,7 +96,7 @@ type (
 	}
 	// Fetch asks the beacon node for a value.
 	Fetch struct{ Query duty.Query }
-	// ReadClocks asks every beacon node what time it is.
+	// ReadClocks asks every beacon node what time it is, and whether it is in sync.
 	ReadClocks struct{}
 	// SavePlans asks for the slashing store to be committed, as a Sign does.
 	SavePlans struct{ Number uint64 }

@@ -53,6 +53,27 @@ func (e *Engine) hasBegun(s duty.Slot) bool {
 	return known && e.due(e.now.Wall.Add(wait))
 }
 
+// nodeInSync reports whether a beacon node has shown in this slot that it is in sync, and asks if none has.
+// Without that, we would sign blocks and aggregates on the word of the other members alone.
+func (e *Engine) nodeInSync() bool {
+	if e.slot.inSync || e.head.Slot >= e.slot.number {
+		return true
+	}
+	if e.due(e.slot.askSyncAt) {
+		e.slot.askSyncAt = e.now.Wall.Add(e.retryPause())
+		e.due(e.slot.askSyncAt)
+		e.do(ReadClocks{})
+	}
+	return false
+}
+
+func (e *Engine) onClocksRead(answer ClocksRead) {
+	if e.slot != nil && answer.InSync {
+		e.slot.inSync = true
+	}
+	e.recovery.HearClocks(answer.Readings)
+}
+
 func (e *Engine) onPlansSaved(saved PlansSaved) {
 	if e.noteStore(saved.Err); saved.Err == nil {
 		e.recovery.Saved(saved.Number)

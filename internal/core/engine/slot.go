@@ -17,6 +17,9 @@ type slot struct {
 	headSeen bool      // the block is here, or we wait for it no longer
 	alarm    time.Time // when the tasks are next looked at
 
+	inSync    bool      // a beacon node has said in this slot that it is in sync
+	askSyncAt time.Time // when it may be asked that again
+
 	reached    time.Time // when the last milestone was dealt with; unlike the clock, it never goes back
 	milestone  time.Time // when a duty next opens or is due
 	syncDuties int       // each widens the allowance for held frames

@@ -44,7 +44,7 @@ func (e *Engine) advance(t *task) {
 	}
 	if t.message == nil {
 		only := t.duties[0].OnlyMessage(e.Chain, e.proposerConfigOf(t.duties[0]))
-		if only != nil && !e.hasBegun(t.id.Slot) {
+		if only != nil && (!e.nodeInSync() || !e.hasBegun(t.id.Slot)) {
 			return
 		}
 		t.message = only
@@ -104,7 +104,7 @@ func (e *Engine) agree(t *task) {
 		e.mark(&t.trace.Fetched)
 	}
 	if t.consensus == nil {
-		if !t.view.Complete() || !e.hasBegun(t.id.Slot) || !e.maySignAny(t) {
+		if !t.view.Complete() || t.view.Own == nil && !e.nodeInSync() || !e.hasBegun(t.id.Slot) || !e.maySignAny(t) {
 			return
 		}
 		e.join(t)

@@ -138,7 +138,7 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 
 func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	wait, known := e.recovery.Until(d.Slot)
-	f := &Failure{ClockWrong: e.recovery.State().ClockWrong, Closed: !e.Guard.Open(d.Slot), NotBegun: !known || wait > 0}
+	f := &Failure{ClockWrong: e.recovery.State().ClockWrong, Closed: !e.Guard.Open(d.Slot), NotBegun: !known || wait > 0 || !e.slot.inSync && e.head.Slot < d.Slot && !d.Kind.WaitsForHead()}
 	if t == nil {
 		return f
 	}

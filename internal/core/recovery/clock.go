@@ -40,6 +40,7 @@ type Reading struct {
 //   - A slot has begun once every witness says so. A node may say so half a skew early.
 //   - A start is placed by the latest witness: the wall clock plus two skews, or a node's clock plus one and a half.
 //
+// A node is a witness once it has answered since the start, and until it has been silent for 32 slots while another has not.
 // A node on the operator's own machine shares its wall clock, and so is no guard against it.
 //
 // The Beacon API has no clock: sync_distance is 0 on some clients whenever they are in sync, and a head can lag by any time.

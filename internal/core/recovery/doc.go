@@ -17,10 +17,11 @@
 //  2. A member signs nothing in its start slot or before. It attests only in the planned slot, and with the planned source.
 //  3. A plan that is found on the disk counts, however old the rest of the disk is.
 //  4. A member adopts a plan that 2f+1 other members confirm, as their own or as adopted. An adopted plan goes before its own.
-//     A member adopts and plans only for the latest epoch that it has been in. A start forgets what was adopted.
+//     A member adopts and plans only for the latest epoch that it has been in, which at first is the start epoch.
+//     A start forgets what was adopted.
 //  5. Each validator has a lowest source, and no plan is written under it. After a start it is the source of the disk's plan
 //     for the start epoch E, and E-1 if there is none. Writing or adopting a plan sets it to that plan's source.
-//  6. A signing limit lies past the latest epoch, and at or over the lowest source. No plan is written over a signing limit.
+//  6. A signing limit lies past the latest epoch, and at or over the lowest source. Nothing is planned or signed over a signing limit.
 //
 // All of this holds for each generation of a validator apart. Signing limits keep the generations from conflicting.
 //
@@ -44,7 +45,9 @@
 // of a chosen plan for D or later. So, by induction, the source of the chosen plans never falls.
 //
 // No overlap at a handover: 2f+1 members give a signing limit, so one of them wrote each chosen plan. If it wrote the plan
-// before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule 6 does.
+// before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule 6 does. Likewise one of
+// them signed each block. This part alone rests on a disk: the limit is kept beside the share, in the vault. A member that
+// runs from an older vault after it has set a limit counts as Byzantine for that handover.
 //
 // # The price
 //

@@ -32,12 +32,10 @@ type timeKeeping struct {
 // HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.
 func (m *Machine) HearClocks(readings []Reading) {
 	m.time.reading = false
-	for _, r := range readings {
-		if cause := m.Clock.hear(r); cause != "" {
-			m.start(cause)
-			m.keepTime()
-			return
-		}
+	if cause := m.hear(readings); cause != "" {
+		m.start(cause)
+		m.keepTime()
+		return
 	}
 	m.Clock.forgetSilent(silentSlots * m.Chain.SlotLength)
 	if !m.time.undated && slices.ContainsFunc(m.Clock.nodes, func(n nodeClock) bool { return n.undated }) {
@@ -48,6 +46,23 @@ func (m *Machine) HearClocks(readings []Reading) {
 	m.time.readAt = m.Clock.now.Mono + m.untilNextReading()
 	m.orders.Unblocked = true
 	m.keepTime()
+}
+
+// hear returns why the readings count as a start, if they do.
+func (m *Machine) hear(readings []Reading) (cause string) {
+	known := len(m.Clock.nodes)
+	for _, r := range readings {
+		if cause := m.Clock.hear(r); cause != "" {
+			return cause
+		}
+	}
+	// The one right witness may be a node that was too slow to help place the start.
+	_, atLeast := m.Clock.startTime()
+	if slot, _ := m.Chain.SlotAt(atLeast); m.since.placed && known < len(m.Clock.nodes) && slot > m.since.startSlot {
+		m.Clock.Restart()
+		return fmt.Sprintf("a beacon node that has only now answered puts our start in slot %d", slot)
+	}
+	return ""
 }
 
 // HearHead takes the slot of the beacon node's head. A block proves that its slot has begun.

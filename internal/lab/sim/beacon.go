@@ -117,7 +117,7 @@ func (p *process) readClocks() {
 	asked, down := p.instant().Mono, p.node().Down()
 	date := origin.Add(p.now).Truncate(time.Second)
 	p.later(p.upTo(beaconDelay), func() {
-		var answer engine.ClocksRead
+		answer := engine.ClocksRead{InSync: !down}
 		if !down {
 			answer.Readings = []recovery.Reading{{Date: date, Asked: asked, Answered: p.instant().Mono}}
 		}

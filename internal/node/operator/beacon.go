@@ -61,7 +61,7 @@ func (d *driver) readClocks(ctx context.Context) {
 	defer cancel()
 	readings, err := d.node.ReadClocks(ctx)
 	d.complain(ctx, err)
-	var answer engine.ClocksRead
+	answer := engine.ClocksRead{InSync: err == nil}
 	for _, r := range readings {
 		answer.Readings = append(answer.Readings, recovery.Reading(r))
 	}
