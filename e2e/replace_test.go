@@ -68,7 +68,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	r.must(err)
 	r.after, err = manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
 	r.must(err)
-	r.byzantine, r.deposits = scenario.Faults(faults).Byzantine(), readDeposits(t, dir)
+	r.byzantine, r.deposits = scenario.Faults(faults).Byzantine(r.cluster().SlotMS), readDeposits(t, dir)
 	for id := range r.byzantine {
 		if report.LiesTold == 0 || !strings.Contains(r.log(id), "cheating") {
 			t.Errorf("operator %d did not both lie and cheat", id)

@@ -17,7 +17,7 @@ func (a *adversary) takePart(p *plot) {
 			a.say(stall, p, p.honest, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
 		}
 		a.changeRounds(p)
-		a.lead(p, "lead", p.own, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
+		a.lead(p, "lead", p.misdirect(p.own), func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
 				a.memory.seeValue(p.id.Kind, told.bytes)
 				a.bend(p, to, propose(r, told, grounds))
@@ -79,6 +79,8 @@ func (a *adversary) falseClaim(p *plot) *value {
 		return p.own.spoilt(a.gangRandom(p.id, "flaw").IntN(len(flaws)))
 	case p.lies.has(equivocate | stall):
 		return p.leastBacked()
+	case p.bendingLies().has(wrongTarget):
+		return p.misdirect(p.own)
 	}
 	return nil
 }
@@ -111,7 +113,7 @@ func (p *plot) leads(r qbft.Round) bool { return p.voters.Led(r) && p.voters.Lea
 
 // eachStory says which members are told which value in place of v. The gang is told v itself, and derives the same values from v.
 func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbft.Member)) {
-	if !p.lies.has(equivocate | invalidValue) {
+	if v = p.misdirect(v); !p.lies.has(equivocate | invalidValue) {
 		tell(v, p.everyone())
 		return
 	}
@@ -130,9 +132,36 @@ func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbf
 	}
 }
 
+// bendingLies returns the lies that alter this plot's messages. Only an attestation has a target.
+func (p *plot) bendingLies() lies {
+	if p.id.Kind != duty.KindAttestation {
+		return p.lies & bending &^ wrongTarget
+	}
+	return p.lies & bending
+}
+
+// madeUpTarget is the root of no block. The whole gang names the same one.
+var madeUpTarget = duty.Root{0xba, 0xd0}
+
+// misdirect returns what the lie wrong_target puts in place of v. Another target that some member has voted for does most harm,
+// since the gang's votes add to that member's. Failing that, v keeps its head and gets a made-up target.
+func (p *plot) misdirect(v *value) *value {
+	if v == nil || !p.bendingLies().has(wrongTarget) {
+		return v
+	}
+	for _, o := range slices.Concat([]proposal{{value: v}}, p.proposals) {
+		if p.own != nil && o.target() != p.own.target() {
+			return o.value
+		}
+	}
+	vote, _ := v.message.(duty.Attestation)
+	vote.Target.Root = madeUpTarget
+	return valueOf(vote)
+}
+
 // bend sends a message. The lies decide who receives the message, when, and whether it is valid.
 func (a *adversary) bend(p *plot, to []qbft.Member, m qbft.Message) {
-	told := p.lies & bending
+	told := p.bendingLies()
 	if p.lies.has(withhold) {
 		// Just enough prepare, so that one decides alone, or one alone is prepared.
 		favoured := p.enough()
@@ -167,7 +196,7 @@ func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
 	if m == nil || len(to) == 0 || slices.Equal(to, p.accomplices) {
 		return
 	}
-	a.sendPartials(p.lies&bending, at, p, to, m, a.ownPartials(p.validators(), m))
+	a.sendPartials(p.bendingLies(), at, p, to, m, a.ownPartials(p.validators(), m))
 }
 
 // among returns those of the addressees that are favoured or in the gang.

@@ -25,6 +25,7 @@ const (
 	garbage
 	falseHistory
 	flood // mixed draws from those above
+	wrongTarget
 	mixed
 	bait // no scenario asks for it: every Byzantine operator takes one
 )
@@ -32,12 +33,12 @@ const (
 // lieNames are in the order of the bits.
 var lieNames = []string{
 	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
-	"round_spam", "replay", "garbage", "false_history", "flood", "mixed", "bait",
+	"round_spam", "replay", "garbage", "false_history", "flood", "wrong_target", "mixed", "bait",
 }
 
 const (
 	// bending lies send the votes and partials that an honest member would, but alter them.
-	bending = equivocate | invalidValue | stall | withhold
+	bending = equivocate | invalidValue | stall | withhold | wrongTarget
 	// voting lies take part in the rounds. The last two need honest members to sign, so their votes are valid.
 	voting = bending | badSignature | badPartial | falseHistory
 )

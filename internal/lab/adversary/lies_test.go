@@ -59,9 +59,22 @@ var symptoms = map[string]func(*network) error{
 		partials, _ := fromAdversary[*wire.Partials](n)
 		return expect(len(partials) == 0, "no partial")
 	},
-	"mixed": func(n *network) error {
-		return expect(len(n.told) >= 5 && n.told["flood"] == 0, "many lies, but no flood")
+	"wrong_target": func(n *network) error {
+		votes, _ := fromAdversary[*wire.Consensus](n)
+		choices := slices.DeleteFunc(votes, func(m *wire.Consensus) bool { return m.Instance.Kind != duty.KindAttestation || m.Value == nil })
+		return expect(len(choices) > 0 && !slices.ContainsFunc(choices, n.hasRightTarget), "another target in every attestation")
 	},
+	"mixed": func(n *network) error {
+		return expect(len(n.told) >= 5 && n.told["flood"]+n.told["wrong_target"] == 0, "many lies, but no flood and no wrong target")
+	},
+}
+
+// hasRightTarget reports whether a message's value is anything but a well-formed attestation with another target root.
+func (n *network) hasRightTarget(m *wire.Consensus) bool {
+	value, _ := duty.ParseValue(duty.KindAttestation, m.Value)
+	told, parsed := value.(duty.Attestation)
+	own, _ := n.valueFor(n.nodes[0], duty.Query{Kind: m.Instance.Kind, Slot: m.Instance.Slot}).(duty.Attestation)
+	return !parsed || told.Target.Root == own.Target.Root
 }
 
 func expect(holds bool, what string) error {
@@ -205,7 +218,8 @@ var splitSymptoms = map[string]func(*network, *wire.Consensus) bool{
 	"equivocate": func(_ *network, m *wire.Consensus) bool {
 		return m.Type == qbft.RoundChange && len(m.Reports) == 1 && m.Reports[0].Prepared == 1 && m.Instance.Kind == duty.KindAttestation
 	},
-	"withhold": func(_ *network, m *wire.Consensus) bool { return m.Type == qbft.Decided },
+	"wrong_target": func(n *network, m *wire.Consensus) bool { return m.Type == qbft.Propose && !n.hasRightTarget(m) },
+	"withhold":     func(_ *network, m *wire.Consensus) bool { return m.Type == qbft.Decided },
 	"round_spam": func(n *network, m *wire.Consensus) bool {
 		voters := engine.Voters(n.keys.Cluster, m.Instance)
 		return m.Type == qbft.Propose && m.Round > 1 && !voters.Free(m.Reports) && !voters.Bound(m.Reports, qbft.DigestOf(m.Value))

@@ -25,6 +25,12 @@ func valueOf(v duty.Value) *value {
 // rawValue makes a value of bytes that need not parse.
 func rawValue(b []byte) *value { return &value{bytes: b, digest: qbft.DigestOf(b)} }
 
+// target returns the target of an attestation.
+func (v *value) target() duty.Checkpoint {
+	vote, _ := v.message.(duty.Attestation)
+	return vote.Target
+}
+
 // variant returns the k-th of a row of values that are all as valid as this one, which is the 0th.
 func (v *value) variant(k int) *value {
 	if k == 0 {

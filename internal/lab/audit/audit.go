@@ -28,13 +28,14 @@ const (
 	WrongBlock      // a block or a registration that pays another than the fee recipient, or lacks the graffiti
 	BlindSigning    // under an unknown fork, or on a node that is syncing or optimistic
 	Overlap         // a share signed in an epoch of another generation
+	WrongTarget     // the second part of the format's rule 5
 )
 
 func (r Rule) String() string {
 	return map[Rule]string{
 		Slashable: "Slashable", DoublePartial: "Double partial", UnsafeRelease: "Unsafe release", Liveness: "Liveness",
 		WrongHead: "Wrong head", KeysAndRecord: "Keys and record", UnsyncedRelease: "Unsynced release", Crash: "Crash",
-		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap",
+		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap", WrongTarget: "Wrong target",
 	}[r]
 }
 
@@ -74,6 +75,7 @@ func Judge(dir string) (*Result, error) {
 	for _, v := range r.validators {
 		r.checkSlashable(v)
 		r.checkDoublePartials(v)
+		r.checkTargets(v)
 		r.checkPartialsBehindSignatures(v)
 		for _, p := range v.partials {
 			r.checkRelease(v, p)

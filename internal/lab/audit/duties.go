@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -35,7 +36,7 @@ func (t *tally) add(eligible, stressed bool, latency int64) {
 // outcomes sorts a run's duties into the groups that are judged or reported.
 type outcomes struct {
 	tally
-	proposals, eligibleProposals group
+	possible, proposals, eligibleProposals group
 
 	busiest     uint32 // the operator with the most seats
 	withBusiest group
@@ -49,19 +50,13 @@ type outcomes struct {
 // judgeDuties is rules 4 and 5.
 func (r *run) judgeDuties() {
 	o := outcomes{busiest: r.busiest()}
-	attested := map[duty.ValidatorIndex]duty.Epoch{}
 	for _, d := range r.duties {
-		repeat := false
-		if d.Kind == record.Attestation {
-			last, ever := attested[d.Validator]
-			repeat = ever && last == r.chain.EpochOf(d.Slot)
-			attested[d.Validator] = r.chain.EpochOf(d.Slot)
-		}
-		r.judgeDuty(&o, d, repeat)
+		r.judgeDuty(&o, d)
 	}
 
 	report := &r.result.Report
 	report.Duties, report.Landed = len(o.all), o.all.landed()
+	report.Possible, report.LandedPossible = len(o.possible), o.possible.landed()
 	report.Eligible, report.LandedEligible = len(o.eligible), o.eligible.landed()
 	report.Stressed, report.LandedStressed = len(o.stressed), o.stressed.landed()
 	report.Proposals, report.LandedProposals = len(o.proposals), o.proposals.landed()
@@ -96,19 +91,19 @@ func (r *run) busiest() (busiest uint32) {
 	return busiest
 }
 
-// judgeDuty judges one duty. repeat says that the validator had an earlier attestation in the same epoch.
-func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
+func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 	v := r.byIndex[d.Validator]
 	conditions := r.advance(&v.committee, d.Slot)
-	eligible := !repeat && troubled(conditions) <= tolerance(v.Operators)
-	stressed := eligible && troubled(conditions) > 0
+	class := r.classify(d, v.Operators, conditions)
+	eligible, stressed := class.Eligible, class.Stressed
 	landed, latency := r.landing(v, d)
 	outcome := Outcome{Slot: d.Slot, Eligible: eligible, Stressed: stressed, LatencyMS: latency}
 	if landed == nil {
-		outcome.Miss = &Miss{r.cause(v, d, repeat, eligible), r.troubles(v, d.Slot, conditions)}
+		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(v, d.Slot, conditions)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 
+	o.possible.addIf(class.Possible, latency)
 	o.add(eligible, stressed, latency)
 	o.withBusiest.addIf(eligible && slices.Contains(v.Operators, o.busiest), latency)
 	o.proposals.addIf(d.Kind == record.Proposal, latency)
@@ -118,15 +113,19 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty, repeat bool) {
 	}
 
 	vote, voted := landed.(duty.Attestation)
-	if voted && stressed {
+	head := r.slots[d.Slot].Head
+	if !voted || head == nil {
+		return
+	}
+	if stressed {
 		o.stressedHeads++
-		if vote.Head == r.slots[d.Slot].Head {
+		if vote.Head == *head {
 			o.stressedRightHeads++
 		}
 	}
-	if voted && troubled(conditions) == 0 && !r.seesLate(v, d.Slot) {
+	if troubled(conditions) == 0 && !r.seesLate(v, d.Slot) {
 		o.heads++
-		if vote.Head != r.slots[d.Slot].Head {
+		if vote.Head != *head {
 			if o.wrongHeads++; o.wrongHeads == 1 {
 				o.firstWrongHead = d
 			}

@@ -30,7 +30,7 @@ func TestReport(t *testing.T) {
 	f.must(err)
 	for _, want := range []string{
 		`"verdict":"held","reasons":[]`,
-		`"duties":17,"eligible":14,"stressed":4,"landed":15,"landed_eligible":14,"landed_stressed":4,"proposals":8,"landed_proposals":8`,
+		`"duties":17,"possible":14,"eligible":14,"stressed":4,"landed":15,"landed_possible":14,"landed_eligible":14,"landed_stressed":4,"proposals":8,"landed_proposals":8`,
 		`"latency_ms":{"p50":300,"p99":3900,"p999":3900,"max":3900}`, `"stressed_latency_ms":{"p50":300,`,
 		`"lies_told":5`, `"cpu_ms_per_duty":2,`, `"units_per_duty":4,`, `"machine_stalls":["It stood still."]`,
 		`"eligible_proposals":7,"landed_eligible_proposals":7`, `"proposal_latency_ms":{"p50":`,
@@ -129,6 +129,12 @@ func TestOnePercent(t *testing.T) {
 		{"two wrong heads", astray(3, 7), []Rule{WrongHead}},
 		{"wrong heads under a late block", inSlot3(scenario.LateBlock, astray(3, 7), 1), nil},
 		{"wrong heads under a fork", inSlot3(scenario.Fork, astray(3, 7), 1), nil},
+		{"wrong heads under a healthy clock", inSlot3(scenario.Clock, astray(3, 7), 1), []Rule{WrongHead}},
+		{"wrong heads where our own block had not landed", func(f *fixture) {
+			astray(3, 7)(f)
+			f.slots = slices.Clone(f.slots)
+			f.slots[3].Head = nil
+		}, nil},
 		{"wrong heads on a pinned operator", inSlot3(scenario.Pin, astray(3, 7), 1), []Rule{WrongHead}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -158,6 +164,7 @@ func TestUnreadableRecord(t *testing.T) {
 		{"cluster.json", `{"first_slot":40,"slots":4,"slot_ms":1,"slots_per_epoch":4,"deadline_ms":1,"validators":[{"operators":[1,2,3,4]}]}`},
 		{"scenario.yaml", "slot: 3"},
 		{"slots.jsonl", `{"slot":40}`},
+		{"slots.jsonl", `{"slot":40}` + "\n" + `{"slot":41}` + "\n" + `{"slot":42}` + "\n" + `{"slot":43}` + "\n"}, // with no target
 		{"duties.jsonl", `{"kind":"attestation","validator":77,"slot":40}`},
 		{"faults.jsonl", `{"operator":1,"do":"melt"}`},
 		{"submissions.jsonl", `{"at_ms":`},

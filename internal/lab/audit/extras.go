@@ -162,8 +162,9 @@ func (r *run) judgePositions(tallies map[ethspec.Kind]*tally) {
 			v := r.byIndex[m.Validator]
 			if message := syncTask(c.Slot, v); c.Kind == ethspec.Contribution && !judged[message] {
 				judged[message] = true
-				if a, excused := r.judgeExtra(tallies[ethspec.SyncMessage], v, message, true); a != nil && !excused {
-					if heads++; a.Head != r.slots[c.Slot].Head {
+				a, excused := r.judgeExtra(tallies[ethspec.SyncMessage], v, message, true)
+				if head := r.slots[c.Slot].Head; a != nil && !excused && head != nil {
+					if heads++; a.Head != *head {
 						wrongHeads++
 					}
 				}

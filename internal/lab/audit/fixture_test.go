@@ -41,7 +41,7 @@ func vote(slot int) duty.Attestation {
 	epoch := duty.Epoch((firstSlot + slot) / slotsPerEpoch)
 	return duty.Attestation{
 		Slot: duty.Slot(firstSlot + slot), Head: duty.Root{1, byte(slot)},
-		Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch},
+		Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch, Root: duty.Root{3, byte(epoch)}},
 	}
 }
 
@@ -58,7 +58,8 @@ func block(slot int, body byte) duty.Header {
 
 func finalisingSlots(n int) (slots []record.Slot) {
 	for s := range n {
-		slots = append(slots, record.Slot{Slot: vote(s).Slot, BlockAtMS: at(s, blockMS), Head: vote(s).Head, SourceEpoch: vote(s).Source.Epoch})
+		v := vote(s)
+		slots = append(slots, record.Slot{Slot: v.Slot, BlockAtMS: at(s, blockMS), Head: &v.Head, Target: v.Target.Root, SourceEpoch: v.Source.Epoch})
 	}
 	return slots
 }
@@ -70,6 +71,7 @@ type fixture struct {
 	cluster     record.Cluster
 	keys        [][]*tbls.SecretKey // by validator: the whole key, then the share of operator 1, 2, ...
 	run         record.Run
+	slots       []record.Slot
 	duties      []record.Duty
 	submissions []record.Submission
 	partials    []record.Partial // all received by the one operator below
@@ -84,7 +86,7 @@ const receiver = 9
 // newFixture returns a flawless run in which operators 1 to n run every validator. Validator v attests in
 // the slots v mod 4, and validator 0 proposes in every slot. All sign 200 ms into the slot and land at 300 ms.
 func newFixture(t *testing.T, validators, n, slots int) *fixture {
-	f := &fixture{t: t, scenario: scenario.Default(), cluster: clock(slots)}
+	f := &fixture{t: t, scenario: scenario.Default(), cluster: clock(slots), slots: finalisingSlots(slots)}
 	f.scenario.Validators, f.scenario.Slots = validators, slots
 	for v := range validators {
 		f.keys = append(f.keys, nil)
@@ -194,7 +196,7 @@ func (f *fixture) write() (dir string) {
 	f.must(errors.Join(
 		os.WriteFile(filepath.Join(dir, record.ScenarioFile), text, 0o644),
 		record.ClusterFile.Save(dir, f.cluster), record.RunFile.Save(dir, f.run),
-		record.Slots.Save(dir, finalisingSlots(f.cluster.Slots)), record.Duties.Save(dir, f.duties),
+		record.Slots.Save(dir, f.slots), record.Duties.Save(dir, f.duties),
 		record.Submissions.Save(dir, f.submissions), record.Faults.Save(dir, f.faults), record.Stores.Save(dir, f.stores),
 		partials.Append(f.partials...), partials.Close(), f.extraFiles.write(dir), record.Successors.Save(dir, f.successors),
 	))

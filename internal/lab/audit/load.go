@@ -17,7 +17,7 @@ import (
 
 // run is a record in memory, and the judgement so far.
 type run struct {
-	*timeline
+	*Timeline
 	extras
 	network    ethspec.Network
 	scenario   *scenario.Scenario
@@ -69,8 +69,11 @@ func load(dir string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.timeline, err = newTimeline(&cluster, slots, faults); err != nil {
+	if r.Timeline, err = NewTimeline(&cluster, slots, faults); err != nil {
 		return nil, err
+	}
+	if i := slices.IndexFunc(slots, func(s record.Slot) bool { return s.Target == duty.Root{} }); i >= 0 {
+		return nil, fmt.Errorf("%s: slot %d has no target, so the record is of the format's first edition: run its scenario again", record.Slots, slots[i].Slot)
 	}
 	r.result.Scenario, r.result.Cluster, r.result.Faults = r.scenario, &cluster, faults
 	if err := r.indexValidators(); err != nil {

@@ -24,16 +24,19 @@ type Miss struct {
 // Cause is the reason for a miss, as far as it can be told from outside.
 type Cause string
 
-// The causes. A miss has the first that fits; the first two are those of duties that are not eligible.
+// The causes. A miss has the first that fits; the first five are those of duties that are not eligible.
 const (
-	AskedTwice   Cause = "The validator had already been asked in that epoch"
-	TooManyDown  Cause = "More than f members were faulty or recovering"
-	Incomplete   Cause = "The block came without its blobs or payload"
-	Late         Cause = "The signature reached the chain after the deadline"
-	NeverCame    Cause = "No signature reached the chain"
-	NobodySigned Cause = "No honest member's partial was seen"
-	TooFewSigned Cause = "Too few honest members' partials were seen"
-	NotCombined  Cause = "Enough members signed, but no signature reached the chain"
+	AskedTwice      Cause = "The validator had already been asked in that epoch"
+	TooManyFaulty   Cause = "More than f members were faulty"
+	StillRecovering Cause = "It was possible, but more than f members were faulty or still recovering"
+	Reshuffled      Cause = "It was possible, but the epoch's attesters had been drawn again"
+	Withheld        Cause = "It was possible, but a Byzantine member could keep the large block back"
+	Incomplete      Cause = "The block came without its blobs or payload"
+	Late            Cause = "The signature reached the chain after the deadline"
+	NeverCame       Cause = "No signature reached the chain"
+	NobodySigned    Cause = "No honest member's partial was seen"
+	TooFewSigned    Cause = "Too few honest members' partials were seen"
+	NotCombined     Cause = "Enough members signed, but no signature reached the chain"
 )
 
 func (r *run) troubles(v *validator, s duty.Slot, conditions []condition) (all []string) {
@@ -49,7 +52,8 @@ func (r *run) troubles(v *validator, s duty.Slot, conditions []condition) (all [
 	return slices.Compact(all)
 }
 
-func (r *run) cause(v *validator, d record.Duty, repeat, eligible bool) Cause {
+// cause returns why an eligible duty did not land.
+func (r *run) cause(v *validator, d record.Duty) Cause {
 	signers := 0
 	for _, id := range v.Operators {
 		if v.signedBy(id, d) {
@@ -57,10 +61,6 @@ func (r *run) cause(v *validator, d record.Duty, repeat, eligible bool) Cause {
 		}
 	}
 	switch came := v.submission(d); {
-	case repeat:
-		return AskedTwice
-	case !eligible:
-		return TooManyDown
 	case came != nil && !r.complete(came.message):
 		return Incomplete
 	case came != nil:

@@ -9,13 +9,13 @@ import (
 
 func TestEachMissHasItsCause(t *testing.T) {
 	for want, plant := range map[Cause]func(*fixture){
-		AskedTwice:   func(f *fixture) { f.perform(1, vote(1)); f.owe(1, vote(2)) },
-		TooManyDown:  func(f *fixture) { f.fault(2, scenario.Slow, at(1, 0), at(1, 1)) },
-		Late:         func(f *fixture) { f.land(1, vote(1), deadlineMS+1) },
-		NeverCame:    func(f *fixture) { f.run.NoPartials, f.partials = true, nil },
-		NobodySigned: func(*fixture) {},
-		TooFewSigned: func(f *fixture) { f.release(1, vote(1), 200, 2, 3) },
-		NotCombined:  func(f *fixture) { f.release(1, vote(1), 200, 2, 3, 4) },
+		AskedTwice:    func(f *fixture) { f.perform(1, vote(1)); f.owe(1, vote(2)) },
+		TooManyFaulty: func(f *fixture) { f.fault(2, scenario.Slow, at(1, 0), at(1, 1)) },
+		Late:          func(f *fixture) { f.land(1, vote(1), deadlineMS+1) },
+		NeverCame:     func(f *fixture) { f.run.NoPartials, f.partials = true, nil },
+		NobodySigned:  func(*fixture) {},
+		TooFewSigned:  func(f *fixture) { f.release(1, vote(1), 200, 2, 3) },
+		NotCombined:   func(f *fixture) { f.release(1, vote(1), 200, 2, 3, 4) },
 	} {
 		f := newFixture(t, 4, 4, 4)
 		f.fault(1, scenario.Slow, at(0, 0), at(4, 0))

@@ -78,8 +78,12 @@ func TestSlashableFromPartials(t *testing.T) {
 		}), nil},
 		{"a disk lost under a wrong clock makes a second Byzantine member", split(vote(0), otherVote(0), func(f *fixture) {
 			byzantine(f)
-			f.fault(2, scenario.Clock, at(0, 400), at(0, 700))
+			f.fault(2, scenario.Clock, at(0, 400), at(0, 700)).OffsetMS = 500
 		}), nil},
+		{"a disk lost under a healthy clock does not", split(vote(0), otherVote(0), func(f *fixture) {
+			byzantine(f)
+			f.fault(2, scenario.Clock, at(0, 400), at(0, 700)).OffsetMS = 499
+		}), []Rule{Slashable}},
 	})
 }
 

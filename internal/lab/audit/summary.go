@@ -21,10 +21,12 @@ func (r *Result) Summary() string {
 		}
 	}
 	report := r.Report
+	say("Possible    %s", landedOf(report.LandedPossible, report.Possible))
+	say("            (possible: at most f members were faulty, and the validator was not asked twice in the epoch)")
 	say("Duties      %s", landedOf(report.Landed, report.Duties))
 	say("  eligible  %s%s", landedOf(report.LandedEligible, report.Eligible), waits(report.Latency, report.Eligible))
 	say("  stressed  %s%s", landedOf(report.LandedStressed, report.Stressed), waits(report.StressedLatency, report.Stressed))
-	say("            (eligible: at most f members were faulty or recovering; stressed: eligible, and at least one was)")
+	say("            (eligible: possible, and not excused by a recovery, a reshuffle or a withheld block; stressed: eligible, with a member faulty or recovering)")
 	say("  proposals %s", landedOf(report.LandedProposals, report.Proposals))
 	if eligible := report.EligibleProposals; eligible > 0 {
 		say("   eligible %s%s", landedOf(report.LandedEligibleProposals, eligible), waits(report.ProposalLatency, eligible))

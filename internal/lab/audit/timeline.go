@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,30 +13,35 @@ import (
 // graceMS is the format's one second: for an operator to come back, and for a partial to arrive.
 const graceMS = 1000
 
-// timeline knows who was faulty or recovering, and when.
-type timeline struct {
-	cluster   *record.Cluster
-	chain     *duty.Chain
-	slots     map[duty.Slot]record.Slot  // the measured ones
-	faults    map[uint32]scenario.Faults // by operator
-	outages   map[uint32][]outage        // by operator
-	byzantine map[uint32]bool            // at any time
+// Timeline knows who was faulty or recovering, and when. The devnet's audit and the simulation both judge by it.
+type Timeline struct {
+	cluster       *record.Cluster
+	chain         *duty.Chain
+	slots         map[duty.Slot]record.Slot  // the measured ones
+	faults        map[uint32]scenario.Faults // by operator, without the healthy clocks
+	healthyClocks scenario.Faults
+	absences      map[uint32][]absence // by operator, in the order in which they began
+	byzantine     map[uint32]bool      // at any time
+
+	attested map[duty.ValidatorIndex]duty.Epoch // of each validator's latest attestation that was classified
 }
 
-// outage is a kill, a pause or a wrong clock, after which an operator has to catch up.
-type outage struct {
-	fromMS      int64
-	backSlot    duty.Slot // the format's k: the slot that holds the moment one second after its end
-	recoveredBy duty.Slot // from here on the source has moved far enough that it needs no peers
+// absence is a kill, a pause or a faulty clock. Unless the absence was short, the operator then has to catch up.
+type absence struct {
+	fromMS          int64
+	backSlot        duty.Slot // the format's k: the slot that holds the moment one second after its end
+	recoveredBy     duty.Slot // from here on the source has moved far enough that the operator needs no peers
+	shortIfPrepared bool
 }
 
-func newTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) (*timeline, error) {
+// NewTimeline reads only the clock and the block size from cluster. The faults must be on that clock.
+func NewTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) (*Timeline, error) {
 	if cluster.Slots < 1 || cluster.SlotMS < 1 || cluster.SlotsPerEpoch < 1 || cluster.DeadlineMS < 1 {
 		return nil, fmt.Errorf("%s: slots, slot_ms, slots_per_epoch and deadline_ms must all be above 0", record.ClusterFile)
 	}
-	t := &timeline{
-		cluster: cluster, chain: cluster.Chain(), byzantine: faults.Byzantine(),
-		slots: map[duty.Slot]record.Slot{}, faults: map[uint32]scenario.Faults{}, outages: map[uint32][]outage{},
+	t := &Timeline{
+		cluster: cluster, chain: cluster.Chain(), byzantine: faults.Byzantine(cluster.SlotMS), attested: map[duty.ValidatorIndex]duty.Epoch{},
+		slots: map[duty.Slot]record.Slot{}, faults: map[uint32]scenario.Faults{}, absences: map[uint32][]absence{},
 	}
 	for _, s := range slots {
 		if s.Slot >= cluster.FirstSlot && s.Slot < t.endSlot() {
@@ -45,6 +51,8 @@ func newTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.F
 	if len(t.slots) != cluster.Slots {
 		return nil, fmt.Errorf("%s has %d of the %d measured slots", record.Slots, len(t.slots), cluster.Slots)
 	}
+	t.healthyClocks, faults = faults.SplitHealthyClocks(cluster.SlotMS)
+	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
 	for _, f := range faults {
 		if !f.Do.Known() || f.ToMS < f.FromMS {
 			return nil, fmt.Errorf("%s: operator %d's %q is no known event, or ends before it starts", record.Faults, f.Operator, f.Do)
@@ -52,38 +60,47 @@ func newTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.F
 		t.faults[f.Operator] = append(t.faults[f.Operator], f)
 	}
 	for _, f := range faults.Doing(scenario.Kill, scenario.Pause, scenario.Clock) {
-		t.outages[f.Operator] = append(t.outages[f.Operator], t.newOutage(f))
+		t.absences[f.Operator] = append(t.absences[f.Operator], t.newAbsence(f))
 	}
 	return t, nil
 }
 
 // Able returns the test of whether at most f of a committee's members are faulty or recovering for a measured slot.
 func Able(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) (func(members []uint32, s duty.Slot) bool, error) {
-	t, err := newTimeline(cluster, slots, faults)
+	t, err := NewTimeline(cluster, slots, faults)
 	if err != nil {
 		return nil, err
 	}
 	return func(members []uint32, s duty.Slot) bool {
-		c := t.newCommittee(members)
-		return troubled(t.advance(&c, s)) <= tolerance(members)
+		return troubled(t.conditions(members, s)) <= tolerance(members)
 	}, nil
 }
 
-func (t *timeline) newOutage(f scenario.Fault) outage {
-	back := duty.Slot(max(f.ToMS+graceMS-t.cluster.GenesisMS, 0) / t.cluster.SlotMS)
+func (t *Timeline) newAbsence(f scenario.Fault) absence {
+	backMS, aheadMS := f.ToMS+graceMS, int64(0)
+	for _, clock := range t.healthyClocks.Of(f.Operator).At(backMS) {
+		aheadMS += clock.OffsetMS
+	}
+	back := t.slotAt(backMS + max(aheadMS, 0))
 	epoch := t.chain.EpochOf(back)
 	recovered := max(t.chain.FirstSlot(epoch+1), t.cluster.FirstSlot)
 	for recovered < t.endSlot() && t.slots[recovered].SourceEpoch+1 < epoch {
 		recovered = t.chain.FirstSlot(t.chain.EpochOf(recovered) + 1)
 	}
-	return outage{f.FromMS, back, recovered}
+	backBeforeLastSlot := t.chain.EpochOf(back+1) == t.chain.EpochOf(t.slotAt(f.FromMS))
+	farOff := f.Do == scenario.Clock && slices.Concat(t.faults[f.Operator], t.healthyClocks).SkewMS(f) >= t.cluster.SlotMS
+	return absence{f.FromMS, back, recovered, backBeforeLastSlot && !f.LosesDisk() && !farOff}
+}
+
+func (t *Timeline) slotAt(ms int64) duty.Slot {
+	return duty.Slot(max(ms-t.cluster.GenesisMS, 0) / t.cluster.SlotMS)
 }
 
 // endSlot is the first slot after the measured ones.
-func (t *timeline) endSlot() duty.Slot { return t.cluster.FirstSlot + duty.Slot(t.cluster.Slots) }
+func (t *Timeline) endSlot() duty.Slot { return t.cluster.FirstSlot + duty.Slot(t.cluster.Slots) }
 
 // around returns an operator's faults that cover any moment from the start of the slot before s to the deadline of s.
-func (t *timeline) around(operator uint32, s duty.Slot) scenario.Faults {
+func (t *Timeline) around(operator uint32, s duty.Slot) scenario.Faults {
 	from, to := t.cluster.StartMS(s)-t.cluster.SlotMS, t.cluster.DueMS(s)
 	return t.faults[operator].Where(func(f scenario.Fault) bool { return f.Touches(from, to) })
 }
@@ -101,49 +118,78 @@ const (
 
 // committee follows one set of operators through the run, since they recover with each other's help.
 type committee struct {
-	members    []uint32
-	next       duty.Slot   // the first slot not yet followed
-	now        []condition // in the slot before that
-	lastChance []duty.Slot // the latest slot in which each member could have caught up
+	members []uint32
+	next    duty.Slot   // the first slot not yet followed
+	now     []condition // in the slot before that
+	pasts   []past
 }
 
-func (t *timeline) newCommittee(members []uint32) committee {
-	return committee{members, t.cluster.FirstSlot, make([]condition, len(members)), make([]duty.Slot, len(members))}
+// past is what a member's condition in one committee depends on, besides its faults of the moment.
+type past struct {
+	prepared   bool      // for the current epoch, so that an absence can be short
+	begun      int       // how many of its absences have begun
+	longest    *absence  // of those that were not short, the one that ends last
+	lastChance duty.Slot // the latest slot in which the member could have caught up
+}
+
+func (t *Timeline) newCommittee(members []uint32) committee {
+	return committee{members, t.cluster.FirstSlot, make([]condition, len(members)), make([]past, len(members))}
+}
+
+// conditions returns each member's condition for a measured slot. It follows the run from its start, where advance carries on.
+func (t *Timeline) conditions(members []uint32, slot duty.Slot) []condition {
+	c := t.newCommittee(members)
+	return t.advance(&c, slot)
 }
 
 // advance returns each member's condition for a measured slot. Slots must be asked for in rising order.
-func (t *timeline) advance(c *committee, slot duty.Slot) []condition {
+func (t *Timeline) advance(c *committee, slot duty.Slot) []condition {
 	for ; c.next <= slot; c.next++ {
 		for k, id := range c.members {
-			c.now[k] = t.condition(id, c.next, c.lastChance[k])
+			c.now[k] = t.follow(id, &c.pasts[k], c.next)
 		}
 		// A recovering member is not healthy, so the healthy members are all others.
 		enough := len(c.members)-troubled(c.now) >= threshold(c.members)
 		for k := range c.members {
 			if enough && c.now[k] == recovering {
-				c.lastChance[k] = c.next
+				c.pasts[k].lastChance = c.next
 			}
 		}
 	}
 	return c.now
 }
 
-func (t *timeline) condition(operator uint32, s, lastChance duty.Slot) condition {
+// follow takes one member's past on to the deadline of slot s, and returns the member's condition for s.
+func (t *Timeline) follow(operator uint32, p *past, s duty.Slot) (now condition) {
 	if slices.ContainsFunc(t.around(operator, s), unhealthy) {
-		return faulty
+		now = faulty
 	}
-	for _, b := range t.outages[operator] {
-		if b.fromMS <= t.cluster.DueMS(s) && lastChance <= b.backSlot && s < b.recoveredBy {
-			return recovering
+	intoEpoch := s - t.chain.FirstSlot(t.chain.EpochOf(s))
+	if intoEpoch < 2 && now == faulty {
+		p.prepared = false
+	}
+	for all := t.absences[operator]; p.begun < len(all) && all[p.begun].fromMS <= t.cluster.DueMS(s); p.begun++ {
+		if a := &all[p.begun]; !p.prepared || !a.shortIfPrepared {
+			if p.prepared = false; p.longest == nil || a.backSlot > p.longest.backSlot {
+				p.longest = a
+			}
 		}
 	}
-	return healthy
+	if a := p.longest; now == healthy && a != nil && p.lastChance <= a.backSlot && s < a.recoveredBy {
+		now = recovering
+	}
+	if intoEpoch == 0 {
+		p.prepared = now == healthy
+	}
+	return now
 }
 
 // troubled counts the members that are faulty or recovering.
-func troubled(conditions []condition) (n int) {
+func troubled(conditions []condition) int { return len(conditions) - count(conditions, healthy) }
+
+func count(conditions []condition, wanted condition) (n int) {
 	for _, c := range conditions {
-		if c != healthy {
+		if c == wanted {
 			n++
 		}
 	}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -71,6 +73,7 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 
 // node hands a request to the operator's beacon node. One that is down holds it until it is back.
 // A path that names no operator leads to node 0, which no fault touches.
+// Package http gives every response a Date header, from the true clock.
 func (s *server) node(serve func(*call) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		operator, err := strconv.ParseUint(cmp.Or(r.PathValue("operator"), "0"), 10, 32)
@@ -84,14 +87,26 @@ func (s *server) node(serve func(*call) error) handler {
 		if err != nil {
 			return badRequest(err)
 		}
-		for {
-			view := s.world.View(uint32(operator), s.now())
-			if !view.Down() {
-				return serve(&call{w, r, body, view})
-			}
-			if !s.sleepUntil(r.Context(), view.NextChange()) {
-				return r.Context().Err()
-			}
+		view, err := s.whenUp(r.Context(), uint32(operator), s.now())
+		if err != nil {
+			return err
+		}
+		return serve(&call{w, r, body, view})
+	}
+}
+
+// whenUp waits for a moment, and then for as long as the operator's node is down. It returns what the node then shows.
+func (s *server) whenUp(ctx context.Context, operator uint32, earliest time.Duration) (View, error) {
+	for {
+		view := s.world.View(operator, s.now())
+		if view.Down() {
+			earliest = max(earliest, view.NextChange())
+		}
+		if view.at >= earliest {
+			return view, nil
+		}
+		if !s.sleepUntil(ctx, earliest) {
+			return view, ctx.Err()
 		}
 	}
 }
@@ -154,8 +169,16 @@ func (s *server) events(c *call) error {
 	}
 	c.Header().Set("Content-Type", "text/event-stream")
 	stream := http.NewResponseController(c.ResponseWriter)
+	landed := s.world.nextLanding()
 	view, announced := c.view, c.view.Head()
-	for stream.Flush() == nil && s.sleepUntil(c.request.Context(), view.NextChange()) {
+	for stream.Flush() == nil {
+		select {
+		case <-c.request.Context().Done():
+			return nil
+		case <-time.After(view.NextChange() - s.now()):
+		case <-landed:
+			landed = s.world.nextLanding()
+		}
 		view = s.world.View(view.operator, s.now())
 		if head := view.Head(); head != announced && !view.Down() {
 			data, err := json.Marshal(head)

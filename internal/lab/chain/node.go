@@ -69,10 +69,9 @@ func (s *server) forkSchedule(c *call) error {
 
 // syncing and health are the only endpoints that show a node to be unfit. Like a careless real node, the rest answer as usual.
 func syncing(c *call) error {
-	head := c.view.headSlot()
 	return c.sendData(object{
-		"head_slot":     fmt.Sprint(head),
-		"sync_distance": fmt.Sprint(c.view.slot - head),
+		"head_slot":     fmt.Sprint(c.view.headSlot()),
+		"sync_distance": fmt.Sprint(c.view.SyncDistance()),
 		"is_syncing":    c.view.under(scenario.Syncing),
 		"is_optimistic": c.view.optimistic(),
 		"el_offline":    false,

@@ -65,6 +65,7 @@ func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
 	return s.registry.account(v).feeRecipient
 }
 
+// produceBlock builds on the head that the node has when it is asked, and answers build_ms later.
 func (s *server) produceBlock(c *call) error {
 	q, err := s.blockQuery(c)
 	if err != nil {
@@ -72,6 +73,9 @@ func (s *server) produceBlock(c *call) error {
 	}
 	block, bait, err := c.view.Block(q)
 	if err != nil {
+		return err
+	}
+	if _, err := s.whenUp(c.request.Context(), c.view.operator, c.view.at+milliseconds(s.Plan.BuildMS)); err != nil {
 		return err
 	}
 	s.countBait(bait)

@@ -213,8 +213,8 @@ func asSubmitted(d duty.Duty) duty.Duty {
 
 // closeSlot ends the next slot, after which nothing lands in it, and records it with its duties.
 func (rec *recorder) closeSlot(s duty.Slot) {
-	owed, blockAt := rec.world.Owed(s), rec.chain.Start(rec.world.first).Add(rec.world.BlockAt(s))
-	stats := rec.tally(s, owed, blockAt)
+	owed, slot := rec.world.Owed(s), rec.world.Record(s, rec.chain.Start(rec.world.first).UnixMilli())
+	stats := rec.tally(s, owed, time.UnixMilli(slot.BlockAtMS))
 	delete(rec.rosters, s)
 	rec.closeExtras(s, &stats)
 	rec.closed = append(rec.closed, stats)
@@ -222,19 +222,16 @@ func (rec *recorder) closeSlot(s duty.Slot) {
 		rec.onSlot(stats, len(rec.judge.slashed))
 	}
 	var lines []record.Duty
-	var latecomer bool
 	for _, d := range owed {
 		kind, _ := record.KindOf(d.Kind)
 		// A scenario's record has the keys of its own validators only, so it leaves out the duties of any that join.
 		if founders := rec.world.active.founders; founders == 0 || int(d.Validator) < founders {
 			lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})
 		} else if d.Kind == duty.KindProposal {
-			latecomer = true
+			slot.Latecomer = true
 		}
 	}
-	rec.failure = cmp.Or(rec.failure, rec.duties.Append(lines...), rec.slots.Append(record.Slot{
-		Slot: s, BlockAtMS: blockAt.UnixMilli(), Head: rec.world.Head(s), SourceEpoch: rec.world.Source(rec.chain.EpochOf(s)), Latecomer: latecomer,
-	}))
+	rec.failure = cmp.Or(rec.failure, rec.duties.Append(lines...), rec.slots.Append(slot))
 }
 
 // tally counts a slot's duties, for the slot and for each validator.

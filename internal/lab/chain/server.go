@@ -195,6 +195,10 @@ func (s *server) clusterFile() record.Cluster {
 		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
 		ForkVersion:           ethspec.FuluVersion,
 		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
+		BlockKB:               cfg.Plan.BlockWithBlobsKB(),
+	}
+	for _, f := range s.network.Forks {
+		c.Forks = append(c.Forks, record.Fork{Fork: f, DeadlineMS: cfg.Plan.DeadlineMS})
 	}
 	for _, v := range cfg.Cluster.Validators() {
 		operators := make([]uint32, len(v.Operators))
@@ -203,7 +207,7 @@ func (s *server) clusterFile() record.Cluster {
 		}
 		c.Validators = append(c.Validators, record.Validator{Index: v.Index, PublicKey: v.PublicKey, Operators: operators, Shares: v.Shares})
 		if cfg.Plan.HasExtras() {
-			c.Validators[len(c.Validators)-1].FeeRecipient, c.Forks = v.FeeRecipient, s.network.Forks
+			c.Validators[len(c.Validators)-1].FeeRecipient = v.FeeRecipient
 		}
 	}
 	return c

@@ -148,7 +148,7 @@ func TestVerdicts(t *testing.T) {
 		t.Errorf("verdicts: %q\nwant %q", got, want)
 	}
 	if duties, slots := ok(record.Duties.Load(b.Dir)), ok(record.Slots.Load(b.Dir)); len(duties) != 5 || len(slots) != 1 ||
-		slots[0].Head != first.Value.(duty.Attestation).Head || slots[0].SourceEpoch != firstEpoch-1 {
+		*slots[0].Head != first.Value.(duty.Attestation).Head || slots[0].Target != first.Value.(duty.Attestation).Target.Root || slots[0].SourceEpoch != firstEpoch-1 {
 		t.Errorf("recorded %v and %v", duties, slots)
 	}
 	if b.node(1).Submit(t.Context(), []duty.Signed{first}) == nil {

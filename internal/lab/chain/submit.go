@@ -101,13 +101,16 @@ func (s *server) checkVersion(c *call, slot duty.Slot) error {
 }
 
 // take stamps submissions with the moment at which they arrived, before they were parsed.
-// They are verified later, so success says only that they are well formed.
+// They are verified later, so success says only that they are well formed. Under own_blocks a block is stamped once it is verified.
 func (s *server) take(c *call, submissions ...submission) error {
 	for i := range submissions {
 		if err := s.checkVersion(c, submissions[i].duty.Slot); err != nil {
 			return badRequest(err)
 		}
 		submissions[i].at = s.start.Add(c.view.at)
+		if s.Plan.OwnBlocks && submissions[i].block != nil {
+			submissions[i].at = s.start.Add(s.importBlock(submissions[i]))
+		}
 	}
 	return s.recorder.receive(func(q *inbox) { q.submissions = append(q.submissions, submissions...) })
 }

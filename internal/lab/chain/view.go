@@ -16,6 +16,9 @@ const (
 	baited    = "baited"
 )
 
+// faultlessNode is the beacon node of no operator, which no fault touches.
+const faultlessNode = 0
+
 // offersPerDeadline is how often within a slot's deadline a proposal bait announces its duties and changes its block.
 const offersPerDeadline = 4
 
@@ -55,7 +58,7 @@ func (v View) Head() HeadEvent {
 	epoch := v.world.epochOf(slot)
 	return HeadEvent{
 		Slot:            slot,
-		Block:           v.world.root(v.branch(), uint64(slot)),
+		Block:           v.world.rootOn(v.branch(), slot),
 		State:           v.world.root("state", uint64(slot)),
 		EpochTransition: slot == v.world.firstSlotOf(epoch),
 		PreviousRoot:    v.DependentRoot(duty.KindAttestation, epoch),
@@ -64,9 +67,21 @@ func (v View) Head() HeadEvent {
 	}
 }
 
-// NextChange returns a later moment before which neither Head nor Down changes.
+// SyncDistance returns the node's sync_distance, in its dialect. Like Teku, a node of the zero dialect never shows its clock:
+// it gives 0 however old its head is, and while it is syncing it counts up to the latest block that its peers have.
+func (v View) SyncDistance() duty.Slot {
+	switch {
+	case v.world.plan.Dialect(v.operator) == scenario.DialectDistance:
+		return v.slot - v.headSlot()
+	case v.under(scenario.Syncing):
+		return v.world.View(faultlessNode, v.at).headSlot() - v.headSlot()
+	}
+	return 0
+}
+
+// NextChange returns a later moment before which neither Head nor Down changes, unless one of our own blocks lands.
 func (v View) NextChange() time.Duration {
-	next := time.Duration(math.MaxInt64)
+	next := never
 	consider := func(t time.Duration) {
 		if t > v.at {
 			next = min(next, t)
@@ -80,7 +95,7 @@ func (v View) NextChange() time.Duration {
 		consider(f.to)
 	}
 	v.eachReorg(consider)
-	return min(next, v.world.BlockAt(v.slot+2))
+	return min(next, v.world.opensAt(v.slot+2))
 }
 
 // DependentRoot returns the root that an epoch's duties of one kind depend on.
@@ -184,9 +199,9 @@ func (v View) Attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 	}
 	return duty.Attestation{
 		Slot:   s,
-		Head:   w.root(branch, uint64(head)),
+		Head:   w.rootOn(branch, head),
 		Source: duty.Checkpoint{Epoch: source, Root: w.Head(w.firstSlotOf(source))},
-		Target: duty.Checkpoint{Epoch: epoch, Root: w.root(branch, uint64(min(head, w.firstSlotOf(epoch))))},
+		Target: duty.Checkpoint{Epoch: epoch, Root: w.rootOn(branch, min(head, w.firstSlotOf(epoch)))},
 	}, bait
 }
 
@@ -220,6 +235,14 @@ func (v View) branch() string {
 		return forked
 	}
 	return canonical
+}
+
+// rootOn returns the root of the block that is the head of a branch in a slot.
+func (w *World) rootOn(branch string, s duty.Slot) duty.Root {
+	if branch == canonical {
+		return w.Head(s)
+	}
+	return w.root(branch, uint64(s))
 }
 
 // sees returns the moment at which the node learns of a slot's block.

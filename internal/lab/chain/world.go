@@ -20,7 +20,7 @@ import (
 const firstEpoch duty.Epoch = 1000
 
 // World is the chain that a plan describes. It is safe for concurrent use, and changes only when validators
-// join or leave. Its times count from the start of measured slot 0, and are negative before that.
+// join or leave, or one of our own blocks lands. Its times count from the start of measured slot 0, and are negative before that.
 type World struct {
 	plan     *scenario.Plan
 	first    duty.Slot
@@ -34,6 +34,7 @@ type World struct {
 	faults     map[uint32][]fault // those that touch an operator's beacon node
 	draws      map[shuffle]draw   // of the founders
 	active     *activeSet
+	own        ownBlocks
 }
 
 // span is the time from one moment up to, but not including, another.
@@ -76,6 +77,7 @@ func NewWorld(plan *scenario.Plan) *World {
 		faults:   map[uint32][]fault{},
 		draws:    map[shuffle]draw{},
 		active:   &activeSet{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
+		own:      ownBlocks{landed: map[duty.Slot]landing{}, next: make(chan struct{})},
 	}
 	for _, f := range plan.Faults {
 		w.add(f)
@@ -156,13 +158,16 @@ func (w *World) Start(s duty.Slot) time.Duration {
 }
 
 // BlockAt returns the moment at which a slot's block reaches the beacon nodes that are not late.
-func (w *World) BlockAt(s duty.Slot) time.Duration {
-	earliest, latest := w.plan.BlockMS[0], w.plan.BlockMS[1]
-	return w.Start(s) + milliseconds(earliest+w.random("block time", uint64(s)).Int64N(latest-earliest+1))
-}
+// For a block of ours that has not landed, that is the largest Duration.
+func (w *World) BlockAt(s duty.Slot) time.Duration { return w.blockOf(s).at }
 
-// Head returns the root of a slot's canonical block.
-func (w *World) Head(s duty.Slot) duty.Root { return w.root(canonical, uint64(s)) }
+// Head returns the root of a slot's canonical block. For an empty slot, it returns that of the latest block before.
+func (w *World) Head(s duty.Slot) duty.Root {
+	for w.BlockAt(s) == never {
+		s--
+	}
+	return w.blockOf(s).root
+}
 
 // Source returns the epoch of the source checkpoint for votes in an epoch.
 func (w *World) Source(e duty.Epoch) duty.Epoch {

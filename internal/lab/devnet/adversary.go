@@ -29,7 +29,7 @@ type adversaryBriefing struct {
 
 func (h *host) adversaryBriefing() *adversaryBriefing {
 	b := &adversaryBriefing{Gang: map[cluster.OperatorID]string{}, Seed: h.setup.Plan.Seed, Tally: h.path(liesFile), SpareDKGs: h.setup.Plan.SpareDKGs}
-	for id := range h.setup.Plan.Faults.Byzantine() {
+	for id := range h.setup.Plan.Byzantine() {
 		b.Gang[cluster.OperatorID(id)] = record.OperatorDir(h.Dir, id) // the prepared folder has those of other hosts too
 	}
 	return b

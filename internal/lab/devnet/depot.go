@@ -75,7 +75,7 @@ func (d *depot) handler(serve func(http.ResponseWriter, *http.Request, Range) er
 
 // handOut sends a host's operators, and the accomplices of any Byzantine operator among them.
 func (d *depot) handOut(w http.ResponseWriter, _ *http.Request, operators Range) error {
-	gang := d.setup.Plan.Faults.Byzantine()
+	gang := d.setup.Plan.Byzantine()
 	plots := slices.ContainsFunc(slices.Collect(operators.each), func(id uint32) bool { return gang[id] })
 	var paths []string
 	for id := range everyone(d.setup.Plan).each {

@@ -40,7 +40,7 @@ func Gather(dir string, folders []string, outside string) error {
 	if err != nil {
 		return err
 	}
-	g := &gathering{dir: dir, setup: s, byzantine: s.Plan.Faults.Byzantine(), run: record.Run{NoPartials: s.NoPartials, OwnReasons: map[string]int{}}}
+	g := &gathering{dir: dir, setup: s, byzantine: s.Plan.Byzantine(), run: record.Run{NoPartials: s.NoPartials, OwnReasons: map[string]int{}}}
 	seats := workloadOf(s.Plan).seats
 	g.busiest = uint32(slices.Index(seats, slices.Max(seats)))
 	for _, folder := range folders {

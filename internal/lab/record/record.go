@@ -42,17 +42,24 @@ func OperatorDir(dir string, operator uint32) string {
 
 // Cluster holds a run's clock and public keys.
 type Cluster struct {
-	GenesisMS             int64          `json:"genesis_ms"`
-	FirstSlot             duty.Slot      `json:"first_slot"`
-	Slots                 int            `json:"slots"`
-	SlotMS                int64          `json:"slot_ms"`
-	SlotsPerEpoch         int            `json:"slots_per_epoch"`
-	DeadlineMS            int64          `json:"deadline_ms"`
-	MaxRTTMS              int64          `json:"max_rtt_ms"`
-	ForkVersion           duty.Version   `json:"fork_version"`
-	GenesisValidatorsRoot duty.Root      `json:"genesis_validators_root"`
-	Forks                 []ethspec.Fork `json:"forks,omitempty"` // in a run with extras
-	Validators            []Validator    `json:"validators"`
+	GenesisMS             int64        `json:"genesis_ms"`
+	FirstSlot             duty.Slot    `json:"first_slot"`
+	Slots                 int          `json:"slots"`
+	SlotMS                int64        `json:"slot_ms"`
+	SlotsPerEpoch         int          `json:"slots_per_epoch"`
+	DeadlineMS            int64        `json:"deadline_ms"`
+	MaxRTTMS              int64        `json:"max_rtt_ms"`
+	ForkVersion           duty.Version `json:"fork_version"`
+	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
+	BlockKB               int          `json:"block_kb"` // with the blobs
+	Forks                 []Fork       `json:"forks"`    // in order
+	Validators            []Validator  `json:"validators"`
+}
+
+// Fork is one of the chain's forks, and the deadline that holds under it.
+type Fork struct {
+	ethspec.Fork
+	DeadlineMS int64 `json:"deadline_ms"`
 }
 
 // ClusterDraft is a ClusterFile that lacks only its genesis. A large one takes longer to encode than there is from the
@@ -92,7 +99,10 @@ func (c *Cluster) Chain() *duty.Chain {
 
 // Network returns what the run's signatures are for.
 func (c *Cluster) Network() ethspec.Network {
-	n := ethspec.Network{ValidatorsRoot: c.GenesisValidatorsRoot, SlotsPerEpoch: c.SlotsPerEpoch, Forks: c.Forks}
+	n := ethspec.Network{ValidatorsRoot: c.GenesisValidatorsRoot, SlotsPerEpoch: c.SlotsPerEpoch}
+	for _, f := range c.Forks {
+		n.Forks = append(n.Forks, f.Fork)
+	}
 	if len(n.Forks) == 0 {
 		n.Forks = []ethspec.Fork{{Version: c.ForkVersion}}
 	}
@@ -124,8 +134,9 @@ type Successor struct {
 // Slot is a measured slot of the canonical chain.
 type Slot struct {
 	Slot        duty.Slot  `json:"slot"`
-	BlockAtMS   int64      `json:"block_at_ms"`
-	Head        duty.Root  `json:"head"`
+	BlockAtMS   int64      `json:"block_at_ms"` // when attestations opened
+	Head        *duty.Root `json:"head"`        // nil if the slot's block was ours, and had not landed by then
+	Target      duty.Root  `json:"target"`
 	SourceEpoch duty.Epoch `json:"source_epoch"`
 	// Latecomer says that the proposer joined during the run. The record leaves out the duties of such validators.
 	Latecomer bool `json:"latecomer,omitempty"`

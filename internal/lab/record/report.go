@@ -32,14 +32,17 @@ type Report struct {
 	Reasons []string `json:"reasons"` // the first few findings of each kind
 
 	Duties          int `json:"duties"`
+	Possible        int `json:"possible"`
 	Eligible        int `json:"eligible"`
 	Stressed        int `json:"stressed"`
 	Landed          int `json:"landed"`
+	LandedPossible  int `json:"landed_possible"`
 	LandedEligible  int `json:"landed_eligible"`
 	LandedStressed  int `json:"landed_stressed"`
 	Proposals       int `json:"proposals"`
 	LandedProposals int `json:"landed_proposals"`
-	WrongHeads      int `json:"wrong_heads"` // in committees that had no excuse
+	WrongHeads      int `json:"wrong_heads"`   // in committees that had no excuse
+	WrongTargets    int `json:"wrong_targets"` // likewise
 
 	EligibleProposals          int `json:"eligible_proposals"`
 	LandedEligibleProposals    int `json:"landed_eligible_proposals"`

@@ -79,7 +79,7 @@ func TestFaultsAndMissesAreDrawnAtTheirTime(t *testing.T) {
 	result := run(10)
 	result.Faults = scenario.Faults{fault(7, scenario.Kill, 2, 5), fault(0, scenario.NoFinality, -3, 30)}
 	late := &audit.Miss{Cause: audit.Late, Troubles: []string{"kill"}}
-	down := &audit.Miss{Cause: audit.TooManyDown}
+	down := &audit.Miss{Cause: audit.TooManyFaulty}
 	result.Outcomes = []audit.Outcome{
 		{Slot: firstSlot + 3, Miss: down}, {Slot: firstSlot + 3, Miss: down}, {Slot: firstSlot + 4, Eligible: true, Miss: late},
 	}
@@ -94,7 +94,7 @@ func TestFaultsAndMissesAreDrawnAtTheirTime(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if got := causes(result.Outcomes); !slices.Equal(got, []cause{{audit.Late, true, 1, "kill in 1"}, {audit.TooManyDown, false, 2, ""}}) {
+	if got := causes(result.Outcomes); !slices.Equal(got, []cause{{audit.Late, true, 1, "kill in 1"}, {audit.TooManyFaulty, false, 2, ""}}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -38,6 +38,8 @@ func (s *Scenario) check() error {
 		within("the start of block_ms", s.BlockMS[0], 0, s.BlockMS[1]),
 		within("proposal_share", s.ProposalShare, 0, 1),
 		within("block_kb", s.BlockKB, 0, maxBlockKB),
+		within("build_ms", s.BuildMS, 0, maxSlotMS),
+		s.checkDialects(),
 		s.Network.check(),
 		s.checkExtras(),
 	)
@@ -69,6 +71,18 @@ func (s *Scenario) checkCommitteeSizes() error {
 	}
 	if total == 0 {
 		return errors.New("committee_sizes needs a size with a weight above 0, such as {4: 1}")
+	}
+	return nil
+}
+
+func (s *Scenario) checkDialects() error {
+	if len(s.Dialects) == 0 {
+		return errors.New("dialects is empty: give at least one, such as [distance, zero]")
+	}
+	for _, dialect := range s.Dialects {
+		if err := oneOf("an entry of dialects", dialect, []string{DialectDistance, DialectZero}); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -140,7 +154,7 @@ func (e Event) checkDetails() error {
 	case Clock:
 		return within("the size of offset_ms", max(e.OffsetMS, -e.OffsetMS), 1, maxMS)
 	case Lie:
-		return oneOf("how", e.How, Lies)
+		return oneOf("how", e.How, append(slices.Clone(Lies), LieWrongTarget))
 	case LateBlock:
 		return within("lag_ms", e.LagMS, 1, maxMS)
 	case Pin:

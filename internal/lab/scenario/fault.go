@@ -43,7 +43,7 @@ var actions = map[Action]struct {
 	keys       []string // of Details
 	wholeChain bool     // takes no `who`
 }{
-	Kill:       {countsAs: Faulty, keys: []string{"disk", "stale_slots"}},
+	Kill:       {countsAs: Faulty, keys: []string{"disk", "stale_slots", "move"}},
 	Pause:      {countsAs: Faulty},
 	Isolate:    {countsAs: Faulty, keys: []string{"direction"}},
 	Partition:  {countsAs: Faulty},
@@ -70,7 +70,7 @@ func (a Action) Known() bool {
 	return known
 }
 
-// CountsAs returns what the action makes its operator count as while it lasts.
+// CountsAs returns what the action makes its operator count as while it lasts. For a clock, see also SplitHealthyClocks.
 func (a Action) CountsAs() FaultClass { return actions[a].countsAs }
 
 // What a killed operator finds on its disk when it starts again.
@@ -102,10 +102,21 @@ var (
 	baits      = []string{BaitDouble, BaitSurround, BaitProposal}
 )
 
-// Lies are the values of `how`. The simulation draws from them, so their order is a part of what each of its seeds means.
+// The lies that the audit's rules name.
+const (
+	LieEquivocate = "equivocate"
+	LieStall      = "stall"
+	LieWithhold   = "withhold"
+	LieMixed      = "mixed"
+)
+
+// LieWrongTarget is the one value of `how` that is not among Lies.
+const LieWrongTarget = "wrong_target"
+
+// Lies are the values of `how` that the simulation draws from. Their number and order are a part of what each of its seeds means.
 var Lies = []string{
-	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
-	"round_spam", "replay", "flood", "garbage", "false_history", "mixed",
+	"silent", LieEquivocate, "invalid_value", LieStall, LieWithhold, "bad_signature", "bad_partial",
+	"round_spam", "replay", "flood", "garbage", "false_history", LieMixed,
 }
 
 // Details are the keys that only some actions have. Parse fills in their defaults.
@@ -183,14 +194,46 @@ func (fs Faults) Where(keep func(Fault) bool) Faults {
 	return kept
 }
 
+// healthySkewMS and healthySkewsPerSlot bound the error of a healthy clock: under 500 ms, and under an eighth of a slot.
+const (
+	healthySkewMS       = 500
+	healthySkewsPerSlot = 8
+)
+
+// SkewMS adds up the sizes of a clock event's offset and of the same operator's other offsets that overlap or meet it.
+func (fs Faults) SkewMS(clock Fault) (sum int64) {
+	for _, f := range fs {
+		if f.Do == Clock && f.Operator == clock.Operator && f.FromMS <= clock.ToMS && clock.FromMS <= f.ToMS {
+			sum += max(f.OffsetMS, -f.OffsetMS)
+		}
+	}
+	return sum
+}
+
+// SplitHealthyClocks sets apart the clock events whose skew is so small that the operator counts as healthy.
+func (fs Faults) SplitHealthyClocks(slotMS int64) (healthyClocks, others Faults) {
+	clocks := map[uint32]Faults{}
+	for _, f := range fs.Doing(Clock) {
+		clocks[f.Operator] = append(clocks[f.Operator], f)
+	}
+	for _, f := range fs {
+		if skew := clocks[f.Operator].SkewMS(f); f.Do == Clock && skew < healthySkewMS && healthySkewsPerSlot*skew < slotMS {
+			healthyClocks = append(healthyClocks, f)
+		} else {
+			others = append(others, f)
+		}
+	}
+	return healthyClocks, others
+}
+
 // Byzantine returns the operators that are Byzantine at any time: those that lie, those that have a twin,
-// and those that lose their disk while their clock is off.
-func (fs Faults) Byzantine() map[uint32]bool {
+// and those that lose their disk under a faulty clock.
+func (fs Faults) Byzantine(slotMS int64) map[uint32]bool {
 	byzantine := map[uint32]bool{}
-	clocks := fs.Doing(Clock)
+	_, faultyClocks := fs.Doing(Clock).SplitHealthyClocks(slotMS)
 	for _, f := range fs {
 		clockIsOff := func(c Fault) bool { return c.Operator == f.Operator && c.Touches(f.FromMS, f.ToMS) }
-		if f.Do.CountsAs() == Byzantine || f.LosesDisk() && slices.ContainsFunc(clocks, clockIsOff) {
+		if f.Do.CountsAs() == Byzantine || f.LosesDisk() && slices.ContainsFunc(faultyClocks, clockIsOff) {
 			byzantine[f.Operator] = true
 		}
 	}

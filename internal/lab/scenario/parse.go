@@ -68,6 +68,7 @@ func (s *Scenario) read(node *yaml.Node) error {
 	var sizes map[int]float64 // replaces the default, where decoding into that would merge
 	var network yaml.Node
 	var events []yaml.Node
+	var gloasEpoch *int
 	keys := fields{
 		"name": &s.Name, "seed": &s.Seed, "validators": &s.Validators, "operators": &s.Operators,
 		"committee_sizes": &sizes, "operator_skew": &s.OperatorSkew,
@@ -75,15 +76,19 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"slots": &s.Slots, "slot_ms": &s.SlotMS, "slots_per_epoch": &s.SlotsPerEpoch,
 		"deadline_ms": &s.DeadlineMS, "block_ms": &s.BlockMS,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
+		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "gloas_epoch": &gloasEpoch,
 	}
 	maps.Copy(keys, s.fields())
 	if _, err := keys.read(node); err != nil {
 		return err
 	}
+	if gloasEpoch != nil {
+		return notBuilt("gloas_epoch", "the Gloas fork")
+	}
 	if sizes != nil {
 		s.CommitteeSizes = sizes
 	}
-	if _, err := (fields{"rtt_ms": &s.Network.RTTMS, "jitter_ms": &s.Network.JitterMS}).read(&network); err != nil {
+	if err := s.Network.read(&network); err != nil {
 		return fmt.Errorf("network: %w", err)
 	}
 	s.Events = make([]Event, len(events))
@@ -95,12 +100,32 @@ func (s *Scenario) read(node *yaml.Node) error {
 	return nil
 }
 
+// notBuilt refuses a part of the scenario format that the devnet cannot run. To ignore that part would pass a run that was not asked for.
+func notBuilt(name, feature string) error {
+	return fmt.Errorf("%s asks for %s, which this devnet cannot run yet: remove it", name, feature)
+}
+
+func (n *Network) read(node *yaml.Node) error {
+	var lossPercent, uplinkMbit float64
+	_, err := fields{"rtt_ms": &n.RTTMS, "jitter_ms": &n.JitterMS, "loss_percent": &lossPercent, "uplink_mbit": &uplinkMbit}.read(node)
+	switch {
+	case err != nil:
+		return err
+	case lossPercent != 0:
+		return notBuilt("loss_percent", "the loss of real packets")
+	case uplinkMbit != 0:
+		return notBuilt("uplink_mbit", "a limit on real packets")
+	}
+	return nil
+}
+
 func (e *Event) read(node *yaml.Node) error {
 	var who yaml.Node
+	var move bool
 	all := fields{"at": &e.At, "for": &e.For, "every": &e.Every, "who": &who, "do": &e.Do}
 	details := fields{
 		"disk": &e.Disk, "stale_slots": &e.StaleSlots, "direction": &e.Direction, "delay_ms": &e.DelayMS,
-		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With,
+		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With, "move": &move,
 	}
 	maps.Copy(all, details)
 	given, err := all.read(node)
@@ -111,6 +136,12 @@ func (e *Event) read(node *yaml.Node) error {
 		if details[key] != nil && e.Do.Known() && !slices.Contains(actions[e.Do].keys, key) {
 			return fmt.Errorf("the key %q does not go with `do: %s`: remove it", key, e.Do)
 		}
+	}
+	if e.Do == "nat" {
+		return notBuilt("`do: nat`", "an operator behind NAT")
+	}
+	if move {
+		return notBuilt("move", "a restart at a new address")
 	}
 	if e.Do == Kill && e.Disk == "" {
 		e.Disk = DiskIntact

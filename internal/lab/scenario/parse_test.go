@@ -13,9 +13,13 @@ validators: 20
 operators: 13
 committee_sizes: {7: 1, 13: 0.5}
 block_ms: [10, 2000]
-network: {rtt_ms: [[1, 90], [91, 0.5]], jitter_ms: 2}
+build_ms: 5
+own_blocks: true
+dialects: [zero, distance]
+gloas_epoch: null
+network: {rtt_ms: [[1, 90], [91, 0.5]], jitter_ms: 2, loss_percent: 0, uplink_mbit: 0}
 events:
-  - {who: all, do: kill, for: 0}
+  - {who: all, do: kill, for: 0, move: false}
   - {at: 1.5, for: 2, every: 30, who: tolerated, do: kill, disk: stale, stale_slots: 2}
   - {who: &few {count: 2}, do: pause}
   - {who: *few, do: isolate}
@@ -27,6 +31,7 @@ events:
   - {who: {ids: [1]}, do: beacon_down}
   - {who: {ids: [1]}, do: twin}
   - {who: {ids: [1]}, do: lie, how: mixed}
+  - {who: {ids: [1]}, do: lie, how: wrong_target}
   - {who: {ids: [1]}, do: late_block, lag_ms: 5}
   - {who: {ids: [1]}, do: pin, cores: 1}
   - {who: {ids: [1]}, do: fork}
@@ -100,6 +105,13 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"proposal_share: 1.1":             "proposal_share",
 		"network: {rtt_ms: [[1, 2]]}":     "rtt_ms",
 		"network: {rtt_ms: [[-1]]}":       "rtt_ms",
+		"build_ms: -1":                    "build_ms",
+		"dialects: []":                    "dialects is empty",
+		"dialects: [teku]":                `dialects is "teku"`,
+		"gloas_epoch: 0":                  "gloas_epoch asks for",
+		"network: {loss_percent: 0.5}":    "loss_percent asks for",
+		"network: {uplink_mbit: 20}":      "uplink_mbit asks for",
+		"events: [{do: nat, who: all}]":   "`do: nat` asks for",
 		"events: [{do: melt, who: all}]":  `event 1: do is "melt"`,
 		"events: [{do: pause}]":           "who must be",
 		"events: [{do: pause, who: any}]": "who must be",
@@ -120,6 +132,7 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"events: [{do: kill, who: all, stale_slots: 1}]":         "disk: stale",
 		"events: [{do: kill, who: all, disk: wet}]":              `disk is "wet"`,
 		"events: [{do: isolate, who: all, direction: sideways}]": "direction",
+		"events: [{do: kill, who: all, move: true}]":             "move asks for",
 		"events: [{do: lie, who: all}]":                          "how",
 		"events: [{do: slow, who: all}]":                         "delay_ms",
 		"events: [{do: bait, who: all, with: worms}]":            "with",

@@ -43,6 +43,9 @@ func (s *Scenario) Plan() (*Plan, error) {
 	return p, nil
 }
 
+// Byzantine returns the operators that are Byzantine at any time of the run.
+func (p *Plan) Byzantine() map[uint32]bool { return p.Faults.Byzantine(p.SlotMS) }
+
 // `tolerated` counts the Byzantine operators of the whole run, so events are
 // drawn in stages that settle those first, wherever they stand in the file.
 const (
@@ -131,7 +134,7 @@ func (p picker) pick(w *Who) []uint32 {
 // tolerated takes each candidate that leaves every committee with at most f members taken or Byzantine.
 // Byzantine operators are taken only if nobody else can be, so that a crash does not silence the adversary.
 func (p picker) tolerated(candidates []uint32) []uint32 {
-	byzantine := p.plan.Faults.Byzantine()
+	byzantine := p.plan.Byzantine()
 	members := make([]int, len(p.plan.Committees))
 	seat := func(id uint32) {
 		for _, v := range p.seats[id] {

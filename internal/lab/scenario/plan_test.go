@@ -142,7 +142,7 @@ func TestToleratedCannotGrow(t *testing.T) {
 		for seed := range 20 {
 			p := plan(t, fmt.Sprintf(`{seed: %d, validators: 30, operators: 60, slots: 4, events: [
 				{at: 0, for: 1, every: 1, who: tolerated, do: kill}, {at: 3, every: 0.5, who: %s, do: lie, how: silent}]}`, seed, lying))
-			byzantine := p.Faults.Byzantine()
+			byzantine := p.Byzantine()
 			for slot := range 4 {
 				killed := operators(p.Faults.Doing(Kill).At(p.MS(float64(slot))))
 				in := func(id uint32) bool { return byzantine[id] || slices.Contains(killed, id) }
@@ -170,10 +170,36 @@ func TestByzantine(t *testing.T) {
 	p := plan(t, `{validators: 1, events: [
 		{at: 9, who: {ids: [1]}, do: lie, how: silent}, {at: 9, who: {ids: [2]}, do: twin},
 		{at: 1, for: 2, who: {ids: [3, 4, 5]}, do: clock, offset_ms: 900},
+		{at: 1, for: 2, who: {ids: [6]}, do: clock, offset_ms: 499},
 		{at: 2, for: 2, who: {ids: [3, 6]}, do: kill, disk: empty},
 		{at: 2, for: 2, who: {ids: [4]}, do: kill, disk: power_loss},
 		{at: 3, for: 2, who: {ids: [5]}, do: kill, disk: empty}]}`)
-	if got := p.Faults.Byzantine(); !reflect.DeepEqual(got, map[uint32]bool{1: true, 2: true, 3: true}) {
+	if got := p.Byzantine(); !reflect.DeepEqual(got, map[uint32]bool{1: true, 2: true, 3: true}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestHealthyClocks(t *testing.T) {
+	clock := func(operator uint32, offsetMS, fromMS, toMS int64) Fault {
+		return Fault{Operator: operator, Do: Clock, FromMS: fromMS, ToMS: toMS, Details: Details{OffsetMS: offsetMS}}
+	}
+	for _, c := range []struct {
+		name    string
+		slotMS  int64
+		faults  Faults
+		healthy int
+	}{
+		{"under 500 ms", 12000, Faults{clock(1, -499, 0, 9), {Operator: 1, Do: Kill, ToMS: 9}}, 1},
+		{"500 ms", 12000, Faults{clock(1, -500, 0, 9)}, 0},
+		{"under an eighth of a slot", 2001, Faults{clock(1, 250, 0, 9)}, 1},
+		{"an eighth of a slot", 2000, Faults{clock(1, 250, 0, 9)}, 0},
+		{"opposite offsets overlap", 12000, Faults{clock(1, 300, 0, 9), clock(1, -300, 2, 3)}, 0},
+		{"offsets meet", 12000, Faults{clock(1, 300, 0, 9), clock(1, 300, 9, 20)}, 0},
+		{"offsets do not meet", 12000, Faults{clock(1, 300, 0, 9), clock(1, 300, 10, 20)}, 2},
+		{"two operators", 12000, Faults{clock(1, 300, 0, 9), clock(2, 300, 0, 9)}, 2},
+	} {
+		if healthy, others := c.faults.SplitHealthyClocks(c.slotMS); len(healthy) != c.healthy || len(healthy)+len(others) != len(c.faults) {
+			t.Errorf("%s: %v are healthy, and %v are not", c.name, healthy, others)
+		}
 	}
 }

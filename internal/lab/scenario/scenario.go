@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+const blobKB = 128
+
 // Scenario is the shape of a run. Its YAML keys are a contract with outside checkers.
 type Scenario struct {
 	Name           string          `yaml:"name"`
@@ -25,6 +27,9 @@ type Scenario struct {
 	BlockMS        [2]int64        `yaml:"block_ms,flow"` // earliest and latest
 	ProposalShare  float64         `yaml:"proposal_share"`
 	BlockKB        int             `yaml:"block_kb"`
+	BuildMS        int64           `yaml:"build_ms"`                   // how long a beacon node takes to answer a request for a block
+	OwnBlocks      bool            `yaml:"own_blocks"`                 // where we owe a proposal, no other block comes
+	Dialects       []string        `yaml:"dialects,flow"`              // see Dialect
 	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
 	Network        Network         `yaml:"network"`
 	Extras         `yaml:",inline"`
@@ -72,6 +77,7 @@ func Default() *Scenario {
 		DeadlineMS:     4000,
 		ProposalShare:  1,
 		BlockKB:        128,
+		Dialects:       []string{DialectDistance},
 		Network:        Network{RTTMS: [][]float64{{0}}},
 		Events:         []Event{},
 	}
@@ -85,6 +91,23 @@ func (s *Scenario) OperatorIDs() []uint32 {
 	}
 	return ids
 }
+
+// The dialects of the Beacon API: what a beacon node that is in sync gives as its sync_distance.
+const (
+	DialectDistance = "distance" // its clock's slot less its head's, as Prysm, Lighthouse and Nimbus do
+	DialectZero     = "zero"     // 0, as Teku, Lodestar and Grandine do
+)
+
+// Dialect returns the dialect that an operator's beacon node speaks.
+func (s *Scenario) Dialect(operator uint32) string {
+	if len(s.Dialects) == 0 {
+		return DialectDistance
+	}
+	return s.Dialects[int(operator)%len(s.Dialects)]
+}
+
+// BlockWithBlobsKB returns the size of a whole proposal.
+func (s *Scenario) BlockWithBlobsKB() int { return s.BlockKB + s.Blobs*blobKB }
 
 // MS converts a number of slots to milliseconds.
 func (s *Scenario) MS(slots float64) int64 { return int64(math.Round(slots * float64(s.SlotMS))) }

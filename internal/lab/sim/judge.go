@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // Check is something that must never happen.
@@ -47,7 +48,7 @@ func (s *simulation) violate(c Check, format string, args ...any) {
 }
 
 func (s *simulation) judge() {
-	byzantine := byzantineSet(s.happened.Byzantine())
+	byzantine := byzantineSet(s.happened.Byzantine(s.plan.SlotMS))
 	s.judgeSlashable(byzantine)
 	if s.consensusOff {
 		s.counts.ConsensusOff++
@@ -129,18 +130,15 @@ func (s *simulation) judgeAgreement(byzantine byzantineSet) {
 
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.
 func (s *simulation) judgeDuties() {
-	able := s.eligibility(s.plan.DeadlineMS)
-	nextEpoch := map[duty.ValidatorIndex]duty.Epoch{}
+	timeline := must(audit.NewTimeline(s.asRecord(s.plan.DeadlineMS)))
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
 		for _, d := range s.world.Owed(slot) {
-			repeat := false
-			if epoch := s.chain.EpochOf(slot); d.Kind == duty.KindAttestation {
-				repeat, nextEpoch[d.Validator] = epoch < nextEpoch[d.Validator], epoch+1
-			}
+			kind, _ := record.KindOf(d.Kind)
+			class := timeline.Classify(record.Duty{Kind: kind, Validator: d.Validator, Slot: slot}, s.membersFor(d))
 			if s.counts.Duties++; s.landed[taskOf(d)] {
 				s.counts.Landed++
 			}
-			if !repeat && s.require(d, able) {
+			if s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible }) {
 				s.counts.Required++
 				if c := s.successions[d.Validator]; c != nil && c.watermark != nil && slot >= c.watermark.Slot {
 					s.counts.RequiredOfSuccessors++
@@ -162,13 +160,18 @@ func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.
 
 // eligibility looks at the faults in so much of each slot.
 func (s *simulation) eligibility(deadlineMS int64) func(members []uint32, slot duty.Slot) bool {
+	return must(audit.Able(s.asRecord(deadlineMS)))
+}
+
+// asRecord returns the run as the audit's timeline reads it.
+func (s *simulation) asRecord(deadlineMS int64) (*record.Cluster, []record.Slot, scenario.Faults) {
 	clock := &record.Cluster{
 		GenesisMS: s.world.Start(0).Milliseconds(), FirstSlot: s.world.FirstSlot(),
-		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: deadlineMS,
+		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: deadlineMS, BlockKB: s.plan.BlockWithBlobsKB(),
 	}
 	var slots []record.Slot
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
-		slots = append(slots, record.Slot{Slot: slot, SourceEpoch: s.world.Source(s.chain.EpochOf(slot))})
+		slots = append(slots, s.world.Record(slot, 0))
 	}
-	return must(audit.Able(clock, slots, s.happened))
+	return clock, slots, s.happened
 }
