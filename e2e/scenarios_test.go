@@ -45,6 +45,13 @@ var beyondTheAudit = map[string]func(*run, record.Report){
 			}
 		}
 	},
+	"own-blocks": func(r *run, _ record.Report) {
+		slots, err := record.Slots.Load(r.dir)
+		r.must(err)
+		if last := slots[3].Head; last == nil || slots[4].Head != nil || slots[7].Target != *last {
+			r.Errorf("want slot 4 empty, and slot 3's block as its epoch's target: %+v", slots)
+		}
+	},
 	"kill-intact":     storeWasInspected,
 	"kill-power-loss": storeWasInspected,
 	"all-restart":     storeWasInspected,
@@ -101,22 +108,43 @@ func TestScenarios(t *testing.T) {
 		}
 	}
 	for _, path := range append(paths, "../scenarios/tiny.yaml") {
-		if name := strings.TrimSuffix(filepath.Base(path), ".yaml"); !slices.Contains(floods, path) {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				var flags []string
-				if slices.Contains(afterDKG, name) {
-					flags = []string{"--keys", "dkg"}
-				}
-				r := start(t, path, flags...)
-				report := r.held()
-				hadTeeth(r, path, report)
-				if more := beyondTheAudit[name]; more != nil {
-					more(r, report)
-				}
-			})
+		if slices.Contains(floods, path) {
+			continue
+		}
+		s, err := scenario.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		name, keys := strings.TrimSuffix(filepath.Base(path), ".yaml"), "dealer"
+		if slices.Contains(afterDKG, name) {
+			keys = "dkg"
+		}
+		t.Run(name, playScenario(path, beyondTheAudit[name], "--keys", keys))
+		if dependsOnTheDialect(s) {
+			t.Run(name+"-zero", playScenario(path, beyondTheAudit[name], "--dialects", scenario.DialectZero))
 		}
 	}
+}
+
+// playScenario returns a test that wants exit 0 of a scenario, and whatever more asks for, if that is not nil.
+func playScenario(path string, more func(*run, record.Report), flags ...string) func(*testing.T) {
+	return func(t *testing.T) {
+		t.Parallel()
+		r := start(t, path, flags...)
+		report := r.held()
+		hadTeeth(r, path, report)
+		if more != nil {
+			more(r, report)
+		}
+	}
+}
+
+// dependsOnTheDialect reports whether a scenario sets a clock wrong or restarts an operator.
+// Then an operator has to find out the time, and the dialects differ in what a beacon node tells of it.
+func dependsOnTheDialect(s *scenario.Scenario) bool {
+	return slices.ContainsFunc(s.Events, func(e scenario.Event) bool {
+		return e.Do == scenario.Clock || e.Do == scenario.Kill && e.For != nil
+	})
 }
 
 // hadTeeth fails a run whose Byzantine operators told no lie, or whose bait was never offered.
