@@ -108,6 +108,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.onSigned(event.Results)
 	case Combined:
 		e.onCombined(event)
+	case ParsedBlock:
+		e.onParsedBlock(event)
 	case Reseat:
 		e.nextCluster = event.Cluster
 		e.reseat()

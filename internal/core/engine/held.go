@@ -25,7 +25,7 @@ func (h heldFrame) cost() int { return h.size + heldOverhead }
 // route passes a frame to its task or holds it, once the cheapest checks have passed.
 func (e *Engine) route(id wire.Instance, h heldFrame) {
 	committee := e.Cluster.Committee(id.Committee)
-	if committee == nil || committee.Position(h.from.id) < 0 || !id.Kind.Known() {
+	if committee == nil || committee.Position(h.from.id) < 0 || !id.Kind.Known() || h.size > wire.SmallFrame && !carriesBlock(h.frame) {
 		e.counters.Malformed++
 		return
 	}
@@ -54,7 +54,9 @@ func (e *Engine) deliver(t *task, h heldFrame) bool {
 		if t.consensus == nil || e.clock.wrong {
 			return false
 		}
-		e.onConsensus(t, h.from, frame.Message)
+		if !e.parseFirst(t, h, frame.Message) {
+			e.onConsensus(t, h.from, frame.Message)
+		}
 	case *wire.Partials:
 		if t.message == nil || len(t.partialSets) == 0 {
 			return false

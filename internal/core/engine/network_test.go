@@ -230,6 +230,8 @@ func (n *network) perform(m *member, action engine.Action) {
 	case engine.Combine:
 		n.pairings++
 		n.post(m.Self, new(engine.Combiner).Run([]engine.Combine{a})[0])
+	case engine.ParseBlock:
+		n.post(m.Self, a.Run())
 	case engine.Submit:
 		root := chain.SigningRoot(a.Value.Message())
 		if !tbls.Verify(n.keys.Cluster.Validator(a.Duty.Validator).PublicKey, tbls.Hash(root[:]), a.Signature) {

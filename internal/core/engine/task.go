@@ -27,6 +27,9 @@ type task struct {
 	timedFrom time.Time      // when the round timer was started
 	roundFrom time.Time      // when the round timer was last started for any reason but a proposal
 
+	parsing []blockMessage // those whose blocks the driver was asked to parse
+	blocks  []parsedBlock
+
 	value       duty.Value   // the decided one
 	message     duty.Message // what to sign, once that is settled
 	partialSets map[duty.ValidatorIndex]*partialSet
@@ -133,7 +136,7 @@ func (e *Engine) maySignAny(t *task) bool {
 func (e *Engine) join(t *task) {
 	d := t.duties[0]
 	valid := func(encoded []byte) bool {
-		v, err := duty.ParseValue(t.id.Kind, encoded)
+		v, err := t.valueOf(encoded)
 		if err == nil {
 			err = e.checkValue(v, t.view, d)
 		}
@@ -143,7 +146,7 @@ func (e *Engine) join(t *task) {
 		return err == nil
 	}
 	t.voters = Voters(e.Cluster, t.id)
-	t.consensus = qbft.New(t.voters, qbft.Member(t.committee.Position(e.Self)), e.Identity, valid)
+	t.consensus = qbft.New(t.voters, qbft.Member(t.committee.Position(e.Self)), e.Identity, t.digestOf, valid)
 }
 
 // Voters returns the QBFT committee of an instance. The first leader changes with every slot.
@@ -185,7 +188,7 @@ func (e *Engine) relay(t *task, out []qbft.Outgoing) {
 		}
 	}
 	if decided := t.consensus.Decision(); decided != nil && t.message == nil {
-		if value, err := duty.ParseValue(t.id.Kind, decided); err == nil {
+		if value, err := t.valueOf(decided); err == nil {
 			t.value, t.message = value, value.Message()
 		}
 	}

@@ -30,6 +30,7 @@ type Instance struct {
 	committee Committee
 	self      Member
 	key       ed25519.PrivateKey
+	digestOf  func(value []byte) Digest
 	valid     func(value []byte) bool
 
 	input    []byte
@@ -58,9 +59,10 @@ type roundLog struct {
 }
 
 // New returns an instance in round 1. It will vote for and decide only values that valid accepts.
-func New(c Committee, self Member, key ed25519.PrivateKey, valid func(value []byte) bool) *Instance {
+// digestOf must agree with DigestOf. It lets the caller hash a large value beforehand.
+func New(c Committee, self Member, key ed25519.PrivateKey, digestOf func(value []byte) Digest, valid func(value []byte) bool) *Instance {
 	return &Instance{
-		committee: c, self: self, key: key, valid: valid, round: 1,
+		committee: c, self: self, key: key, digestOf: digestOf, valid: valid, round: 1,
 		reached: make([]Round, len(c.Keys)), answered: make([]Round, len(c.Keys)), values: map[Digest][]byte{},
 	}
 }
@@ -82,7 +84,7 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 	}
 	err := i.committee.checkShape(from, i.self, m)
 	if err == nil && i.isNew(from, m) {
-		digest := m.valueDigest()
+		digest := i.valueDigest(m)
 		if err = i.committee.checkProofs(m, digest); err == nil {
 			i.store(from, m, digest)
 		}
@@ -91,6 +93,11 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 		i.cheats.add(from)
 	}
 	return i.settle(), err
+}
+
+// Wants reports whether Receive would look at the message's value.
+func (i *Instance) Wants(from Member, m Message) bool {
+	return !i.cheats.has(from) && i.committee.checkShape(from, i.self, m) == nil && i.isNew(from, m)
 }
 
 // Timeout says that the round timer ran out for the present phase (Algorithm 3, line 1).
@@ -116,11 +123,11 @@ func (i *Instance) Phase() Phase {
 // Decision returns the decided value, or nil.
 func (i *Instance) Decision() []byte { return i.decision }
 
-func (m Message) valueDigest() Digest {
+func (i *Instance) valueDigest(m Message) Digest {
 	if len(m.Value) == 0 {
 		return Digest{}
 	}
-	return DigestOf(m.Value)
+	return i.digestOf(m.Value)
 }
 
 // isNew reports whether a message is its sender's first of that type and round.
@@ -195,6 +202,6 @@ func (i *Instance) send(to Member, m Message) {
 		i.outbox = append(i.outbox, Outgoing{to, m})
 	}
 	if (to == i.self || to == Everyone) && i.isNew(i.self, m) {
-		i.store(i.self, m, m.valueDigest())
+		i.store(i.self, m, i.valueDigest(m))
 	}
 }

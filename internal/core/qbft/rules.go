@@ -63,7 +63,7 @@ func (i *Instance) ownChoice(l *roundLog) Digest {
 	if len(i.input) == 0 {
 		return Digest{}
 	}
-	digest := DigestOf(i.input)
+	digest := i.digestOf(i.input)
 	i.learn(digest, i.input)
 	return digest
 }

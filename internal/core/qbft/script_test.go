@@ -142,7 +142,7 @@ type actor struct {
 }
 
 func (c *cast) actor(self qbft.Member) *actor {
-	return &actor{Instance: qbft.New(c.Committee, self, c.secrets[self], isValid), cast: c, self: self}
+	return &actor{Instance: qbft.New(c.Committee, self, c.secrets[self], qbft.DigestOf, isValid), cast: c, self: self}
 }
 
 func (a *actor) offers(value string) *actor {

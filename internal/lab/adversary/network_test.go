@@ -214,6 +214,8 @@ func (n *network) step(o *node, event engine.Event) {
 			later(o, engine.Signed{Results: o.signer.Sign(a.Requests)})
 		case engine.Combine:
 			later(o, new(engine.Combiner).Run([]engine.Combine{a})[0])
+		case engine.ParseBlock:
+			later(o, a.Run())
 		case engine.Submit:
 			n.submit(o, a.Signed)
 		}

@@ -162,6 +162,8 @@ func (p *process) perform(action engine.Action) {
 		p.later(0, p.sign)
 	case engine.Combine:
 		p.later(time.Millisecond+p.upTo(4*time.Millisecond), func() { p.step(p.combine(a)) })
+	case engine.ParseBlock:
+		p.later(time.Millisecond, func() { p.step(a.Run()) })
 	case engine.Submit:
 		p.submit(a.Signed)
 	case engine.Notice:

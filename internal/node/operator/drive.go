@@ -27,6 +27,7 @@ type driver struct {
 	workers       sync.WaitGroup
 	signs         *queue[slashing.SignRequest]
 	combines      *queue[engine.Combine]
+	blocks        *queue[engine.ParseBlock]
 	submits       *queue[duty.Signed]
 	subscriptions *queue[duty.Duty]
 }
@@ -38,7 +39,7 @@ const combineBatch = 64
 func (o *operator) drive(ctx context.Context, chain *duty.Chain, startup *engine.Startup) {
 	d := &driver{
 		operator: o, chain: chain, signs: newQueue[slashing.SignRequest](), combines: newQueue[engine.Combine](),
-		submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: tracker.New(o.record.ID, chain),
+		blocks: newQueue[engine.ParseBlock](), submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: tracker.New(o.record.ID, chain),
 	}
 	defer d.workers.Wait()
 	d.guard = slashing.NewGuard(o.store, chain)
@@ -89,6 +90,7 @@ func (d *driver) startWorkers(ctx context.Context, s *slashing.Signer) {
 	d.workers.Go(func() {
 		d.subscriptions.serve(ctx, math.MaxInt, func(aggregators []duty.Duty) { d.subscribe(ctx, aggregators) })
 	})
+	d.workers.Go(func() { d.blocks.serve(ctx, 1, func(jobs []engine.ParseBlock) { d.post(jobs[0].Run()) }) })
 	// One thread is left to the votes, on which the other members wait.
 	for range max(1, runtime.GOMAXPROCS(0)-1) {
 		d.workers.Go(func() {
@@ -116,6 +118,8 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 		d.signs.push(a.Requests...)
 	case engine.Combine:
 		d.combines.push(a)
+	case engine.ParseBlock:
+		d.blocks.push(a)
 	case engine.Submit:
 		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
 		d.submits.push(a.Signed)
