@@ -31,6 +31,7 @@ type machine struct {
 func (s *simulation) inject(f fault) {
 	if f.Operator == 0 {
 		s.counts.Faults.add(string(f.Do), 1)
+		s.happened = append(s.happened, f.Fault)
 		return
 	}
 	if m := s.machineOf(cluster.OperatorID(f.Operator)); f.ambush == onTime {
