@@ -76,7 +76,11 @@ func inTurn(c *cluster.Committee, id wire.Instance, count int) []cluster.Operato
 }
 
 func (e *Engine) requestPartials(t *task) {
-	var requests []slashing.SignRequest
+	if !e.due(e.Chain.Start(t.id.Slot)) {
+		return
+	}
+	requests := t.early
+	t.early = nil
 	for _, d := range t.duties {
 		if t.partialSets[d.Validator] == nil {
 			t.partialSets[d.Validator] = &partialSet{duty: d, validator: e.validatorOf(d)}
@@ -110,13 +114,18 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		if set == nil {
 			continue
 		}
+		// A step of the clock that is too small to count as a start can have put the slot ahead again.
+		if errors.Is(r.Err, slashing.ErrEarly) || r.Err == nil && !e.due(e.Chain.Start(t.id.Slot)) {
+			t.early = append(t.early, r.SignRequest)
+			e.requestPartials(t)
+			continue
+		}
 		if r.Err != nil {
 			e.counters.Refused++
 			set.err = r.Err
 			continue
 		}
-		// Even a step of the clock that is too small to count as a jump can have left the slot behind, or ahead.
-		if !e.Chain.InWindow(t.id.Kind, t.id.Slot, e.now.Wall) || e.timeLeft(t) < e.Chain.Deadline/tooLateDivisor {
+		if e.timeLeft(t) < e.Chain.Deadline/tooLateDivisor {
 			continue
 		}
 		if signatures[t] == nil {

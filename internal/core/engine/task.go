@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -33,6 +34,7 @@ type task struct {
 	value       duty.Value   // the decided one
 	message     duty.Message // what to sign, once that is settled
 	partialSets map[duty.ValidatorIndex]*partialSet
+	early       []slashing.SignRequest // to be made again once our clock is back in the slot
 	collecting  bool
 	waiting     []*partialSet // the sets that have a threshold of partials, and wait for the rest
 

@@ -14,6 +14,7 @@ import (
 // Why a duty was not signed, beside the guard's reasons.
 var (
 	ErrLate  = errors.New("it is outside its slot's signing window")
+	ErrEarly = fmt.Errorf("%w, which has not begun", ErrLate)
 	ErrStore = errors.New("the slashing store could not be written")
 )
 
@@ -21,6 +22,15 @@ var (
 type SignRequest struct {
 	Duty    duty.Duty
 	Message duty.Message
+
+	// recorded is set in the request that a SignResult carries, once the guard has recorded the message.
+	// That request may be made again, although the store now rules out every other.
+	recorded statement
+}
+
+type statement struct {
+	by      *cluster.Validator
+	message duty.Message
 }
 
 // SignResult is a partial signature, or why there is none.
@@ -72,7 +82,8 @@ func (k *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *tbls.Se
 func (s *Signer) Sign(requests []SignRequest) []SignResult {
 	results, keys := make([]SignResult, len(requests)), s.keyring.Load()
 	for i, r := range requests {
-		results[i] = SignResult{SignRequest: r, Err: s.record(keys, r)}
+		results[i].Err = s.record(keys, &r)
+		results[i].SignRequest = r
 	}
 	stored := s.Commit()
 
@@ -82,9 +93,10 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 		case r.Err != nil:
 		case stored != nil:
 			r.Err = stored
-		case !s.inTime(r.Duty): // the fsync may have taken any time
-			r.Err = ErrLate
 		default:
+			if r.Err = s.inTime(r.Duty); r.Err != nil { // the fsync may have taken any time
+				continue
+			}
 			_, share := keys.find(s.chain, r.Duty)
 			r.Partial = share.SignPartial(s.digest(r.SignRequest))
 		}
@@ -92,7 +104,7 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 	return results
 }
 
-func (s *Signer) record(keys *keyring, r SignRequest) error {
+func (s *Signer) record(keys *keyring, r *SignRequest) error {
 	v, share := keys.find(s.chain, r.Duty)
 	if share == nil {
 		return fmt.Errorf("no share of validator %d for slot %d", r.Duty.Validator, r.Duty.Slot)
@@ -103,14 +115,26 @@ func (s *Signer) record(keys *keyring, r SignRequest) error {
 	if err := s.chain.CheckFork(max(s.chain.EpochOf(r.Duty.Slot), r.Message.SignedIn(s.chain))); err != nil {
 		return err
 	}
-	if !s.inTime(r.Duty) {
-		return ErrLate
+	if err := s.inTime(r.Duty); err != nil {
+		return err
 	}
-	return s.guard.Record(v, r.Duty.Slot, r.Message)
+	if asked := (statement{v, r.Message}); r.recorded != asked {
+		if err := s.guard.Record(v, r.Duty.Slot, r.Message); err != nil {
+			return err
+		}
+		r.recorded = asked
+	}
+	return nil
 }
 
-func (s *Signer) inTime(d duty.Duty) bool {
-	return s.chain.InWindow(d.Kind, d.Slot, s.now()) && s.guard.Open(d.Slot)
+func (s *Signer) inTime(d duty.Duty) error {
+	switch now := s.now(); {
+	case now.Before(s.chain.Start(d.Slot)):
+		return ErrEarly
+	case !s.chain.InWindow(d.Kind, d.Slot, now) || !s.guard.Open(d.Slot):
+		return ErrLate
+	}
+	return nil
 }
 
 // Commit makes the plans that the guard has staged durable. It may be called at any time.
