@@ -19,7 +19,7 @@ build: ## bin/splitkey and bin/devnet
 help: ## this list
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile
 
-demo: build ## a small network with a crash and a liar
+demo: build ## a small network with a crash and a Byzantine operator
 	bin/devnet run scenarios/demo.yaml --out runs/demo
 
 # The scenarios keep real time and mostly sleep. What reads no clock runs in their pauses, and the rest after them.
@@ -67,7 +67,7 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, fo
 	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
 
-key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one liar and with three: nine minutes
+key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml

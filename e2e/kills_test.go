@@ -131,7 +131,7 @@ func (k *killing) survive(b blow, args ...string) (struck bool) {
 		<-done
 		runtime.Goexit() // hangs up
 	}))
-	command := k.command(append(args, "--patience", "2s")...)
+	command := k.command(append(args, "--timeout", "2s")...)
 	select {
 	case <-due:
 		k.kill(k.victims...)
@@ -146,7 +146,7 @@ func (k *killing) survive(b blow, args ...string) (struck bool) {
 	k.checkDisks(b)
 	if struck || !command.State().Success() {
 		k.revive()
-		k.succeed("pool", k.command(append(args, "--patience", "5s")...))
+		k.succeed("pool", k.command(append(args, "--timeout", "5s")...))
 		k.checkDisks(b)
 	}
 	return struck

@@ -48,7 +48,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	// A command fails if any validator does, as those with too many Byzantine members may. So it is judged by what it leaves.
 	command := func(args ...string) {
 		began := time.Now()
-		output, code := splitkey(t, "", append([]string{"pool", "--dir", dir, "--password-file", dir + "/password", "--beacon", config.Beacon[0], "--patience", "3s"}, args...)...)
+		output, code := splitkey(t, "", append([]string{"pool", "--dir", dir, "--password-file", dir + "/password", "--beacon", config.Beacon[0], "--timeout", "3s"}, args...)...)
 		if code != 0 {
 			t.Logf("pool %s: exit %d after %v\n%s", args[0], code, time.Since(began).Round(time.Second), output)
 		}

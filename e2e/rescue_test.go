@@ -51,7 +51,7 @@ func TestReplacingRescuesACommitteeWithAByzantineAndADeadMember(t *testing.T) {
 	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 3), operator.ConfigFile))
 	r.must(err)
 	began := time.Now()
-	output, code := splitkey(t, "", "pool", "replace", "operator-1", "--dir", dir, "--beacon", config.Beacon[0], "--patience", "3s",
+	output, code := splitkey(t, "", "pool", "replace", "operator-1", "--dir", dir, "--beacon", config.Beacon[0], "--timeout", "3s",
 		"--password-file", dir+"/password", "--guardian", dir+"/guardian.vault", "--guardian-password-file", dir+"/password")
 	if t.Logf("after %v:\n%s", time.Since(began), output); code != 0 {
 		t.Fatalf("pool replace: exit %d", code)

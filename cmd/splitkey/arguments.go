@@ -21,7 +21,7 @@ func requireFlags(cmd *cobra.Command, flags ...string) {
 	}
 }
 
-// withUsage says which arguments are wanted, and not only how many.
+// withUsage makes the error of an argument check show which arguments are wanted, and not only how many.
 func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if check(cmd, args) != nil {
@@ -31,7 +31,8 @@ func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
 	}
 }
 
-// validatorArgs adds --all to a command whose arguments are validators' keys, and returns where they will be. With --all the list is empty.
+// validatorArgs adds --all to a command whose arguments are validators' public keys.
+// The returned list is filled when the arguments are parsed, and is empty with --all.
 func validatorArgs(cmd *cobra.Command) *[]tbls.PublicKey {
 	all, keys := cmd.Flags().Bool("all", false, "all of the pool's validators"), new([]tbls.PublicKey)
 	cmd.Args = func(_ *cobra.Command, args []string) error {
@@ -62,7 +63,7 @@ func (a addressFlag) String() string {
 	return a.into.String()
 }
 
-// Set holds an address in mixed case to its EIP-55 checksum: a slip in this one cannot be undone.
+// Set checks the EIP-55 checksum of an address in mixed case, because a wrong withdrawal address cannot be corrected later.
 func (a addressFlag) Set(text string) error {
 	if err := a.into.UnmarshalText([]byte(text)); err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-// checkUnused keeps a second init from touching anything.
+// checkUnused fails if the folder has any of these files, so that a second init changes nothing.
 func (o *options) checkUnused(names ...string) error {
 	for _, name := range names {
 		if o.has(name) {
@@ -20,7 +20,7 @@ func (o *options) checkUnused(names ...string) error {
 	return nil
 }
 
-// whileStopped holds the folder's lock for what must not be done while the operator runs.
+// whileStopped calls do with the folder's lock held. It fails if the operator is running.
 func (o *options) whileStopped(do func() error) error {
 	lock, err := operator.Lock(o.dir)
 	if err != nil {
@@ -29,14 +29,17 @@ func (o *options) whileStopped(do func() error) error {
 	return errors.Join(do(), lock.Close())
 }
 
-// operatorsRecord returns the card of the operator whose folder this is.
+// operatorsRecord returns the record of the operator whose folder this is.
 func (o *options) operatorsRecord() (manifest.OperatorRecord, error) {
+	if err := operator.CheckRecordName(o.dir); err != nil {
+		return manifest.OperatorRecord{}, err
+	}
 	if !o.has(operator.RecordFile) && !o.has(sharedb.File) {
 		return manifest.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
 	}
 	record, err := manifest.LoadOperatorRecord(o.path(operator.RecordFile))
 	if err != nil {
-		return record, fmt.Errorf("%w; `splitkey card` writes it again", err)
+		return record, fmt.Errorf("%w; `splitkey record` writes it again", err)
 	}
 	return record, nil
 }

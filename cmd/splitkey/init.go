@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 
@@ -16,9 +17,9 @@ import (
 func initCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
-		Short: "Make an operator: its identity, its configuration, and a card to hand to pools",
+		Short: "Make an operator: its identity, its configuration, and an operator record to hand to pools",
 		Long: `Make an operator's folder. The identity, and later every share, is kept in keys.vault under one password.
-card.json is public. The beacon node must be up, since it names the network.
+The operator record, record.json, is public. The beacon node must be up, because the operator learns its network from it.
 The settings that are given here, by flag or variable, are written to config.yaml.`,
 		Example: `  splitkey init --dir alice --name alice --address alice.example.org:9100 \
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
@@ -27,12 +28,12 @@ The settings that are given here, by flag or variable, are written to config.yam
 	var record manifest.OperatorRecord
 	recordFlags(cmd, &record)
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
-	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "its number, which no operator that it sits with may have (default: taken from its identity)")
+	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, which must differ from those of all its peers (default: derived from its identity key)")
 	settingFlags(cmd)
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
 	requireFlags(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile); err != nil {
+		if err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir)); err != nil {
 			return err
 		}
 		config, err := firstConfig(cmd, record.Address)
@@ -61,7 +62,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 	return cmd
 }
 
-// firstConfig returns what init is to write: the settings that were given, and no default but listen's.
+// firstConfig returns the settings that init writes: those that were given, and a default only for listen.
 func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
 	config := operator.Config{Listen: operator.ListenFor(address)}
 	if err := config.Apply(overrides(cmd)...); err != nil {

@@ -40,7 +40,8 @@ func newCommand() *cobra.Command {
 	return root
 }
 
-// commandGroup returns a command that only holds others. It has an action so that a misspelt one is an error, and not a help text.
+// commandGroup returns a command that only holds subcommands.
+// The group has an action of its own, or else cobra would answer a misspelt subcommand with help and exit 0.
 func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	cmd.AddCommand(commands...)

@@ -28,30 +28,41 @@ func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 	s.fails(strings.Replace(initOperator("a"), "BEACON", "http://127.0.0.1:1", 1), "cannot learn the network")
 	s.fails("serve --dir a", "no operator's folder")
 	s.ok(initOperator("a")+" --label region=eu", "Made operator a")
-	vault, record := s.read("a/keys.vault"), s.read("a/card.json")
+	vault, record := s.read("a/keys.vault"), s.read("a/record.json")
 	s.fails(initOperator("a"), "exists already")
 	s.fails("run --dir a --password-file second", "wrong password")
-	s.fails("card --dir a --capacity 9 --password-file second", "wrong password")
-	s.fails("card --dir a --capacity -1", "below zero")
+	s.fails("record --dir a --capacity 9 --password-file second", "wrong password")
+	s.fails("record --dir a --capacity -1", "below zero")
 	s.fails("slashing imprt", "unknown command")
 
-	s.write("a/card.json", "{")
-	s.fails("serve --dir a", "`splitkey card` writes it again")
-	s.ok("card --dir a --capacity 5", "edition 0")
-	if s.read("a/keys.vault") != vault || s.read("a/card.json") != record {
-		t.Error("the vault or the card has changed")
+	s.write("a/record.json", "{")
+	s.fails("serve --dir a", "`splitkey record` writes it again")
+	s.ok("record --dir a --capacity 5", "sequence number 0")
+	if s.read("a/keys.vault") != vault || s.read("a/record.json") != record {
+		t.Error("the vault or the record has changed")
 	}
-	s.ok("card --dir a --label region= --label provider=acme", "edition 1")
-	if record := s.read("a/card.json"); strings.Contains(record, "region") || !strings.Contains(record, "acme") {
+	s.ok("record --dir a --label region= --label provider=acme", "sequence number 1")
+	if record := s.read("a/record.json"); strings.Contains(record, "region") || !strings.Contains(record, "acme") {
 		t.Error(record)
 	}
 
 	lock, err := operator.Lock("a")
 	s.must(err)
-	s.fails("card --dir a --capacity 9", "stop it first")
+	s.fails("record --dir a --capacity 9", "stop it first")
 	s.must(lock.Close())
 	s.write("a/keys.vault", vault[:len(vault)-9])
 	s.fails("run --dir a", "damaged")
+}
+
+func TestARecordUnderItsFormerNameIsPointedOut(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("a")
+	s.must(os.Rename("a/record.json", "a/card.json"))
+	for _, command := range []string{"run", "doctor", "serve", "record", "slashing import history.json"} {
+		s.fails(command+" --dir a", "a/card.json has the name that earlier builds gave to the operator record: rename it to record.json")
+	}
+	s.must(os.Rename("a/card.json", "a/record.json"))
+	s.ok("serve --dir a", "serves 0 pools")
 }
 
 func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
@@ -59,15 +70,15 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s.newOperator("a")
 	s.ok(initPool("p"), "")
 	s.ok(initPool("impostor"), "")
-	s.fails("serve --dir a a/card.json", "is needed here")
-	s.write("forged.json", strings.Replace(s.read("p/charter.json"), "0x5aae", "0x6aae", 1))
+	s.fails("serve --dir a a/record.json", "is needed here")
+	s.write("forged.json", strings.Replace(s.read("p/definition.json"), "0x5aae", "0x6aae", 1))
 	s.fails("serve --dir a forged.json", "not as its pool signed it")
-	s.ok("serve --dir a p/charter.json", "now serves")
-	s.ok("serve --dir a p/charter.json", "already")
-	s.fails("serve --dir a impostor/charter.json", "is not the same")
+	s.ok("serve --dir a p/definition.json", "now serves")
+	s.ok("serve --dir a p/definition.json", "already")
+	s.fails("serve --dir a impostor/definition.json", "is not the same")
 
 	// A thief has the pool key, and brings a name and a guardian of its own.
-	definition, err := manifest.LoadPoolDefinition("p/charter.json")
+	definition, err := manifest.LoadPoolDefinition("p/definition.json")
 	s.must(err)
 	key := newKey()
 	publish := func(name string, network duty.Network) {
@@ -83,7 +94,7 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s.fails("serve --dir a thief.json", "is not the same")
 	s.fails("serve --dir a abroad.json", "is on network")
 
-	s.fails("serve --dir a --stop ../card", "no pool called")
+	s.fails("serve --dir a --stop ../record", "no pool called")
 	s.ok("serve --dir a --stop victim", "refused")
 	s.ok("serve --dir a", "serves 1 pool.")
 }
@@ -97,23 +108,23 @@ func TestARecordAfterARestoreReachesThePool(t *testing.T) {
 	s := newShell(t)
 	s.newOperator("a")
 	s.ok(initPool("p"), "")
-	vault, record, add := s.read("a/keys.vault"), s.read("a/card.json"), "pool add --dir p a/card.json"
-	s.ok("card --dir a --capacity 20", "edition 1")
+	vault, record, add := s.read("a/keys.vault"), s.read("a/record.json"), "pool add --dir p a/record.json"
+	s.ok("record --dir a --capacity 20", "sequence number 1")
 	s.write("a/keys.vault", vault)
-	s.ok("card --dir a --address 127.0.0.1:2", "edition 2 of a/card.json: 127.0.0.1:2, capacity 20")
+	s.ok("record --dir a --address 127.0.0.1:2", "sequence number 2 of a/record.json: 127.0.0.1:2, capacity 20")
 	s.ok(add, "")
 
 	s.write("a/keys.vault", vault)
-	s.write("a/card.json", record)
-	for _, address := range []string{"127.0.0.1:3", "127.0.0.1:4"} { // editions 1 and 2
-		s.ok("card --dir a --address "+address, "")
-		s.fails(add, "`splitkey card --edition 3`")
+	s.write("a/record.json", record)
+	for _, address := range []string{"127.0.0.1:3", "127.0.0.1:4"} { // sequence numbers 1 and 2
+		s.ok("record --dir a --address "+address, "")
+		s.fails(add, "`splitkey record --sequence 3`")
 	}
-	s.ok("card --dir a --edition 7", "edition 7")
-	s.must(os.Remove("a/card.json"))
-	s.ok("card --dir a", "edition 7")
+	s.ok("record --dir a --sequence 7", "sequence number 7")
+	s.must(os.Remove("a/record.json"))
+	s.ok("record --dir a", "sequence number 7")
 	s.ok(add, "")
-	if !strings.Contains(s.read("p/book.json"), "127.0.0.1:4") {
+	if !strings.Contains(s.read("p/registry.json"), "127.0.0.1:4") {
 		t.Error("the pool lacks the new address")
 	}
 }
@@ -135,10 +146,10 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		s.newOperator(name)
 	}
-	s.fails("pool add --dir p a/card.json --password-file second", "wrong password")
-	s.ok("pool add --dir p a/card.json b/card.json c/card.json", "3 of them new")
+	s.fails("pool add --dir p a/record.json --password-file second", "wrong password")
+	s.ok("pool add --dir p a/record.json b/record.json c/record.json", "3 of them new")
 	s.fails("pool plan --dir p --validators 2", "add operators")
-	s.ok("pool add --dir p a/card.json d/card.json", "4 operators, 1 of them new")
+	s.ok("pool add --dir p a/record.json d/record.json", "4 operators, 1 of them new")
 	s.fails("pool plan --dir p --validators 2,2", "for each --size")
 	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
 	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
@@ -159,7 +170,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	})
 	s.ok(replace+" d --guardian p.guardian", "no seat left.\nd gets no new seats")
 	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
-	s.ok("pool add --dir p d/card.json", "")
+	s.ok("pool add --dir p d/record.json", "")
 	s.ok("pool plan --dir p --validators 1 --amount 31", "WARNING: a validator never starts")
 
 	s.refuses("pool exit --dir p", []mistake{
@@ -169,7 +180,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 		{"--yes " + secret, "no validator's public key"},
 		{"--yes " + tbls.PublicKey{}.String(), "no validator of this pool"},
 	})
-	s.fails("pool broadcast --dir p p/charter.json", "no list of exits")
+	s.fails("pool broadcast --dir p p/definition.json", "no list of exits")
 	s.fails("pool import --dir p password", "history")
 	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
 }
@@ -178,10 +189,10 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	s := newShell(t)
 	s.ok(initPool("p"), "")
 	s.ok("pool create --dir p", "No planned validator")
-	s.ok("verify p/cluster.json", "sound")
+	s.ok("verify p/cluster.json", "is valid")
 	s.write("forged.json", strings.Replace(s.read("p/cluster.json"), "0x5aae", "0x6aae", 1))
 	s.fails("verify forged.json", "not as its pool signed it")
-	s.fails("verify p/cluster.json --deposits p/charter.json", "no list of deposits")
+	s.fails("verify p/cluster.json --deposits p/definition.json", "no list of deposits")
 
 	key, _ := tbls.GenerateKey(rand.Reader)
 	sign := func(address byte, gwei uint64, fork duty.Version) deposit.Data {

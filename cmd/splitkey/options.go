@@ -45,7 +45,7 @@ func (o *options) namedPasswordFile() string {
 	return cmp.Or(o.passwordFile, os.Getenv(passwordVariable))
 }
 
-// passwordReader is keystore.ReadPassword or keystore.ChoosePassword.
+// passwordReader is vault.ReadPassword or vault.ChoosePassword.
 type passwordReader func(path, what string) (vault.Password, error)
 
 func askPassword(read passwordReader, path, what, flag string) (vault.Password, error) {
@@ -56,7 +56,7 @@ func askPassword(read passwordReader, path, what, flag string) (vault.Password, 
 	return password, err
 }
 
-// findChain asks beacon nodes for their chain. If a network is given, they must be on it.
+// findChain asks beacon nodes for their chain. If a network is given, the nodes must be on that network.
 func findChain(ctx context.Context, urls []string, network *duty.Network) (*beacon.Client, *duty.Chain, error) {
 	node, err := beacon.New(urls...)
 	if err != nil {

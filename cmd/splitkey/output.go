@@ -23,7 +23,7 @@ func say(cmd *cobra.Command, format string, args ...any) {
 	fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
 }
 
-// counted returns "1 card" or "2 cards".
+// counted returns "1 validator" or "2 validators".
 func counted(n int, noun string) string {
 	if n != 1 {
 		noun += "s"
@@ -70,14 +70,15 @@ func (p *progress) show(step string, done, total int) {
 	p.latest.Store(new(fmt.Sprintf("%s; %d of %d done", step, done, total)))
 }
 
-// counter returns what to call, from any goroutine, after each piece of the work.
+// counter returns a function to call after each piece of the work. Any goroutine may call it.
 func (p *progress) counter(step string, total int) func() {
 	var done atomic.Int64
 	p.show(step, 0, total)
 	return func() { p.show(step, int(done.Add(1)), total) }
 }
 
-// inParallel does the pieces of some work so many at a time, with progress, until one fails.
+// inParallel calls do for each index under count, on at most workers goroutines, and shows progress.
+// After a call fails, no new call starts.
 func inParallel(cmd *cobra.Command, step string, workers, count int, do func(i int) error) error {
 	p := startProgress(cmd)
 	defer p.end()
@@ -109,10 +110,10 @@ func show[T any](cmd *cobra.Command, asJSON bool, result T, inWords func(*cobra.
 func table(cmd *cobra.Command, rows []string) {
 	w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, strings.Join(rows, "\n"))
-	_ = w.Flush() // as with say, there is nobody to tell
+	_ = w.Flush() // a failure to print cannot be printed either
 }
 
-// printable keeps what a beacon node said from steering the terminal.
+// printable removes control characters, so that text from a beacon node cannot send commands to the terminal.
 func printable(text string) string {
 	return strings.Join(strings.FieldsFunc(text, func(c rune) bool { return !unicode.IsPrint(c) }), " ")
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// poolConfigFile saves naming the beacon node in every command.
+// poolConfigFile names the pool's beacon nodes, so that commands need no --beacon.
 const poolConfigFile = "pool.yaml"
 
 type poolConfig struct {
@@ -49,7 +49,7 @@ func poolCommand(common *options) *cobra.Command {
 			o.beacons = fromEnvironment("beacon", operator.URLList)
 		}
 	}
-	cmd.PersistentFlags().DurationVar(&o.timeout, "patience", coordinator.DefaultTimeout, "how long an operator may take over a small request")
+	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout, "how long an operator may take over a small request")
 	return cmd
 }
 
@@ -80,7 +80,7 @@ func (o *poolOptions) node() (*beacon.Client, error) {
 	return beacon.New(config.Beacon...)
 }
 
-// openPool is a pool as a command has it.
+// openPool is an unlocked pool, with the command that uses it and a client of its beacon nodes.
 type openPool struct {
 	*coordinator.Pool
 	cmd  *cobra.Command
@@ -136,7 +136,8 @@ func (p openPool) operatorIDs(names []string) (ids []cluster.OperatorID, _ error
 	return ids, nil
 }
 
-// report prints what came of a ceremony, with done for the validators that succeeded and idle if there was nothing to do.
+// report prints the outcome of a command that works on validators.
+// It calls done if any validator succeeded, and prints idle if there was nothing to do.
 func (p openPool) report(outcome *coordinator.Outcome, err error, done func(validators string), idle string) error {
 	if outcome == nil {
 		return err

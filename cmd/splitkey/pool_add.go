@@ -11,8 +11,8 @@ import (
 
 func addCommand(o *poolOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   "add CARD.json...",
-		Short: "Take in operators' cards, or newer editions of them",
+		Use:   "add RECORD.json...",
+		Short: "Add operator records to the pool's registry, or replace them with newer ones",
 		Args:  withUsage(cobra.MinimumNArgs(1)),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			records := make([]manifest.OperatorRecord, len(paths))
@@ -30,19 +30,20 @@ func addCommand(o *poolOptions) *cobra.Command {
 					return err
 				}
 				after := len(p.Operators())
-				say(cmd, "Read %s. The pool has %s, %d of them new.", counted(len(records), "card"), counted(after, "operator"), after-before)
+				say(cmd, "Read %s. The pool has %s, %d of them new.", counted(len(records), "operator record"), counted(after, "operator"), after-before)
 				return nil
 			})
 		},
 	}
 }
 
-// checkSequences refuses a card that would change nothing at the pool, or nothing at its operator's peers.
+// checkSequences refuses a record that differs from the registry's, unless its sequence number is higher.
+// The pool, or the operator's peers, would ignore such a record.
 func checkSequences(held, records []manifest.OperatorRecord) error {
 	for _, record := range records {
 		for _, old := range held {
 			if old.Member() == record.Member() && old.Sequence >= record.Sequence && old.Signature != record.Signature {
-				return fmt.Errorf("this card of %s is edition %d, and the pool has another of edition %d, so no card was added; if this one is to count, ask %[1]s to run `splitkey card --edition %[4]d`",
+				return fmt.Errorf("this record of %s has sequence number %d, and the pool has a different one with %d, so no record was added; to replace the pool's, ask %[1]s to run `splitkey record --sequence %[4]d`",
 					record.Name, record.Sequence, old.Sequence, old.Sequence+1)
 			}
 		}

@@ -11,18 +11,18 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// mostPlanned is far above any pool, and keeps a slip of the hand from filling the memory.
+// mostPlanned is far above any pool, and keeps a typing error from filling the memory.
 const mostPlanned = 1 << 20
 
 func validatorOptionFlags(cmd *cobra.Command, w *coordinator.ValidatorOptions) {
-	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the charter's)")
-	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "what their blocks say (default: the charter's)")
+	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the pool definition's)")
+	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "the graffiti of these validators' blocks (default: the pool definition's)")
 }
 
 func planCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan",
-		Short: "Seat new validators on committees, and show the load and the worst correlated failure",
+		Short: "Choose committees for new validators, and show the load and the worst correlated failure",
 		Long: `Choose a committee for each new validator: within each operator's capacity, evenly, and with no label on a third
 of a committee or more. No operator hears of the plan before "pool create"; "pool discard" gives it up.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
@@ -65,8 +65,9 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 func createCommand(o *poolOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "create",
-		Short: "Have the operators generate the planned keys, and write their deposits",
-		Long: `Lead the running operators through a key generation for each planned validator. No machine ever has a whole key.
+		Short: "Have the operators generate the planned keys by DKG, and write their deposits",
+		Long: `Lead the running operators through a distributed key generation (DKG) for each planned validator.
+No machine ever has a whole key.
 A deposit is written only once every member has its share on disk. After any failure, run it again: it goes on where it stopped.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

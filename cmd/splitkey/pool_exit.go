@@ -20,7 +20,7 @@ func exitCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "exit 0xKEY...|--all",
 		Short: "Have the members sign voluntary exits, and send them or save them",
-		Long: `End validators for good. A threshold of each committee signs. The operators must go on running until the chain has let them go.
+		Long: `End validators for good. A threshold of each committee signs. The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
 	}
@@ -64,10 +64,10 @@ func confirmExits(cmd *cobra.Command, which string) error {
 	return confirm(cmd, "end "+which+", which cannot be undone", "exit for good")
 }
 
-// staying returns those of these validators, or of all, that have not begun to leave.
+// staying returns the given validators that have not begun to exit. With no keys, it looks at all of the pool's validators.
 func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if len(keys) == 0 {
-		status, err := p.Summary(ctx) // the book may be old, and lack some
+		status, err := p.Summary(ctx) // the registry may be old, and lack some validators
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +121,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-// broadcast goes on after a refusal, since those that were sent before are refused the second time.
+// broadcast sends every exit, even after the beacon node has refused one: the node refuses an exit that an earlier run has sent.
 func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
 	refused := 0
 	err := inParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
@@ -138,7 +138,7 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	}
 	say(cmd, "The beacon node took %s.", counted(len(exits)-refused, "exit"))
 	if refused > 0 {
-		return fmt.Errorf("it did not take %d; a validator must have been active for some time, and not be leaving already", refused)
+		return fmt.Errorf("the beacon node refused %d; a validator must have been active for some time, and not be leaving already", refused)
 	}
 	return nil
 }

@@ -19,9 +19,10 @@ func importCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import KEYSTORE.json...",
 		Short: "Split existing EIP-2335 keys on this machine, and hand the shares to operators",
-		Long: `Stop the client that runs these keys, for good, and export its history first: a key that runs in two places gets slashed.
-The operators watch the chain before they sign, and refuse a key that they see live. That is a last defence, not a sure one.
-If they have refused, stop the other client and import the key again.`,
+		Long: `Stop the client that runs these keys, for good, and export its slashing protection history first.
+A key that runs in two places gets slashed. Before they sign, the operators run a doppelganger check: they refuse a key
+that they see live on the chain. The check is a last defence, not a sure one.
+If the operators have refused the key, stop the other client and import the key again.`,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json",
 		Args:    withUsage(cobra.MinimumNArgs(1)),
 	}
@@ -29,7 +30,7 @@ If they have refused, stop the other client and import the key again.`,
 	passwordFile := cmd.Flags().String("keystore-password-file", "", "a private `FILE` with the keystores' password (default: ask)")
 	history := cmd.Flags().String("history", "", "the `FILE` with all that the keys have signed, in the format of EIP-3076")
 	noHistory := cmd.Flags().Bool("no-history", false, "the keys have never signed, or their history is lost")
-	first := cmd.Flags().Uint64("first-epoch", 0, "the first epoch in which they may sign (default: as soon as they have been watched)")
+	first := cmd.Flags().Uint64("first-epoch", 0, "the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
 	validatorOptionFlags(cmd, &options)
 	cmd.MarkFlagsOneRequired("history", "no-history")
@@ -51,7 +52,7 @@ If they have refused, stop the other client and import the key again.`,
 			p.FirstTime = *firstTime
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
-				say(cmd, "Imported %s, to sign from epoch %d unless seen live elsewhere; `splitkey pool status` tells.", validators, outcome.Epoch)
+				say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
 				p.sayMembers(keys)
 				say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
 			}, "")
@@ -60,7 +61,7 @@ If they have refused, stop the other client and import the key again.`,
 	return cmd
 }
 
-// sayMembers shows who got the shares. The book chose them, and whoever can write the folder can change that.
+// sayMembers shows who got the shares. The members come from the registry, which a thief with the pool key and the folder can change.
 func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	if len(keys) > mostListed {
 		say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
@@ -78,7 +79,7 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	}
 }
 
-// decrypt opens keystores, and gives each key its part of the history, if a file is named.
+// decrypt opens keystores. If a history file is named, each key gets its watermark from that file.
 func (p openPool) decrypt(ctx context.Context, paths []string, password vault.Password, historyFile string) (_ []coordinator.WholeKey, err error) {
 	var history watermarks
 	if historyFile != "" {

@@ -20,7 +20,7 @@ import (
 func poolInitCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
-		Short: "Make a pool: its two keys, and a charter to hand to operators",
+		Short: "Make a pool: its two keys, and a pool definition to hand to operators",
 		Long: `Make a pool's folder. The pool key creates and exits validators. Moving shares takes the guardian key as well,
 so keep that on another disk, under another password. The withdrawal address can never be changed.`,
 		Example: `  splitkey pool init --dir tidewell --name tidewell --beacon http://localhost:5052 \
@@ -31,7 +31,7 @@ so keep that on another disk, under another password. The withdrawal address can
 	cmd.Flags().StringVar(&f.Definition.Name, "name", "", "what operators will call this pool")
 	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
 	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
-	cmd.Flags().StringVar(&f.Definition.Graffiti, "graffiti", "", "what blocks say")
+	cmd.Flags().StringVar(&f.Definition.Graffiti, "graffiti", "", "the graffiti of blocks")
 	o.guardianFlags(cmd)
 	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

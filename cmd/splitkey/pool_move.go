@@ -11,8 +11,9 @@ import (
 
 const aboutResharing = `
 
-The public keys stay, and nothing stops: the new shares take over at the start of an epoch. It needs a threshold of each
-committee, and the guardian key. Until they are erased, a threshold of the old shares could still sign.`
+This is a resharing. The public keys stay, and nothing stops: the new shares take over at the start of an epoch.
+A resharing needs a threshold of each committee, and the guardian key.
+Until the old shares are erased, a threshold of them could still sign.`
 
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.guardianFlags(cmd)
@@ -29,7 +30,7 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "replace OPERATOR",
 		Short:   "Take an operator out of all of its committees",
-		Long:    "Give an operator's seats to others. It need not be there, and gets no new seats until its card is added again." + aboutResharing,
+		Long:    "Give an operator's seats to others. The operator may be offline. It gets no new seats until its record is added again." + aboutResharing,
 		Example: "  splitkey pool replace dave --guardian /media/usb/guardian.vault",
 		Args:    withUsage(cobra.ExactArgs(1)),
 	}
@@ -43,7 +44,7 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 			}
 			outcome, err := p.Replace(ctx, ids[0], ids[1:]...)
 			if outcome != nil {
-				defer say(cmd, "%s gets no new seats, unless you add its card again.", args[0])
+				defer say(cmd, "%s gets no new seats, unless you add its record again.", args[0])
 			}
 			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
 		})
@@ -81,7 +82,7 @@ func refreshCommand(o *poolOptions) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			outcome, err := p.Refresh(ctx, *keys)
-			return p.reportResharing(outcome, err, "None is without new shares that are yet to take over.")
+			return p.reportResharing(outcome, err, "Nothing to refresh: each validator already has new shares that are about to take over.")
 		})
 	}
 	return cmd

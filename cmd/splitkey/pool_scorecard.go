@@ -19,19 +19,19 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			p.Progress("asking the operators", 0, len(p.Operators()))
-			record := p.Scorecard(ctx)
+			scorecard := p.Scorecard(ctx)
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return show(cmd, *asJSON, record, printScorecard)
+			return show(cmd, *asJSON, scorecard, printScorecard)
 		})
 	}
 	return cmd
 }
 
-func printScorecard(cmd *cobra.Command, record coordinator.Scorecard) {
+func printScorecard(cmd *cobra.Command, scorecard coordinator.Scorecard) {
 	rows, unknown := []string{"OPERATOR\tSEATS\tABSENT OR LATE\t"}, 0
-	for i, s := range record.Operators {
+	for i, s := range scorecard.Operators {
 		failed, note := fmt.Sprintf("%.1f%%", 100*s.Failed), ""
 		if s.Witnessed == 0 {
 			failed, unknown = "unknown", unknown+1
@@ -47,14 +47,14 @@ func printScorecard(cmd *cobra.Command, record coordinator.Scorecard) {
 		}
 	}
 	table(cmd, rows)
-	if rest := len(record.Operators) + 1 - len(rows); rest > 0 {
+	if rest := len(scorecard.Operators) + 1 - len(rows); rest > 0 {
 		say(cmd, "and %d that did no worse; --json lists all.", rest)
 	}
 	switch {
-	case record.Replace != "":
-		say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", record.Replace)
+	case scorecard.Replace != "":
+		say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", scorecard.Replace)
 	case unknown > 0:
-		say(cmd, "\nNothing is shown against any operator, but of %d too few members have anything to say.", unknown)
+		say(cmd, "\nNo operator is shown to be faulty, but too few members have reported on %d of them.", unknown)
 	default:
 		say(cmd, "\nNo operator needs replacing.")
 	}

@@ -14,13 +14,13 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// mostListed is how many validators get a line each without being asked for.
+// mostListed is the most entries that a command lists one by one. --json lists all.
 const mostListed = 20
 
 func poolStatusCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Ask the operators how each validator stands, and who has not erased an old share",
+		Short: "Ask the operators which validators can sign, and who has not erased an old share",
 		Args:  cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print every validator, as JSON")
@@ -66,11 +66,11 @@ func (p openPool) printStatus(cmd *cobra.Command, status coordinator.Summary) {
 	names, notes, ready := p.names(), map[string]int{}, 0
 	for _, v := range status.Validators {
 		for note, ids := range map[string][]cluster.OperatorID{
-			"%s does not answer":                                 v.Silent,
-			"%s has no share, which a refresh would give it":     v.Shareless,
-			"%s is still watching the chain":                     v.DoppelgangerChecking,
-			"%s SAW THE KEY LIVE ELSEWHERE, and refuses to sign": v.DoppelgangerDetected,
-			"%s has not confirmed that its old share is erased":  v.Unerased,
+			"%s does not answer":                                                        v.Silent,
+			"%s has no share, which a refresh would give it":                            v.Shareless,
+			"%s is still running the doppelganger check":                                v.DoppelgangerChecking,
+			"%s FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign": v.DoppelgangerDetected,
+			"%s has not confirmed that its old share is erased":                         v.Unerased,
 		} {
 			for _, id := range ids {
 				notes[fmt.Sprintf(note, names[id])]++

@@ -15,21 +15,21 @@ import (
 func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach this one")
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
-	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` that this operator may share with others and fail with, such as provider=acme; repeat it")
+	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several operators fail together, such as provider=acme; repeat the flag for more")
 }
 
 func recordCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "card",
-		Short: "Change the address, capacity or labels on the card",
-		Long: `Sign a new edition of the card, while the operator is stopped, and write it to card.json. Hand it to your pools.
-A label with no value is removed. With no flag, the card is written again as it is.`,
-		Example: "  splitkey card --dir alice --capacity 800 --label region=us",
+		Use:   "record",
+		Short: "Change the address, capacity or labels in the operator record",
+		Long: `Sign the operator record with the next sequence number, and write it to record.json. The operator must be stopped.
+Hand the new file to your pools. A label with no value is removed. With no flag, the record is written again as it is.`,
+		Example: "  splitkey record --dir alice --capacity 800 --label region=us",
 		Args:    cobra.NoArgs,
 	}
 	var asked manifest.OperatorRecord
 	recordFlags(cmd, &asked)
-	cmd.Flags().IntVar(&asked.Sequence, "edition", 0, "raise the edition to this, if a pool has a later card than this folder")
+	cmd.Flags().IntVar(&asked.Sequence, "sequence", 0, "raise the sequence number to this, if a pool has a later record than this folder")
 	amend := func(record manifest.OperatorRecord) manifest.OperatorRecord {
 		record.Address = cmp.Or(asked.Address, record.Address)
 		if cmd.Flags().Changed("capacity") {
@@ -53,7 +53,7 @@ A label with no value is removed. With no flag, the card is written again as it 
 		return o.whileStopped(func() error {
 			record, err := o.reissueRecord(config, amend)
 			if err == nil {
-				say(cmd, "Wrote edition %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
+				say(cmd, "Wrote sequence number %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
 					record.Sequence, o.path(operator.RecordFile), record.Address, record.Capacity, config.Listen, operator.ConfigFile)
 			}
 			return err
@@ -62,25 +62,28 @@ A label with no value is removed. With no flag, the card is written again as it 
 	return cmd
 }
 
-// reissueRecord signs a new edition if amend changes anything, and writes the card either way.
+// reissueRecord signs the record with a higher sequence number if amend changes anything. It writes the record's file either way.
 func (o *options) reissueRecord(config operator.Config, amend func(manifest.OperatorRecord) manifest.OperatorRecord) (record manifest.OperatorRecord, err error) {
-	l, err := o.openShareDB(config)
+	if err := operator.CheckRecordName(o.dir); err != nil {
+		return record, err
+	}
+	db, err := o.openShareDB(config)
 	if err != nil {
 		return record, err
 	}
-	// The vault may be a backup, and older than the card that the pools have.
-	last := l.Contents().Record
-	if written, err := manifest.LoadOperatorRecord(o.path(operator.RecordFile)); err == nil && written.Member() == last.Member() && written.Sequence > last.Sequence {
+	// The vault may be a backup, and older than the record that the pools have.
+	last := db.Contents().Record
+	if written, err := operator.LoadRecord(o.dir); err == nil && written.Member() == last.Member() && written.Sequence > last.Sequence {
 		last = written
 	}
 	if record = amend(last); !reflect.DeepEqual(record, last) {
 		record.Sequence = max(record.Sequence, last.Sequence+1)
-		if record, err = record.Sign(l.Contents().Identity); err != nil {
+		if record, err = record.Sign(db.Contents().Identity); err != nil {
 			return record, err
 		}
 	}
-	if record.Sequence != l.Contents().Record.Sequence {
-		if err := l.Update(func(c *sharedb.Contents) bool { c.Record = record; return true }); err != nil {
+	if record.Sequence != db.Contents().Record.Sequence {
+		if err := db.Update(func(c *sharedb.Contents) bool { c.Record = record; return true }); err != nil {
 			return record, err
 		}
 	}

@@ -15,26 +15,26 @@ import (
 
 func serveCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "serve [CHARTER.json]",
-		Short: "Choose to serve a pool, cease to, or list the pools served",
-		Long: `Let a pool seat validators on this operator, up to its capacity. It holds at once, even for a running operator.
-Anybody can make a charter with any name: check its keys and its withdrawal address with the pool, by another route.
+		Use:   "serve [DEFINITION.json]",
+		Short: "Accept a pool definition, stop serving a pool, or list the pools served",
+		Long: `Let a pool give this operator seats, up to the operator's capacity. The change takes effect at once, even while the operator runs.
+Anybody can make a pool definition with any name: check its keys and its withdrawal address with the pool, by another route.
 
 After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
 validators that it has, until the pool replaces it.`,
-		Example: "  splitkey serve --dir alice charter.json\n  splitkey serve --dir alice --stop tidewell",
+		Example: "  splitkey serve --dir alice definition.json\n  splitkey serve --dir alice --stop tidewell",
 		Args:    withUsage(cobra.MaximumNArgs(1)),
 	}
-	stop := cmd.Flags().String("stop", "", "cease to serve the pool with this `NAME`")
+	stop := cmd.Flags().String("stop", "", "stop serving the pool with this `NAME`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		record, err := o.operatorsRecord()
 		switch {
 		case err != nil:
 			return err
 		case *stop != "" && len(args) > 0:
-			return errors.New("give either a charter or --stop")
+			return errors.New("give either a pool definition or --stop")
 		case *stop != "":
-			return o.ceaseToServe(cmd, *stop)
+			return o.stopServing(cmd, *stop)
 		}
 		served, err := o.served()
 		if err != nil {
@@ -76,9 +76,9 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 			say(cmd, "%s serves %s already.", record.Name, definition.Name)
 			return nil
 		}
-		// A thief with the pool's key would ask for just this, with a guardian of its own.
+		// A thief of the pool key would offer just such a definition, which names the thief's own guardian key.
 		if strings.EqualFold(other.Name, definition.Name) || other.Key == definition.Key {
-			return fmt.Errorf("this charter has the name or the key of %s, which is served already, but is not the same: "+
+			return fmt.Errorf("this pool definition has the name or the key of %s, which is served already, but is not the same: "+
 				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
 		}
 	}
@@ -90,7 +90,7 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 	return nil
 }
 
-func (o *options) ceaseToServe(cmd *cobra.Command, name string) error {
+func (o *options) stopServing(cmd *cobra.Command, name string) error {
 	file := filepath.Base(name + ".json")
 	if !o.has(filepath.Join(operator.PoolsDir, file)) {
 		return fmt.Errorf("no pool called %q is served; `splitkey serve` lists those that are", name)

@@ -16,7 +16,7 @@ func flagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
 
 func variableName(key string) string { return "SPLITKEY_" + strings.ToUpper(key) }
 
-// flagValues keeps what was typed. The configuration's decoder gives it its meaning.
+// flagValues keeps a flag's values as text. The configuration's decoder parses them later.
 type flagValues struct {
 	form   operator.Form
 	values []string

@@ -103,7 +103,7 @@ func initOperator(name string) string {
 func (s *shell) newOperator(name string) manifest.OperatorRecord {
 	s.Helper()
 	s.ok(initOperator(name), "")
-	record, err := manifest.LoadOperatorRecord(name + "/card.json")
+	record, err := manifest.LoadOperatorRecord(name + "/record.json")
 	s.must(err)
 	return record
 }

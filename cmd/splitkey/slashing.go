@@ -20,15 +20,15 @@ import (
 type watermarks = map[tbls.PublicKey]duty.Watermark
 
 func slashingCommand(o *options) *cobra.Command {
-	return commandGroup("slashing", "Move signing history in or out, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
+	return commandGroup("slashing", "Import or export slashing protection history, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
 }
 
 func slashingImportCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import HISTORY.json",
-		Short: "Refuse from now on all that could conflict with a history",
-		Long: `Add a history to the slashing store, while the operator is stopped. It can only forbid more, and cannot be undone.
-So you are asked first if it reaches into the future, or if no beacon node can tell.`,
+		Short: "From now on, refuse to sign anything that could conflict with a history",
+		Long: `Add a history to the slashing store, while the operator is stopped. An import can only raise low watermarks, and cannot be undone.
+So the command asks first if the history reaches into the future, or if no beacon node can say what the present slot is.`,
 		Args: withUsage(cobra.ExactArgs(1)),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not compare the history with the present, and do not ask")
@@ -61,7 +61,7 @@ func highestOf(history watermarks) (highest duty.Watermark) {
 	return highest
 }
 
-// confirmIfFuture asks before a floor that would keep a validator from signing, perhaps for ever.
+// confirmIfFuture asks the user before it accepts a low watermark in the future, which could keep a validator from signing for ever.
 func (o *options) confirmIfFuture(cmd *cobra.Command, network duty.Network, watermark duty.Watermark) error {
 	config, err := o.config(cmd)
 	if err != nil {
@@ -135,12 +135,12 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	if err != nil {
 		return err
 	}
-	l, err := o.openShareDB(config)
+	db, err := o.openShareDB(config)
 	if err != nil {
 		return err
 	}
-	network := l.Contents().Record.Network
-	// The file may be an earlier export, which must not be lowered, or something else by a slip of the hand.
+	network := db.Contents().Record.Network
+	// The file may be an earlier export, whose watermarks must not be lowered. Or the user may have named another file by mistake.
 	history := watermarks{}
 	if _, err := os.Stat(path); err == nil {
 		if history, err = readHistory(path, network); err != nil {
@@ -158,7 +158,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 			return err
 		}
 	}
-	for key, v := range l.Contents().Validators {
+	for key, v := range db.Contents().Validators {
 		history[key] = history[key].Max(v.Newest().LowWatermark)
 	}
 	for key := range history {

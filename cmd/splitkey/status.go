@@ -60,7 +60,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		fmt.Sprintf("Validators\t%d: %d stopped, %d one failure from stopping, %d fenced", v.Validators, v.Risk.Stopped, v.Risk.Brink, v.Fenced),
 	}
 	if v.Undeposited+v.DoppelgangerChecking+v.DoppelgangerDetected > 0 {
-		rows = append(rows, fmt.Sprintf("\t%d not on the chain yet, %d watched since their import, %d live elsewhere", v.Undeposited, v.DoppelgangerChecking, v.DoppelgangerDetected))
+		rows = append(rows, fmt.Sprintf("\t%d not on the chain yet, %d in their doppelganger check, %d live elsewhere", v.Undeposited, v.DoppelgangerChecking, v.DoppelgangerDetected))
 	}
 	rows = append(rows,
 		fmt.Sprintf("Duties\t%d submitted, %d signed for others to submit, %d missed", v.Total.Submitted, v.Total.Signed, v.Total.Missed),

@@ -35,7 +35,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		describeDefinition(cmd, file.Definition)
-		say(cmd, "The cluster file is sound: %s, %s.", counted(len(file.Validators), "validator"), counted(len(file.Operators), "operator"))
+		say(cmd, "The cluster file is valid: %s, %s.", counted(len(file.Validators), "validator"), counted(len(file.Operators), "operator"))
 		if *deposits == "" {
 			return nil
 		}
@@ -76,6 +76,6 @@ func verifyDeposits(cmd *cobra.Command, file *manifest.ClusterFile, path string)
 	if err := inParallel(cmd, "checking deposits", len(deposits), len(deposits), func(i int) error { return deposits[i].Verify() }); err != nil {
 		return err
 	}
-	say(cmd, "The deposit data is sound: %s, with withdrawals to %v.", counted(len(deposits), "deposit"), file.Definition.Withdrawal)
+	say(cmd, "The deposit data is valid: %s, with withdrawals to %v.", counted(len(deposits), "deposit"), file.Definition.Withdrawal)
 	return nil
 }

@@ -16,9 +16,9 @@ import (
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print the release, and the versions of the formats that it speaks and stores",
-		Long: `Print the release, and the versions of the formats that it speaks and stores. It refuses any other version.
-Two releases that print the same formats can run side by side, and take over each other's folders.`,
+		Short: "Print the build, and the versions of the formats that it speaks and stores",
+		Long: `Print the build, and the versions of the formats that it speaks and stores. A build refuses any other version of a format.
+Two builds that print the same formats can run side by side, and take over each other's folders.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
 			say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)

@@ -73,7 +73,7 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 		return e.findings
 	}
 	var err error
-	if e.record, err = manifest.LoadOperatorRecord(e.path(operator.RecordFile)); err != nil {
+	if e.record, err = operator.LoadRecord(e.Dir); err != nil {
 		e.note(Failure, "Put the operator's own record back, from a backup or from a pool that has it.", "%v", err)
 		return e.findings
 	}

@@ -20,7 +20,7 @@ import (
 // What an operator's folder holds, besides its share database.
 const (
 	ConfigFile = "config.yaml"
-	RecordFile = "card.json"
+	RecordFile = "record.json"
 	PoolsDir   = "pools" // the definitions of the pools that it serves
 	DataDir    = "data"  // the slashing store
 	RunDir     = "run"   // what means nothing once the process has ended

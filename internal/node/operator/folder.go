@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -21,6 +23,24 @@ func (c Config) PasswordPath(dir string) string {
 		return c.PasswordFile
 	}
 	return filepath.Join(dir, c.PasswordFile)
+}
+
+// CheckRecordName refuses a folder that has the operator record only under the name that earlier builds gave it.
+func CheckRecordName(dir string) error {
+	former := filepath.Join(dir, "card.json")
+	_, formerErr := os.Stat(former)
+	if _, err := os.Stat(filepath.Join(dir, RecordFile)); formerErr == nil && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s has the name that earlier builds gave to the operator record: rename it to %s", former, RecordFile)
+	}
+	return nil
+}
+
+// LoadRecord reads and verifies the operator record in an operator's folder.
+func LoadRecord(dir string) (manifest.OperatorRecord, error) {
+	if err := CheckRecordName(dir); err != nil {
+		return manifest.OperatorRecord{}, err
+	}
+	return manifest.LoadOperatorRecord(filepath.Join(dir, RecordFile))
 }
 
 // OpenShareDB unlocks the share database in an operator's folder. Only the holder of the folder's lock may update it.

@@ -97,7 +97,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		return err
 	}
 	opened = append(opened, lock)
-	if o.record, err = manifest.LoadOperatorRecord(filepath.Join(dir, RecordFile)); err != nil {
+	if o.record, err = LoadRecord(dir); err != nil {
 		return err
 	}
 	// A person may take any time over the password, so the fence is placed after that.
