@@ -74,7 +74,7 @@ func newStage(t *testing.T, watched string) *stage {
 	})
 	network := duty.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
 	password := vault.PasswordOf(stagePassword)
-	definition := must(coordinator.Init(s.path("pool"), coordinator.Founding{
+	definition := must(coordinator.Init(s.path("pool"), coordinator.InitOptions{
 		Definition:   manifest.PoolDefinition{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
 		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))

@@ -45,7 +45,7 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 		}
 		options.Gwei = uint64(*ether) * deposit.GweiPerEther
 		return o.withPool(cmd, func(_ context.Context, p openPool) error {
-			committees, err := p.Seat(wanted)
+			committees, err := p.ChooseCommittees(wanted)
 			if err == nil {
 				err = p.Plan(committees, options)
 			}

@@ -27,7 +27,7 @@ so keep that on another disk, under another password. The withdrawal address can
     --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault`,
 		Args: cobra.NoArgs,
 	}
-	f := coordinator.Founding{Cost: vault.Strong}
+	f := coordinator.InitOptions{Cost: vault.Strong}
 	cmd.Flags().StringVar(&f.Definition.Name, "name", "", "what operators will call this pool")
 	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
 	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")

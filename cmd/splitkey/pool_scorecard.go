@@ -36,7 +36,7 @@ func printScorecard(cmd *cobra.Command, record coordinator.Scorecard) {
 		if s.Witnessed == 0 {
 			failed, unknown = "unknown", unknown+1
 		}
-		if s.Lied {
+		if s.Byzantine {
 			note = "CAUGHT LYING. "
 		}
 		if s.Silent {

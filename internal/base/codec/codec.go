@@ -28,9 +28,9 @@ const FirstOptional = 100
 // member could pad a statement until the certificate that holds the statement fits in no request.
 const MaxUnknown = 512
 
-// Unknown holds the optional fields that a later release added to a struct, as their encoded numbers and values.
-// They are written again unchanged, so a signature over them survives an older release. A struct
-// with no field of this type is closed: it can never gain a field, and a reader refuses any that it does not know.
+// Unknown holds the optional fields that a later build added to a struct, as their encoded numbers and values. They are
+// written again unchanged, so a signature over them survives an older build. A struct with no field of this type is
+// closed: it can never gain a field, and a reader refuses any that it does not know.
 type Unknown string
 
 // Raw is an encoded value that is read later, by Unmarshal. An empty one is written as null.

@@ -21,7 +21,7 @@ type older struct {
 	Unknown Unknown
 }
 
-// newer is older after a later release has added a field.
+// newer is older after a later build has added a field.
 type newer struct {
 	Limit   *limit  `codec:"1,limit"`
 	Key     [2]byte `codec:"2,key"`
@@ -139,7 +139,7 @@ func TestTheTextFormIsAsStrict(t *testing.T) {
 	}
 }
 
-func TestARecordGainsAFieldAndPassesThroughAnOlderRelease(t *testing.T) {
+func TestARecordGainsAFieldAndPassesThroughAnOlderBuild(t *testing.T) {
 	want := newer{Limit: &limit{7}, Key: [2]byte{1, 2}, Note: "new", Unknown: "\x18\x64\x00\x18\x66\x01"} // fields 100 and 102
 	stored := olderFormat.EncodeText(must(olderFormat.Decode(newerFormat.Encode(&want))))
 	if !bytes.Equal(stored, newerFormat.EncodeText(&want)) {
@@ -153,7 +153,7 @@ func TestARecordGainsAFieldAndPassesThroughAnOlderRelease(t *testing.T) {
 	}
 }
 
-func TestRubbishThatAnOlderReleaseKeptDoesNotStopANewerOne(t *testing.T) {
+func TestRubbishThatAnOlderBuildKeptDoesNotStopANewerOne(t *testing.T) {
 	for _, rubbish := range []string{"00", "60", "780161", "f6"} {
 		stored := olderFormat.Encode(must(olderFormat.Decode(record("a3 01f6 02420102 1865" + rubbish))))
 		if read, err := newerFormat.Decode(stored); err != nil || read.Note != "" || !bytes.Equal(newerFormat.Encode(read), stored) {

@@ -15,7 +15,7 @@ import (
 var (
 	// reader parses all CBOR. It checks a claimed length against the input before it allocates.
 	reader = newReader(math.MaxInt32)
-	// wary refuses a long list or map. An item can take one byte of input, and many times that in memory.
+	// wary refuses a long list or map. An element can take one byte of input, and many times that in memory.
 	wary = newReader(1 << 16)
 )
 
@@ -134,8 +134,8 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 	for _, f := range l.Fields {
 		switch data, present := fields[f.Number]; {
 		case f.Optional():
-			// An older release may have stored any bytes under this number, from a Byzantine signer.
-			// They stay unknown, or the vault would not open after the upgrade.
+			// An older build may have stored any bytes under this number, from a Byzantine signer. They stay unknown, or
+			// the vault would not open after the upgrade.
 			field := v.Field(f.Index)
 			if !present || readValue(data, field) != nil || !f.written(v) || !bytes.Equal(appendValue(nil, field), data) {
 				field.SetZero()

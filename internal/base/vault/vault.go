@@ -38,7 +38,7 @@ const Version = "v1"
 // AES-256-GCM, and a checksum. The checksum needs no key, and so tells damage from a wrong password.
 var firstLine = regexp.MustCompile(`^splitkey vault (v[0-9]{1,4}) ([ -~]{1,64})\n`)
 
-// Cost is what one guess at a password takes, in the terms of Argon2id.
+// Cost is the work that one guess at a password takes, as parameters of Argon2id.
 type Cost struct {
 	KiB    uint32
 	Passes uint8
@@ -52,7 +52,7 @@ var (
 	Light = Cost{KiB: 64, Passes: 1, Lanes: 1}
 )
 
-// bearable keeps a file from taking all of our memory or time.
+// bearable reports whether we can afford the cost, so that a damaged file cannot take all of our memory or time.
 func (c Cost) bearable() bool {
 	return c.KiB <= 4<<20 && c.Passes >= 1 && c.Passes <= 16 && c.Lanes >= 1
 }
@@ -179,7 +179,8 @@ func (v *Vault) Save(contents []byte) error {
 	})
 }
 
-// SaveFrom is Save for what write writes, about size bytes. They are sealed where they lie, so large contents are in memory once.
+// SaveFrom is like Save for the contents that write produces, which are about size bytes. They are encrypted in place,
+// so large contents are in memory once.
 func (v *Vault) SaveFrom(size int, write func(io.Writer) error) error {
 	trailer := v.aead.Overhead() + sha256.Size
 	b := bytes.NewBuffer(append(make([]byte, 0, len(v.header)+size+trailer), v.header...))

@@ -10,9 +10,10 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Complaint says that a member has no good deal from a dealer. That alone could be either one's fault, and to guess would
-// let a liar strip an honest member of its share. So the dealer sends the deal again through the pool, sealed to a key
-// made for this one appeal. If it is still bad, the member discloses that key, and the pool sees who lied.
+// Complaint is a member's claim that it has no good deal from a dealer. Either of the two could be at fault, and a guess
+// would let a Byzantine party cost an honest member its share. So the dealer sends the deal again through the pool,
+// encrypted to Key, which the member made for this one complaint. If that deal is bad too, the member discloses the
+// private key, and the pool can see who is at fault.
 type Complaint struct {
 	Session   manifest.Digest    `codec:"1,session"`
 	From      cluster.OperatorID `codec:"2,from"`
@@ -22,12 +23,12 @@ type Complaint struct {
 	Unknown   codec.Unknown
 }
 
-func (a Complaint) statement() manifest.Digest {
-	a.Signature = manifest.Signature{}
-	return manifest.Hash(ComplaintFormat, a)
+func (complaint Complaint) statement() manifest.Digest {
+	complaint.Signature = manifest.Signature{}
+	return manifest.Hash(ComplaintFormat, complaint)
 }
 
-// Justification is a dealer's answer to an appeal.
+// Justification is a dealer's answer to a complaint. Box is the member's share, encrypted to the complaint's key.
 type Justification struct {
 	Complaint Complaint          `codec:"1,complaint"`
 	Dealing   Dealing            `codec:"2,dealing"`
@@ -36,28 +37,28 @@ type Justification struct {
 	Unknown   codec.Unknown
 }
 
-func (s Justification) statement() manifest.Digest {
-	s.Complaint.Signature, s.Signature = manifest.Signature{}, manifest.Signature{}
-	return manifest.Hash(justificationFormat, s)
+func (j Justification) statement() manifest.Digest {
+	j.Complaint.Signature, j.Signature = manifest.Signature{}, manifest.Signature{}
+	return manifest.Hash(justificationFormat, j)
 }
 
-// boxSize is that of a sealed share: a public key, the share, and a tag.
+// boxSize is the size of an encrypted share: a public key, the share, and a tag.
 const boxSize = 32 + tbls.SecretKeySize + 16
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-func (a *Complaint) seal(share []byte) ([]byte, error) {
-	key, err := kem.NewPublicKey(a.Key)
+func (complaint *Complaint) encrypt(share []byte) ([]byte, error) {
+	key, err := kem.NewPublicKey(complaint.Key)
 	if err != nil {
 		return nil, err
 	}
-	context := a.statement()
+	context := complaint.statement()
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES256GCM(), context[:], share)
 }
 
-// open returns nothing if the box does not open.
-func (s *Justification) open(key hpke.PrivateKey) []byte {
-	context := s.Complaint.statement()
-	share, _ := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), context[:], s.Box)
+// decrypt returns the share in the box, or nil if the key does not open the box.
+func (j *Justification) decrypt(key hpke.PrivateKey) []byte {
+	context := j.Complaint.statement()
+	share, _ := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), context[:], j.Box)
 	return share
 }

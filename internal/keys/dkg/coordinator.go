@@ -11,63 +11,64 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Fault is what one operator did wrong in one item.
+// Fault is what one operator did wrong in one session.
 type Fault struct {
 	Operator cluster.OperatorID
 	Err      error
-	// Evidence is what it signed, where that proves it a cheat. Otherwise it may only have been absent.
+	// Evidence is set if the operator's own signatures prove it Byzantine. Without evidence, the operator may only have been absent.
 	Evidence *Evidence
 }
 
-// Evidence is what a dealer signed in an item: two dealings, or an answer to an appeal that is bad.
+// Evidence is what a Byzantine dealer signed in a session: two different dealings, or a bad justification.
 type Evidence struct {
 	Session       Session        `codec:"1,session"`
 	Sightings     []Sighting     `codec:"2,sightings"`
 	Justification *Justification `codec:"3,justification"`
-	Disclosed     []byte         `codec:"4,disclosed_key"` // opens the answer
+	Disclosed     []byte         `codec:"4,disclosed_key"` // decrypts the justification
 	Unknown       codec.Unknown
 }
 
-// Coordinator is the pool's side of one item. It hears what the parties say, trusts none of it, and never sees a good share
-// that an honest member was dealt. Nothing that the other parties say gets an honest one struck off.
+// Coordinator is the pool's side of one session. It checks all that the parties say, and excludes those at fault. It
+// never sees a good share that was dealt to an honest member. Nothing that other parties say gets an honest party
+// excluded.
 type Coordinator struct {
 	Session
-	Name   manifest.Digest // the item's digest
+	Name   manifest.Digest // the session's digest
 	Faults []Fault
 
 	dealers  []dealerState        // by place
-	holding  []bool               // by member: it has, or still may get, a good deal from every dealer that counts
-	sharings []*manifest.Sharing  // by member, once it has stored its share
-	signed   []manifest.Signature // its receipt for that
+	holding  []bool               // by place: the member has, or may still get, a good deal from every dealer that is not excluded
+	sharings []*manifest.Sharing  // by place, once the member has stored its share
+	signed   []manifest.Signature // by place: the receipt for that sharing
 }
 
 type dealerState struct {
-	dealing bool     // it counts so far
-	seen    Sighting // the first that anyone showed us
+	dealing bool     // the dealer is neither excluded nor excused
+	seen    Sighting // the first of its dealings that any member showed us
 }
 
-// NewCoordinator opens a case in which every party counts.
-func NewCoordinator(it Session) *Coordinator {
-	n := len(it.Members)
+// NewCoordinator begins a session, with no party excluded.
+func NewCoordinator(s Session) *Coordinator {
+	n := len(s.Members)
 	return &Coordinator{
-		Session: it, Name: it.Digest(),
-		dealers: slices.Repeat([]dealerState{{dealing: true}}, len(it.Dealers())),
+		Session: s, Name: s.Digest(),
+		dealers: slices.Repeat([]dealerState{{dealing: true}}, len(s.Dealers())),
 		holding: slices.Repeat([]bool{true}, n), sharings: make([]*manifest.Sharing, n), signed: make([]manifest.Signature, n),
 	}
 }
 
-// Excuse lets a member that has no share to deal still receive one.
-func (c *Coordinator) Excuse(id cluster.OperatorID) {
+// ExcuseFromDealing takes an operator off the dealers, with no blame. A member that has no share to deal can still receive one.
+func (c *Coordinator) ExcuseFromDealing(id cluster.OperatorID) {
 	if place := c.Dealers().Place(id); place >= 0 {
 		c.dealers[place].dealing = false
 	}
 }
 
-// Strike takes an operator out of the case, as a dealer and as a member.
-func (c *Coordinator) Strike(id cluster.OperatorID, why error) { c.convict(id, why, nil) }
+// Exclude takes an operator out of the session, as a dealer and as a member, and records its fault.
+func (c *Coordinator) Exclude(id cluster.OperatorID, why error) { c.excludeWithEvidence(id, why, nil) }
 
-func (c *Coordinator) convict(id cluster.OperatorID, why error, evidence *Evidence) {
-	c.Excuse(id)
+func (c *Coordinator) excludeWithEvidence(id cluster.OperatorID, why error, evidence *Evidence) {
+	c.ExcuseFromDealing(id)
 	if place := c.Members.Place(id); place >= 0 {
 		c.holding[place] = false
 	}
@@ -76,7 +77,7 @@ func (c *Coordinator) convict(id cluster.OperatorID, why error, evidence *Eviden
 	}
 }
 
-// Dealing returns the dealers that count so far.
+// Dealing returns the dealers that are still in the session.
 func (c *Coordinator) Dealing() (ids []cluster.OperatorID) {
 	for place, m := range c.Dealers() {
 		if c.dealers[place].dealing {
@@ -86,7 +87,7 @@ func (c *Coordinator) Dealing() (ids []cluster.OperatorID) {
 	return ids
 }
 
-// Holding returns the members that count so far.
+// Holding returns the members that are still in the session.
 func (c *Coordinator) Holding() (ids []cluster.OperatorID) {
 	for place, m := range c.Members {
 		if c.holding[place] {
@@ -96,8 +97,9 @@ func (c *Coordinator) Holding() (ids []cluster.OperatorID) {
 	return ids
 }
 
-// Lost returns why the case can no longer succeed.
-func (c *Coordinator) Lost() error {
+// Err returns why the session can no longer succeed, or nil. A new key needs every member and every dealer. A resharing
+// needs a threshold of each.
+func (c *Coordinator) Err() error {
 	holders := len(c.Members)
 	if c.Previous != nil {
 		holders = c.Members.Threshold()
@@ -111,29 +113,30 @@ func (c *Coordinator) Lost() error {
 	return nil
 }
 
-// Hear takes a member's report, and returns its appeals against dealers that count.
-func (c *Coordinator) Hear(from cluster.OperatorID, r DealReview) (complaints []Complaint) {
+// HearReview checks a member's review of its deals, and returns its complaints against dealers that are still in the
+// session. For each such dealer the member must show a signed dealing or a valid complaint, or the member is excluded.
+func (c *Coordinator) HearReview(from cluster.OperatorID, r DealReview) (complaints []Complaint) {
 	if len(r.Sightings) != len(c.dealers) {
-		c.Strike(from, errors.New("its report is malformed"))
+		c.Exclude(from, errors.New("its report is malformed"))
 		return nil
 	}
 	for place, dealer := range c.Dealers() {
-		complaint := slices.IndexFunc(r.Complaints, func(a Complaint) bool { return a.Dealer == dealer.ID })
+		complaint := slices.IndexFunc(r.Complaints, func(ownComplaint Complaint) bool { return ownComplaint.Dealer == dealer.ID })
 		switch seen := r.Sightings[place]; {
 		case !c.dealers[place].dealing:
-		case seen != Sighting{} && c.note(place, seen):
+		case seen != Sighting{} && c.noteSighting(place, seen):
 		case complaint >= 0 && dealer.ID != Staker && c.answerable(from, r.Complaints[complaint]):
 			complaints = append(complaints, r.Complaints[complaint])
 		default:
-			c.Strike(from, fmt.Errorf("it shows neither a dealing of operator %d nor an appeal against it", dealer.ID))
+			c.Exclude(from, fmt.Errorf("it shows neither a dealing of operator %d nor an appeal against it", dealer.ID))
 			return nil
 		}
 	}
 	return complaints
 }
 
-// note reports whether a sighting is genuine. Two that differ convict the dealer.
-func (c *Coordinator) note(place int, seen Sighting) bool {
+// noteSighting reports whether the dealer has signed a sighting. A dealer that has signed two different dealings is excluded.
+func (c *Coordinator) noteSighting(place int, seen Sighting) bool {
 	dealer, first := c.Dealers()[place], &c.dealers[place].seen
 	switch {
 	case seen == *first && seen != Sighting{}:
@@ -142,43 +145,44 @@ func (c *Coordinator) note(place int, seen Sighting) bool {
 	case *first == Sighting{}:
 		*first = seen
 	case first.Dealing != seen.Dealing:
-		c.convict(dealer.ID, errors.New("it signed two different dealings"), &Evidence{Session: c.Session, Sightings: []Sighting{*first, seen}})
+		c.excludeWithEvidence(dealer.ID, errors.New("it signed two different dealings"), &Evidence{Session: c.Session, Sightings: []Sighting{*first, seen}})
 	}
 	return true
 }
 
-// answerable reports whether an honest dealer would answer an appeal, so that silence can be held against it.
-func (c *Coordinator) answerable(from cluster.OperatorID, a Complaint) bool {
-	_, err := a.seal(nil)
-	return err == nil && a.Session == c.Name && a.From == from && c.Members[c.Members.Place(from)].Identity.Signed(a.statement(), a.Signature)
+// answerable reports whether an honest dealer would answer a complaint. Only then may a dealer be blamed for not answering.
+func (c *Coordinator) answerable(from cluster.OperatorID, complaint Complaint) bool {
+	_, err := complaint.encrypt(nil)
+	return err == nil && complaint.Session == c.Name && complaint.From == from && c.Members[c.Members.Place(from)].Identity.Signed(complaint.statement(), complaint.Signature)
 }
 
-// HearJustification takes a dealer's answer to an appeal, and reports whether to pass it on.
-func (c *Coordinator) HearJustification(a Complaint, s Justification) bool {
-	place := c.Dealers().Place(a.Dealer)
-	if s.Complaint.statement() != a.statement() || !c.Dealers()[place].Identity.Signed(s.statement(), s.Signature) {
-		c.Strike(a.Dealer, errors.New("it did not sign its answer to an appeal"))
-	} else if len(s.Box) != boxSize {
-		c.convict(a.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &s})
-	} else if err := c.checkDealing(c.Name, place, &s.Dealing); err != nil {
-		c.convict(a.Dealer, err, &Evidence{Session: c.Session, Justification: &s})
+// HearJustification checks a dealer's answer to a complaint, and reports whether to pass the justification on to the member.
+func (c *Coordinator) HearJustification(complaint Complaint, j Justification) bool {
+	place := c.Dealers().Place(complaint.Dealer)
+	if j.Complaint.statement() != complaint.statement() || !c.Dealers()[place].Identity.Signed(j.statement(), j.Signature) {
+		c.Exclude(complaint.Dealer, errors.New("it did not sign its answer to an appeal"))
+	} else if len(j.Box) != boxSize {
+		c.excludeWithEvidence(complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &j})
+	} else if err := c.checkDealing(c.Name, place, &j.Dealing); err != nil {
+		c.excludeWithEvidence(complaint.Dealer, err, &Evidence{Session: c.Session, Justification: &j})
 	} else {
-		c.note(place, s.Dealing.sighting())
+		c.noteSighting(place, j.Dealing.sighting())
 	}
 	return c.dealers[place].dealing
 }
 
-// HearDisclosure takes the key with which a member says that an answer, which HearAnswer passed, is bad.
-func (c *Coordinator) HearDisclosure(s Justification, disclosed []byte) {
+// HearDisclosure judges a member's claim that a justification, which HearJustification accepted, holds a bad share. It
+// decrypts the share with the disclosed key, and excludes either the dealer or the member.
+func (c *Coordinator) HearDisclosure(j Justification, disclosed []byte) {
 	key, err := kem.NewPrivateKey(disclosed)
-	if err != nil || !bytes.Equal(key.PublicKey().Bytes(), s.Complaint.Key) || s.Dealing.share(c.Members.Place(s.Complaint.From), s.open(key)) != nil {
-		c.Strike(s.Complaint.From, fmt.Errorf("it accused operator %d falsely", s.Complaint.Dealer))
+	if err != nil || !bytes.Equal(key.PublicKey().Bytes(), j.Complaint.Key) || j.Dealing.share(c.Members.Place(j.Complaint.From), j.decrypt(key)) != nil {
+		c.Exclude(j.Complaint.From, fmt.Errorf("it accused operator %d falsely", j.Complaint.Dealer))
 		return
 	}
-	c.convict(s.Complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &s, Disclosed: disclosed})
+	c.excludeWithEvidence(j.Complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &j, Disclosed: disclosed})
 }
 
-// Choose returns the places of the dealers whose deals make the shares. The case must not be lost.
+// Choose returns the places of the dealers whose deals make the shares. Err must be nil.
 func (c *Coordinator) Choose() (dealers []int) {
 	for place, d := range c.dealers {
 		if d.dealing && len(dealers) < c.needed() {
@@ -188,27 +192,27 @@ func (c *Coordinator) Choose() (dealers []int) {
 	return dealers
 }
 
-// HearReceipt takes a member's word that its share of a record is on disk.
-func (c *Coordinator) HearReceipt(from cluster.OperatorID, r manifest.Sharing, receipt manifest.Signature) {
+// HearReceipt checks and keeps a member's receipt, which says that its share of a sharing is on disk.
+func (c *Coordinator) HearReceipt(from cluster.OperatorID, sharing manifest.Sharing, receipt manifest.Signature) {
 	place := c.Members.Place(from)
-	if !c.Members[place].Identity.Signed(r.Digest(), receipt) {
-		c.Strike(from, errors.New("it did not sign its record"))
+	if !c.Members[place].Identity.Signed(sharing.Digest(), receipt) {
+		c.Exclude(from, errors.New("it did not sign its record"))
 		return
 	}
-	if !c.answers(&r) {
-		c.Strike(from, errors.New("it signed a record of something else"))
+	if !c.canProduce(&sharing) {
+		c.Exclude(from, errors.New("it signed a record of something else"))
 		return
 	}
-	c.sharings[place], c.signed[place] = &r, receipt
+	c.sharings[place], c.signed[place] = &sharing, receipt
 }
 
-// Close returns the record that enough members signed, and their receipts. Honest members all sign the same
-// one, and a threshold has some of them in it, so the pool need not redo their arithmetic.
+// Close returns the sharing that enough members signed, and their receipts. The pool need not redo their arithmetic:
+// honest members all sign the same sharing, and any threshold includes an honest member.
 func (c *Coordinator) Close() (*manifest.Sharing, []manifest.Signature, error) {
 	digests, votes := make([]manifest.Digest, len(c.sharings)), map[manifest.Digest]int{}
-	for place, r := range c.sharings {
-		if r != nil {
-			digests[place] = r.Digest()
+	for place, sharing := range c.sharings {
+		if sharing != nil {
+			digests[place] = sharing.Digest()
 			votes[digests[place]]++
 		}
 	}
@@ -217,10 +221,10 @@ func (c *Coordinator) Close() (*manifest.Sharing, []manifest.Signature, error) {
 		return nil, nil, errors.New("too few members signed the same record")
 	}
 	receipts := slices.Clone(c.signed)
-	for place, r := range c.sharings {
-		if r != nil && digests[place] != digests[agreed] {
+	for place, sharing := range c.sharings {
+		if sharing != nil && digests[place] != digests[agreed] {
 			receipts[place] = manifest.Signature{}
-			c.Strike(c.Members[place].ID, errors.New("it signed another record than the rest"))
+			c.Exclude(c.Members[place].ID, errors.New("it signed another record than the rest"))
 		}
 	}
 	if c.Previous == nil && slices.Contains(receipts, manifest.Signature{}) {

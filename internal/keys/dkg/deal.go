@@ -12,16 +12,17 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Dealing is what a dealer broadcasts. It commits to its polynomial by the public keys
-// of the values at 0, 1, ..., n, which says what Feldman's commitment to the coefficients does.
+// Dealing is a dealer's public commitment to its polynomial: the public keys of the values at 0, 1, ..., n. This is
+// equivalent to Feldman's commitment to the coefficients.
 type Dealing struct {
 	Keys      []tbls.PublicKey   `codec:"1,commitment"`
-	Proof     tbls.Proof         `codec:"2,proof"` // that the dealer knows the value at 0, so that it cannot cancel the others' out
+	Proof     tbls.Proof         `codec:"2,proof"` // that the dealer knows the value at 0, so that it cannot cancel out the other dealers' keys
 	Signature manifest.Signature `codec:"3,signature"`
 	Unknown   codec.Unknown
 }
 
-// Deal is a dealing with one member's share of it. It travels only over the link between the two.
+// Deal is a dealing with one member's share. The share is in the clear, so a deal travels only on the link from the
+// dealer to that member.
 type Deal struct {
 	Session manifest.Digest `codec:"1,session"`
 	Dealing `codec:"2,dealing"`
@@ -29,7 +30,7 @@ type Deal struct {
 	Unknown codec.Unknown
 }
 
-// Sighting is a short proof that a dealer broadcast a dealing. Zero stands for none.
+// Sighting is a short proof that a dealer signed a dealing. Zero stands for none.
 type Sighting struct {
 	Dealing   manifest.Digest    `codec:"1,dealing_digest"`
 	Signature manifest.Signature `codec:"2,signature"`
@@ -53,10 +54,10 @@ func proofContext(session manifest.Digest, dealer manifest.Key) []byte {
 	return append(session[:], dealer[:]...)
 }
 
-// Split deals a secret to an item's members, by place.
-func (it *Session) Split(secret *tbls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
-	session := it.Digest()
-	shares, err := tbls.Split(secret, len(it.Members), it.Members.Threshold(), rand.Reader)
+// Split deals a secret to the session's members, and returns their deals by place.
+func (s *Session) Split(secret *tbls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
+	session := s.Digest()
+	shares, err := tbls.Split(secret, len(s.Members), s.Members.Threshold(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
@@ -77,25 +78,26 @@ func (it *Session) Split(secret *tbls.SecretKey, dealer ed25519.PrivateKey) ([]D
 
 var errUnsigned = errors.New("it sent a dealing that it had not signed")
 
-// checkDealing returns what is wrong with the dealing of the dealer at a place.
-func (it *Session) checkDealing(session manifest.Digest, place int, d *Dealing) error {
-	dealer := it.Dealers()[place]
+// checkDealing returns what is wrong with a dealing from the dealer at this place, or nil.
+func (s *Session) checkDealing(session manifest.Digest, place int, d *Dealing) error {
+	dealer := s.Dealers()[place]
 	switch {
 	case !d.sighting().signedBy(dealer, session):
 		return errUnsigned
-	case len(d.Keys) != len(it.Members)+1:
-		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(it.Members)+1)
+	case len(d.Keys) != len(s.Members)+1:
+		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(s.Members)+1)
 	case slices.Contains(d.Keys, tbls.Zero):
 		return errors.New("its commitment has a point that is not a valid public key")
-	case it.Previous != nil && d.Keys[0] != it.Previous.Shares[place]:
+	case s.Previous != nil && d.Keys[0] != s.Previous.Shares[place]:
 		return errors.New("it dealt something else than its share")
 	case !d.Proof.Holds(d.Keys[0], proofContext(session, dealer.Identity)):
 		return errors.New("its proof of knowledge is false")
 	}
-	return tbls.CheckSharing(d.Keys[0], d.Keys[1:], it.Members.Threshold())
+	return tbls.CheckSharing(d.Keys[0], d.Keys[1:], s.Members.Threshold())
 }
 
-// share reads what a checked dealing owes the member at a place. It returns nil for anything else.
+// share decodes the share of the member at a place. It returns nil unless the share matches the dealing, which the
+// caller has checked.
 func (d *Dealing) share(place int, b []byte) *tbls.SecretKey {
 	if share, err := tbls.SecretKeyFromBytes(b); err == nil && share.PublicKey() == d.Keys[place+1] {
 		return share

@@ -15,8 +15,8 @@ import (
 
 type id = cluster.OperatorID
 
-// liar is the one party that the tests corrupt.
-const liar id = 2
+// byzantine is the one party that the tests corrupt.
+const byzantine id = 2
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -36,80 +36,80 @@ func committee(ids ...id) (c manifest.Committee) {
 	return c
 }
 
-// stage is one item, with every party's part of it.
+// stage is one session, with every party's side of it.
 type stage struct {
 	*Coordinator
-	parts map[id]*Participant
+	participants map[id]*Participant
 
-	// What the liar does.
+	// What the Byzantine operator does.
 	withhold func(to id) bool
-	report   func(*DealReview)
+	review   func(*DealReview)
 	answer   func(*Justification)
 	disclose func(Justification) []byte
 }
 
-func newStage(it Session, shares map[id]*tbls.SecretKey) *stage {
-	s := &stage{Coordinator: NewCoordinator(it), parts: map[id]*Participant{}}
-	for _, m := range it.Parties() {
-		s.parts[m.ID] = must(NewParticipant(it, m.ID, identity(m.ID), shares[m.ID]))
+func newStage(session Session, shares map[id]*tbls.SecretKey) *stage {
+	s := &stage{Coordinator: NewCoordinator(session), participants: map[id]*Participant{}}
+	for _, m := range session.Parties() {
+		s.participants[m.ID] = must(NewParticipant(session, m.ID, identity(m.ID), shares[m.ID]))
 	}
 	return s
 }
 
-// redeal has the liar sign what change makes of its dealing.
+// redeal has the Byzantine operator sign what change makes of its dealing.
 func (s *stage) redeal(change func(place int, d *Deal)) {
-	for place := range s.parts[liar].dealt {
-		d := &s.parts[liar].dealt[place]
+	for place := range s.participants[byzantine].dealt {
+		d := &s.participants[byzantine].dealt[place]
 		d.Keys = slices.Clone(d.Keys)
-		if s.Members[place].ID != liar {
+		if s.Members[place].ID != byzantine {
 			change(place, d)
-			d.Signature = manifest.Sign(identity(liar), d.sighting().statement(s.Name))
+			d.Signature = manifest.Sign(identity(byzantine), d.sighting().statement(s.Name))
 		}
 	}
-	own := s.Dealers().Place(liar)
-	s.parts[liar].received[own].dealing = s.parts[liar].dealt[0].Dealing
+	own := s.Dealers().Place(byzantine)
+	s.participants[byzantine].received[own].dealing = s.participants[byzantine].dealt[0].Dealing
 }
 
 func (s *stage) run() (*manifest.Sharing, map[id]*tbls.SecretKey, error) {
 	var complaints []Complaint
 	dealers := s.Dealing()
 	for _, m := range s.Members {
-		p := s.parts[m.ID]
+		p := s.participants[m.ID]
 		for _, dealer := range dealers {
-			if deal, _ := s.parts[dealer].DealFor(m.ID); dealer != liar || s.withhold == nil || !s.withhold(m.ID) {
+			if deal, _ := s.participants[dealer].DealFor(m.ID); dealer != byzantine || s.withhold == nil || !s.withhold(m.ID) {
 				_ = p.Receive(dealer, deal)
 			}
 		}
-		if m.ID == liar && s.disclose != nil {
+		if m.ID == byzantine && s.disclose != nil {
 			p.received[0] = intake{} // to accuse the first dealer
 		}
 		r := must(p.Review(dealers))
-		if m.ID == liar && s.report != nil {
-			s.report(&r)
+		if m.ID == byzantine && s.review != nil {
+			s.review(&r)
 		}
-		complaints = append(complaints, s.Hear(m.ID, r)...)
+		complaints = append(complaints, s.HearReview(m.ID, r)...)
 	}
-	for _, a := range complaints {
-		justification, err := s.parts[a.Dealer].Justify(a)
-		if a.Dealer == liar && s.answer != nil {
+	for _, complaint := range complaints {
+		justification, err := s.participants[complaint.Dealer].Justify(complaint)
+		if complaint.Dealer == byzantine && s.answer != nil {
 			s.answer(&justification)
 		}
 		if err != nil {
-			s.Strike(a.Dealer, err)
-		} else if !s.HearJustification(a, justification) {
+			s.Exclude(complaint.Dealer, err)
+		} else if !s.HearJustification(complaint, justification) {
 			continue
-		} else if a.From == liar && s.disclose != nil {
+		} else if complaint.From == byzantine && s.disclose != nil {
 			s.HearDisclosure(justification, s.disclose(justification))
-		} else if disclosed := must(s.parts[a.From].OpenJustification(justification)); disclosed != nil {
+		} else if disclosed := must(s.participants[complaint.From].OpenJustification(justification)); disclosed != nil {
 			s.HearDisclosure(justification, disclosed)
 		}
 	}
-	if err := s.Lost(); err != nil {
+	if err := s.Err(); err != nil {
 		return nil, nil, err
 	}
 	shares := map[id]*tbls.SecretKey{}
 	for _, member := range s.Holding() {
-		sharing, share, err := s.parts[member].Finish(s.Choose())
+		sharing, share, err := s.participants[member].Finish(s.Choose())
 		if err != nil {
 			return nil, nil, err
 		}
@@ -124,13 +124,13 @@ func newKey(members ...id) Session {
 	return Session{ValidatorParameters: manifest.ValidatorParameters{Gwei: 1}, Members: committee(members...)}
 }
 
-func checkShares(t *testing.T, r *manifest.Sharing, shares map[id]*tbls.SecretKey) {
+func checkShares(t *testing.T, sharing *manifest.Sharing, shares map[id]*tbls.SecretKey) {
 	t.Helper()
-	if err := tbls.CheckSharing(r.PublicKey, r.Shares, r.Members.Threshold()); err != nil {
+	if err := tbls.CheckSharing(sharing.PublicKey, sharing.Shares, sharing.Members.Threshold()); err != nil {
 		t.Fatal(err)
 	}
-	for place, m := range r.Members {
-		if share := shares[m.ID]; m.ID != liar && (share == nil || share.PublicKey() != r.Shares[place]) {
+	for place, m := range sharing.Members {
+		if share := shares[m.ID]; m.ID != byzantine && (share == nil || share.PublicKey() != sharing.Shares[place]) {
 			t.Errorf("honest member %d has no share", m.ID)
 		}
 	}
@@ -141,7 +141,7 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 	withKeys := func(s *stage, threshold int) {
 		secret := other()
 		shares := must(tbls.Split(secret, len(s.Members), threshold, rand.Reader))
-		proof := must(secret.Prove(proofContext(s.Name, manifest.KeyOf(identity(liar))), rand.Reader))
+		proof := must(secret.Prove(proofContext(s.Name, manifest.KeyOf(identity(byzantine))), rand.Reader))
 		s.redeal(func(place int, d *Deal) {
 			d.Keys, d.Share, d.Proof = []tbls.PublicKey{secret.PublicKey()}, shares[place].Bytes(), proof
 			for _, share := range shares {
@@ -157,12 +157,12 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 		"nothing":             {func(*stage) {}, "", false},
 		"withholds on a link": {func(s *stage) { s.withhold = func(to id) bool { return to == 3 } }, "", false},
 		"withholds for good": {func(s *stage) {
-			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(s *Justification) { *s = Justification{} }
+			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(j *Justification) { *j = Justification{} }
 		}, "did not sign its answer", false},
-		"one bad share": {func(s *stage) { s.parts[liar].dealt[2].Share = other().Bytes() }, "does not fit", true},
+		"one bad share": {func(s *stage) { s.participants[byzantine].dealt[2].Share = other().Bytes() }, "does not fit", true},
 		"a box that does not open": {func(s *stage) {
 			s.withhold = func(to id) bool { return to == 3 }
-			s.answer = func(s *Justification) { s.Box[40]++; s.Signature = manifest.Sign(identity(liar), s.statement()) }
+			s.answer = func(j *Justification) { j.Box[40]++; j.Signature = manifest.Sign(identity(byzantine), j.statement()) }
 		}, "does not fit", true},
 		"a long commitment":  {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = append(d.Keys, d.Keys[0]) }) }, "points, not", true},
 		"a short commitment": {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = nil }) }, "points, not", true},
@@ -173,26 +173,26 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 		}, "not a valid public key", true},
 		"a false proof": {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Proof[70]++ }) }, "proof of knowledge", true},
 		"another's dealing": {func(s *stage) {
-			s.redeal(func(place int, d *Deal) { *d = s.parts[1].dealt[place] })
+			s.redeal(func(place int, d *Deal) { *d = s.participants[1].dealt[place] })
 		}, "proof of knowledge|than its share", true},
 		"two dealings": {func(s *stage) {
-			own := s.parts[liar]
+			own := s.participants[byzantine]
 			secret := must(tbls.CombineSecrets([]int{1, 2, 3}, []*tbls.SecretKey{
 				must(tbls.SecretKeyFromBytes(own.dealt[0].Share)), must(tbls.SecretKeyFromBytes(own.dealt[1].Share)), must(tbls.SecretKeyFromBytes(own.dealt[2].Share)),
 			}))
-			own.dealt[2] = must(s.Split(secret, identity(liar)))[2]
+			own.dealt[2] = must(s.Split(secret, identity(byzantine)))[2]
 		}, "two different", true},
-		"a forged sighting": {func(s *stage) { s.report = func(r *DealReview) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
-		"a short report":    {func(s *stage) { s.report = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
+		"a forged sighting": {func(s *stage) { s.review = func(r *DealReview) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
+		"a short report":    {func(s *stage) { s.review = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
 		"an appeal that cannot be answered": {func(s *stage) {
-			s.report = func(r *DealReview) {
-				a := Complaint{Session: s.Name, From: liar, Dealer: 1, Key: make([]byte, 32)}
-				a.Signature = manifest.Sign(identity(liar), a.statement())
-				r.Sightings[0], r.Complaints = Sighting{}, []Complaint{a}
+			s.review = func(r *DealReview) {
+				complaint := Complaint{Session: s.Name, From: byzantine, Dealer: 1, Key: make([]byte, 32)}
+				complaint.Signature = manifest.Sign(identity(byzantine), complaint.statement())
+				r.Sightings[0], r.Complaints = Sighting{}, []Complaint{complaint}
 			}
 		}, "neither a dealing", false},
 		"a false accusation": {func(s *stage) {
-			s.disclose = func(Justification) []byte { return must(s.parts[liar].received[0].key.Bytes()) }
+			s.disclose = func(Justification) []byte { return must(s.participants[byzantine].received[0].key.Bytes()) }
 		}, "falsely", false},
 		"a false key": {func(s *stage) {
 			s.disclose = func(Justification) []byte { return must(must(kem.GenerateKey()).Bytes()) }
@@ -206,21 +206,21 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 			}
 			refresh := newKey(1, 2, 3, 5)
 			refresh.Previous = &manifest.Certificate{Sharing: *first}
-			for _, it := range []Session{newKey(1, 2, 3, 4), refresh} {
-				s := newStage(it, shares)
+			for _, session := range []Session{newKey(1, 2, 3, 4), refresh} {
+				s := newStage(session, shares)
 				c.cheat(s)
 				sharing, shares, err := s.run()
-				if failed := c.blame != "" && it.Previous == nil; failed != (err != nil) {
-					t.Fatalf("resharing %v: %v, with %v", it.Previous != nil, err, s.Faults)
+				if failed := c.blame != "" && session.Previous == nil; failed != (err != nil) {
+					t.Fatalf("resharing %v: %v, with %v", session.Previous != nil, err, s.Faults)
 				} else if !failed {
 					checkShares(t, sharing, shares)
 				}
-				if it.Previous != nil && sharing.PublicKey != first.PublicKey {
+				if session.Previous != nil && sharing.PublicKey != first.PublicKey {
 					t.Error("the key has changed")
 				}
 				named := c.blame == ""
 				for _, f := range s.Faults {
-					if f.Operator != liar || c.blame == "" {
+					if f.Operator != byzantine || c.blame == "" {
 						t.Errorf("operator %d is blamed: %v", f.Operator, f.Err)
 					}
 					for want := range strings.SplitSeq(c.blame, "|") {
@@ -228,7 +228,7 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 					}
 				}
 				if !named {
-					t.Errorf("resharing %v: got %v, want %q", it.Previous != nil, s.Faults, c.blame)
+					t.Errorf("resharing %v: got %v, want %q", session.Previous != nil, s.Faults, c.blame)
 				}
 			}
 		})
@@ -237,25 +237,25 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 
 func TestAPoolCannotDrawOutAShare(t *testing.T) {
 	s := newStage(newKey(1, 2, 3, 4), nil)
-	complaint := must(s.parts[3].Review([]id{1})).Complaints[0]
+	complaint := must(s.participants[3].Review([]id{1})).Complaints[0]
 	forged := complaint
 	forged.Key = must(kem.GenerateKey()).PublicKey().Bytes()
-	if _, err := s.parts[1].Justify(forged); err == nil {
+	if _, err := s.participants[1].Justify(forged); err == nil {
 		t.Error("a dealer sealed a share to the pool's key")
 	}
-	justification := must(s.parts[1].Justify(complaint))
+	justification := must(s.participants[1].Justify(complaint))
 	spoilt := justification
 	spoilt.Box = slices.Concat(justification.Box, []byte{0})
-	if key, err := s.parts[3].OpenJustification(spoilt); key != nil || err == nil {
+	if key, err := s.participants[3].OpenJustification(spoilt); key != nil || err == nil {
 		t.Error("a member disclosed its key over a box that the pool spoilt")
 	}
 	for range 2 {
-		if key, _ := s.parts[3].OpenJustification(justification); key != nil {
+		if key, _ := s.participants[3].OpenJustification(justification); key != nil {
 			t.Error("a member disclosed the key to a good share")
 		}
 	}
 	for _, dealers := range [][]int{{0, 2}, {0, 0, 2, 2}, {0, 1, 2, 3}, {-1, 0, 2, 9}} {
-		if _, _, err := s.parts[3].Finish(dealers); err == nil {
+		if _, _, err := s.participants[3].Finish(dealers); err == nil {
 			t.Errorf("a member made its share from dealers %v", dealers)
 		}
 	}
@@ -264,13 +264,13 @@ func TestAPoolCannotDrawOutAShare(t *testing.T) {
 func TestADealCountsOnlyFromItsDealerAndForItsAttempt(t *testing.T) {
 	s, again := newStage(newKey(1, 2, 3, 4), nil), newKey(1, 2, 3, 4)
 	again.Attempt[0]++
-	deal, _ := s.parts[1].DealFor(3)
+	deal, _ := s.participants[1].DealFor(3)
 	for name, err := range map[string]error{
-		"from a stranger":      s.parts[3].Receive(9, deal),
-		"from another member":  s.parts[3].Receive(2, deal),
-		"for another member":   s.parts[4].Receive(1, deal),
-		"in another attempt":   newStage(again, nil).parts[3].Receive(1, deal),
-		"in another committee": newStage(newKey(1, 2, 3, 5), nil).parts[3].Receive(1, deal),
+		"from a stranger":      s.participants[3].Receive(9, deal),
+		"from another member":  s.participants[3].Receive(2, deal),
+		"for another member":   s.participants[4].Receive(1, deal),
+		"in another attempt":   newStage(again, nil).participants[3].Receive(1, deal),
+		"in another committee": newStage(newKey(1, 2, 3, 5), nil).participants[3].Receive(1, deal),
 	} {
 		if err == nil {
 			t.Errorf("a deal was taken %s", name)
@@ -279,23 +279,23 @@ func TestADealCountsOnlyFromItsDealerAndForItsAttempt(t *testing.T) {
 }
 
 func FuzzWhatOthersSay(f *testing.F) {
-	it := newKey(1, 2, 3, 4)
-	s := newStage(it, nil)
-	deal, _ := s.parts[1].DealFor(3)
-	report := must(s.parts[3].Review([]id{1}))
-	for _, seed := range []any{deal, report, report.Complaints[0], must(s.parts[1].Justify(report.Complaints[0]))} {
+	session := newKey(1, 2, 3, 4)
+	s := newStage(session, nil)
+	deal, _ := s.participants[1].DealFor(3)
+	report := must(s.participants[3].Review([]id{1}))
+	for _, seed := range []any{deal, report, report.Complaints[0], must(s.participants[1].Justify(report.Complaints[0]))} {
 		f.Add([]byte(codec.Marshal(seed)))
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		d, _ := codec.Unmarshal[Deal](data)
 		r, _ := codec.Unmarshal[DealReview](data)
-		a, _ := codec.Unmarshal[Complaint](data)
+		complaint, _ := codec.Unmarshal[Complaint](data)
 		justification, _ := codec.Unmarshal[Justification](data)
-		_ = s.parts[3].Receive(1, d)
-		_, _ = s.parts[1].Justify(a)
-		_, _ = s.parts[3].OpenJustification(justification)
-		c := NewCoordinator(it)
-		c.Hear(3, r)
+		_ = s.participants[3].Receive(1, d)
+		_, _ = s.participants[1].Justify(complaint)
+		_, _ = s.participants[3].OpenJustification(justification)
+		c := NewCoordinator(session)
+		c.HearReview(3, r)
 		c.HearJustification(report.Complaints[0], justification)
 	})
 }

@@ -19,17 +19,17 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.Same(t, "import-ticket.digest", ticket[:])
 
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	signer, s := manifest.Member{ID: 1, Identity: manifest.KeyOf(key)}, samples.Fill[Justification]()
-	s.Dealing.Signature = manifest.Sign(key, s.Dealing.sighting().statement(session))
-	s.Complaint.Signature = manifest.Sign(key, s.Complaint.statement())
-	s.Signature = manifest.Sign(key, s.statement())
-	if !samples.Check(t, dealingFormat, s.Dealing).sighting().signedBy(signer, session) {
+	signer, j := manifest.Member{ID: 1, Identity: manifest.KeyOf(key)}, samples.Fill[Justification]()
+	j.Dealing.Signature = manifest.Sign(key, j.Dealing.sighting().statement(session))
+	j.Complaint.Signature = manifest.Sign(key, j.Complaint.statement())
+	j.Signature = manifest.Sign(key, j.statement())
+	if !samples.Check(t, dealingFormat, j.Dealing).sighting().signedBy(signer, session) {
 		t.Error("the dealing's signature does not hold")
 	}
-	if read := samples.Check(t, ComplaintFormat, s.Complaint); !signer.Identity.Signed(read.statement(), read.Signature) {
+	if read := samples.Check(t, ComplaintFormat, j.Complaint); !signer.Identity.Signed(read.statement(), read.Signature) {
 		t.Error("the complaint's signature does not hold")
 	}
-	if read := samples.Check(t, justificationFormat, s); !signer.Identity.Signed(read.statement(), read.Signature) {
+	if read := samples.Check(t, justificationFormat, j); !signer.Identity.Signed(read.statement(), read.Signature) {
 		t.Error("the justification's signature does not hold")
 	}
 }

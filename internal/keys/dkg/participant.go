@@ -14,7 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Participant is one operator's side of one item. It is never stored: after a crash, the pool starts a new attempt.
+// Participant is one operator's side of one session. It is never stored: after a crash, the pool starts a new session.
 type Participant struct {
 	Session
 	digest   manifest.Digest
@@ -29,26 +29,27 @@ type Participant struct {
 type intake struct {
 	dealing   Dealing
 	share     *tbls.SecretKey // nil until we have a good one
-	complaint manifest.Digest // the statement of our appeal against it, if we made one
-	key       hpke.PrivateKey // which opens the answer to that
+	complaint manifest.Digest // the digest of our complaint against the dealer, if we made one
+	key       hpke.PrivateKey // decrypts the justification for that complaint
 }
 
-// DealReview is what a member has from each dealer, and its appeals against the rest.
+// DealReview is a member's account of its deals: a sighting for each good deal, and complaints about the others.
 type DealReview struct {
 	Sightings  []Sighting  `codec:"1,sightings"` // by dealer
 	Complaints []Complaint `codec:"2,complaints"`
 	Unknown    codec.Unknown
 }
 
-// NewParticipant joins a checked item. To deal in a resharing it needs our share, and without one we only receive.
-func NewParticipant(it Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *tbls.SecretKey) (p *Participant, err error) {
-	if !slices.Contains(it.Parties(), manifest.Member{ID: self, Identity: manifest.KeyOf(identity)}) {
+// NewParticipant joins a session that has passed Check, and makes our deals if we are a dealer. In a resharing, secret
+// is our present share; with a nil secret we only receive. For a new key the secret is drawn here.
+func NewParticipant(s Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *tbls.SecretKey) (p *Participant, err error) {
+	if !slices.Contains(s.Parties(), manifest.Member{ID: self, Identity: manifest.KeyOf(identity)}) {
 		return nil, errors.New("we have no part in it")
 	}
-	p = &Participant{Session: it, digest: it.Digest(), self: self, identity: identity, place: it.Members.Place(self)}
-	p.received = make([]intake, len(it.Dealers()))
-	own := it.Dealers().Place(self)
-	if own >= 0 && it.Previous == nil {
+	p = &Participant{Session: s, digest: s.Digest(), self: self, identity: identity, place: s.Members.Place(self)}
+	p.received = make([]intake, len(s.Dealers()))
+	own := s.Dealers().Place(self)
+	if own >= 0 && s.Previous == nil {
 		if secret, err = tbls.GenerateKey(rand.Reader); err != nil {
 			return nil, err
 		}
@@ -56,7 +57,7 @@ func NewParticipant(it Session, self cluster.OperatorID, identity ed25519.Privat
 	if own < 0 || secret == nil {
 		return p, nil
 	}
-	if p.dealt, err = it.Split(secret, identity); err != nil {
+	if p.dealt, err = s.Split(secret, identity); err != nil {
 		return nil, err
 	}
 	if p.place >= 0 {
@@ -69,7 +70,7 @@ func NewParticipant(it Session, self cluster.OperatorID, identity ed25519.Privat
 // Deals reports whether we have dealt.
 func (p *Participant) Deals() bool { return p.dealt != nil }
 
-// DealFor returns what we owe a member. It alone may be called while other methods run.
+// DealFor returns our deal for a member. It is the only method that may be called while others run.
 func (p *Participant) DealFor(member cluster.OperatorID) (Deal, bool) {
 	if place := p.Members.Place(member); place >= 0 && p.Deals() {
 		return p.dealt[place], true
@@ -90,13 +91,13 @@ func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 	if share == nil {
 		return errBadShare
 	}
-	p.received[dealer] = intake{dealing: d.Dealing, share: share} // the key of any appeal goes, or Unseal could disclose it
+	p.received[dealer] = intake{dealing: d.Dealing, share: share} // also forgets any complaint's key, or OpenJustification could disclose a good share
 	return nil
 }
 
 var errBadShare = errors.New("it dealt a share that does not fit its commitment")
 
-// Review appeals against each of these dealers from which we have no good deal.
+// Review returns a sighting of each good deal that we have, and a complaint against each of these dealers that gave us none.
 func (p *Participant) Review(dealers []cluster.OperatorID) (r DealReview, err error) {
 	for i, dealer := range p.Dealers() {
 		var seen Sighting
@@ -106,46 +107,48 @@ func (p *Participant) Review(dealers []cluster.OperatorID) (r DealReview, err er
 			if in.key, err = kem.GenerateKey(); err != nil {
 				return r, err
 			}
-			a := Complaint{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
-			in.complaint = a.statement()
-			a.Signature = manifest.Sign(p.identity, in.complaint)
-			r.Complaints = append(r.Complaints, a)
+			complaint := Complaint{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
+			in.complaint = complaint.statement()
+			complaint.Signature = manifest.Sign(p.identity, in.complaint)
+			r.Complaints = append(r.Complaints, complaint)
 		}
 		r.Sightings = append(r.Sightings, seen)
 	}
 	return r, nil
 }
 
-// Justify seals a member's share to the key in its appeal. The member's signature keeps the pool from naming a key of its own.
-func (p *Participant) Justify(a Complaint) (Justification, error) {
-	deal, owed := p.DealFor(a.From)
-	if !owed || a.Session != p.digest || a.Dealer != p.self || !p.Members[p.Members.Place(a.From)].Identity.Signed(a.statement(), a.Signature) {
+// Justify answers a complaint against us with the member's share, encrypted to the complaint's key. The member must have
+// signed the complaint, or the pool could name a key of its own and read the share.
+func (p *Participant) Justify(complaint Complaint) (Justification, error) {
+	deal, owed := p.DealFor(complaint.From)
+	if !owed || complaint.Session != p.digest || complaint.Dealer != p.self || !p.Members[p.Members.Place(complaint.From)].Identity.Signed(complaint.statement(), complaint.Signature) {
 		return Justification{}, errors.New("this is no member's appeal against us")
 	}
-	box, err := a.seal(deal.Share)
-	s := Justification{Complaint: a, Dealing: deal.Dealing, Box: box}
-	s.Signature = manifest.Sign(p.identity, s.statement())
-	return s, err
+	box, err := complaint.encrypt(deal.Share)
+	j := Justification{Complaint: complaint, Dealing: deal.Dealing, Box: box}
+	j.Signature = manifest.Sign(p.identity, j.statement())
+	return j, err
 }
 
-// OpenJustification takes the answer to one of our appeals. If the dealer has signed a bad one, it returns the key that shows this.
-// An honest dealer never does, so that no good share is ever disclosed.
-func (p *Participant) OpenJustification(s Justification) (disclosed []byte, err error) {
-	dealer := p.Dealers().Place(s.Complaint.Dealer)
-	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].complaint != s.Complaint.statement() ||
-		!p.Dealers()[dealer].Identity.Signed(s.statement(), s.Signature) {
+// OpenJustification decrypts the answer to one of our complaints, and keeps the deal if it is good. If the dealer has
+// signed a bad deal, OpenJustification returns the private key that proves it. An honest dealer never signs a bad deal,
+// so no good share is ever disclosed.
+func (p *Participant) OpenJustification(j Justification) (disclosed []byte, err error) {
+	dealer := p.Dealers().Place(j.Complaint.Dealer)
+	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].complaint != j.Complaint.statement() ||
+		!p.Dealers()[dealer].Identity.Signed(j.statement(), j.Signature) {
 		return nil, errors.New("this is no dealer's answer to an appeal of ours")
 	}
 	key := p.received[dealer].key
 	p.received[dealer].key = nil
-	if p.Receive(s.Complaint.Dealer, Deal{Dealing: s.Dealing, Share: s.open(key)}) == nil {
+	if p.Receive(j.Complaint.Dealer, Deal{Dealing: j.Dealing, Share: j.decrypt(key)}) == nil {
 		return nil, nil
 	}
 	return key.Bytes()
 }
 
-// Finish makes our share, and the record of it, from the deals of the dealers at these places.
-// The record's transcript covers their dealings, so members that sign the same record saw the same broadcast.
+// Finish makes our share, and the sharing, from the deals of the dealers at these places. The sharing's transcript
+// covers their dealings, so members that sign the same sharing have seen the same dealings.
 func (p *Participant) Finish(dealers []int) (manifest.Sharing, *tbls.SecretKey, error) {
 	if len(dealers) != p.needed() {
 		return manifest.Sharing{}, nil, fmt.Errorf("it takes %d dealers, not %d", p.needed(), len(dealers))
@@ -167,8 +170,8 @@ func (p *Participant) Finish(dealers []int) (manifest.Sharing, *tbls.SecretKey, 
 	return p.sharing(keys, manifest.Hash(transcriptFormat, transcript{p.digest, dealers, seen})), share, nil
 }
 
-// mix returns our share, and the validator's key followed by the share keys.
-// Those of a new key are the sums of the deals, and those of a resharing are interpolated from them.
+// mix returns our share, and the validator's key followed by the share keys. For a new key they are the sums of the
+// deals. For a resharing they are interpolated from the deals.
 func (p *Participant) mix(dealers []int) (*tbls.SecretKey, []tbls.PublicKey, error) {
 	var xs []int
 	var shares []*tbls.SecretKey

@@ -13,18 +13,19 @@ import (
 
 var order, _ = new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16)
 
-// owed sums what the other dealers have dealt to a member, which that member knows before the liar deals.
+// owed sums what the other dealers have dealt to a member, which that member knows before the Byzantine operator deals.
 func (s *stage) owed(member id) *big.Int {
 	sum := new(big.Int)
-	for dealer, p := range s.parts {
-		if deal, _ := p.DealFor(member); dealer != liar {
+	for dealer, p := range s.participants {
+		if deal, _ := p.DealFor(member); dealer != byzantine {
 			sum.Add(sum, new(big.Int).SetBytes(deal.Share))
 		}
 	}
 	return sum
 }
 
-// rush has the liar deal a sound polynomial g, changed by what shift returns for g's values, and returns the honest members' record.
+// rush has the Byzantine member deal a valid polynomial g, changed by what shift returns for g's values, and returns the
+// honest members' sharing.
 func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (manifest.Sharing, *tbls.SecretKey, error) {
 	n := len(s.Members)
 	secret := must(tbls.GenerateKey(rand.Reader))
@@ -39,21 +40,21 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (manifest.Shari
 		values = append(values, must(tbls.SecretKeyFromBytes(v.Mod(v, order).FillBytes(make([]byte, 32)))))
 		d.Keys = append(d.Keys, values[x].PublicKey())
 	}
-	d.Proof = must(values[0].Prove(proofContext(s.Name, manifest.KeyOf(identity(liar))), rand.Reader))
-	d.Signature = manifest.Sign(identity(liar), d.sighting().statement(s.Name))
+	d.Proof = must(values[0].Prove(proofContext(s.Name, manifest.KeyOf(identity(byzantine))), rand.Reader))
+	d.Signature = manifest.Sign(identity(byzantine), d.sighting().statement(s.Name))
 	var all []int
 	for place, m := range s.Members {
 		all = append(all, place)
-		deal, _ := s.parts[m.ID].DealFor(1)
-		if m.ID == liar {
+		deal, _ := s.participants[m.ID].DealFor(1)
+		if m.ID == byzantine {
 			deal = Deal{Session: s.Name, Dealing: d, Share: values[1].Bytes()}
 		}
-		_ = s.parts[1].Receive(m.ID, deal)
+		_ = s.participants[1].Receive(m.ID, deal)
 	}
-	return s.parts[1].Finish(all)
+	return s.participants[1].Finish(all)
 }
 
-func TestLiarsWithEqualSharesHarmNobody(t *testing.T) {
+func TestByzantinesWithEqualSharesHarmNobody(t *testing.T) {
 	s := newStage(Session{ValidatorParameters: manifest.ValidatorParameters{Gwei: 1}, Members: committee(1, 2, 3, 4, 5, 6, 7)}, nil)
 	sharing, share, err := s.rush(func(g []*big.Int, x int64) *big.Int {
 		gap := new(big.Int).Add(s.owed(2), g[2])
@@ -74,7 +75,7 @@ func TestLiarsWithEqualSharesHarmNobody(t *testing.T) {
 	}
 }
 
-func TestALiarWhoseShareIsZeroHarmsNobody(t *testing.T) {
+func TestAByzantineWhoseShareIsZeroHarmsNobody(t *testing.T) {
 	s := newStage(Session{ValidatorParameters: manifest.ValidatorParameters{Gwei: 1}, Members: committee(1, 2, 3, 4)}, nil)
 	sharing, _, err := s.rush(func(g []*big.Int, _ int64) *big.Int {
 		sum := new(big.Int).Add(s.owed(2), g[2])

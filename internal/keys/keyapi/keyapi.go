@@ -1,7 +1,9 @@
-// Package keyapi is what a pool asks of an operator, and how.
+// Package keyapi defines the requests that a pool sends to an operator, and carries them. Package pool/coordinator asks,
+// and package node/keymanager answers.
 //
-// It runs over a TLS connection that the pool's key has signed for, with randomness fresh from the operator,
-// so nothing that was said on one connection can be replayed on another, not even to an operator that lost its disk.
+// Requests travel on a TLS connection that the pool's key has authenticated. The handshake includes fresh randomness
+// from the operator. So no request can be replayed on another connection, not even to an operator that has lost its
+// disk.
 package keyapi
 
 import (
@@ -30,7 +32,7 @@ const (
 	maxRefusal = 300
 )
 
-// The two records of a conversation. The questions and answers inside them have the version of the steps.
+// The formats of a request and a response. The questions and answers inside them are covered by Version.
 var (
 	RequestFormat  = codec.Define[Request]("pool request", 1)
 	ResponseFormat = codec.Define[Response]("operator response", 1)
@@ -43,14 +45,14 @@ type consent struct {
 	Exporter []byte `codec:"1,tls_exporter"`
 }
 
-// Conn is one conversation. Its requests take turns.
+// Conn is a connection between a pool and an operator. It carries one request at a time.
 type Conn struct {
 	net.Conn
 	// Binding is the same at both ends, and on no other connection. The guardian signs it.
 	Binding manifest.Digest
 }
 
-// Over begins a conversation on an authenticated connection.
+// Over wraps an authenticated TLS connection.
 func Over(conn *tls.Conn) (*Conn, error) {
 	state := conn.ConnectionState()
 	secret, err := state.ExportKeyingMaterial("EXPORTER-splitkey-guardian", nil, 32)
@@ -84,7 +86,7 @@ func (r Result[A]) Err() error {
 // Request is a step as the operator reads it.
 type Request struct {
 	Step      string        `codec:"1,step"`
-	Wait      time.Duration `codec:"2,wait_ns"` // how long it may wait for other operators
+	Wait      time.Duration `codec:"2,wait_ns"` // how long the operator may wait for other operators
 	Questions []codec.Raw   `codec:"3,questions"`
 	Unknown   codec.Unknown
 }
@@ -95,7 +97,8 @@ type Response struct {
 	Unknown codec.Unknown
 }
 
-// Ask puts questions to the operator. For each request that they take, it has so long for its own work and so long to wait for others.
+// Ask sends questions to the operator, in as many requests as they need. For each request, the operator has the time
+// work for itself, and the time wait to wait for other operators.
 func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (results []Result[A], _ error) {
 	for len(results) < len(questions) {
 		r, size := Request{Step: s.Name, Wait: wait}, 0
@@ -154,7 +157,8 @@ func (c *Conn) Next(timeout time.Duration) (r Request, err error) {
 	return *request, nil
 }
 
-// Serve answers a request for this step. An error from answer stands for one question's refusal.
+// Serve answers a request for this step. The function answer returns an answer and an error for each question, and an
+// error refuses only that question.
 func (s Step[Q, A]) Serve(c *Conn, r Request, answer func([]Q) ([]A, []error)) error {
 	var questions []Q
 	for _, encoded := range r.Questions {

@@ -9,17 +9,18 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Version is that of these steps.
+// Version is the version of the steps, with their questions and answers.
 const Version = 3
 
-// The steps of a ceremony, in their order. Up to Store, all that they leave behind ends with the connection.
+// The steps of a DKG or a resharing, in their order. Only a resharing has a Handover. A session lives in the operator's
+// memory until Store, and ends with the connection. The comment of package pool/coordinator explains each step.
 var (
 	Greet             = Step[Greeting, None]{"greet"}
 	Meet              = Step[manifest.OperatorRecord, None]{"meet"}
 	Open              = Step[Opening, Admission]{"open"}
 	Exchange          = Step[Awaited, dkg.DealReview]{"exchange"}
 	Justify           = Step[dkg.Complaint, dkg.Justification]{"answer"}
-	OpenJustification = Step[dkg.Justification, []byte]{"unseal"} // gives the disclosed key, if the answer is bad
+	OpenJustification = Step[dkg.Justification, []byte]{"unseal"} // answers with the disclosed key if the justification is bad
 	Store             = Step[Choice, Receipt]{"store"}
 	Handover          = Step[HandoverRequest, manifest.Handover]{"release"}
 	Commit            = Step[manifest.Certificate, Committed]{"commit"}
@@ -34,27 +35,27 @@ var (
 	Discard       = Step[manifest.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
 )
 
-// None is an answer that says only yes.
+// None is an answer with no contents.
 type None struct{}
 
-// Greeting opens a conversation.
+// Greeting is the first question on a connection.
 type Greeting struct {
 	Version  int                `codec:"1,steps_version"`
-	Guardian manifest.Signature `codec:"2,guardian_signature"` // on the connection's binding, if shares are to move
+	Guardian manifest.Signature `codec:"2,guardian_signature"` // on Conn.Binding; needed for a resharing
 	Unknown  codec.Unknown
 }
 
-// Opening asks an operator to take part in an item.
+// Opening asks an operator to take part in a session.
 type Opening struct {
 	dkg.Session `codec:"1,session"`
 	Import      *dkg.Deal `codec:"2,import_deal"`
 	Unknown     codec.Unknown
 }
 
-// Admission says how it takes part.
+// Admission is an operator's answer to an Opening. Deals says whether the operator has made deals.
 type Admission struct {
 	Deals   bool                  `codec:"1,deals"`
-	Known   *manifest.Certificate `codec:"2,known_certificate"` // not at all: the item is done already, as this shows
+	Known   *manifest.Certificate `codec:"2,known_certificate"` // set if the operator does not join, because this certificate shows that the work is done
 	Unknown codec.Unknown
 }
 
@@ -72,14 +73,15 @@ type Choice struct {
 	Unknown codec.Unknown
 }
 
-// Receipt says that a member's share is on disk.
+// Receipt is a member's signature on a sharing, which says that the member's share is on disk.
 type Receipt struct {
 	Sharing   manifest.Sharing   `codec:"1,record"`
 	Signature manifest.Signature `codec:"2,signature"`
 	Unknown   codec.Unknown
 }
 
-// HandoverRequest asks a former member to stop, at the ceiling or as soon after as it can, in favour of a record.
+// HandoverRequest asks a former member to stop signing in favour of a pending reshare. The member stops at SigningLimit,
+// or as soon after as it can.
 type HandoverRequest struct {
 	manifest.PendingReshare `codec:"1,pending_reshare"`
 	SigningLimit            duty.Watermark `codec:"2,signing_limit"`
@@ -88,8 +90,8 @@ type HandoverRequest struct {
 
 // Committed says that a certificate is on disk.
 type Committed struct {
-	Holds   bool   `codec:"1,holds_share"`     // and so is a share that goes with it
-	Deposit []byte `codec:"2,deposit_partial"` // its partial signature, once every member has signed for a share
+	Holds   bool   `codec:"1,holds_share"`     // the member's share of that certificate is on disk too
+	Deposit []byte `codec:"2,deposit_partial"` // its partial signature on the deposit, if every member has signed a receipt
 	Unknown codec.Unknown
 }
 
@@ -99,19 +101,19 @@ const PageSize = 128
 // Page lists some of the pool's validators of which an operator holds a share.
 type Page struct {
 	Pages   int       `codec:"1,pages"`
-	Keys    []Inquiry `codec:"2,keys"` // with no generations if the share is only pending
+	Keys    []Inquiry `codec:"2,keys"` // Generations is zero if the share is only pending
 	Unknown codec.Unknown
 }
 
-// Inquiry names a validator, and how far the speaker knows it.
+// Inquiry names a validator, and says how much the sender knows of it.
 type Inquiry struct {
 	PublicKey   tbls.PublicKey `codec:"1,pubkey"`
-	Generations uint32         `codec:"2,generations"` // how many it knows of
-	Dealt       uint64         `codec:"3,dealing"`     // in a Page: which dealing of the last
+	Generations uint32         `codec:"2,generations"` // the newest generation that the sender knows, plus one
+	Dealt       uint64         `codec:"3,dealing"`     // in a Page: Sharing.Dealt of that generation
 	Unknown     codec.Unknown
 }
 
-// Listed returns what a member that holds a record's share has in its Page.
+// Listed returns the line in a Page for a member's share of this sharing.
 func Listed(r *manifest.Sharing) Inquiry {
 	return Inquiry{PublicKey: r.PublicKey, Generations: r.Generation + 1, Dealt: r.Dealt()}
 }
@@ -119,22 +121,22 @@ func Listed(r *manifest.Sharing) Inquiry {
 // Holding is what an operator has of a validator.
 type Holding struct {
 	Generations          []uint32 `codec:"1,generations"`                // of its shares
-	Pending              []uint32 `codec:"2,pending_generations"`        // of those whose certificate it lacks
-	DoppelgangerChecking bool     `codec:"3,doppelganger_check_running"` // it does not sign yet, since the key may run elsewhere
-	DoppelgangerDetected bool     `codec:"4,doppelganger_found"`         // it does not sign, since the key did
+	Pending              []uint32 `codec:"2,pending_generations"`        // of its pending shares
+	DoppelgangerChecking bool     `codec:"3,doppelganger_check_running"` // the doppelganger check is still running, so the operator does not sign yet
+	DoppelgangerDetected bool     `codec:"4,doppelganger_found"`         // the key has signed elsewhere, so the operator refuses to sign
 
-	// What the pool may have forgotten.
+	// What the pool's registry may have lost: a newer certificate, and the pending reshare that the operator has handed over to.
 	Newer          *manifest.Certificate    `codec:"5,newer_certificate"`
 	PendingReshare *manifest.PendingReshare `codec:"6,pending_reshare"`
 	Unknown        codec.Unknown
 }
 
-// PeerStats is how another member has done of late, in this pool's attestations. Nothing proves it.
+// PeerStats is an operator's account of how another member has done in this pool's recent attestations. It comes with no proof.
 type PeerStats struct {
 	Duties  uint32 `codec:"1,duties"`
 	Absent  uint32 `codec:"2,absent"`
 	Late    uint32 `codec:"3,late"`
-	Lies    uint32 `codec:"4,faults"`
+	Faults  uint32 `codec:"4,faults"`
 	Unknown codec.Unknown
 }
 
@@ -147,5 +149,5 @@ type ExitOrder struct {
 	Unknown    codec.Unknown
 }
 
-// ExitPartial is a member's part of its signature.
+// ExitPartial is a member's partial signature on an exit.
 type ExitPartial []byte

@@ -17,22 +17,22 @@ import (
 
 // The statements that are signed about a validator.
 var (
-	recordFormat          = codec.Define[Sharing]("validator record", 1)
+	sharingFormat         = codec.Define[Sharing]("validator record", 1)
 	pendingReshareFormat  = codec.Define[PendingReshare]("pending reshare", 1)
 	handoverFormat        = codec.Define[handoverStatement]("handover", 1)
 	certificateFormat     = codec.Define[Certificate]("certificate", 1)
 	importWatermarkFormat = codec.Define[importWatermark]("import low watermark", 1)
 )
 
-// handoverStatement binds a former member's promise to the record of the next generation.
+// handoverStatement binds a former member's handover to the sharing of the next generation.
 type handoverStatement struct {
-	Successor Digest   `codec:"1,record_digest"`
-	Promise   Handover `codec:"2,promise"`
+	Sharing Digest   `codec:"1,record_digest"`
+	Promise Handover `codec:"2,promise"`
 }
 
-// importWatermark is the choice that the owner of an imported key proves.
+// importWatermark is the statement by which the owner of an imported key chooses its low watermark.
 type importWatermark struct {
-	Record       Digest         `codec:"1,record_digest"`
+	Sharing      Digest         `codec:"1,record_digest"`
 	LowWatermark duty.Watermark `codec:"2,low_watermark"`
 }
 
@@ -84,7 +84,7 @@ func (c Committee) Check() error {
 	return nil
 }
 
-// Sharing is the outcome of one ceremony for one validator. A member signs it only once its share is on disk.
+// Sharing is the public outcome of one session. A member signs a sharing only once its own share is on disk.
 type Sharing struct {
 	ValidatorParameters `codec:"1,parameters"`
 	Ticket              Digest           `codec:"2,ticket"` // the same in every attempt to make this validator, so that only one counts
@@ -92,45 +92,47 @@ type Sharing struct {
 	Generation          uint32           `codec:"4,generation"` // how often it has been reshared
 	Members             Committee        `codec:"5,members"`
 	Shares              []tbls.PublicKey `codec:"6,share_pubkeys"`
-	Former              Committee        `codec:"7,former_members"` // of the generation before
-	Transcript          Digest           `codec:"8,transcript"`     // of all that the dealers broadcast
+	Former              Committee        `codec:"7,former_members"` // the members of the generation before
+	Transcript          Digest           `codec:"8,transcript"`     // the digest of the dealings that made the shares
 	Unknown             codec.Unknown
 }
 
 // Digest is what a member's receipt signs.
-func (r *Sharing) Digest() Digest { return Hash(recordFormat, *r) }
+func (s *Sharing) Digest() Digest { return Hash(sharingFormat, *s) }
 
-// Dealt tells apart two dealings of one key and generation, of which an import can have several.
-func (r *Sharing) Dealt() uint64 { return binary.BigEndian.Uint64(r.Transcript[:]) }
+// Dealt returns a number that tells apart two sharings of the same key and generation. A key that is imported again has several.
+func (s *Sharing) Dealt() uint64 { return binary.BigEndian.Uint64(s.Transcript[:]) }
 
-// Deposit returns what the validator signs to be let in, unless it was imported.
-func (r *Sharing) Deposit() deposit.Message {
-	return deposit.Message{PublicKey: r.PublicKey, Credentials: r.Credentials, Gwei: r.Gwei}
+// Deposit returns the validator's deposit message. An imported validator has none.
+func (s *Sharing) Deposit() deposit.Message {
+	return deposit.Message{PublicKey: s.PublicKey, Credentials: s.Credentials, Gwei: s.Gwei}
 }
 
-// CheckReceipts returns why too few members vouch for the record: all must for a new key, and a threshold for a resharing.
-func (r *Sharing) CheckReceipts(receipts []Signature) error {
-	if err := r.Members.Check(); err != nil {
+// CheckReceipts verifies the members' receipts, which are by place. Generation 0 needs one from every member, and a
+// resharing needs a threshold.
+func (s *Sharing) CheckReceipts(receipts []Signature) error {
+	if err := s.Members.Check(); err != nil {
 		return err
 	}
-	if len(r.Shares) != len(r.Members) || len(receipts) != len(r.Members) {
-		return fmt.Errorf("it has %d share keys and %d receipts for %d members", len(r.Shares), len(receipts), len(r.Members))
+	if len(s.Shares) != len(s.Members) || len(receipts) != len(s.Members) {
+		return fmt.Errorf("it has %d share keys and %d receipts for %d members", len(s.Shares), len(receipts), len(s.Members))
 	}
-	digest, missing := r.Digest(), 0
-	for i, m := range r.Members {
+	digest, missing := s.Digest(), 0
+	for i, m := range s.Members {
 		if receipts[i] == (Signature{}) {
 			missing++
 		} else if !m.Identity.Signed(digest, receipts[i]) {
 			return fmt.Errorf("operator %d did not sign this record", m.ID)
 		}
 	}
-	if missing > r.Members.F() || missing > 0 && r.Generation == 0 {
+	if missing > s.Members.F() || missing > 0 && s.Generation == 0 {
 		return fmt.Errorf("%d members have not signed that they hold a share", missing)
 	}
 	return nil
 }
 
-// PendingReshare is a resharing whose members hold their shares, as the guardian has approved it. Former members may release to it.
+// PendingReshare is a sharing of the next generation, with its members' receipts and the guardian's approval. It is not
+// in force until a threshold of the former members has handed over to it.
 type PendingReshare struct {
 	Sharing   Sharing     `codec:"1,record"`
 	Receipts  []Signature `codec:"2,receipts"`
@@ -138,33 +140,34 @@ type PendingReshare struct {
 	Unknown   codec.Unknown
 }
 
-// NewPendingReshare approves a record.
-func NewPendingReshare(r Sharing, receipts []Signature, guardian ed25519.PrivateKey) *PendingReshare {
-	h := &PendingReshare{Sharing: r, Receipts: receipts}
-	h.Signature = Sign(guardian, h.digest())
-	return h
+// NewPendingReshare signs a sharing with the guardian's key.
+func NewPendingReshare(s Sharing, receipts []Signature, guardian ed25519.PrivateKey) *PendingReshare {
+	p := &PendingReshare{Sharing: s, Receipts: receipts}
+	p.Signature = Sign(guardian, p.digest())
+	return p
 }
 
 // digest is what the guardian signs. The receipts are left out: each is a signature itself.
-func (h PendingReshare) digest() Digest {
-	h.Receipts, h.Signature = nil, Signature{}
-	return Hash(pendingReshareFormat, h)
+func (p PendingReshare) digest() Digest {
+	p.Receipts, p.Signature = nil, Signature{}
+	return Hash(pendingReshareFormat, p)
 }
 
-// Verify checks the signatures against the keys that the record itself names.
-func (h *PendingReshare) Verify() error {
-	if !h.Sharing.Guardian.Signed(h.digest(), h.Signature) {
+// Verify checks the signatures against the keys that the sharing itself names.
+func (p *PendingReshare) Verify() error {
+	if !p.Sharing.Guardian.Signed(p.digest(), p.Signature) {
 		return errors.New("the pool's guardian did not approve these members")
 	}
-	return h.Sharing.CheckReceipts(h.Receipts)
+	return p.Sharing.CheckReceipts(p.Receipts)
 }
 
-// Follows reports whether the record is of the next generation after a certificate.
-func (r *Sharing) Follows(c *Certificate) bool {
-	return r.PublicKey == c.PublicKey && r.Generation == c.Generation+1 && r.ValidatorParameters == c.ValidatorParameters && r.Ticket == c.Ticket && slices.Equal(r.Former, c.Members)
+// Follows reports whether the sharing is of the next generation after a certificate.
+func (s *Sharing) Follows(c *Certificate) bool {
+	return s.PublicKey == c.PublicKey && s.Generation == c.Generation+1 && s.ValidatorParameters == c.ValidatorParameters && s.Ticket == c.Ticket && slices.Equal(s.Former, c.Members)
 }
 
-// Handover is a former member's promise to one heir: all that it has signed, or will sign, with its share lies under the ceiling.
+// Handover is a former member's promise, in favour of one pending reshare: all that the member has signed, or will sign,
+// with its old share lies under SigningLimit.
 type Handover struct {
 	From         cluster.OperatorID `codec:"1,from"`
 	SigningLimit duty.Watermark     `codec:"2,signing_limit"`
@@ -172,13 +175,14 @@ type Handover struct {
 	Unknown      codec.Unknown
 }
 
-// Digest is what a release to the record with this digest signs.
-func (r Handover) Digest(successor Digest) Digest {
-	r.Signature = Signature{}
-	return Hash(handoverFormat, handoverStatement{successor, r})
+// Digest is what the former member signs to hand over to the sharing with this digest.
+func (h Handover) Digest(sharing Digest) Digest {
+	h.Signature = Signature{}
+	return Hash(handoverFormat, handoverStatement{sharing, h})
 }
 
-// Certificate puts a record in force.
+// Certificate is the pool's signed statement that a sharing is in force. After a resharing, it includes the former
+// members' handovers.
 type Certificate struct {
 	Sharing   `codec:"1,record"`
 	Receipts  []Signature `codec:"2,receipts"` // by place
@@ -187,28 +191,29 @@ type Certificate struct {
 	LowWatermark      duty.Watermark `codec:"4,low_watermark"`
 	Signature         Signature      `codec:"5,signature"`
 	GuardianSignature Signature      `codec:"6,guardian_signature"` // for a resharing
-	// Owner shows, for an import, that whoever has the whole key chose the floor. A thief of the pool key could lower it, or raise it out of reach.
+	// Owner proves, for an import, that the holder of the whole key chose LowWatermark. Without that proof, a thief of
+	// the pool key could lower the watermark, or raise it out of reach.
 	Owner   tbls.Proof `codec:"7,owner_proof"`
 	Unknown codec.Unknown
 }
 
-// FullyHeld reports whether every member has signed for its share.
+// FullyHeld reports whether every member has signed a receipt.
 func (c *Certificate) FullyHeld() bool { return !slices.Contains(c.Receipts, Signature{}) }
 
-// owned is what an import's owner proves.
-func (c *Certificate) owned() []byte {
+// ownerStatement is the context of the Owner proof.
+func (c *Certificate) ownerStatement() []byte {
 	digest := Hash(importWatermarkFormat, importWatermark{c.Digest(), c.LowWatermark})
 	return digest[:]
 }
 
-// SetLowWatermark gives an import its floor, which is then to be sealed.
+// SetLowWatermark gives an import its low watermark and the Owner proof. Call Sign afterwards.
 func (c *Certificate) SetLowWatermark(watermark duty.Watermark, whole *tbls.SecretKey) (err error) {
 	c.LowWatermark = watermark
-	c.Owner, err = whole.Prove(c.owned(), rand.Reader)
+	c.Owner, err = whole.Prove(c.ownerStatement(), rand.Reader)
 	return err
 }
 
-// Validator returns the certified term as a cluster lists it, with no ceiling.
+// Validator returns the certified generation as package cluster needs it, with no signing limit.
 func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	return cluster.Validator{
 		Pool:             c.Pool,
@@ -217,33 +222,33 @@ func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	}
 }
 
-func (c Certificate) sealed() Digest {
+func (c Certificate) signedDigest() Digest {
 	c.Signature, c.GuardianSignature, c.Owner = Signature{}, Signature{}, tbls.Proof{}
 	return Hash(certificateFormat, c)
 }
 
-// Seal signs for the pool. Only a resharing needs the guardian.
-func (c *Certificate) Seal(key, guardian ed25519.PrivateKey) {
-	c.Signature = Sign(key, c.sealed())
+// Sign adds the pool's signature. A resharing also gets the guardian's.
+func (c *Certificate) Sign(key, guardian ed25519.PrivateKey) {
+	c.Signature = Sign(key, c.signedDigest())
 	if c.Generation > 0 {
-		c.GuardianSignature = Sign(guardian, c.sealed())
+		c.GuardianSignature = Sign(guardian, c.signedDigest())
 	}
 }
 
 // Verify checks every signature against the keys that the certificate itself names. It does not check the share keys.
 func (c *Certificate) Verify() error {
-	sealed := c.sealed()
-	if !c.Pool.Signed(sealed, c.Signature) {
+	digest := c.signedDigest()
+	if !c.Pool.Signed(digest, c.Signature) {
 		return errors.New("the pool did not sign its certificate")
 	}
 	switch err := c.CheckReceipts(c.Receipts); {
 	case err != nil:
 		return err
-	case c.Generation > 0 && !c.Guardian.Signed(sealed, c.GuardianSignature):
+	case c.Generation > 0 && !c.Guardian.Signed(digest, c.GuardianSignature):
 		return errors.New("the pool's guardian did not sign its resharing")
 	case c.Generation > 0:
 		return c.checkHandovers()
-	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.owned()):
+	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.ownerStatement()):
 		return errors.New("the key's owner did not choose its floor")
 	case !c.Imported() && c.LowWatermark != duty.Watermark{}:
 		return errors.New("a new key has no floor")
@@ -256,25 +261,26 @@ func (c *Certificate) Succeeds(earlier *Certificate) bool {
 	return c.PublicKey == earlier.PublicKey && c.ValidatorParameters == earlier.ValidatorParameters && c.Ticket == earlier.Ticket && c.Generation > earlier.Generation && c.Verify() == nil
 }
 
-// checkHandovers makes sure that every signature of the former members lies under the floor:
-// its signers and those who released are both a threshold, so they have an honest member in common.
+// checkHandovers makes sure that all signatures of the former committee lie under the low watermark. A signature needs a
+// threshold of members, and a threshold has handed over. The two sets have an honest member in common, and that member
+// keeps to its signing limit.
 func (c *Certificate) checkHandovers() error {
 	if err := c.Former.Check(); err != nil {
 		return err
 	}
-	digest, released := c.Digest(), map[cluster.OperatorID]bool{}
-	for _, r := range c.Handovers {
-		place := c.Former.Place(r.From)
-		if place < 0 || !c.Former[place].Identity.Signed(r.Digest(digest), r.Signature) {
-			return fmt.Errorf("operator %d did not release it to these members", r.From)
+	digest, handedOver := c.Digest(), map[cluster.OperatorID]bool{}
+	for _, h := range c.Handovers {
+		place := c.Former.Place(h.From)
+		if place < 0 || !c.Former[place].Identity.Signed(h.Digest(digest), h.Signature) {
+			return fmt.Errorf("operator %d did not release it to these members", h.From)
 		}
-		if !c.LowWatermark.Covers(r.SigningLimit) {
-			return fmt.Errorf("its floor lies under what operator %d may still sign", r.From)
+		if !c.LowWatermark.Covers(h.SigningLimit) {
+			return fmt.Errorf("its floor lies under what operator %d may still sign", h.From)
 		}
-		released[r.From] = true
+		handedOver[h.From] = true
 	}
-	if len(released) < c.Former.Threshold() {
-		return fmt.Errorf("only %d of its %d former members released it", len(released), len(c.Former))
+	if len(handedOver) < c.Former.Threshold() {
+		return fmt.Errorf("only %d of its %d former members released it", len(handedOver), len(c.Former))
 	}
 	return nil
 }

@@ -19,8 +19,8 @@ var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 1)
 type PoolDefinition struct {
 	Name       string       `codec:"1,name"`
 	Network    duty.Network `codec:"2,network"`
-	Key        Key          `codec:"3,pool_key"`     // asks for everything
-	Guardian   Key          `codec:"4,guardian_key"` // is kept apart, and must join in whatever moves a share
+	Key        Key          `codec:"3,pool_key"`     // authenticates all of the pool's requests
+	Guardian   Key          `codec:"4,guardian_key"` // is kept apart, and must also sign for every resharing
 	Withdrawal duty.Address `codec:"5,withdrawal_address"`
 
 	// What a validator gets unless its plan says otherwise.
@@ -32,43 +32,43 @@ type PoolDefinition struct {
 	Unknown           codec.Unknown
 }
 
-// Sign returns the charter with its keys and signatures.
-func (c PoolDefinition) Sign(key, guardian ed25519.PrivateKey) (PoolDefinition, error) {
-	c.Key, c.Guardian = KeyOf(key), KeyOf(guardian)
-	c.Signature, c.GuardianSignature = Sign(key, c.digest()), Sign(guardian, c.digest())
-	return c, c.Verify()
+// Sign returns the definition with its keys and signatures.
+func (d PoolDefinition) Sign(key, guardian ed25519.PrivateKey) (PoolDefinition, error) {
+	d.Key, d.Guardian = KeyOf(key), KeyOf(guardian)
+	d.Signature, d.GuardianSignature = Sign(key, d.digest()), Sign(guardian, d.digest())
+	return d, d.Verify()
 }
 
-func (c PoolDefinition) digest() Digest {
-	c.Signature, c.GuardianSignature = Signature{}, Signature{}
-	return Hash(poolDefinitionFormat, c)
+func (d PoolDefinition) digest() Digest {
+	d.Signature, d.GuardianSignature = Signature{}, Signature{}
+	return Hash(poolDefinitionFormat, d)
 }
 
-// Verify returns why a charter is malformed, or not as its pool signed it.
-func (c PoolDefinition) Verify() error {
+// Verify returns why a definition is malformed, or not as its pool signed it.
+func (d PoolDefinition) Verify() error {
 	switch {
-	case c.Withdrawal == duty.Address{}:
+	case d.Withdrawal == duty.Address{}:
 		return errors.New("the withdrawal address is zero, which would burn the stake")
-	case c.Key == c.Guardian:
+	case d.Key == d.Guardian:
 		return errors.New("the guardian key must differ from the pool key")
-	case !c.Key.Signed(c.digest(), c.Signature) || !c.Guardian.Signed(c.digest(), c.GuardianSignature):
+	case !d.Key.Signed(d.digest(), d.Signature) || !d.Guardian.Signed(d.digest(), d.GuardianSignature):
 		return errors.New("the charter is not as its pool signed it: ask for a new copy")
 	}
-	return errors.Join(checkName("the name", c.Name), c.Allows(c.DefaultParameters()))
+	return errors.Join(checkName("the name", d.Name), d.Allows(d.DefaultParameters()))
 }
 
-// LoadPoolDefinition reads and verifies a charter.
+// LoadPoolDefinition reads and verifies a definition.
 func LoadPoolDefinition(path string) (PoolDefinition, error) {
 	return loadVerified(path, poolDefinitionFormat)
 }
 
-// PeekPoolDefinition reads a charter, and does not verify it.
+// PeekPoolDefinition reads a definition, and does not verify it.
 func PeekPoolDefinition(path string) (*PoolDefinition, error) {
 	return Load(path, poolDefinitionFormat)
 }
 
 // Text returns the text form, which Save writes.
-func (c PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&c) }
+func (d PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&d) }
 
 // ValidatorParameters are what stays the same through a validator's life, whoever holds its shares.
 type ValidatorParameters struct {
@@ -84,29 +84,29 @@ type ValidatorParameters struct {
 	Unknown     codec.Unknown
 }
 
-// Imported reports whether the key was whole once.
-func (t ValidatorParameters) Imported() bool { return t.Gwei == 0 }
+// Imported reports whether the key was imported, and not made by a DKG.
+func (p ValidatorParameters) Imported() bool { return p.Gwei == 0 }
 
-// DefaultParameters returns the usual terms of the pool's validators, with no deposit.
-func (c PoolDefinition) DefaultParameters() ValidatorParameters {
-	return ValidatorParameters{Network: c.Network.GenesisValidatorsRoot, Pool: c.Key, Guardian: c.Guardian, FeeRecipient: c.FeeRecipient, Graffiti: c.Graffiti}
+// DefaultParameters returns the usual parameters of the pool's validators, with no deposit.
+func (d PoolDefinition) DefaultParameters() ValidatorParameters {
+	return ValidatorParameters{Network: d.Network.GenesisValidatorsRoot, Pool: d.Key, Guardian: d.Guardian, FeeRecipient: d.FeeRecipient, Graffiti: d.Graffiti}
 }
 
-// Allows returns why a validator with these terms cannot be the pool's.
-func (c PoolDefinition) Allows(t ValidatorParameters) error {
+// Allows returns why a validator with these parameters cannot be the pool's.
+func (d PoolDefinition) Allows(p ValidatorParameters) error {
 	switch {
-	case t.Network != c.Network.GenesisValidatorsRoot || t.Pool != c.Key || t.Guardian != c.Guardian:
+	case p.Network != d.Network.GenesisValidatorsRoot || p.Pool != d.Key || p.Guardian != d.Guardian:
 		return errors.New("it belongs to another pool or network")
-	case t.FeeRecipient == duty.Address{}:
+	case p.FeeRecipient == duty.Address{}:
 		return errors.New("the fee recipient is zero, which would burn the fees")
-	case len(t.Graffiti) > maxGraffiti || !utf8.ValidString(t.Graffiti):
+	case len(p.Graffiti) > maxGraffiti || !utf8.ValidString(p.Graffiti):
 		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
-	case t.Imported() && t.Credentials != deposit.Credentials{}:
+	case p.Imported() && p.Credentials != deposit.Credentials{}:
 		return errors.New("it has withdrawal credentials but no deposit")
-	case t.Imported():
+	case p.Imported():
 		return nil
-	case t.Credentials.Address() != c.Withdrawal:
-		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's charter", t.Credentials, c.Withdrawal)
+	case p.Credentials.Address() != d.Withdrawal:
+		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's charter", p.Credentials, d.Withdrawal)
 	}
-	return deposit.Message{Credentials: t.Credentials, Gwei: t.Gwei}.Check()
+	return deposit.Message{Credentials: p.Credentials, Gwei: p.Gwei}.Check()
 }

@@ -33,31 +33,31 @@ func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
 	}
 	certificate := func(change func(*Sharing)) (*Certificate, *tbls.SecretKey) {
 		secret := must(tbls.GenerateKey(random))
-		r := Sharing{ValidatorParameters: file.Definition.DefaultParameters(), Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
-		r.ValidatorParameters.Unknown = unknown
+		s := Sharing{ValidatorParameters: file.Definition.DefaultParameters(), Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
+		s.ValidatorParameters.Unknown = unknown
 		for _, share := range must(tbls.Split(secret, 4, 3, random)) {
-			r.Shares = append(r.Shares, share.PublicKey())
+			s.Shares = append(s.Shares, share.PublicKey())
 		}
-		change(&r)
-		c := &Certificate{Sharing: r, LowWatermark: duty.Watermark{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
-		for _, m := range r.Members {
-			c.Receipts = append(c.Receipts, Sign(private(m.ID), r.Digest()))
+		change(&s)
+		c := &Certificate{Sharing: s, LowWatermark: duty.Watermark{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
+		for _, m := range s.Members {
+			c.Receipts = append(c.Receipts, Sign(private(m.ID), s.Digest()))
 		}
 		file.Validators = append(file.Validators, c)
 		return c, secret
 	}
-	reshared, _ := certificate(func(r *Sharing) {
-		r.Generation, r.Former, r.Credentials, r.Gwei = 2, members[:4], deposit.Credentials{0: 1, 12: 1}, 32e9
+	reshared, _ := certificate(func(s *Sharing) {
+		s.Generation, s.Former, s.Credentials, s.Gwei = 2, members[:4], deposit.Credentials{0: 1, 12: 1}, 32e9
 	})
 	for _, m := range reshared.Former {
-		r := Handover{From: m.ID, SigningLimit: duty.Watermark{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
-		r.Signature = Sign(private(m.ID), r.Digest(reshared.Digest()))
-		reshared.Handovers = append(reshared.Handovers, r)
+		h := Handover{From: m.ID, SigningLimit: duty.Watermark{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
+		h.Signature = Sign(private(m.ID), h.Digest(reshared.Digest()))
+		reshared.Handovers = append(reshared.Handovers, h)
 	}
 	imported, whole := certificate(func(*Sharing) {})
-	imported.Owner = must(whole.Prove(imported.owned(), random))
-	reshared.Seal(poolKey, guardianKey)
-	imported.Seal(poolKey, guardianKey)
+	imported.Owner = must(whole.Prove(imported.ownerStatement(), random))
+	reshared.Sign(poolKey, guardianKey)
+	imported.Sign(poolKey, guardianKey)
 	file.Sign(poolKey)
 	reshare := &PendingReshare{Sharing: reshared.Sharing, Receipts: reshared.Receipts, Unknown: unknown}
 	reshare.Signature = Sign(guardianKey, reshare.digest())
@@ -72,7 +72,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 		samples.CheckText(t, clusterFormat, *file).Verify(func() {}),
 		samples.Check(t, certificateFormat, *file.Validators[0]).Verify(),
 		samples.Check(t, pendingReshareFormat, *reshare).Verify(),
-		samples.Check(t, recordFormat, reshare.Sharing).CheckReceipts(reshare.Receipts),
+		samples.Check(t, sharingFormat, reshare.Sharing).CheckReceipts(reshare.Receipts),
 	} {
 		if err != nil {
 			t.Errorf("sample %d: %v", i, err)
@@ -92,7 +92,7 @@ func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
 	}
 }
 
-func TestSignaturesOverUnknownFieldsSurviveThisRelease(t *testing.T) {
+func TestSignaturesOverUnknownFieldsSurviveThisBuild(t *testing.T) {
 	written, reshare := signedSamples(samples.LaterField)
 	stored := samples.Same(t, "cluster-file-of-a-later-release.json", clusterFormat.EncodeText(written))
 	passedOn := must(clusterFormat.Decode(clusterFormat.Encode(must(clusterFormat.DecodeText(stored)))))

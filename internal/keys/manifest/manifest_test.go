@@ -44,12 +44,12 @@ func sample(stage string, change func(*ClusterFile, *Certificate)) *ClusterFile 
 	}
 	before("members")
 	for _, m := range c.Members {
-		r := Handover{From: m.ID, SigningLimit: c.LowWatermark}
-		r.Signature = Sign(private(m.ID), r.Digest(c.Digest()))
-		c.Receipts, c.Handovers = append(c.Receipts, Sign(private(m.ID), c.Digest())), append(c.Handovers, r)
+		h := Handover{From: m.ID, SigningLimit: c.LowWatermark}
+		h.Signature = Sign(private(m.ID), h.Digest(c.Digest()))
+		c.Receipts, c.Handovers = append(c.Receipts, Sign(private(m.ID), c.Digest())), append(c.Handovers, h)
 	}
 	before("seal")
-	c.Seal(poolKey, guardianKey)
+	c.Sign(poolKey, guardianKey)
 	before("file")
 	file.Sign(poolKey)
 	before("nobody")
@@ -72,7 +72,7 @@ func TestVerify(t *testing.T) {
 		{"file", "no card of operator 1", func(f F, _ C) { f.Operators = f.Operators[1:] }},
 		{"file", "listed twice", func(f F, c C) { f.Validators = append(f.Validators, c) }},
 		{"file", "pool did not sign", func(_ F, c C) { c.LowWatermark.Target++ }},
-		{"file", "guardian did not sign", func(_ F, c C) { c.Seal(poolKey, poolKey) }},
+		{"file", "guardian did not sign", func(_ F, c C) { c.Sign(poolKey, poolKey) }},
 		{"seal", "did not sign this record", func(_ F, c C) { c.FeeRecipient[0]++ }},
 		{"seal", "2 members have not signed", func(_ F, c C) { clear(c.Receipts[2:]) }},
 		{"seal", "only 2 of its 4", func(_ F, c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
@@ -112,7 +112,7 @@ func FuzzCluster(f *testing.F) {
 			_ = file.Verify(func() {})
 			for _, c := range file.Validators {
 				if c != nil {
-					c.Seal(poolKey, guardianKey)
+					c.Sign(poolKey, guardianKey)
 					_ = c.Verify()
 				}
 			}

@@ -44,57 +44,57 @@ type OperatorRecord struct {
 	Unknown   codec.Unknown
 }
 
-// Sign returns the card with its identity and signature. With no id it gets one from the identity.
-func (c OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error) {
-	c.Identity = KeyOf(identity)
-	if c.ID == 0 {
-		c.ID = cluster.OperatorID(max(1, binary.BigEndian.Uint32(c.Identity[:])))
+// Sign returns the record with its identity and signature filled in. A record with no id gets one that is derived from the identity.
+func (r OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error) {
+	r.Identity = KeyOf(identity)
+	if r.ID == 0 {
+		r.ID = cluster.OperatorID(max(1, binary.BigEndian.Uint32(r.Identity[:])))
 	}
-	c.Signature = Sign(identity, c.digest())
-	return c, c.Verify()
+	r.Signature = Sign(identity, r.digest())
+	return r, r.Verify()
 }
 
-func (c OperatorRecord) digest() Digest {
-	c.Signature = Signature{}
-	return Hash(operatorRecordFormat, c)
+func (r OperatorRecord) digest() Digest {
+	r.Signature = Signature{}
+	return Hash(operatorRecordFormat, r)
 }
 
-// Verify returns why a card is malformed, or not as its operator signed it.
-func (c OperatorRecord) Verify() error {
-	err := checkName("the name", c.Name)
-	for key, value := range c.Labels {
+// Verify returns why a record is malformed, or not as its operator signed it.
+func (r OperatorRecord) Verify() error {
+	err := checkName("the name", r.Name)
+	for key, value := range r.Labels {
 		err = errors.Join(err, checkName("the label", key), checkName("the label's value", value))
 	}
-	host, port, _ := net.SplitHostPort(c.Address)
+	host, port, _ := net.SplitHostPort(r.Address)
 	switch {
 	case err != nil:
 		return err
-	case c.ID == 0:
+	case r.ID == 0:
 		return errors.New("the card has no id")
-	case host == "" || port == "" || !plainAddress.MatchString(c.Address):
-		return fmt.Errorf("the address %.70q is not host:port", c.Address)
-	case c.Capacity < 0:
-		return fmt.Errorf("a capacity of %d is below zero", c.Capacity)
-	case len(c.Labels) > maxLabels:
+	case host == "" || port == "" || !plainAddress.MatchString(r.Address):
+		return fmt.Errorf("the address %.70q is not host:port", r.Address)
+	case r.Capacity < 0:
+		return fmt.Errorf("a capacity of %d is below zero", r.Capacity)
+	case len(r.Labels) > maxLabels:
 		return fmt.Errorf("a card has at most %d labels", maxLabels)
-	case !c.Identity.Signed(c.digest(), c.Signature):
-		return fmt.Errorf("the card of %s is not as its operator signed it: ask for a new copy", c.Name)
+	case !r.Identity.Signed(r.digest(), r.Signature):
+		return fmt.Errorf("the card of %s is not as its operator signed it: ask for a new copy", r.Name)
 	}
 	return nil
 }
 
-// Member returns the card's holder as a committee names it.
-func (c OperatorRecord) Member() Member { return Member{c.ID, c.Identity} }
+// Member returns the operator as a committee names it.
+func (r OperatorRecord) Member() Member { return Member{r.ID, r.Identity} }
 
-// Operator returns the card's holder as a cluster lists it.
-func (c OperatorRecord) Operator() cluster.Operator {
-	return cluster.Operator{ID: c.ID, Address: c.Address, Identity: c.Identity[:]}
+// Operator returns the operator as package cluster needs it.
+func (r OperatorRecord) Operator() cluster.Operator {
+	return cluster.Operator{ID: r.ID, Address: r.Address, Identity: r.Identity[:]}
 }
 
-// LoadOperatorRecord reads and verifies a card.
+// LoadOperatorRecord reads and verifies a record.
 func LoadOperatorRecord(path string) (OperatorRecord, error) {
 	return loadVerified(path, operatorRecordFormat)
 }
 
 // Text returns the text form, which Save writes.
-func (c OperatorRecord) Text() []byte { return operatorRecordFormat.EncodeText(&c) }
+func (r OperatorRecord) Text() []byte { return operatorRecordFormat.EncodeText(&r) }

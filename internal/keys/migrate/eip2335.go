@@ -1,4 +1,6 @@
-// Package migrate opens the keystores in which other validator clients keep a whole key.
+// Package migrate has the two formats in which a validator moves between Splitkey and other clients. It opens EIP-2335
+// keystores, which hold a whole key, and it reads and writes EIP-3076 signing histories. Of a history it keeps only each
+// validator's low watermark, like the slashing store. The EIP calls that the minimal strategy.
 package migrate
 
 import (
@@ -72,7 +74,7 @@ func parseKeystore(data []byte) (f keystoreFile, err error) {
 	return f, nil
 }
 
-// DecryptKeystore returns the key in a keystore. A wrong password gives an error that is keystore.ErrPassword.
+// DecryptKeystore returns the key in a keystore. A wrong password gives an error that is vault.ErrPassword.
 func DecryptKeystore(data []byte, password vault.Password) (*tbls.SecretKey, error) {
 	f, err := parseKeystore(data)
 	if err != nil {

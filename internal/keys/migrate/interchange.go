@@ -1,5 +1,3 @@
-// Package migrate reads and writes signing histories in the format of EIP-3076, in which validators move between
-// clients. Like the slashing store it keeps no more than each validator's floor, which the EIP calls the minimal strategy.
 package migrate
 
 import (
@@ -40,7 +38,8 @@ type (
 	}
 )
 
-// ParseInterchange returns, for each validator in a file, the floor that forbids all that could conflict with its history.
+// ParseInterchange returns a low watermark for each validator in a file. The watermark forbids all that could conflict
+// with the validator's history.
 func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.PublicKey]duty.Watermark, error) {
 	var f interchangeFile
 	if err := json.Unmarshal(data, &f); err != nil {
@@ -84,8 +83,8 @@ func (h history) watermark() (watermark duty.Watermark, err error) {
 	return watermark, nil
 }
 
-// MarshalInterchange writes each floor as one block and one attestation, which need never have been signed.
-// They have no signing root, so no client will sign them again.
+// MarshalInterchange writes each low watermark as one block and one attestation, which need never have been signed. They
+// have no signing root, so no client will sign them again.
 func MarshalInterchange(watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root) ([]byte, error) {
 	f := interchangeFile{Data: []history{}}
 	f.Metadata.Version, f.Metadata.Network = interchangeVersion, &genesisValidatorsRoot

@@ -11,32 +11,32 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Contents is one state of the ledger. Only an Update may change it, and only by
-// setting or deleting a map's entry: the slices inside are shared with earlier states.
+// Contents is one state of the share database. Only an Update may change it, and only by setting or deleting a map's
+// entry: the slices inside are shared with earlier states.
 type Contents struct {
 	Identity   ed25519.PrivateKey
 	Record     manifest.OperatorRecord
-	Peers      map[cluster.OperatorID]manifest.OperatorRecord // all that sit, or sat, with us
+	Peers      map[cluster.OperatorID]manifest.OperatorRecord // every operator that is, or was, in a committee with us
 	Validators map[tbls.PublicKey]ValidatorShares
-	Pending    map[manifest.Digest]PendingShare // by the record's digest
+	Pending    map[manifest.Digest]PendingShare // by the sharing's digest
 	Unknown    codec.Unknown                    // of the first record in the vault
 }
 
-// PendingShare is a share that we have signed for, and whose certificate has not come, though it may exist.
+// PendingShare is a share for which we have signed a receipt. Its certificate may exist, but has not reached us.
 type PendingShare struct {
 	manifest.Sharing `codec:"1,record"`
 	Share            *tbls.SecretKey `codec:"2,share"`
-	Attempt          int             `codec:"3,attempt"` // counts those at this validator
+	Attempt          int             `codec:"3,attempt"` // orders the pending shares of one validator
 	Unknown          codec.Unknown
 }
 
 // ValidatorShares is a validator that we serve, or have served.
 type ValidatorShares struct {
-	// Generations are by generation. The last is the newest that we know of; the others stay only until their share is erased.
+	// Generations are oldest first. The last is the newest that we know of. Each of the others stays only until its share is erased.
 	Generations  []CertifiedShare     `codec:"1,generations"`
-	Former       []cluster.OperatorID `codec:"2,former_members"` // all who have left: one may come back from a backup, and must be told
+	Former       []cluster.OperatorID `codec:"2,former_members"` // all members that have left: one may come back from a backup, and must be told of the resharing
 	Index        duty.ValidatorIndex  `codec:"3,validator_index"`
-	Indexed      bool                 `codec:"4,index_known"` // the chain has given it that index
+	Indexed      bool                 `codec:"4,index_known"` // Index is known
 	Doppelganger DoppelgangerCheck    `codec:"5,doppelganger_check"`
 	Unknown      codec.Unknown
 }
@@ -47,16 +47,17 @@ func (v ValidatorShares) Newest() *CertifiedShare { return &v.Generations[len(v.
 // Held reports whether we have a share of it, of any generation.
 func (v ValidatorShares) Held() bool { return v.Generations[0].Share != nil }
 
-// CertifiedShare is one generation of a validator. Its share may sign what Floor admits, if the floor that this leaves is not above Ceiling.
+// CertifiedShare is one generation of a validator: its certificate, and our share if we have one. The share may sign
+// only over the certificate's LowWatermark, and under SigningLimit.
 type CertifiedShare struct {
 	manifest.Certificate `codec:"1,certificate"`
 	Share                *tbls.SecretKey          `codec:"2,share"`           // nil if we have none
-	SigningLimit         *duty.Watermark          `codec:"3,signing_limit"`   // nil until we release it, or hear of its heir's certificate
-	PendingReshare       *manifest.PendingReshare `codec:"4,pending_reshare"` // the one that we released it to
+	SigningLimit         *duty.Watermark          `codec:"3,signing_limit"`   // nil until we hand over, or learn of a later generation's certificate
+	PendingReshare       *manifest.PendingReshare `codec:"4,pending_reshare"` // the one that we have handed over to
 	Unknown              codec.Unknown
 }
 
-// LowerSigningLimit brings the seat's ceiling down to this one. It never goes up: a promise may rest on it.
+// LowerSigningLimit sets the signing limit, but never raises it: we may have promised the old limit in a handover.
 func (s *CertifiedShare) LowerSigningLimit(limit duty.Watermark) {
 	if old := s.SigningLimit; old != nil {
 		limit = limit.Min(*old)
@@ -67,20 +68,21 @@ func (s *CertifiedShare) LowerSigningLimit(limit duty.Watermark) {
 // DoppelgangerCheck keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
 type DoppelgangerCheck struct {
 	State DoppelgangerState `codec:"1,state"`
-	// Epoch is, while Watching, the first epoch that counts; and for LiveElsewhere, the one in which it was seen.
+	// Epoch is the first epoch that counts while the check runs. After a detection, it is the epoch in which the key was live.
 	Epoch duty.Epoch `codec:"2,epoch"`
 }
 
-// DoppelgangerState is how far the watch on a key has come. The vault stores its numbers.
+// DoppelgangerState is how far a key's doppelganger check has come. The vault stores these numbers.
 type DoppelgangerState uint8
 
 const (
-	// DoppelgangerCleared may sign: two whole epochs in a row were quiet, or f+1 members say so, or it came before genesis.
+	// DoppelgangerCleared may sign. Either the key was not imported, or was imported before genesis, or two whole epochs
+	// in a row were quiet, or f+1 members say that they were.
 	DoppelgangerCleared DoppelgangerState = iota
-	// DoppelgangerChecking waits for those two epochs.
+	// DoppelgangerChecking waits for two quiet epochs.
 	DoppelgangerChecking
-	// DoppelgangerDetected is refused until the pool imports it again. Only if it was seen at or after
-	// the seat's first epoch can that have been our own committee, so that f+1 members may still clear it.
+	// DoppelgangerDetected may not sign until the pool imports the key again. There is one exception. A vote in or after
+	// the committee's first epoch may be our own committee's, so f+1 members can still clear the key.
 	DoppelgangerDetected
 )
 
@@ -92,21 +94,21 @@ func (c *Contents) Change(key tbls.PublicKey, change func(*ValidatorShares)) {
 	c.Validators[key] = v
 }
 
-// Outlived reports whether it has a share whose heir has taken over by this epoch.
-func (v ValidatorShares) Outlived(epoch duty.Epoch) bool {
+// HasReplacedShare reports whether we still hold a share whose next generation has begun by this epoch.
+func (v ValidatorShares) HasReplacedShare(epoch duty.Epoch) bool {
 	return len(v.Generations) > 1 && v.Generations[1].LowWatermark.Target <= epoch
 }
 
-// Erase drops every share whose heir has taken over by this epoch.
+// Erase drops every share whose next generation has begun by this epoch.
 func (c *Contents) Erase(epoch duty.Epoch) {
 	for key, v := range c.Validators {
-		for ; v.Outlived(epoch); v = c.Validators[key] {
+		for ; v.HasReplacedShare(epoch); v = c.Validators[key] {
 			c.Change(key, func(v *ValidatorShares) { v.Generations = slices.Delete(v.Generations, 0, 1) })
 		}
 	}
 }
 
-// ForgetIndices reports whether any of the validators had one.
+// ForgetIndices marks these validators' indices as unknown, and reports whether any was known.
 func (c *Contents) ForgetIndices(keys []tbls.PublicKey) (changed bool) {
 	for _, key := range keys {
 		if c.Validators[key].Indexed {

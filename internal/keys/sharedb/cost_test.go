@@ -27,11 +27,11 @@ func BenchmarkLargeVault(b *testing.B) {
 		binary.BigEndian.PutUint32(key[:], uint32(len(c.Validators)))
 	}
 	folder, password := ok(disk.OS(b.TempDir())), vault.PasswordOf("for tests only")
-	l := ok(sharedb.Create(folder, password, vault.Light, c))
+	db := ok(sharedb.Create(folder, password, vault.Light, c))
 	size := len(ok(folder.ReadFile(sharedb.File)))
 	b.Run("save", func(b *testing.B) {
 		for b.Loop() {
-			ok(0, l.Update(func(*sharedb.Contents) bool { return true }))
+			ok(0, db.Update(func(*sharedb.Contents) bool { return true }))
 		}
 		b.ReportMetric(float64(size), "file-bytes")
 	})

@@ -1,5 +1,6 @@
-// Package sharedb is all that an operator must not lose: its identity, its shares, and the certificates that
-// say when each may sign. It lives in one encrypted file, so that every change is atomic and one backup is whole.
+// Package sharedb is the share database, which holds all that an operator must not lose: its identity, its shares, and
+// the certificates that say when each share may sign. It lives in one encrypted file, so that every change is atomic and
+// one backup is whole.
 package sharedb
 
 import (
@@ -24,7 +25,7 @@ const (
 	kind = "operator"
 )
 
-// DB is an unlocked vault. It is safe for concurrent use, by the one process that holds the folder.
+// DB is an unlocked share database. It is safe for concurrent use, by the one process that holds the folder.
 type DB struct {
 	contents atomic.Pointer[Contents]
 	changed  chan struct{}
@@ -44,7 +45,7 @@ func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *C
 	}
 }
 
-// Create writes a new ledger, and never overwrites one.
+// Create writes a new share database, and never overwrites one.
 func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (*DB, error) {
 	b := bytes.NewBuffer(make([]byte, 0, c.size()))
 	if err := c.encode(b); err != nil {
@@ -58,7 +59,7 @@ func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (
 	return newDB(file, c), nil
 }
 
-// Open unlocks a ledger.
+// Open unlocks a share database.
 func Open(fs disk.FS, password vault.Password) (*DB, error) {
 	file, data, err := vault.Open(fs, File, kind, password)
 	if err != nil {
@@ -73,31 +74,31 @@ func Open(fs disk.FS, password vault.Password) (*DB, error) {
 }
 
 func newDB(file *vault.Vault, c *Contents) *DB {
-	l := &DB{file: file, changed: make(chan struct{}, 1)}
-	l.contents.Store(c)
-	return l
+	db := &DB{file: file, changed: make(chan struct{}, 1)}
+	db.contents.Store(c)
+	return db
 }
 
 // Contents returns the latest state that is on disk. It never waits, and the state never changes.
-func (l *DB) Contents() *Contents { return l.contents.Load() }
+func (db *DB) Contents() *Contents { return db.contents.Load() }
 
-// Changed yields, to one listener, after one or more updates.
-func (l *DB) Changed() <-chan struct{} { return l.changed }
+// Changed returns a channel, for one receiver, that is signalled after one or more updates.
+func (db *DB) Changed() <-chan struct{} { return db.changed }
 
-// Update has change work on a copy of the contents. If it reports that it changed anything,
-// the copy is made durable, and only then becomes the ledger's state.
-func (l *DB) Update(change func(*Contents) bool) error {
-	l.updating.Lock()
-	defer l.updating.Unlock()
-	c := *l.Contents()
+// Update calls change on a copy of the contents. If change returns true, the copy is saved, and only then becomes the
+// state that Contents returns.
+func (db *DB) Update(change func(*Contents) bool) error {
+	db.updating.Lock()
+	defer db.updating.Unlock()
+	c := *db.Contents()
 	c.Peers, c.Validators, c.Pending = maps.Clone(c.Peers), maps.Clone(c.Validators), maps.Clone(c.Pending)
 	if !change(&c) {
 		return nil
 	}
-	if err := l.file.SaveFrom(c.size(), c.encode); err != nil {
+	if err := db.file.SaveFrom(c.size(), c.encode); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
-	l.contents.Store(&c)
-	wait.Signal(l.changed)
+	db.contents.Store(&c)
+	wait.Signal(db.changed)
 	return nil
 }

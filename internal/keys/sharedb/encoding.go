@@ -40,8 +40,8 @@ type entry struct {
 
 // size is, as a rule, a little more than encode writes.
 func (c *Contents) size() int {
-	const seatSize, memberSize = 768, 160
-	size := 4096 + seatSize*(len(c.Peers)+len(c.Validators)+len(c.Pending))
+	const entrySize, memberSize = 768, 160
+	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending))
 	for _, members := range c.SharedSeats() {
 		size += memberSize * members
 	}

@@ -27,8 +27,8 @@ func open(t *testing.T, contents []byte) (*DB, *memdisk.Disk, error) {
 	if _, err := vault.Create(fs, File, kind, password, vault.Light, contents); err != nil {
 		t.Fatal(err)
 	}
-	l, err := Open(fs, password)
-	return l, fs, err
+	db, err := Open(fs, password)
+	return db, fs, err
 }
 
 var password = vault.PasswordOf("for tests only")
@@ -83,11 +83,11 @@ func TestSampleRecords(t *testing.T) {
 
 func TestSampleVaultContents(t *testing.T) {
 	want := sampleContents(t)
-	l, _, err := open(t, samples.Same(t, "vault-contents.cborseq", encoded(t, want)))
+	db, _, err := open(t, samples.Same(t, "vault-contents.cborseq", encoded(t, want)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := l.Contents(); !reflect.DeepEqual(got, want) || got.Record.Verify() != nil {
+	if got := db.Contents(); !reflect.DeepEqual(got, want) || got.Record.Verify() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -111,7 +111,7 @@ func TestAVaultWithAVeryLongListOpens(t *testing.T) {
 	}
 }
 
-func TestFieldsOfALaterReleaseSurviveASave(t *testing.T) {
+func TestFieldsOfALaterBuildSurviveASave(t *testing.T) {
 	c, key := sampleContents(t), tbls.PublicKey{1}
 	c.Unknown, c.Record.Unknown = samples.LaterField, samples.LaterField
 	c.Record, _ = c.Record.Sign(c.Identity) // it is verified below
@@ -124,17 +124,17 @@ func TestFieldsOfALaterReleaseSurviveASave(t *testing.T) {
 		c.Change(key, func(v *ValidatorShares) { v.Generations[0].LowerSigningLimit(duty.Watermark{Target: 5}) })
 		return true
 	}
-	l, fs, err := open(t, encoded(t, c))
+	db, fs, err := open(t, encoded(t, c))
 	if err == nil {
-		err = l.Update(change)
+		err = db.Update(change)
 	}
 	if err == nil {
-		l, err = Open(fs, password)
+		db, err = Open(fs, password)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	if change(c); !reflect.DeepEqual(l.Contents(), c) || l.Contents().Record.Verify() != nil {
-		t.Errorf("got %+v, want %+v", l.Contents(), c)
+	if change(c); !reflect.DeepEqual(db.Contents(), c) || db.Contents().Record.Verify() != nil {
+		t.Errorf("got %+v, want %+v", db.Contents(), c)
 	}
 }

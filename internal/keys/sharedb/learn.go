@@ -19,20 +19,21 @@ type Ticket struct {
 	Number manifest.Digest
 }
 
-// TicketOf returns a record's ticket.
+// TicketOf returns a sharing's ticket.
 func TicketOf(r *manifest.Sharing) Ticket { return Ticket{r.Pool, r.Ticket} }
 
-// Certified returns the newest seat of every validator, by its ticket.
+// Certified returns the newest generation of every validator, by its ticket.
 func (c *Contents) Certified() map[Ticket]*CertifiedShare {
-	seats := make(map[Ticket]*CertifiedShare, len(c.Validators))
+	newest := make(map[Ticket]*CertifiedShare, len(c.Validators))
 	for _, v := range c.Validators {
-		seats[TicketOf(&v.Newest().Sharing)] = v.Newest()
+		newest[TicketOf(&v.Newest().Sharing)] = v.Newest()
 	}
-	return seats
+	return newest
 }
 
-// Taken returns the validators that take up our capacity: those of which we hold a share, or have signed for one.
-// Each has its key, unless that may still change.
+// Taken returns the validators that count against our capacity: those of which we hold a share or a pending share. Each
+// ticket maps to the validator's key. The key is zero for an attempt at a new key, since the next attempt would make
+// another.
 func (c *Contents) Taken() map[Ticket]tbls.PublicKey {
 	taken := map[Ticket]tbls.PublicKey{}
 	for _, p := range c.Pending {
@@ -50,8 +51,8 @@ func (c *Contents) Taken() map[Ticket]tbls.PublicKey {
 	return taken
 }
 
-// ForgetStrangers drops the card of each operator that no seat or pending share names, which frees its id.
-func (c *Contents) ForgetStrangers() {
+// ForgetUnusedPeers drops the record of each operator that no validator or pending share names, which frees that operator's id.
+func (c *Contents) ForgetUnusedPeers() {
 	named := map[cluster.OperatorID]bool{}
 	name := func(lists ...[]cluster.OperatorID) {
 		for _, id := range slices.Concat(lists...) {
@@ -70,7 +71,7 @@ func (c *Contents) ForgetStrangers() {
 // ErrUnknown says that we have nothing to do with a validator.
 var ErrUnknown = errors.New("we have no share of it")
 
-// awaits reports whether a certificate settles a pending share, for it or against it.
+// awaits reports whether a certificate decides a pending share: it either certifies that share, or makes it obsolete.
 func (c *Contents) awaits(cert *manifest.Certificate) bool {
 	if _, signed := c.Pending[cert.Digest()]; signed {
 		return true
@@ -83,8 +84,9 @@ func (c *Contents) awaits(cert *manifest.Certificate) bool {
 	return false
 }
 
-// Weigh reports whether a certificate is news to us, or why it is none of ours. It does not check the signatures.
-func (c *Contents) Weigh(cert *manifest.Certificate) (news bool, err error) {
+// IsNews reports whether a certificate would change our state. It fails if the certificate does not concern us, or
+// conflicts with the one that we have. It does not check the signatures.
+func (c *Contents) IsNews(cert *manifest.Certificate) (news bool, err error) {
 	v, known := c.Validators[cert.PublicKey]
 	if !known {
 		if !c.awaits(cert) {
@@ -99,16 +101,17 @@ func (c *Contents) Weigh(cert *manifest.Certificate) (news bool, err error) {
 		return cert.Generation > ours.Generation, nil
 	case cert.Digest() != ours.Digest():
 		return false, errors.New("we have another certificate for this generation")
-	default: // an import may be tried again with a later floor, as long as nothing was signed
+	default: // an import may be certified again with a higher low watermark, as long as we have signed nothing
 		return v.Doppelganger.State != DoppelgangerCleared && cert.LowWatermark != ours.LowWatermark && cert.LowWatermark.Covers(ours.LowWatermark), nil
 	}
 }
 
-// Learn takes in verified certificates, and reports whether any was news.
+// Learn stores verified certificates, and reports whether any was new. A matching pending share becomes the generation's
+// share, and obsolete pending shares are dropped. An imported key begins its doppelganger check here.
 func (c *Contents) Learn(certificates []*manifest.Certificate, beforeGenesis bool) (changed bool) {
 	var added []tbls.PublicKey
 	for _, cert := range certificates {
-		if news, _ := c.Weigh(cert); !news {
+		if news, _ := c.IsNews(cert); !news {
 			continue
 		}
 		if _, known := c.Validators[cert.PublicKey]; !known {
@@ -116,8 +119,8 @@ func (c *Contents) Learn(certificates []*manifest.Certificate, beforeGenesis boo
 		}
 		changed = true
 		c.Change(cert.PublicKey, func(v *ValidatorShares) {
-			v.succeed(CertifiedShare{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
-			fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // it can have run nowhere yet
+			v.addGeneration(CertifiedShare{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
+			fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
 			if cert.Imported() && cert.Generation == 0 && !fromGenesis {
 				v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs}
 			}
@@ -130,22 +133,23 @@ func (c *Contents) Learn(certificates []*manifest.Certificate, beforeGenesis boo
 	})
 	for _, key := range added {
 		if v, kept := c.Validators[key]; kept && !v.Held() {
-			delete(c.Validators, key) // its certificate was of use only to settle a pending share
+			delete(c.Validators, key) // we hold no share: the certificate only made a pending share obsolete
 		}
 	}
 	return changed
 }
 
-// succeed makes heir the newest seat, and ends the older ones where it begins. One of the same generation only brings a later floor.
-func (v *ValidatorShares) succeed(successor CertifiedShare) {
-	if len(v.Generations) > 0 && v.Newest().Generation == successor.Generation {
-		v.Newest().Certificate = successor.Certificate
+// addGeneration makes next the newest generation, and limits each older share to signing under next's low watermark. If
+// next is the same generation as the newest, only the certificate is replaced, which brings a higher low watermark.
+func (v *ValidatorShares) addGeneration(next CertifiedShare) {
+	if len(v.Generations) > 0 && v.Newest().Generation == next.Generation {
+		v.Newest().Certificate = next.Certificate
 		return
 	}
 	for i := range v.Generations {
 		v.Former = append(v.Former, v.Generations[i].Members.IDs()...)
-		v.Generations[i].LowerSigningLimit(successor.LowWatermark)
+		v.Generations[i].LowerSigningLimit(next.LowWatermark)
 	}
-	v.Generations = append(slices.DeleteFunc(v.Generations, func(s CertifiedShare) bool { return s.Share == nil }), successor)
-	v.Former = slices.DeleteFunc(cluster.Union(v.Former, successor.Former.IDs()), successor.Members.Has)
+	v.Generations = append(slices.DeleteFunc(v.Generations, func(s CertifiedShare) bool { return s.Share == nil }), next)
+	v.Former = slices.DeleteFunc(cluster.Union(v.Former, next.Former.IDs()), next.Members.Has)
 }

@@ -11,18 +11,19 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// ValidatorWithLimit returns the seat as a cluster lists it, with the bounds on what its share may sign.
+// ValidatorWithLimit returns the generation as package cluster needs it, with its signing limit.
 func (s *CertifiedShare) ValidatorWithLimit(index duty.ValidatorIndex) cluster.Validator {
-	generation := s.Validator(index)
+	validator := s.Validator(index)
 	if s.SigningLimit != nil {
-		generation.SigningLimit = *s.SigningLimit
-		generation.SigningLimit.Target = max(generation.SigningLimit.Target, 1) // zero would stand for none
+		validator.SigningLimit = *s.SigningLimit
+		validator.SigningLimit.Target = max(validator.SigningLimit.Target, 1) // zero would mean no limit
 	}
-	return generation
+	return validator
 }
 
-// InService returns the terms in which we sign, now or later, and our share in each. It leaves out validators
-// that the chain does not know or that are watched, and also, with an error, any that are malformed.
+// InService returns the generations with which we sign, now or later, and our share of each. It leaves out validators
+// that the chain does not know, or that the doppelganger check has not cleared. It also leaves out malformed ones, and
+// returns an error for those beside the result.
 func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls.SecretKey, error) {
 	operators := []cluster.Operator{c.Record.Operator()}
 	for id, record := range c.Peers {
@@ -30,30 +31,30 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 			operators = append(operators, record.Operator())
 		}
 	}
-	var strange error
-	generations, shares := make([]cluster.Validator, 0, len(c.Validators)), make(map[cluster.GenerationID]*tbls.SecretKey, len(c.Validators))
+	var mismatch error
+	validators, shares := make([]cluster.Validator, 0, len(c.Validators)), make(map[cluster.GenerationID]*tbls.SecretKey, len(c.Validators))
 	for _, v := range c.Validators {
 		for i := range v.Generations {
 			switch s := &v.Generations[i]; {
 			case s.Share == nil || !v.Indexed || v.Doppelganger.State != DoppelgangerCleared:
-			case !s.Members.Has(c.Record.ID) || slices.ContainsFunc(s.Members, c.stranger):
-				strange = fmt.Errorf("validator %d: its members are not the operators whose cards we have", v.Index)
+			case !s.Members.Has(c.Record.ID) || slices.ContainsFunc(s.Members, c.lacksRecord):
+				mismatch = fmt.Errorf("validator %d: its members are not the operators whose cards we have", v.Index)
 			default:
-				generation := s.ValidatorWithLimit(v.Index)
-				generations, shares[generation.GenerationID()] = append(generations, generation), s.Share
+				validator := s.ValidatorWithLimit(v.Index)
+				validators, shares[validator.GenerationID()] = append(validators, validator), s.Share
 			}
 		}
 	}
-	seats, err := cluster.Sift(c.Record.Network, operators, generations)
-	return seats, shares, errors.Join(strange, err)
+	served, err := cluster.Sift(c.Record.Network, operators, validators)
+	return served, shares, errors.Join(mismatch, err)
 }
 
-// stranger reports whether a member is neither us nor a peer whose card we have.
-func (c *Contents) stranger(m manifest.Member) bool {
+// lacksRecord reports whether a member is neither us nor a peer whose record we have.
+func (c *Contents) lacksRecord(m manifest.Member) bool {
 	return m != c.Record.Member() && (m.ID == c.Record.ID || m.Identity != c.Peers[m.ID].Identity)
 }
 
-// SharedSeats counts, for each operator, the shares of ours that it sits with, pending ones too.
+// SharedSeats counts, for each operator, how many of our shares and pending shares have that operator in their committee.
 func (c *Contents) SharedSeats() map[cluster.OperatorID]int {
 	seats := map[cluster.OperatorID]int{}
 	count := func(members manifest.Committee) {
@@ -80,7 +81,7 @@ type Count struct {
 	Undeposited          int `json:"validators_unknown_to_chain"`
 	DoppelgangerChecking int `json:"validators_watched"`
 	DoppelgangerDetected int `json:"validators_live_elsewhere"`
-	HandingOver          int `json:"validators_handing_over"` // a share has a ceiling, and is not yet erased
+	HandingOver          int `json:"validators_handing_over"` // a share has a signing limit, and is not yet erased
 }
 
 // Count counts the validators.

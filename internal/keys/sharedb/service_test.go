@@ -22,26 +22,26 @@ func ok[T any](value T, err error) T {
 	return value
 }
 
-// dealt is operator 1 with validators 0 and 1. Validator 1 has a pending heir in which operator 5 takes the seat of 4.
+// dealt is operator 1 with validators 0 and 1. Validator 1 has a pending reshare in which operator 5 takes the seat of 4.
 func dealt() (*sharedb.Contents, *dealer.Keys, manifest.Sharing) {
 	keys := ok(dealer.Deal(dealer.Order{
 		Addresses: slices.Repeat([]string{"host:1"}, 5), Committees: [][]uint32{{1, 2, 3, 4}, {1, 2, 3, 4}}, Successors: map[int][]uint32{1: {1, 2, 3, 5}},
 	}, rand.Reader))
-	records, successor := ok(keys.Records(2)), keys.Successors[1]
-	c, sharing := keys.ShareDB(1, records), keys.Sharing(&successor, records)
-	c.Peers[5], c.Pending[sharing.Digest()] = records[5], sharedb.PendingShare{Sharing: sharing, Share: keys.Secrets[1].Shares[successor.GenerationID()]}
+	records, next := ok(keys.Records(2)), keys.Successors[1]
+	c, sharing := keys.ShareDB(1, records), keys.Sharing(&next, records)
+	c.Peers[5], c.Pending[sharing.Digest()] = records[5], sharedb.PendingShare{Sharing: sharing, Share: keys.Secrets[1].Shares[next.GenerationID()]}
 	return c, keys, sharing
 }
 
 func TestEachEpochHasOneGenerationInService(t *testing.T) {
-	c, keys, successor := dealt()
+	c, keys, next := dealt()
 	generations := func() (got []int) {
-		seats, shares, err := c.InService()
+		served, shares, err := c.InService()
 		if err != nil {
 			t.Fatal(err)
 		}
 		for epoch := range duty.Epoch(4) {
-			if v := seats.During(1, epoch); v == nil {
+			if v := served.During(1, epoch); v == nil {
 				got = append(got, -1)
 			} else if got = append(got, int(v.Generation)); shares[v.GenerationID()] != keys.Secrets[1].Shares[v.GenerationID()] {
 				t.Errorf("epoch %d has the wrong share", epoch)
@@ -55,10 +55,10 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 	}{
 		{func() {}, []int{0, 0, 0, 0}},
 		{func() {
-			c.Change(successor.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(duty.Watermark{Target: 2}) })
+			c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(duty.Watermark{Target: 2}) })
 		}, []int{0, 0, -1, -1}},
 		{func() {
-			c.Learn([]*manifest.Certificate{{Sharing: successor, LowWatermark: duty.Watermark{Target: 3}}}, false)
+			c.Learn([]*manifest.Certificate{{Sharing: next, LowWatermark: duty.Watermark{Target: 3}}}, false)
 		}, []int{0, 0, -1, 1}},
 		{func() { c.Erase(2) }, []int{0, 0, -1, 1}},
 		{func() { c.Erase(3) }, []int{-1, -1, -1, 1}},
@@ -83,10 +83,10 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 		"an impostor":     {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
 		"a share too few": {func(v *sharedb.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
 	} {
-		c, _, successor := dealt()
-		c.Change(successor.PublicKey, test.spoil)
-		if seats, _, err := c.InService(); seats.During(1, 1) != nil || seats.During(0, 1) == nil || (err != nil) != test.malformed {
-			t.Errorf("%s: %d validators are in service: %v", name, len(seats.Validators()), err)
+		c, _, next := dealt()
+		c.Change(next.PublicKey, test.spoil)
+		if served, _, err := c.InService(); served.During(1, 1) != nil || served.During(0, 1) == nil || (err != nil) != test.malformed {
+			t.Errorf("%s: %d validators are in service: %v", name, len(served.Validators()), err)
 		}
 	}
 }
@@ -99,10 +99,10 @@ func TestPendingSharesCountAsSharedSeats(t *testing.T) {
 }
 
 func TestContentsComeBackFromTheVault(t *testing.T) {
-	c, keys, successor := dealt()
+	c, keys, next := dealt()
 	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *sharedb.ValidatorShares) {
 		v.Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []cluster.OperatorID{9}
-		v.Newest().Receipts, v.Newest().PendingReshare = []manifest.Signature{{}, {1}}, &manifest.PendingReshare{Sharing: successor}
+		v.Newest().Receipts, v.Newest().PendingReshare = []manifest.Signature{{}, {1}}, &manifest.PendingReshare{Sharing: next}
 		v.Newest().LowerSigningLimit(duty.Watermark{Source: 1, Target: 2, Slot: 3})
 	})
 	disk, password := memdisk.New(), vault.PasswordOf("for tests only")

@@ -44,10 +44,10 @@ var tricks = []trick{
 	noLimit, twoFaced, refuse(keyapi.Store.Name), falseShare, refuse(keyapi.Exchange.Name), refuse(keyapi.Commit.Name),
 }
 
-// silences gives, for a way to lie, the step at which the cheat stops answering and keeps the pool waiting.
+// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool waiting.
 var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name, "stall": keyapi.Handover.Name}
 
-// Links wraps an operator's links, so that the operator cheats for as long as how returns any way to lie.
+// Links wraps an operator's links, so that the operator cheats for as long as how returns any Byzantine behaviour.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
 	return func(cfg p2p.Config, handler p2p.Handler) (_ p2p.Links, err error) {
 		c := &cheat{
@@ -81,9 +81,9 @@ type attempt struct {
 
 // Serve implements p2p.ClientHandler.
 func (c *cheat) Serve(conn *tls.Conn, key ed25519.PublicKey) {
-	if talk, err := keyapi.Over(conn); err == nil {
-		talk.Conn = &poolConn{Conn: talk.Conn, cheat: c}
-		_ = c.Attend(talk, manifest.Key(key)) // pools do hang up on a cheat
+	if fromPool, err := keyapi.Over(conn); err == nil {
+		fromPool.Conn = &poolConn{Conn: fromPool.Conn, cheat: c}
+		_ = c.ServePool(fromPool, manifest.Key(key)) // pools do hang up on a cheat
 	}
 }
 

@@ -23,29 +23,29 @@ type poolConn struct {
 	request []byte
 }
 
-func (m *poolConn) Read(b []byte) (int, error) {
-	n, err := m.Conn.Read(b)
-	m.request = append(m.request, b[:n]...)
+func (p *poolConn) Read(b []byte) (int, error) {
+	n, err := p.Conn.Read(b)
+	p.request = append(p.request, b[:n]...)
 	return n, err
 }
 
-func (m *poolConn) Write(b []byte) (int, error) {
-	r, err := keyapi.RequestFormat.Decode(m.request[lengthSize:])
+func (p *poolConn) Write(b []byte) (int, error) {
+	r, err := keyapi.RequestFormat.Decode(p.request[lengthSize:])
 	if err != nil {
 		return 0, err
 	}
-	m.request = nil
-	ways := m.cheat.how()
+	p.request = nil
+	ways := p.cheat.how()
 	if len(ways) == 0 {
-		return m.Conn.Write(b)
+		return p.Conn.Write(b)
 	}
 	if slices.ContainsFunc(ways, func(way string) bool { return silences[way] == r.Step }) {
-		m.cheat.log.Info("cheating", "by", "silence when asked to "+r.Step)
+		p.cheat.log.Info("cheating", "by", "silence when asked to "+r.Step)
 		return len(b), nil
 	}
-	answers, err := m.cheat.bend(*r, b[lengthSize:])
+	answers, err := p.cheat.bend(*r, b[lengthSize:])
 	if err == nil {
-		_, err = m.Conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(answers))), answers...))
+		_, err = p.Conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(answers))), answers...))
 	}
 	return len(b), err
 }
@@ -58,9 +58,9 @@ func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 	case keyapi.Exchange.Name:
 		return bendEach(r, honest, func(a keyapi.Awaited, _ *dkg.DealReview) trick { return c.inSession(a.Session).trick })
 	case keyapi.Justify.Name:
-		return bendEach(r, honest, c.answer)
+		return bendEach(r, honest, c.justify)
 	case keyapi.OpenJustification.Name:
-		return bendEach(r, honest, c.unseal)
+		return bendEach(r, honest, c.openJustification)
 	case keyapi.Store.Name:
 		return bendEach(r, honest, c.store)
 	case keyapi.Handover.Name:
@@ -95,18 +95,18 @@ func bendEach[Q, A any](r keyapi.Request, honest []byte, bend func(Q, *A) trick)
 	return keyapi.ResponseFormat.Encode(response), nil
 }
 
-func (c *cheat) answer(a dkg.Complaint, s *dkg.Justification) trick {
+func (c *cheat) justify(a dkg.Complaint, s *dkg.Justification) trick {
 	r := c.inSession(a.Session)
 	switch r.trick {
 	case withhold:
 		return refuse(keyapi.Justify.Name)
 	case forge:
-		*s, _ = r.double.Justify(a) // the honest part has just answered it
+		*s, _ = r.double.Justify(a) // the honest participant has just answered this complaint
 	}
 	return r.trick
 }
 
-func (c *cheat) unseal(s dkg.Justification, disclosed *[]byte) trick {
+func (c *cheat) openJustification(s dkg.Justification, disclosed *[]byte) trick {
 	t := c.inSession(s.Complaint.Session).trick
 	if t == accuse {
 		*disclosed = s.Complaint.Key

@@ -33,7 +33,7 @@ func createPool(ctx context.Context, job Job, network duty.Network) (_ *coordina
 	if err := writePassword(dir, password); err != nil {
 		return nil, err
 	}
-	definition, err := coordinator.Init(dir, coordinator.Founding{
+	definition, err := coordinator.Init(dir, coordinator.InitOptions{
 		Definition:   manifest.PoolDefinition{Name: "devnet", Network: network, Withdrawal: duty.Address{0xde, 1}, FeeRecipient: duty.Address{0xde, 2}},
 		GuardianFile: filepath.Join(dir, guardianFile),
 		Password:     vault.PasswordOf(password), GuardianPassword: vault.PasswordOf(password), Cost: vault.Light,

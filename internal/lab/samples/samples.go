@@ -23,7 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 )
 
-// LaterField is a field that a later release might add: number 150, with the text "later".
+// LaterField is a field that a later build might add: number 150, with the text "later".
 const LaterField codec.Unknown = "\x18\x96\x65later"
 
 // Name returns the file name of a format's sample, less its extension.

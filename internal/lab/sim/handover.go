@@ -172,7 +172,7 @@ func (p *process) learn() {
 func (p *process) erase() {
 	epoch := p.chain.EpochOf(min(p.ownSlot(), p.trueSlot()))
 	for _, v := range p.volume.vault.Validators {
-		if v.Outlived(epoch) {
+		if v.HasReplacedShare(epoch) {
 			p.update(func(vault *sharedb.Contents) { vault.Erase(epoch) })
 			return
 		}

@@ -13,14 +13,16 @@ import (
 )
 
 const (
-	// connectionTimeout is how long a pool may stay silent, while it waits for its slowest operator.
+	// connectionTimeout is how long a pool may stay silent on a connection. A pool is silent while it waits for its
+	// slowest operator.
 	connectionTimeout = 30 * time.Minute
-	mostConnections   = 4 // of one pool at a time
+	mostConnections   = 4 // open at once, for each pool
 )
 
 var errNoGuardian = errors.New("moving a share takes the pool's guardian key as well")
 
-// poolConnection is one connection from a pool.
+// poolConnection is one connection from a pool, with the sessions that the pool has opened on it. Each step of package
+// keyapi is a method.
 type poolConnection struct {
 	*Manager
 	conn     *keyapi.Conn
@@ -29,98 +31,100 @@ type poolConnection struct {
 	greeted  bool
 	guardian bool // the pool's guardian has signed for this connection
 
-	met    map[cluster.OperatorID]manifest.OperatorRecord // other visits read it, under the desk's lock
-	leaves []func()                                       // they end the links to those
-	open   map[manifest.Digest]*participant
+	met     map[cluster.OperatorID]manifest.OperatorRecord // the records from the Meet step; other connections read them, under Manager.mu
+	unlinks []func()                                       // each ends the links that one Meet step made
+	open    map[manifest.Digest]*participant
 }
 
-// Attend answers a pool, which has proved that it holds this key, until it hangs up or we cease to serve it.
-func (d *Manager) Attend(conn *keyapi.Conn, pool manifest.Key) error {
-	v := &poolConnection{Manager: d, conn: conn, key: pool, met: map[cluster.OperatorID]manifest.OperatorRecord{}, open: map[manifest.Digest]*participant{}}
-	v.begin()
-	defer v.end()
+// ServePool answers a pool's requests until the pool hangs up, or the operator stops serving that pool. The caller has
+// checked that the other end holds the pool's key.
+func (m *Manager) ServePool(conn *keyapi.Conn, pool manifest.Key) error {
+	pc := &poolConnection{Manager: m, conn: conn, key: pool, met: map[cluster.OperatorID]manifest.OperatorRecord{}, open: map[manifest.Digest]*participant{}}
+	pc.begin()
+	defer pc.end()
 	for {
 		r, err := conn.Next(connectionTimeout)
 		if err != nil {
 			return err
 		}
-		definition, served := d.definition(pool)
-		if !served || v.greeted && definition.Guardian != v.pool.Guardian {
+		definition, served := m.definition(pool)
+		if !served || pc.greeted && definition.Guardian != pc.pool.Guardian {
 			return errors.New("we do not serve it")
 		}
-		v.pool = definition
-		if err := v.serve(r); err != nil {
+		pc.pool = definition
+		if err := pc.serve(r); err != nil {
 			return err
 		}
 	}
 }
 
-// begin hangs up on the pool's oldest visits if it has too many: they may be of a machine that has died.
-func (v *poolConnection) begin() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.connections = append(v.connections, v)
-	same := slices.DeleteFunc(slices.Clone(v.connections), func(other *poolConnection) bool { return other.key != v.key })
+// begin registers the connection. If the pool now has too many, begin closes the oldest, which may come from a machine
+// that has died.
+func (pc *poolConnection) begin() {
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	pc.connections = append(pc.connections, pc)
+	same := slices.DeleteFunc(slices.Clone(pc.connections), func(other *poolConnection) bool { return other.key != pc.key })
 	for _, old := range same[:max(0, len(same)-mostConnections)] {
 		go func() { _ = old.conn.Close() }()
 	}
 }
 
-func (v *poolConnection) end() {
-	v.mu.Lock()
-	for name := range v.open {
-		delete(v.participants, name)
+func (pc *poolConnection) end() {
+	pc.mu.Lock()
+	for name := range pc.open {
+		delete(pc.participants, name)
 	}
-	v.mu.Unlock()
-	for _, leave := range v.leaves {
-		leave()
+	pc.mu.Unlock()
+	for _, unlink := range pc.unlinks {
+		unlink()
 	}
-	// Only now may another visit give these ids to others.
-	v.mu.Lock()
-	v.connections = slices.DeleteFunc(v.connections, func(other *poolConnection) bool { return other == v })
-	v.mu.Unlock()
+	// The links are gone, so another connection may now use these operator ids for other identities.
+	pc.mu.Lock()
+	pc.connections = slices.DeleteFunc(pc.connections, func(other *poolConnection) bool { return other == pc })
+	pc.mu.Unlock()
 }
 
-func (v *poolConnection) serve(r keyapi.Request) error {
+func (pc *poolConnection) serve(r keyapi.Request) error {
 	if r.Step == keyapi.Greet.Name {
-		return keyapi.Greet.Serve(v.conn, r, inTurn(v.greet))
+		return keyapi.Greet.Serve(pc.conn, r, inTurn(pc.greet))
 	}
-	if !v.greeted {
+	if !pc.greeted {
 		return errors.New("it did not greet us")
 	}
 	switch r.Step {
 	case keyapi.Meet.Name:
-		return keyapi.Meet.Serve(v.conn, r, v.meet)
+		return keyapi.Meet.Serve(pc.conn, r, pc.meet)
 	case keyapi.Open.Name:
-		return keyapi.Open.Serve(v.conn, r, v.openSessions)
+		return keyapi.Open.Serve(pc.conn, r, pc.openSessions)
 	case keyapi.Exchange.Name:
-		return keyapi.Exchange.Serve(v.conn, r, v.exchange(min(r.Wait, connectionTimeout/2)))
+		return keyapi.Exchange.Serve(pc.conn, r, pc.exchange(min(r.Wait, connectionTimeout/2)))
 	case keyapi.Justify.Name:
-		return keyapi.Justify.Serve(v.conn, r, inTurn(v.answer))
+		return keyapi.Justify.Serve(pc.conn, r, inTurn(pc.justify))
 	case keyapi.OpenJustification.Name:
-		return keyapi.OpenJustification.Serve(v.conn, r, inTurn(v.unseal))
+		return keyapi.OpenJustification.Serve(pc.conn, r, inTurn(pc.openJustification))
 	case keyapi.Store.Name:
-		return keyapi.Store.Serve(v.conn, r, v.store)
+		return keyapi.Store.Serve(pc.conn, r, pc.store)
 	case keyapi.Handover.Name:
-		return keyapi.Handover.Serve(v.conn, r, v.handOver)
+		return keyapi.Handover.Serve(pc.conn, r, pc.handOver)
 	case keyapi.Commit.Name:
-		return keyapi.Commit.Serve(v.conn, r, v.commit)
+		return keyapi.Commit.Serve(pc.conn, r, pc.commit)
 	case keyapi.List.Name:
-		return keyapi.List.Serve(v.conn, r, v.list)
+		return keyapi.List.Serve(pc.conn, r, pc.list)
 	case keyapi.Survey.Name:
-		return keyapi.Survey.Serve(v.conn, r, v.survey)
+		return keyapi.Survey.Serve(pc.conn, r, pc.survey)
 	case keyapi.ListPeerStats.Name:
-		seen := v.Host.PeerStats(v.pool.Key)
-		return keyapi.ListPeerStats.Serve(v.conn, r, inTurn(func(of cluster.OperatorID) (keyapi.PeerStats, error) { return seen[of], nil }))
+		seen := pc.Host.PeerStats(pc.pool.Key)
+		return keyapi.ListPeerStats.Serve(pc.conn, r, inTurn(func(of cluster.OperatorID) (keyapi.PeerStats, error) { return seen[of], nil }))
 	case keyapi.Exit.Name:
-		return keyapi.Exit.Serve(v.conn, r, v.exit)
+		return keyapi.Exit.Serve(pc.conn, r, pc.exit)
 	case keyapi.Discard.Name:
-		return keyapi.Discard.Serve(v.conn, r, v.discard)
+		return keyapi.Discard.Serve(pc.conn, r, pc.discard)
 	}
 	return fmt.Errorf("it asked for the unknown step %.40q", r.Step)
 }
 
-// inTurn answers questions one after another.
+// inTurn makes a handler for a whole request from a handler for one question. The questions are answered one after another.
 func inTurn[Q, A any](answer func(Q) (A, error)) func([]Q) ([]A, []error) {
 	return func(questions []Q) ([]A, []error) {
 		answers, refusals := make([]A, len(questions)), make([]error, len(questions))
@@ -131,21 +135,22 @@ func inTurn[Q, A any](answer func(Q) (A, error)) func([]Q) ([]A, []error) {
 	}
 }
 
-// durably has change act, in one update of the ledger, on each question that is not refused yet. If the update fails, all are.
-func (v *poolConnection) durably(refusals []error, change func(c *sharedb.Contents, i int) error) {
-	refuseAll(refusals, v.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
+// updateEach calls change for each question that is not refused yet, all in one update of the share database. An error
+// from change refuses that question. If the update cannot be saved, every question is refused.
+func (pc *poolConnection) updateEach(refusals []error, change func(c *sharedb.Contents, i int) error) {
+	refuseAll(refusals, pc.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
 		for i := range refusals {
 			if refusals[i] == nil {
 				refusals[i] = change(c, i)
 				changed = changed || refusals[i] == nil
 			}
 		}
-		c.ForgetStrangers()
+		c.ForgetUnusedPeers()
 		return changed
 	}))
 }
 
-// refuseAll gives err, which may be nil, to each question that is not refused yet.
+// refuseAll refuses with err every question that is not refused yet. A nil err changes nothing.
 func refuseAll(refusals []error, err error) {
 	for i := range refusals {
 		if refusals[i] == nil {
@@ -154,26 +159,27 @@ func refuseAll(refusals []error, err error) {
 	}
 }
 
-func (v *poolConnection) greet(g keyapi.Greeting) (none keyapi.None, _ error) {
+func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.None, _ error) {
 	if g.Version != keyapi.Version {
 		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", keyapi.Version, g.Version)
 	}
-	v.greeted, v.guardian = true, v.pool.Guardian.Signed(v.conn.Binding, g.Guardian)
+	pc.greeted, pc.guardian = true, pc.pool.Guardian.Signed(pc.conn.Binding, g.Guardian)
 	return none, nil
 }
 
-// meet links to the operators that the pool's items will name.
-func (v *poolConnection) meet(records []manifest.OperatorRecord) ([]keyapi.None, []error) {
-	nones, refusals := inParallel(v.Manager, records, func(record manifest.OperatorRecord) (none keyapi.None, _ error) {
-		if record.Network != v.self.Network {
+// meet serves the Meet step: it checks the records of the operators that the pool's sessions will name, and links to
+// those operators.
+func (pc *poolConnection) meet(records []manifest.OperatorRecord) ([]keyapi.None, []error) {
+	nones, refusals := inParallel(pc.Manager, records, func(record manifest.OperatorRecord) (none keyapi.None, _ error) {
+		if record.Network != pc.self.Network {
 			return none, errors.New("that operator is on another network")
 		}
 		return none, record.Verify()
 	})
-	admitted := v.introduce(records, refusals)
-	v.leaves = append(v.leaves, v.Host.Meet(admitted))
-	// A newer card of a peer that we keep tells us where it has moved.
-	refuseAll(refusals, v.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
+	admitted := pc.admitRecords(records, refusals)
+	pc.unlinks = append(pc.unlinks, pc.Host.Meet(admitted))
+	// A known peer may have moved, so a record with a higher sequence number replaces the stored one.
+	refuseAll(refusals, pc.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
 		for _, record := range admitted {
 			if old, kept := c.Peers[record.ID]; kept && record.Sequence > old.Sequence {
 				c.Peers[record.ID], changed = record, true
@@ -184,21 +190,22 @@ func (v *poolConnection) meet(records []manifest.OperatorRecord) ([]keyapi.None,
 	return nones, refusals
 }
 
-// introduce refuses a card whose id or identity means someone else to us. Links go by id, so a deal would reach the wrong party.
-func (v *poolConnection) introduce(records []manifest.OperatorRecord, refusals []error) (admitted []manifest.OperatorRecord) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+// admitRecords returns the records that we may link to. It refuses a record whose id or identity we know as another
+// operator's. Links are addressed by id, so such a record could send a deal to the wrong party.
+func (pc *poolConnection) admitRecords(records []manifest.OperatorRecord, refusals []error) (admitted []manifest.OperatorRecord) {
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
 	byID, identities := map[cluster.OperatorID]manifest.OperatorRecord{}, map[manifest.Key]bool{}
 	know := func(record manifest.OperatorRecord) {
 		if known, ok := byID[record.ID]; !ok || record.Sequence > known.Sequence {
 			byID[record.ID], identities[record.Identity] = record, true
 		}
 	}
-	know(v.self)
-	for _, record := range v.ShareDB.Contents().Peers {
+	know(pc.self)
+	for _, record := range pc.ShareDB.Contents().Peers {
 		know(record)
 	}
-	for _, other := range v.connections {
+	for _, other := range pc.connections {
 		for _, record := range other.met {
 			know(record)
 		}
@@ -206,14 +213,14 @@ func (v *poolConnection) introduce(records []manifest.OperatorRecord, refusals [
 	for i, record := range records {
 		known, idTaken := byID[record.ID]
 		switch {
-		case refusals[i] != nil || record.Member() == v.self.Member():
-		case len(v.met) >= keyapi.MaxQuestions:
+		case refusals[i] != nil || record.Member() == pc.self.Member():
+		case len(pc.met) >= keyapi.MaxQuestions:
 			refusals[i] = errors.New("too many cards")
 		case (idTaken || identities[record.Identity]) && known.Member() != record.Member():
 			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", record.Name)
 		default:
 			know(record)
-			v.met[record.ID], admitted = byID[record.ID], append(admitted, byID[record.ID])
+			pc.met[record.ID], admitted = byID[record.ID], append(admitted, byID[record.ID])
 		}
 	}
 	return admitted

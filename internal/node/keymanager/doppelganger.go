@@ -8,29 +8,30 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// observation is what this process has seen of a watched key. It is not saved: a restart begins it anew.
+// observation is what this process has seen of one key during its doppelganger check. An epoch is quiet if the chain
+// shows no activity of the validator in it. Observations are not saved, so a restart begins the count again.
 type observation struct {
 	of     sharedb.DoppelgangerCheck
-	active bool       // a validator with no duties is quiet wherever its key runs, so until then no epoch counts
-	from   duty.Epoch // the epochs from this one
-	until  duty.Epoch // up to, but not including, this one were quiet
+	active bool       // the validator has duties; before that, every epoch is quiet even if the key runs elsewhere
+	from   duty.Epoch // the first of the quiet epochs in a row
+	until  duty.Epoch // the epoch after the last of them
 }
 
-// continuedFor starts afresh if the key was imported again.
-func (o observation) continuedFor(w sharedb.DoppelgangerCheck) observation {
-	if o.of != w {
-		return observation{of: w}
+// continuedFor keeps the observation if it belongs to this check. A key that was imported again has a new check, and starts afresh.
+func (o observation) continuedFor(check sharedb.DoppelgangerCheck) observation {
+	if o.of != check {
+		return observation{of: check}
 	}
 	return o
 }
 
-// begun starts the count, now that the validator has duties.
+// begun starts the count of quiet epochs, now that the validator has duties.
 func (o observation) begun(now duty.Epoch) observation {
 	first := max(now, o.of.Epoch)
 	return observation{o.of, true, first, first}
 }
 
-// quietIn takes one more quiet epoch. After one that we missed, the count starts again.
+// quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
 func (o observation) quietIn(epoch duty.Epoch) observation {
 	if epoch > o.until {
 		o.from = epoch
@@ -39,21 +40,23 @@ func (o observation) quietIn(epoch duty.Epoch) observation {
 	return o
 }
 
-// checkDoppelgangers asks about the epoch before this one, which is the last that is whole. It is asked
-// in every slot, since votes reach the chain late.
-func (k *ChainFollower) checkDoppelgangers(ctx context.Context) error {
-	keys, last := map[duty.ValidatorIndex]tbls.PublicKey{}, max(k.epoch, 1)-1
+// checkDoppelgangers is the doppelganger check. It asks the beacon node which imported validators were live in the
+// previous epoch, the latest one that is complete. We do not sign with those keys yet, so a live validator must be
+// running elsewhere, and is refused. A validator that is quiet for sharedb.DoppelgangerEpochs in a row is cleared to
+// sign. The question is repeated in every slot, because votes can reach the chain late.
+func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
+	keys, last := map[duty.ValidatorIndex]tbls.PublicKey{}, max(f.epoch, 1)-1
 	var indices []duty.ValidatorIndex
-	validators := k.ShareDB.Contents().Validators
-	for key, seen := range k.observations {
-		if v := validators[key]; v.Indexed && seen.active && seen.from < k.epoch {
+	validators := f.ShareDB.Contents().Validators
+	for key, seen := range f.observations {
+		if v := validators[key]; v.Indexed && seen.active && seen.from < f.epoch {
 			keys[v.Index], indices = key, append(indices, v.Index)
 		}
 	}
 	if len(indices) == 0 {
 		return nil
 	}
-	live, err := k.Node.Liveness(ctx, last, indices)
+	live, err := f.Node.Liveness(ctx, last, indices)
 	if err != nil {
 		return err
 	}
@@ -63,22 +66,22 @@ func (k *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: last}
 			continue
 		}
-		seen := k.observations[key].quietIn(last)
-		k.observations[key] = seen
+		seen := f.observations[key].quietIn(last)
+		f.observations[key] = seen
 		if seen.until-seen.from >= sharedb.DoppelgangerEpochs {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerCleared}
 		}
 	}
-	return k.saveVerdicts(verdicts)
+	return f.saveVerdicts(verdicts)
 }
 
-func (k *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) error {
+func (f *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) error {
 	if len(verdicts) == 0 {
 		return nil
 	}
-	err := k.ShareDB.Update(func(c *sharedb.Contents) bool {
+	err := f.ShareDB.Update(func(c *sharedb.Contents) bool {
 		for key, verdict := range verdicts {
-			if c.Validators[key].Doppelganger == k.observations[key].of { // else it was cleared or imported again meanwhile
+			if c.Validators[key].Doppelganger == f.observations[key].of { // otherwise the key was cleared, or imported again, meanwhile
 				c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = verdict })
 			}
 		}
@@ -89,9 +92,9 @@ func (k *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.Doppelg
 	}
 	for key, verdict := range verdicts {
 		if verdict.State == sharedb.DoppelgangerCleared {
-			k.Log.Info("an imported key has been quiet on the chain, and may sign", "key", key)
+			f.Log.Info("an imported key has been quiet on the chain, and may sign", "key", key)
 		} else {
-			k.Log.Error("AN IMPORTED KEY IS LIVE ELSEWHERE, so we will not sign with it: stop its old client, and have the pool import it again",
+			f.Log.Error("AN IMPORTED KEY IS LIVE ELSEWHERE, so we will not sign with it: stop its old client, and have the pool import it again",
 				"key", key, "epoch", verdict.Epoch)
 		}
 	}

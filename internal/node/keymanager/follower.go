@@ -1,5 +1,3 @@
-// Package keymanager keeps an operator's ledger in step with the chain. It finds the indices of new
-// validators, erases shares whose heirs have taken over, and watches imported keys before they sign.
 package keymanager
 
 import (
@@ -15,39 +13,40 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// BeaconNode is what upkeep asks of a beacon node. A *beacon.Client is one.
+// BeaconNode is what a ChainFollower asks of a beacon node. A *beacon.Client is one.
 type BeaconNode interface {
 	CurrentSlot(context.Context) (beacon.Slots, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
 }
 
-// ChainFollower does the upkeep of one ledger. Its exported fields must be set.
+// ChainFollower keeps one share database in step with the chain. It looks up the indices of new validators, erases
+// shares that a later generation has replaced, and runs the doppelganger check. Its exported fields must be set.
 type ChainFollower struct {
 	ShareDB *sharedb.DB
 	Node    BeaconNode
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger
-	Trouble func(error) // hears of a failure, which is tried again
+	Trouble func(error) // is told of each failed poll, which Run then repeats
 
-	epoch        duty.Epoch              // of the last round
-	asked        map[tbls.PublicKey]bool // looked up in that epoch
+	epoch        duty.Epoch              // of the last poll
+	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch
 	observations map[tbls.PublicKey]observation
 }
 
-// Run does a round after each change of the ledger, and one in each slot while anything is left to wait for.
-func (k *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
+// Run polls after each change of the share database. It also polls once in each slot while any validator waits for the chain.
+func (f *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 	for {
 		var again <-chan time.Time
-		switch waiting, err := k.Round(ctx); {
+		switch waiting, err := f.Poll(ctx); {
 		case ctx.Err() != nil:
 			return
 		case err != nil:
-			k.Trouble(err)
-			again = time.After(k.Chain.SlotLength / 4)
+			f.Trouble(err)
+			again = time.After(f.Chain.SlotLength / 4)
 		case waiting:
-			again = time.After(k.untilLull())
+			again = time.After(f.untilAttestationsDue())
 		}
 		select {
 		case <-again:
@@ -58,77 +57,81 @@ func (k *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 	}
 }
 
-// untilLull returns the time until the next attestations are out of the way: to save a large ledger takes a while.
-func (k *ChainFollower) untilLull() time.Duration {
-	now := k.Now()
-	slot, _ := k.Chain.SlotAt(now)
-	if !now.Before(k.Chain.Due(slot)) {
+// untilAttestationsDue returns the time until the next attestations are due. A poll waits until then, because saving a
+// large share database could delay those attestations.
+func (f *ChainFollower) untilAttestationsDue() time.Duration {
+	now := f.Now()
+	slot, _ := f.Chain.SlotAt(now)
+	if !now.Before(f.Chain.Due(slot)) {
 		slot++
 	}
-	return min(k.Chain.Due(slot).Sub(now), k.Chain.SlotLength)
+	return min(f.Chain.Due(slot).Sub(now), f.Chain.SlotLength)
 }
 
-// Round does all that can be done now, and reports whether anything is left to wait for.
-func (k *ChainFollower) Round(ctx context.Context) (waiting bool, err error) {
-	slot, _ := k.Chain.SlotAt(k.Now())
-	if epoch := k.Chain.EpochOf(slot); k.asked == nil || epoch != k.epoch {
-		k.epoch, k.asked = epoch, map[tbls.PublicKey]bool{}
+// Poll does all the work that is possible now. It reports whether any validator still waits: for its index, for the end
+// of its doppelganger check, or for the erasure of an old share.
+func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
+	slot, _ := f.Chain.SlotAt(f.Now())
+	if epoch := f.Chain.EpochOf(slot); f.asked == nil || epoch != f.epoch {
+		f.epoch, f.asked = epoch, map[tbls.PublicKey]bool{}
 	}
 	var unknown []tbls.PublicKey
-	var outlived bool
+	var replaced bool
 	observations := map[tbls.PublicKey]observation{}
-	for key, v := range k.ShareDB.Contents().Validators {
-		watched := v.Held() && v.Doppelganger.State == sharedb.DoppelgangerChecking
-		if watched {
-			observations[key] = k.observations[key].continuedFor(v.Doppelganger)
+	for key, v := range f.ShareDB.Contents().Validators {
+		checking := v.Held() && v.Doppelganger.State == sharedb.DoppelgangerChecking
+		if checking {
+			observations[key] = f.observations[key].continuedFor(v.Doppelganger)
 		}
 		unindexed := v.Held() && !v.Indexed
-		if !k.asked[key] && (unindexed || watched && !observations[key].active) {
+		if !f.asked[key] && (unindexed || checking && !observations[key].active) {
 			unknown = append(unknown, key)
 		}
-		outlived = outlived || v.Outlived(k.epoch)
-		waiting = waiting || watched || unindexed || len(v.Generations) > 1
+		replaced = replaced || v.HasReplacedShare(f.epoch)
+		waiting = waiting || checking || unindexed || len(v.Generations) > 1
 	}
-	k.observations = observations
+	f.observations = observations
 
-	ctx, cancel := context.WithTimeout(ctx, 4*k.Chain.SlotLength)
+	ctx, cancel := context.WithTimeout(ctx, 4*f.Chain.SlotLength)
 	defer cancel()
-	if outlived || len(observations) > 0 {
-		// Our clock alone may be wrong. A share erased too soon is lost, and an epoch yet to come looks quiet.
-		reached, err := k.Node.CurrentSlot(ctx)
-		if err != nil || k.Chain.EpochOf(reached.Earliest) != k.epoch {
-			return true, errors.Join(err, k.lookUp(ctx, unknown, false))
+	if replaced || len(observations) > 0 {
+		// Go on only if the beacon node is in the same epoch as our clock. A clock that runs ahead would erase a share
+		// that is still needed, and would take a future epoch for a quiet one.
+		reached, err := f.Node.CurrentSlot(ctx)
+		if err != nil || f.Chain.EpochOf(reached.Earliest) != f.epoch {
+			return true, errors.Join(err, f.lookUp(ctx, unknown, false))
 		}
 	}
-	if outlived {
-		err = k.erase()
+	if replaced {
+		err = f.erase()
 	}
-	return waiting, errors.Join(err, k.lookUp(ctx, unknown, true), k.checkDoppelgangers(ctx))
+	return waiting, errors.Join(err, f.lookUp(ctx, unknown, true), f.checkDoppelgangers(ctx))
 }
 
-func (k *ChainFollower) erase() error {
-	err := k.ShareDB.Update(func(c *sharedb.Contents) bool {
-		c.Erase(k.epoch)
+func (f *ChainFollower) erase() error {
+	err := f.ShareDB.Update(func(c *sharedb.Contents) bool {
+		c.Erase(f.epoch)
 		return true
 	})
 	if err == nil {
-		k.Log.Info("erased the shares that new ones have replaced; destroy older backups of "+sharedb.File, "epoch", k.epoch)
+		f.Log.Info("erased the shares that new ones have replaced; destroy older backups of "+sharedb.File, "epoch", f.epoch)
 	}
 	return err
 }
 
-// lookUp stores the indices of keys. Only if the node is known to be in our epoch does it begin any observation.
-func (k *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey, inStep bool) error {
+// lookUp asks the beacon node for the indices of keys, and stores them. It also begins the observation of each key under
+// a doppelganger check that has become active, but only if inStep says that the node is in our epoch.
+func (f *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey, inStep bool) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	found, err := k.Node.Validators(ctx, keys)
+	found, err := f.Node.Validators(ctx, keys)
 	if err != nil {
 		return err
 	}
 	var clash error
 	var added int
-	err = k.ShareDB.Update(func(c *sharedb.Contents) bool {
+	err = f.ShareDB.Update(func(c *sharedb.Contents) bool {
 		added, clash = assignIndices(c, found)
 		return added > 0
 	})
@@ -136,19 +139,19 @@ func (k *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey, inSte
 		return err
 	}
 	if added > 0 {
-		k.Log.Info("the chain knows more of our validators", "count", added)
+		f.Log.Info("the chain knows more of our validators", "count", added)
 	}
 	for _, key := range keys {
-		seen, watched := k.observations[key]
-		k.asked[key] = inStep || !watched
-		if watched && inStep && found[key].Status.Active() {
-			k.observations[key] = seen.begun(k.epoch)
+		seen, checking := f.observations[key]
+		f.asked[key] = inStep || !checking
+		if checking && inStep && found[key].Status.Active() {
+			f.observations[key] = seen.begun(f.epoch)
 		}
 	}
 	return clash
 }
 
-// assignIndices gives validators their indices, but never one that is taken.
+// assignIndices stores the indices that were found. It refuses an index that another of our validators has.
 func assignIndices(c *sharedb.Contents, found map[tbls.PublicKey]beacon.ValidatorState) (added int, clash error) {
 	taken := map[duty.ValidatorIndex]bool{}
 	for _, v := range c.Validators {

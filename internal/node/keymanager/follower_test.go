@@ -25,12 +25,12 @@ var (
 	errDown  = errors.New("the node is down")
 )
 
-// rig is a keeper, and the beacon node that it asks.
+// rig is a ChainFollower, and the beacon node that it asks.
 type rig struct {
 	*testing.T
-	keeper *keymanager.ChainFollower
-	disk   *memdisk.Disk
-	slot   duty.Slot
+	follower *keymanager.ChainFollower
+	disk     *memdisk.Disk
+	slot     duty.Slot
 
 	behind   duty.Slot // the node's clock, from ours
 	down     bool
@@ -94,34 +94,36 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	now := func() time.Time { return chain.Due(r.slot) }
-	r.keeper = &keymanager.ChainFollower{ShareDB: l, Node: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
+	r.follower = &keymanager.ChainFollower{ShareDB: l, Node: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
 }
 
-// rounds does one in each slot from first to last, and reports whether the keeper then still waits for anything.
-func (r *rig) rounds(first, last duty.Slot) (waiting bool) {
+// poll polls once in each slot from first to last, and reports whether the follower then still waits for anything.
+func (r *rig) poll(first, last duty.Slot) (waiting bool) {
 	r.Helper()
 	for r.slot = first; r.slot <= last; r.slot++ {
 		var err error
-		if waiting, err = r.keeper.Round(r.Context()); (err != nil) != r.down {
+		if waiting, err = r.follower.Poll(r.Context()); (err != nil) != r.down {
 			r.Fatalf("slot %d: %v", r.slot, err)
 		}
 	}
 	return waiting
 }
 
-func (r *rig) validator() sharedb.ValidatorShares { return r.keeper.ShareDB.Contents().Validators[key] }
+func (r *rig) validator() sharedb.ValidatorShares {
+	return r.follower.ShareDB.Contents().Validators[key]
+}
 
 func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}}})
 	r.down = true
-	r.rounds(53, 53)
-	if r.down = false; !r.rounds(54, 69) || r.lookUps != 2 {
+	r.poll(53, 53)
+	if r.down = false; !r.poll(54, 69) || r.lookUps != 2 {
 		t.Fatalf("%d look-ups in two epochs, or it has given up", r.lookUps)
 	}
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "pending_queued"}
-	r.rounds(70, 70)
+	r.poll(70, 70)
 	r.restart()
-	if v := r.validator(); r.rounds(80, 99) || r.lookUps != 3 || !v.Indexed || v.Index != 77 {
+	if v := r.validator(); r.poll(80, 99) || r.lookUps != 3 || !v.Indexed || v.Index != 77 {
 		t.Errorf("after %d look-ups: index %d, known: %v", r.lookUps, v.Index, v.Indexed)
 	}
 }
@@ -132,60 +134,60 @@ func TestIndexOfAnotherValidatorIsNotKept(t *testing.T) {
 		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
 	})
 	r.registry[key] = beacon.ValidatorState{Index: 77}
-	if _, err := r.keeper.Round(t.Context()); err == nil || r.validator().Indexed {
+	if _, err := r.follower.Poll(t.Context()); err == nil || r.validator().Indexed {
 		t.Errorf("the index was taken, or nothing was said: %v", err)
 	}
 }
 
 func TestShareIsErasedOnlyWhenBothClocksSayThatItsSuccessorHasBegun(t *testing.T) {
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0), held(t, 1, 6)}, Indexed: true}})
-	r.rounds(50, 59)
+	r.poll(50, 59)
 	r.behind = 3
-	r.rounds(60, 62)
+	r.poll(60, 62)
 	r.behind, r.down = 0, true
-	if r.rounds(63, 63); len(r.validator().Generations) != 2 {
+	if r.poll(63, 63); len(r.validator().Generations) != 2 {
 		t.Fatal("erased too soon")
 	}
 	r.down = false
-	r.rounds(64, 64)
+	r.poll(64, 64)
 	r.restart()
-	if seats := r.validator().Generations; len(seats) != 1 || seats[0].Generation != 1 || r.rounds(65, 65) {
-		t.Errorf("%d seats are left, or it still waits", len(seats))
+	if generations := r.validator().Generations; len(generations) != 1 || generations[0].Generation != 1 || r.poll(65, 65) {
+		t.Errorf("%d seats are left, or it still waits", len(generations))
 	}
 }
 
-// watched has a key imported in epoch 4, to be watched from epoch 5.
-func watched(t *testing.T, status beacon.ValidatorStatus) *rig {
+// underDoppelgangerCheck returns a rig with a key that was imported in epoch 4, and whose check begins in epoch 5.
+func underDoppelgangerCheck(t *testing.T, status beacon.ValidatorStatus) *rig {
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 7)}, Doppelganger: sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5}}})
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: status}
 	r.liveIn[4] = true // its old client was stopped only just in time
-	r.rounds(45, 59)
+	r.poll(45, 59)
 	return r
 }
 
-// verdictIn runs until a slot, and wants the watch to end in just that one.
+// verdictIn runs until a slot, and wants the doppelganger check to end in just that one.
 func (r *rig) verdictIn(slot duty.Slot, want sharedb.DoppelgangerCheck) {
 	r.Helper()
-	if r.rounds(r.slot, slot-1); r.validator().Doppelganger.State != sharedb.DoppelgangerChecking {
+	if r.poll(r.slot, slot-1); r.validator().Doppelganger.State != sharedb.DoppelgangerChecking {
 		r.Fatalf("the watch ended before slot %d: %+v", slot, r.validator().Doppelganger)
 	}
-	r.rounds(slot, slot)
+	r.poll(slot, slot)
 	if r.restart(); r.validator().Doppelganger != want {
 		r.Fatalf("in slot %d the watch is %+v, want %+v", slot, r.validator().Doppelganger, want)
 	}
 }
 
 func TestTwoWholeQuietEpochsClearAKey(t *testing.T) {
-	watched(t, "active_ongoing").verdictIn(70, sharedb.DoppelgangerCheck{})
+	underDoppelgangerCheck(t, "active_ongoing").verdictIn(70, sharedb.DoppelgangerCheck{})
 }
 
 func TestKeyThatIsSeenIsRefused(t *testing.T) {
-	r := watched(t, "active_ongoing")
+	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.liveIn[6] = true
 	r.verdictIn(70, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 6})
 
-	r = watched(t, "active_ongoing")
-	r.rounds(60, 66)
+	r = underDoppelgangerCheck(t, "active_ongoing")
+	r.poll(60, 66)
 	r.liveIn[5] = true // a vote that reached the chain late
 	r.verdictIn(67, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 5})
 }
@@ -194,16 +196,16 @@ func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
 		"the node was down": func(r *rig) {
 			r.down = true
-			r.rounds(60, 69)
+			r.poll(60, 69)
 			r.down = false
 		},
 		"we restarted": func(r *rig) {
-			r.rounds(60, 63)
+			r.poll(60, 63)
 			r.restart()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := watched(t, "active_ongoing")
+			r := underDoppelgangerCheck(t, "active_ongoing")
 			spoil(r)
 			r.verdictIn(80, sharedb.DoppelgangerCheck{})
 		})
@@ -211,25 +213,25 @@ func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
 }
 
 func TestKeyIsNotQuietForHavingNoDuties(t *testing.T) {
-	r := watched(t, "pending_queued")
-	r.rounds(60, 89)
+	r := underDoppelgangerCheck(t, "pending_queued")
+	r.poll(60, 89)
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
 	r.verdictIn(110, sharedb.DoppelgangerCheck{})
 }
 
 func TestOurClockAloneDoesNotEndAWatch(t *testing.T) {
-	r := watched(t, "active_ongoing")
-	r.rounds(60, 69)
+	r := underDoppelgangerCheck(t, "active_ongoing")
+	r.poll(60, 69)
 	r.behind = 4
 	r.verdictIn(74, sharedb.DoppelgangerCheck{})
 }
 
 func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
-	r := watched(t, "active_ongoing")
-	r.rounds(60, 69)
+	r := underDoppelgangerCheck(t, "active_ongoing")
+	r.poll(60, 69)
 	r.asked = func() {
 		r.asked = nil
-		_ = r.keeper.ShareDB.Update(func(c *sharedb.Contents) bool {
+		_ = r.follower.ShareDB.Update(func(c *sharedb.Contents) bool {
 			c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger.Epoch = 8 })
 			return true
 		})

@@ -1,6 +1,24 @@
-// Package keymanager is an operator's side of a validator's life outside its duties: it answers the pools that the
-// operator serves, trades deals with the other members, and hears from them of certificates that it has missed.
-// It signs deposits and exits, and nothing that could be slashed.
+// Package keymanager is an operator's side of a validator's life outside its duties. It signs deposits and exits, and
+// nothing that could be slashed. It has two independent parts, which both work on the share database.
+//
+// A [Manager] answers the pools that the operator serves, and exchanges deals and certificates with its peers. Package
+// pool/coordinator leads each DKG and resharing, and its package comment explains them step by step. The operator's half
+// of each step is here:
+//
+//   - connection.go: a pool's connection, and the steps Greet and Meet.
+//   - dealing.go: Open, Exchange, Justify and OpenJustification, in which the members get their deals.
+//   - store.go: Store, which saves the new share as a pending share, and Discard.
+//   - handover.go: Handover, in which a former member accepts a signing limit, and Commit, which saves the certificate.
+//   - queries.go: List, Survey and Exit, which change nothing.
+//   - peers.go: the messages between operators, by which a member gets a certificate that it missed.
+//
+// A [ChainFollower] (follower.go) keeps the share database in step with the chain. It looks up the indices of new
+// validators, and erases an old share once the next generation has begun.
+//
+// The doppelganger check is in doppelganger.go: see ChainFollower.checkDoppelgangers. The check begins when
+// sharedb.Contents.Learn stores an imported key's certificate. Until the check clears the key,
+// sharedb.Contents.InService keeps the key from the signer. A member that was down during the check takes the word of
+// f+1 other members instead: see Manager.countCleared.
 package keymanager
 
 import (
@@ -24,153 +42,156 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// Host is the running operator.
+// Host is what a Manager needs from the running operator.
 type Host interface {
 	Send(to cluster.OperatorID, frame []byte)
-	// Meet links to these operators too, until leave is called.
-	Meet(records []manifest.OperatorRecord) (leave func())
-	// Chain is nil until the beacon node has named it.
+	// Meet keeps links to these operators too, until unlink is called.
+	Meet(records []manifest.OperatorRecord) (unlink func())
+	// Chain is nil until the operator has reached its beacon node.
 	Chain() *duty.Chain
 	Now() time.Time
-	// SetSigningLimit forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
+	// SetSigningLimit forbids one generation's share to sign over a limit, and returns that limit. The limit is the one
+	// asked for, unless the share may already have signed over it.
 	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)
 	// PeerStats says how the other members have done in one pool's duties.
 	PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats
 }
 
-// Config is who a desk is.
+// Config is what a Manager works with.
 type Config struct {
 	ShareDB *sharedb.DB
-	Pools   string // the folder with the charters of the pools that we serve. It may change at any time.
+	Pools   string // the folder with the definitions of the pools that we serve; it may change at any time
 	Host    Host
 	Log     *slog.Logger
 }
 
-// Manager is safe for concurrent use.
+// Manager answers pools, and exchanges messages with the Managers of its peers. It is safe for concurrent use.
 type Manager struct {
 	Config
 	self     manifest.OperatorRecord
 	identity ed25519.PrivateKey
 
-	inbox   inbox
-	clearBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a watched key is clear; Run's alone
+	inbox     inbox
+	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
 	mu           sync.Mutex
-	participants map[manifest.Digest]*participant // the open items of all visits
-	dealt        map[manifest.Digest]bool         // lately: to deal twice in one item would look like cheating
+	participants map[manifest.Digest]*participant // the open sessions of all connections
+	dealt        map[manifest.Digest]bool         // recent sessions, which may not be opened again: two dealings in one session would look Byzantine
 	connections  []*poolConnection                // oldest first
 }
 
-// New returns a desk, which needs Run to hear its peers.
+// New returns a Manager. It handles no frame from a peer until Run is called.
 func New(cfg Config) *Manager {
 	c := cfg.ShareDB.Contents()
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Manager{
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
-		clearBy:      map[tbls.PublicKey]map[cluster.OperatorID]bool{},
+		clearedBy:    map[tbls.PublicKey]map[cluster.OperatorID]bool{},
 		participants: map[manifest.Digest]*participant{},
 		dealt:        map[manifest.Digest]bool{},
 	}
 }
 
-// definition returns the charter of a pool that we serve.
-func (d *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
-	for _, path := range manifest.Files(d.Pools) {
-		// Strangers get this far, so only a charter with their key is worth two signature checks.
-		if c, err := manifest.PeekPoolDefinition(path); err == nil && c.Key == key && c.Network == d.self.Network && c.Verify() == nil {
+// definition returns the definition of the pool with this key, and whether we serve that pool.
+func (m *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
+	for _, path := range manifest.Files(m.Pools) {
+		// Any caller from the network gets this far, so the signatures are checked last, and only for the definition
+		// with the caller's key.
+		if c, err := manifest.PeekPoolDefinition(path); err == nil && c.Key == key && c.Network == m.self.Network && c.Verify() == nil {
 			return *c, true
 		}
 	}
 	return manifest.PoolDefinition{}, false
 }
 
-// Admits implements mesh.Guests.
-func (d *Manager) Admits(key ed25519.PublicKey) bool {
-	_, served := d.definition(manifest.Key(key))
+// Admits implements p2p.ClientHandler.
+func (m *Manager) Admits(key ed25519.PublicKey) bool {
+	_, served := m.definition(manifest.Key(key))
 	return served
 }
 
-// Serve implements mesh.Guests.
-func (d *Manager) Serve(conn *tls.Conn, key ed25519.PublicKey) {
+// Serve implements p2p.ClientHandler.
+func (m *Manager) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	c, err := keyapi.Over(conn)
 	if err == nil {
-		err = d.Attend(c, manifest.Key(key))
+		err = m.ServePool(c, manifest.Key(key))
 	}
 	if !errors.Is(err, io.EOF) {
-		d.Log.Info("a pool's connection ended early", "pool", manifest.Key(key), "error", err)
+		m.Log.Info("a pool's connection ended early", "pool", manifest.Key(key), "error", err)
 	}
 }
 
-// Run hears the peers until ctx ends.
-func (d *Manager) Run(ctx context.Context) {
+// Run handles the peers' frames, and periodically asks the peers for missed certificates, until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
 	again := time.NewTimer(time.Second)
 	defer again.Stop()
 	for {
 		select {
-		case <-d.inbox.filled:
-			d.hear(d.inbox.drain())
+		case <-m.inbox.filled:
+			m.handlePeerEvents(m.inbox.drain())
 		case <-again.C:
-			d.askAround()
-			again.Reset(d.askEvery())
+			m.syncWithPeers()
+			again.Reset(m.syncInterval())
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// epoch returns the current epoch, which before genesis is the first.
-func (d *Manager) epoch() (_ duty.Epoch, begun bool, _ error) {
-	chain := d.Host.Chain()
+// epoch returns the current epoch, and whether the chain has begun. Before genesis the epoch is zero.
+func (m *Manager) epoch() (_ duty.Epoch, begun bool, _ error) {
+	chain := m.Host.Chain()
 	if chain == nil {
 		return 0, false, errNoChain
 	}
-	slot, begun := chain.SlotAt(d.Host.Now())
+	slot, begun := chain.SlotAt(m.Host.Now())
 	return chain.EpochOf(slot), begun, nil
 }
 
 var errNoChain = errors.New("we have not reached our beacon node yet")
 
-// learn makes verified certificates durable, and passes word of a resharing on to all whom it concerns.
-func (d *Manager) learn(certificates []*manifest.Certificate) error {
+// learn saves certificates, which the caller has verified. If one shows a resharing that is new to us, learn tells that
+// validator's past and present members.
+func (m *Manager) learn(certificates []*manifest.Certificate) error {
 	if len(certificates) == 0 {
 		return nil
 	}
-	_, begun, noChain := d.epoch()
+	_, begun, noChain := m.epoch()
 	var news []tbls.PublicKey
-	err := d.ShareDB.Update(func(c *sharedb.Contents) bool {
+	err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
 		for _, cert := range certificates {
-			if fresh, _ := c.Weigh(cert); fresh && cert.Generation > 0 {
+			if fresh, _ := c.IsNews(cert); fresh && cert.Generation > 0 {
 				news = append(news, cert.PublicKey)
 			}
 		}
 		return c.Learn(certificates, noChain == nil && !begun)
 	})
 	if err == nil && len(news) > 0 {
-		d.Log.Info("validators were reshared", "count", len(news))
-		d.announce(news)
+		m.Log.Info("validators were reshared", "count", len(news))
+		m.announce(news)
 	}
 	return err
 }
 
-// inParallel answers questions side by side, for work that takes curve arithmetic. It leaves
-// the processors to the duties, once there can be any: one always, and all of them while attestations are being made.
-func inParallel[Q, A any](d *Manager, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
+// inParallel answers questions on several goroutines, for work that takes curve arithmetic. Duties come first: once the
+// operator knows the chain, one processor stays free, and no question is begun while attestations are being made.
+func inParallel[Q, A any](m *Manager, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
 	answers, refusals := make([]A, len(questions)), make([]error, len(questions))
 	workers := runtime.GOMAXPROCS(0)
-	if d.Host.Chain() != nil {
+	if m.Host.Chain() != nil {
 		workers--
 	}
 	fanout.Over(workers, len(questions), func(i int) {
-		d.giveWay()
+		m.waitForAttestations()
 		answers[i], refusals[i] = answer(questions[i])
 	})
 	return answers, refusals
 }
 
-// giveWay waits until this slot's attestations are due, or half of it is over.
-func (d *Manager) giveWay() {
-	chain, now := d.Host.Chain(), d.Host.Now()
-	if chain == nil || len(d.ShareDB.Contents().Validators) == 0 {
+// waitForAttestations waits until this slot's attestations are due, or half of the slot is over.
+func (m *Manager) waitForAttestations() {
+	chain, now := m.Host.Chain(), m.Host.Now()
+	if chain == nil || len(m.ShareDB.Contents().Validators) == 0 {
 		return
 	}
 	if slot, begun := chain.SlotAt(now); begun {

@@ -14,10 +14,10 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// Tag is the first byte of a desk's frames, and of none of the engine's.
+// Tag is the first byte of every key manager frame. No frame of the engine starts with it.
 const Tag = 0x80
 
-// These keep a frame under 64 KiB.
+// These limits keep a frame under 64 KiB.
 const (
 	generationCountsInFrame = 256
 	certificatesInFrame     = 4
@@ -26,20 +26,21 @@ const (
 // MessageFormat is that of a frame, after its Tag.
 var MessageFormat = codec.Define[message]("key manager message", 1)
 
-// message is a frame between two desks.
+// message is a frame between the key managers of two operators.
 type message struct {
-	Want             []manifest.Digest       `codec:"1,wanted_deals"` // items whose deal the sender lacks
+	Want             []manifest.Digest       `codec:"1,wanted_deals"` // the sessions for which the sender asks for its deal
 	Deals            []dkg.Deal              `codec:"2,deals"`
 	GenerationCounts []generationCount       `codec:"3,standings"`
 	Certificates     []*manifest.Certificate `codec:"4,certificates"`
-	Clear            []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // imported keys for which the sender's watch is over
+	Cleared          []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // imported keys that have passed the sender's doppelganger check
 	Unknown          codec.Unknown
 }
 
-// generationCount is how far the sender's knowledge of a validator goes. Whichever side knows more then tells the other.
+// generationCount says how many generations of a validator the sender knows. Two peers compare their counts, and the one
+// with the higher count sends its newest certificate to the other.
 type generationCount struct {
 	Key                  tbls.PublicKey `codec:"1,pubkey"`
-	Generations          uint32         `codec:"2,generations"` // how many it knows of
+	Generations          uint32         `codec:"2,generations"` // the newest generation plus one, or zero for an unknown validator
 	DoppelgangerChecking bool           `codec:"3,doppelganger_check_open"`
 	Unknown              codec.Unknown
 }
@@ -51,133 +52,137 @@ func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount 
 	return generationCount{Key: key}
 }
 
-func (d *Manager) send(to cluster.OperatorID, m message) {
-	d.Host.Send(to, MessageFormat.Append([]byte{Tag}, &m))
+func (m *Manager) send(to cluster.OperatorID, msg message) {
+	m.Host.Send(to, MessageFormat.Append([]byte{Tag}, &msg))
 }
 
-// letter is a frame from a peer, or with none, word that a link to it has come up.
-type letter struct {
+// peerEvent is a frame from a peer. An event with no frame says that a link to the peer has come up.
+type peerEvent struct {
 	from  cluster.OperatorID
 	frame []byte
 }
 
-// inbox keeps the desk from ever holding up a link. Each peer has its own allowance, so a flood crowds out only itself.
+// inbox queues events for Run, so that the Manager never blocks a link. Each peer has its own allowance of bytes, so a
+// peer that floods us loses only its own frames.
 type inbox struct {
 	filled chan struct{}
 
-	mu      sync.Mutex
-	letters []letter
-	bytes   map[cluster.OperatorID]int
+	mu     sync.Mutex
+	events []peerEvent
+	bytes  map[cluster.OperatorID]int
 }
 
 func newInbox() inbox {
 	return inbox{filled: make(chan struct{}, 1), bytes: map[cluster.OperatorID]int{}}
 }
 
-func (b *inbox) put(l letter, allowance int) {
+func (b *inbox) put(event peerEvent, allowance int) {
 	const overhead = 64
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if used := b.bytes[l.from] + len(l.frame) + overhead; used <= allowance {
-		b.letters, b.bytes[l.from] = append(b.letters, l), used
+	if used := b.bytes[event.from] + len(event.frame) + overhead; used <= allowance {
+		b.events, b.bytes[event.from] = append(b.events, event), used
 		wait.Signal(b.filled)
 	}
 }
 
-func (b *inbox) drain() (letters []letter) {
+func (b *inbox) drain() (events []peerEvent) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	letters, b.letters = b.letters, nil
+	events, b.events = b.events, nil
 	clear(b.bytes)
-	return letters
+	return events
 }
 
-// Frame takes a frame that starts with Tag. It never waits.
-func (d *Manager) Frame(from cluster.OperatorID, frame []byte) {
+// Frame queues a frame that starts with Tag. It never blocks.
+func (m *Manager) Frame(from cluster.OperatorID, frame []byte) {
 	const allowance, forEachValidator = 512 << 10, 256 // bytes
-	d.inbox.put(letter{from, frame}, allowance+forEachValidator*len(d.ShareDB.Contents().Validators))
+	m.inbox.put(peerEvent{from, frame}, allowance+forEachValidator*len(m.ShareDB.Contents().Validators))
 }
 
-// Linked is told of each new link. The peer may be back from an old backup.
-func (d *Manager) Linked(peer cluster.OperatorID) { d.Frame(peer, nil) }
+// Linked is called for each new link. The peer may be back from an old backup, so Run sends it our generation counts.
+func (m *Manager) Linked(peer cluster.OperatorID) { m.Frame(peer, nil) }
 
-func (d *Manager) hear(letters []letter) {
-	c := d.ShareDB.Contents()
+func (m *Manager) handlePeerEvents(events []peerEvent) {
+	c := m.ShareDB.Contents()
 	linked := map[cluster.OperatorID]bool{}
 	var news []*manifest.Certificate
 	var cleared []tbls.PublicKey
-	for _, l := range letters {
-		if l.frame == nil {
-			linked[l.from] = true
-		} else if m, err := MessageFormat.Decode(l.frame[1:]); err == nil {
-			d.trade(l.from, m)
-			d.compare(c, l.from, m.GenerationCounts)
-			news = append(news, verifiedNews(c, m.Certificates)...)
-			cleared = append(cleared, d.countClear(c, l.from, m.Clear)...)
+	for _, event := range events {
+		if event.frame == nil {
+			linked[event.from] = true
+		} else if msg, err := MessageFormat.Decode(event.frame[1:]); err == nil {
+			m.exchangeDeals(event.from, msg)
+			m.compareGenerations(c, event.from, msg.GenerationCounts)
+			news = append(news, verifiedNews(c, msg.Certificates)...)
+			cleared = append(cleared, m.countCleared(c, event.from, msg.Cleared)...)
 		}
 	}
 	if len(linked) > 0 {
-		d.tell(c, d.worthTelling(c, true), linked)
+		m.sendGenerationCounts(c, m.validatorsToSync(c, true), linked)
 	}
-	if err := d.learn(news); err != nil {
-		d.Log.Error("a peer's certificate is not saved", "error", err)
+	if err := m.learn(news); err != nil {
+		m.Log.Error("a peer's certificate is not saved", "error", err)
 	}
-	d.endDoppelgangerCheck(cleared)
+	m.endDoppelgangerCheck(cleared)
 }
 
-// verifiedNews returns those of a frame's certificates that are news to us, and signed.
+// verifiedNews returns those of a frame's certificates that are new to us and correctly signed.
 func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (news []*manifest.Certificate) {
 	for _, cert := range atMost(certificates, certificatesInFrame) {
 		if cert == nil {
 			break
 		}
-		// The terms, which Weigh holds against our own, name the keys that Verify checks by.
-		if fresh, _ := c.Weigh(cert); fresh && cert.Verify() == nil {
+		// Verify trusts the pool and guardian keys that the certificate names. IsNews has checked that we know the
+		// validator under those same keys.
+		if fresh, _ := c.IsNews(cert); fresh && cert.Verify() == nil {
 			news = append(news, cert)
 		}
 	}
 	return news
 }
 
-// atMost cuts short a list that came from a peer.
+// atMost returns the first n elements of a list that came from a peer.
 func atMost[T any](list []T, n int) []T { return list[:min(len(list), n)] }
 
-// concerned returns who may have, or have had, a share of a validator.
-func concerned(v sharedb.ValidatorShares) []cluster.OperatorID {
+// pastAndPresentMembers returns every operator that may hold, or have held, a share of a validator.
+func pastAndPresentMembers(v sharedb.ValidatorShares) []cluster.OperatorID {
 	return append(v.Newest().Members.IDs(), v.Former...)
 }
 
-// compare answers a peer's standings.
-func (d *Manager) compare(c *sharedb.Contents, from cluster.OperatorID, standings []generationCount) {
+// compareGenerations answers a peer's generation counts. If the peer is behind, we send our newest certificate. If we
+// are behind, we send our own count, which makes the peer send its certificate. If only the peer's doppelganger check is
+// still open, we say that ours has cleared the key.
+func (m *Manager) compareGenerations(c *sharedb.Contents, from cluster.OperatorID, counts []generationCount) {
 	var reply message
 	var newer []*manifest.Certificate
 	var awaited map[tbls.PublicKey][]cluster.OperatorID
-	for _, theirs := range atMost(standings, generationCountsInFrame) {
+	for _, theirs := range atMost(counts, generationCountsInFrame) {
 		v, known := c.Validators[theirs.Key]
 		switch ours := generationCountOf(c, theirs.Key); {
 		case ours.Generations > theirs.Generations:
 			newer = append(newer, &v.Newest().Certificate)
 		case ours.Generations < theirs.Generations:
 			if awaited == nil {
-				awaited = pendingWith(c)
+				awaited = partiesOfPendingShares(c)
 			}
 			if known || awaited[theirs.Key] != nil {
 				reply.GenerationCounts = append(reply.GenerationCounts, ours)
 			}
 		case known && theirs.DoppelgangerChecking && !ours.DoppelgangerChecking:
-			reply.Clear = append(reply.Clear, theirs.Key)
+			reply.Cleared = append(reply.Cleared, theirs.Key)
 		}
 	}
 	for chunk := range slices.Chunk(newer, certificatesInFrame) {
-		d.send(from, message{Certificates: chunk})
+		m.send(from, message{Certificates: chunk})
 	}
-	if len(reply.GenerationCounts)+len(reply.Clear) > 0 {
-		d.send(from, reply)
+	if len(reply.GenerationCounts)+len(reply.Cleared) > 0 {
+		m.send(from, reply)
 	}
 }
 
-// pendingWith returns, for each validator with a pending share, who would know of its certificate.
-func pendingWith(c *sharedb.Contents) map[tbls.PublicKey][]cluster.OperatorID {
+// partiesOfPendingShares returns, for each validator with a pending share, the operators that may have its certificate.
+func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]cluster.OperatorID {
 	with := map[tbls.PublicKey][]cluster.OperatorID{}
 	for _, p := range c.Pending {
 		with[p.PublicKey] = slices.Concat(with[p.PublicKey], p.Members.IDs(), p.Former.IDs())
@@ -185,86 +190,91 @@ func pendingWith(c *sharedb.Contents) map[tbls.PublicKey][]cluster.OperatorID {
 	return with
 }
 
-// worthTelling returns the validators of which we wait for news, and if asked, also all of which a peer may lack some.
-func (d *Manager) worthTelling(c *sharedb.Contents, reshared bool) map[tbls.PublicKey][]cluster.OperatorID {
-	whom := pendingWith(c)
-	epoch, _, _ := d.epoch()
+// validatorsToSync returns the validators whose generation counts we should send, each with the operators to send them
+// to. These are the validators for which we await news: of a certificate, or of the end of a doppelganger check. With
+// reshared set, it adds every validator that was ever reshared, since a peer may have missed that resharing.
+func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.PublicKey][]cluster.OperatorID {
+	whom := partiesOfPendingShares(c)
+	epoch, _, _ := m.epoch()
 	for key, v := range c.Validators {
 		held := v.Newest()
 		if reshared && held.Generation > 0 || held.PendingReshare != nil || v.Doppelganger.State != sharedb.DoppelgangerCleared && epoch >= held.LowWatermark.Target {
-			whom[key] = append(whom[key], concerned(v)...)
+			whom[key] = append(whom[key], pastAndPresentMembers(v)...)
 		}
 	}
 	return whom
 }
 
-// tell sends our standing on each validator to those whom it concerns, or only to some of them.
-func (d *Manager) tell(c *sharedb.Contents, whom map[tbls.PublicKey][]cluster.OperatorID, only map[cluster.OperatorID]bool) {
+// sendGenerationCounts sends our count for each validator to the operators that whom lists for it. If only is not nil,
+// it skips the operators that are not in only.
+func (m *Manager) sendGenerationCounts(c *sharedb.Contents, whom map[tbls.PublicKey][]cluster.OperatorID, only map[cluster.OperatorID]bool) {
 	byPeer := map[cluster.OperatorID][]generationCount{}
 	for key, ids := range whom {
 		for _, id := range cluster.Union(ids) {
-			if id != d.self.ID && (only == nil || only[id]) {
+			if id != m.self.ID && (only == nil || only[id]) {
 				byPeer[id] = append(byPeer[id], generationCountOf(c, key))
 			}
 		}
 	}
-	for id, standings := range byPeer {
-		for chunk := range slices.Chunk(standings, generationCountsInFrame) {
-			d.send(id, message{GenerationCounts: chunk})
+	for id, counts := range byPeer {
+		for chunk := range slices.Chunk(counts, generationCountsInFrame) {
+			m.send(id, message{GenerationCounts: chunk})
 		}
 	}
 }
 
-// announce tells all whom they concern how far we now know these validators.
-func (d *Manager) announce(keys []tbls.PublicKey) {
-	c, whom := d.ShareDB.Contents(), map[tbls.PublicKey][]cluster.OperatorID{}
+// announce sends our generation counts for these validators to their past and present members.
+func (m *Manager) announce(keys []tbls.PublicKey) {
+	c, whom := m.ShareDB.Contents(), map[tbls.PublicKey][]cluster.OperatorID{}
 	for _, key := range keys {
 		if v, known := c.Validators[key]; known {
-			whom[key] = concerned(v)
+			whom[key] = pastAndPresentMembers(v)
 		}
 	}
-	d.tell(c, whom, nil)
+	m.sendGenerationCounts(c, whom, nil)
 }
 
-// askAround makes up for lost frames, and for a pool that stopped halfway through handing out a certificate.
-func (d *Manager) askAround() {
-	c := d.ShareDB.Contents()
-	d.tell(c, d.worthTelling(c, false), nil)
+// syncWithPeers asks the peers for the news that we await. This makes up for lost frames, and for a pool that stopped
+// halfway through handing out a certificate.
+func (m *Manager) syncWithPeers() {
+	c := m.ShareDB.Contents()
+	m.sendGenerationCounts(c, m.validatorsToSync(c, false), nil)
 }
 
-func (d *Manager) askEvery() time.Duration {
-	if chain := d.Host.Chain(); chain != nil {
+func (m *Manager) syncInterval() time.Duration {
+	if chain := m.Host.Chain(); chain != nil {
 		return 4 * chain.SlotLength
 	}
 	return 5 * time.Second
 }
 
-// countClear returns the watched keys that f+1 members have now cleared. A member that was down
-// during the watch needs that: what it would see on the chain by then is its own committee.
-func (d *Manager) countClear(c *sharedb.Contents, from cluster.OperatorID, keys []tbls.PublicKey) (cleared []tbls.PublicKey) {
+// countCleared notes that one member's doppelganger check has cleared these keys. It returns the keys that f+1 members,
+// and so at least one honest member, have now cleared. A member that was down during the check cannot repeat the check:
+// by then the chain shows the votes of its own committee.
+func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, keys []tbls.PublicKey) (cleared []tbls.PublicKey) {
 	for _, key := range keys {
 		v, known := c.Validators[key]
 		if !known || v.Doppelganger.State == sharedb.DoppelgangerCleared || !v.Newest().Members.Has(from) {
 			continue
 		}
-		if d.clearBy[key] == nil {
-			d.clearBy[key] = map[cluster.OperatorID]bool{}
+		if m.clearedBy[key] == nil {
+			m.clearedBy[key] = map[cluster.OperatorID]bool{}
 		}
-		if d.clearBy[key][from] = true; len(d.clearBy[key]) > v.Newest().Members.F() {
+		if m.clearedBy[key][from] = true; len(m.clearedBy[key]) > v.Newest().Members.F() {
 			cleared = append(cleared, key)
-			delete(d.clearBy, key)
+			delete(m.clearedBy, key)
 		}
 	}
 	return cleared
 }
 
-func (d *Manager) endDoppelgangerCheck(keys []tbls.PublicKey) {
+func (m *Manager) endDoppelgangerCheck(keys []tbls.PublicKey) {
 	if len(keys) == 0 {
 		return
 	}
-	err := d.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
+	err := m.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
 		for _, key := range keys {
-			// What we saw before the first epoch was not our committee, whatever the others saw.
+			// A vote that we saw before the committee's first epoch came from a real doppelganger, so no peer can overrule it.
 			if v := c.Validators[key]; v.Doppelganger.State != sharedb.DoppelgangerDetected || v.Doppelganger.Epoch >= v.Newest().LowWatermark.Target {
 				c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.DoppelgangerCheck{} })
 				changed = true
@@ -273,6 +283,6 @@ func (d *Manager) endDoppelgangerCheck(keys []tbls.PublicKey) {
 		return changed
 	})
 	if err != nil {
-		d.Log.Error("the end of a watch is not saved", "error", err)
+		m.Log.Error("the end of a watch is not saved", "error", err)
 	}
 }

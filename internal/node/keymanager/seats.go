@@ -13,44 +13,46 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// validator returns one of this pool's validators. Another pool's is as good as unknown.
-func (v *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (sharedb.ValidatorShares, error) {
+// validator returns one of this pool's validators. Another pool's validator counts as unknown.
+func (pc *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (sharedb.ValidatorShares, error) {
 	validator, known := c.Validators[key]
-	if !known || v.pool.Allows(validator.Newest().ValidatorParameters) != nil {
+	if !known || pc.pool.Allows(validator.Newest().ValidatorParameters) != nil {
 		return sharedb.ValidatorShares{}, sharedb.ErrUnknown
 	}
 	return validator, nil
 }
 
-// handOver promises, once that is on disk, to stop signing in favour of one heir and no other.
-func (v *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
-	signedHandovers, refusals := inParallel(v.Manager, requests, func(h keyapi.HandoverRequest) (manifest.Handover, error) {
-		if !v.guardian {
+// handOver serves the Handover step, in which we are a former member. For each pending reshare, we promise that our old
+// share signs nothing over a signing limit. The limit is enforced and saved before the promise is signed. We hand each
+// generation over to only one pending reshare, so two new committees cannot both get a threshold of handovers.
+func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
+	signedHandovers, refusals := inParallel(pc.Manager, requests, func(h keyapi.HandoverRequest) (manifest.Handover, error) {
+		if !pc.guardian {
 			return manifest.Handover{}, errNoGuardian
 		}
-		return manifest.Handover{From: v.self.ID}, h.Verify()
+		return manifest.Handover{From: pc.self.ID}, h.Verify()
 	})
-	v.durably(refusals, func(c *sharedb.Contents, i int) error {
-		successor, limit := &requests[i].Sharing, requests[i].SigningLimit
-		validator, err := v.validator(c, successor.PublicKey)
+	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
+		next, limit := &requests[i].Sharing, requests[i].SigningLimit
+		validator, err := pc.validator(c, next.PublicKey)
 		if err != nil {
 			return err
 		}
 		held := validator.Newest()
 		switch {
-		case !successor.Follows(&held.Certificate):
+		case !next.Follows(&held.Certificate):
 			return errors.New("this record does not follow the one that we have")
-		case held.PendingReshare != nil && held.PendingReshare.Sharing.Digest() != successor.Digest():
+		case held.PendingReshare != nil && held.PendingReshare.Sharing.Digest() != next.Digest():
 			return errors.New("we have released it to other members")
 		case validator.Doppelganger.State != sharedb.DoppelgangerCleared:
 			return errDoppelgangerCheck
 		}
 		if limit = limit.Max(held.LowWatermark); held.Share != nil {
-			if limit, err = v.Host.SetSigningLimit(successor.PublicKey, held.Generation, limit); err != nil {
+			if limit, err = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit); err != nil {
 				return err
 			}
 		}
-		c.Change(successor.PublicKey, func(validator *sharedb.ValidatorShares) {
+		c.Change(next.PublicKey, func(validator *sharedb.ValidatorShares) {
 			held := validator.Newest()
 			held.LowerSigningLimit(limit)
 			held.PendingReshare, signedHandovers[i].SigningLimit = &requests[i].PendingReshare, *held.SigningLimit
@@ -59,7 +61,7 @@ func (v *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest
 	})
 	for i := range signedHandovers {
 		if refusals[i] == nil {
-			signedHandovers[i].Signature = manifest.Sign(v.identity, signedHandovers[i].Digest(requests[i].Sharing.Digest()))
+			signedHandovers[i].Signature = manifest.Sign(pc.identity, signedHandovers[i].Digest(requests[i].Sharing.Digest()))
 		}
 	}
 	return signedHandovers, refusals
@@ -70,10 +72,11 @@ var (
 	errReshared          = errors.New("it has been reshared since")
 )
 
-// commit puts certificates in force. Only then, and only if every member has signed for its share, do we sign the deposit.
-func (v *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.Committed, []error) {
-	verified, refusals := inParallel(v.Manager, certificates, func(cert manifest.Certificate) (*manifest.Certificate, error) {
-		if err := v.pool.Allows(cert.ValidatorParameters); err != nil {
+// commit serves the Commit step: it verifies and saves certificates. A certificate turns our pending share into one that
+// may sign, and gives any older share a signing limit.
+func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.Committed, []error) {
+	verified, refusals := inParallel(pc.Manager, certificates, func(cert manifest.Certificate) (*manifest.Certificate, error) {
+		if err := pc.pool.Allows(cert.ValidatorParameters); err != nil {
 			return nil, err
 		}
 		if err := cert.Verify(); err != nil {
@@ -81,14 +84,14 @@ func (v *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.C
 		}
 		return &cert, nil
 	})
-	refuseAll(refusals, v.learn(slices.DeleteFunc(slices.Clone(verified), func(c *manifest.Certificate) bool { return c == nil })))
+	refuseAll(refusals, pc.learn(slices.DeleteFunc(slices.Clone(verified), func(c *manifest.Certificate) bool { return c == nil })))
 
-	c := v.ShareDB.Contents()
-	answers, more := inParallel(v.Manager, verified, func(cert *manifest.Certificate) (keyapi.Committed, error) {
+	c := pc.ShareDB.Contents()
+	answers, more := inParallel(pc.Manager, verified, func(cert *manifest.Certificate) (keyapi.Committed, error) {
 		if cert == nil {
 			return keyapi.Committed{}, nil // refused above
 		}
-		return v.confirm(c, cert)
+		return pc.confirm(c, cert)
 	})
 	for i := range refusals {
 		refusals[i] = errors.Join(refusals[i], more[i])
@@ -96,9 +99,10 @@ func (v *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.C
 	return answers, refusals
 }
 
-// confirm says whether what is on our disk is this certificate, with a share.
-func (v *poolConnection) confirm(c *sharedb.Contents, cert *manifest.Certificate) (a keyapi.Committed, _ error) {
-	if unsaved, err := c.Weigh(cert); err != nil || unsaved {
+// confirm answers for one certificate: it says whether our disk holds that certificate with a share. Only then do we
+// sign the deposit, and only if every member has signed a receipt.
+func (pc *poolConnection) confirm(c *sharedb.Contents, cert *manifest.Certificate) (a keyapi.Committed, _ error) {
+	if unsaved, err := c.IsNews(cert); err != nil || unsaved {
 		return a, err
 	}
 	held := c.Validators[cert.PublicKey].Newest()
@@ -109,7 +113,7 @@ func (v *poolConnection) confirm(c *sharedb.Contents, cert *manifest.Certificate
 		return a, fmt.Errorf("we sign with it from epoch %d already", held.LowWatermark.Target)
 	}
 	if a.Holds = held.Share != nil; a.Holds && !cert.Imported() && cert.FullyHeld() {
-		a.Deposit = signPartial(held.Share, cert.Deposit().SigningRoot(v.self.Network.GenesisForkVersion))
+		a.Deposit = signPartial(held.Share, cert.Deposit().SigningRoot(pc.self.Network.GenesisForkVersion))
 	}
 	return a, nil
 }
@@ -119,17 +123,18 @@ func signPartial(share *tbls.SecretKey, root duty.Root) []byte {
 	return partial[:]
 }
 
-// list gives pages of this pool's validators of which we hold a share, and of its new keys of which one is pending.
-func (v *poolConnection) list(numbers []int) ([]keyapi.Page, []error) {
+// list serves the List step. Its pages name this pool's validators of which we hold a share, and this pool's new keys of
+// which we hold a pending share.
+func (pc *poolConnection) list(numbers []int) ([]keyapi.Page, []error) {
 	var keys []keyapi.Inquiry
-	c := v.ShareDB.Contents()
+	c := pc.ShareDB.Contents()
 	for _, validator := range c.Validators {
-		if validator.Held() && validator.Newest().Pool == v.pool.Key {
+		if validator.Held() && validator.Newest().Pool == pc.pool.Key {
 			keys = append(keys, keyapi.Listed(&validator.Newest().Sharing))
 		}
 	}
 	for _, p := range c.Pending {
-		if p.Pool == v.pool.Key && p.Generation == 0 {
+		if p.Pool == pc.pool.Key && p.Generation == 0 {
 			keys = append(keys, keyapi.Inquiry{PublicKey: p.PublicKey})
 		}
 	}
@@ -143,17 +148,18 @@ func (v *poolConnection) list(numbers []int) ([]keyapi.Page, []error) {
 	})(numbers)
 }
 
-// survey says what we hold of each validator, and shows what the pool may have forgotten.
-func (v *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, []error) {
-	c := v.ShareDB.Contents()
+// survey serves the Survey step: it says which shares we hold of each validator. It adds any certificate that is newer
+// than the pool's, and any pending reshare, since the pool's registry may be an old backup.
+func (pc *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, []error) {
+	c := pc.ShareDB.Contents()
 	pending := map[tbls.PublicKey][]uint32{}
 	for _, p := range c.Pending {
-		if p.Pool == v.pool.Key {
+		if p.Pool == pc.pool.Key {
 			pending[p.PublicKey] = append(pending[p.PublicKey], p.Generation)
 		}
 	}
 	return inTurn(func(q keyapi.Inquiry) (keyapi.Holding, error) {
-		validator, unknown := v.validator(c, q.PublicKey)
+		validator, unknown := pc.validator(c, q.PublicKey)
 		h := keyapi.Holding{Pending: pending[q.PublicKey], DoppelgangerChecking: validator.Doppelganger.State == sharedb.DoppelgangerChecking, DoppelgangerDetected: validator.Doppelganger.State == sharedb.DoppelgangerDetected}
 		for _, held := range validator.Generations {
 			if held.Share != nil {
@@ -169,15 +175,16 @@ func (v *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, [
 	})(inquiries)
 }
 
-// exit signs for whatever index the pool names: under this key, one for another index is worth nothing.
-func (v *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
-	c, chain := v.ShareDB.Contents(), v.Host.Chain()
-	v.Log.Warn("a pool asks for voluntary exits", "pool", v.pool.Name, "validators", len(orders))
-	return inParallel(v.Manager, orders, func(o keyapi.ExitOrder) (keyapi.ExitPartial, error) {
+// exit serves the Exit step with our partial signatures. The validator index needs no check: the chain rejects an exit
+// that this key has signed for another validator's index.
+func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
+	c, chain := pc.ShareDB.Contents(), pc.Host.Chain()
+	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.pool.Name, "validators", len(orders))
+	return inParallel(pc.Manager, orders, func(o keyapi.ExitOrder) (keyapi.ExitPartial, error) {
 		if chain == nil {
 			return nil, errNoChain
 		}
-		validator, err := v.validator(c, o.PublicKey)
+		validator, err := pc.validator(c, o.PublicKey)
 		if err != nil {
 			return nil, err
 		}

@@ -13,32 +13,33 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// store makes our shares, and signs for each once it is on disk.
-func (v *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []error) {
-	pending, refusals := inParallel(v.Manager, choices, func(choice keyapi.Choice) (p sharedb.PendingShare, err error) {
-		if v.open[choice.Session] == nil {
+// store serves the Store step. It makes our share from the deals of the chosen dealers, and saves it as a pending share.
+// It signs the receipt only once the share is on disk.
+func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []error) {
+	pending, refusals := inParallel(pc.Manager, choices, func(choice keyapi.Choice) (p sharedb.PendingShare, err error) {
+		if pc.open[choice.Session] == nil {
 			return p, errNotOpen
 		}
-		p.Sharing, p.Share, err = v.open[choice.Session].Finish(choice.Dealers)
+		p.Sharing, p.Share, err = pc.open[choice.Session].Finish(choice.Dealers)
 		return p, err
 	})
-	var r *room // made once the update has begun, so that no other comes between
+	var seats *seatCounter // made inside the update, so that no other update can make it stale
 	var attempts attempts
-	v.durably(refusals, func(c *sharedb.Contents, i int) error {
-		if r == nil {
-			r, attempts = newRoom(c), attemptsOf(c)
+	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
+		if seats == nil {
+			seats, attempts = newSeatCounter(c), attemptsOf(c)
 		}
-		it, p := &v.open[choices[i].Session].Session, pending[i]
-		if _, served := c.Validators[p.PublicKey]; r.done(it) != nil || served && it.Previous == nil {
+		session, p := &pc.open[choices[i].Session].Session, pending[i]
+		if _, served := c.Validators[p.PublicKey]; seats.alreadyCertified(session) != nil || served && session.Previous == nil {
 			return errors.New("we serve this validator already")
 		}
-		if err := r.take(it); err != nil {
+		if err := seats.reserve(session); err != nil {
 			return err
 		}
 		attempts.add(c, p)
-		for _, m := range it.Parties() {
-			if record, met := v.met[m.ID]; met && record.Sequence >= c.Peers[m.ID].Sequence {
-				c.Peers[m.ID] = record
+		for _, member := range session.Parties() {
+			if record, met := pc.met[member.ID]; met && record.Sequence >= c.Peers[member.ID].Sequence {
+				c.Peers[member.ID] = record
 			}
 		}
 		return nil
@@ -46,16 +47,16 @@ func (v *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []err
 	receipts := make([]keyapi.Receipt, len(choices))
 	for i, p := range pending {
 		if refusals[i] == nil {
-			receipts[i] = keyapi.Receipt{Sharing: p.Sharing, Signature: manifest.Sign(v.identity, p.Digest())}
+			receipts[i] = keyapi.Receipt{Sharing: p.Sharing, Signature: manifest.Sign(pc.identity, p.Digest())}
 		}
 	}
 	return receipts, refusals
 }
 
-// mostAttempts is how many pending shares of one validator's resharings we keep.
+// mostAttempts is how many pending shares we keep from the resharings of one validator.
 const mostAttempts = 8
 
-// attempts lists the pending shares of each validator, oldest first.
+// attempts lists the digests of each validator's pending shares, oldest first.
 type attempts map[sharedb.Ticket][]manifest.Digest
 
 func attemptsOf(c *sharedb.Contents) attempts {
@@ -67,8 +68,11 @@ func attemptsOf(c *sharedb.Contents) attempts {
 	return a
 }
 
-// add stores a share. No deposit leaves the pool until we have confirmed the certificate, so an earlier attempt at a new key
-// can go. A resharing's certificate needs no more of us, and a pool with an old book may yet find it, so a few of those stay.
+// add stores a pending share, and drops those of earlier attempts that are safe to drop.
+//
+// An earlier attempt at a new key is always dropped: the pool gives out no deposit until we have confirmed the
+// certificate. The last few attempts at a resharing are kept. A resharing can be certified without asking us again, and
+// a pool that restores an old registry may still finish one of them.
 func (a attempts) add(c *sharedb.Contents, p sharedb.PendingShare) {
 	ticket, digest, keep := sharedb.TicketOf(&p.Sharing), p.Digest(), 0
 	if p.Generation > 0 {
@@ -84,15 +88,16 @@ func (a attempts) add(c *sharedb.Contents, p sharedb.PendingShare) {
 	c.Pending[digest], a[ticket] = p, append(earlier, digest)
 }
 
-// discard drops the pending shares of new keys, by their tickets. Those of a resharing stay.
-func (v *poolConnection) discard(tickets []manifest.Digest) ([]keyapi.None, []error) {
+// discard serves the Discard step: it drops the pending shares of new keys, by their tickets. The pending shares of a
+// resharing stay.
+func (pc *poolConnection) discard(tickets []manifest.Digest) ([]keyapi.None, []error) {
 	refusals := make([]error, len(tickets))
 	var attempts attempts
-	v.durably(refusals, func(c *sharedb.Contents, i int) error {
+	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		if attempts == nil {
 			attempts = attemptsOf(c)
 		}
-		for _, digest := range attempts[sharedb.Ticket{Pool: v.pool.Key, Number: tickets[i]}] {
+		for _, digest := range attempts[sharedb.Ticket{Pool: pc.pool.Key, Number: tickets[i]}] {
 			if c.Pending[digest].Generation == 0 {
 				delete(c.Pending, digest)
 			}
@@ -102,39 +107,42 @@ func (v *poolConnection) discard(tickets []manifest.Digest) ([]keyapi.None, []er
 	return make([]keyapi.None, len(tickets)), refusals
 }
 
-// room keeps count of our capacity through one request.
-type room struct {
+// seatCounter counts our seats against our capacity while one request is served.
+type seatCounter struct {
 	capacity  int
 	taken     map[sharedb.Ticket]tbls.PublicKey
 	certified map[sharedb.Ticket]*sharedb.CertifiedShare
 }
 
-func newRoom(c *sharedb.Contents) *room { return &room{c.Record.Capacity, c.Taken(), c.Certified()} }
-
-func ticketOf(it *dkg.Session) sharedb.Ticket {
-	return sharedb.Ticket{Pool: it.Pool, Number: it.Ticket}
+func newSeatCounter(c *sharedb.Contents) *seatCounter {
+	return &seatCounter{c.Record.Capacity, c.Taken(), c.Certified()}
 }
 
-// done returns the seat that has made an item needless.
-func (r *room) done(it *dkg.Session) *sharedb.CertifiedShare {
-	if held := r.certified[ticketOf(it)]; held != nil && (it.Previous == nil || held.Generation > it.Previous.Generation) {
+func ticketOf(session *dkg.Session) sharedb.Ticket {
+	return sharedb.Ticket{Pool: session.Pool, Number: session.Ticket}
+}
+
+// alreadyCertified returns our newest generation of the session's validator if that generation makes the session
+// needless, and otherwise nil.
+func (seats *seatCounter) alreadyCertified(session *dkg.Session) *sharedb.CertifiedShare {
+	if held := seats.certified[ticketOf(session)]; held != nil && (session.Previous == nil || held.Generation > session.Previous.Generation) {
 		return held
 	}
 	return nil
 }
 
-// take counts an item against our capacity, unless its validator is counted already.
-func (r *room) take(it *dkg.Session) error {
+// reserve takes a seat for the session's validator, unless that validator has one already.
+func (seats *seatCounter) reserve(session *dkg.Session) error {
 	var key tbls.PublicKey
-	if it.Previous != nil {
-		key = it.Previous.PublicKey
+	if session.Previous != nil {
+		key = session.Previous.PublicKey
 	}
-	switch other, taken := r.taken[ticketOf(it)]; {
-	case taken && other != key && other != tbls.PublicKey{}: // an attempt at a new key gives way to what the guardian asks
+	switch other, taken := seats.taken[ticketOf(session)]; {
+	case taken && other != key && other != tbls.PublicKey{}: // a zero key is only an attempt at a new key, and does not block a resharing
 		return errors.New("its ticket is another validator's")
-	case !taken && len(r.taken) >= r.capacity:
-		return fmt.Errorf("our capacity of %d validators is used up", r.capacity)
+	case !taken && len(seats.taken) >= seats.capacity:
+		return fmt.Errorf("our capacity of %d validators is used up", seats.capacity)
 	}
-	r.taken[ticketOf(it)] = key
+	seats.taken[ticketOf(session)] = key
 	return nil
 }

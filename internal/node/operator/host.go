@@ -76,7 +76,7 @@ func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked 
 func (o *operator) PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
 	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
-		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
+		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Faults: uint32(s.Lies)}
 	}
 	return seen
 }

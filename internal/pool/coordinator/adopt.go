@@ -9,7 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// adoptPublished takes in what the cluster file has and the book lacks, before the next command overwrites it.
+// adoptPublished copies into the registry what only the cluster file has, as happens when the registry is an older
+// backup. Otherwise the next command would overwrite the cluster file and lose those validators.
 func (p *Pool) adoptPublished() {
 	file, err := manifest.LoadClusterFile(p.path(ClusterFile))
 	if err != nil || file.Definition.Key != p.definition.Key || !file.Signed() {
@@ -23,8 +24,9 @@ func (p *Pool) adoptPublished() {
 	p.adopt(file.Validators)
 }
 
-// adopt takes in the certificates that are news to the book: of a key that it lacks, of one of its plans, or of a later
-// generation. The caller has checked that they are signed. Operators that so lose their last seat are retired.
+// adopt enters the certificates that are new to the registry: those of an unknown key, of a planned validator, or of a
+// later generation. The caller has checked their signatures. An operator that loses its last seat in this way is
+// retired.
 func (p *Pool) adopt(certificates []*manifest.Certificate) {
 	byKey, plansByTicket := p.entriesByKey(), map[manifest.Digest]*entry{}
 	for _, e := range p.entries(onlyPlanned) {
@@ -53,43 +55,45 @@ func (p *Pool) adopt(certificates []*manifest.Certificate) {
 	p.retireSeatless(mayHaveLeft)
 }
 
-// owns reports whether a certificate has terms and a ticket that one of this pool's validators can have.
+// owns reports whether a certificate's validator parameters and ticket are possible for a validator of this pool.
 func (p *Pool) owns(c *manifest.Certificate) bool {
 	return p.definition.Allows(c.ValidatorParameters) == nil && dkg.TicketFits(&c.Sharing)
 }
 
-// adopt is regain for a certificate that may be a thief's. One that the book had not planned so gets no deposit.
+// adopt is restoreCertificate for a certificate that a thief of the pool key may have made. If the certificate does not
+// match the entry's plan, the validator is marked Found, and never gets a deposit.
 func (e *entry) adopt(c *manifest.Certificate) {
 	if onlyPlanned(e) && !e.Plan.madeAs(c) {
 		e.Found = true
 	}
-	e.regain(c)
+	e.restoreCertificate(c)
 	e.InForce = e.Found
 }
 
-// regain moves a validator on to a certificate that the book had lost. Its deposit may have been lost with it, and sent.
-func (e *entry) regain(c *manifest.Certificate) {
+// restoreCertificate gives the entry a certificate that the registry had lost. The registry may also have lost the fact
+// that the deposit was sent, so a validator that still lacks its deposit is marked Recovered.
+func (e *entry) restoreCertificate(c *manifest.Certificate) {
 	e.certify(c)
 	e.Recovered = e.lacksDeposit()
 }
 
-// madeAs reports whether a certificate with the plan's ticket is the plan's outcome. A thief of the
-// pool key could have sealed a first one with other members, or for an import, with another key.
+// madeAs reports whether a certificate that has the plan's ticket really came from the plan. A thief of the pool key
+// could have used the ticket for a DKG among other members, or for the import of another key.
 func (plan *planned) madeAs(c *manifest.Certificate) bool {
 	switch {
 	case !dkg.TicketFits(&c.Sharing):
 		return false
 	case c.Imported():
-		return true // the ticket names the key, and only its owner can have certified it
+		return true // the ticket is derived from the key, and only the key's owner can certify an import
 	case c.ValidatorParameters != plan.ValidatorParameters:
 		return false
 	case c.Generation > 0:
-		return true // the guardian has approved its members
+		return true // the guardian has approved these members
 	}
 	return slices.Equal(c.Members.IDs(), plan.Members)
 }
 
-// retireSeatless takes those that had a seat, and have none now, for replaced.
+// retireSeatless retires each of these operators that has no seat left, on the assumption that the staker replaced it.
 func (p *Pool) retireSeatless(hadSeats []cluster.OperatorID) {
 	seats := p.seats()
 	for _, id := range hadSeats {

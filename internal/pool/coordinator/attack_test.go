@@ -26,25 +26,25 @@ import (
 )
 
 // harvest asks honest members, in an odd order, and returns the secret of each dealer that it learns.
-func harvest(it dkg.Session, conns map[id]*keyapi.Conn) (xs []int, secrets []*tbls.SecretKey) {
-	awaited := keyapi.Awaited{Session: it.Digest(), Dealers: it.Dealers().IDs()}
+func harvest(session dkg.Session, conns map[id]*keyapi.Conn) (xs []int, secrets []*tbls.SecretKey) {
+	awaited := keyapi.Awaited{Session: session.Digest(), Dealers: session.Dealers().IDs()}
 	at, points := map[id][]int{}, map[id][]*tbls.SecretKey{}
-	for place, m := range it.Members {
+	for place, m := range session.Members {
 		report, _ := put(conns[m.ID], keyapi.Exchange, 0, awaited)
 		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, awaited)
-		for _, a := range report.Complaints {
-			justification, _ := put(conns[a.Dealer], keyapi.Justify, 0, a)
+		for _, complaint := range report.Complaints {
+			justification, _ := put(conns[complaint.Dealer], keyapi.Justify, 0, complaint)
 			if disclosed, _ := put(conns[m.ID], keyapi.OpenJustification, 0, justification); disclosed != nil {
-				a.Signature = manifest.Signature{}
-				info := manifest.Hash(dkg.ComplaintFormat, a)
+				complaint.Signature = manifest.Signature{}
+				info := manifest.Hash(dkg.ComplaintFormat, complaint)
 				key := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(disclosed))
 				share := must(tbls.SecretKeyFromBytes(must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info[:], justification.Box))))
-				at[a.Dealer], points[a.Dealer] = append(at[a.Dealer], place+1), append(points[a.Dealer], share)
+				at[complaint.Dealer], points[complaint.Dealer] = append(at[complaint.Dealer], place+1), append(points[complaint.Dealer], share)
 			}
 		}
 	}
-	for place, d := range it.Dealers() {
-		if len(at[d.ID]) >= it.Members.Threshold() {
+	for place, d := range session.Dealers() {
+		if len(at[d.ID]) >= session.Members.Threshold() {
 			xs, secrets = append(xs, place+1), append(secrets, must(tbls.CombineSecrets(at[d.ID], points[d.ID])))
 		}
 	}
@@ -55,13 +55,13 @@ func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	it := w.planned()
-	conns := w.openEverywhere(it, nil)
-	_, secrets := harvest(it, conns)
+	session := w.planned()
+	conns := w.openEverywhere(session, nil)
+	_, secrets := harvest(session, conns)
 	if len(secrets) == 0 {
 		return
 	}
-	must(w.finish(it, conns, duty.Watermark{}))
+	must(w.finish(session, conns, duty.Watermark{}))
 	w.done(w.pool.Create(t.Context()))
 	t.Errorf("the thief knows %d dealers' secrets; it holds the key of the real pool's deposit: %v",
 		len(secrets), must(tbls.SumSecrets(secrets)).PublicKey() == w.deposits()[0].PublicKey)
@@ -71,8 +71,8 @@ func TestStepsOutOfOrderDiscloseNoLiveKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
-	it := dkg.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Members: c.Members, Previous: c}
-	if xs, shares := harvest(it, w.openEverywhere(it, consentOf(w.secret("pool.guardian", "guardian")))); len(xs) > 0 {
+	session := dkg.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Members: c.Members, Previous: c}
+	if xs, shares := harvest(session, w.openEverywhere(session, consentOf(w.secret("pool.guardian", "guardian")))); len(xs) > 0 {
 		t.Errorf("the pool knows %d shares; the whole key: %v", len(xs), must(tbls.CombineSecrets(xs, shares)).PublicKey() == c.PublicKey)
 	}
 }
@@ -81,8 +81,8 @@ func TestAThiefSetsNoWatermarkOnANewKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	it := w.planned()
-	if _, err := w.finish(it, w.openEverywhere(it, nil), duty.Watermark{Target: 1 << 60}); err != nil {
+	session := w.planned()
+	if _, err := w.finish(session, w.openEverywhere(session, nil), duty.Watermark{Target: 1 << 60}); err != nil {
 		return
 	}
 	must(w.pool.Create(t.Context()))
@@ -98,9 +98,9 @@ func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 	c := *w.pool.Validators()[0] // it is in cluster.json
 	c.LowWatermark.Target = 1 << 60
-	c.Seal(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
+	c.Sign(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
 	for _, m := range four {
-		_ = ask(w.visit(m, c.Pool, nil), keyapi.Commit, c)
+		_ = ask(w.connect(m, c.Pool, nil), keyapi.Commit, c)
 	}
 	o := must(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 	if got := w.nodes[1].stored().Validators[c.PublicKey].Newest().LowWatermark.Target; got > 100 {
@@ -108,21 +108,21 @@ func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
 	}
 }
 
-// squat has a pool seat one operator with three made-up ones, and give that up again.
+// squat has a pool place one operator in a committee with three made-up ones, and then discard that validator.
 func (w *world) squat(name string, victim id, ids ...id) {
 	definition := must(manifest.LoadPoolDefinition(filepath.Join(w.dir, name, coordinator.DefinitionFile)))
-	it := dkg.Session{ValidatorParameters: definition.DefaultParameters(), Ticket: manifest.Digest{9}, Members: manifest.Committee{w.nodes[victim].record.Member()}}
-	conn := w.visit(victim, definition.Key, nil)
+	session := dkg.Session{ValidatorParameters: definition.DefaultParameters(), Ticket: manifest.Digest{9}, Members: manifest.Committee{w.nodes[victim].record.Member()}}
+	conn := w.connect(victim, definition.Key, nil)
 	for _, fake := range ids {
 		_, identity, _ := ed25519.GenerateKey(nil)
 		record := must(manifest.OperatorRecord{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identity))
 		_ = ask(conn, keyapi.Meet, record)
-		it.Members = append(it.Members, record.Member())
+		session.Members = append(session.Members, record.Member())
 	}
-	deals := must(it.Split(must(tbls.GenerateKey(rand.Reader)), w.secret(name+"/"+coordinator.KeyFile, "pool")))
-	_ = ask(conn, keyapi.Open, keyapi.Opening{Session: it, Import: &deals[0]})
-	_ = ask(conn, keyapi.Store, keyapi.Choice{Session: it.Digest(), Dealers: []int{0}})
-	_ = ask(conn, keyapi.Discard, it.Ticket)
+	deals := must(session.Split(must(tbls.GenerateKey(rand.Reader)), w.secret(name+"/"+coordinator.KeyFile, "pool")))
+	_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session, Import: &deals[0]})
+	_ = ask(conn, keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}})
+	_ = ask(conn, keyapi.Discard, session.Ticket)
 	_ = conn.Close()
 }
 
@@ -131,7 +131,7 @@ func TestAnIDThatAnotherPoolGaveUpIsFree(t *testing.T) {
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	served := filepath.Join(w.dir, "served", "other.json")
-	w.ok(manifest.Save(served, w.found("other")))
+	w.ok(manifest.Save(served, w.initPool("other")))
 	w.squat("other", 1, 5, 101, 102)
 	w.ok(os.Remove(served)) // serve --stop
 	w.nodes[1].kill()
@@ -144,7 +144,7 @@ func TestAnIDThatAnotherPoolGaveUpIsFree(t *testing.T) {
 
 // takesLittleMemory sends operator 1 a request, and measures until await returns. Its callers must not be parallel.
 func (w *world) takesLittleMemory(body []byte, await func(io.Reader)) {
-	conn := w.visit(1, w.pool.Definition().Key, nil)
+	conn := w.connect(1, w.pool.Definition().Key, nil)
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
@@ -220,7 +220,7 @@ func TestABackupWithAnSuccessorCatchesUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
-	w.failRelease()
+	w.failHandover()
 	backup := w.registry()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	w.epoch.Add(1)
@@ -237,7 +237,7 @@ func TestABackupFromBeforeAHalfReleaseFinishesIt(t *testing.T) {
 	w := newWorld(t, 5, 10)
 	w.create(four)
 	backup := w.registry()
-	w.failRelease(1, 2)
+	w.failHandover(1, 2)
 	w.reopen(backup)
 	for range 3 {
 		w.epoch.Add(1)
@@ -272,7 +272,7 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 		records = append(records, must(manifest.OperatorRecord{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identities[fake])))
 		fakes, w.nodes[fake] = append(fakes, records[len(records)-1].Member()), &node{w: w}
 	}
-	conn := w.visit(1, manifest.KeyOf(key), consentOf(guardian), records...)
+	conn := w.connect(1, manifest.KeyOf(key), consentOf(guardian), records...)
 	sign := func(c *manifest.Certificate) {
 		for _, m := range c.Members {
 			if m.ID != 1 {
@@ -282,7 +282,7 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 		for _, m := range c.Former {
 			c.Handovers = append(c.Handovers, manifest.Handover{From: m.ID, Signature: manifest.Sign(identities[m.ID], manifest.Handover{From: m.ID}.Digest(c.Digest()))})
 		}
-		c.Seal(key, guardian)
+		c.Sign(key, guardian)
 	}
 	var certificates []manifest.Certificate
 	for range 5 {
@@ -294,13 +294,13 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 		}
 		w.ok(previous.SetLowWatermark(duty.Watermark{}, secret))
 		sign(previous)
-		it := dkg.Session{ValidatorParameters: previous.ValidatorParameters, Members: append(manifest.Committee{w.nodes[1].record.Member()}, fakes[:3]...), Previous: previous}
-		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: it})
-		report, _ := put(conn, keyapi.Exchange, 0, keyapi.Awaited{Session: it.Digest(), Dealers: fakes.IDs()})
-		for place, a := range report.Complaints {
-			_ = ask(conn, keyapi.OpenJustification, must(must(dkg.NewParticipant(it, a.Dealer, identities[a.Dealer], shares[place])).Justify(a)))
+		session := dkg.Session{ValidatorParameters: previous.ValidatorParameters, Members: append(manifest.Committee{w.nodes[1].record.Member()}, fakes[:3]...), Previous: previous}
+		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session})
+		report, _ := put(conn, keyapi.Exchange, 0, keyapi.Awaited{Session: session.Digest(), Dealers: fakes.IDs()})
+		for place, complaint := range report.Complaints {
+			_ = ask(conn, keyapi.OpenJustification, must(must(dkg.NewParticipant(session, complaint.Dealer, identities[complaint.Dealer], shares[place])).Justify(complaint)))
 		}
-		if r, err := put(conn, keyapi.Store, 0, keyapi.Choice{Session: it.Digest(), Dealers: []int{0, 1, 2}}); err == nil {
+		if r, err := put(conn, keyapi.Store, 0, keyapi.Choice{Session: session.Digest(), Dealers: []int{0, 1, 2}}); err == nil {
 			c := manifest.Certificate{Sharing: r.Sharing, Receipts: []manifest.Signature{r.Signature}}
 			sign(&c)
 			certificates = append(certificates, c)
@@ -328,11 +328,11 @@ func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	it := w.planned()
+	session := w.planned()
 	w.cut("commit", four...)
 	must(w.pool.Create(t.Context()))
 	w.hooks(nil, nil)
-	w.dropPending(it.Ticket, four...)
+	w.dropPending(session.Ticket, four...)
 	must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Create(t.Context())); o.Err() != nil {
 		t.Errorf("even after a discard: %v", o)
@@ -343,13 +343,13 @@ func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	it := w.planned()
-	c := dkg.NewCoordinator(it)
+	session := w.planned()
+	c := dkg.NewCoordinator(session)
 	for range 2 {
-		conn := w.visit(1, it.Pool, nil, w.pool.Operators()...)
-		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: it})
-		report, _ := put(conn, keyapi.Exchange, 0, keyapi.Awaited{Session: it.Digest(), Dealers: four})
-		c.Hear(1, report)
+		conn := w.connect(1, session.Pool, nil, w.pool.Operators()...)
+		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session})
+		report, _ := put(conn, keyapi.Exchange, 0, keyapi.Awaited{Session: session.Digest(), Dealers: four})
+		c.HearReview(1, report)
 		_ = conn.Close()
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -358,7 +358,7 @@ func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
 	}
 }
 
-func TestALiarsLimitCostsNoBlock(t *testing.T) {
+func TestAByzantinesLimitCostsNoBlock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)

@@ -30,25 +30,25 @@ func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	w.ok(ask(honest, keyapi.Open, move))
 	move.Attempt[0]++
 
-	// The thieves sign for a made-up heir, which would stop the real members and have them erase their shares.
-	successor := manifest.Certificate{Sharing: c.Sharing}
-	successor.Generation, successor.Members, successor.Former = 1, thieves, thieves
+	// The thieves sign a made-up pending reshare, which would stop the real members and have them erase their shares.
+	next := manifest.Certificate{Sharing: c.Sharing}
+	next.Generation, next.Members, next.Former = 1, thieves, thieves
 	for _, m := range thieves {
 		identity := w.nodes[m.ID].stored().Identity
 		handover := manifest.Handover{From: m.ID}
-		handover.Signature = manifest.Sign(identity, handover.Digest(successor.Digest()))
-		successor.Receipts, successor.Handovers = append(successor.Receipts, manifest.Sign(identity, successor.Digest())), append(successor.Handovers, handover)
+		handover.Signature = manifest.Sign(identity, handover.Digest(next.Digest()))
+		next.Receipts, next.Handovers = append(next.Receipts, manifest.Sign(identity, next.Digest())), append(next.Handovers, handover)
 	}
-	successor.Seal(stolen, stolen)
+	next.Sign(stolen, stolen)
 
 	for _, shown := range []consent{nil, func(*keyapi.Conn) manifest.Signature { return overheard }, consentOf(stolen)} {
 		conn := w.greet(key, shown)
 		w.refused("guardian", ask(conn, keyapi.Open, move))
-		w.refused("guardian", ask(conn, keyapi.Handover, keyapi.HandoverRequest{PendingReshare: *manifest.NewPendingReshare(successor.Sharing, successor.Receipts, stolen)}))
-		w.refused("guardian", ask(conn, keyapi.Commit, successor))
+		w.refused("guardian", ask(conn, keyapi.Handover, keyapi.HandoverRequest{PendingReshare: *manifest.NewPendingReshare(next.Sharing, next.Receipts, stolen)}))
+		w.refused("guardian", ask(conn, keyapi.Commit, next))
 	}
-	if seats := w.nodes[1].stored().Validators[c.PublicKey].Generations; len(seats) != 1 || seats[0].SigningLimit != nil {
-		t.Errorf("operator 1 now has %+v", seats)
+	if generations := w.nodes[1].stored().Validators[c.PublicKey].Generations; len(generations) != 1 || generations[0].SigningLimit != nil {
+		t.Errorf("operator 1 now has %+v", generations)
 	}
 }
 
@@ -66,8 +66,8 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	_, impostor, _ := ed25519.GenerateKey(nil)
 	w.refused("another operator's", ask(conn, keyapi.Meet, must(w.nodes[2].record.Sign(impostor))))
 
-	// A pool that it does not serve gets no hearing, and one that it does gets none about another's validators.
-	other := w.found("other")
+	// An operator does not answer a pool that it does not serve, and tells no pool about another pool's validators.
+	other := w.initPool("other")
 	_, err := w.nodes[1].call(other.Key)
 	w.refused("refused", err)
 	w.ok(manifest.Save(filepath.Join(w.dir, "served", "other.json"), other))
@@ -85,7 +85,7 @@ func TestAMemberReleasesToOneSuccessorOnly(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c, guardian := w.create(four)[0], w.secret("pool.guardian", "guardian")
-	release := func(transcript byte) error {
+	handOver := func(transcript byte) error {
 		h := keyapi.HandoverRequest{PendingReshare: manifest.PendingReshare{Sharing: c.Sharing}}
 		h.Sharing.Generation, h.Sharing.Former, h.Sharing.Transcript = 1, c.Members, manifest.Digest{transcript}
 		for _, m := range c.Members {
@@ -94,9 +94,9 @@ func TestAMemberReleasesToOneSuccessorOnly(t *testing.T) {
 		h.PendingReshare, h.SigningLimit.Target = *manifest.NewPendingReshare(h.Sharing, h.Receipts, guardian), 11
 		return ask(w.greet(c.Pool, consentOf(guardian)), keyapi.Handover, h)
 	}
-	w.ok(release(1))
+	w.ok(handOver(1))
 	w.nodes[1].kill()
 	w.nodes[1].start()
-	w.refused("released it to other members", release(2))
-	w.ok(release(1))
+	w.refused("released it to other members", handOver(2))
+	w.ok(handOver(1))
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// crash happens at a party's so-manieth step: a message to or from the pool, or an operation on its disk.
+// crash happens at a given step of one party. A step is a message to or from the pool, or an operation on the party's disk.
 type crash struct {
 	victim id // 0 is the pool, which goes down at a step of operator 1
 	step   int
@@ -78,8 +78,8 @@ func everyCrash(t *testing.T, victims []id, try func(*testing.T, crash) bool) {
 	}
 }
 
-// impatient keeps a test from waiting long for deals that will not come. A machine too busy for that costs only another try.
-func (w *world) impatient() { w.pool.Timeout = 400 * time.Millisecond }
+// shortenTimeout keeps a test from waiting long for deals that will not come. A machine too busy for that costs only another try.
+func (w *world) shortenTimeout() { w.pool.Timeout = 400 * time.Millisecond }
 
 func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 	t.Parallel()
@@ -94,7 +94,7 @@ func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 			}
 		}
 		happened := c.during(w, func() {
-			w.impatient()
+			w.shortenTimeout()
 			must(w.pool.Create(t.Context()))
 			check()
 		})
@@ -118,7 +118,7 @@ func TestNoCrashLosesAShareThatIsInUse(t *testing.T) {
 		w := newWorld(t, 5, 1)
 		old := w.create(four)[0]
 		happened := c.during(w, func() {
-			w.impatient()
+			w.shortenTimeout()
 			must(w.pool.Replace(t.Context(), 4, 5))
 		})
 		if got := w.signers(old); len(got) != 4 {
@@ -126,15 +126,15 @@ func TestNoCrashLosesAShareThatIsInUse(t *testing.T) {
 		}
 		w.pool.Timeout = time.Minute
 		w.done(w.pool.Replace(t.Context(), 4, 5))
-		successor := w.pool.Validators()[0]
-		receipts := slices.DeleteFunc(slices.Clone(successor.Receipts), func(s manifest.Signature) bool { return s == manifest.Signature{} })
-		if got := w.signers(successor); successor.Generation != 1 || len(got) < max(3, len(receipts)) {
-			t.Fatalf("%v hold generation %d, and %d signed for it", got, successor.Generation, len(receipts))
+		next := w.pool.Validators()[0]
+		receipts := slices.DeleteFunc(slices.Clone(next.Receipts), func(s manifest.Signature) bool { return s == manifest.Signature{} })
+		if got := w.signers(next); next.Generation != 1 || len(got) < max(3, len(receipts)) {
+			t.Fatalf("%v hold generation %d, and %d signed for it", got, next.Generation, len(receipts))
 		}
 		for _, member := range four {
 			w.eventually("every former member stops where the new ones begin", func() bool {
 				limit := w.nodes[member].stored().Validators[old.PublicKey].Generations[0].SigningLimit
-				return limit != nil && successor.LowWatermark.Max(*limit) == successor.LowWatermark
+				return limit != nil && next.LowWatermark.Max(*limit) == next.LowWatermark
 			})
 		}
 		return happened

@@ -14,101 +14,106 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// hearing is one attempt at a job's shares.
-type hearing struct {
+// sessionState is what the pool tracks during one session, which is one attempt at a job's shares.
+type sessionState struct {
 	*dkg.Coordinator
-	job        *job
-	imported   []dkg.Deal // by place, if we are the dealer
-	complaints []dkg.Complaint
-	answers    []dkg.Justification
-	known      *manifest.Certificate // that a member showed us: the job was done already
+	job            *job
+	imported       []dkg.Deal // for an import, in which the pool is the dealer: each member's deal, by place
+	complaints     []dkg.Complaint
+	justifications []dkg.Justification
+	known          *manifest.Certificate // a certificate, shown by an operator, which proves that the job was done already
 }
 
-// strikeOn returns a listener that strikes an operator off if it does not answer, and hears it otherwise.
-func strikeOn[A any](h *hearing, id cluster.OperatorID, hear func(A)) func(A, error) {
+// excludeOnError returns a callback for one operator's answer. The callback passes an answer to hear. If the operator
+// refused or was silent, the callback excludes it from the session.
+func excludeOnError[A any](s *sessionState, id cluster.OperatorID, hear func(A)) func(A, error) {
 	return func(answer A, err error) {
 		if err != nil {
-			h.Strike(id, err)
+			s.Exclude(id, err)
 		} else {
 			hear(answer)
 		}
 	}
 }
 
-// deal has the jobs' members make and store their shares. A new key then has its certificate, and a resharing its heir.
-func (t *talk) deal(jobs []*job, retry bool, step func(string)) {
+// runSessions runs one session for each job, from the Meet step to the Store step. All sessions go through each step
+// together. Afterwards a job that succeeded has a certificate if it is a new key or an import, and a pending reshare if
+// it is a resharing. The flag retry is set from the command's second attempt onwards.
+func (conns *connections) runSessions(jobs []*job, retry bool, step func(string)) {
 	if len(jobs) == 0 {
 		return
 	}
-	all := make([]*hearing, len(jobs))
-	fanout.Cores(len(jobs), func(i int) { all[i] = t.newHearing(jobs[i]) })
+	all := make([]*sessionState, len(jobs))
+	fanout.Cores(len(jobs), func(i int) { all[i] = conns.newSession(jobs[i]) })
 	live := slices.Clone(all)
-	prune := func() []*hearing { // returns those that go on
-		live = slices.DeleteFunc(live, func(h *hearing) bool {
-			h.job.err = cmp.Or(h.job.err, t.whyLost(h, retry))
-			return h.job.err != nil || h.known != nil
+	prune := func() []*sessionState { // drops the sessions that have failed or are needless, and returns the rest
+		live = slices.DeleteFunc(live, func(s *sessionState) bool {
+			s.job.err = cmp.Or(s.job.err, conns.whyAbort(s, retry))
+			return s.job.err != nil || s.known != nil
 		})
 		return live
 	}
 
 	step("connecting")
-	t.introduce(prune())
+	conns.introduce(prune())
 	step("dealing")
-	canvass(t, keyapi.Open, prune(), t.open)
+	askAll(conns, keyapi.Open, prune(), conns.open)
 	step("exchanging")
-	canvass(t, keyapi.Exchange, prune(), (*hearing).exchange)
-	canvass(t, keyapi.Justify, prune(), (*hearing).answer)
-	canvass(t, keyapi.OpenJustification, prune(), (*hearing).unseal)
+	askAll(conns, keyapi.Exchange, prune(), (*sessionState).exchange)
+	askAll(conns, keyapi.Justify, prune(), (*sessionState).justify)
+	askAll(conns, keyapi.OpenJustification, prune(), (*sessionState).openJustifications)
 	step("storing")
-	canvass(t, keyapi.Store, prune(), (*hearing).store)
+	askAll(conns, keyapi.Store, prune(), (*sessionState).store)
 	prune()
-	fanout.Cores(len(all), func(i int) { t.conclude(all[i]) })
+	fanout.Cores(len(all), func(i int) { conns.conclude(all[i]) })
 }
 
-func (t *talk) newHearing(j *job) *hearing {
-	members, err := t.committee(j.members)
+func (conns *connections) newSession(j *job) *sessionState {
+	members, err := conns.committee(j.members)
 	session := dkg.Session{ValidatorParameters: j.parameters(), Ticket: j.ticket(), Attempt: randomDigest(), Members: members, Previous: j.Certificate}
 	if j.secret != nil {
 		session.Previous = nil
 	}
-	h := &hearing{Coordinator: dkg.NewCoordinator(session), job: j}
+	s := &sessionState{Coordinator: dkg.NewCoordinator(session), job: j}
 	if err == nil && j.secret != nil {
-		h.imported, err = session.Split(j.secret, t.key)
+		s.imported, err = session.Split(j.secret, conns.key)
 	}
 	j.err = err
-	return h
+	return s
 }
 
-// whyLost returns why a hearing should not go on. Only in a retry may a resharing leave a member with no share, unasked.
-func (t *talk) whyLost(h *hearing, retry bool) error {
-	if h.known != nil {
+// whyAbort returns why a session should not go on, or nil. A resharing may leave a member with no share in two cases:
+// the staker allowed that with --without, or this is a retry and more than a threshold of members still get a share.
+func (conns *connections) whyAbort(s *sessionState, retry bool) error {
+	if s.known != nil {
 		return nil
 	}
-	if err := h.Lost(); err != nil || h.Previous == nil {
+	if err := s.Err(); err != nil || s.Previous == nil {
 		return err
 	}
-	holding := h.Holding()
-	lacking := slices.DeleteFunc(h.Members.IDs(), func(id cluster.OperatorID) bool {
-		return slices.Contains(holding, id) || slices.Contains(t.Without, id)
+	holding := s.Holding()
+	lacking := slices.DeleteFunc(s.Members.IDs(), func(id cluster.OperatorID) bool {
+		return slices.Contains(holding, id) || slices.Contains(conns.Without, id)
 	})
-	if len(lacking) > 0 && (!retry || len(holding) == h.Members.Threshold()) {
-		// With no share to spare, any one holder could stop its duties, its resharing and its exit, for good.
-		name := t.registry.Operators[lacking[0]].Name
+	if len(lacking) > 0 && (!retry || len(holding) == s.Members.Threshold()) {
+		// With only a threshold of shares, any one holder could block the validator's duties, resharing and exit for good.
+		name := conns.registry.Operators[lacking[0]].Name
 		return fmt.Errorf("%s would get no share, and the committee would have none to spare; bring it back, replace it, or accept that with --without %[1]s", name)
 	}
-	// Former members that release stop for good, so none is asked unless enough of them can be.
-	present := filter(h.Previous.Members.IDs(), t.reachable)
-	if len(present) < h.Previous.Members.Threshold() {
+	// A handover cannot be taken back, so give up now unless a threshold of the former members is reachable.
+	present := filter(s.Previous.Members.IDs(), conns.reachable)
+	if len(present) < s.Previous.Members.Threshold() {
 		return errors.New("too few of its present members answer")
 	}
 	return nil
 }
 
-// introduce gives each operator the cards of those that it will meet. One that it refuses shows when the item is opened.
-func (t *talk) introduce(hearings []*hearing) {
+// introduce is the Meet step: it sends each operator the records of all the operators that share a session with it.
+// Refusals are ignored here, because an operator that lacks a record also refuses to open the session.
+func (conns *connections) introduce(sessions []*sessionState) {
 	meets := map[cluster.OperatorID]map[cluster.OperatorID]bool{}
-	for _, h := range hearings {
-		parties := h.Parties()
+	for _, s := range sessions {
+		parties := s.Parties()
 		for _, m := range parties {
 			if meets[m.ID] == nil {
 				meets[m.ID] = map[cluster.OperatorID]bool{}
@@ -118,132 +123,135 @@ func (t *talk) introduce(hearings []*hearing) {
 			}
 		}
 	}
-	canvass(t, keyapi.Meet, slices.Collect(maps.Keys(meets)), func(id cluster.OperatorID, ask asker[manifest.OperatorRecord, keyapi.None]) {
+	askAll(conns, keyapi.Meet, slices.Collect(maps.Keys(meets)), func(id cluster.OperatorID, ask asker[manifest.OperatorRecord, keyapi.None]) {
 		for other := range meets[id] {
-			ask(id, t.registry.Operators[other], ignore)
+			ask(id, conns.registry.Operators[other], ignore)
 		}
 	})
-	for _, h := range hearings {
-		for _, m := range h.Parties() {
-			if !t.reachable(m.ID) {
-				h.absent(m, t.lines[m.ID].err)
+	for _, s := range sessions {
+		for _, m := range s.Parties() {
+			if !conns.reachable(m.ID) {
+				s.markAbsent(m, conns.byOperator[m.ID].err)
 			}
 		}
 	}
 }
 
-// absent strikes off a party that does not even begin. If it was to be a new member, there is no point in going on.
-func (h *hearing) absent(m manifest.Member, err error) {
-	h.Strike(m.ID, err)
-	if h.Previous != nil && !slices.Contains(h.Previous.Members, m) {
-		h.job.err = errors.New("a new member does not take part")
+// markAbsent excludes an operator that does not join the session. If that operator is a newcomer in a resharing, the attempt fails.
+func (s *sessionState) markAbsent(m manifest.Member, err error) {
+	s.Exclude(m.ID, err)
+	if s.Previous != nil && !slices.Contains(s.Previous.Members, m) {
+		s.job.err = errors.New("a new member does not take part")
 	}
 }
 
-func (t *talk) open(h *hearing, ask asker[keyapi.Opening, keyapi.Admission]) {
-	for place, m := range h.Parties() {
-		opening := keyapi.Opening{Session: h.Session}
-		if h.imported != nil {
-			opening.Import = &h.imported[place]
+func (conns *connections) open(s *sessionState, ask asker[keyapi.Opening, keyapi.Admission]) {
+	for place, m := range s.Parties() {
+		opening := keyapi.Opening{Session: s.Session}
+		if s.imported != nil {
+			opening.Import = &s.imported[place]
 		}
 		ask(m.ID, opening, func(a keyapi.Admission, err error) {
 			switch {
 			case err != nil:
-				h.absent(m, err)
-			case a.Known != nil && h.settles(a.Known):
-				h.known = a.Known
+				s.markAbsent(m, err)
+			case a.Known != nil && s.completedBy(a.Known):
+				s.known = a.Known
 			case a.Known != nil:
-				h.absent(m, errors.New("it shows a certificate that is not ours"))
-			case !a.Deals && h.Previous == nil && h.imported == nil:
-				h.Strike(m.ID, errors.New("it does not deal"))
+				s.markAbsent(m, errors.New("it shows a certificate that is not ours"))
+			case !a.Deals && s.Previous == nil && s.imported == nil:
+				s.Exclude(m.ID, errors.New("it does not deal"))
 			case !a.Deals:
-				h.Excuse(m.ID)
+				s.ExcuseFromDealing(m.ID)
 			}
 		})
 	}
 }
 
-// settles reports whether we have made this item already, and forgotten it: our book came from a backup.
-func (h *hearing) settles(c *manifest.Certificate) bool {
-	if h.Previous != nil {
-		return c.Succeeds(h.Previous)
+// completedBy reports whether a certificate shows that this session's work is done already. That happens when the
+// registry was restored from a backup.
+func (s *sessionState) completedBy(c *manifest.Certificate) bool {
+	if s.Previous != nil {
+		return c.Succeeds(s.Previous)
 	}
-	plan := planned{ValidatorParameters: h.ValidatorParameters, Ticket: h.Ticket, Members: h.Members.IDs()}
-	return c.Ticket == h.Ticket && c.Pool == h.Pool && c.Guardian == h.Guardian && plan.madeAs(c) && c.Verify() == nil
+	plan := planned{ValidatorParameters: s.ValidatorParameters, Ticket: s.Ticket, Members: s.Members.IDs()}
+	return c.Ticket == s.Ticket && c.Pool == s.Pool && c.Guardian == s.Guardian && plan.madeAs(c) && c.Verify() == nil
 }
 
-func (h *hearing) exchange(ask asker[keyapi.Awaited, dkg.DealReview]) {
-	awaited := keyapi.Awaited{Session: h.Name, Dealers: h.Dealing()}
-	for _, id := range h.Holding() {
-		ask(id, awaited, strikeOn(h, id, func(r dkg.DealReview) { h.complaints = append(h.complaints, h.Hear(id, r)...) }))
+func (s *sessionState) exchange(ask asker[keyapi.Awaited, dkg.DealReview]) {
+	awaited := keyapi.Awaited{Session: s.Name, Dealers: s.Dealing()}
+	for _, id := range s.Holding() {
+		ask(id, awaited, excludeOnError(s, id, func(r dkg.DealReview) { s.complaints = append(s.complaints, s.HearReview(id, r)...) }))
 	}
 }
 
-func (h *hearing) answer(ask asker[dkg.Complaint, dkg.Justification]) {
-	for _, a := range h.complaints {
-		if slices.Contains(h.Dealing(), a.Dealer) && slices.Contains(h.Holding(), a.From) {
-			ask(a.Dealer, a, strikeOn(h, a.Dealer, func(s dkg.Justification) {
-				if h.HearJustification(a, s) {
-					h.answers = append(h.answers, s)
+func (s *sessionState) justify(ask asker[dkg.Complaint, dkg.Justification]) {
+	for _, complaint := range s.complaints {
+		if slices.Contains(s.Dealing(), complaint.Dealer) && slices.Contains(s.Holding(), complaint.From) {
+			ask(complaint.Dealer, complaint, excludeOnError(s, complaint.Dealer, func(justification dkg.Justification) {
+				if s.HearJustification(complaint, justification) {
+					s.justifications = append(s.justifications, justification)
 				}
 			}))
 		}
 	}
 }
 
-func (h *hearing) unseal(ask asker[dkg.Justification, []byte]) {
-	for _, s := range h.answers {
-		ask(s.Complaint.From, s, strikeOn(h, s.Complaint.From, func(disclosed []byte) {
+func (s *sessionState) openJustifications(ask asker[dkg.Justification, []byte]) {
+	for _, justification := range s.justifications {
+		ask(justification.Complaint.From, justification, excludeOnError(s, justification.Complaint.From, func(disclosed []byte) {
 			if disclosed != nil {
-				h.HearDisclosure(s, disclosed)
+				s.HearDisclosure(justification, disclosed)
 			}
 		}))
 	}
 }
 
-func (h *hearing) store(ask asker[keyapi.Choice, keyapi.Receipt]) {
-	choice := keyapi.Choice{Session: h.Name, Dealers: h.Choose()}
-	for _, id := range h.Holding() {
-		ask(id, choice, strikeOn(h, id, func(r keyapi.Receipt) { h.HearReceipt(id, r.Sharing, r.Signature) }))
+func (s *sessionState) store(ask asker[keyapi.Choice, keyapi.Receipt]) {
+	choice := keyapi.Choice{Session: s.Name, Dealers: s.Choose()}
+	for _, id := range s.Holding() {
+		ask(id, choice, excludeOnError(s, id, func(r keyapi.Receipt) { s.HearReceipt(id, r.Sharing, r.Signature) }))
 	}
 }
 
-// conclude gives a job what came of its hearing.
-func (t *talk) conclude(h *hearing) {
-	j := h.job
+// conclude copies the result of a session, and the faults that were seen, into its job.
+func (conns *connections) conclude(s *sessionState) {
+	j := s.job
 	switch {
-	case h.known != nil:
-		j.regain(h.known)
+	case s.known != nil:
+		j.restoreCertificate(s.known)
 		j.members, j.err = nil, nil
-		if h.Previous != nil {
-			j.err, j.hopeless = errors.New("the book was out of date, and has been brought up to it; look at the status first"), true
+		if s.Previous != nil {
+			j.err, j.noRetry = errors.New("the book was out of date, and has been brought up to it; look at the status first"), true
 		}
 	case j.err == nil:
-		t.approve(h)
+		conns.approve(s)
 	}
-	j.faults = append(j.faults, h.Faults...)
+	j.faults = append(j.faults, s.Faults...)
 }
 
-// approve signs the record that the members agree on, if they do.
-func (t *talk) approve(h *hearing) {
-	j := h.job
-	switch sharing, receipts, err := h.Close(); {
+// approve signs the sharing that the members' receipts agree on. For a resharing the guardian signs, which makes a
+// pending reshare. For a new key or an import, the pool issues the certificate at once.
+func (conns *connections) approve(s *sessionState) {
+	j := s.job
+	switch sharing, receipts, err := s.Close(); {
 	case err != nil:
 		j.err = err
-	case h.Previous != nil:
-		j.PendingReshare, j.members = manifest.NewPendingReshare(*sharing, receipts, t.guardian), nil
+	case s.Previous != nil:
+		j.PendingReshare, j.members = manifest.NewPendingReshare(*sharing, receipts, conns.guardian), nil
 	default:
-		t.issue(j, manifest.Certificate{Sharing: *sharing, Receipts: receipts})
+		conns.issue(j, manifest.Certificate{Sharing: *sharing, Receipts: receipts})
 	}
 }
 
-// issue seals the first certificate of a key, or an import's once more with a higher floor.
+// issue signs a certificate of generation 0. An import's certificate also gets its low watermark, and can be issued
+// again with a higher one.
 func (p *Pool) issue(j *job, c manifest.Certificate) {
 	if c.Imported() {
 		j.err = c.SetLowWatermark(c.LowWatermark.Max(j.watermark), j.secret)
 	}
 	if j.err == nil {
-		c.Seal(p.key, nil)
+		c.Sign(p.key, nil)
 		j.certify(&c)
 		j.members, j.madeNow = nil, true
 	}

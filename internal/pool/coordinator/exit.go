@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
-// Exit is the Beacon API's SignedVoluntaryExit. It never expires, and whoever has it can send it.
+// Exit is the Beacon API's SignedVoluntaryExit. An exit never expires, and whoever has it can send it.
 type Exit struct {
 	Message struct {
 		Epoch duty.Epoch          `json:"epoch,string"`
@@ -20,7 +20,8 @@ type Exit struct {
 	Signature tbls.Signature `json:"signature"`
 }
 
-// SignExits has the members sign an exit, valid from now on, for these validators or for all. It sends none.
+// SignExits has the members sign an exit for each of these validators, or for all if keys is empty. The exits are valid
+// from the current epoch. SignExits does not send them.
 func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) (exits []Exit, _ *Outcome, _ error) {
 	p.catchUp(ctx)
 	entries, err := p.find(keys)
@@ -42,9 +43,9 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) (exits []Ex
 	}
 
 	p.Progress("signing", 0, len(jobs))
-	t := p.newTalk(ctx)
-	defer t.end()
-	canvass(t, keyapi.Exit, jobs, func(j *job, ask asker[keyapi.ExitOrder, keyapi.ExitPartial]) {
+	conns := p.newConnections(ctx)
+	defer conns.closeAll()
+	askAll(conns, keyapi.Exit, jobs, func(j *job, ask asker[keyapi.ExitOrder, keyapi.ExitPartial]) {
 		c := j.Certificate
 		state, known := onChain[c.PublicKey]
 		if !known {
@@ -74,6 +75,6 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) (exits []Ex
 			exits = append(exits, signed[i])
 		}
 	}
-	outcome, err := p.sum(jobs)
+	outcome, err := p.summarise(jobs)
 	return exits, outcome, err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-func TestALiarPutsNoCertificateInTheRegistry(t *testing.T) {
+func TestAByzantinePutsNoCertificateInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	first := w.create(four, four)[0]
@@ -36,14 +36,14 @@ func TestALiarPutsNoCertificateInTheRegistry(t *testing.T) {
 	}
 }
 
-func TestALiarPutsNoSuccessorInTheRegistry(t *testing.T) {
+func TestAByzantinePutsNoSuccessorInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
 	reshare := &manifest.PendingReshare{Sharing: c.Sharing, Receipts: c.Receipts}
 	reshare.Sharing.Generation, reshare.Sharing.Former = 1, c.Members
 	w.claim(c.PublicKey, keyapi.Holding{PendingReshare: reshare}, 4)
-	w.done(w.pool.Refresh(t.Context(), nil)) // an heir can only go forward, and nobody would release to this one
+	w.done(w.pool.Refresh(t.Context(), nil)) // a pending reshare is never dropped, and nobody would hand over to this one
 }
 
 func TestDiscardKeepsWhatMayStillSign(t *testing.T) {
@@ -71,7 +71,7 @@ func TestMembersKeepAFewFailedResharings(t *testing.T) {
 		must(w.pool.Refresh(t.Context(), nil))
 		w.hooks(nil, nil)
 	}
-	w.failRelease()
+	w.failHandover()
 	withSuccessor := w.registry()
 	w.reopen(old)
 	failTwice()
@@ -97,7 +97,7 @@ func TestMembersKeepTheRecordOfOneThatMissedItsReplacement(t *testing.T) {
 	w.nodes[4].kill()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	for _, m := range []id{1, 2, 3} {
-		w.ok(ask(w.visit(m, w.pool.Definition().Key, nil), keyapi.Discard, manifest.Digest{})) // any later change sorts out the cards
+		w.ok(ask(w.connect(m, w.pool.Definition().Key, nil), keyapi.Discard, manifest.Digest{})) // any later change drops the records that are unused
 		if _, kept := w.nodes[m].stored().Peers[4]; !kept {
 			t.Errorf("operator %d would not link to 4, and so never tell it to erase its share", m)
 		}

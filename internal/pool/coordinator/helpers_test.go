@@ -72,7 +72,7 @@ func (w *world) restoreWithoutDeposits(restore func()) {
 	restore()
 }
 
-// afterAnEviction returns a world in which operator 5 has taken the seat of 4, and the book from before that.
+// afterAnEviction returns a world in which operator 5 has taken the seat of 4, and the registry from before that.
 func afterAnEviction(t *testing.T) (w *world, old []byte) {
 	w = newWorld(t, 5, 10)
 	w.create(four)
@@ -81,8 +81,8 @@ func afterAnEviction(t *testing.T) (w *world, old []byte) {
 	return w, old
 }
 
-// failRelease runs a replacement in which only these members are reached for the release.
-func (w *world) failRelease(reached ...id) {
+// failHandover runs a replacement in which the Handover step reaches only these members.
+func (w *world) failHandover(reached ...id) {
 	w.cut("release", slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })...)
 	must(w.pool.Replace(w.Context(), 4, 5))
 	w.hooks(nil, nil)
@@ -120,7 +120,7 @@ func (w *world) importAndLose(keys []coordinator.WholeKey) *manifest.Certificate
 	return c
 }
 
-func (w *world) clearWatches() {
+func (w *world) clearDoppelgangerChecks() {
 	for _, n := range w.nodes {
 		if p := n.current(); p != nil {
 			w.ok(p.ShareDB.Update(func(c *sharedb.Contents) bool {

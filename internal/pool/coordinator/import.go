@@ -16,30 +16,30 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// WholeKey is a validator key that the staker holds, and all that it has signed.
+// WholeKey is a validator key that the staker holds, with a watermark over all that the key has signed.
 type WholeKey struct {
 	Secret  *tbls.SecretKey
 	History duty.Watermark
 }
 
-// Import splits keys on this machine, and seats them on committees of a size. They sign from the first epoch on, or if that
-// is zero, as soon as the operators can have watched the chain for them. For a key that an operator has seen
-// running elsewhere, to import it again starts the watch afresh.
-func (p *Pool) Import(ctx context.Context, keys []WholeKey, size int, first duty.Epoch, w ValidatorOptions) (*Outcome, error) {
+// Import splits whole keys on this machine, and deals them to committees of the given size. The committees sign from the
+// epoch first. If first is zero, they sign as soon as the doppelganger check can have ended. Importing a key again
+// restarts its doppelganger check, if a member has seen that key running elsewhere.
+func (p *Pool) Import(ctx context.Context, keys []WholeKey, size int, first duty.Epoch, options ValidatorOptions) (*Outcome, error) {
 	now, err := p.now(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found := p.clearTheWay(ctx, keys)
+	found := p.discardEarlierAttempts(ctx, keys)
 	jobs, err := p.importJobs(keys, now, first)
 	if err != nil {
 		return nil, err
 	}
 	uncertified := func(j *job) bool { return j.entry == nil || onlyPlanned(j.entry) }
-	if found.doubt != nil && slices.ContainsFunc(jobs, uncertified) {
-		return nil, found.doubt
+	if found.unanswered != nil && slices.ContainsFunc(jobs, uncertified) {
+		return nil, found.unanswered
 	}
-	if err := p.planImports(filter(jobs, func(j *job) bool { return j.entry == nil }), size, w); err != nil {
+	if err := p.planImports(filter(jobs, func(j *job) bool { return j.entry == nil }), size, options); err != nil {
 		return nil, err
 	}
 	for i, j := range jobs {
@@ -57,21 +57,22 @@ func (p *Pool) Import(ctx context.Context, keys []WholeKey, size int, first duty
 
 // findings is what the operators have said before an import.
 type findings struct {
-	summaries map[tbls.PublicKey]ValidatorSummary
-	holders   map[tbls.PublicKey][]cluster.OperatorID // who listed a share, before any was dropped
-	doubt     error                                   // why no key may be dealt: it may have a committee that we did not hear of
+	summaries  map[tbls.PublicKey]ValidatorSummary
+	holders    map[tbls.PublicKey][]cluster.OperatorID // for each key, the operators that listed a share before any was discarded
+	unanswered error                                   // not nil if no key may be dealt: operators that did not answer may hold it already
 }
 
-// clearTheWay has operators drop their shares of any earlier attempt at these keys of which the book has no certificate, and only
-// then catches up. Each such share is thus either gone or found, and none is left for a certificate that turns up later.
-func (p *Pool) clearTheWay(ctx context.Context, keys []WholeKey) findings {
-	t := p.newTalk(ctx)
-	defer t.end()
-	t.askRetired = true
-	lists := t.takeInventory()
-	t.dropUncertified(keys, lists)
+// discardEarlierAttempts makes sure that an earlier import of these keys cannot become a second committee. First the
+// operators drop their pending shares of each key for which the registry has no certificate. Only then does the registry
+// catch up. So each earlier share is either dropped or found, and none is left for a certificate that turns up later.
+func (p *Pool) discardEarlierAttempts(ctx context.Context, keys []WholeKey) findings {
+	conns := p.newConnections(ctx)
+	defer conns.closeAll()
+	conns.askRetired = true
+	lists := conns.takeInventory()
+	conns.dropUncertified(keys, lists)
 	found := findings{summaries: map[tbls.PublicKey]ValidatorSummary{}, holders: map[tbls.PublicKey][]cluster.OperatorID{}}
-	for _, s := range t.catchUp() {
+	for _, s := range conns.catchUp() {
 		found.summaries[s.PublicKey] = s
 	}
 	for _, l := range lists {
@@ -79,21 +80,21 @@ func (p *Pool) clearTheWay(ctx context.Context, keys []WholeKey) findings {
 			found.holders[listed.PublicKey] = append(found.holders[listed.PublicKey], l.operator)
 		}
 	}
-	found.doubt = t.doubt(lists) // last, so that a connection that failed at any step counts
+	found.unanswered = conns.checkAllAnswered(lists) // last, so that a connection that failed at any step counts
 	return found
 }
 
-// dropUncertified has each operator drop what it lists of those keys that the book has no certificate of.
-// If it does not confirm that, its list counts as incomplete.
-func (t *talk) dropUncertified(keys []WholeKey, lists []*keyList) {
+// dropUncertified has the operators discard their pending shares of those keys for which the registry has no
+// certificate. If an operator does not confirm that, its list counts as incomplete.
+func (conns *connections) dropUncertified(keys []WholeKey, lists []*keyList) {
 	uncertified := map[tbls.PublicKey]bool{}
 	for _, key := range keys {
 		uncertified[key.Secret.PublicKey()] = true
 	}
-	for _, c := range t.Validators() {
+	for _, c := range conns.Validators() {
 		delete(uncertified, c.PublicKey)
 	}
-	canvass(t, keyapi.Discard, lists, func(l *keyList, ask asker[manifest.Digest, keyapi.None]) {
+	askAll(conns, keyapi.Discard, lists, func(l *keyList, ask asker[manifest.Digest, keyapi.None]) {
 		for _, listed := range l.keys {
 			if uncertified[listed.PublicKey] {
 				ask(l.operator, dkg.ImportTicket(listed.PublicKey), func(_ keyapi.None, err error) { l.incomplete = l.incomplete || err != nil })
@@ -102,16 +103,16 @@ func (t *talk) dropUncertified(keys []WholeKey, lists []*keyList) {
 	})
 }
 
-// doubt returns an error if two operators were not heard out: with one liar, they could be the threshold of an earlier
-// committee. Only the staker's word that there never was one lifts it.
-func (t *talk) doubt(lists []*keyList) error {
+// checkAllAnswered fails if two or more operators gave no complete list. Those two and one Byzantine operator could be
+// the threshold of an earlier committee. FirstTime, the staker's word that there was no earlier import, skips the check.
+func (conns *connections) checkAllAnswered(lists []*keyList) error {
 	var unheard []string
 	for _, l := range lists {
-		if l.incomplete || !t.reachable(l.operator) {
-			unheard = append(unheard, t.registry.Operators[l.operator].Name)
+		if l.incomplete || !conns.reachable(l.operator) {
+			unheard = append(unheard, conns.registry.Operators[l.operator].Name)
 		}
 	}
-	if len(unheard) < 2 || t.FirstTime {
+	if len(unheard) < 2 || conns.FirstTime {
 		return nil
 	}
 	slices.Sort(unheard)
@@ -119,8 +120,8 @@ func (t *talk) doubt(lists []*keyList) error {
 		"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
 }
 
-// importJobs returns a job for each key, in their order. That of a key which the book lacks has no entry yet.
-func (p *Pool) importJobs(keys []WholeKey, now moment, first duty.Epoch) (jobs []*job, _ error) {
+// importJobs returns a job for each key, in the same order. If the registry lacks a key, the job has no entry yet.
+func (p *Pool) importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jobs []*job, _ error) {
 	byTicket := map[manifest.Digest]*entry{}
 	for _, e := range p.registry.Validators {
 		byTicket[e.ticket()] = e
@@ -141,15 +142,15 @@ func (p *Pool) importJobs(keys []WholeKey, now moment, first duty.Epoch) (jobs [
 	return jobs, nil
 }
 
-// planImports gives each job a committee and an entry, all or none, and saves the book.
-func (p *Pool) planImports(jobs []*job, size int, w ValidatorOptions) error {
-	committees, err := p.Seat(slices.Repeat([]int{size}, len(jobs)))
+// planImports gives each job a committee and a registry entry, and saves the registry. If one job cannot be planned, none is.
+func (p *Pool) planImports(jobs []*job, size int, options ValidatorOptions) error {
+	committees, err := p.ChooseCommittees(slices.Repeat([]int{size}, len(jobs)))
 	if err != nil {
 		return err
 	}
 	var entries []*entry
 	for i, j := range jobs {
-		if j.entry, err = p.plan(p.parametersFor(w), dkg.ImportTicket(j.secret.PublicKey()), committees[i]); err != nil {
+		if j.entry, err = p.plan(p.parametersFor(options), dkg.ImportTicket(j.secret.PublicKey()), committees[i]); err != nil {
 			return err
 		}
 		entries = append(entries, j.entry)
@@ -158,8 +159,8 @@ func (p *Pool) planImports(jobs []*job, size int, w ValidatorOptions) error {
 	return p.save()
 }
 
-// dealAgain is for an import whose shares were lost. It is never dealt to other members,
-// and its certificate stays until it has a new one: a threshold of the old shares might yet turn up.
+// dealAgain prepares a second dealing of an import whose shares were lost. A threshold of the old shares might still
+// turn up. So the key goes to the same members, and the old certificate stays in the registry until there is a new one.
 func (j *job) dealAgain(found findings) {
 	c := j.Certificate
 	j.members, j.watermark = c.Members.IDs(), j.watermark.Max(c.LowWatermark)
@@ -167,15 +168,17 @@ func (j *job) dealAgain(found findings) {
 	if slices.ContainsFunc(found.holders[c.PublicKey], outsider) {
 		j.err = errors.New("its members have lost their shares, and other operators hold some: a copy of this pool has imported it too")
 	} else {
-		j.err = found.doubt
+		j.err = found.unanswered
 	}
 }
 
-// mostLead is how many epochs ahead an import may begin: some nine days. Its floor never comes down again.
+// mostLead is how many epochs ahead an import may begin: some nine days. It catches mistakes, since a low watermark
+// never comes down.
 const mostLead = 2000
 
-// importWatermark leaves the watch its epochs, after the present one and after all of the history.
-func importWatermark(now moment, history duty.Watermark, first duty.Epoch) (duty.Watermark, error) {
+// importWatermark returns an import's low watermark. Its first epoch leaves time for the doppelganger check, which
+// begins after the current epoch and after everything in the key's history.
+func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (duty.Watermark, error) {
 	var earliest duty.Epoch
 	if now.begun || history != (duty.Watermark{}) {
 		earliest = max(now.epoch()+1, history.Target, now.EpochOf(history.Slot)) + sharedb.DoppelgangerEpochs
@@ -189,11 +192,13 @@ func importWatermark(now moment, history duty.Watermark, first duty.Epoch) (duty
 	if last := now.epoch() + mostLead; first > last || history.Source > last {
 		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())
 	}
-	// The history may be older than the key's last vote, whose source was at most the one that is justified now.
+	// The history may miss the key's last votes. Their source was at most the epoch that is justified now.
 	return history.Max(duty.Watermark{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
-// renew gives a later floor to an imported key that does not sign yet, if a member has seen it live or the staker asks for one.
+// renew issues an import's certificate again with a higher low watermark, which restarts the doppelganger check. It does
+// so if a member has detected a doppelganger, or the staker asks for a later start. It fails if the committee may be
+// signing already.
 func (p *Pool) renew(j *job, s ValidatorSummary, asked duty.Watermark) {
 	c := j.Certificate
 	if c.LowWatermark.Covers(asked) && len(s.DoppelgangerDetected) == 0 {

@@ -11,56 +11,58 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// mostListed bounds the validators that one operator can list.
+// mostListed is the most validators that we accept in one operator's list.
 const mostListed = 1 << 17
 
-// catchUp brings the book up to date, since an old copy of it cannot be told from a current one. To act on an old one
-// would forget validators that run, or give an imported key to a second committee.
-// It returns how each certified validator stands, in the book's order.
+// catchUp brings the registry up to date with what the operators hold. Commands begin with it, because a restored
+// registry looks just like a current one. Acting on an old registry would forget running validators, or give an imported
+// key to a second committee. It returns a summary of each certified validator, in the registry's order.
 func (p *Pool) catchUp(ctx context.Context) []ValidatorSummary {
-	t := p.newTalk(ctx)
-	defer t.end()
-	return t.catchUp()
+	conns := p.newConnections(ctx)
+	defer conns.closeAll()
+	return conns.catchUp()
 }
 
-// catchUp asks twice. The census finds the validators that the book lacks, and the survey what became of those that it has.
-func (t *talk) catchUp() []ValidatorSummary {
-	t.Progress("asking the operators", 0, len(t.registry.Validators))
-	t.takeInventory()
-	seatedBefore := slices.Collect(maps.Keys(t.seats()))
-	summaries := t.survey(t.entries(certified))
-	t.retireSeatless(seatedBefore)
+// catchUp asks the operators twice. The inventory finds validators that the registry lacks. The survey then finds what
+// has become of each validator in the registry.
+func (conns *connections) catchUp() []ValidatorSummary {
+	conns.Progress("asking the operators", 0, len(conns.registry.Validators))
+	conns.takeInventory()
+	seatedBefore := slices.Collect(maps.Keys(conns.seats()))
+	summaries := conns.survey(conns.entries(certified))
+	conns.retireSeatless(seatedBefore)
 	return summaries
 }
 
-// takeInventory has the operators list what they hold, takes into the book what it lacks, and returns their lists.
-func (t *talk) takeInventory() []*keyList {
-	lists := t.fetchLists()
-	found := t.fetchCertificates(lists)
-	t.adopt(found)
-	t.preferLiveDealings(found, lists)
+// takeInventory has the operators list what they hold, adds what the registry lacks, and returns the lists.
+func (conns *connections) takeInventory() []*keyList {
+	lists := conns.fetchLists()
+	found := conns.fetchCertificates(lists)
+	conns.adopt(found)
+	conns.preferLiveDealings(found, lists)
 	return lists
 }
 
-// keyList is what one operator says that it holds for this pool. Nothing proves it.
+// keyList is what one operator says that it holds for this pool. The list comes with no proof.
 type keyList struct {
 	operator   cluster.OperatorID
 	keys       []keyapi.Inquiry
-	pages      int  // how many it says there are
-	mostKeys   int  // we take no more, or a liar could list for ever
-	incomplete bool // it did not answer, or listed more than we take: it may hold any key
+	pages      int  // how many pages the operator claims to have
+	mostKeys   int  // we accept no more, or a Byzantine operator could list keys for ever
+	incomplete bool // the operator did not answer, or listed too many, so it may hold any key
 }
 
-func (t *talk) fetchLists() (lists []*keyList) {
-	for id, record := range t.registry.Operators {
-		if t.askRetired || !t.registry.Retired[id] {
-			// Its capacity may have grown since the card that we have, and shares on their way out take up none.
+func (conns *connections) fetchLists() (lists []*keyList) {
+	for id, record := range conns.registry.Operators {
+		if conns.askRetired || !conns.registry.Retired[id] {
+			// Allow twice the capacity: the operator may have raised it since our record, and shares that await erasure
+			// do not count against it.
 			lists = append(lists, &keyList{operator: id, mostKeys: 2*min(record.Capacity, mostListed/2) + 32})
 		}
 	}
-	// The first page says how many there are.
-	canvass(t, keyapi.List, lists, func(l *keyList, ask asker[int, keyapi.Page]) { ask(l.operator, 0, l.addPage) })
-	canvass(t, keyapi.List, lists, func(l *keyList, ask asker[int, keyapi.Page]) {
+	// The first page says how many pages there are.
+	askAll(conns, keyapi.List, lists, func(l *keyList, ask asker[int, keyapi.Page]) { ask(l.operator, 0, l.addPage) })
+	askAll(conns, keyapi.List, lists, func(l *keyList, ask asker[int, keyapi.Page]) {
 		for number := 1; number < l.pages; number++ {
 			ask(l.operator, number, l.addPage)
 		}
@@ -69,23 +71,24 @@ func (t *talk) fetchLists() (lists []*keyList) {
 }
 
 func (l *keyList) addPage(page keyapi.Page, err error) {
-	mostPages, room := l.mostKeys/keyapi.PageSize+1, l.mostKeys-len(l.keys)
-	if err != nil || page.Pages > mostPages || len(page.Keys) > room {
+	mostPages, free := l.mostKeys/keyapi.PageSize+1, l.mostKeys-len(l.keys)
+	if err != nil || page.Pages > mostPages || len(page.Keys) > free {
 		l.incomplete = true
 	}
 	l.pages = min(page.Pages, mostPages)
-	l.keys = append(l.keys, page.Keys[:min(len(page.Keys), room)]...)
+	l.keys = append(l.keys, page.Keys[:min(len(page.Keys), free)]...)
 }
 
-// fetchCertificates asks for the certificate of whatever is listed and may be news: a key that the book lacks, a later
-// generation, or another dealing of the same. It returns those that verify, once for each operator that showed one.
-func (t *talk) fetchCertificates(lists []*keyList) []*manifest.Certificate {
+// fetchCertificates asks for the certificate of each listed key that may be new to the registry: an unknown key, a later
+// generation, or another dealing of the same generation. It returns the certificates that verify, once for each operator
+// that showed one.
+func (conns *connections) fetchCertificates(lists []*keyList) []*manifest.Certificate {
 	inRegistry := map[tbls.PublicKey]keyapi.Inquiry{}
-	for _, c := range t.Validators() {
+	for _, c := range conns.Validators() {
 		inRegistry[c.PublicKey] = keyapi.Listed(&c.Sharing)
 	}
-	shown := map[*keyList]*[]*manifest.Certificate{} // a slice each, since answers are heard side by side
-	canvass(t, keyapi.Survey, lists, func(l *keyList, ask asker[keyapi.Inquiry, keyapi.Holding]) {
+	shown := map[*keyList]*[]*manifest.Certificate{} // a slice for each operator, since the callbacks run in parallel
+	askAll(conns, keyapi.Survey, lists, func(l *keyList, ask asker[keyapi.Inquiry, keyapi.Holding]) {
 		theirs := new([]*manifest.Certificate)
 		shown[l] = theirs
 		for _, listed := range l.keys {
@@ -94,7 +97,7 @@ func (t *talk) fetchCertificates(lists []*keyList) []*manifest.Certificate {
 				continue
 			}
 			ask(l.operator, keyapi.Inquiry{PublicKey: listed.PublicKey}, func(h keyapi.Holding, _ error) {
-				if c := h.Newer; c != nil && t.credible(c) && c.Verify() == nil {
+				if c := h.Newer; c != nil && conns.credible(c) && c.Verify() == nil {
 					*theirs = append(*theirs, c)
 				}
 			})
@@ -107,13 +110,15 @@ func (t *talk) fetchCertificates(lists []*keyList) []*manifest.Certificate {
 	return all
 }
 
-// credible reports whether a certificate takes more than the pool key to forge: the guardian, the whole key, or our own operators.
+// credible reports whether a certificate needs more than a stolen pool key to forge. A resharing also needs the
+// guardian, an import needs the whole key, and a new key needs receipts from operators that are in the registry.
 func (p *Pool) credible(c *manifest.Certificate) bool {
 	return c.Generation > 0 || c.Imported() || p.hasRecords(c)
 }
 
-// preferLiveDealings chooses between two dealings of one import, of which neither succeeds the other. The one that
-// more of its members hold is the one that can sign. A rival also needs more than f, so that liars alone bring in none.
+// preferLiveDealings chooses between two dealings of the same import, which are both generation 0. Only the dealing that
+// more of its members hold can sign, so that one wins. To replace the registry's dealing, the rival also needs more than
+// f holders, so that Byzantine members alone cannot bring it in.
 func (p *Pool) preferLiveDealings(found []*manifest.Certificate, lists []*keyList) {
 	listedBy := map[keyapi.Inquiry][]cluster.OperatorID{}
 	for _, l := range lists {

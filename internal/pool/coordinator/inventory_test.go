@@ -21,7 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// No liar: the commit reached one member, which is down during the second import. The other three answer the census.
+// Nobody is Byzantine. The commit reached one member, which is down during the second import. The other three answer the inventory.
 func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40, 10)
@@ -31,7 +31,7 @@ func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 		first := w.uncommitted(keys)
 		one := w.nodes[first.Members[0].ID]
 		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
-		w.ok(ask(w.visit(one.record.ID, first.Pool, nil), keyapi.Commit, *first)) // the one commit that got through
+		w.ok(ask(w.connect(one.record.ID, first.Pool, nil), keyapi.Commit, *first)) // the one commit that got through
 		one.kill()
 		time.Sleep(200 * time.Millisecond)
 		w.hooks(nil, nil)
@@ -48,13 +48,13 @@ func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 	}
 }
 
-// No backup: one liar, and one member that is back with an old disk.
+// No backup: one Byzantine operator, and one member that is back with an old disk.
 func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 	t.Parallel()
 	for range 10 {
 		w := newWorld(t, 40, 10)
 		keys := oneKey()
-		first := w.uncommitted(keys) // it is in cluster.json, and the liar may have had its commit
+		first := w.uncommitted(keys) // it is in cluster.json, and the Byzantine operator may have had its commit
 		ids := first.Members.IDs()
 		w.dropPending(first.Ticket, ids[0])
 		w.deny(ids[1], "survey")
@@ -64,7 +64,7 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 			continue
 		}
 		second := w.pool.Validators()[0]
-		w.ok(ask(w.visit(ids[1], first.Pool, nil), keyapi.Commit, *first)) // the liar takes the certificate in, and tells its peers
+		w.ok(ask(w.connect(ids[1], first.Pool, nil), keyapi.Commit, *first)) // the Byzantine operator takes the certificate in, and tells its peers
 		w.nodes[ids[1]].kill()
 		w.nodes[ids[1]].start()
 		w.awaitService(first, 3, 10*time.Second)
@@ -78,14 +78,14 @@ func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 	for _, history := range []duty.Watermark{{}, {Source: 8, Target: 9}} {
 		w := newWorld(t, 4, 10)
 		ours := must(tbls.GenerateKey(rand.Reader))
-		it := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
-		it.Gwei, it.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Definition().Withdrawal))
-		it.Members = w.committee(four...)
-		if ask(w.visit(1, it.Pool, nil, w.pool.Operators()...), keyapi.Open, keyapi.Opening{Session: it}) != nil {
+		session := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
+		session.Gwei, session.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Definition().Withdrawal))
+		session.Members = w.committee(four...)
+		if ask(w.connect(1, session.Pool, nil, w.pool.Operators()...), keyapi.Open, keyapi.Opening{Session: session}) != nil {
 			return
 		}
-		it.Attempt[0]++
-		if _, err := w.finish(it, w.openEverywhere(it, nil), duty.Watermark{}); err != nil {
+		session.Attempt[0]++
+		if _, err := w.finish(session, w.openEverywhere(session, nil), duty.Watermark{}); err != nil {
 			return
 		}
 		o := must(w.pool.Import(t.Context(), []coordinator.WholeKey{{Secret: ours, History: history}}, 4, 0, coordinator.ValidatorOptions{}))
@@ -144,7 +144,7 @@ func TestAnEvictedOperatorOfAFoundValidatorStaysOut(t *testing.T) {
 	}
 }
 
-func TestASeatlessLiarIsAskedLittle(t *testing.T) {
+func TestASeatlessByzantineIsAskedLittle(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
@@ -223,14 +223,14 @@ func TestMembersReleaseToNoSuccessorThatTheGuardianDidNotSign(t *testing.T) {
 	for _, m := range reshare.Sharing.Members {
 		reshare.Receipts = append(reshare.Receipts, manifest.Sign(w.nodes[m.ID].stored().Identity, reshare.Sharing.Digest()))
 	}
-	conn := w.visit(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
+	conn := w.connect(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
 	w.refused("did not approve", ask(conn, keyapi.Handover, keyapi.HandoverRequest{PendingReshare: reshare, SigningLimit: duty.Watermark{Target: 12}}))
 }
 
-// A thief of the pool key and one liar: nothing in a new key's certificate shows that its members have the key.
+// A thief of the pool key and one Byzantine operator: nothing in a new key's certificate shows that its members have the key.
 func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 	t.Parallel()
-	for range 10 { // the census hears operators in random order
+	for range 10 { // the inventory hears operators in random order
 		w := newWorld(t, 5, 10)
 		restore := w.snapshot()
 		real := w.create([]id{2, 3, 4, 5})[0]
@@ -244,7 +244,7 @@ func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 		for _, key := range keys {
 			forged.Receipts = append(forged.Receipts, manifest.Sign(key, forged.Digest()))
 		}
-		forged.Seal(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
+		forged.Sign(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
 		restore()
 		dial := w.pool.Dial
 		w.pool.Dial = func(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, error) {

@@ -17,12 +17,12 @@ import (
 // answerer answers the questions of one request.
 type answerer func(qs []codec.Raw) ([]codec.Raw, []error)
 
-// intercept has answer stand between the pool and the liars. It may pass a request on to the honest desk.
-func (w *world) intercept(liars []id, answer func(liar id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error)) {
+// intercept has answer stand between the pool and the Byzantine operators. It may pass a request on to the honest key manager.
+func (w *world) intercept(byzantines []id, answer func(byzantine id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error)) {
 	dial := w.pool.Dial
 	w.pool.Dial = func(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, error) {
 		up, err := dial(ctx, record)
-		if err != nil || !slices.Contains(liars, record.ID) {
+		if err != nil || !slices.Contains(byzantines, record.ID) {
 			return up, err
 		}
 		ours, theirs := net.Pipe()
@@ -53,10 +53,10 @@ func (w *world) intercept(liars []id, answer func(liar id, step string, qs []cod
 	}
 }
 
-// tamper has one operator answer each question of a request with what tell returns, and not act on it.
-// A nil leaves the request to the honest desk.
-func (w *world) tamper(liar id, tell func(step string, questions int) any) {
-	w.intercept([]id{liar}, func(_ id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
+// tamper has one operator answer each question of a request with what tell returns, and not act on it. A nil leaves the
+// request to the honest key manager.
+func (w *world) tamper(byzantine id, tell func(step string, questions int) any) {
+	w.intercept([]id{byzantine}, func(_ id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
 		if told := tell(step, len(qs)); told != nil {
 			return slices.Repeat([]codec.Raw{codec.Marshal(told)}, len(qs)), make([]error, len(qs))
 		}
@@ -64,12 +64,12 @@ func (w *world) tamper(liar id, tell func(step string, questions int) any) {
 	})
 }
 
-// lie has the liars act on every request, and then puts what tell returns, unless that is nil, in the place of an answer.
-func (w *world) lie(liars []id, tell func(liar id, step string, question, answer codec.Raw) any) {
-	w.intercept(liars, func(liar id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
+// falsify has the Byzantine operators act on every request. It then replaces each answer with what tell returns, unless that is nil.
+func (w *world) falsify(byzantines []id, tell func(byzantine id, step string, question, answer codec.Raw) any) {
+	w.intercept(byzantines, func(byzantine id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
 		as, errs := honest(qs)
 		for i, q := range qs {
-			if told := tell(liar, step, q, as[i]); told != nil {
+			if told := tell(byzantine, step, q, as[i]); told != nil {
 				as[i], errs[i] = codec.Marshal(told), nil
 			}
 		}
@@ -78,7 +78,7 @@ func (w *world) lie(liars []id, tell func(liar id, step string, question, answer
 }
 
 // deny has one operator give an empty answer in these steps, and not act on them.
-func (w *world) deny(liar id, steps ...string) {
+func (w *world) deny(byzantine id, steps ...string) {
 	emptyAnswers := map[string]any{
 		keyapi.List.Name: keyapi.Page{}, keyapi.Survey.Name: keyapi.Holding{}, keyapi.Discard.Name: keyapi.None{}, keyapi.Commit.Name: keyapi.Committed{},
 	}
@@ -87,7 +87,7 @@ func (w *world) deny(liar id, steps ...string) {
 			w.Fatalf("no empty answer is listed for the step %q", step)
 		}
 	}
-	w.tamper(liar, func(step string, _ int) any {
+	w.tamper(byzantine, func(step string, _ int) any {
 		if slices.Contains(steps, step) {
 			return emptyAnswers[step]
 		}
@@ -110,9 +110,9 @@ func pageOf(key tbls.PublicKey) keyapi.Page {
 	return keyapi.Page{Pages: 1, Keys: []keyapi.Inquiry{{PublicKey: key, Generations: 1}}}
 }
 
-// claim has the liars list one key, and say the same whenever they are asked about it.
-func (w *world) claim(key tbls.PublicKey, h keyapi.Holding, liars ...id) {
-	w.lie(liars, func(_ id, step string, question, _ codec.Raw) any {
+// claim has the Byzantine operators list one key, and say the same whenever they are asked about it.
+func (w *world) claim(key tbls.PublicKey, h keyapi.Holding, byzantines ...id) {
+	w.falsify(byzantines, func(_ id, step string, question, _ codec.Raw) any {
 		switch {
 		case step == keyapi.List.Name:
 			return pageOf(key)

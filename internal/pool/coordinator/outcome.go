@@ -15,23 +15,23 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Outcome is what came of a command for many validators. Those that failed are left for the same command to try again.
+// Outcome is the result of a command for many validators. Running the same command again retries those that failed.
 type Outcome struct {
 	Done      int
-	Failed    map[string]int // by reason
-	Blamed    []Blame        // by operator. A resharing can succeed in spite of them.
+	Failed    map[string]int // how many validators failed, by reason
+	Blamed    []Blame        // sorted by operator; a resharing can succeed in spite of them
 	Deposits  string         // the path of the new deposit data, if there is any
-	Recovered string         // the path of any that an earlier command may have given out
+	Recovered string         // the path of deposit data that an earlier command may have given out already
 	Resumed   bool           // an earlier command made some of the validators in Deposits
-	Epoch     duty.Epoch     // from which the last of the changes holds
+	Epoch     duty.Epoch     // the epoch by which all of the changes are in effect
 }
 
-// Blame is what one operator did to one or more validators' ceremonies.
+// Blame is what one operator did wrong during a command.
 type Blame struct {
 	Operator   manifest.OperatorRecord
 	Validators int
-	Reason     string // the first, or the one that is proved
-	Evidence   string // the path of what it signed, if that proves it a cheat
+	Reason     string // the first fault, or the one that Evidence proves
+	Evidence   string // the path of a file whose signatures prove the operator Byzantine, if there is one
 }
 
 // Err says how many validators failed, if any did.
@@ -67,8 +67,8 @@ func (o *Outcome) String() string {
 	return b.String()
 }
 
-// sum returns the outcome of jobs, and saves one piece of evidence against each cheat.
-func (p *Pool) sum(jobs []*job) (*Outcome, error) {
+// summarise returns the outcome of jobs. It saves one evidence file for each operator that was proved Byzantine.
+func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 	o, blamed := &Outcome{Failed: map[string]int{}}, map[cluster.OperatorID]*Blame{}
 	for _, j := range jobs {
 		if j.err != nil {

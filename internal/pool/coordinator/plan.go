@@ -16,21 +16,22 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/placement"
 )
 
-// ValidatorOptions is what a plan's validators are to be like. A zero field takes its default, or the charter's.
+// ValidatorOptions are the staker's choices for new validators. A zero field takes its default, or the pool definition's value.
 type ValidatorOptions struct {
 	Compounding  bool   // credentials of type 0x02, not 0x01
-	Gwei         uint64 // 32 ETH
+	Gwei         uint64 // the deposit; 32 ETH by default
 	FeeRecipient duty.Address
 	Graffiti     string
 }
 
-func (p *Pool) parametersFor(w ValidatorOptions) manifest.ValidatorParameters {
-	t := p.definition.DefaultParameters()
-	t.FeeRecipient, t.Graffiti = cmp.Or(w.FeeRecipient, t.FeeRecipient), cmp.Or(w.Graffiti, t.Graffiti)
-	return t
+func (p *Pool) parametersFor(options ValidatorOptions) manifest.ValidatorParameters {
+	parameters := p.definition.DefaultParameters()
+	parameters.FeeRecipient, parameters.Graffiti = cmp.Or(options.FeeRecipient, parameters.FeeRecipient), cmp.Or(options.Graffiti, parameters.Graffiti)
+	return parameters
 }
 
-// candidates returns the operators as placement knows them, with the seats that they have of this pool.
+// candidates returns the operators as package placement needs them, each with its count of this pool's seats. A retired
+// operator has no capacity.
 func (p *Pool) candidates() []placement.Operator {
 	seats := p.seats()
 	var operators []placement.Operator
@@ -50,9 +51,9 @@ func randomDigest() (d manifest.Digest) {
 	return d
 }
 
-// Seat chooses a committee for each of the sizes, and changes nothing.
-func (p *Pool) Seat(sizes []int) ([][]cluster.OperatorID, error) {
-	return placement.Seat(p.candidates(), sizes, newRand())
+// ChooseCommittees chooses a committee for each of the sizes, and changes nothing.
+func (p *Pool) ChooseCommittees(sizes []int) ([][]cluster.OperatorID, error) {
+	return placement.ChooseCommittees(p.candidates(), sizes, newRand())
 }
 
 // Assess reports on all of the pool's committees, planned ones too.
@@ -70,16 +71,16 @@ func (p *Pool) Assess() placement.Assessment {
 
 func toCreate(e *entry) bool { return e.Plan != nil && !e.Plan.Imported() }
 
-// Plan notes a new validator for each committee, for Create to make.
-func (p *Pool) Plan(committees [][]cluster.OperatorID, w ValidatorOptions) (err error) {
+// Plan adds one planned validator to the registry for each committee. Create then makes their keys.
+func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) (err error) {
 	if waiting := len(p.entries(toCreate)); waiting > 0 {
 		return fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, or give them up with `splitkey pool discard`", waiting)
 	}
-	parameters, prefix := p.parametersFor(w), byte(deposit.Execution)
-	if w.Compounding {
+	parameters, prefix := p.parametersFor(options), byte(deposit.Execution)
+	if options.Compounding {
 		prefix = deposit.Compounding
 	}
-	parameters.Gwei = cmp.Or(w.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
+	parameters.Gwei = cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
 	if parameters.Credentials, err = deposit.NewCredentials(prefix, p.definition.Withdrawal); err != nil {
 		return err
 	}
@@ -109,15 +110,15 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c manifest.Committee, _ erro
 	return c, c.Check()
 }
 
-// Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it reaches.
-// So too new keys that were never in force, and of which too many members have no share.
+// Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it
+// reaches. It also gives up each new key that was never in force and has lost too many shares to sign.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
 	summaries := p.catchUp(ctx)
 	entries := p.entries(onlyPlanned)
-	t := p.newTalk(ctx)
-	defer t.end()
+	conns := p.newConnections(ctx)
+	defer conns.closeAll()
 	for batch := range slices.Chunk(entries, keyapi.MaxQuestions) {
-		canvass(t, keyapi.Discard, batch, func(e *entry, ask asker[manifest.Digest, keyapi.None]) {
+		askAll(conns, keyapi.Discard, batch, func(e *entry, ask asker[manifest.Digest, keyapi.None]) {
 			for _, id := range e.Plan.Members {
 				ask(id, e.Plan.Ticket, ignore)
 			}

@@ -1,5 +1,56 @@
-// Package coordinator is the staker's side: it seats validators on committees, and leads the operators through the
-// ceremonies that make, move and end them. It keeps one folder, and any command on it can be stopped and run again.
+// Package coordinator is the pool's side of a validator's life. It places validators on committees, and leads the
+// operators through each DKG, import, resharing and exit. The pool never holds a share of a generated key. All of its
+// state is in one folder, and any command can be stopped and run again.
+//
+// The pool sends each operator requests, which are the steps of package keys/keyapi. Package node/keymanager answers
+// them, and package keys/dkg has the cryptography. Below, the names in brackets are the pool's function in this package,
+// and then the operator's method in keymanager.
+//
+// # A DKG
+//
+// [Pool.Plan] records the members of each new validator. [Pool.Create] makes a job for each, and runner.attempt takes
+// the jobs through these steps. Steps 1 to 5 are one session: see connections.runSessions.
+//
+//  1. Greet and Meet (connect, introduce; greet, meet). The pool connects to each member, and sends the other members'
+//     operator records. The members link to each other.
+//  2. Open (open; openSessions). Each member draws a random secret, and splits it into one deal for each member.
+//  3. Exchange (exchange; exchange). The members fetch their deals from each other, not through the pool, and check
+//     them. Each member tells the pool which dealings it saw, and complains about each missing or bad deal.
+//  4. Justify and OpenJustification (justify, openJustifications; justify, openJustification). An accused dealer sends
+//     the deal again through the pool, encrypted to the member that complained. If the deal is still bad, the member
+//     discloses the decryption key, and the pool excludes whichever of the two is at fault.
+//  5. Store (store; store). Each member adds up its deals to get its share, saves that as a pending share, and signs a
+//     receipt for the sharing. With a receipt from every member, the pool signs the certificate (approve) and saves the
+//     registry.
+//  6. Commit (commit; commit). Each member saves the certificate, and answers with its partial signature on the deposit.
+//     The pool combines those, and writes the deposit data (publish).
+//
+// [Pool.Import] takes the same steps, but the pool is the only dealer and there is no deposit.
+//
+// # A resharing
+//
+// [Pool.Replace], [Pool.Resize] and [Pool.Refresh] choose the next generation's members, and call Pool.reshare. The
+// validator's key stays the same. The danger is that the old and the new committee sign conflicting messages. So the two
+// agree on a watermark: the old shares sign only under it, and the new shares only over it.
+//
+//  1. The session runs as in a DKG, among the former and the new members, and the guardian signs the greeting. The
+//     dealers are the former members, and each deals its present share in place of a random secret. Each new member
+//     interpolates its share from the deals of a threshold of dealers. The old committee goes on signing.
+//  2. With receipts from at least a threshold of the new members, the guardian signs the sharing (approve). The result
+//     is a pending reshare, which the pool saves. Up to here an attempt can be abandoned. From here on, a later command
+//     can only finish this same pending reshare.
+//  3. Handover (collectHandovers; handOver). The pool proposes a signing limit at the start of a coming epoch. Each
+//     former member raises the limit if it may have signed higher, saves the limit, and signs a handover. A member hands
+//     over to only one pending reshare of each generation.
+//  4. With a threshold of handovers, the pool and the guardian sign the certificate, and the pool saves it. The
+//     certificate's low watermark is the highest of those signing limits. Any threshold of former members includes an
+//     honest one that handed over, so the old committee can sign nothing over that watermark.
+//  5. Commit (commit; commit). The new members save the certificate, and sign from its low watermark on. The former
+//     members save it too, and erase their old shares once that epoch has begun (keymanager.ChainFollower). A member
+//     that misses this step gets the certificate from its peers.
+//
+// If the pool stops between steps 3 and 5, the validator may miss duties from the signing limit on, until the command is
+// run again. It is never slashed for that.
 package coordinator
 
 import (
@@ -25,14 +76,14 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// What a pool's folder holds. Only the key is secret.
+// The contents of a pool's folder. Only KeyFile is secret.
 const (
 	DefinitionFile = "charter.json"
 	ClusterFile    = "cluster.json"
 	KeyFile        = "pool.vault"
 	RegistryFile   = "book.json"
-	DepositsDir    = "deposits" // N/deposit_data.json, for each lot
-	EvidenceDir    = "evidence" // what cheats have signed
+	DepositsDir    = "deposits" // holds N/deposit_data.json for each deposit batch
+	EvidenceDir    = "evidence" // holds what Byzantine operators have signed
 
 	keyKind, guardianKind = "pool", "guardian"
 )
@@ -48,17 +99,17 @@ type Beacon interface {
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 }
 
-// Pool is an open folder. It serves one caller at a time.
+// Pool is a pool's folder, unlocked. It is not safe for concurrent use.
 type Pool struct {
-	Beacon  Beacon // for all but plans, new keys and the status
+	Beacon  Beacon // needed for imports, resharings and exits
 	Timeout time.Duration
-	// Progress is told of each step of a ceremony, and how many validators were dealt with before it.
+	// Progress is called as each stage of a command begins, with how many validators earlier batches have finished.
 	Progress func(step string, done, total int)
-	// Without lists members that a resharing may leave with no share, even if their committee then has none to spare.
+	// Without lists members that a resharing may leave with no share, even if their committee then has no share to spare.
 	Without []cluster.OperatorID
-	// FirstTime is the staker's word that no copy of this pool has begun to import the keys that it imports.
+	// FirstTime is the staker's word that no copy of this pool has ever begun to import the keys that are given to Import.
 	FirstTime bool
-	// Dial is the seam to the operators.
+	// Dial connects to an operator. Tests replace it.
 	Dial func(context.Context, manifest.OperatorRecord) (*keyapi.Conn, error)
 
 	dir        string
@@ -69,16 +120,16 @@ type Pool struct {
 	registry   *registry
 }
 
-// Founding is what a new pool needs.
-type Founding struct {
+// InitOptions is what a new pool needs.
+type InitOptions struct {
 	Definition                 manifest.PoolDefinition // with no keys yet
 	GuardianFile               string                  // best on another disk
 	Password, GuardianPassword vault.Password
 	Cost                       vault.Cost
 }
 
-// Init makes a pool's two keys and its charter. After an interruption it goes on with the keys that are there.
-func Init(dir string, f Founding) (manifest.PoolDefinition, error) {
+// Init makes the pool key, the guardian key and the pool definition. After an interruption, Init keeps the keys that it had written.
+func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 	lock, err := disk.Lock(dir)
 	if err != nil {
 		return manifest.PoolDefinition{}, err
@@ -89,16 +140,16 @@ func Init(dir string, f Founding) (manifest.PoolDefinition, error) {
 	}
 	_, key, _ := ed25519.GenerateKey(nil)
 	_, guardian, _ := ed25519.GenerateKey(nil)
-	if _, err := f.Definition.Sign(key, guardian); err != nil {
-		return manifest.PoolDefinition{}, err // before anything is written
+	if _, err := options.Definition.Sign(key, guardian); err != nil {
+		return manifest.PoolDefinition{}, err // a bad definition is refused before anything is written
 	}
-	if guardian, err = keepKey(f.GuardianFile, guardianKind, f.GuardianPassword, f.Cost, guardian); err != nil {
+	if guardian, err = keepKey(options.GuardianFile, guardianKind, options.GuardianPassword, options.Cost, guardian); err != nil {
 		return manifest.PoolDefinition{}, err
 	}
-	if key, err = keepKey(filepath.Join(dir, KeyFile), keyKind, f.Password, f.Cost, key); err != nil {
+	if key, err = keepKey(filepath.Join(dir, KeyFile), keyKind, options.Password, options.Cost, key); err != nil {
 		return manifest.PoolDefinition{}, err
 	}
-	definition, err := f.Definition.Sign(key, guardian)
+	definition, err := options.Definition.Sign(key, guardian)
 	if _, statErr := os.Stat(filepath.Join(dir, RegistryFile)); err == nil && statErr == nil {
 		return definition, fmt.Errorf("%s has a %s but no %s: restore that from a backup, or from any operator's pools folder", dir, RegistryFile, DefinitionFile)
 	}
@@ -116,7 +167,7 @@ type signingKey struct {
 	Unknown codec.Unknown
 }
 
-// keepKey stores a new key, or returns the one that the file holds.
+// keepKey stores a new key. If the file exists, keepKey returns the key in that file instead.
 func keepKey(path, kind string, password vault.Password, cost vault.Cost, key ed25519.PrivateKey) (ed25519.PrivateKey, error) {
 	folder, err := disk.OS(filepath.Dir(path))
 	if err == nil {
@@ -171,13 +222,13 @@ func Open(dir string, password vault.Password) (_ *Pool, err error) {
 	return p, nil
 }
 
-// Close lets go of the folder.
+// Close unlocks the folder for other processes.
 func (p *Pool) Close() error { return p.lock.Close() }
 
 // Definition returns what the pool hands to its operators.
 func (p *Pool) Definition() manifest.PoolDefinition { return p.definition }
 
-// UnlockGuardian brings in the second key, without which no operator lets a share move.
+// UnlockGuardian loads the guardian key. Operators refuse a resharing without that key's signature.
 func (p *Pool) UnlockGuardian(path string, password vault.Password) error {
 	guardian, err := loadKey(path, guardianKind, password)
 	if err != nil {
@@ -200,17 +251,17 @@ func (p *Pool) dial(ctx context.Context, record manifest.OperatorRecord) (*keyap
 	return keyapi.Over(conn)
 }
 
-// moment is where the chain stands.
-type moment struct {
+// chainState is the chain's present slot and justified epoch, as the beacon node reports them.
+type chainState struct {
 	*duty.Chain
 	begun     bool
 	slot      duty.Slot
 	justified duty.Epoch
 }
 
-func (m moment) epoch() duty.Epoch { return m.EpochOf(m.slot) }
+func (m chainState) epoch() duty.Epoch { return m.EpochOf(m.slot) }
 
-func (p *Pool) now(ctx context.Context) (m moment, err error) {
+func (p *Pool) now(ctx context.Context) (m chainState, err error) {
 	if p.Beacon == nil {
 		return m, errors.New("this needs a beacon node: name one with --beacon")
 	}

@@ -101,7 +101,7 @@ func TestAnAbsentMemberFailsOnlyItsOwnCommittees(t *testing.T) {
 	}
 }
 
-// With no link at all from one dealer, each of its deals comes through the pool, sealed.
+// One dealer has no link at all, so each of its deals comes through the pool, encrypted.
 func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
@@ -119,7 +119,7 @@ func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
 	}
 }
 
-func TestALiarsLimitDoesNotPutOffTheHandover(t *testing.T) {
+func TestAByzantinesLimitDoesNotPutOffTheHandover(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []duty.Watermark{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
 		w := newWorld(t, 4, 10)
@@ -185,7 +185,7 @@ func TestImport(t *testing.T) {
 	if _, err := w.pool.Import(t.Context(), keys, 4, 12, coordinator.ValidatorOptions{}); err == nil || !strings.Contains(err.Error(), "13 at the earliest") {
 		t.Fatalf("a first epoch inside the watch: %v", err)
 	}
-	watch := func(member id) sharedb.DoppelgangerCheck {
+	doppelganger := func(member id) sharedb.DoppelgangerCheck {
 		return w.nodes[member].stored().Validators[key].Doppelganger
 	}
 	setWatch := func(member id, to sharedb.DoppelgangerCheck) {
@@ -198,8 +198,8 @@ func TestImport(t *testing.T) {
 		w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 		c := w.pool.Validators()
 		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].LowWatermark != (duty.Watermark{Source: 9, Target: 13, Slot: 104}) ||
-			watch(1) != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 11}) || w.deposits() != nil {
-			t.Fatalf("%+v, watch %+v", c[0], watch(1))
+			doppelganger(1) != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 11}) || w.deposits() != nil {
+			t.Fatalf("%+v, watch %+v", c[0], doppelganger(1))
 		}
 		w.epoch.Add(1)
 	}
@@ -207,20 +207,20 @@ func TestImport(t *testing.T) {
 
 	setWatch(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 11})
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	if got := watch(1); got != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
+	if got := doppelganger(1); got != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
 		t.Fatalf("imported again, the watch is %+v", got)
 	}
 
-	// One member's word does not end the watch of a member that was down, and f+1 do.
+	// A member was down during its doppelganger check. One other member's word does not end the check, and that of f+1 does.
 	w.epoch.Store(15)
 	setWatch(2, sharedb.DoppelgangerCheck{})
 	w.nodes[1].kill()
 	w.nodes[1].start()
-	if time.Sleep(200 * time.Millisecond); watch(1).State == sharedb.DoppelgangerCleared {
+	if time.Sleep(200 * time.Millisecond); doppelganger(1).State == sharedb.DoppelgangerCleared {
 		t.Fatal("one member cleared it")
 	}
 	setWatch(3, sharedb.DoppelgangerCheck{})
-	w.eventually("it is clear", func() bool { return watch(1).State == sharedb.DoppelgangerCleared })
+	w.eventually("it is clear", func() bool { return doppelganger(1).State == sharedb.DoppelgangerCleared })
 }
 
 func TestBadInputLosesNothing(t *testing.T) {
@@ -228,9 +228,9 @@ func TestBadInputLosesNothing(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	w.create(four)
 	registry, dir := w.registry(), filepath.Join(w.dir, "pool")
-	w.found("other")
+	w.initPool("other")
 	_, locked := coordinator.Open(dir, password)
-	_, twice := coordinator.Init(dir, coordinator.Founding{})
+	_, twice := coordinator.Init(dir, coordinator.InitOptions{})
 	_, unknown := w.pool.Refresh(t.Context(), []tbls.PublicKey{{1}})
 	_, size := w.pool.Resize(t.Context(), nil, 5)
 	altered := w.nodes[1].record

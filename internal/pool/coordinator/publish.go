@@ -14,14 +14,14 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// depositFiles names the files of one command's deposits, where there are any. The deposits of one file are a lot.
+// depositFiles has the paths of the deposit batches that one command wrote. An empty path means no such batch.
 type depositFiles struct {
 	fresh     string
-	resumed   bool   // an earlier command made some of the fresh one's keys
-	recovered string // these may have been sent already
+	resumed   bool   // an earlier command made some of the keys in fresh
+	recovered string // these deposits may have been sent already
 }
 
-// publish saves the book, and writes the public files from it.
+// publish writes the new deposit batches, saves the registry, and writes the cluster file.
 func (p *Pool) publish() (depositFiles, error) {
 	files, err := p.writeDeposits()
 	if err != nil {
@@ -34,15 +34,16 @@ func (p *Pool) saveWithCluster() error {
 	if err := p.save(); err != nil {
 		return err
 	}
-	// A validator that was found may have a member whose card is yet to be added again.
+	// A validator that the inventory found may have a member whose record the registry lacks. The cluster file would not
+	// verify with that validator.
 	lacksRecords := func(c *manifest.Certificate) bool { return !p.hasRecords(c) }
 	file := manifest.ClusterFile{Definition: p.definition, Operators: p.Operators(), Validators: slices.DeleteFunc(p.Validators(), lacksRecords)}
 	file.Sign(p.key)
 	return manifest.Save(p.path(ClusterFile), file)
 }
 
-// writeDeposits puts the deposits that are in no lot yet into new ones. A file that grew,
-// or came back after it was moved away, could be sent to the launchpad twice.
+// writeDeposits writes the deposits that are in no batch yet to new batches. No batch is ever extended or written again,
+// because its deposits could then be sent to the launchpad twice.
 func (p *Pool) writeDeposits() (files depositFiles, err error) {
 	for err == nil {
 		waiting := p.entries(func(e *entry) bool { return e.Deposit != tbls.Signature{} && e.DepositBatch == 0 })
@@ -53,7 +54,7 @@ func (p *Pool) writeDeposits() (files depositFiles, err error) {
 		folder := p.path(DepositsDir, strconv.Itoa(p.registry.DepositBatches))
 		existing := manifest.Files(folder)
 		switch fresh := filter(waiting, func(e *entry) bool { return !e.Recovered }); {
-		case len(existing) > 0: // from an interrupted command, or the book is a backup: either way it may have been sent
+		case len(existing) > 0: // from an interrupted command, or from after the registry's backup: either way it may have been sent
 			files.recovered = existing[0]
 			err = p.noteDepositBatch(files.recovered)
 		case len(fresh) > 0:
@@ -68,7 +69,7 @@ func (p *Pool) writeDeposits() (files depositFiles, err error) {
 	return files, err
 }
 
-// writeDepositBatch writes the deposits of these validators as the latest lot.
+// writeDepositBatch writes these validators' deposits as the latest batch.
 func (p *Pool) writeDepositBatch(path string, entries []*entry) error {
 	deposits := make([]deposit.Data, len(entries))
 	for i, e := range entries {
@@ -78,7 +79,7 @@ func (p *Pool) writeDepositBatch(path string, entries []*entry) error {
 	return manifest.Save(path, deposits)
 }
 
-// noteDepositBatch takes a file that is there as the latest lot.
+// noteDepositBatch records an existing file as the latest batch.
 func (p *Pool) noteDepositBatch(path string) error {
 	var deposits []deposit.Data
 	written, err := os.ReadFile(path)

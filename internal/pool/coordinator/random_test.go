@@ -20,8 +20,8 @@ import (
 
 var histories = flag.Int("histories", 4, "how many random histories to run")
 
-// history is a run of random commands, cut connections and restored folders. One operator may lie, and one more be
-// down. The seed chooses the steps but not the committees, so a failure prints what happened.
+// history is a run of random commands, cut connections and restored folders. One operator may be Byzantine, and one more
+// be down. The seed chooses the steps but not the committees, so a failure prints what happened.
 type history struct {
 	*world
 	rng     *rand.Rand
@@ -101,7 +101,7 @@ func (h *history) command() {
 			h.owe(h.keys[0].Secret.PublicKey())
 		}
 	case "plan":
-		if committees, full := h.pool.Seat([]int{4}); full == nil {
+		if committees, full := h.pool.ChooseCommittees([]int{4}); full == nil {
 			err = h.pool.Plan(committees, coordinator.ValidatorOptions{})
 		}
 	case "create":
@@ -110,7 +110,7 @@ func (h *history) command() {
 		_, err = h.pool.Discard(ctx)
 	case "refresh":
 		h.epoch.Add(4)
-		h.clearWatches()
+		h.clearDoppelgangerChecks()
 		o, err = h.pool.Refresh(ctx, nil)
 	case "replace":
 		h.epoch.Add(4)
@@ -158,7 +158,7 @@ func (h *history) checkOneCommittee() {
 	for _, c := range h.shown {
 		holders := h.signers(c)
 		if c.Members.Place(1) >= 0 && !slices.Contains(holders, 1) {
-			holders = append(holders, 1) // a liar keeps its share
+			holders = append(holders, 1) // a Byzantine operator keeps its share
 		}
 		if of := (term{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
 			if able[of] != nil {
@@ -173,7 +173,7 @@ func (h *history) checkOneCommittee() {
 func (h *history) checkNothingLost() {
 	h.heal()
 	h.epoch.Add(4)
-	h.clearWatches()
+	h.clearDoppelgangerChecks()
 	must(h.pool.Refresh(h.Context(), nil)) // finishes a handover that was cut
 	for key := range h.owed {
 		if exits, o, err := h.pool.SignExits(h.Context(), []tbls.PublicKey{key}); len(exits) == 0 {

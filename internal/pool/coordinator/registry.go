@@ -18,31 +18,31 @@ import (
 
 var registryFormat = codec.Define[registry]("pool registry", 1)
 
-// registry is all that a pool knows. It is saved before anything in it is told to an operator.
+// registry is all that a pool knows. Each change is saved before any operator is told of it.
 type registry struct {
 	Pool           manifest.Key                                   `codec:"1,pool_key"`
 	Operators      map[cluster.OperatorID]manifest.OperatorRecord `codec:"2,operators"`
-	Retired        map[cluster.OperatorID]bool                    `codec:"3,retired"` // replaced, and so given no new seat
+	Retired        map[cluster.OperatorID]bool                    `codec:"3,retired"` // operators that were replaced, and get no new seat
 	Validators     []*entry                                       `codec:"4,validators"`
-	DepositBatches int                                            `codec:"5,deposit_batches"` // how many files of deposits were written
+	DepositBatches int                                            `codec:"5,deposit_batches"` // how many deposit batches were written
 	Signature      manifest.Signature                             `codec:"6,signature"`
 	Unknown        codec.Unknown
 }
 
 // entry is one validator, from its plan onwards.
 type entry struct {
-	Plan           *planned                 `codec:"1,plan"` // until it has a certificate
+	Plan           *planned                 `codec:"1,plan"` // nil once there is a certificate
 	Certificate    *manifest.Certificate    `codec:"2,certificate"`
-	PendingReshare *manifest.PendingReshare `codec:"3,pending_reshare"` // former members may have released to it, so it can only go forward
+	PendingReshare *manifest.PendingReshare `codec:"3,pending_reshare"` // former members may have handed over to it, so it must be finished and never dropped
 	InForce        bool                     `codec:"4,in_force"`        // enough members have confirmed the certificate
 
 	Deposit      tbls.Signature       `codec:"5,deposit_signature"`
-	Recovered    bool                 `codec:"6,recovered"`     // the members knew it and the book did not, so its deposit may have been sent
-	Found        bool                 `codec:"7,found"`         // the book had not planned it so, so who chose its members is unknown, and it gets no deposit
-	DepositBatch int                  `codec:"8,deposit_batch"` // the number of the file that has its deposit
-	Unerased     []cluster.OperatorID `codec:"9,unerased"`      // who has not confirmed that its older shares are gone
+	Recovered    bool                 `codec:"6,recovered"`     // the certificate came back from the operators, so the deposit may have been sent already
+	Found        bool                 `codec:"7,found"`         // the certificate matches no plan, so a thief may have chosen the members: it gets no deposit
+	DepositBatch int                  `codec:"8,deposit_batch"` // the number of the batch that has its deposit, or zero
+	Unerased     []cluster.OperatorID `codec:"9,unerased"`      // operators that have not confirmed the erasure of their older shares
 
-	madeNow bool `codec:"-"` // this process made its key, so that its deposit cannot have been sent
+	madeNow bool `codec:"-"` // this process made the key, so the deposit cannot have been sent
 	Unknown codec.Unknown
 }
 
@@ -75,14 +75,15 @@ func (e *entry) ticket() manifest.Digest {
 	return e.Certificate.Ticket
 }
 
-// settled reports whether no change of it is left to finish.
+// settled reports whether the validator's certificate is in force, with no resharing under way.
 func (e *entry) settled() bool { return e.InForce && e.PendingReshare == nil }
 
 func (e *entry) lacksDeposit() bool {
 	return !e.parameters().Imported() && !e.Found && e.Deposit == tbls.Signature{}
 }
 
-// certify moves a validator on to a certificate. Whoever held an earlier share now owes its erasure.
+// certify gives the entry a new certificate, which is not in force until the members confirm it. After a resharing,
+// every holder of an older share is listed as Unerased.
 func (e *entry) certify(c *manifest.Certificate) {
 	if e.Certificate != nil && c.Generation > e.Certificate.Generation {
 		e.Unerased = cluster.Union(e.Unerased, e.Certificate.Members.IDs(), c.Former.IDs())
@@ -112,9 +113,9 @@ func (p *Pool) loadRegistry() (err error) {
 	return nil
 }
 
-func (b registry) digest() manifest.Digest {
-	b.Signature = manifest.Signature{}
-	return manifest.Hash(registryFormat, b)
+func (r registry) digest() manifest.Digest {
+	r.Signature = manifest.Signature{}
+	return manifest.Hash(registryFormat, r)
 }
 
 func (p *Pool) save() error {
@@ -122,7 +123,7 @@ func (p *Pool) save() error {
 	return disk.Save(p.path(RegistryFile), registryFormat.EncodeText(p.registry))
 }
 
-// filter returns, in a new slice, what keep keeps.
+// filter returns, in a new slice, the elements for which keep is true.
 func filter[T any](all []T, keep func(T) bool) (kept []T) {
 	for _, one := range all {
 		if keep(one) {
@@ -134,7 +135,7 @@ func filter[T any](all []T, keep func(T) bool) (kept []T) {
 
 func (p *Pool) entries(keep func(*entry) bool) []*entry { return filter(p.registry.Validators, keep) }
 
-// An entry is always one of these two.
+// An entry is always either certified or only planned.
 func certified(e *entry) bool   { return e.Certificate != nil }
 func onlyPlanned(e *entry) bool { return e.Plan != nil }
 
@@ -146,7 +147,7 @@ func (p *Pool) entriesByKey() map[tbls.PublicKey]*entry {
 	return byKey
 }
 
-// seats counts each operator's, planned ones too.
+// seats counts each operator's seats, including those in planned committees.
 func (p *Pool) seats() map[cluster.OperatorID]int {
 	seats := map[cluster.OperatorID]int{}
 	for _, e := range p.registry.Validators {
@@ -165,7 +166,7 @@ func (p *Pool) Validators() (certificates []*manifest.Certificate) {
 	return certificates
 }
 
-// find returns the validators with these keys, each once, or all if there are none.
+// find returns the validators with these keys, each once. With no keys it returns all certified validators.
 func (p *Pool) find(keys []tbls.PublicKey) ([]*entry, error) {
 	if len(keys) == 0 {
 		return p.entries(certified), nil
@@ -180,12 +181,12 @@ func (p *Pool) find(keys []tbls.PublicKey) ([]*entry, error) {
 	return p.entries(func(e *entry) bool { return certified(e) && wanted[e.Certificate.PublicKey] }), nil
 }
 
-// Operators returns the pool's cards, by id.
+// Operators returns the pool's operator records, sorted by id.
 func (p *Pool) Operators() []manifest.OperatorRecord {
 	return slices.SortedFunc(maps.Values(p.registry.Operators), func(a, b manifest.OperatorRecord) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// Operator finds a card by its name or id.
+// Operator finds an operator's record by its name or id.
 func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
 	records := p.Operators()
 	i := slices.IndexFunc(records, func(c manifest.OperatorRecord) bool { return c.Name == name })
@@ -198,8 +199,8 @@ func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
 	return records[i], nil
 }
 
-// Add takes in cards, all or none. A later edition of a card replaces the one that the pool has.
-// An operator that was replaced may then be given seats again.
+// Add puts operator records into the registry, all or none. A record with a higher sequence number replaces the stored
+// one. Adding a retired operator's record makes that operator eligible for seats again.
 func (p *Pool) Add(records ...manifest.OperatorRecord) error {
 	operators := maps.Clone(p.registry.Operators)
 	for _, record := range records {
@@ -226,7 +227,7 @@ func (p *Pool) Add(records ...manifest.OperatorRecord) error {
 	return p.save()
 }
 
-// retire gives an operator no new seat, until its card is added again.
+// retire gives an operator no new seat, until its record is added again.
 func (p *Pool) retire(id cluster.OperatorID) {
 	if p.registry.Retired == nil {
 		p.registry.Retired = map[cluster.OperatorID]bool{}
@@ -234,7 +235,7 @@ func (p *Pool) retire(id cluster.OperatorID) {
 	p.registry.Retired[id] = true
 }
 
-// hasRecords reports whether all of a certificate's members are operators of the book.
+// hasRecords reports whether the registry has the record of each of a certificate's members.
 func (p *Pool) hasRecords(c *manifest.Certificate) bool {
 	return !slices.ContainsFunc(c.Members, func(m manifest.Member) bool { return p.registry.Operators[m.ID].Member() != m })
 }

@@ -13,8 +13,8 @@ import (
 
 var errNoGuardian = errors.New("moving shares takes the guardian key too: name it with --guardian")
 
-// Replace takes an operator out of all of its committees, and needs nothing of it. Its seats
-// go to the operators in with, or if there are none, to whichever fit best.
+// Replace reshares every validator of one operator to a committee without that operator, which need not be running. Its
+// seats go to the operators in with. If with is empty, they go to whichever operators fit best.
 func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...cluster.OperatorID) (*Outcome, error) {
 	if slices.Contains(with, old) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
@@ -41,12 +41,12 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 			e.Plan.Members = members
 		}
 	}
-	return p.reshare(ctx, p.entries(certified), operators, func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+	return p.reshare(ctx, p.entries(certified), operators, func(e *entry, _ chainState) ([]cluster.OperatorID, error) {
 		return without(e.seated())
 	})
 }
 
-// Resize grows or shrinks the committees of these validators, or of all.
+// Resize reshares these validators, or all if keys is empty, to committees of the given size.
 func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*Outcome, error) {
 	p.catchUp(ctx)
 	entries, err := p.find(keys)
@@ -54,7 +54,7 @@ func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*Ou
 		return nil, err
 	}
 	operators, rng := p.candidates(), newRand()
-	return p.reshare(ctx, entries, operators, func(e *entry, _ moment) ([]cluster.OperatorID, error) {
+	return p.reshare(ctx, entries, operators, func(e *entry, _ chainState) ([]cluster.OperatorID, error) {
 		if len(e.seated()) == size {
 			return nil, nil
 		}
@@ -62,15 +62,16 @@ func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*Ou
 	})
 }
 
-// Refresh gives the members of these validators, or of all, new shares, with which the old ones do not combine.
-// It passes over those that have a change under way and no member without a share, so that it can be run again.
+// Refresh reshares these validators, or all if keys is empty, to the same members. The old shares do not combine with
+// the new ones. Refresh skips a validator whose last resharing is yet to take effect and gave every member a share, so
+// the command can be run again.
 func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, error) {
 	p.catchUp(ctx)
 	entries, err := p.find(keys)
 	if err != nil {
 		return nil, err
 	}
-	return p.reshare(ctx, entries, nil, func(e *entry, now moment) ([]cluster.OperatorID, error) {
+	return p.reshare(ctx, entries, nil, func(e *entry, now chainState) ([]cluster.OperatorID, error) {
 		if c := e.Certificate; c.Generation > 0 && c.LowWatermark.Target > now.epoch() && c.FullyHeld() {
 			return nil, nil
 		}
@@ -78,11 +79,12 @@ func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, er
 	})
 }
 
-// chooser returns the members that a validator is to have new shares on, or none if it stays as it is.
-type chooser func(*entry, moment) ([]cluster.OperatorID, error)
+// chooser returns the members of a validator's next generation, or nil if the validator needs no resharing.
+type chooser func(*entry, chainState) ([]cluster.OperatorID, error)
 
-// reshare moves each validator to the members that choose returns, which takes its newcomers from the candidates.
-// First of all it finishes what an earlier command began.
+// reshare moves each validator to the members that choose returns. The package comment explains the steps. Any resharing
+// that an earlier command left unfinished is finished first. The candidates are the slice from which choose takes its
+// newcomers: reshare zeroes a faulty one's capacity there, and calls choose again.
 func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []placement.Operator, choose chooser) (*Outcome, error) {
 	if p.guardian == nil {
 		return nil, errNoGuardian
@@ -103,9 +105,9 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []place
 		if begun(e) {
 			continue
 		}
-		j := &job{entry: e, reseat: func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error) {
+		j := &job{entry: e, chooseAgain: func(atFault map[cluster.OperatorID]bool) ([]cluster.OperatorID, error) {
 			for i, o := range candidates {
-				if shunned[o.ID] {
+				if atFault[o.ID] {
 					candidates[i].Capacity = 0
 				}
 			}
@@ -123,7 +125,7 @@ func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []place
 	if err != nil {
 		return outcome, err
 	}
-	// What was finished may have been another change than the one that is asked for now.
+	// A resharing that we only finished may differ from the one that is asked for now. If so, count that validator as not done.
 	for _, j := range jobs[:resumed] {
 		if j.err != nil || !slices.Contains(entries, j.entry) {
 			continue

@@ -21,16 +21,16 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// forge has the liars answer Store with a record of their choice. They say yes to any Commit.
-func (w *world) forge(liars []id, change func(manifest.Sharing) manifest.Sharing, commit func(id, manifest.Certificate) keyapi.Committed) {
-	w.lie(liars, func(liar id, step string, question, answer codec.Raw) any {
+// forge has the Byzantine operators answer Store with a sharing of their choice. They say yes to any Commit.
+func (w *world) forge(byzantines []id, change func(manifest.Sharing) manifest.Sharing, commit func(id, manifest.Certificate) keyapi.Committed) {
+	w.falsify(byzantines, func(byzantine id, step string, question, answer codec.Raw) any {
 		switch step {
 		case keyapi.Store.Name:
 			receipt, _ := codec.Unmarshal[keyapi.Receipt](answer) // a refusal has none
 			sharing := change(receipt.Sharing)
-			return keyapi.Receipt{Sharing: sharing, Signature: manifest.Sign(w.nodes[liar].stored().Identity, sharing.Digest())}
+			return keyapi.Receipt{Sharing: sharing, Signature: manifest.Sign(w.nodes[byzantine].stored().Identity, sharing.Digest())}
 		case keyapi.Commit.Name:
-			return commit(liar, must(codec.Unmarshal[manifest.Certificate](question)))
+			return commit(byzantine, must(codec.Unmarshal[manifest.Certificate](question)))
 		}
 		return nil
 	})
@@ -48,7 +48,7 @@ func TestACapturedCommitteeDestroysNoOtherValidator(t *testing.T) {
 		return r
 	}, holds)
 	o := must(w.pool.Refresh(t.Context(), []tbls.PublicKey{theirs.PublicKey}))
-	if v := w.nodes[1].stored().Validators[victim.PublicKey]; v.Outlived(12) {
+	if v := w.nodes[1].stored().Validators[victim.PublicKey]; v.HasReplacedShare(12) {
 		t.Errorf("refresh of ANOTHER validator: %d done, error %v; honest 1-4 stop and erase for an heir with %d holders", o.Done, o.Err(), len(w.signers(&v.Newest().Certificate)))
 	}
 }
@@ -104,20 +104,20 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	ours, thiefs := must(tbls.GenerateKey(rand.Reader)), must(tbls.GenerateKey(rand.Reader))
 	stolen := w.secret("pool/"+coordinator.KeyFile, "pool")
-	it := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
-	it.Members = w.committee(four...)
-	deals, c, conns := must(it.Split(thiefs, stolen)), manifest.Certificate{}, []*keyapi.Conn{}
+	session := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
+	session.Members = w.committee(four...)
+	deals, c, conns := must(session.Split(thiefs, stolen)), manifest.Certificate{}, []*keyapi.Conn{}
 	for place, m := range four {
-		conn := w.visit(m, it.Pool, nil, w.pool.Operators()...)
-		w.ok(ask(conn, keyapi.Open, keyapi.Opening{Session: it, Import: &deals[place]}))
-		r, err := put(conn, keyapi.Store, 0, keyapi.Choice{Session: it.Digest(), Dealers: []int{0}})
+		conn := w.connect(m, session.Pool, nil, w.pool.Operators()...)
+		w.ok(ask(conn, keyapi.Open, keyapi.Opening{Session: session, Import: &deals[place]}))
+		r, err := put(conn, keyapi.Store, 0, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}})
 		if err != nil {
 			return
 		}
 		c.Sharing, c.Receipts, conns = r.Sharing, append(c.Receipts, r.Signature), append(conns, conn)
 	}
 	w.ok(c.SetLowWatermark(duty.Watermark{Target: 13}, thiefs))
-	c.Seal(stolen, nil)
+	c.Sign(stolen, nil)
 	for _, conn := range conns {
 		_ = ask(conn, keyapi.Commit, c)
 	}
@@ -147,7 +147,7 @@ func TestAnOldRegistryDropsNothingFromTheClusterFile(t *testing.T) {
 	w.create(four)
 	backup := w.registry()
 	w.create(four, four)
-	w.reopen(backup) // as the message for a damaged book says
+	w.reopen(backup) // as the message for a damaged registry says
 	o := must(w.pool.Create(t.Context()))
 	if file := w.clusterFile(); len(file.Validators) != 3 {
 		t.Errorf("cluster.json had 3 validators, and has %d; the command says %q, error %v", len(file.Validators), o, o.Err())
@@ -212,8 +212,8 @@ func TestMembersConfirmNoWatermarkThatTheyIgnore(t *testing.T) {
 	key := keys[0].Secret.PublicKey()
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 	w.epoch.Store(14)
-	w.clearWatches()
-	w.cut("survey", four...) // or: the watch ends between the survey and the commit
+	w.clearDoppelgangerChecks()
+	w.cut("survey", four...) // or: the doppelganger check ends between the survey and the commit
 	o := must(w.pool.Import(t.Context(), keys, 4, 30, coordinator.ValidatorOptions{}))
 	if watermark := w.nodes[1].stored().Validators[key].Newest().LowWatermark; o.Err() == nil && watermark.Target < 30 {
 		t.Errorf("imported, to sign from epoch %d; the members sign from %d", o.Epoch, watermark.Target)
@@ -282,12 +282,12 @@ func TestAThiefsAttemptDoesNotBlockANewcomer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
-	it := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: c.Ticket} // the ticket is in cluster.json
-	it.Members = w.committee(5, 6, 7, 8)
-	deals := must(it.Split(must(tbls.GenerateKey(rand.Reader)), w.secret("pool/"+coordinator.KeyFile, "pool")))
-	conn := w.visit(5, it.Pool, nil, w.pool.Operators()...)
-	_ = ask(conn, keyapi.Open, keyapi.Opening{Session: it, Import: &deals[0]})
-	_ = ask(conn, keyapi.Store, keyapi.Choice{Session: it.Digest(), Dealers: []int{0}})
+	session := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: c.Ticket} // the ticket is in cluster.json
+	session.Members = w.committee(5, 6, 7, 8)
+	deals := must(session.Split(must(tbls.GenerateKey(rand.Reader)), w.secret("pool/"+coordinator.KeyFile, "pool")))
+	conn := w.connect(5, session.Pool, nil, w.pool.Operators()...)
+	_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session, Import: &deals[0]})
+	_ = ask(conn, keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}})
 	_ = conn.Close()
 	must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Replace(t.Context(), 4, 5)); o.Err() != nil {

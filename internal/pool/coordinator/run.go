@@ -15,42 +15,42 @@ import (
 // job is what one command does for one validator.
 type job struct {
 	*entry
-	members   []cluster.OperatorID // that are to be dealt shares; none once they hold them
-	secret    *tbls.SecretKey      // of an import
-	watermark duty.Watermark       // of an import
-	// reseat, for a resharing, chooses its members anew, with none of these as a newcomer.
-	reseat func(shunned map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
+	members   []cluster.OperatorID // the operators to deal shares to; nil once they have stored them
+	secret    *tbls.SecretKey      // an import's whole key
+	watermark duty.Watermark       // an import's low watermark
+	// chooseAgain chooses a resharing's members again, with none of the operators at fault as a newcomer. It is nil for other jobs.
+	chooseAgain func(atFault map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
 
-	err      error
-	hopeless bool // a second attempt would not help
-	faults   []dkg.Fault
+	err     error
+	noRetry bool // a second attempt would not help
+	faults  []dkg.Fault
 }
 
 func (j *job) blame(id cluster.OperatorID, err error) {
 	j.faults = append(j.faults, dkg.Fault{Operator: id, Err: err})
 }
 
-// run takes jobs through their ceremonies, a batch at a time, and publishes what came of it even if it is interrupted.
+// run carries out jobs, a batch at a time. It publishes the results even if it is interrupted.
 func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
 	todo := filter(jobs, func(j *job) bool { return j.err == nil })
-	r := &runner{Pool: p, total: len(todo), lapses: map[cluster.OperatorID][]error{}, shunned: map[cluster.OperatorID]bool{}}
+	r := &runner{Pool: p, total: len(todo), failures: map[cluster.OperatorID][]error{}, atFault: map[cluster.OperatorID]bool{}}
 	for _, j := range todo {
-		j.err = errInterrupted // until an attempt says otherwise
+		j.err = errInterrupted // until an attempt gives a result
 	}
 	for _, batch := range batches(todo) {
 		if err := r.runBatch(ctx, batch); err != nil {
-			return nil, err // the book on disk is behind ours, and no operator has heard of the difference
+			return nil, err // the registry was not saved, but no operator has been told of the unsaved changes
 		}
 		r.done += len(batch)
 	}
 	p.Progress("saving", r.done, r.total)
 	files, err := p.publish()
-	outcome, unsaved := p.sum(jobs)
+	outcome, unsaved := p.summarise(jobs)
 	outcome.Deposits, outcome.Recovered, outcome.Resumed = files.fresh, files.recovered, files.resumed
 	return outcome, errors.Join(err, unsaved)
 }
 
-// mostAtOnce is how many validators one operator has in a batch, which it holds in memory.
+// mostAtOnce is the most validators that one operator has in a batch. An operator holds all of their sessions in memory.
 const mostAtOnce = 2048
 
 func batches(jobs []*job) (all [][]*job) {
@@ -69,44 +69,46 @@ func batches(jobs []*job) (all [][]*job) {
 
 var errInterrupted = errors.New("the command was interrupted")
 
-// runner is what one command remembers from attempt to attempt.
+// runner is what one command remembers from one attempt to the next.
 type runner struct {
 	*Pool
 	done, total int
-	lapses      map[cluster.OperatorID][]error // how its connections have failed, in a row
-	shunned     map[cluster.OperatorID]bool    // at fault in any job so far
+	failures    map[cluster.OperatorID][]error // each operator's connection errors since its last good connection
+	atFault     map[cluster.OperatorID]bool    // the operators at fault in any job so far
 }
 
-// runBatch tries failed jobs a second time, so that a member that misses one attempt is not left without
-// a share, and then for as long as other newcomers are found. It fails only if the book cannot be saved.
+// runBatch makes attempts at a batch of jobs. Failed jobs always get a second attempt, so that a member that misses one
+// attempt still gets a share. Further attempts follow as long as faulty newcomers can be replaced. runBatch fails only
+// if the registry cannot be saved.
 func (r *runner) runBatch(ctx context.Context, batch []*job) error {
 	for retry := false; ctx.Err() == nil; retry = true {
-		open := filter(batch, func(j *job) bool { return j.err != nil && !j.hopeless })
+		open := filter(batch, func(j *job) bool { return j.err != nil && !j.noRetry })
 		if len(open) == 0 {
 			break
 		}
 		if err := r.attempt(ctx, open, retry); err != nil {
 			return err
 		}
-		if reseated := r.passOver(open); retry && !reseated {
+		if changed := r.replaceFaultyNewcomers(open); retry && !changed {
 			break
 		}
 	}
 	return nil
 }
 
-// passOver finds other newcomers for failed jobs whose own are at fault, and reports whether it found any.
-// Otherwise a dead or lying operator, which stays the least loaded, would block them in every command.
-func (r *runner) passOver(jobs []*job) (found bool) {
+// replaceFaultyNewcomers chooses other members for each failed resharing that has a faulty newcomer, and reports whether
+// any job changed. A dead or Byzantine operator never gains a seat, so it stays the least loaded, and every command
+// would otherwise choose it again.
+func (r *runner) replaceFaultyNewcomers(jobs []*job) (found bool) {
 	for _, j := range jobs {
 		for _, f := range j.faults {
-			r.shunned[f.Operator] = true
+			r.atFault[f.Operator] = true
 		}
 	}
 	for _, j := range jobs {
-		unwelcome := func(id cluster.OperatorID) bool { return r.shunned[id] && !j.Certificate.Members.Has(id) }
-		if j.err != nil && !j.hopeless && j.reseat != nil && slices.ContainsFunc(j.members, unwelcome) {
-			if members, err := j.reseat(r.shunned); err == nil {
+		unwelcome := func(id cluster.OperatorID) bool { return r.atFault[id] && !j.Certificate.Members.Has(id) }
+		if j.err != nil && !j.noRetry && j.chooseAgain != nil && slices.ContainsFunc(j.members, unwelcome) {
+			if members, err := j.chooseAgain(r.atFault); err == nil {
 				j.members, found = members, true
 			}
 		}
@@ -114,13 +116,14 @@ func (r *runner) passOver(jobs []*job) (found bool) {
 	return found
 }
 
-// attempt takes jobs through the steps that they still lack, and saves the book before operators hear what came of each.
+// attempt takes each job through the stages that it still lacks: the session, the handover if it is a resharing, and the
+// commit. The registry is saved between the stages, so no operator acts on a result that the pool could lose.
 func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
-	t := r.newTalk(ctx)
-	defer t.end()
-	for id, lapses := range r.lapses {
-		if len(lapses) >= 2 {
-			t.lines[id] = &line{err: lapses[len(lapses)-1]} // not to wait for it again in every batch
+	conns := r.newConnections(ctx)
+	defer conns.closeAll()
+	for id, failures := range r.failures {
+		if len(failures) >= 2 {
+			conns.byOperator[id] = &connection{err: failures[len(failures)-1]} // do not wait for this operator again in every batch
 		}
 	}
 	for _, j := range jobs {
@@ -132,25 +135,25 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 		return filter(jobs, func(j *job) bool { return j.err == nil && keep(j) })
 	}
 
-	t.deal(where(func(j *job) bool { return j.members != nil && j.PendingReshare == nil }), retry, step)
+	conns.runSessions(where(func(j *job) bool { return j.members != nil && j.PendingReshare == nil }), retry, step)
 	if err := r.save(); err != nil {
 		return err
 	}
-	if successors := where(func(j *job) bool { return j.PendingReshare != nil }); len(successors) > 0 {
+	if reshares := where(func(j *job) bool { return j.PendingReshare != nil }); len(reshares) > 0 {
 		step("handing over")
-		t.release(successors)
+		conns.collectHandovers(reshares)
 		if err := r.save(); err != nil {
 			return err
 		}
 	}
 	step("confirming")
-	t.commit(where(func(*job) bool { return true }))
+	conns.commit(where(func(*job) bool { return true }))
 
-	for id, l := range t.lines {
-		if l.err == nil {
-			delete(r.lapses, id)
+	for id, link := range conns.byOperator {
+		if link.err == nil {
+			delete(r.failures, id)
 		} else {
-			r.lapses[id] = append(r.lapses[id], l.err)
+			r.failures[id] = append(r.failures[id], link.err)
 		}
 	}
 	if ctx.Err() != nil {
@@ -163,7 +166,7 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 	return nil
 }
 
-// Create makes the planned validators, and finishes any whose deposit is still missing.
+// Create runs the DKG for each planned validator. It also finishes any validator whose deposit is still missing.
 func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
 	p.catchUp(ctx)
 	var jobs []*job

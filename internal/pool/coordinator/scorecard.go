@@ -10,67 +10,69 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
-// replaceAbove is the share of its attestations that an operator may fail in. A restart costs far less.
+// replaceAbove is the fraction of failed attestations above which the scorecard advises a replacement. A restart costs far less.
 const replaceAbove = 0.1
 
-// Scorecard ranks the pool's operators by their fellow members' word.
+// Scorecard ranks the pool's operators by what their fellow members report.
 type Scorecard struct {
-	Replace   string  `json:"replace,omitempty"` // the worst, if it is bad enough
+	Replace   string  `json:"replace,omitempty"` // the name of the worst operator, if it is bad enough to replace
 	Operators []Score `json:"operators"`         // worst first
 }
 
-// Score is how an operator has done of late. Each figure is one that f+1 members of a committee bear out, so an honest one does.
+// Score is how an operator has done recently. Each figure is backed by f+1 members of a committee, and so by at least
+// one honest member.
 type Score struct {
 	ID        cluster.OperatorID `json:"id"`
 	Name      string             `json:"name"`
 	Seats     int                `json:"seats"`
-	Witnessed int                `json:"seats_witnessed"` // those in which f+1 members had something to say of it
-	Failed    float64            `json:"failed"`          // the share of attestations in which it was absent or late
-	Lied      bool               `json:"lied"`
+	Witnessed int                `json:"seats_witnessed"` // the seats for which f+1 other members reported on it
+	Failed    float64            `json:"failed"`          // the fraction of attestations in which it was absent or late
+	Byzantine bool               `json:"lied"`
 	Silent    bool               `json:"silent"` // it did not answer the pool
 }
 
-// hearsay is what one operator says of another.
-type hearsay struct{ by, of cluster.OperatorID }
+// memberPair names the member that reports, and the member that is reported on.
+type memberPair struct{ by, of cluster.OperatorID }
 
-// Scorecard asks every member about those that it sits with.
+// Scorecard asks every member about the other members of its committees.
 func (p *Pool) Scorecard(ctx context.Context) Scorecard {
 	var committees [][]cluster.OperatorID
-	pairs := map[hearsay]bool{}
+	pairs := map[memberPair]bool{}
 	for _, c := range p.Validators() {
 		members := c.Members.IDs()
 		committees = append(committees, members)
 		for _, by := range members {
 			for _, of := range members {
 				if by != of {
-					pairs[hearsay{by, of}] = true
+					pairs[memberPair{by, of}] = true
 				}
 			}
 		}
 	}
-	t := p.newTalk(ctx)
-	defer t.end()
-	said := make(map[hearsay]*keyapi.PeerStats, len(pairs))
-	canvass(t, keyapi.ListPeerStats, slices.Collect(maps.Keys(pairs)), func(h hearsay, ask asker[cluster.OperatorID, keyapi.PeerStats]) {
+	conns := p.newConnections(ctx)
+	defer conns.closeAll()
+	said := make(map[memberPair]*keyapi.PeerStats, len(pairs))
+	askAll(conns, keyapi.ListPeerStats, slices.Collect(maps.Keys(pairs)), func(pair memberPair, ask asker[cluster.OperatorID, keyapi.PeerStats]) {
 		heard := new(keyapi.PeerStats)
-		said[h] = heard
-		ask(h.by, h.of, func(testimony keyapi.PeerStats, _ error) { *heard = testimony }) // silence accuses nobody
+		said[pair] = heard
+		ask(pair.by, pair.of, func(stats keyapi.PeerStats, _ error) { *heard = stats }) // an operator that does not answer accuses nobody
 	})
 
-	record := Scorecard{Operators: weigh(committees, said)}
-	for i := range record.Operators {
-		s := &record.Operators[i]
-		s.Name, s.Silent = p.registry.Operators[s.ID].Name, !t.reachable(s.ID)
-		if i == 0 && (s.Lied || s.Failed > replaceAbove) {
-			record.Replace = s.Name
+	scorecard := Scorecard{Operators: scoreOperators(committees, said)}
+	for i := range scorecard.Operators {
+		s := &scorecard.Operators[i]
+		s.Name, s.Silent = p.registry.Operators[s.ID].Name, !conns.reachable(s.ID)
+		if i == 0 && (s.Byzantine || s.Failed > replaceAbove) {
+			scorecard.Replace = s.Name
 		}
 	}
-	return record
+	return scorecard
 }
 
-// weigh takes, for each seat, the (f+1)th worst word of the other members. The f liars that a committee can hold can
-// neither raise that above an honest member's word, nor lower it below all of theirs. An operator's score is the mean of its seats'.
-func weigh(committees [][]cluster.OperatorID, said map[hearsay]*keyapi.PeerStats) []Score {
+// scoreOperators scores each seat by the (f+1)th worst report of the other members. So f Byzantine members can neither
+// make the score worse than every honest report, nor better than all of them. An operator's score is the mean over its
+// seats.
+func scoreOperators(committees [][]cluster.OperatorID, said map[memberPair]*keyapi.PeerStats) []Score {
 	byID := map[cluster.OperatorID]Score{}
 	for _, members := range committees {
 		f := cluster.Tolerated(len(members))
@@ -78,17 +80,17 @@ func weigh(committees [][]cluster.OperatorID, said map[hearsay]*keyapi.PeerStats
 			var shares []float64
 			accusers := 0
 			for _, by := range members {
-				if t := said[hearsay{by, of}]; t != nil {
-					if t.Duties > 0 {
-						shares = append(shares, min(1, (float64(t.Absent)+float64(t.Late))/float64(t.Duties)))
+				if stats := said[memberPair{by, of}]; stats != nil {
+					if stats.Duties > 0 {
+						shares = append(shares, min(1, (float64(stats.Absent)+float64(stats.Late))/float64(stats.Duties)))
 					}
-					if t.Lies > 0 {
+					if stats.Faults > 0 {
 						accusers++
 					}
 				}
 			}
 			s := byID[of]
-			s.ID, s.Seats, s.Lied = of, s.Seats+1, s.Lied || accusers > f
+			s.ID, s.Seats, s.Byzantine = of, s.Seats+1, s.Byzantine || accusers > f
 			if slices.Sort(shares); len(shares) > f {
 				s.Witnessed, s.Failed = s.Witnessed+1, s.Failed+shares[len(shares)-1-f]
 			}
@@ -105,7 +107,7 @@ func weigh(committees [][]cluster.OperatorID, said map[hearsay]*keyapi.PeerStats
 }
 
 func (s Score) badness() float64 {
-	if s.Lied {
+	if s.Byzantine {
 		return 2 + s.Failed
 	}
 	return s.Failed

@@ -14,13 +14,16 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// mostDelay is how many epochs a release may put a handover off. A liar's could otherwise do so for ever.
+// mostDelay is how many epochs later than asked a former member's signing limit may be. Without this bound, a Byzantine
+// member could postpone the new committee's start for ever.
 const mostDelay = 2
 
-// handover returns the floor to ask for: the first epoch that starts after the members can have heard of it.
-// Its source is the highest that the former members will need, which the chain has reached by then if it goes on as it is.
-func (t *talk) handover(now moment, validators int) duty.Watermark {
-	slots := duty.Slot(t.timeFor(validators)/now.SlotLength) + 2
+// limitToRequest returns the signing limit to propose to the former members, of which the busiest has so many
+// validators. The target is the first epoch that starts after they can all have answered. The source is the highest that
+// they will need before then. If the chain keeps finalising, it will have justified that source when the new members
+// begin.
+func (conns *connections) limitToRequest(now chainState, validators int) duty.Watermark {
+	slots := duty.Slot(conns.timeFor(validators)/now.SlotLength) + 2
 	epoch := now.EpochOf(now.slot+slots) + 1
 	watermark := duty.Watermark{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
 	if now.justified+1 >= now.epoch() {
@@ -29,10 +32,11 @@ func (t *talk) handover(now moment, validators int) duty.Watermark {
 	return watermark
 }
 
-// release has a threshold of former members promise to stop, and makes each heir's certificate from that.
-func (t *talk) release(jobs []*job) {
-	now, err := t.now(t.ctx)
-	if t.guardian == nil {
+// collectHandovers is the Handover step. It asks the former members of each pending reshare to accept a signing limit.
+// From a threshold of their handovers, those with the earliest limits, it makes and signs the certificate.
+func (conns *connections) collectHandovers(jobs []*job) {
+	now, err := conns.now(conns.ctx)
+	if conns.guardian == nil {
 		err = errNoGuardian
 	}
 	if err != nil {
@@ -50,23 +54,23 @@ func (t *talk) release(jobs []*job) {
 			most = max(most, seats[m.ID])
 		}
 	}
-	asked := t.handover(now, most)
-	delay := func(r manifest.Handover) uint64 { // in epochs, beyond what was asked
-		c := r.SigningLimit.Max(asked)
+	asked := conns.limitToRequest(now, most)
+	delay := func(handover manifest.Handover) uint64 { // how many epochs later than asked the limit is
+		c := handover.SigningLimit.Max(asked)
 		return max(uint64(c.Source-asked.Source), uint64(c.Target-asked.Target), uint64(now.EpochOf(c.Slot)-asked.Target))
 	}
-	canvass(t, keyapi.Handover, jobs, func(j *job, ask asker[keyapi.HandoverRequest, manifest.Handover]) {
+	askAll(conns, keyapi.Handover, jobs, func(j *job, ask asker[keyapi.HandoverRequest, manifest.Handover]) {
 		for _, m := range j.PendingReshare.Sharing.Former {
-			ask(m.ID, keyapi.HandoverRequest{PendingReshare: *j.PendingReshare, SigningLimit: asked}, func(r manifest.Handover, err error) {
+			ask(m.ID, keyapi.HandoverRequest{PendingReshare: *j.PendingReshare, SigningLimit: asked}, func(handover manifest.Handover, err error) {
 				switch {
 				case err != nil:
 					j.blame(m.ID, err)
-				case r.From != m.ID || !m.Identity.Signed(r.Digest(j.PendingReshare.Sharing.Digest()), r.Signature):
+				case handover.From != m.ID || !m.Identity.Signed(handover.Digest(j.PendingReshare.Sharing.Digest()), handover.Signature):
 					j.blame(m.ID, errors.New("it did not sign its release"))
-				case delay(r) > mostDelay:
-					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", r.SigningLimit.Target, r.SigningLimit.Source))
+				case delay(handover) > mostDelay:
+					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", handover.SigningLimit.Target, handover.SigningLimit.Source))
 				default:
-					*handovers[j] = append(*handovers[j], r)
+					*handovers[j] = append(*handovers[j], handover)
 				}
 			})
 		}
@@ -82,18 +86,19 @@ func (t *talk) release(jobs []*job) {
 			return cmp.Or(cmp.Compare(delay(a), delay(b)), cmp.Compare(a.SigningLimit.Slot, b.SigningLimit.Slot))
 		})
 		c := &manifest.Certificate{Sharing: j.PendingReshare.Sharing, Receipts: j.PendingReshare.Receipts, Handovers: got[:needed]}
-		for _, r := range c.Handovers {
-			c.LowWatermark = c.LowWatermark.Max(r.SigningLimit)
+		for _, handover := range c.Handovers {
+			c.LowWatermark = c.LowWatermark.Max(handover.SigningLimit)
 		}
-		c.Seal(t.key, t.guardian)
+		c.Sign(conns.key, conns.guardian)
 		j.certify(c)
 	})
 }
 
-// commit hands out the certificates, and puts together the deposits that are due.
-func (t *talk) commit(jobs []*job) {
+// commit is the Commit step. It sends each certificate to its members and former members, and combines the deposit
+// signatures that are still missing.
+func (conns *connections) commit(jobs []*job) {
 	answers := map[*job][]keyapi.Committed{}
-	canvass(t, keyapi.Commit, jobs, func(j *job, ask asker[manifest.Certificate, keyapi.Committed]) {
+	askAll(conns, keyapi.Commit, jobs, func(j *job, ask asker[manifest.Certificate, keyapi.Committed]) {
 		c := j.Certificate
 		got := make([]keyapi.Committed, len(c.Members))
 		answers[j] = got
@@ -109,15 +114,17 @@ func (t *talk) commit(jobs []*job) {
 		}
 		for _, m := range c.Former {
 			if !slices.Contains(c.Members, m) {
-				ask(m.ID, *c, ignore) // the status shows whether it has erased its share
+				ask(m.ID, *c, ignore) // a later survey shows whether this former member has erased its share
 			}
 		}
 	})
-	fanout.Cores(len(jobs), func(i int) { jobs[i].err = t.confirm(jobs[i], answers[jobs[i]]) })
+	fanout.Cores(len(jobs), func(i int) { jobs[i].err = conns.confirm(jobs[i], answers[jobs[i]]) })
 }
 
-// confirm puts a certificate in force if enough members hold its shares, by their answers in order of place.
-func (t *talk) confirm(j *job, answers []keyapi.Committed) error {
+// confirm marks a certificate as in force if enough members hold their shares: all for generation 0, and a threshold
+// after a resharing. The answers are by place. If the validator lacks its deposit, confirm also combines the deposit's
+// signature.
+func (conns *connections) confirm(j *job, answers []keyapi.Committed) error {
 	c, holders, partials := j.Certificate, 0, make([][]byte, len(answers))
 	for place, a := range answers {
 		if partials[place] = a.Deposit; a.Holds {
@@ -134,12 +141,13 @@ func (t *talk) confirm(j *job, answers []keyapi.Committed) error {
 	if holders < len(c.Members) {
 		return errors.New("it has no deposit yet, and gets none until every member holds a share: bring them back, and run `splitkey pool refresh`")
 	}
-	signature, err := j.combine(c.Deposit().SigningRoot(t.definition.Network.GenesisForkVersion), partials)
+	signature, err := j.combine(c.Deposit().SigningRoot(conns.definition.Network.GenesisForkVersion), partials)
 	j.Deposit = signature
 	return err
 }
 
-// combine returns the validator's checked signature from its members' partials, by place, and blames those that are false.
+// combine makes the validator's signature from its members' partial signatures, which are by place, and verifies it. If
+// the first try fails, combine blames the members whose partials are invalid.
 func (j *job) combine(root duty.Root, encoded [][]byte) (tbls.Signature, error) {
 	c, digest := j.Certificate, tbls.Hash(root[:])
 	var partials []tbls.Partial
@@ -152,7 +160,7 @@ func (j *job) combine(root duty.Root, encoded [][]byte) (tbls.Signature, error) 
 	if signature, _ := shares.Recover(digest, partials, nil); signature != nil {
 		return *signature, nil
 	}
-	// Only now is each partial worth a pairing of its own.
+	// Checking each partial costs a pairing, so it is done only after the combination has failed.
 	signature, bad := shares.Recover(digest, nil, partials)
 	for _, x := range bad {
 		j.blame(c.Members[x-1].ID, errors.New("its partial signature is false"))

@@ -11,31 +11,32 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Summary is how the pool's validators stand, by their members' word.
+// Summary is the state of the pool's validators, as their members report it.
 type Summary struct {
-	Planned    int                `json:"planned"` // and not made yet
+	Planned    int                `json:"planned"` // how many validators have no key yet
 	Validators []ValidatorSummary `json:"validators"`
 }
 
-// ValidatorSummary is how one validator stands.
+// ValidatorSummary is the state of one validator.
 type ValidatorSummary struct {
 	PublicKey  tbls.PublicKey       `json:"pubkey"`
 	Generation uint32               `json:"generation"`
 	FromEpoch  duty.Epoch           `json:"from_epoch"`
 	Members    []cluster.OperatorID `json:"members"`
 	Unfinished bool                 `json:"unfinished,omitempty"` // the command that last changed it must be run again
-	Found      bool                 `json:"found,omitempty"`      // at the operators: the book had not planned it so
-	Signing    int                  `json:"signing"`              // members that hold a share, and may use it from that epoch
+	Found      bool                 `json:"found,omitempty"`      // the operators hold it, but it matches no plan in the registry
+	Signing    int                  `json:"signing"`              // how many members hold a share and may use it from FromEpoch
 
 	Silent               []cluster.OperatorID `json:"silent,omitempty"`
-	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // a refresh gives them one
+	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
 	DoppelgangerChecking []cluster.OperatorID `json:"watching,omitempty"`
-	DoppelgangerDetected []cluster.OperatorID `json:"seen_live,omitempty"` // they saw the key sign elsewhere, and refuse it
-	// Unerased have not confirmed that their older shares are gone. A threshold of one generation's could still sign.
+	DoppelgangerDetected []cluster.OperatorID `json:"seen_live,omitempty"` // members that saw the key sign elsewhere, and refuse to use it
+	// Unerased lists the operators that have not confirmed the erasure of their older shares. A threshold of one
+	// generation's shares could still sign.
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
 }
 
-// Summary asks every member and former member, and notes who has confirmed an erasure.
+// Summary asks every member and former member what it holds, and saves who has yet to confirm an erasure.
 func (p *Pool) Summary(ctx context.Context) (Summary, error) {
 	status := Summary{Validators: p.catchUp(ctx)}
 	entries := p.entries(certified)
@@ -46,10 +47,11 @@ func (p *Pool) Summary(ctx context.Context) (Summary, error) {
 	return status, p.save()
 }
 
-// survey asks about validators. If the book is a backup, that brings it up to date.
-func (t *talk) survey(entries []*entry) []ValidatorSummary {
+// survey asks the members what they hold of these validators. If a member shows a newer certificate, the entry is
+// updated and the survey is repeated, so that the newer members are asked too.
+func (conns *connections) survey(entries []*entry) []ValidatorSummary {
 	for {
-		summaries, behind := t.surveyOnce(entries), false
+		summaries, behind := conns.surveyOnce(entries), false
 		for i, e := range entries {
 			behind = behind || summaries[i].Generation != e.Certificate.Generation
 		}
@@ -59,29 +61,30 @@ func (t *talk) survey(entries []*entry) []ValidatorSummary {
 	}
 }
 
-// recall takes from a member what our guardian has signed, and the book lacks.
-func (e *entry) recall(h keyapi.Holding) {
+// restoreFrom takes from a member's answer what the registry has lost: a later certificate, or a pending reshare. Both
+// must carry the guardian's signature.
+func (e *entry) restoreFrom(h keyapi.Holding) {
 	if c := h.Newer; c != nil && c.Succeeds(e.Certificate) {
-		e.regain(c)
+		e.restoreCertificate(c)
 	}
 	if h.PendingReshare != nil && h.PendingReshare.Sharing.Follows(e.Certificate) && e.PendingReshare == nil && h.PendingReshare.Verify() == nil {
 		e.PendingReshare = h.PendingReshare
 	}
 }
 
-func (t *talk) surveyOnce(entries []*entry) []ValidatorSummary {
+func (conns *connections) surveyOnce(entries []*entry) []ValidatorSummary {
 	summaries, at := make([]ValidatorSummary, len(entries)), 0
-	canvass(t, keyapi.Survey, entries, func(e *entry, ask asker[keyapi.Inquiry, keyapi.Holding]) {
+	askAll(conns, keyapi.Survey, entries, func(e *entry, ask asker[keyapi.Inquiry, keyapi.Holding]) {
 		c, s := e.Certificate, &summaries[at]
 		at++
 		*s = ValidatorSummary{
 			PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.LowWatermark.Target, Members: c.Members.IDs(),
 			Found: e.Found, Unfinished: !e.settled() || e.lacksDeposit(),
 		}
-		// Those who have confirmed are asked again: one may have come back from a backup.
+		// An operator that has confirmed its erasure is asked again, since it may have come back from a backup.
 		for _, id := range cluster.Union(s.Members, c.Former.IDs(), e.Unerased) {
 			ask(id, keyapi.Inquiry{PublicKey: c.PublicKey, Generations: c.Generation + 1}, func(h keyapi.Holding, err error) {
-				e.recall(h)
+				e.restoreFrom(h)
 				older := func(generation uint32) bool { return generation < c.Generation }
 				if err != nil && slices.Contains(e.Unerased, id) || slices.ContainsFunc(h.Generations, older) || slices.ContainsFunc(h.Pending, older) {
 					s.Unerased = append(s.Unerased, id)
@@ -110,7 +113,7 @@ func (s *ValidatorSummary) note(member cluster.OperatorID, h keyapi.Holding, err
 	}
 }
 
-// sharesLost reports whether a key's first sharing has too few holders left to sign, by the word of more than f of them.
+// sharesLost reports whether generation 0 of a key can no longer sign, because more than f members say that they have no share.
 func sharesLost(c *manifest.Certificate, s ValidatorSummary) bool {
 	return c.Generation == 0 && len(s.Shareless) > c.Members.F()
 }

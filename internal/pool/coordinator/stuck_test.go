@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// Those that take no seats stay the least loaded, and so would be chosen every time.
+// Newcomers that refuse their seats stay the least loaded, and so would be chosen every time.
 func TestAReplacementPassesOverNewcomersThatFail(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 10, 10)

@@ -15,52 +15,53 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// timeoutEach is added to an operator's time for every question of a request.
+// timeoutEach is added to an operator's timeout for every question in a request.
 const timeoutEach = 40 * time.Millisecond
 
-// talk is one connection to each operator that is asked anything. One that fails is not called again.
-type talk struct {
+// connections holds one connection to each operator that is asked anything, and has the steps that use them as methods.
+// An operator whose connection fails is not dialled again.
+type connections struct {
 	*Pool
 	ctx        context.Context
-	end        context.CancelFunc
-	lines      map[cluster.OperatorID]*line
-	askRetired bool // a census asks retired operators too, though most of them are gone
+	closeAll   context.CancelFunc
+	byOperator map[cluster.OperatorID]*connection
+	askRetired bool // the inventory asks retired operators too, though most of them are gone
 }
 
-type line struct {
+type connection struct {
 	conn *keyapi.Conn
 	err  error
 }
 
-func (p *Pool) newTalk(ctx context.Context) *talk {
-	t := &talk{Pool: p, lines: map[cluster.OperatorID]*line{}}
-	t.ctx, t.end = context.WithCancel(ctx)
-	return t
+func (p *Pool) newConnections(ctx context.Context) *connections {
+	conns := &connections{Pool: p, byOperator: map[cluster.OperatorID]*connection{}}
+	conns.ctx, conns.closeAll = context.WithCancel(ctx)
+	return conns
 }
 
-func (t *talk) connect(l *line, record manifest.OperatorRecord) error {
-	ctx, cancel := context.WithTimeout(t.ctx, t.Timeout)
+func (conns *connections) connect(link *connection, record manifest.OperatorRecord) error {
+	ctx, cancel := context.WithTimeout(conns.ctx, conns.Timeout)
 	defer cancel()
-	conn, err := t.Dial(ctx, record)
+	conn, err := conns.Dial(ctx, record)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(t.ctx, func() { _ = conn.Close() })
-	l.conn = conn
+	context.AfterFunc(conns.ctx, func() { _ = conn.Close() })
+	link.conn = conn
 	greeting := keyapi.Greeting{Version: keyapi.Version}
-	if t.guardian != nil {
-		greeting.Guardian = manifest.Sign(t.guardian, conn.Binding)
+	if conns.guardian != nil {
+		greeting.Guardian = manifest.Sign(conns.guardian, conn.Binding)
 	}
-	results, err := keyapi.Greet.Ask(conn, []keyapi.Greeting{greeting}, t.Timeout, 0)
+	results, err := keyapi.Greet.Ask(conn, []keyapi.Greeting{greeting}, conns.Timeout, 0)
 	if err != nil {
 		return err
 	}
 	return results[0].Err()
 }
 
-// reachable reports whether an operator's connection has not failed, which is so too if it was never called.
-func (t *talk) reachable(id cluster.OperatorID) bool {
-	return t.lines[id] == nil || t.lines[id].err == nil
+// reachable reports whether an operator's connection has not failed. An operator that was never dialled counts as reachable.
+func (conns *connections) reachable(id cluster.OperatorID) bool {
+	return conns.byOperator[id] == nil || conns.byOperator[id].err == nil
 }
 
 // timeFor returns how long an operator may work on so many questions.
@@ -68,44 +69,47 @@ func (p *Pool) timeFor(questions int) time.Duration {
 	return p.Timeout + time.Duration(questions)*timeoutEach
 }
 
-// timeLimits returns how long an operator may work on its questions of a step, and how long it may wait for the others.
+// timeLimits returns how long an operator may work on its questions of a step, and how long it may wait for other
+// operators. The argument busiest is the most questions that any operator has in this step.
 func (p *Pool) timeLimits(step string, questions, busiest int) (work, wait time.Duration) {
 	switch step {
 	case keyapi.Exchange.Name:
 		wait = p.timeFor(busiest) // the busiest dealer may need that long
 	case keyapi.List.Name, keyapi.Survey.Name:
-		questions /= 100 // they take no curve arithmetic
+		questions /= 100 // these take no curve arithmetic
 	}
 	return p.timeFor(questions), wait
 }
 
-// asker notes a question for an operator, and who is to hear the answer.
+// asker queues a question for an operator, with the callback that gets the answer or the error.
 type asker[Q, A any] func(to cluster.OperatorID, question Q, hear func(A, error))
 
-// ignore hears an answer that changes nothing.
+// ignore is the callback for an answer that does not matter.
 func ignore[A any](A, error) {}
 
-// canvass asks every operator, in one request, all that the subjects have for it. When each has answered or run out
-// of time, the subjects hear their answers: each in the order of its questions, and side by side with the others.
-func canvass[S, Q, A any](t *talk, step keyapi.Step[Q, A], subjects []S, questions func(S, asker[Q, A])) {
+// askAll runs one step for many subjects, such as sessions or validators. First it calls questions for each subject, to
+// queue that subject's questions. Then it sends each operator all of its questions together, and waits until every
+// operator has answered or timed out. Last it runs the callbacks: those of one subject in order, and different subjects
+// in parallel.
+func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []S, questions func(S, asker[Q, A])) {
 	type request struct {
 		questions []Q
 		results   []keyapi.Result[A]
 	}
-	requests, hearings := map[cluster.OperatorID]*request{}, make([][]func(), len(subjects))
+	requests, callbacks := map[cluster.OperatorID]*request{}, make([][]func(), len(subjects))
 	for i, subject := range subjects {
 		questions(subject, func(to cluster.OperatorID, question Q, hear func(A, error)) {
 			if requests[to] == nil {
 				requests[to] = new(request)
 			}
-			if t.lines[to] == nil {
-				t.lines[to] = new(line)
+			if conns.byOperator[to] == nil {
+				conns.byOperator[to] = new(connection)
 			}
-			r, l, at := requests[to], t.lines[to], len(requests[to].questions)
+			r, link, at := requests[to], conns.byOperator[to], len(requests[to].questions)
 			r.questions = append(r.questions, question)
-			hearings[i] = append(hearings[i], func() {
-				if l.err != nil {
-					hear(*new(A), l.err)
+			callbacks[i] = append(callbacks[i], func() {
+				if link.err != nil {
+					hear(*new(A), link.err)
 				} else {
 					hear(r.results[at].Answer, r.results[at].Err())
 				}
@@ -117,18 +121,18 @@ func canvass[S, Q, A any](t *talk, step keyapi.Step[Q, A], subjects []S, questio
 		busiest = max(busiest, len(r.questions))
 	}
 	fanout.Over(len(ids), len(ids), func(i int) {
-		r, l := requests[ids[i]], t.lines[ids[i]]
-		if l.conn == nil && l.err == nil {
-			l.err = explain(t.connect(l, t.registry.Operators[ids[i]]))
+		r, link := requests[ids[i]], conns.byOperator[ids[i]]
+		if link.conn == nil && link.err == nil {
+			link.err = explain(conns.connect(link, conns.registry.Operators[ids[i]]))
 		}
-		if l.err == nil {
-			work, wait := t.timeLimits(step.Name, len(r.questions), busiest)
-			results, err := step.Ask(l.conn, r.questions, work, wait)
-			r.results, l.err = results, explain(err)
+		if link.err == nil {
+			work, wait := conns.timeLimits(step.Name, len(r.questions), busiest)
+			results, err := step.Ask(link.conn, r.questions, work, wait)
+			r.results, link.err = results, explain(err)
 		}
 	})
 	fanout.Cores(len(subjects), func(i int) {
-		for _, hear := range hearings[i] {
+		for _, hear := range callbacks[i] {
 			hear()
 		}
 	})

@@ -43,8 +43,8 @@ func consentOf(guardian ed25519.PrivateKey) consent {
 	return func(conn *keyapi.Conn) manifest.Signature { return manifest.Sign(guardian, conn.Binding) }
 }
 
-// visit calls an operator with a pool's key, and with a consent unless that is nil, and shows it cards.
-func (w *world) visit(of id, key manifest.Key, guardian consent, records ...manifest.OperatorRecord) *keyapi.Conn {
+// connect calls an operator with a pool's key, and with a consent unless that is nil, and sends it operator records.
+func (w *world) connect(of id, key manifest.Key, guardian consent, records ...manifest.OperatorRecord) *keyapi.Conn {
 	conn := must(w.nodes[of].call(key))
 	w.Cleanup(func() { _ = conn.Close() })
 	g := keyapi.Greeting{Version: keyapi.Version}
@@ -58,28 +58,28 @@ func (w *world) visit(of id, key manifest.Key, guardian consent, records ...mani
 	return conn
 }
 
-// greet visits operator 1, and shows it every card.
+// greet connects to operator 1, and sends it every operator record.
 func (w *world) greet(key manifest.Key, guardian consent) *keyapi.Conn {
-	return w.visit(1, key, guardian, w.pool.Operators()...)
+	return w.connect(1, key, guardian, w.pool.Operators()...)
 }
 
 // dropPending has operators drop their pending shares of a new key, which also stands for an old disk.
 func (w *world) dropPending(ticket manifest.Digest, operators ...id) {
 	for _, m := range operators {
-		w.ok(ask(w.visit(m, w.pool.Definition().Key, nil), keyapi.Discard, ticket))
+		w.ok(ask(w.connect(m, w.pool.Definition().Key, nil), keyapi.Discard, ticket))
 	}
 }
 
-func (w *world) openEverywhere(it dkg.Session, guardian consent) map[id]*keyapi.Conn {
+func (w *world) openEverywhere(session dkg.Session, guardian consent) map[id]*keyapi.Conn {
 	conns := map[id]*keyapi.Conn{}
-	for _, m := range it.Parties() {
-		conns[m.ID] = w.visit(m.ID, it.Pool, guardian, w.pool.Operators()...)
-		w.ok(ask(conns[m.ID], keyapi.Open, keyapi.Opening{Session: it}))
+	for _, m := range session.Parties() {
+		conns[m.ID] = w.connect(m.ID, session.Pool, guardian, w.pool.Operators()...)
+		w.ok(ask(conns[m.ID], keyapi.Open, keyapi.Opening{Session: session}))
 	}
 	return conns
 }
 
-// planned returns the item of the book's first plan. Any member is told the same when the pool opens it.
+// planned returns the session of the registry's first plan. Any member is told the same when the pool opens it.
 func (w *world) planned() dkg.Session {
 	var b struct {
 		Validators []struct {
@@ -96,23 +96,23 @@ func (w *world) planned() dkg.Session {
 	w.ok(json.Unmarshal(w.registry(), &b))
 	p, parameters := b.Validators[0].Plan, w.pool.Definition().DefaultParameters()
 	parameters.Credentials, parameters.Gwei = p.Parameters.Credentials, p.Parameters.Gwei
-	it := dkg.Session{ValidatorParameters: parameters, Ticket: p.Ticket}
-	it.Members = w.committee(p.Members...)
-	return it
+	session := dkg.Session{ValidatorParameters: parameters, Ticket: p.Ticket}
+	session.Members = w.committee(p.Members...)
+	return session
 }
 
-// finish takes open parts to a certificate that only the pool key has sealed, and commits it.
-func (w *world) finish(it dkg.Session, conns map[id]*keyapi.Conn, watermark duty.Watermark) (*manifest.Certificate, error) {
+// finish takes an open session to a certificate that only the pool key has signed, and commits that certificate.
+func (w *world) finish(session dkg.Session, conns map[id]*keyapi.Conn, watermark duty.Watermark) (*manifest.Certificate, error) {
 	c := &manifest.Certificate{LowWatermark: watermark}
-	for _, m := range it.Members {
-		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, keyapi.Awaited{Session: it.Digest(), Dealers: it.Members.IDs()})
-		r, err := put(conns[m.ID], keyapi.Store, 0, keyapi.Choice{Session: it.Digest(), Dealers: []int{0, 1, 2, 3}})
+	for _, m := range session.Members {
+		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, keyapi.Awaited{Session: session.Digest(), Dealers: session.Members.IDs()})
+		r, err := put(conns[m.ID], keyapi.Store, 0, keyapi.Choice{Session: session.Digest(), Dealers: []int{0, 1, 2, 3}})
 		if err != nil {
 			return nil, err
 		}
 		c.Sharing, c.Receipts = r.Sharing, append(c.Receipts, r.Signature)
 	}
-	c.Seal(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
+	c.Sign(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
 	for _, conn := range conns {
 		if err := ask(conn, keyapi.Commit, *c); err != nil {
 			return nil, err

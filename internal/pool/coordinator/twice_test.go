@@ -22,12 +22,12 @@ import (
 // tellAndKill lets one commit through to a member, which dies before it can pass that on.
 func (w *world) tellAndKill(m id, c *manifest.Certificate) {
 	w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
-	w.ok(ask(w.visit(m, c.Pool, nil), keyapi.Commit, *c))
+	w.ok(ask(w.connect(m, c.Pool, nil), keyapi.Commit, *c))
 	w.nodes[m].kill()
 	w.hooks(nil, nil)
 }
 
-// No backup, and a current cluster file. One liar, one old disk, and two members that are down for a while.
+// No backup, and a current cluster file. One Byzantine operator, one old disk, and two members that are down for a while.
 func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 	t.Parallel()
 	for range 10 {
@@ -45,7 +45,7 @@ func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 		if second == nil || overlap(first, second) {
 			continue
 		}
-		w.ok(ask(w.visit(ids[1], first.Pool, nil), keyapi.Commit, *first))
+		w.ok(ask(w.connect(ids[1], first.Pool, nil), keyapi.Commit, *first))
 		w.nodes[ids[2]].start()
 		w.nodes[ids[3]].start()
 		w.awaitService(first, 3, 5*time.Second)
@@ -54,7 +54,7 @@ func TestASecondDealingForgetsNoCertificate(t *testing.T) {
 	}
 }
 
-// No liar, one member down. The census takes three members for replaced, since a resize took their last seat.
+// Nobody is Byzantine, and one member is down. The inventory retires three members, since a resize took their last seat.
 func TestAnImportAsksRetiredOperatorsToo(t *testing.T) {
 	t.Parallel()
 	for range 20 {
@@ -84,7 +84,8 @@ func TestAnImportAsksRetiredOperatorsToo(t *testing.T) {
 	}
 }
 
-// No liar. The commit reached one member, which was down during the second import. Then the same backup is restored again.
+// Nobody is Byzantine. The commit reached one member, which was down during the second import. Then the same backup is
+// restored again.
 func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
 	t.Parallel()
 	for range 10 {
@@ -98,7 +99,7 @@ func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
 		}
 		second := w.certificateOf(first.PublicKey)
 		w.nodes[first.Members[0].ID].start()
-		for range 30 { // the census hears operators in random order
+		for range 30 { // the inventory hears operators in random order
 			restore()
 			must(w.pool.Summary(t.Context()))
 			if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
@@ -109,7 +110,7 @@ func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
 	}
 }
 
-// No liar. The book is from before a second dealing, and the cluster file is current.
+// Nobody is Byzantine. The registry is from before a second dealing, and the cluster file is current.
 func TestAnOldRegistryDropsTheDeadDealing(t *testing.T) {
 	t.Parallel()
 	w, keys := newWorld(t, 5, 10), oneKey()
@@ -118,7 +119,7 @@ func TestAnOldRegistryDropsTheDeadDealing(t *testing.T) {
 	w.dropPending(first.Ticket, first.Members[:2].IDs()...)
 	w.done(w.pool.Import(t.Context(), keys, 4, 100, coordinator.ValidatorOptions{}))
 	w.epoch.Store(110)
-	w.clearWatches()
+	w.clearDoppelgangerChecks()
 	w.reopen(old)
 	s := must(w.pool.Summary(t.Context()))
 	if o := must(w.pool.Replace(t.Context(), first.Members[0].ID)); o.Err() != nil {
@@ -127,15 +128,15 @@ func TestAnOldRegistryDropsTheDeadDealing(t *testing.T) {
 	}
 }
 
-// A thief of the pool key, and no liar: it has four other operators make a key under a funded validator's ticket.
+// A thief of the pool key, and no Byzantine operator: it has four other operators make a key under a funded validator's ticket.
 func TestAnotherKeyWithItsTicketHidesNoValidator(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	restore := w.snapshot()
 	funded := w.create(four)[0]
-	it := dkg.Session{ValidatorParameters: funded.ValidatorParameters, Ticket: funded.Ticket}
-	it.Members = w.committee(5, 6, 7, 8)
-	must(w.finish(it, w.openEverywhere(it, nil), funded.LowWatermark))
+	session := dkg.Session{ValidatorParameters: funded.ValidatorParameters, Ticket: funded.Ticket}
+	session.Members = w.committee(5, 6, 7, 8)
+	must(w.finish(session, w.openEverywhere(session, nil), funded.LowWatermark))
 	for range 30 {
 		restore()
 		must(w.pool.Summary(t.Context()))
@@ -145,7 +146,7 @@ func TestAnotherKeyWithItsTicketHidesNoValidator(t *testing.T) {
 	}
 }
 
-// The liar alone had the commit. It hides that until the others have dropped their shares.
+// The Byzantine operator alone had the commit. It hides that until the others have dropped their shares.
 func TestALateLieBlocksNoImportForGood(t *testing.T) {
 	t.Parallel()
 	w, keys := newWorld(t, 4, 10), oneKey()
@@ -184,7 +185,7 @@ func TestAResharingWarnsOfADepositThatMayBeSent(t *testing.T) {
 	}
 }
 
-// The power fails in a second attempt or batch: the book has a deposit that is in no file yet.
+// The power fails in a second attempt or batch: the registry has a deposit that is in no file yet.
 func TestADepositThatWasInNoDepositBatchComesWithAWarning(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
@@ -208,7 +209,7 @@ func TestADepositThatWasInNoDepositBatchComesWithAWarning(t *testing.T) {
 	}
 }
 
-// No liar, and nobody down. The operators raised their capacity after the backup.
+// Nobody is Byzantine, and nobody down. The operators raised their capacity after the backup.
 func TestAnImportRefusesWhenListsAreCutShort(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 1)
@@ -271,9 +272,9 @@ func TestOtherMembersUnderAPlansTicketGetNoDeposit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	it := w.planned()
-	it.Members = w.committee(5, 6, 7, 8)
-	thiefs := must(w.finish(it, w.openEverywhere(it, nil), duty.Watermark{}))
+	session := w.planned()
+	session.Members = w.committee(5, 6, 7, 8)
+	thiefs := must(w.finish(session, w.openEverywhere(session, nil), duty.Watermark{}))
 	must(w.pool.Create(t.Context()))
 	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", coordinator.DepositsDir, "*", "*.json"))) {
 		if bytes.Contains(must(os.ReadFile(path)), fmt.Appendf(nil, "%x", thiefs.PublicKey[:])) {

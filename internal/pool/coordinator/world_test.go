@@ -35,7 +35,7 @@ var (
 	password = vault.PasswordOf("a password for tests")
 )
 
-// world is a pool and real desks, with links, disks and a chain that are in memory.
+// world is a pool and real key managers, with links, disks and a chain that are in memory.
 type world struct {
 	*testing.T
 	dir   string
@@ -91,7 +91,7 @@ func (w *world) done(o *coordinator.Outcome, err error) *coordinator.Outcome {
 func newWorld(t *testing.T, operators, capacity int) *world {
 	w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}}
 	w.epoch.Store(10)
-	definition := w.found("pool")
+	definition := w.initPool("pool")
 	w.ok(manifest.Save(filepath.Join(w.dir, "served", "tidewell.json"), definition))
 	w.pool = w.open("pool", true)
 	for i := range id(operators) {
@@ -115,8 +115,8 @@ func (w *world) addNode(m id, capacity int) *node {
 	return n
 }
 
-func (w *world) found(name string) manifest.PoolDefinition {
-	return must(coordinator.Init(filepath.Join(w.dir, name), coordinator.Founding{
+func (w *world) initPool(name string) manifest.PoolDefinition {
+	return must(coordinator.Init(filepath.Join(w.dir, name), coordinator.InitOptions{
 		Definition:   manifest.PoolDefinition{Name: name, Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
 		GuardianFile: filepath.Join(w.dir, name+".guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
@@ -139,7 +139,7 @@ func (w *world) registry() []byte {
 	return must(os.ReadFile(filepath.Join(w.dir, "pool", coordinator.RegistryFile)))
 }
 
-// reopen starts the pool afresh from a copy of its book.
+// reopen starts the pool afresh from a copy of its registry.
 func (w *world) reopen(registry []byte) {
 	w.ok(w.pool.Close())
 	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", coordinator.RegistryFile), registry, 0o600))
@@ -270,7 +270,7 @@ func (n *node) call(key manifest.Key) (*keyapi.Conn, error) {
 	ours, theirs := net.Pipe()
 	context.AfterFunc(p.ctx, func() { _ = theirs.Close() })
 	go func() {
-		_ = p.Attend(&keyapi.Conn{Conn: tapped{theirs, n, p, true}, Binding: binding}, key)
+		_ = p.ServePool(&keyapi.Conn{Conn: tapped{theirs, n, p, true}, Binding: binding}, key)
 		_ = theirs.Close()
 	}()
 	return &keyapi.Conn{Conn: tapped{ours, n, p, false}, Binding: binding}, nil

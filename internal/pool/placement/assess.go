@@ -24,8 +24,8 @@ type Assessment struct {
 type Failure struct {
 	Causes  []string
 	Touched int // validators that lose a member
-	Stopped int // that lose more than f, and cannot sign. Were those members to lie, they could be slashed.
-	Exposed int // that lose a threshold: together, those members hold the key
+	Stopped int // validators that lose more than f members, and cannot sign. If those members were Byzantine, the validators could be slashed.
+	Exposed int // validators that lose a threshold of members, which together hold the key
 }
 
 // add counts, or with a weight of -1 discounts, a committee that loses the members whose bits are set.

@@ -14,7 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
-// Operator is one that may be given seats. Labels are compared without regard to case. One that it lacks binds it to nobody.
+// Operator is a candidate for seats. Labels are compared without regard to case. Operators that lack a label do not
+// count as sharing it.
 type Operator struct {
 	ID       cluster.OperatorID
 	Name     string // for reports
@@ -25,20 +26,20 @@ type Operator struct {
 
 func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
 
-func (o Operator) room() int { return max(o.Capacity-o.Seats, 0) }
+func (o Operator) freeSeats() int { return max(o.Capacity-o.Seats, 0) }
 
-// rank is lowest for the operator that should have the next seat. The full come after all others.
+// rank is lowest for the operator that should have the next seat. Operators with no free seat come last.
 func (o Operator) rank() int {
-	if o.room() == 0 {
+	if o.freeSeats() == 0 {
 		return math.MaxInt32 + o.Seats - o.Capacity
 	}
 	return o.Seats
 }
 
-// Seat returns a committee, sorted, for each of the sizes. It does not change ops.
-func Seat(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
-	r := newRoster(slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.room() == 0 }))
-	if err := r.couldSeat(sizes); err != nil {
+// ChooseCommittees returns a committee, sorted, for each of the sizes. It does not change ops.
+func ChooseCommittees(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
+	r := newRoster(slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.freeSeats() == 0 }))
+	if err := r.checkFeasible(sizes); err != nil {
 		return nil, err
 	}
 	queue := r.byRank(rng)
@@ -74,7 +75,7 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 	for _, o := range r.byRank(rng) {
 		if slices.Contains(keep, ops[o].ID) {
 			staying = append(staying, o)
-		} else if ops[o].room() > 0 {
+		} else if ops[o].freeSeats() > 0 {
 			joining = append(joining, o)
 		}
 	}

@@ -69,7 +69,7 @@ func check(t testing.TB, ops []Operator, sizes []int, committees []ids) []int {
 
 func TestAPoolIsSeatedEvenlyAndInVariedCompany(t *testing.T) {
 	ops, sizes := market(seeded(1), 600, 400, 12, 8), mixed(40_000)
-	committees, err := Seat(ops, sizes, seeded(1))
+	committees, err := ChooseCommittees(ops, sizes, seeded(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +103,7 @@ func TestWithOneLabelTheLastSeatIsFilled(t *testing.T) {
 	for seed := range 200 {
 		sizes := mixed(50)
 		ops := planted(seeded(seed), 25, sizes, 8)
-		committees, err := Seat(ops, sizes, seeded(seed))
+		committees, err := ChooseCommittees(ops, sizes, seeded(seed))
 		if err != nil {
 			t.Fatal(seed, err)
 		}
@@ -119,7 +119,7 @@ func TestNoAnswerBreaksTheRules(t *testing.T) {
 		for i := range ops {
 			ops[i].Capacity, ops[i].Seats = rng.IntN(20), rng.IntN(4)
 		}
-		if committees, err := Seat(ops, sizes, rng); err == nil {
+		if committees, err := ChooseCommittees(ops, sizes, rng); err == nil {
 			check(t, ops, sizes, committees)
 			seated++
 		}
@@ -144,7 +144,7 @@ func TestTheImpossibleIsExplained(t *testing.T) {
 		"of which at most 1 share a label":   {operators(9, "aw ax ay bz cz dz"), []int{4}},
 		"both the labels and the capacities": {operators(1, "aw bx cy dz aw ax ay bz cz dz"), []int{4, 4}},
 	} {
-		if _, err := Seat(c.ops, c.sizes, seeded(1)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := ChooseCommittees(c.ops, c.sizes, seeded(1)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

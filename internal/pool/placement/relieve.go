@@ -11,8 +11,8 @@ type move struct {
 	after               *move
 }
 
-// relieve takes away the seats that operators were given beyond their capacity, which happens when the last
-// free ones are with too few operators. Each goes along the shortest chain of moves that ends at one with room.
+// relieve takes away the seats that operators were given beyond their capacity. That happens when too few operators have
+// the last free seats. Each such seat goes along the shortest chain of moves that ends at an operator with a free seat.
 func (r *roster) relieve(committees [][]int) error {
 	seats := make([][]int, len(r.ops))
 	for c, members := range committees {
@@ -42,7 +42,7 @@ func (r *roster) relieve(committees [][]int) error {
 func (r *roster) chain(start int, committees, seats [][]int) *move {
 	var free, full []int
 	for o := range r.ops {
-		if r.ops[o].room() > 0 {
+		if r.ops[o].freeSeats() > 0 {
 			free = append(free, o)
 		} else if o != start {
 			full = append(full, o)

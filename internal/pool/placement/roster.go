@@ -122,8 +122,8 @@ func (r *roster) search(members []int, size int, candidates []int, steps *int) [
 	return nil
 }
 
-// couldSeat finds by counting, and explains, most requests that cannot be met.
-func (r *roster) couldSeat(sizes []int) error {
+// checkFeasible detects most requests that cannot be met, by counting alone, and says why.
+func (r *roster) checkFeasible(sizes []int) error {
 	for _, size := range slices.Compact(slices.Sorted(slices.Values(sizes))) {
 		if err := cluster.CheckSize(size); err != nil {
 			return fmt.Errorf("a committee asked for: %w", err)
@@ -144,7 +144,7 @@ func (r *roster) haveSeats(sizes []int) error {
 	for _, size := range sizes {
 		needed, mostForALabel = needed+size, mostForALabel+cluster.Tolerated(size)
 	}
-	room := func(o int) int { return min(r.ops[o].room(), len(sizes)) }
+	room := func(o int) int { return min(r.ops[o].freeSeats(), len(sizes)) }
 	for o := range r.ops {
 		free += room(o)
 	}
