@@ -136,5 +136,5 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	prints(second, fmt.Sprint("status --slot ", r.cluster().FirstSlot+3), 0, "missed, beacon_node", "unfinished")
 	prints(second, "doctor", 1, "is in sync", "an fsync takes", "8 validators have too many members failing", "): lying;", "1 check failed")
 	prints(pool, scorecard, 0, "CAUGHT LYING", "It does not answer us", "The one to replace is operator-3")
-	prints(pool, scorecard+" --json", 0, `{"replace":"operator-3"`, `"lied":false,"silent":true`)
+	prints(pool, scorecard+" --json", 0, `{"replace":"operator-3"`, `"byzantine":false,"silent":true`)
 }

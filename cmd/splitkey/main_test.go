@@ -60,14 +60,14 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s.ok(initPool("p"), "")
 	s.ok(initPool("impostor"), "")
 	s.fails("serve --dir a a/card.json", "is needed here")
-	s.write("forged.json", strings.Replace(s.read("p/charter.json"), "0x5aae", "0x6aae", 1))
+	s.write("forged.json", strings.Replace(s.read("p/definition.json"), "0x5aae", "0x6aae", 1))
 	s.fails("serve --dir a forged.json", "not as its pool signed it")
-	s.ok("serve --dir a p/charter.json", "now serves")
-	s.ok("serve --dir a p/charter.json", "already")
-	s.fails("serve --dir a impostor/charter.json", "is not the same")
+	s.ok("serve --dir a p/definition.json", "now serves")
+	s.ok("serve --dir a p/definition.json", "already")
+	s.fails("serve --dir a impostor/definition.json", "is not the same")
 
 	// A thief has the pool key, and brings a name and a guardian of its own.
-	definition, err := manifest.LoadPoolDefinition("p/charter.json")
+	definition, err := manifest.LoadPoolDefinition("p/definition.json")
 	s.must(err)
 	key := newKey()
 	publish := func(name string, network duty.Network) {
@@ -113,7 +113,7 @@ func TestARecordAfterARestoreReachesThePool(t *testing.T) {
 	s.must(os.Remove("a/card.json"))
 	s.ok("card --dir a", "edition 7")
 	s.ok(add, "")
-	if !strings.Contains(s.read("p/book.json"), "127.0.0.1:4") {
+	if !strings.Contains(s.read("p/registry.json"), "127.0.0.1:4") {
 		t.Error("the pool lacks the new address")
 	}
 }
@@ -143,7 +143,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
 	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
 	s.fails("pool plan --dir p --validators 2", "not made yet")
-	s.fails("pool create --dir p", "operator d, in 2 validators: we cannot talk to it")
+	s.fails("pool create --dir p", "operator d, in 2 validators: the connection to it failed")
 	if _, err := os.Stat("p/deposits"); err == nil {
 		t.Error("there are deposits")
 	}
@@ -169,7 +169,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 		{"--yes " + secret, "no validator's public key"},
 		{"--yes " + tbls.PublicKey{}.String(), "no validator of this pool"},
 	})
-	s.fails("pool broadcast --dir p p/charter.json", "no list of exits")
+	s.fails("pool broadcast --dir p p/definition.json", "no list of exits")
 	s.fails("pool import --dir p password", "history")
 	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
 }
@@ -181,7 +181,7 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	s.ok("verify p/cluster.json", "sound")
 	s.write("forged.json", strings.Replace(s.read("p/cluster.json"), "0x5aae", "0x6aae", 1))
 	s.fails("verify forged.json", "not as its pool signed it")
-	s.fails("verify p/cluster.json --deposits p/charter.json", "no list of deposits")
+	s.fails("verify p/cluster.json --deposits p/definition.json", "no list of deposits")
 
 	key, _ := tbls.GenerateKey(rand.Reader)
 	sign := func(address byte, gwei uint64, fork duty.Version) deposit.Data {

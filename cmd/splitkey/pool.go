@@ -89,6 +89,9 @@ type openPool struct {
 
 // withPool unlocks the pool for some work. The first interrupt lets that work save what it has done.
 func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, openPool) error) (err error) {
+	if err := coordinator.CheckOldNames(o.dir); err != nil {
+		return err
+	}
 	if !o.has(coordinator.DefinitionFile) {
 		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`", filepath.Clean(o.dir))
 	}

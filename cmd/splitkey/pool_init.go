@@ -35,7 +35,7 @@ so keep that on another disk, under another password. The withdrawal address can
 	o.guardianFlags(cmd)
 	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := cmp.Or(o.checkUnused(coordinator.DefinitionFile), o.checkNewGuardian()); err != nil {
+		if err := cmp.Or(coordinator.CheckOldNames(o.dir), o.checkUnused(coordinator.DefinitionFile), o.checkNewGuardian()); err != nil {
 			return err
 		}
 		if len(o.beacons) == 0 {

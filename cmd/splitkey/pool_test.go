@@ -23,7 +23,7 @@ func (s *shell) runOperators(folder string, names ...string) {
 	for i, name := range names {
 		dir, pool := filepath.Join(folder, name), filepath.Join(folder, "p")
 		s.ok(initOperator(name)+" --dir "+dir+" --address "+ports.Addresses[i], "")
-		s.ok("serve "+pool+"/charter.json --dir "+dir, "")
+		s.ok("serve "+pool+"/definition.json --dir "+dir, "")
 		s.ok("pool add --dir "+pool+" "+dir+"/card.json", "")
 		cmd := newCommand()
 		cmd.SetArgs([]string{"run", "--dir", dir})
@@ -44,12 +44,12 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	s := newShell(t)
 	s.ok(initPool("p"), "")
 	s.runOperators(".", "a", "b", "c", "d")
-	old := s.read("p/book.json")
+	old := s.read("p/registry.json")
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p", "Made 2 validators")
 
 	// A backup knows of no validator, and "all" must still mean both. They have no deposit, so the chain refuses them.
-	s.write("p/book.json", old)
+	s.write("p/registry.json", old)
 	s.must(os.Remove("p/cluster.json"))
 	s.fails("pool exit --dir p --all --yes", "2 of 2 validators are not done")
 
@@ -62,14 +62,14 @@ func TestAFolderMayBeNamedLikeAPattern(t *testing.T) {
 	s.ok(initPool("[x]/p")+" --guardian guardian", "")
 	s.runOperators("[x]", "a", "b", "c", "d")
 	s.ok("serve --dir [x]/a", "serves 1 pool.")
-	old := s.read("[x]/p/book.json")
+	old := s.read("[x]/p/registry.json")
 	create := func() string {
 		s.ok("pool plan --dir [x]/p --validators 1", "")
 		s.ok("pool create --dir [x]/p", "Made 1 validator")
 		return s.read("[x]/p/deposits/1/deposit_data.json")
 	}
 	first := create()
-	s.write("[x]/p/book.json", old)
+	s.write("[x]/p/registry.json", old)
 	if create() != first {
 		t.Error("with a backup of its book, the pool wrote over deposits that may not have been sent yet")
 	}

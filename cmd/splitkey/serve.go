@@ -22,7 +22,7 @@ Anybody can make a charter with any name: check its keys and its withdrawal addr
 
 After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
 validators that it has, until the pool replaces it.`,
-		Example: "  splitkey serve --dir alice charter.json\n  splitkey serve --dir alice --stop tidewell",
+		Example: "  splitkey serve --dir alice definition.json\n  splitkey serve --dir alice --stop tidewell",
 		Args:    withUsage(cobra.MaximumNArgs(1)),
 	}
 	stop := cmd.Flags().String("stop", "", "cease to serve the pool with this `NAME`")

@@ -156,9 +156,9 @@ func (s Schema) checkHeader(kind string, version uint64) error {
 	case kind != s.Kind:
 		return fmt.Errorf("its kind is %.40q, and %q is needed here", kind, s.Kind)
 	case version > s.Version:
-		return fmt.Errorf("this %s has version %d, and this release reads only version %d: upgrade Splitkey", s.Kind, version, s.Version)
+		return fmt.Errorf("this %s has version %d, and this build reads only version %d: upgrade Splitkey", s.Kind, version, s.Version)
 	case version < s.Version:
-		return fmt.Errorf("this %s has version %d, and this release reads only version %d: %s", s.Kind, version, s.Version, olderAdvice)
+		return fmt.Errorf("this %s has version %d, and this build reads only version %d: %s", s.Kind, version, s.Version, olderAdvice)
 	}
 	return nil
 }

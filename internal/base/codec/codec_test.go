@@ -143,7 +143,7 @@ func TestARecordGainsAFieldAndPassesThroughAnOlderBuild(t *testing.T) {
 	want := newer{Limit: &limit{7}, Key: [2]byte{1, 2}, Note: "new", Unknown: "\x18\x64\x00\x18\x66\x01"} // fields 100 and 102
 	stored := olderFormat.EncodeText(must(olderFormat.Decode(newerFormat.Encode(&want))))
 	if !bytes.Equal(stored, newerFormat.EncodeText(&want)) {
-		t.Errorf("the older release writes %s", stored)
+		t.Errorf("the older build writes %s", stored)
 	}
 	if got := must(newerFormat.Decode(olderFormat.Encode(must(olderFormat.DecodeText(stored))))); !reflect.DeepEqual(*got, want) {
 		t.Errorf("got %+v", got)

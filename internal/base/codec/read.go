@@ -156,10 +156,10 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 	var unknown []byte
 	for _, number := range slices.Sorted(maps.Keys(fields)) {
 		if number < FirstOptional || !l.Open() {
-			return fmt.Errorf("this release does not know field %d and may not ignore it; if a later release wrote it, upgrade Splitkey", number)
+			return fmt.Errorf("this build does not know field %d and may not ignore it; if a later build wrote it, upgrade Splitkey", number)
 		}
 		if unknown = append(appendHead(unknown, majorUnsigned, number), fields[number]...); len(unknown) > MaxUnknown {
-			return fmt.Errorf("it has over %d bytes of fields that this release does not know", MaxUnknown)
+			return fmt.Errorf("it has over %d bytes of fields that this build does not know", MaxUnknown)
 		}
 		if err := reader.Wellformed(fields[number]); err != nil {
 			return fmt.Errorf("field %d: %w", number, err)

@@ -27,7 +27,7 @@ var (
 	ErrPassword = errors.New("wrong password")
 	ErrDamaged  = errors.New("it is damaged: restore it from a backup")
 	ErrForeign  = errors.New("it is not the vault that is needed here")
-	ErrVersion  = errors.New("it was written by another release of Splitkey")
+	ErrVersion  = errors.New("it was written by another build of Splitkey")
 	ErrExposed  = errors.New("other users of this machine can get at it: make it private with chmod 600")
 )
 
@@ -132,7 +132,7 @@ func (v *Vault) open(kind string, password Password) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	header, d, sealed, err := parse(data, kind)
+	header, d, encrypted, err := parse(data, kind)
 	if err != nil {
 		return nil, err
 	}
@@ -143,21 +143,21 @@ func (v *Vault) open(kind string, password Password) ([]byte, error) {
 	if v.aead, err = d.cipher(password); err != nil {
 		return nil, err
 	}
-	contents, err := v.aead.Open(sealed[:0], nil, sealed, header)
+	contents, err := v.aead.Open(encrypted[:0], nil, encrypted, header)
 	if err != nil {
 		return nil, ErrPassword
 	}
 	return contents, nil
 }
 
-func parse(data []byte, kind string) (header []byte, d derivation, sealed []byte, err error) {
+func parse(data []byte, kind string) (header []byte, d derivation, encrypted []byte, err error) {
 	line := firstLine.FindSubmatch(data)
 	end := len(data) - sha256.Size
 	switch {
 	case line == nil:
 		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, restore it from a backup", ErrForeign)
 	case string(line[1]) != Version:
-		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this release reads %s", ErrVersion, line[1], Version)
+		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this build reads %s", ErrVersion, line[1], Version)
 	case end < len(line[0]) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]):
 		return nil, d, nil, ErrDamaged
 	case string(line[2]) != kind:

@@ -160,9 +160,9 @@ func FuzzVault(f *testing.F) {
 	f.Add(good[:len(good)-sha256.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		file := resum(slices.Concat(body, make([]byte, sha256.Size)))
-		header, d, sealed, err := parse(file, "operator")
-		if err == nil && (!d.Cost.bearable() || !bytes.Equal(slices.Concat(header, sealed), body)) {
-			t.Errorf("%q was read as %q, %v, %q", body, header, d, sealed)
+		header, d, encrypted, err := parse(file, "operator")
+		if err == nil && (!d.Cost.bearable() || !bytes.Equal(slices.Concat(header, encrypted), body)) {
+			t.Errorf("%q was read as %q, %v, %q", body, header, d, encrypted)
 		}
 	})
 }

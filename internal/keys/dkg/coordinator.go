@@ -117,7 +117,7 @@ func (c *Coordinator) Err() error {
 // session. For each such dealer the member must show a signed dealing or a valid complaint, or the member is excluded.
 func (c *Coordinator) HearReview(from cluster.OperatorID, r DealReview) (complaints []Complaint) {
 	if len(r.Sightings) != len(c.dealers) {
-		c.Exclude(from, errors.New("its report is malformed"))
+		c.Exclude(from, errors.New("its review of the deals is malformed"))
 		return nil
 	}
 	for place, dealer := range c.Dealers() {
@@ -128,7 +128,7 @@ func (c *Coordinator) HearReview(from cluster.OperatorID, r DealReview) (complai
 		case complaint >= 0 && dealer.ID != Staker && c.answerable(from, r.Complaints[complaint]):
 			complaints = append(complaints, r.Complaints[complaint])
 		default:
-			c.Exclude(from, fmt.Errorf("it shows neither a dealing of operator %d nor an appeal against it", dealer.ID))
+			c.Exclude(from, fmt.Errorf("it shows neither a dealing of operator %d nor a complaint against it", dealer.ID))
 			return nil
 		}
 	}
@@ -160,7 +160,7 @@ func (c *Coordinator) answerable(from cluster.OperatorID, complaint Complaint) b
 func (c *Coordinator) HearJustification(complaint Complaint, j Justification) bool {
 	place := c.Dealers().Place(complaint.Dealer)
 	if j.Complaint.statement() != complaint.statement() || !c.Dealers()[place].Identity.Signed(j.statement(), j.Signature) {
-		c.Exclude(complaint.Dealer, errors.New("it did not sign its answer to an appeal"))
+		c.Exclude(complaint.Dealer, errors.New("it did not sign its justification"))
 	} else if len(j.Box) != boxSize {
 		c.excludeWithEvidence(complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &j})
 	} else if err := c.checkDealing(c.Name, place, &j.Dealing); err != nil {
@@ -196,11 +196,11 @@ func (c *Coordinator) Choose() (dealers []int) {
 func (c *Coordinator) HearReceipt(from cluster.OperatorID, sharing manifest.Sharing, receipt manifest.Signature) {
 	place := c.Members.Place(from)
 	if !c.Members[place].Identity.Signed(sharing.Digest(), receipt) {
-		c.Exclude(from, errors.New("it did not sign its record"))
+		c.Exclude(from, errors.New("it did not sign its receipt"))
 		return
 	}
 	if !c.canProduce(&sharing) {
-		c.Exclude(from, errors.New("it signed a record of something else"))
+		c.Exclude(from, errors.New("it signed a sharing that this session cannot produce"))
 		return
 	}
 	c.sharings[place], c.signed[place] = &sharing, receipt
@@ -218,13 +218,13 @@ func (c *Coordinator) Close() (*manifest.Sharing, []manifest.Signature, error) {
 	}
 	agreed := slices.IndexFunc(digests, func(d manifest.Digest) bool { return votes[d] >= c.Members.Threshold() })
 	if agreed < 0 {
-		return nil, nil, errors.New("too few members signed the same record")
+		return nil, nil, errors.New("too few members signed the same sharing")
 	}
 	receipts := slices.Clone(c.signed)
 	for place, sharing := range c.sharings {
 		if sharing != nil && digests[place] != digests[agreed] {
 			receipts[place] = manifest.Signature{}
-			c.Exclude(c.Members[place].ID, errors.New("it signed another record than the rest"))
+			c.Exclude(c.Members[place].ID, errors.New("it signed another sharing than the rest"))
 		}
 	}
 	if c.Previous == nil && slices.Contains(receipts, manifest.Signature{}) {

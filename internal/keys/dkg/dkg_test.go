@@ -136,7 +136,7 @@ func checkShares(t *testing.T, sharing *manifest.Sharing, shares map[id]*tbls.Se
 	}
 }
 
-func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
+func TestEveryCheatIsExcludedAndNobodyElse(t *testing.T) {
 	other := func() *tbls.SecretKey { return must(tbls.GenerateKey(rand.Reader)) }
 	withKeys := func(s *stage, threshold int) {
 		secret := other()
@@ -158,7 +158,7 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 		"withholds on a link": {func(s *stage) { s.withhold = func(to id) bool { return to == 3 } }, "", false},
 		"withholds for good": {func(s *stage) {
 			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(j *Justification) { *j = Justification{} }
-		}, "did not sign its answer", false},
+		}, "did not sign its justification", false},
 		"one bad share": {func(s *stage) { s.participants[byzantine].dealt[2].Share = other().Bytes() }, "does not fit", true},
 		"a box that does not open": {func(s *stage) {
 			s.withhold = func(to id) bool { return to == 3 }
@@ -183,8 +183,8 @@ func TestEveryCheatIsStruckOffAndNobodyElse(t *testing.T) {
 			own.dealt[2] = must(s.Split(secret, identity(byzantine)))[2]
 		}, "two different", true},
 		"a forged sighting": {func(s *stage) { s.review = func(r *DealReview) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
-		"a short report":    {func(s *stage) { s.review = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
-		"an appeal that cannot be answered": {func(s *stage) {
+		"a short review":    {func(s *stage) { s.review = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
+		"a complaint that cannot be answered": {func(s *stage) {
 			s.review = func(r *DealReview) {
 				complaint := Complaint{Session: s.Name, From: byzantine, Dealer: 1, Key: make([]byte, 32)}
 				complaint.Signature = manifest.Sign(identity(byzantine), complaint.statement())
@@ -241,7 +241,7 @@ func TestAPoolCannotDrawOutAShare(t *testing.T) {
 	forged := complaint
 	forged.Key = must(kem.GenerateKey()).PublicKey().Bytes()
 	if _, err := s.participants[1].Justify(forged); err == nil {
-		t.Error("a dealer sealed a share to the pool's key")
+		t.Error("a dealer encrypted a share to the pool's key")
 	}
 	justification := must(s.participants[1].Justify(complaint))
 	spoilt := justification

@@ -44,7 +44,7 @@ type DealReview struct {
 // is our present share; with a nil secret we only receive. For a new key the secret is drawn here.
 func NewParticipant(s Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *tbls.SecretKey) (p *Participant, err error) {
 	if !slices.Contains(s.Parties(), manifest.Member{ID: self, Identity: manifest.KeyOf(identity)}) {
-		return nil, errors.New("we have no part in it")
+		return nil, errors.New("we are not a party to this session")
 	}
 	p = &Participant{Session: s, digest: s.Digest(), self: self, identity: identity, place: s.Members.Place(self)}
 	p.received = make([]intake, len(s.Dealers()))
@@ -122,7 +122,7 @@ func (p *Participant) Review(dealers []cluster.OperatorID) (r DealReview, err er
 func (p *Participant) Justify(complaint Complaint) (Justification, error) {
 	deal, owed := p.DealFor(complaint.From)
 	if !owed || complaint.Session != p.digest || complaint.Dealer != p.self || !p.Members[p.Members.Place(complaint.From)].Identity.Signed(complaint.statement(), complaint.Signature) {
-		return Justification{}, errors.New("this is no member's appeal against us")
+		return Justification{}, errors.New("this is no member's complaint against us")
 	}
 	box, err := complaint.encrypt(deal.Share)
 	j := Justification{Complaint: complaint, Dealing: deal.Dealing, Box: box}
@@ -137,7 +137,7 @@ func (p *Participant) OpenJustification(j Justification) (disclosed []byte, err 
 	dealer := p.Dealers().Place(j.Complaint.Dealer)
 	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].complaint != j.Complaint.statement() ||
 		!p.Dealers()[dealer].Identity.Signed(j.statement(), j.Signature) {
-		return nil, errors.New("this is no dealer's answer to an appeal of ours")
+		return nil, errors.New("this is no dealer's justification for a complaint of ours")
 	}
 	key := p.received[dealer].key
 	p.received[dealer].key = nil

@@ -54,7 +54,7 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (manifest.Shari
 	return s.participants[1].Finish(all)
 }
 
-func TestByzantinesWithEqualSharesHarmNobody(t *testing.T) {
+func TestByzantineMembersWithEqualSharesHarmNobody(t *testing.T) {
 	s := newStage(Session{ValidatorParameters: manifest.ValidatorParameters{Gwei: 1}, Members: committee(1, 2, 3, 4, 5, 6, 7)}, nil)
 	sharing, share, err := s.rush(func(g []*big.Int, x int64) *big.Int {
 		gap := new(big.Int).Add(s.owed(2), g[2])
@@ -71,11 +71,11 @@ func TestByzantinesWithEqualSharesHarmNobody(t *testing.T) {
 	c.Validators[sharing.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: manifest.Certificate{Sharing: sharing}, Share: share}}, Indexed: true}
 	var seats *cluster.Cluster
 	if seats, _, err = c.InService(); len(seats.Validators()) == 0 {
-		t.Errorf("an honest member signs the record, verify says %v, and the member then never signs a duty: %v", tbls.CheckSharing(sharing.PublicKey, sharing.Shares, 5), err)
+		t.Errorf("an honest member signs the sharing, verify says %v, and the member then never signs a duty: %v", tbls.CheckSharing(sharing.PublicKey, sharing.Shares, 5), err)
 	}
 }
 
-func TestAByzantineWhoseShareIsZeroHarmsNobody(t *testing.T) {
+func TestAByzantineMemberWhoseShareIsZeroHarmsNobody(t *testing.T) {
 	s := newStage(Session{ValidatorParameters: manifest.ValidatorParameters{Gwei: 1}, Members: committee(1, 2, 3, 4)}, nil)
 	sharing, _, err := s.rush(func(g []*big.Int, _ int64) *big.Int {
 		sum := new(big.Int).Add(s.owed(2), g[2])
@@ -85,6 +85,6 @@ func TestAByzantineWhoseShareIsZeroHarmsNobody(t *testing.T) {
 		return
 	}
 	if err := tbls.CheckSharing(sharing.PublicKey, sharing.Shares, 3); err != nil {
-		t.Errorf("an honest member signs the record, and the pool's whole cluster file fails verify: %v", err)
+		t.Errorf("an honest member signs the sharing, and the pool's whole cluster file fails verify: %v", err)
 	}
 }

@@ -77,7 +77,7 @@ func (s *Session) Check(definition manifest.PoolDefinition) error {
 		return err
 	}
 	if s.Previous.ValidatorParameters != s.ValidatorParameters || s.Previous.Ticket != s.Ticket {
-		return errors.New("a resharing cannot change a validator's terms")
+		return errors.New("a resharing cannot change a validator's parameters")
 	}
 	return s.Previous.Verify()
 }

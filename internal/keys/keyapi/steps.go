@@ -19,10 +19,10 @@ var (
 	Meet              = Step[manifest.OperatorRecord, None]{"meet"}
 	Open              = Step[Opening, Admission]{"open"}
 	Exchange          = Step[Awaited, dkg.DealReview]{"exchange"}
-	Justify           = Step[dkg.Complaint, dkg.Justification]{"answer"}
-	OpenJustification = Step[dkg.Justification, []byte]{"unseal"} // answers with the disclosed key if the justification is bad
+	Justify           = Step[dkg.Complaint, dkg.Justification]{"justify"}
+	OpenJustification = Step[dkg.Justification, []byte]{"open-justification"} // answers with the disclosed key if the justification is bad
 	Store             = Step[Choice, Receipt]{"store"}
-	Handover          = Step[HandoverRequest, manifest.Handover]{"release"}
+	Handover          = Step[HandoverRequest, manifest.Handover]{"handover"}
 	Commit            = Step[manifest.Certificate, Committed]{"commit"}
 )
 
@@ -30,7 +30,7 @@ var (
 var (
 	List          = Step[int, Page]{"list"}
 	Survey        = Step[Inquiry, Holding]{"survey"}
-	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"testify"}
+	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats"}
 	Exit          = Step[ExitOrder, ExitPartial]{"exit"}
 	Discard       = Step[manifest.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
 )
@@ -75,7 +75,7 @@ type Choice struct {
 
 // Receipt is a member's signature on a sharing, which says that the member's share is on disk.
 type Receipt struct {
-	Sharing   manifest.Sharing   `codec:"1,record"`
+	Sharing   manifest.Sharing   `codec:"1,sharing"`
 	Signature manifest.Signature `codec:"2,signature"`
 	Unknown   codec.Unknown
 }
@@ -123,7 +123,7 @@ type Holding struct {
 	Generations          []uint32 `codec:"1,generations"`                // of its shares
 	Pending              []uint32 `codec:"2,pending_generations"`        // of its pending shares
 	DoppelgangerChecking bool     `codec:"3,doppelganger_check_running"` // the doppelganger check is still running, so the operator does not sign yet
-	DoppelgangerDetected bool     `codec:"4,doppelganger_found"`         // the key has signed elsewhere, so the operator refuses to sign
+	DoppelgangerDetected bool     `codec:"4,doppelganger_detected"`      // the key has signed elsewhere, so the operator refuses to sign
 
 	// What the pool's registry may have lost: a newer certificate, and the pending reshare that the operator has handed over to.
 	Newer          *manifest.Certificate    `codec:"5,newer_certificate"`

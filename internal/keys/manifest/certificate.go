@@ -17,7 +17,7 @@ import (
 
 // The statements that are signed about a validator.
 var (
-	sharingFormat         = codec.Define[Sharing]("validator record", 1)
+	sharingFormat         = codec.Define[Sharing]("sharing", 1)
 	pendingReshareFormat  = codec.Define[PendingReshare]("pending reshare", 1)
 	handoverFormat        = codec.Define[handoverStatement]("handover", 1)
 	certificateFormat     = codec.Define[Certificate]("certificate", 1)
@@ -26,13 +26,13 @@ var (
 
 // handoverStatement binds a former member's handover to the sharing of the next generation.
 type handoverStatement struct {
-	Sharing Digest   `codec:"1,record_digest"`
+	Sharing Digest   `codec:"1,sharing_digest"`
 	Promise Handover `codec:"2,promise"`
 }
 
 // importWatermark is the statement by which the owner of an imported key chooses its low watermark.
 type importWatermark struct {
-	Sharing      Digest         `codec:"1,record_digest"`
+	Sharing      Digest         `codec:"1,sharing_digest"`
 	LowWatermark duty.Watermark `codec:"2,low_watermark"`
 }
 
@@ -122,7 +122,7 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 		if receipts[i] == (Signature{}) {
 			missing++
 		} else if !m.Identity.Signed(digest, receipts[i]) {
-			return fmt.Errorf("operator %d did not sign this record", m.ID)
+			return fmt.Errorf("operator %d did not sign this sharing", m.ID)
 		}
 	}
 	if missing > s.Members.F() || missing > 0 && s.Generation == 0 {
@@ -134,7 +134,7 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 // PendingReshare is a sharing of the next generation, with its members' receipts and the guardian's approval. It is not
 // in force until a threshold of the former members has handed over to it.
 type PendingReshare struct {
-	Sharing   Sharing     `codec:"1,record"`
+	Sharing   Sharing     `codec:"1,sharing"`
 	Receipts  []Signature `codec:"2,receipts"`
 	Signature Signature   `codec:"3,guardian_signature"`
 	Unknown   codec.Unknown
@@ -184,7 +184,7 @@ func (h Handover) Digest(sharing Digest) Digest {
 // Certificate is the pool's signed statement that a sharing is in force. After a resharing, it includes the former
 // members' handovers.
 type Certificate struct {
-	Sharing   `codec:"1,record"`
+	Sharing   `codec:"1,sharing"`
 	Receipts  []Signature `codec:"2,receipts"` // by place
 	Handovers []Handover  `codec:"3,handovers"`
 	// LowWatermark lies above all that the key signed before. Its Target is the first epoch of these members.
@@ -249,9 +249,9 @@ func (c *Certificate) Verify() error {
 	case c.Generation > 0:
 		return c.checkHandovers()
 	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.ownerStatement()):
-		return errors.New("the key's owner did not choose its floor")
+		return errors.New("the key's owner did not choose its low watermark")
 	case !c.Imported() && c.LowWatermark != duty.Watermark{}:
-		return errors.New("a new key has no floor")
+		return errors.New("a new key has no low watermark")
 	}
 	return nil
 }
@@ -272,15 +272,15 @@ func (c *Certificate) checkHandovers() error {
 	for _, h := range c.Handovers {
 		place := c.Former.Place(h.From)
 		if place < 0 || !c.Former[place].Identity.Signed(h.Digest(digest), h.Signature) {
-			return fmt.Errorf("operator %d did not release it to these members", h.From)
+			return fmt.Errorf("operator %d did not hand it over to these members", h.From)
 		}
 		if !c.LowWatermark.Covers(h.SigningLimit) {
-			return fmt.Errorf("its floor lies under what operator %d may still sign", h.From)
+			return fmt.Errorf("its low watermark lies under what operator %d may still sign", h.From)
 		}
 		handedOver[h.From] = true
 	}
 	if len(handedOver) < c.Former.Threshold() {
-		return fmt.Errorf("only %d of its %d former members released it", len(handedOver), len(c.Former))
+		return fmt.Errorf("only %d of its %d former members handed it over", len(handedOver), len(c.Former))
 	}
 	return nil
 }

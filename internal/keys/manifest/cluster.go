@@ -79,7 +79,7 @@ func (c *ClusterFile) Verify(checked func()) error {
 func (c *ClusterFile) verifyValidator(v *Certificate, identities map[cluster.OperatorID]Key) error {
 	for _, m := range v.Members {
 		if identity, listed := identities[m.ID]; !listed || identity != m.Identity {
-			return fmt.Errorf("the file has no card of operator %d", m.ID)
+			return fmt.Errorf("the file has no record of operator %d", m.ID)
 		}
 	}
 	return cmp.Or(c.Definition.Allows(v.ValidatorParameters), v.Verify(), tbls.CheckSharing(v.PublicKey, v.Shares, v.Members.Threshold()))

@@ -52,7 +52,7 @@ func (d PoolDefinition) Verify() error {
 	case d.Key == d.Guardian:
 		return errors.New("the guardian key must differ from the pool key")
 	case !d.Key.Signed(d.digest(), d.Signature) || !d.Guardian.Signed(d.digest(), d.GuardianSignature):
-		return errors.New("the charter is not as its pool signed it: ask for a new copy")
+		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
 	return errors.Join(checkName("the name", d.Name), d.Allows(d.DefaultParameters()))
 }
@@ -106,7 +106,7 @@ func (d PoolDefinition) Allows(p ValidatorParameters) error {
 	case p.Imported():
 		return nil
 	case p.Credentials.Address() != d.Withdrawal:
-		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's charter", p.Credentials, d.Withdrawal)
+		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's definition", p.Credentials, d.Withdrawal)
 	}
 	return deposit.Message{Credentials: p.Credentials, Gwei: p.Gwei}.Check()
 }

@@ -94,7 +94,7 @@ func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
 
 func TestSignaturesOverUnknownFieldsSurviveThisBuild(t *testing.T) {
 	written, reshare := signedSamples(samples.LaterField)
-	stored := samples.Same(t, "cluster-file-of-a-later-release.json", clusterFormat.EncodeText(written))
+	stored := samples.Same(t, "cluster-file-of-a-later-build.json", clusterFormat.EncodeText(written))
 	passedOn := must(clusterFormat.Decode(clusterFormat.Encode(must(clusterFormat.DecodeText(stored)))))
 	if err := passedOn.Verify(func() {}); err != nil {
 		t.Error(err)

@@ -48,7 +48,7 @@ func sample(stage string, change func(*ClusterFile, *Certificate)) *ClusterFile 
 		h.Signature = Sign(private(m.ID), h.Digest(c.Digest()))
 		c.Receipts, c.Handovers = append(c.Receipts, Sign(private(m.ID), c.Digest())), append(c.Handovers, h)
 	}
-	before("seal")
+	before("certificate")
 	c.Sign(poolKey, guardianKey)
 	before("file")
 	file.Sign(poolKey)
@@ -65,23 +65,23 @@ func TestVerify(t *testing.T) {
 		stage, want string
 		change      func(F, C)
 	}{
-		{"seal", "", func(_ F, c C) { c.Receipts[0], c.Handovers = Signature{}, c.Handovers[1:] }},
+		{"certificate", "", func(_ F, c C) { c.Receipts[0], c.Handovers = Signature{}, c.Handovers[1:] }},
 		{"nobody", "not as its pool signed", func(f F, _ C) { f.Validators = nil }},
-		{"file", "charter is not as", func(f F, _ C) { f.Definition.Withdrawal[0]++ }},
+		{"file", "definition is not as", func(f F, _ C) { f.Definition.Withdrawal[0]++ }},
 		{"file", "not as its operator signed", func(f F, _ C) { f.Operators[0].Address = "thief:1" }},
-		{"file", "no card of operator 1", func(f F, _ C) { f.Operators = f.Operators[1:] }},
+		{"file", "no record of operator 1", func(f F, _ C) { f.Operators = f.Operators[1:] }},
 		{"file", "listed twice", func(f F, c C) { f.Validators = append(f.Validators, c) }},
 		{"file", "pool did not sign", func(_ F, c C) { c.LowWatermark.Target++ }},
 		{"file", "guardian did not sign", func(_ F, c C) { c.Sign(poolKey, poolKey) }},
-		{"seal", "did not sign this record", func(_ F, c C) { c.FeeRecipient[0]++ }},
-		{"seal", "2 members have not signed", func(_ F, c C) { clear(c.Receipts[2:]) }},
-		{"seal", "only 2 of its 4", func(_ F, c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
-		{"seal", "did not release", func(_ F, c C) { c.Handovers[0].SigningLimit.Target-- }},
-		{"seal", "floor lies under", func(_ F, c C) { c.LowWatermark.Source-- }},
+		{"certificate", "did not sign this sharing", func(_ F, c C) { c.FeeRecipient[0]++ }},
+		{"certificate", "2 members have not signed", func(_ F, c C) { clear(c.Receipts[2:]) }},
+		{"certificate", "only 2 of its 4", func(_ F, c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
+		{"certificate", "did not hand it over", func(_ F, c C) { c.Handovers[0].SigningLimit.Target-- }},
+		{"certificate", "low watermark lies under", func(_ F, c C) { c.LowWatermark.Source-- }},
 		{"members", "one polynomial", func(_ F, c C) { c.Shares[0], c.Shares[1] = c.Shares[1], c.Shares[0] }},
 		{"members", "fewer than 3", func(_ F, c C) { c.Shares = []tbls.PublicKey{c.PublicKey, c.PublicKey, c.PublicKey, c.PublicKey} }},
 		{"members", "two seats", func(_ F, c C) { c.Members[0] = c.Members[1] }},
-		{"members", "address in the pool's charter", func(_ F, c C) { c.Gwei, c.Credentials[0] = 32e9, 1 }},
+		{"members", "address in the pool's definition", func(_ F, c C) { c.Gwei, c.Credentials[0] = 32e9, 1 }},
 	} {
 		read := must(clusterFormat.DecodeText(sample(c.stage, c.change).Text()))
 		if err := read.Verify(func() {}); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {

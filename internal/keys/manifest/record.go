@@ -70,15 +70,15 @@ func (r OperatorRecord) Verify() error {
 	case err != nil:
 		return err
 	case r.ID == 0:
-		return errors.New("the card has no id")
+		return errors.New("the operator record has no id")
 	case host == "" || port == "" || !plainAddress.MatchString(r.Address):
 		return fmt.Errorf("the address %.70q is not host:port", r.Address)
 	case r.Capacity < 0:
 		return fmt.Errorf("a capacity of %d is below zero", r.Capacity)
 	case len(r.Labels) > maxLabels:
-		return fmt.Errorf("a card has at most %d labels", maxLabels)
+		return fmt.Errorf("an operator record has at most %d labels", maxLabels)
 	case !r.Identity.Signed(r.digest(), r.Signature):
-		return fmt.Errorf("the card of %s is not as its operator signed it: ask for a new copy", r.Name)
+		return fmt.Errorf("the record of %s is not as its operator signed it: ask for a new copy", r.Name)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ type Contents struct {
 
 // PendingShare is a share for which we have signed a receipt. Its certificate may exist, but has not reached us.
 type PendingShare struct {
-	manifest.Sharing `codec:"1,record"`
+	manifest.Sharing `codec:"1,sharing"`
 	Share            *tbls.SecretKey `codec:"2,share"`
 	Attempt          int             `codec:"3,attempt"` // orders the pending shares of one validator
 	Unknown          codec.Unknown

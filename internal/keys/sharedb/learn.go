@@ -96,7 +96,7 @@ func (c *Contents) IsNews(cert *manifest.Certificate) (news bool, err error) {
 	}
 	switch ours := v.Newest(); {
 	case cert.ValidatorParameters != ours.ValidatorParameters:
-		return false, errors.New("we serve this key on other terms")
+		return false, errors.New("we serve this key with other validator parameters")
 	case cert.Generation != ours.Generation:
 		return cert.Generation > ours.Generation, nil
 	case cert.Digest() != ours.Digest():

@@ -38,7 +38,7 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 			switch s := &v.Generations[i]; {
 			case s.Share == nil || !v.Indexed || v.Doppelganger.State != DoppelgangerCleared:
 			case !s.Members.Has(c.Record.ID) || slices.ContainsFunc(s.Members, c.lacksRecord):
-				mismatch = fmt.Errorf("validator %d: its members are not the operators whose cards we have", v.Index)
+				mismatch = fmt.Errorf("validator %d: its members are not the operators whose records we have", v.Index)
 			default:
 				validator := s.ValidatorWithLimit(v.Index)
 				validators, shares[validator.GenerationID()] = append(validators, validator), s.Share
@@ -79,8 +79,8 @@ func (c *Contents) SharedSeats() map[cluster.OperatorID]int {
 type Count struct {
 	Validators           int `json:"validators"`
 	Undeposited          int `json:"validators_unknown_to_chain"`
-	DoppelgangerChecking int `json:"validators_watched"`
-	DoppelgangerDetected int `json:"validators_live_elsewhere"`
+	DoppelgangerChecking int `json:"validators_doppelganger_checking"`
+	DoppelgangerDetected int `json:"validators_doppelganger_detected"`
 	HandingOver          int `json:"validators_handing_over"` // a share has a signing limit, and is not yet erased
 }
 

@@ -74,10 +74,10 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 		spoil     func(*sharedb.ValidatorShares)
 		malformed bool
 	}{
-		"unknown to the chain": {spoil: func(v *sharedb.ValidatorShares) { v.Indexed = false }},
-		"watched":              {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
-		"live elsewhere":       {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
-		"a ceiling of zero": {spoil: func(v *sharedb.ValidatorShares) {
+		"unknown to the chain":       {spoil: func(v *sharedb.ValidatorShares) { v.Indexed = false }},
+		"under a doppelganger check": {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
+		"doppelganger detected":      {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
+		"a signing limit of zero": {spoil: func(v *sharedb.ValidatorShares) {
 			v.Newest().LowerSigningLimit(duty.Watermark{})
 		}},
 		"an impostor":     {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},

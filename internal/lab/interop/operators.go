@@ -60,7 +60,7 @@ func (o *operators) start(ctx context.Context) error {
 			if err := o.command(ctx, dir, "init", "--name="+dir, "--address="+address, beacon, "--capacity="+strconv.Itoa(validators)); err != nil {
 				return err
 			}
-			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "charter.json")); err != nil {
+			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "definition.json")); err != nil {
 				return err
 			}
 			if err := o.launch(i); err != nil {

@@ -215,7 +215,7 @@ func (pc *poolConnection) admitRecords(records []manifest.OperatorRecord, refusa
 		switch {
 		case refusals[i] != nil || record.Member() == pc.self.Member():
 		case len(pc.met) >= keyapi.MaxQuestions:
-			refusals[i] = errors.New("too many cards")
+			refusals[i] = errors.New("too many operator records")
 		case (idTaken || identities[record.Identity]) && known.Member() != record.Member():
 			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", record.Name)
 		default:

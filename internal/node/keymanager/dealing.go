@@ -23,7 +23,7 @@ const (
 	dealsInFrame = 24
 )
 
-var errNotOpen = errors.New("no such item is open")
+var errNotOpen = errors.New("no such session is open")
 
 // participant is our side of an open session, with the deals that have arrived for the session and are not checked yet.
 type participant struct {
@@ -77,7 +77,7 @@ func (pc *poolConnection) checkSession(session *dkg.Session) error {
 	}
 	for _, member := range session.Parties() {
 		if member != pc.self.Member() && pc.met[member.ID].Member() != member {
-			return fmt.Errorf("we have no card of operator %d, or one with another identity", member.ID)
+			return fmt.Errorf("we have no record of operator %d, or one with another identity", member.ID)
 		}
 	}
 	return nil

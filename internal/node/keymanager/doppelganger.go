@@ -92,9 +92,9 @@ func (f *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.Doppelg
 	}
 	for key, verdict := range verdicts {
 		if verdict.State == sharedb.DoppelgangerCleared {
-			f.Log.Info("an imported key has been quiet on the chain, and may sign", "key", key)
+			f.Log.Info("an imported key has passed its doppelganger check, and may sign", "key", key)
 		} else {
-			f.Log.Error("AN IMPORTED KEY IS LIVE ELSEWHERE, so we will not sign with it: stop its old client, and have the pool import it again",
+			f.Log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: stop its old client, and have the pool import it again",
 				"key", key, "epoch", verdict.Epoch)
 		}
 	}

@@ -139,7 +139,7 @@ func TestIndexOfAnotherValidatorIsNotKept(t *testing.T) {
 	}
 }
 
-func TestShareIsErasedOnlyWhenBothClocksSayThatItsSuccessorHasBegun(t *testing.T) {
+func TestShareIsErasedOnlyWhenBothClocksSayThatTheNextGenerationHasBegun(t *testing.T) {
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0), held(t, 1, 6)}, Indexed: true}})
 	r.poll(50, 59)
 	r.behind = 3
@@ -169,11 +169,11 @@ func underDoppelgangerCheck(t *testing.T, status beacon.ValidatorStatus) *rig {
 func (r *rig) verdictIn(slot duty.Slot, want sharedb.DoppelgangerCheck) {
 	r.Helper()
 	if r.poll(r.slot, slot-1); r.validator().Doppelganger.State != sharedb.DoppelgangerChecking {
-		r.Fatalf("the watch ended before slot %d: %+v", slot, r.validator().Doppelganger)
+		r.Fatalf("the doppelganger check ended before slot %d: %+v", slot, r.validator().Doppelganger)
 	}
 	r.poll(slot, slot)
 	if r.restart(); r.validator().Doppelganger != want {
-		r.Fatalf("in slot %d the watch is %+v, want %+v", slot, r.validator().Doppelganger, want)
+		r.Fatalf("in slot %d the doppelganger check is %+v, want %+v", slot, r.validator().Doppelganger, want)
 	}
 }
 
@@ -192,7 +192,7 @@ func TestKeyThatIsSeenIsRefused(t *testing.T) {
 	r.verdictIn(67, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 5})
 }
 
-func TestEpochThatWasNotWatchedDoesNotCount(t *testing.T) {
+func TestEpochThatWasNotObservedDoesNotCount(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
 		"the node was down": func(r *rig) {
 			r.down = true
@@ -219,7 +219,7 @@ func TestKeyIsNotQuietForHavingNoDuties(t *testing.T) {
 	r.verdictIn(110, sharedb.DoppelgangerCheck{})
 }
 
-func TestOurClockAloneDoesNotEndAWatch(t *testing.T) {
+func TestOurClockAloneDoesNotEndADoppelgangerCheck(t *testing.T) {
 	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.poll(60, 69)
 	r.behind = 4

@@ -30,7 +30,7 @@ var MessageFormat = codec.Define[message]("key manager message", 1)
 type message struct {
 	Want             []manifest.Digest       `codec:"1,wanted_deals"` // the sessions for which the sender asks for its deal
 	Deals            []dkg.Deal              `codec:"2,deals"`
-	GenerationCounts []generationCount       `codec:"3,standings"`
+	GenerationCounts []generationCount       `codec:"3,generation_counts"`
 	Certificates     []*manifest.Certificate `codec:"4,certificates"`
 	Cleared          []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // imported keys that have passed the sender's doppelganger check
 	Unknown          codec.Unknown
@@ -283,6 +283,6 @@ func (m *Manager) endDoppelgangerCheck(keys []tbls.PublicKey) {
 		return changed
 	})
 	if err != nil {
-		m.Log.Error("the end of a watch is not saved", "error", err)
+		m.Log.Error("the end of a doppelganger check is not saved", "error", err)
 	}
 }

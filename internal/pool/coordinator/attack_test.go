@@ -171,7 +171,7 @@ func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
 	w := newWorld(t, 4, 10)
 	for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}} {
 		padded := codec.Marshal(struct {
-			Sharing   manifest.Sharing     `codec:"1,record"`
+			Sharing   manifest.Sharing     `codec:"1,sharing"`
 			Receipts  []manifest.Signature `codec:"2,receipts"`
 			Handovers []codec.Raw          `codec:"3,handovers"`
 		}{Handovers: slices.Repeat([]codec.Raw{{emptyMap}}, size.handovers)})
@@ -216,7 +216,7 @@ func TestAnOldRegistryGivesAnEvictedOperatorNoShare(t *testing.T) {
 	}
 }
 
-func TestABackupWithAnSuccessorCatchesUp(t *testing.T) {
+func TestABackupWithAPendingReshareCatchesUp(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
@@ -232,7 +232,7 @@ func TestABackupWithAnSuccessorCatchesUp(t *testing.T) {
 	}
 }
 
-func TestABackupFromBeforeAHalfReleaseFinishesIt(t *testing.T) {
+func TestABackupFromBeforeAHalfHandoverFinishesIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
@@ -320,7 +320,7 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 	keys[0].History = duty.Watermark{Source: 19, Target: 21}
 	o, err := w.pool.Import(t.Context(), keys, 4, 30, coordinator.ValidatorOptions{})
 	if watermark := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark; err == nil && o.Err() == nil && watermark.Target < 30 {
-		t.Errorf("it succeeds, and the members' floor is %+v", watermark)
+		t.Errorf("it succeeds, and the members' low watermark is %+v", watermark)
 	}
 }
 
@@ -358,13 +358,13 @@ func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
 	}
 }
 
-func TestAByzantinesLimitCostsNoBlock(t *testing.T) {
+func TestAByzantineMembersLimitCostsNoBlock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	w.create(four)
 	w.nodes[1].limit = duty.Watermark{Slot: 95}
 	w.done(w.pool.Refresh(t.Context(), nil))
 	if got := w.pool.Validators()[0].LowWatermark; got.Slot != 88 {
-		t.Errorf("the floor is %+v, and the epoch begins in slot 88", got)
+		t.Errorf("the low watermark is %+v, and the epoch begins in slot 88", got)
 	}
 }

@@ -52,7 +52,7 @@ func TestAStolenPoolKeyMovesNoShare(t *testing.T) {
 	}
 }
 
-func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
+func TestAnOperatorKeepsToItsOwnConditions(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 2)
 	c := w.create(four)[0]
@@ -61,7 +61,7 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	session := dkg.Session{ValidatorParameters: c.ValidatorParameters, Ticket: manifest.Digest{1}, Members: c.Members}
 	elsewhere := session
 	elsewhere.Credentials = must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))
-	w.refused("the address in the pool's charter", ask(conn, keyapi.Open, keyapi.Opening{Session: elsewhere}))
+	w.refused("the address in the pool's definition", ask(conn, keyapi.Open, keyapi.Opening{Session: elsewhere}))
 
 	_, impostor, _ := ed25519.GenerateKey(nil)
 	w.refused("another operator's", ask(conn, keyapi.Meet, must(w.nodes[2].record.Sign(impostor))))
@@ -81,7 +81,7 @@ func TestAnOperatorKeepsToItsOwnTerms(t *testing.T) {
 	}
 }
 
-func TestAMemberReleasesToOneSuccessorOnly(t *testing.T) {
+func TestAMemberHandsOverToOnePendingReshareOnly(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c, guardian := w.create(four)[0], w.secret("pool.guardian", "guardian")
@@ -97,6 +97,6 @@ func TestAMemberReleasesToOneSuccessorOnly(t *testing.T) {
 	w.ok(handOver(1))
 	w.nodes[1].kill()
 	w.nodes[1].start()
-	w.refused("released it to other members", handOver(2))
+	w.refused("handed it over to other members", handOver(2))
 	w.ok(handOver(1))
 }

@@ -72,7 +72,7 @@ func everyCrash(t *testing.T, victims []id, try func(*testing.T, crash) bool) {
 				t.Run(fmt.Sprint("step ", step), func(t *testing.T) { more = try(t, crash{victim, step}) })
 			}
 			if step < 12 {
-				t.Errorf("a ceremony has only %d steps", step)
+				t.Errorf("a command has only %d steps", step)
 			}
 		})
 	}

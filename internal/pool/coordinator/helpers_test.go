@@ -83,7 +83,7 @@ func afterAnEviction(t *testing.T) (w *world, old []byte) {
 
 // failHandover runs a replacement in which the Handover step reaches only these members.
 func (w *world) failHandover(reached ...id) {
-	w.cut("release", slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })...)
+	w.cut("handover", slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })...)
 	must(w.pool.Replace(w.Context(), 4, 5))
 	w.hooks(nil, nil)
 }

@@ -116,7 +116,7 @@ func (conns *connections) checkAllAnswered(lists []*keyList) error {
 		return nil
 	}
 	slices.Sort(unheard)
-	return fmt.Errorf("%d operators do not answer, or hold more than their cards allow (%.200s), so we cannot rule out that they have these keys already, "+
+	return fmt.Errorf("%d operators do not answer, or hold more than their records allow (%.200s), so we cannot rule out that they have these keys already, "+
 		"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
 }
 
@@ -187,7 +187,7 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 		first = earliest
 	}
 	if first < earliest {
-		return history, fmt.Errorf("its first epoch can be %d at the earliest: the operators must see it quiet for %d epochs", earliest, sharedb.DoppelgangerEpochs)
+		return history, fmt.Errorf("its first epoch can be %d at the earliest: the doppelganger check takes %d epochs", earliest, sharedb.DoppelgangerEpochs)
 	}
 	if last := now.epoch() + mostLead; first > last || history.Source > last {
 		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())

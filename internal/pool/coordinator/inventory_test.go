@@ -144,7 +144,7 @@ func TestAnEvictedOperatorOfAFoundValidatorStaysOut(t *testing.T) {
 	}
 }
 
-func TestASeatlessByzantineIsAskedLittle(t *testing.T) {
+func TestASeatlessByzantineOperatorIsAskedLittle(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
@@ -166,11 +166,11 @@ func TestASeatlessByzantineIsAskedLittle(t *testing.T) {
 	w.ok(err)
 	runtime.ReadMemStats(&after)
 	if n := asked.Load(); n > 100 {
-		t.Errorf("capacity 10, no seat: asked %d questions, for which it may take %v; took %v, heap grew %d MiB (the liar's own too)", n, time.Duration(n)*40*time.Millisecond, time.Since(start), (after.HeapSys-before.HeapSys)>>20)
+		t.Errorf("capacity 10, no seat: asked %d questions, for which it may take %v; took %v, heap grew %d MiB (the Byzantine operator's own too)", n, time.Duration(n)*40*time.Millisecond, time.Since(start), (after.HeapSys-before.HeapSys)>>20)
 	}
 }
 
-func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
+func TestNoGraffitiBreaksTheRegistrysSignature(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	if w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{Graffiti: "caf\xe9"}) != nil {
@@ -182,7 +182,7 @@ func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
 	}
 }
 
-func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
+func TestOneFalseAnswerDoesNotBlockAnImportForGood(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
@@ -198,7 +198,7 @@ func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
 	lying = false
 	n := must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{})); o.Err() != nil {
-		t.Errorf("after one lie, discard gives up %d, and import: %v", n, o)
+		t.Errorf("after one false answer, discard gives up %d, and import: %v", n, o)
 	}
 }
 
@@ -214,7 +214,7 @@ func TestARestoredFolderFindsItsValidatorsAtTheOperators(t *testing.T) {
 	}
 }
 
-func TestMembersReleaseToNoSuccessorThatTheGuardianDidNotSign(t *testing.T) {
+func TestMembersHandOverToNoPendingReshareThatTheGuardianDidNotSign(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
@@ -256,7 +256,7 @@ func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 		w.tamper(1, func(step string, _ int) any { return showing(&forged, step) })
 		must(w.pool.Summary(t.Context()))
 		if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
-			t.Errorf("the book has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)
+			t.Errorf("the registry has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)
 			return
 		}
 	}

@@ -53,7 +53,7 @@ func (o *Outcome) String() string {
 		b.WriteString("An earlier command began some of these. If this folder was restored from a backup since, their deposits may have been sent already.\n")
 	}
 	if o.Recovered != "" {
-		fmt.Fprintf(&b, "The book was behind. The deposits in %s may have been sent already: look each key up on the chain, and in its queue of deposits, first.\n", o.Recovered)
+		fmt.Fprintf(&b, "The registry was behind. The deposits in %s may have been sent already: look each key up on the chain, and in its queue of deposits, first.\n", o.Recovered)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)

@@ -119,7 +119,7 @@ func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
 	}
 }
 
-func TestAByzantinesLimitDoesNotPutOffTheHandover(t *testing.T) {
+func TestAByzantineMembersLimitDoesNotPutOffTheHandover(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []duty.Watermark{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
 		w := newWorld(t, 4, 10)
@@ -127,7 +127,7 @@ func TestAByzantinesLimitDoesNotPutOffTheHandover(t *testing.T) {
 		w.nodes[1].limit = limit
 		w.done(w.pool.Refresh(t.Context(), nil))
 		if got := w.pool.Validators()[0].LowWatermark; got != (duty.Watermark{Source: 9, Target: 11, Slot: 88}) {
-			t.Errorf("with %+v the floor is %+v", limit, got)
+			t.Errorf("with %+v the low watermark is %+v", limit, got)
 		}
 	}
 }
@@ -183,7 +183,7 @@ func TestImport(t *testing.T) {
 	secret := must(tbls.GenerateKey(rand.Reader))
 	key, keys := secret.PublicKey(), []coordinator.WholeKey{{Secret: secret, History: duty.Watermark{Source: 9, Target: 11, Slot: 70}}}
 	if _, err := w.pool.Import(t.Context(), keys, 4, 12, coordinator.ValidatorOptions{}); err == nil || !strings.Contains(err.Error(), "13 at the earliest") {
-		t.Fatalf("a first epoch inside the watch: %v", err)
+		t.Fatalf("a first epoch inside the doppelganger check: %v", err)
 	}
 	doppelganger := func(member id) sharedb.DoppelgangerCheck {
 		return w.nodes[member].stored().Validators[key].Doppelganger
@@ -199,7 +199,7 @@ func TestImport(t *testing.T) {
 		c := w.pool.Validators()
 		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].LowWatermark != (duty.Watermark{Source: 9, Target: 13, Slot: 104}) ||
 			doppelganger(1) != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 11}) || w.deposits() != nil {
-			t.Fatalf("%+v, watch %+v", c[0], doppelganger(1))
+			t.Fatalf("%+v, doppelganger check %+v", c[0], doppelganger(1))
 		}
 		w.epoch.Add(1)
 	}
@@ -208,7 +208,7 @@ func TestImport(t *testing.T) {
 	setWatch(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 11})
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 	if got := doppelganger(1); got != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
-		t.Fatalf("imported again, the watch is %+v", got)
+		t.Fatalf("imported again, the doppelganger check is %+v", got)
 	}
 
 	// A member was down during its doppelganger check. One other member's word does not end the check, and that of f+1 does.
@@ -249,11 +249,23 @@ func TestBadInputLosesNothing(t *testing.T) {
 		}
 	}
 	if !bytes.Equal(registry, w.registry()) {
-		t.Error("the book has changed")
+		t.Error("the registry has changed")
 	}
 	w.ok(w.pool.Close())
 	w.ok(os.Remove(filepath.Join(dir, coordinator.RegistryFile)))
 	if _, err := coordinator.Open(dir, password); err == nil || !strings.Contains(err.Error(), "restore") {
-		t.Errorf("a pool that has lost its book: %v", err)
+		t.Errorf("a pool that has lost its registry: %v", err)
+	}
+}
+
+func TestAFolderWithAnOldFileNameIsRefused(t *testing.T) {
+	for current, old := range map[string]string{coordinator.DefinitionFile: "charter.json", coordinator.RegistryFile: "book.json"} {
+		w := newWorld(t, 4, 1)
+		dir := filepath.Join(w.dir, "pool")
+		w.ok(os.Rename(filepath.Join(dir, current), filepath.Join(dir, old)))
+		_, err := coordinator.Open(dir, password)
+		w.refused(old+" is from an older build", err)
+		_, err = coordinator.Init(dir, coordinator.InitOptions{})
+		w.refused(old+" is from an older build", err)
 	}
 }

@@ -82,7 +82,7 @@ func (h *history) heal() {
 func (h *history) command() {
 	defer h.hooks(nil, nil)
 	if h.rng.IntN(2) == 0 {
-		step := []string{"store", "release", "commit", "commit"}[h.rng.IntN(4)]
+		step := []string{"store", "handover", "commit", "commit"}[h.rng.IntN(4)]
 		whom := slices.DeleteFunc(h.everyone(), func(id) bool { return h.rng.IntN(4) == 0 })
 		h.Log("cut", step, whom)
 		h.cut(step, whom...)
@@ -150,17 +150,17 @@ func (h *history) send(o *coordinator.Outcome) {
 }
 
 func (h *history) checkOneCommittee() {
-	type term struct {
+	type generationOfKey struct {
 		key        tbls.PublicKey
 		generation uint32
 	}
-	able := map[term]*manifest.Certificate{}
+	able := map[generationOfKey]*manifest.Certificate{}
 	for _, c := range h.shown {
 		holders := h.signers(c)
 		if c.Members.Place(1) >= 0 && !slices.Contains(holders, 1) {
 			holders = append(holders, 1) // a Byzantine operator keeps its share
 		}
-		if of := (term{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
+		if of := (generationOfKey{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
 			if able[of] != nil {
 				h.Fatalf("TWO COMMITTEES: %.3x/%d: %v and %v", c.PublicKey[:], c.Generation, able[of].Members.IDs(), holders)
 			}

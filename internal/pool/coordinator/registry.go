@@ -194,7 +194,7 @@ func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
 		i = slices.IndexFunc(records, func(c manifest.OperatorRecord) bool { return fmt.Sprint(c.ID) == name })
 	}
 	if i < 0 {
-		return manifest.OperatorRecord{}, fmt.Errorf("the pool has no operator %q; add its card with `splitkey pool add`", name)
+		return manifest.OperatorRecord{}, fmt.Errorf("the pool has no operator %q; add its record with `splitkey pool add`", name)
 	}
 	return records[i], nil
 }
@@ -212,7 +212,7 @@ func (p *Pool) Add(records ...manifest.OperatorRecord) error {
 		}
 		for _, other := range operators {
 			if other.Member() != record.Member() && (other.ID == record.ID || other.Identity == record.Identity || other.Name == record.Name) {
-				return fmt.Errorf("%s (id %d) has the name, id or identity of the pool's operator %s (id %d); ask for a card with another",
+				return fmt.Errorf("%s (id %d) has the name, id or identity of the pool's operator %s (id %d); ask for a record with another",
 					record.Name, record.ID, other.Name, other.ID)
 			}
 		}

@@ -22,8 +22,8 @@ import (
 )
 
 // forge has the Byzantine operators answer Store with a sharing of their choice. They say yes to any Commit.
-func (w *world) forge(byzantines []id, change func(manifest.Sharing) manifest.Sharing, commit func(id, manifest.Certificate) keyapi.Committed) {
-	w.falsify(byzantines, func(byzantine id, step string, question, answer codec.Raw) any {
+func (w *world) forge(byzantineIDs []id, change func(manifest.Sharing) manifest.Sharing, commit func(id, manifest.Certificate) keyapi.Committed) {
+	w.falsify(byzantineIDs, func(byzantine id, step string, question, answer codec.Raw) any {
 		switch step {
 		case keyapi.Store.Name:
 			receipt, _ := codec.Unmarshal[keyapi.Receipt](answer) // a refusal has none
@@ -49,7 +49,7 @@ func TestACapturedCommitteeDestroysNoOtherValidator(t *testing.T) {
 	}, holds)
 	o := must(w.pool.Refresh(t.Context(), []tbls.PublicKey{theirs.PublicKey}))
 	if v := w.nodes[1].stored().Validators[victim.PublicKey]; v.HasReplacedShare(12) {
-		t.Errorf("refresh of ANOTHER validator: %d done, error %v; honest 1-4 stop and erase for an heir with %d holders", o.Done, o.Err(), len(w.signers(&v.Newest().Certificate)))
+		t.Errorf("refresh of ANOTHER validator: %d done, error %v; honest 1-4 stop and erase for a generation with %d holders", o.Done, o.Err(), len(w.signers(&v.Newest().Certificate)))
 	}
 }
 
@@ -137,7 +137,7 @@ func TestDiscardForgetsNoFundedValidator(t *testing.T) {
 	count := must(w.pool.Discard(t.Context()))
 	must(w.pool.Create(t.Context()))
 	if file := w.clusterFile(); len(w.pool.Validators()) == 0 {
-		t.Errorf("gave up %d; its deposit is out (%d) and it runs; the book has 0 validators, cluster.json %d", count, len(w.deposits()), len(file.Validators))
+		t.Errorf("gave up %d; its deposit is out (%d) and it runs; the registry has 0 validators, cluster.json %d", count, len(w.deposits()), len(file.Validators))
 	}
 }
 

@@ -27,7 +27,7 @@ type Score struct {
 	Seats     int                `json:"seats"`
 	Witnessed int                `json:"seats_witnessed"` // the seats for which f+1 other members reported on it
 	Failed    float64            `json:"failed"`          // the fraction of attestations in which it was absent or late
-	Byzantine bool               `json:"lied"`
+	Byzantine bool               `json:"byzantine"`
 	Silent    bool               `json:"silent"` // it did not answer the pool
 }
 

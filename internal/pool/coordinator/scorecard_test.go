@@ -11,7 +11,7 @@ import (
 
 // Operators 1 to f report what they like, and operator 1 is also absent and Byzantine. The honest ones see each other
 // fail once in 100.
-func TestByzantinesCanNeitherFrameNorShield(t *testing.T) {
+func TestByzantineMembersCanNeitherFrameNorShield(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := cluster.OperatorID(rapid.IntRange(1, 4).Draw(t, "f"))
 		var members []cluster.OperatorID
@@ -21,7 +21,7 @@ func TestByzantinesCanNeitherFrameNorShield(t *testing.T) {
 			for of := cluster.OperatorID(1); of <= 3*f+1; of++ {
 				word := keyapi.PeerStats{Duties: 100, Late: 1}
 				if by <= f {
-					word = rapid.Make[keyapi.PeerStats]().Draw(t, "lie")
+					word = rapid.Make[keyapi.PeerStats]().Draw(t, "false report")
 				} else if of == 1 {
 					word = keyapi.PeerStats{Duties: 100, Absent: 50, Faults: 1}
 				}
@@ -42,7 +42,7 @@ func TestByzantinesCanNeitherFrameNorShield(t *testing.T) {
 	})
 }
 
-func TestAByzantineThatIsTheOnlyWitnessCountsForNothing(t *testing.T) {
+func TestAByzantineMemberThatIsTheOnlyWitnessCountsForNothing(t *testing.T) {
 	said := map[memberPair]*keyapi.PeerStats{{1, 2}: {Duties: 9, Absent: 9, Faults: 9}, {3, 2}: {}, {4, 2}: {}}
 	for _, s := range scoreOperators([][]cluster.OperatorID{{1, 2, 3, 4}}, said) {
 		if s.badness() != 0 || s.Witnessed != 0 {

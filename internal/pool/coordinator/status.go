@@ -29,8 +29,8 @@ type ValidatorSummary struct {
 
 	Silent               []cluster.OperatorID `json:"silent,omitempty"`
 	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
-	DoppelgangerChecking []cluster.OperatorID `json:"watching,omitempty"`
-	DoppelgangerDetected []cluster.OperatorID `json:"seen_live,omitempty"` // members that saw the key sign elsewhere, and refuse to use it
+	DoppelgangerChecking []cluster.OperatorID `json:"doppelganger_checking,omitempty"`
+	DoppelgangerDetected []cluster.OperatorID `json:"doppelganger_detected,omitempty"` // members that saw the key sign elsewhere, and refuse to use it
 	// Unerased lists the operators that have not confirmed the erasure of their older shares. A threshold of one
 	// generation's shares could still sign.
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`

@@ -103,7 +103,7 @@ func TestADeadCertificateHidesNoLiveImport(t *testing.T) {
 			restore()
 			must(w.pool.Summary(t.Context()))
 			if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
-				t.Fatalf("%v serve it; the book has %v, of which %v serve it; no exit: %v", w.inService(second), w.pool.Validators()[0].Members.IDs(), w.inService(first), o.Failed)
+				t.Fatalf("%v serve it; the registry has %v, of which %v serve it; no exit: %v", w.inService(second), w.pool.Validators()[0].Members.IDs(), w.inService(first), o.Failed)
 			}
 		}
 		return
@@ -141,13 +141,13 @@ func TestAnotherKeyWithItsTicketHidesNoValidator(t *testing.T) {
 		restore()
 		must(w.pool.Summary(t.Context()))
 		if _, o, _ := w.pool.SignExits(t.Context(), nil); w.certificateOf(funded.PublicKey) == nil {
-			t.Fatalf("the funded validator is not in the book; exit --all: %d done, error %v", o.Done, o.Err())
+			t.Fatalf("the funded validator is not in the registry; exit --all: %d done, error %v", o.Done, o.Err())
 		}
 	}
 }
 
 // The Byzantine operator alone had the commit. It hides that until the others have dropped their shares.
-func TestALateLieBlocksNoImportForGood(t *testing.T) {
+func TestALateFalseAnswerBlocksNoImportForGood(t *testing.T) {
 	t.Parallel()
 	w, keys := newWorld(t, 4, 10), oneKey()
 	restore := w.snapshot()

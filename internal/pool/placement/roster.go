@@ -144,9 +144,9 @@ func (r *roster) haveSeats(sizes []int) error {
 	for _, size := range sizes {
 		needed, mostForALabel = needed+size, mostForALabel+cluster.Tolerated(size)
 	}
-	room := func(o int) int { return min(r.ops[o].freeSeats(), len(sizes)) }
+	usableSeats := func(o int) int { return min(r.ops[o].freeSeats(), len(sizes)) }
 	for o := range r.ops {
-		free += room(o)
+		free += usableSeats(o)
 	}
 	if free < needed {
 		return fmt.Errorf("%d seats are needed, and the %d operators with room can take only %d: add operators or capacity", needed, len(r.ops), free)
@@ -155,7 +155,7 @@ func (r *roster) haveSeats(sizes []int) error {
 		offered := map[string]int{}
 		for o := range r.ops {
 			if value, ok := r.value(o, key); ok {
-				offered[value] += room(o)
+				offered[value] += usableSeats(o)
 			}
 		}
 		usable, plenty := free, []string{}

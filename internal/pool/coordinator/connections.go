@@ -139,7 +139,7 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 }
 
 // errSilent is for an operator that took too long.
-var errSilent = errors.New("it did not answer in time; if it is only slow, raise --patience")
+var errSilent = errors.New("it did not answer in time; if it is only slow, raise --timeout")
 
 func explain(err error) error {
 	switch {
@@ -148,5 +148,5 @@ func explain(err error) error {
 	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
 		return errSilent
 	}
-	return fmt.Errorf("we cannot talk to it: %w", err)
+	return fmt.Errorf("the connection to it failed: %w", err)
 }

@@ -222,7 +222,7 @@ func (conns *connections) conclude(s *sessionState) {
 		j.restoreCertificate(s.known)
 		j.members, j.err = nil, nil
 		if s.Previous != nil {
-			j.err, j.noRetry = errors.New("the book was out of date, and has been brought up to it; look at the status first"), true
+			j.err, j.noRetry = errors.New("the registry was out of date, and has now caught up; look at the status first"), true
 		}
 	case j.err == nil:
 		conns.approve(s)

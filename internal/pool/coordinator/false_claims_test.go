@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-func TestAByzantinePutsNoCertificateInTheRegistry(t *testing.T) {
+func TestAByzantineMemberPutsNoCertificateInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	first := w.create(four, four)[0]
@@ -36,7 +36,7 @@ func TestAByzantinePutsNoCertificateInTheRegistry(t *testing.T) {
 	}
 }
 
-func TestAByzantinePutsNoSuccessorInTheRegistry(t *testing.T) {
+func TestAByzantineMemberPutsNoPendingReshareInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
@@ -57,7 +57,7 @@ func TestDiscardKeepsWhatMayStillSign(t *testing.T) {
 	w.claim(funded.PublicKey, keyapi.Holding{}, four...)
 	w.claim(w.pool.Validators()[1].PublicKey, keyapi.Holding{}, 4)
 	if count := must(w.pool.Discard(t.Context())); count > 0 {
-		t.Errorf("it gave up %d: one is funded, and only a liar denies the other", count)
+		t.Errorf("it gave up %d: one is funded, and only a Byzantine operator denies the other", count)
 	}
 }
 
@@ -72,13 +72,13 @@ func TestMembersKeepAFewFailedResharings(t *testing.T) {
 		w.hooks(nil, nil)
 	}
 	w.failHandover()
-	withSuccessor := w.registry()
+	withPendingReshare := w.registry()
 	w.reopen(old)
 	failTwice()
-	w.reopen(withSuccessor)
+	w.reopen(withPendingReshare)
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	if got := w.signers(w.pool.Validators()[0]); len(got) != 4 {
-		t.Errorf("only %v kept their share of the heir that the first book had", got)
+		t.Errorf("only %v kept their share of the pending reshare that the first registry had", got)
 	}
 
 	w.epoch.Add(1)

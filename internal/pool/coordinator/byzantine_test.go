@@ -18,11 +18,11 @@ import (
 type answerer func(qs []codec.Raw) ([]codec.Raw, []error)
 
 // intercept has answer stand between the pool and the Byzantine operators. It may pass a request on to the honest key manager.
-func (w *world) intercept(byzantines []id, answer func(byzantine id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error)) {
+func (w *world) intercept(byzantineIDs []id, answer func(byzantine id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error)) {
 	dial := w.pool.Dial
 	w.pool.Dial = func(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, error) {
 		up, err := dial(ctx, record)
-		if err != nil || !slices.Contains(byzantines, record.ID) {
+		if err != nil || !slices.Contains(byzantineIDs, record.ID) {
 			return up, err
 		}
 		ours, theirs := net.Pipe()
@@ -65,8 +65,8 @@ func (w *world) tamper(byzantine id, tell func(step string, questions int) any) 
 }
 
 // falsify has the Byzantine operators act on every request. It then replaces each answer with what tell returns, unless that is nil.
-func (w *world) falsify(byzantines []id, tell func(byzantine id, step string, question, answer codec.Raw) any) {
-	w.intercept(byzantines, func(byzantine id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
+func (w *world) falsify(byzantineIDs []id, tell func(byzantine id, step string, question, answer codec.Raw) any) {
+	w.intercept(byzantineIDs, func(byzantine id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
 		as, errs := honest(qs)
 		for i, q := range qs {
 			if told := tell(byzantine, step, q, as[i]); told != nil {
@@ -111,8 +111,8 @@ func pageOf(key tbls.PublicKey) keyapi.Page {
 }
 
 // claim has the Byzantine operators list one key, and say the same whenever they are asked about it.
-func (w *world) claim(key tbls.PublicKey, h keyapi.Holding, byzantines ...id) {
-	w.falsify(byzantines, func(_ id, step string, question, _ codec.Raw) any {
+func (w *world) claim(key tbls.PublicKey, h keyapi.Holding, byzantineIDs ...id) {
+	w.falsify(byzantineIDs, func(_ id, step string, question, _ codec.Raw) any {
 		switch {
 		case step == keyapi.List.Name:
 			return pageOf(key)

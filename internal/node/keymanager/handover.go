@@ -1,0 +1,69 @@
+package keymanager
+
+import (
+	"errors"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// validator returns one of this pool's validators. Another pool's validator counts as unknown.
+func (pc *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (sharedb.ValidatorShares, error) {
+	validator, known := c.Validators[key]
+	if !known || pc.pool.Allows(validator.Newest().ValidatorParameters) != nil {
+		return sharedb.ValidatorShares{}, sharedb.ErrUnknown
+	}
+	return validator, nil
+}
+
+// handOver serves the Handover step, in which we are a former member. For each pending reshare, we promise that our old
+// share signs nothing over a signing limit. The limit is enforced and saved before the promise is signed. We hand each
+// generation over to only one pending reshare, so two new committees cannot both get a threshold of handovers.
+func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
+	signedHandovers, refusals := inParallel(pc.Manager, requests, func(h keyapi.HandoverRequest) (manifest.Handover, error) {
+		if !pc.guardian {
+			return manifest.Handover{}, errNoGuardian
+		}
+		return manifest.Handover{From: pc.self.ID}, h.Verify()
+	})
+	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
+		next, limit := &requests[i].Sharing, requests[i].SigningLimit
+		validator, err := pc.validator(c, next.PublicKey)
+		if err != nil {
+			return err
+		}
+		held := validator.Newest()
+		switch {
+		case !next.Follows(&held.Certificate):
+			return errors.New("this sharing does not follow the generation that we have")
+		case held.PendingReshare != nil && held.PendingReshare.Sharing.Digest() != next.Digest():
+			return errors.New("we have handed it over to other members")
+		case validator.Doppelganger.State != sharedb.DoppelgangerCleared:
+			return errDoppelgangerCheck
+		}
+		if limit = limit.Max(held.LowWatermark); held.Share != nil {
+			if limit, err = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit); err != nil {
+				return err
+			}
+		}
+		c.Change(next.PublicKey, func(validator *sharedb.ValidatorShares) {
+			held := validator.Newest()
+			held.LowerSigningLimit(limit)
+			held.PendingReshare, signedHandovers[i].SigningLimit = &requests[i].PendingReshare, *held.SigningLimit
+		})
+		return nil
+	})
+	for i := range signedHandovers {
+		if refusals[i] == nil {
+			signedHandovers[i].Signature = manifest.Sign(pc.identity, signedHandovers[i].Digest(requests[i].Sharing.Digest()))
+		}
+	}
+	return signedHandovers, refusals
+}
+
+var (
+	errDoppelgangerCheck = errors.New("the key is still under its doppelganger check, or has failed it")
+	errReshared          = errors.New("it has been reshared since")
+)
