@@ -52,7 +52,7 @@ For a resharing it matters. The options:
   A dealer that keeps silent is disqualified. If the justification is bad, the member discloses that key, and the pool decrypts the deal and sees which of the two lied.
   An honest member discloses the key only for a bad deal that the dealer has signed, so the pool never sees a good share.
 
-So nothing that the others say gets an honest party disqualified. `TestEveryCheatIsStruckOffAndNobodyElse` tries 16 ways to cheat, on a new key and on a resharing.
+So nothing that the others say gets an honest party disqualified. `TestEveryCheatIsExcludedAndNobodyElse` tries 16 ways to cheat, on a new key and on a resharing.
 One of them we nearly missed: a complaint with a key that nothing can be encrypted to would have had the *honest dealer* disqualified for not answering, so the pool tries the key first.
 
 A member that misses a resharing gets a second session before the rest go on without it. The member is then listed as having no share, and a refresh gives it one.

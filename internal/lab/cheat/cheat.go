@@ -36,7 +36,7 @@ const (
 	falseShare   trick = "a false partial of the deposit"
 )
 
-func refuse(step string) trick { return trick("a refusal to " + step) }
+func refuse(step string) trick { return trick("a refusal of the step " + step) }
 
 // tricks are handed out in turn.
 var tricks = []trick{

@@ -40,7 +40,7 @@ func (p *poolConn) Write(b []byte) (int, error) {
 		return p.Conn.Write(b)
 	}
 	if slices.ContainsFunc(ways, func(way string) bool { return silences[way] == r.Step }) {
-		p.cheat.log.Info("cheating", "by", "silence when asked to "+r.Step)
+		p.cheat.log.Info("cheating", "by", "silence at the step "+r.Step)
 		return len(b), nil
 	}
 	answers, err := p.cheat.bend(*r, b[lengthSize:])
@@ -87,7 +87,7 @@ func bendEach[Q, A any](r keyapi.Request, honest []byte, bend func(Q, *A) trick)
 			return nil, err
 		}
 		if bend(question, &answer) == refuse(r.Step) {
-			response.Results[i] = keyapi.Result[codec.Raw]{Refusal: "we will not " + r.Step}
+			response.Results[i] = keyapi.Result[codec.Raw]{Refusal: "we refuse the step " + r.Step}
 		} else {
 			response.Results[i].Answer = codec.Marshal(answer)
 		}

@@ -25,16 +25,16 @@ type crash struct {
 func (c crash) during(w *world, command func()) (happened bool) {
 	var mu sync.Mutex
 	var registry []byte
-	watched, left := w.nodes[max(c.victim, 1)], c.step
+	target, left := w.nodes[max(c.victim, 1)], c.step
 	step := func(of id) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if of == watched.record.ID && !happened {
+		if of == target.record.ID && !happened {
 			if left--; left < 0 {
 				if happened = true; c.victim == 0 {
 					registry = w.registry()
 				} else {
-					watched.kill()
+					target.kill()
 				}
 			}
 		}
@@ -45,7 +45,7 @@ func (c crash) during(w *world, command func()) (happened bool) {
 	}
 	w.hooks(nil, func(of id, _ bool, _ []byte) error { return step(of) })
 	if c.victim != 0 {
-		watched.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
+		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
 	}
 	deposits := len(w.deposits())
 	command()
@@ -53,7 +53,7 @@ func (c crash) during(w *world, command func()) (happened bool) {
 	mu.Lock()
 	defer mu.Unlock()
 	if left = 1 << 30; happened && c.victim != 0 {
-		watched.start()
+		target.start()
 	} else if happened {
 		if deposits == 0 {
 			w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", coordinator.DepositsDir))) // it did not live to write them

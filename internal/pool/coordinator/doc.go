@@ -11,19 +11,21 @@
 // [Pool.Plan] records the members of each new validator. [Pool.Create] makes a job for each, and runner.attempt takes
 // the jobs through these steps. Steps 1 to 5 are one session: see connections.runSessions.
 //
-//  1. Greet and Meet (connect, introduce; greet, meet). The pool connects to each member, and sends the other members'
-//     operator records. The members link to each other.
-//  2. Open (open; openSessions). Each member draws a random secret, and splits it into one deal for each member.
-//  3. Exchange (exchange; exchange). The members fetch their deals from each other, not through the pool, and check
-//     them. Each member tells the pool which dealings it saw, and complains about each missing or bad deal.
-//  4. Justify and OpenJustification (justify, openJustifications; justify, openJustification). An accused dealer sends
-//     the deal again through the pool, encrypted to the member that complained. If the deal is still bad, the member
-//     discloses the decryption key, and the pool excludes whichever of the two is at fault.
-//  5. Store (store; store). Each member adds up its deals to get its share, saves that as a pending share, and signs a
-//     receipt for the sharing. With a receipt from every member, the pool signs the certificate (approve) and saves the
-//     registry.
-//  6. Commit (commit; commit). Each member saves the certificate, and answers with its partial signature on the deposit.
-//     The pool combines those, and writes the deposit data (publish).
+//  1. Greet and Meet (pool: connect, introduce; operator: greet, meet). The pool connects to each member, and sends the
+//     other members' operator records. The members link to each other.
+//  2. Open (pool: open; operator: openSessions). Each member draws a random secret, and splits it into one deal for
+//     each member.
+//  3. Exchange (pool: exchange; operator: exchange). The members fetch their deals from each other, not through the
+//     pool, and check them. Each member tells the pool which dealings it saw, and complains about each missing or bad
+//     deal.
+//  4. Justify and OpenJustification (pool: justify, openJustifications; operator: justify, openJustification). An
+//     accused dealer sends the deal again through the pool, encrypted to the member that complained. If the deal is
+//     still bad, the member discloses the decryption key, and the pool excludes whichever of the two is at fault.
+//  5. Store (pool: store; operator: store). Each member adds up its deals to get its share, saves that as a pending
+//     share, and signs a receipt for the sharing. With a receipt from every member, the pool signs the certificate
+//     (pool: approve) and saves the registry.
+//  6. Commit (pool: commit; operator: commit). Each member saves the certificate, and answers with its partial
+//     signature on the deposit. The pool combines those, and writes the deposit data (pool: publish).
 //
 // [Pool.Import] takes the same steps, but the pool is the only dealer and there is no deposit.
 //
@@ -36,18 +38,18 @@
 //  1. The session runs as in a DKG, among the former and the new members, and the guardian signs the greeting. The
 //     dealers are the former members, and each deals its present share in place of a random secret. Each new member
 //     interpolates its share from the deals of a threshold of dealers. The old committee goes on signing.
-//  2. With receipts from at least a threshold of the new members, the guardian signs the sharing (approve). The result
-//     is a pending reshare, which the pool saves. Up to here an attempt can be abandoned. From here on, a later command
-//     can only finish this same pending reshare.
-//  3. Handover (collectHandovers; handOver). The pool proposes a signing limit at the start of a coming epoch. Each
-//     former member raises the limit if it may have signed higher, saves the limit, and signs a handover. A member hands
-//     over to only one pending reshare of each generation.
+//  2. With receipts from at least a threshold of the new members, the guardian signs the sharing (pool: approve). The
+//     result is a pending reshare, which the pool saves. Up to here an attempt can be abandoned. From here on, a later
+//     command can only finish this same pending reshare.
+//  3. Handover (pool: collectHandovers; operator: handOver). The pool proposes a signing limit at the start of a coming
+//     epoch. Each former member raises the limit if it may have signed higher, saves the limit, and signs a handover. A
+//     member hands over to only one pending reshare of each generation.
 //  4. With a threshold of handovers, the pool and the guardian sign the certificate, and the pool saves it. The
 //     certificate's low watermark is the highest of those signing limits. Any threshold of former members includes an
 //     honest one that handed over, so the old committee can sign nothing over that watermark.
-//  5. Commit (commit; commit). The new members save the certificate, and sign from its low watermark on. The former
-//     members save it too, and erase their old shares once that epoch has begun (keymanager.ChainFollower). A member
-//     that misses this step gets the certificate from its peers.
+//  5. Commit (pool: commit; operator: commit). The new members save the certificate, and sign from its low watermark
+//     on. The former members save it too, and erase their old shares once that epoch has begun
+//     (keymanager.ChainFollower). A member that misses this step gets the certificate from its peers.
 //
 // If the pool stops between steps 3 and 5, the validator may miss duties from the signing limit on, until the command is
 // run again. It is never slashed for that.

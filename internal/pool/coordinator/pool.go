@@ -228,34 +228,34 @@ type chainState struct {
 	justified duty.Epoch
 }
 
-func (m chainState) epoch() duty.Epoch { return m.EpochOf(m.slot) }
+func (state chainState) epoch() duty.Epoch { return state.EpochOf(state.slot) }
 
-func (p *Pool) now(ctx context.Context) (m chainState, err error) {
+func (p *Pool) now(ctx context.Context) (state chainState, err error) {
 	if p.Beacon == nil {
-		return m, errors.New("this needs a beacon node: name one with --beacon")
+		return state, errors.New("this needs a beacon node: name one with --beacon")
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
 	defer cancel()
-	if m.Chain, err = p.Beacon.Chain(ctx); err != nil {
-		return m, fmt.Errorf("the beacon node: %w", err)
+	if state.Chain, err = p.Beacon.Chain(ctx); err != nil {
+		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	if want := p.definition.Network.GenesisValidatorsRoot; m.GenesisValidatorsRoot != want {
-		return m, fmt.Errorf("the beacon node is on network %v, and the pool on %v", m.GenesisValidatorsRoot, want)
+	if want := p.definition.Network.GenesisValidatorsRoot; state.GenesisValidatorsRoot != want {
+		return state, fmt.Errorf("the beacon node is on network %v, and the pool on %v", state.GenesisValidatorsRoot, want)
 	}
 	slots, err := p.Beacon.CurrentSlot(ctx)
 	if err != nil {
-		return m, fmt.Errorf("the beacon node: %w", err)
+		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	m.slot = slots.Latest
-	byClock, started := m.SlotAt(time.Now())
-	if m.begun = started || m.slot > 0; !m.begun {
-		return m, nil
+	state.slot = slots.Latest
+	byClock, started := state.SlotAt(time.Now())
+	if state.begun = started || state.slot > 0; !state.begun {
+		return state, nil
 	}
-	if byClock > m.slot+1 || m.slot > byClock+1 {
-		return m, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks", m.slot, byClock)
+	if byClock > state.slot+1 || state.slot > byClock+1 {
+		return state, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks", state.slot, byClock)
 	}
-	if m.justified, err = p.Beacon.Justified(ctx); err != nil {
-		return m, fmt.Errorf("the beacon node: %w", err)
+	if state.justified, err = p.Beacon.Justified(ctx); err != nil {
+		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	return m, nil
+	return state, nil
 }

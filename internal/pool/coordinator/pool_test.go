@@ -188,7 +188,7 @@ func TestImport(t *testing.T) {
 	doppelganger := func(member id) sharedb.DoppelgangerCheck {
 		return w.nodes[member].stored().Validators[key].Doppelganger
 	}
-	setWatch := func(member id, to sharedb.DoppelgangerCheck) {
+	setDoppelganger := func(member id, to sharedb.DoppelgangerCheck) {
 		w.ok(w.nodes[member].current().ShareDB.Update(func(c *sharedb.Contents) bool {
 			c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = to })
 			return true
@@ -205,7 +205,7 @@ func TestImport(t *testing.T) {
 	}
 	w.verifyClusterFile()
 
-	setWatch(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 11})
+	setDoppelganger(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 11})
 	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
 	if got := doppelganger(1); got != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
 		t.Fatalf("imported again, the doppelganger check is %+v", got)
@@ -213,13 +213,13 @@ func TestImport(t *testing.T) {
 
 	// A member was down during its doppelganger check. One other member's word does not end the check, and that of f+1 does.
 	w.epoch.Store(15)
-	setWatch(2, sharedb.DoppelgangerCheck{})
+	setDoppelganger(2, sharedb.DoppelgangerCheck{})
 	w.nodes[1].kill()
 	w.nodes[1].start()
 	if time.Sleep(200 * time.Millisecond); doppelganger(1).State == sharedb.DoppelgangerCleared {
 		t.Fatal("one member cleared it")
 	}
-	setWatch(3, sharedb.DoppelgangerCheck{})
+	setDoppelganger(3, sharedb.DoppelgangerCheck{})
 	w.eventually("it is clear", func() bool { return doppelganger(1).State == sharedb.DoppelgangerCleared })
 }
 
