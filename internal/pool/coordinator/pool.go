@@ -1,5 +1,3 @@
-// Package coordinator is the staker's side: it seats validators on committees, and leads the operators through the
-// ceremonies that make, move and end them. It keeps one folder, and any command on it can be stopped and run again.
 package coordinator
 
 import (
@@ -25,14 +23,14 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// What a pool's folder holds. Only the key is secret.
+// The contents of a pool's folder. Only KeyFile is secret.
 const (
-	DefinitionFile = "charter.json"
+	DefinitionFile = "definition.json"
 	ClusterFile    = "cluster.json"
 	KeyFile        = "pool.vault"
-	RegistryFile   = "book.json"
-	DepositsDir    = "deposits" // N/deposit_data.json, for each lot
-	EvidenceDir    = "evidence" // what cheats have signed
+	RegistryFile   = "registry.json"
+	DepositsDir    = "deposits" // holds N/deposit_data.json for each deposit batch
+	EvidenceDir    = "evidence" // holds what Byzantine operators have signed
 
 	keyKind, guardianKind = "pool", "guardian"
 )
@@ -48,17 +46,17 @@ type Beacon interface {
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 }
 
-// Pool is an open folder. It serves one caller at a time.
+// Pool is a pool's folder, unlocked. It is not safe for concurrent use.
 type Pool struct {
-	Beacon  Beacon // for all but plans, new keys and the status
+	Beacon  Beacon // needed for imports, resharings and exits
 	Timeout time.Duration
-	// Progress is told of each step of a ceremony, and how many validators were dealt with before it.
+	// Progress is called as each stage of a command begins, with how many validators earlier batches have finished.
 	Progress func(step string, done, total int)
-	// Without lists members that a resharing may leave with no share, even if their committee then has none to spare.
+	// Without lists members that a resharing may leave with no share, even if their committee then has no share to spare.
 	Without []cluster.OperatorID
-	// FirstTime is the staker's word that no copy of this pool has begun to import the keys that it imports.
+	// FirstTime is the staker's word that no copy of this pool has ever begun to import the keys that are given to Import.
 	FirstTime bool
-	// Dial is the seam to the operators.
+	// Dial connects to an operator. Tests replace it.
 	Dial func(context.Context, manifest.OperatorRecord) (*keyapi.Conn, error)
 
 	dir        string
@@ -69,16 +67,35 @@ type Pool struct {
 	registry   *registry
 }
 
-// Founding is what a new pool needs.
-type Founding struct {
+// InitOptions is what a new pool needs.
+type InitOptions struct {
 	Definition                 manifest.PoolDefinition // with no keys yet
 	GuardianFile               string                  // best on another disk
 	Password, GuardianPassword vault.Password
 	Cost                       vault.Cost
 }
 
-// Init makes a pool's two keys and its charter. After an interruption it goes on with the keys that are there.
-func Init(dir string, f Founding) (manifest.PoolDefinition, error) {
+// CheckOldNames fails if a folder has a pool's file only under the name that older builds gave it.
+// Such a folder would otherwise look like no pool, or like a pool with no validators.
+func CheckOldNames(dir string) error {
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	}
+	for _, name := range []struct{ old, current string }{{"charter.json", DefinitionFile}, {"book.json", RegistryFile}} {
+		if exists(name.old) && !exists(name.current) {
+			return fmt.Errorf("%s is from an older build, and this build needs %s in a newer format; nothing was changed: "+
+				"run the build that wrote it, or make a new pool in another folder", filepath.Join(dir, name.old), name.current)
+		}
+	}
+	return nil
+}
+
+// Init makes the pool key, the guardian key and the pool definition. After an interruption, Init keeps the keys that it had written.
+func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
+	if err := CheckOldNames(dir); err != nil {
+		return manifest.PoolDefinition{}, err
+	}
 	lock, err := disk.Lock(dir)
 	if err != nil {
 		return manifest.PoolDefinition{}, err
@@ -89,16 +106,16 @@ func Init(dir string, f Founding) (manifest.PoolDefinition, error) {
 	}
 	_, key, _ := ed25519.GenerateKey(nil)
 	_, guardian, _ := ed25519.GenerateKey(nil)
-	if _, err := f.Definition.Sign(key, guardian); err != nil {
-		return manifest.PoolDefinition{}, err // before anything is written
+	if _, err := options.Definition.Sign(key, guardian); err != nil {
+		return manifest.PoolDefinition{}, err // a bad definition is refused before anything is written
 	}
-	if guardian, err = keepKey(f.GuardianFile, guardianKind, f.GuardianPassword, f.Cost, guardian); err != nil {
+	if guardian, err = keepKey(options.GuardianFile, guardianKind, options.GuardianPassword, options.Cost, guardian); err != nil {
 		return manifest.PoolDefinition{}, err
 	}
-	if key, err = keepKey(filepath.Join(dir, KeyFile), keyKind, f.Password, f.Cost, key); err != nil {
+	if key, err = keepKey(filepath.Join(dir, KeyFile), keyKind, options.Password, options.Cost, key); err != nil {
 		return manifest.PoolDefinition{}, err
 	}
-	definition, err := f.Definition.Sign(key, guardian)
+	definition, err := options.Definition.Sign(key, guardian)
 	if _, statErr := os.Stat(filepath.Join(dir, RegistryFile)); err == nil && statErr == nil {
 		return definition, fmt.Errorf("%s has a %s but no %s: restore that from a backup, or from any operator's pools folder", dir, RegistryFile, DefinitionFile)
 	}
@@ -116,7 +133,7 @@ type signingKey struct {
 	Unknown codec.Unknown
 }
 
-// keepKey stores a new key, or returns the one that the file holds.
+// keepKey stores a new key. If the file exists, keepKey returns the key in that file instead.
 func keepKey(path, kind string, password vault.Password, cost vault.Cost, key ed25519.PrivateKey) (ed25519.PrivateKey, error) {
 	folder, err := disk.OS(filepath.Dir(path))
 	if err == nil {
@@ -149,6 +166,9 @@ func loadKey(path, kind string, password vault.Password) (ed25519.PrivateKey, er
 
 // Open unlocks a pool, and holds its folder until Close.
 func Open(dir string, password vault.Password) (_ *Pool, err error) {
+	if err := CheckOldNames(dir); err != nil {
+		return nil, err
+	}
 	p := &Pool{dir: dir, Timeout: DefaultTimeout, Progress: func(string, int, int) {}}
 	p.Dial = p.dial
 	if p.definition, err = manifest.LoadPoolDefinition(p.path(DefinitionFile)); errors.Is(err, fs.ErrNotExist) {
@@ -171,13 +191,13 @@ func Open(dir string, password vault.Password) (_ *Pool, err error) {
 	return p, nil
 }
 
-// Close lets go of the folder.
+// Close unlocks the folder for other processes.
 func (p *Pool) Close() error { return p.lock.Close() }
 
 // Definition returns what the pool hands to its operators.
 func (p *Pool) Definition() manifest.PoolDefinition { return p.definition }
 
-// UnlockGuardian brings in the second key, without which no operator lets a share move.
+// UnlockGuardian loads the guardian key. Operators refuse a resharing without that key's signature.
 func (p *Pool) UnlockGuardian(path string, password vault.Password) error {
 	guardian, err := loadKey(path, guardianKind, password)
 	if err != nil {
@@ -200,42 +220,42 @@ func (p *Pool) dial(ctx context.Context, record manifest.OperatorRecord) (*keyap
 	return keyapi.Over(conn)
 }
 
-// moment is where the chain stands.
-type moment struct {
+// chainState is the chain's present slot and justified epoch, as the beacon node reports them.
+type chainState struct {
 	*duty.Chain
 	begun     bool
 	slot      duty.Slot
 	justified duty.Epoch
 }
 
-func (m moment) epoch() duty.Epoch { return m.EpochOf(m.slot) }
+func (state chainState) epoch() duty.Epoch { return state.EpochOf(state.slot) }
 
-func (p *Pool) now(ctx context.Context) (m moment, err error) {
+func (p *Pool) now(ctx context.Context) (state chainState, err error) {
 	if p.Beacon == nil {
-		return m, errors.New("this needs a beacon node: name one with --beacon")
+		return state, errors.New("this needs a beacon node: name one with --beacon")
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
 	defer cancel()
-	if m.Chain, err = p.Beacon.Chain(ctx); err != nil {
-		return m, fmt.Errorf("the beacon node: %w", err)
+	if state.Chain, err = p.Beacon.Chain(ctx); err != nil {
+		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	if want := p.definition.Network.GenesisValidatorsRoot; m.GenesisValidatorsRoot != want {
-		return m, fmt.Errorf("the beacon node is on network %v, and the pool on %v", m.GenesisValidatorsRoot, want)
+	if want := p.definition.Network.GenesisValidatorsRoot; state.GenesisValidatorsRoot != want {
+		return state, fmt.Errorf("the beacon node is on network %v, and the pool on %v", state.GenesisValidatorsRoot, want)
 	}
 	slots, err := p.Beacon.CurrentSlot(ctx)
 	if err != nil {
-		return m, fmt.Errorf("the beacon node: %w", err)
+		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	m.slot = slots.Latest
-	byClock, started := m.SlotAt(time.Now())
-	if m.begun = started || m.slot > 0; !m.begun {
-		return m, nil
+	state.slot = slots.Latest
+	byClock, started := state.SlotAt(time.Now())
+	if state.begun = started || state.slot > 0; !state.begun {
+		return state, nil
 	}
-	if byClock > m.slot+1 || m.slot > byClock+1 {
-		return m, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks", m.slot, byClock)
+	if byClock > state.slot+1 || state.slot > byClock+1 {
+		return state, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks", state.slot, byClock)
 	}
-	if m.justified, err = p.Beacon.Justified(ctx); err != nil {
-		return m, fmt.Errorf("the beacon node: %w", err)
+	if state.justified, err = p.Beacon.Justified(ctx); err != nil {
+		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	return m, nil
+	return state, nil
 }

@@ -20,8 +20,8 @@ import (
 
 var histories = flag.Int("histories", 4, "how many random histories to run")
 
-// history is a run of random commands, cut connections and restored folders. One operator may lie, and one more be
-// down. The seed chooses the steps but not the committees, so a failure prints what happened.
+// history is a run of random commands, cut connections and restored folders. One operator may be Byzantine, and one more
+// be down. The seed chooses the steps but not the committees, so a failure prints what happened.
 type history struct {
 	*world
 	rng     *rand.Rand
@@ -82,7 +82,7 @@ func (h *history) heal() {
 func (h *history) command() {
 	defer h.hooks(nil, nil)
 	if h.rng.IntN(2) == 0 {
-		step := []string{"store", "release", "commit", "commit"}[h.rng.IntN(4)]
+		step := []string{"store", "handover", "commit", "commit"}[h.rng.IntN(4)]
 		whom := slices.DeleteFunc(h.everyone(), func(id) bool { return h.rng.IntN(4) == 0 })
 		h.Log("cut", step, whom)
 		h.cut(step, whom...)
@@ -101,7 +101,7 @@ func (h *history) command() {
 			h.owe(h.keys[0].Secret.PublicKey())
 		}
 	case "plan":
-		if committees, full := h.pool.Seat([]int{4}); full == nil {
+		if committees, full := h.pool.ChooseCommittees([]int{4}); full == nil {
 			err = h.pool.Plan(committees, coordinator.ValidatorOptions{})
 		}
 	case "create":
@@ -110,7 +110,7 @@ func (h *history) command() {
 		_, err = h.pool.Discard(ctx)
 	case "refresh":
 		h.epoch.Add(4)
-		h.clearWatches()
+		h.clearDoppelgangerChecks()
 		o, err = h.pool.Refresh(ctx, nil)
 	case "replace":
 		h.epoch.Add(4)
@@ -150,17 +150,17 @@ func (h *history) send(o *coordinator.Outcome) {
 }
 
 func (h *history) checkOneCommittee() {
-	type term struct {
+	type generationOfKey struct {
 		key        tbls.PublicKey
 		generation uint32
 	}
-	able := map[term]*manifest.Certificate{}
+	able := map[generationOfKey]*manifest.Certificate{}
 	for _, c := range h.shown {
 		holders := h.signers(c)
 		if c.Members.Place(1) >= 0 && !slices.Contains(holders, 1) {
-			holders = append(holders, 1) // a liar keeps its share
+			holders = append(holders, 1) // a Byzantine operator keeps its share
 		}
-		if of := (term{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
+		if of := (generationOfKey{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
 			if able[of] != nil {
 				h.Fatalf("TWO COMMITTEES: %.3x/%d: %v and %v", c.PublicKey[:], c.Generation, able[of].Members.IDs(), holders)
 			}
@@ -173,7 +173,7 @@ func (h *history) checkOneCommittee() {
 func (h *history) checkNothingLost() {
 	h.heal()
 	h.epoch.Add(4)
-	h.clearWatches()
+	h.clearDoppelgangerChecks()
 	must(h.pool.Refresh(h.Context(), nil)) // finishes a handover that was cut
 	for key := range h.owed {
 		if exits, o, err := h.pool.SignExits(h.Context(), []tbls.PublicKey{key}); len(exits) == 0 {

@@ -122,8 +122,8 @@ func (r *roster) search(members []int, size int, candidates []int, steps *int) [
 	return nil
 }
 
-// couldSeat finds by counting, and explains, most requests that cannot be met.
-func (r *roster) couldSeat(sizes []int) error {
+// checkFeasible detects most requests that cannot be met, by counting alone, and says why.
+func (r *roster) checkFeasible(sizes []int) error {
 	for _, size := range slices.Compact(slices.Sorted(slices.Values(sizes))) {
 		if err := cluster.CheckSize(size); err != nil {
 			return fmt.Errorf("a committee asked for: %w", err)
@@ -144,9 +144,9 @@ func (r *roster) haveSeats(sizes []int) error {
 	for _, size := range sizes {
 		needed, mostForALabel = needed+size, mostForALabel+cluster.Tolerated(size)
 	}
-	room := func(o int) int { return min(r.ops[o].room(), len(sizes)) }
+	usableSeats := func(o int) int { return min(r.ops[o].freeSeats(), len(sizes)) }
 	for o := range r.ops {
-		free += room(o)
+		free += usableSeats(o)
 	}
 	if free < needed {
 		return fmt.Errorf("%d seats are needed, and the %d operators with room can take only %d: add operators or capacity", needed, len(r.ops), free)
@@ -155,7 +155,7 @@ func (r *roster) haveSeats(sizes []int) error {
 		offered := map[string]int{}
 		for o := range r.ops {
 			if value, ok := r.value(o, key); ok {
-				offered[value] += room(o)
+				offered[value] += usableSeats(o)
 			}
 		}
 		usable, plenty := free, []string{}
