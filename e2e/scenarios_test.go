@@ -96,6 +96,10 @@ func says(operator uint32, text string) func(*run, record.Report) {
 // floods have a test of their own, since each takes all the processor that it can get.
 var floods = []string{faults + "none.yaml", faults + "lie-flood.yaml", faults + "lie-garbage.yaml"}
 
+// mostOperatorsTwice is the size up to which a scenario runs once in each dialect. To run the larger ones twice
+// would take `make test` past ten minutes on two cores, so each of those has nodes of both dialects in its one run.
+const mostOperatorsTwice = 7
+
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob(faults + "*.yaml")
@@ -119,10 +123,14 @@ func TestScenarios(t *testing.T) {
 		if slices.Contains(afterDKG, name) {
 			keys = "dkg"
 		}
-		t.Run(name, playScenario(path, beyondTheAudit[name], "--keys", keys))
-		if dependsOnTheDialect(s) {
-			t.Run(name+"-zero", playScenario(path, beyondTheAudit[name], "--dialects", scenario.DialectZero))
+		flags := []string{"--keys", keys}
+		switch {
+		case dependsOnTheDialect(s) && s.Operators <= mostOperatorsTwice:
+			t.Run(name+"-zero", playScenario(path, beyondTheAudit[name], "--dialects", "zero"))
+		case dependsOnTheDialect(s):
+			flags = append(flags, "--dialects", "distance,zero")
 		}
+		t.Run(name, playScenario(path, beyondTheAudit[name], flags...))
 	}
 }
 

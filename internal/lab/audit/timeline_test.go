@@ -12,8 +12,9 @@ func fault(operator uint32, do scenario.Action, fromMS, toMS int64) scenario.Fau
 	return scenario.Fault{Operator: operator, Do: do, FromMS: fromMS, ToMS: toMS}
 }
 
-func skewed(operator uint32, offsetMS, fromMS, toMS int64) scenario.Fault {
-	f := fault(operator, scenario.Clock, fromMS, toMS)
+// skewed returns a clock event of operator 1.
+func skewed(offsetMS, fromMS, toMS int64) scenario.Fault {
+	f := fault(1, scenario.Clock, fromMS, toMS)
 	f.OffsetMS = offsetMS
 	return f
 }
@@ -47,7 +48,7 @@ func TestFaultyAndRecovering(t *testing.T) {
 		{"healthy events", 4, scenario.Faults{fault(1, scenario.LateBlock, at(0, 0), at(9, 0)), fault(1, scenario.Pin, at(0, 0), at(9, 0))}, 0, "............"},
 		{"kill", 4, scenario.Faults{kill(1)}, 12, ".FFr........"},
 		{"pause", 4, scenario.Faults{fault(1, scenario.Pause, at(1, 0), at(1, 500))}, 12, ".FFr........"},
-		{"clock", 4, scenario.Faults{skewed(1, 500, at(1, 0), at(2, 0))}, 12, ".FFr........"},
+		{"clock", 4, scenario.Faults{skewed(500, at(1, 0), at(2, 0))}, 12, ".FFr........"},
 		{"one second on is the next slot", 4, scenario.Faults{fault(1, scenario.Kill, at(2, 0), at(3, -1000))}, 12, "..FFr......."},
 		{"and the next epoch", 4, scenario.Faults{fault(1, scenario.Kill, at(3, 0), at(4, -1000))}, 0, "...FFr......"},
 		{"or not quite", 4, scenario.Faults{fault(1, scenario.Kill, at(3, 0), at(4, -1001))}, 0, "...FF......."},
@@ -79,7 +80,7 @@ func TestShortAbsencesAndHealthyClocks(t *testing.T) {
 	}
 	blip := func(slot int) scenario.Fault { return kill(1, slot, scenario.DiskIntact) }
 	backAt := func(ms int64) scenario.Fault { return fault(1, scenario.Pause, at(5, 0), ms) }
-	always := func(offsetMS int64) scenario.Fault { return skewed(1, offsetMS, at(0, 0), at(16, 0)) }
+	always := func(offsetMS int64) scenario.Fault { return skewed(offsetMS, at(0, 0), at(16, 0)) }
 	dead := fault(2, scenario.Kill, at(0, 0), at(16, 0))
 	for _, c := range []struct {
 		name   string
@@ -106,9 +107,9 @@ func TestShortAbsencesAndHealthyClocks(t *testing.T) {
 		{"in the last slot by a clock that is ahead", scenario.Faults{backAt(at(7, -1300)), always(300)}, ".....FFFr......."},
 		{"a clock that is behind gains nothing", scenario.Faults{backAt(at(7, -1000)), always(-300)}, ".....FFFr......."},
 		{"a healthy clock", scenario.Faults{always(-499)}, "................"},
-		{"a clock off by under a slot", scenario.Faults{skewed(1, slotMS-1, at(3, 0), at(3, 1))}, "...FF..........."},
-		{"a clock off by a slot", scenario.Faults{skewed(1, -slotMS, at(3, 0), at(3, 1))}, "...FFr.........."},
-		{"offsets that add up to a slot", scenario.Faults{skewed(1, slotMS/2, at(3, 0), at(3, 1)), skewed(1, -slotMS/2, at(3, 1), at(3, 2))}, "...FFr.........."},
+		{"a clock off by under a slot", scenario.Faults{skewed(slotMS-1, at(3, 0), at(3, 1))}, "...FF..........."},
+		{"a clock off by a slot", scenario.Faults{skewed(-slotMS, at(3, 0), at(3, 1))}, "...FFr.........."},
+		{"offsets that add up to a slot", scenario.Faults{skewed(slotMS/2, at(3, 0), at(3, 1)), skewed(-slotMS/2, at(3, 1), at(3, 2))}, "...FFr.........."},
 	} {
 		cluster, slots := clock(16), finalisingSlots(16)
 		cluster.SlotsPerEpoch = 8

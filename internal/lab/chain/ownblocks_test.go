@@ -61,7 +61,10 @@ func TestOthersBlocksComeWhereWeOweNone(t *testing.T) {
 
 func TestOnlyAValidBlockOfOursIsAnnounced(t *testing.T) {
 	b := newTestbed(t, longSlots+", own_blocks: true, build_ms: 200, blobs: 1").startNow(t)
-	events := ok(http.Get(b.BeaconURL(3) + "/eth/v1/events?topics=head"))
+	events, err := http.Get(b.BeaconURL(3) + "/eth/v1/events?topics=head")
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer func() { _ = events.Body.Close() }()
 	proposal, asked := b.world.Owed(b.world.first)[0], time.Now()
 	valid := b.perform(t, 1, proposal)
@@ -76,7 +79,8 @@ func TestOnlyAValidBlockOfOursIsAnnounced(t *testing.T) {
 		}
 	}
 	lines, root := bufio.NewScanner(events.Body), valid.Value.Message().Root()
-	if !lines.Scan() || !lines.Scan() || !strings.Contains(lines.Text(), root.String()) {
+	lines.Scan() // the event's name
+	if !lines.Scan() || !strings.Contains(lines.Text(), root.String()) {
 		t.Errorf("announced %s, want %v", lines.Text(), root)
 	}
 	ok(b.Finish(t.Context()))
