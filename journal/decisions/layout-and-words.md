@@ -11,7 +11,7 @@ The cause was an aim of 10,000 lines, which bought short words and dense comment
 **Formats came first.** With gob, a renamed field silently lost its stored value. So [the formats](formats.md) got numbered fields before anything was renamed.
 
 **How to rename.** Replacing text was not tried on identifiers: `Floor`, `Record` and `seat` each needed two or three different new names, by type.
-We renamed with a throw-away program on Go's type checker, from a table of some 190 rules. It checked that every identifier still meant the same declaration afterwards, since a new name can shadow another and still compile.
+We renamed with a throw-away program on Go's type checker, from a table of 228 rules. It checked that every identifier still meant the same declaration afterwards, since a new name can shadow another and still compile.
 None did. Comments and messages were rewritten by hand, since most of the riddles were in the sentences, not in the words.
 
 **What existed twice.**
