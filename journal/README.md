@@ -73,3 +73,4 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | **Readers** | |
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
+| [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |

@@ -42,8 +42,8 @@ The *lab* is all of these tools. *Full size* is 40,000 validators on 600 operato
 We built a [slashing store](decisions/slashing-store.md), [links](decisions/links.md), a [beacon client](decisions/beacon-client.md), [rounds that fit a deadline](decisions/rounds.md) and [the fence](decisions/fence.md),
 and a devnet whose [faults fall on time](decisions/punctual-faults.md). That *baseline*, commit `41c97d5`, took about 1.8 s, and 28 ms of CPU for a calm duty.
 
-**2. Clocks were the weak spot.** [The simulation](evidence/simulation.md) and [independent reviews](evidence/review.md) got test validators slashed, the reviews in six ways. Each way needed wrong clocks and lost disks together, and no Byzantine member.
-The main cure was one rule: sign only in a slot that the beacon node has reached. [Real power cuts](evidence/power-cuts.md) then showed that a partial is on disk before it leaves.
+**2. Clocks were the weak spot.** [The simulation](evidence/simulation.md) and [independent reviews](evidence/review.md) got test validators slashed. The reviews found six ways to do it. Each way needed wrong clocks and lost disks together, and no Byzantine member.
+The main cure was one rule: sign only in a slot that the beacon node has reached. [Real power cuts](evidence/power-cuts.md) then showed that the raised low watermark is on disk before a partial leaves.
 
 **3. Speed.** We [measured five designs against their rivals](evidence/comparing-designs.md): [a first round with no leader](decisions/first-round.md), [unsigned votes](decisions/votes.md), [f + 1 collectors](decisions/collectors.md),
 [partials checked against each other](decisions/checking-partials.md), and our own store. With [two settings of the process](decisions/cost-of-a-message.md), storm came to 752 ms and a calm duty to 6.8 ms.
@@ -52,7 +52,7 @@ Clusters and whale still missed their targets, until [signing from a table](deci
 
 **4. Keys that were never whole.** So far the lab had dealt the keys. Now came [the vault](decisions/vault.md), [placement](decisions/placement.md), [the DKG](decisions/dkg.md), [who may ask for what](decisions/authority.md),
 [the handover](decisions/handover.md) of a running validator, and [the export of a history](decisions/exporting-history.md).
-[Four reviews](evidence/key-review.md) found some fifty faults, most of the later ones in a pool that is restored from a backup. [Kills and power cuts during DKGs](evidence/key-faults.md) found two more.
+[Four reviews](evidence/key-review.md) found some fifty bugs, most of the later ones in a pool that is restored from a backup. [Kills and power cuts during DKGs](evidence/key-faults.md) found two more.
 
 **5. A real validator.** The engine learnt [every other duty](decisions/duties.md), the lab learnt [to judge those](decisions/judging-every-duty.md), and operators got [spare beacon nodes](decisions/failover.md).
 They then ran on [a chain of Prysm and geth](evidence/interop.md). For the people who run it we added [the reason for each miss](decisions/outcomes.md), [two web pages](decisions/pages.md) and [one table of settings](decisions/settings.md).
@@ -61,5 +61,5 @@ They then ran on [a chain of Prysm and geth](evidence/interop.md). For the peopl
 At commit `21a2ca4`, [an independent check](evidence/last-check.md) found no broken promise. [The benchmark](evidence/last-benchmark.md) gave storm 699 to 733 ms, and calm missed its p99 of 400 ms.
 One price shows in entry after entry: when many members of a committee stall or restart together, the fence costs them the rest of the epoch.
 
-**7. A house that a stranger can read.** What is stored or signed got [explicit formats](decisions/formats.md), with numbered CBOR fields in place of gob and signed JSON.
+**7. Making the code readable.** What is stored or signed got [explicit formats](decisions/formats.md), with numbered CBOR fields in place of gob and signed JSON.
 The packages moved into six folders, and private words gave way to [the field's own](decisions/layout-and-words.md).

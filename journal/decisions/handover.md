@@ -54,7 +54,7 @@ So the pool asks for the handover's epoch less two while the chain finalises, an
 - **A share is erased** in the next generation's first epoch, at the first pause between duties, once our clock and every beacon node's are in that epoch. Erasing rewrites the vault.
   It does not reach backups, freed disk blocks, or memory that Go has not yet reused.
 - **A malformed seat stops no other validator.** That seat's validator is left out, in all of its generations, with an error in the log.
-- **Each pool's members judge our clock apart.** We first counted all seats together, and a review showed that one pool could then seat us with members of its own making,
+- **Our clock is compared with each pool's members separately.** We first counted all seats together, and a review showed that one pool could then seat us with members of its own making,
   outvote our clock, and stop us for every pool. Signing now stops if one pool's members are against our clock and no pool's agree with it. A fence that a wrong clock put up comes down if any one pool's members agree with our clock. (We first asked for all pools, and one dead committee then kept the fence up: P6 in [review.md](../evidence/review.md).)
 - **A validator's index is stored** once a beacon node names it, unless another of our validators has that index. At first it was stored for good, so a node that lied about one cost duties, with no command to forget it.
   Since `4846cf0` the operator looks an index up again when a list of duties gives it to another key (P5 and P8 in [review.md](../evidence/review.md)).
@@ -67,7 +67,7 @@ So a key that is imported before its activation misses its first two epochs. A k
 
 ## What was run
 
-The simulation plays the pool and the operators' key managers over real share databases, in two of four seeds from 2,000,000,000. The new committee is the same members, one new, mostly new, or another size.
+The simulation plays the pool and the operators' key managers over real share databases, in half of the seeds from 2,000,000,000 on. The new committee is the same members, one new, mostly new, or another size.
 A third of the pools ask for no signing limit at all, Byzantine members state a limit of zero and go on signing, certificates come up to four epochs late, and lost disks may bring back the first vault.
 The check *overlap* fails if the old shares signed anything over the new low watermark, or could have with the Byzantine members' shares. The exception is a threshold of shares that old vaults had freed from their limits.
 

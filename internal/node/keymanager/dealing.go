@@ -216,7 +216,7 @@ func (m *Manager) exchangeDeals(from cluster.OperatorID, msg *message) {
 	}
 	for _, deal := range msg.Deals {
 		if p := m.participants[deal.Session]; p != nil && p.arrived[from] == nil && p.Dealers().Has(from) {
-			deal.Keys = slices.Clone(atMost(deal.Keys, len(p.Members)+2)) // bounds the memory, and a list that was too long still is
+			deal.Keys = slices.Clone(atMost(deal.Keys, len(p.Members)+2)) // bounds the memory; one key too many is kept, so an overlong deal still fails its check
 			deal.Share = slices.Clone(atMost(deal.Share, tbls.SecretKeySize+1))
 			p.arrived[from] = &deal
 		}

@@ -5,7 +5,7 @@
 // pool/coordinator leads each DKG and resharing, and its package comment explains them step by step. The operator's half
 // of each step is here:
 //
-//   - connection.go: a pool's connection, and the steps Greet and Meet.
+//   - connection.go: a pool's connection, and the steps Greet, Meet and ListPeerStats.
 //   - dealing.go: Open, Exchange, Justify and OpenJustification, in which the members get their deals.
 //   - store.go: Store, which saves the new share as a pending share, and Discard.
 //   - handover.go: Handover, in which a former member accepts a signing limit.

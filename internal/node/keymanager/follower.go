@@ -57,8 +57,8 @@ func (f *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 	}
 }
 
-// untilAttestationsDue returns the time until the next attestations are due. A poll waits until then, because saving a
-// large share database could delay those attestations.
+// untilAttestationsDue returns the time until the next deadline for attestations. A poll waits until then, because saving
+// a large share database any sooner could delay those attestations.
 func (f *ChainFollower) untilAttestationsDue() time.Duration {
 	now := f.Now()
 	slot, _ := f.Chain.SlotAt(now)

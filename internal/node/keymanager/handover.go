@@ -19,7 +19,7 @@ func (pc *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (sh
 }
 
 // handOver serves the Handover step, in which we are a former member. For each pending reshare, we promise that our old
-// share signs nothing over a signing limit. The limit is enforced and saved before the promise is signed. We hand each
+// share signs only under a signing limit. The limit is enforced and saved before the promise is signed. We hand each
 // generation over to only one pending reshare, so two new committees cannot both get a threshold of handovers.
 func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
 	signedHandovers, refusals := inParallel(pc.Manager, requests, func(h keyapi.HandoverRequest) (manifest.Handover, error) {

@@ -32,8 +32,8 @@
 // # A resharing
 //
 // [Pool.Replace], [Pool.Resize] and [Pool.Refresh] choose the next generation's members, and call Pool.reshare. The
-// validator's key stays the same. The danger is that the old and the new committee sign conflicting messages. So the two
-// agree on a watermark: the old shares sign only under it, and the new shares only over it.
+// validator's key stays the same. The danger is that the old and the new committee sign conflicting messages. So the
+// former members fix a watermark: the old shares sign only under it, and the new shares only over it.
 //
 //  1. The session runs as in a DKG, among the former and the new members, and the guardian signs the greeting. The
 //     dealers are the former members, and each deals its present share in place of a random secret. Each new member
@@ -45,8 +45,9 @@
 //     epoch. Each former member raises the limit if it may have signed higher, saves the limit, and signs a handover. A
 //     member hands over to only one pending reshare of each generation.
 //  4. With a threshold of handovers, the pool and the guardian sign the certificate, and the pool saves it. The
-//     certificate's low watermark is the highest of those signing limits. Any threshold of former members includes an
-//     honest one that handed over, so the old committee can sign nothing over that watermark.
+//     pool takes the earliest limits, and none that is over mostDelay epochs later than it proposed. The certificate's
+//     low watermark is the highest of those taken. Any threshold of former members includes an honest one that handed
+//     over, so the old committee can sign only under that watermark.
 //  5. Commit (pool: commit; operator: commit). The new members save the certificate, and sign from its low watermark
 //     on. The former members save it too, and erase their old shares once that epoch has begun
 //     (keymanager.ChainFollower). A member that misses this step gets the certificate from its peers.

@@ -23,7 +23,7 @@ type Exit struct {
 // SignExits has the members sign an exit for each of these validators, or for all if keys is empty. The exits are valid
 // from the current epoch. SignExits does not send them.
 func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) (exits []Exit, _ *Outcome, _ error) {
-	p.catchUp(ctx)
+	p.updateRegistry(ctx)
 	entries, err := p.find(keys)
 	if err != nil {
 		return nil, nil, err

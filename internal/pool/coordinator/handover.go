@@ -17,10 +17,10 @@ import (
 // member could postpone the new committee's start for ever.
 const mostDelay = 2
 
-// limitToRequest returns the signing limit to propose to the former members, of which the busiest has so many
-// validators. The target is the first epoch that starts after they can all have answered. The source is the highest that
-// they will need before then. If the chain keeps finalising, it will have justified that source when the new members
-// begin.
+// limitToRequest returns the signing limit to propose to the former members. The busiest of them must hand over the
+// given number of validators. The target is the first epoch that starts after they can all have answered. The source is
+// the highest that they will need before then. If the chain keeps finalising, it will have justified that source when
+// the new members begin.
 func (conns *connections) limitToRequest(now chainState, validators int) duty.Watermark {
 	slots := duty.Slot(conns.timeFor(validators)/now.SlotLength) + 2
 	epoch := now.EpochOf(now.slot+slots) + 1

@@ -72,7 +72,7 @@ func (p *Pool) discardEarlierAttempts(ctx context.Context, keys []WholeKey) find
 	lists := conns.takeInventory()
 	conns.dropUncertified(keys, lists)
 	found := findings{summaries: map[tbls.PublicKey]ValidatorSummary{}, holders: map[tbls.PublicKey][]cluster.OperatorID{}}
-	for _, s := range conns.catchUp() {
+	for _, s := range conns.updateRegistry() {
 		found.summaries[s.PublicKey] = s
 	}
 	for _, l := range lists {

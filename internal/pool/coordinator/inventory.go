@@ -14,18 +14,18 @@ import (
 // mostListed is the most validators that we accept in one operator's list.
 const mostListed = 1 << 17
 
-// catchUp brings the registry up to date with what the operators hold. Commands begin with it, because a restored
+// updateRegistry brings the registry up to date with what the operators hold. Commands begin with it, because a restored
 // registry looks just like a current one. Acting on an old registry would forget running validators, or give an imported
 // key to a second committee. It returns a summary of each certified validator, in the registry's order.
-func (p *Pool) catchUp(ctx context.Context) []ValidatorSummary {
+func (p *Pool) updateRegistry(ctx context.Context) []ValidatorSummary {
 	conns := p.newConnections(ctx)
 	defer conns.closeAll()
-	return conns.catchUp()
+	return conns.updateRegistry()
 }
 
-// catchUp asks the operators twice. The inventory finds validators that the registry lacks. The survey then finds what
+// updateRegistry asks the operators twice. The inventory finds validators that the registry lacks. The survey then finds what
 // has become of each validator in the registry.
-func (conns *connections) catchUp() []ValidatorSummary {
+func (conns *connections) updateRegistry() []ValidatorSummary {
 	conns.Progress("asking the operators", 0, len(conns.registry.Validators))
 	conns.takeInventory()
 	seatedBefore := slices.Collect(maps.Keys(conns.seats()))

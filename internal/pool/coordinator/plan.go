@@ -113,7 +113,7 @@ func (p *Pool) committee(ids []cluster.OperatorID) (c manifest.Committee, _ erro
 // Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it
 // reaches. It also gives up each new key that was never in force and has lost too many shares to sign.
 func (p *Pool) Discard(ctx context.Context) (count int, err error) {
-	summaries := p.catchUp(ctx)
+	summaries := p.updateRegistry(ctx)
 	entries := p.entries(onlyPlanned)
 	conns := p.newConnections(ctx)
 	defer conns.closeAll()

@@ -19,7 +19,7 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 	if slices.Contains(with, old) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
 	}
-	p.catchUp(ctx)
+	p.updateRegistry(ctx)
 	p.retire(old)
 	operators, rng := p.candidates(), newRand()
 	for i, o := range operators {
@@ -48,7 +48,7 @@ func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...clus
 
 // Resize reshares these validators, or all if keys is empty, to committees of the given size.
 func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*Outcome, error) {
-	p.catchUp(ctx)
+	p.updateRegistry(ctx)
 	entries, err := p.find(keys)
 	if err = errors.Join(err, cluster.CheckSize(size)); err != nil {
 		return nil, err
@@ -66,7 +66,7 @@ func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*Ou
 // the new ones. Refresh skips a validator whose last resharing is yet to take effect and gave every member a share, so
 // the command can be run again.
 func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, error) {
-	p.catchUp(ctx)
+	p.updateRegistry(ctx)
 	entries, err := p.find(keys)
 	if err != nil {
 		return nil, err

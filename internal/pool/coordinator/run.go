@@ -149,11 +149,11 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 	step("confirming")
 	conns.commit(where(func(*job) bool { return true }))
 
-	for id, link := range conns.byOperator {
-		if link.err == nil {
+	for id, conn := range conns.byOperator {
+		if conn.err == nil {
 			delete(r.failures, id)
 		} else {
-			r.failures[id] = append(r.failures[id], link.err)
+			r.failures[id] = append(r.failures[id], conn.err)
 		}
 	}
 	if ctx.Err() != nil {
@@ -168,7 +168,7 @@ func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
 
 // Create runs the DKG for each planned validator. It also finishes any validator whose deposit is still missing.
 func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
-	p.catchUp(ctx)
+	p.updateRegistry(ctx)
 	var jobs []*job
 	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.PendingReshare == nil }) {
 		j := &job{entry: e}

@@ -101,8 +101,8 @@ func (conns *connections) whyAbort(s *sessionState, retry bool) error {
 		return fmt.Errorf("%s would get no share, and the committee would have none to spare; bring it back, replace it, or accept that with --without %[1]s", name)
 	}
 	// A handover cannot be taken back, so give up now unless a threshold of the former members is reachable.
-	present := filter(s.Previous.Members.IDs(), conns.reachable)
-	if len(present) < s.Previous.Members.Threshold() {
+	reachable := filter(s.Previous.Members.IDs(), conns.reachable)
+	if len(reachable) < s.Previous.Members.Threshold() {
 		return errors.New("too few of its present members answer")
 	}
 	return nil

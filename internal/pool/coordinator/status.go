@@ -38,7 +38,7 @@ type ValidatorSummary struct {
 
 // Summary asks every member and former member what it holds, and saves who has yet to confirm an erasure.
 func (p *Pool) Summary(ctx context.Context) (Summary, error) {
-	status := Summary{Validators: p.catchUp(ctx)}
+	status := Summary{Validators: p.updateRegistry(ctx)}
 	entries := p.entries(certified)
 	status.Planned = len(p.registry.Validators) - len(entries)
 	for i, e := range entries {
