@@ -169,7 +169,8 @@ func TestAShortRequestTakesLittleMemory(t *testing.T) {
 
 func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
 	w := newWorld(t, 4, 10)
-	for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}} {
+	// An operator stops at the first malformed question, so only a request with one question shows what decoding it takes.
+	for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}, {20_000, 1}} {
 		padded := codec.Marshal(struct {
 			Sharing   manifest.Sharing     `codec:"1,sharing"`
 			Receipts  []manifest.Signature `codec:"2,receipts"`
