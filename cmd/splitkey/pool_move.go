@@ -11,7 +11,8 @@ import (
 
 const aboutResharing = `
 
-This is a resharing. The public keys stay, and nothing stops: the new shares take over at the start of an epoch.
+This is a resharing. The public keys stay, and the new shares take over at the start of an epoch.
+If the former members name different epochs, a validator can miss up to two epochs before then.
 A resharing needs a threshold of each committee, and the guardian key.
 Until the old shares are erased, a threshold of them could still sign.`
 

@@ -41,10 +41,10 @@ Lines are those of the commit above.
 | 15 | story:45,55,64 | "the reviews in six ways", "fifty faults", "A house" | two riddles, and *fault* for a bug | fixed |
 | 16 | decisions/handover:57,70 | "judge our clock apart", "two of four seeds" | riddles | fixed |
 | 17 | architecture | "the leader's round timer" | every member runs it | fixed |
-| 18 | journal's index, story:65, last-read:3 | layout-and-words.md | the entry does not exist | left |
-| 19 | `coordinator/handover.go:81`, `session.go:106`, `commit.go:52`, `manifest/certificate.go:254` | "present members", "not all of its members", "a new key has no low watermark" | errors that mean *former* members, too few, and *must have* none | left: output |
-| 20 | `cmd/splitkey/pool_move.go:14` | "nothing stops" | as 2 | left: output |
-| 21 | `dkg/session.go:24`, `manifest/certificate.go:104` | `Staker`, `Dealt` | the pool; and a number, not a yes or no | left: exported |
-| 22 | `engine/roundtimer.go:12,14,30,46` | `grace`, "the leader's", `e.due`, `t.before` | not the timer's; as 17; a question whose answer is dropped; unexplained here, as is *phase* | left |
-| 23 | `slashing/guard.go:28,65,157`, `generation.go:10,14` | `promised`, "the last word", `f`, "as the generation's" | a slot here and a limit there; a riddle; a watermark, not the f of 3f + 1; a riddle | left |
-| 24 | `operator/host.go:32,79` | `dkgs`, `Faults: s.Lies` | they include resharings; two words for one count | left |
+| 18 | journal's index, story:65, last-read:3 | layout-and-words.md | the entry does not exist | fixed afterwards |
+| 19 | `coordinator/handover.go:81`, `session.go:106`, `commit.go:52`, `manifest/certificate.go:254` | "present members", "not all of its members", "a new key has no low watermark" | errors that mean *former* members, too few, and *must have* none | fixed afterwards |
+| 20 | `cmd/splitkey/pool_move.go:14` | "nothing stops" | as 2 | fixed afterwards |
+| 21 | `dkg/session.go:24`, `manifest/certificate.go:104` | `Staker`, `Dealt` | the pool; and a number, not a yes or no | fixed afterwards |
+| 22 | `engine/roundtimer.go:12,14,30,46` | `grace`, "the leader's", `e.due`, `t.before` | not the timer's; as 17; a question whose answer is dropped; unexplained here, as is *phase* | fixed afterwards |
+| 23 | `slashing/guard.go:28,65,157`, `generation.go:10,14` | `promised`, "the last word", `f`, "as the generation's" | a slot here and a limit there; a riddle; a watermark, not the f of 3f + 1; a riddle | fixed afterwards, or gone with the old fence |
+| 24 | `operator/host.go:32,79` | `dkgs`, `Faults: s.Lies` | they include resharings; two words for one count | the first is fixed; the second is left, since `lies` is a key of the status |

@@ -19,6 +19,9 @@ type fetch struct {
 	notBefore time.Time // for a request before the duty is open
 }
 
+// grace is how long it is worth waiting for something that would save work: 50 ms of a 4 s deadline.
+func (e *Engine) grace() time.Duration { return e.Chain.Deadline / 80 }
+
 // retryPause spaces the requests to a beacon node that fails.
 func (e *Engine) retryPause() time.Duration { return e.Chain.Deadline / 20 }
 

@@ -8,12 +8,10 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// grace is how long it is worth waiting for something that would save work: 50 ms of a 4 s deadline.
-func (e *Engine) grace() time.Duration { return e.Chain.Deadline / 80 }
-
-// runRoundTimer runs the leader's round timer, which is QBFT's timeout.
+// runRoundTimer runs QBFT's timeout. It is the leader's round timer in that it limits the leader's time; every member runs it.
 // When the timer expires, the leader has had its chance, and consensus asks for the next round and its leader.
-// The timer starts afresh for each new phase. RoundEnd gives the length of a round.
+// The timer starts afresh for each new phase: when a round gets underway, and when its leader has proposed.
+// RoundEnd gives the length of a round.
 func (e *Engine) runRoundTimer(t *task) {
 	if t.timed == t.consensus.Phase() {
 		if !e.due(e.roundTimeout(t)) {
@@ -27,7 +25,7 @@ func (e *Engine) runRoundTimer(t *task) {
 		t.roundFrom = e.now.Wall
 	}
 	t.timed, t.timedFrom = phase, e.now.Wall
-	e.due(e.roundTimeout(t))
+	e.due(e.roundTimeout(t)) // only to be woken then
 }
 
 // roundTimeout returns when the round timer expires for the present phase.
@@ -44,7 +42,7 @@ func (e *Engine) roundTimeout(t *task) time.Time {
 		return end.Add(paceOf(e.Config, t.id).shortestRound(&t.voters))
 	}
 	if t.before != nil {
-		heard |= t.before.heard
+		heard |= t.before.heard // a member that sent its RANDAO reveal or its selection is alive too
 	}
 	expected := t.timed.Round > 1 || t.before != nil && !t.voters.Leaderless // a healthy leader has spoken by now
 	if t.timed.Underway && expected && heard&(1<<t.voters.Leader(t.timed.Round)) == 0 {

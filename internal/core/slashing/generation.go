@@ -7,7 +7,7 @@ import (
 
 // SetSigningLimit ends a generation, and returns its signing limit: all that we have signed or will sign in it lies under that. It is the
 // one asked for, unless we may have signed higher. A generation's first signing limit stays, since it may have been promised.
-// The guard forgets it at a restart, so it must be on disk, as the generation's, before anyone else hears of it.
+// The guard forgets it at a restart, so it must be in the share database before anyone else hears of it.
 func (g *Guard) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) duty.Watermark {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -125,7 +125,7 @@ func (c *Coordinator) HearReview(from cluster.OperatorID, r DealReview) (complai
 		switch seen := r.Sightings[place]; {
 		case !c.dealers[place].dealing:
 		case seen != Sighting{} && c.noteSighting(place, seen):
-		case complaint >= 0 && dealer.ID != Staker && c.answerable(from, r.Complaints[complaint]):
+		case complaint >= 0 && dealer.ID != PoolDealer && c.answerable(from, r.Complaints[complaint]):
 			complaints = append(complaints, r.Complaints[complaint])
 		default:
 			c.Exclude(from, fmt.Errorf("it shows neither a dealing of operator %d nor a complaint against it", dealer.ID))

@@ -20,8 +20,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Staker is the id of an import's one dealer. No operator has it.
-const Staker cluster.OperatorID = 0
+// PoolDealer is the id of an import's one dealer. No operator has it.
+const PoolDealer cluster.OperatorID = 0
 
 // Session is one attempt at a DKG, a resharing or an import, for one validator.
 type Session struct {
@@ -42,7 +42,7 @@ func (s *Session) Dealers() manifest.Committee {
 	case s.Previous != nil:
 		return s.Previous.Members
 	case s.Imported():
-		return manifest.Committee{{ID: Staker, Identity: s.Pool}}
+		return manifest.Committee{{ID: PoolDealer, Identity: s.Pool}}
 	}
 	return s.Members
 }

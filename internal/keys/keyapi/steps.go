@@ -109,13 +109,13 @@ type Page struct {
 type Inquiry struct {
 	PublicKey   tbls.PublicKey `codec:"1,pubkey"`
 	Generations uint32         `codec:"2,generations"` // the newest generation that the sender knows, plus one
-	Dealt       uint64         `codec:"3,dealing"`     // in a Page: Sharing.Dealt of that generation
+	DealingID   uint64         `codec:"3,dealing"`     // in a Page: Sharing.DealingID of that generation
 	Unknown     codec.Unknown
 }
 
 // Listed returns the line in a Page for a member's share of this sharing.
 func Listed(r *manifest.Sharing) Inquiry {
-	return Inquiry{PublicKey: r.PublicKey, Generations: r.Generation + 1, Dealt: r.Dealt()}
+	return Inquiry{PublicKey: r.PublicKey, Generations: r.Generation + 1, DealingID: r.DealingID()}
 }
 
 // Holding is what an operator has of a validator.

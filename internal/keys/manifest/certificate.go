@@ -100,8 +100,8 @@ type Sharing struct {
 // Digest is what a member's receipt signs.
 func (s *Sharing) Digest() Digest { return Hash(sharingFormat, *s) }
 
-// Dealt returns a number that tells apart two sharings of the same key and generation. A key that is imported again has several.
-func (s *Sharing) Dealt() uint64 { return binary.BigEndian.Uint64(s.Transcript[:]) }
+// DealingID returns a number that tells apart two sharings of the same key and generation. A key that is imported again has several.
+func (s *Sharing) DealingID() uint64 { return binary.BigEndian.Uint64(s.Transcript[:]) }
 
 // Deposit returns the validator's deposit message. An imported validator has none.
 func (s *Sharing) Deposit() deposit.Message {
@@ -251,7 +251,7 @@ func (c *Certificate) Verify() error {
 	case c.Imported() && !c.Owner.Holds(c.PublicKey, c.ownerStatement()):
 		return errors.New("the key's owner did not choose its low watermark")
 	case !c.Imported() && c.LowWatermark != duty.Watermark{}:
-		return errors.New("a new key has no low watermark")
+		return errors.New("a new key must not have a low watermark")
 	}
 	return nil
 }

@@ -113,7 +113,7 @@ func (pc *poolConnection) shareToDeal(c *sharedb.Contents, previous *manifest.Ce
 func (pc *poolConnection) join(o keyapi.Opening, secret *tbls.SecretKey) (deals bool, err error) {
 	p, err := dkg.NewParticipant(o.Session, pc.self.ID, pc.identity, secret)
 	if err == nil && o.Import != nil {
-		err = p.Receive(dkg.Staker, *o.Import)
+		err = p.Receive(dkg.PoolDealer, *o.Import)
 	}
 	if err != nil {
 		return false, err
@@ -177,7 +177,7 @@ func (pc *poolConnection) gather(awaited []keyapi.Awaited, until time.Time) {
 	wants := map[cluster.OperatorID][]*want{}
 	for _, a := range awaited {
 		for _, dealer := range a.Dealers {
-			if p := pc.open[a.Session]; p != nil && dealer != pc.self.ID && dealer != dkg.Staker && p.Dealers().Has(dealer) {
+			if p := pc.open[a.Session]; p != nil && dealer != pc.self.ID && dealer != dkg.PoolDealer && p.Dealers().Has(dealer) {
 				wants[dealer] = append(wants[dealer], &want{session: a.Session})
 			}
 		}

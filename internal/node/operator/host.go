@@ -29,13 +29,13 @@ func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
 	l := &o.peerList
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.dkgs = append(l.dkgs, &records)
+	l.sessions = append(l.sessions, &records)
 	o.relink()
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.load(o.shareDB.Contents()) // a peer that the session has just made a fellow member must not lose its link meanwhile
-		l.dkgs = slices.DeleteFunc(l.dkgs, func(m *[]manifest.OperatorRecord) bool { return m == &records })
+		l.sessions = slices.DeleteFunc(l.sessions, func(m *[]manifest.OperatorRecord) bool { return m == &records })
 		o.relink()
 	}
 }

@@ -17,10 +17,10 @@ const dkgFrames = 64
 
 // peerList is whom we link to: the peers in the share database, and the members of each DKG or resharing under way.
 type peerList struct {
-	mu      sync.Mutex // held until the links have the list
-	records map[cluster.OperatorID]manifest.OperatorRecord
-	seats   map[cluster.OperatorID]int   // shared with us
-	dkgs    []*[]manifest.OperatorRecord // the members of each DKG or resharing under way
+	mu       sync.Mutex // held until the links have the list
+	records  map[cluster.OperatorID]manifest.OperatorRecord
+	seats    map[cluster.OperatorID]int   // shared with us
+	sessions []*[]manifest.OperatorRecord // the members of each DKG or resharing under way
 }
 
 // load takes the peers from a state of the share database. The caller holds l.mu.
@@ -33,7 +33,7 @@ func (o *operator) peers() []p2p.Peer {
 	l := &o.peerList
 	records, inDKG := map[cluster.OperatorID]manifest.OperatorRecord{}, map[cluster.OperatorID]bool{}
 	maps.Copy(records, l.records)
-	for _, dkg := range slices.Backward(l.dkgs) { // one that is ending must not shadow a new one
+	for _, dkg := range slices.Backward(l.sessions) { // one that is ending must not shadow a new one
 		for _, record := range *dkg {
 			known, listed := records[record.ID]
 			inDKG[record.ID] = true

@@ -15,7 +15,7 @@ func TestDKGAddsPeersAndDisplacesNone(t *testing.T) {
 	o := new(operator)
 	o.peerList.records = map[cluster.OperatorID]manifest.OperatorRecord{2: record(2, 2, "member", 0), 3: record(3, 3, "former", 0), 4: record(4, 4, "old", 0)}
 	o.peerList.seats = map[cluster.OperatorID]int{2: 1}
-	o.peerList.dkgs = []*[]manifest.OperatorRecord{{record(2, 9, "impostor", 1), record(4, 4, "moved", 1), record(5, 5, "newcomer", 0)}}
+	o.peerList.sessions = []*[]manifest.OperatorRecord{{record(2, 9, "impostor", 1), record(4, 4, "moved", 1), record(5, 5, "newcomer", 0)}}
 	want := map[p2p.ID]string{2: "member", 3: "former", 4: "moved", 5: "newcomer"}
 	for _, p := range o.peers() {
 		if p.Address != want[p.ID] || p.Identity[0] != byte(p.ID) || p.Passive != (p.ID == 3) {

@@ -49,7 +49,7 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) error {
 		}
 	}
 	if holders < c.Members.Threshold() || holders < len(c.Members) && c.Generation == 0 {
-		return errors.New("not all of its members have confirmed that they hold a share")
+		return errors.New("too few of its members have confirmed that they hold a share")
 	}
 	j.InForce = true
 	if !j.lacksDeposit() {

@@ -78,7 +78,7 @@ func (conns *connections) collectHandovers(jobs []*job) {
 		j := jobs[i]
 		got, needed := *handovers[j], j.PendingReshare.Sharing.Former.Threshold()
 		if len(got) < needed {
-			j.err = fmt.Errorf("too few of its present members handed it over, and those that did stop signing in epoch %d or before: run this again soon", asked.Target)
+			j.err = fmt.Errorf("too few of its former members handed it over, and those that did stop signing in epoch %d or before: run this again soon", asked.Target)
 			return
 		}
 		slices.SortStableFunc(got, func(a, b manifest.Handover) int {

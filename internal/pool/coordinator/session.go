@@ -103,7 +103,7 @@ func (conns *connections) whyAbort(s *sessionState, retry bool) error {
 	// A handover cannot be taken back, so give up now unless a threshold of the former members is reachable.
 	reachable := filter(s.Previous.Members.IDs(), conns.reachable)
 	if len(reachable) < s.Previous.Members.Threshold() {
-		return errors.New("too few of its present members answer")
+		return errors.New("too few of its former members answer")
 	}
 	return nil
 }
