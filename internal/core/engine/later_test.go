@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,20 +192,20 @@ func TestAMemberThatMissedTheEarlySelectionStillAggregates(t *testing.T) {
 	b.expectDone(duty.KindAggregate, firstSlot+3, 1, 8, 12)
 }
 
-func TestCatchUpIsAnsweredBeforeTheAggregatesAndDoesNotStopThem(t *testing.T) {
+func TestCatchUpIsAnsweredAtOnceAndDoesNotStopTheAggregates(t *testing.T) {
 	b := newBusyNetwork(t, committeeLength)
 	var answered []time.Duration
 	b.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
-		if a, ok := f.(*wire.Answer); ok && to == 2 && a.Slot == firstSlot+1 {
-			answered = append(answered, b.now.Sub(chain.Start(a.Slot)))
+		if _, ok := f.(*wire.Plans); ok && to == 2 {
+			answered = append(answered, b.now.Sub(chain.Start(firstSlot+1)))
 		}
 		return f
 	}
 	b.runTo(firstSlot+1, time.Second)
 	b.restart(2)
 	b.expectDone(duty.KindAggregate, firstSlot+1, 1, 8, 12)
-	if len(answered) != 3 || answered[0] != 8*time.Second || answered[2] != 8*time.Second {
-		t.Errorf("answered at %v, want three at the attestations' deadline", answered)
+	if !slices.Equal(answered, slices.Repeat([]time.Duration{time.Second}, 3)) {
+		t.Errorf("answered at %v, want three at the restart", answered)
 	}
 }
 

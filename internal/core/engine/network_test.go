@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -24,6 +26,7 @@ const (
 	slotsPerEpoch = 8
 	firstSlot     = 10 * slotsPerEpoch
 	step          = 10 * time.Millisecond
+	maxSkew       = 500 * time.Millisecond
 	grace         = 50 * time.Millisecond // the engine's wait for what would save it work
 )
 
@@ -44,7 +47,6 @@ type network struct {
 	configure func(*engine.Config)
 	intercept func(*member, engine.Action) (handled bool)
 
-	waited time.Duration // for its beacon node, by the next operator to start
 	source func(duty.Epoch) duty.Epoch
 	tamper func(from, to cluster.OperatorID, f wire.Frame) wire.Frame // nil drops the frame
 	landed map[duty.Slot]time.Duration                                // into the slot
@@ -61,8 +63,10 @@ type member struct {
 	offset     time.Duration
 	lag        time.Duration // of all that it sends
 	paused     bool
-	headless   bool      // its beacon node announces no block
-	spareAhead duty.Slot // the clock of a second beacon node, which has blocks as early
+	headless   bool          // its beacon node announces no block
+	spareAhead duty.Slot     // the clock of a second beacon node, which has blocks as early
+	nodeOffset time.Duration // of its beacon node's clock
+	nodeDown   bool          // its beacon node answers nothing
 	answer     func(duty.Attestation) duty.Attestation
 	released   map[duty.Slot]bool
 	announced  duty.Slot
@@ -107,21 +111,16 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 	}
 	cfg := engine.Config{
 		Self: id, Identity: n.keys.Secrets[id].Identity, Cluster: n.keys.Cluster.For(id), Chain: chain,
-		Guard: slashing.NewGuard(store, chain), AttestationWait: 2 * time.Second, MaxSkew: 500 * time.Millisecond,
+		Guard: slashing.NewGuard(store, chain), AttestationWait: 2 * time.Second,
 	}
 	if n.configure != nil {
 		n.configure(&cfg)
 	}
 	m := &member{disk: disk, released: map[duty.Slot]bool{}, duties: tracker.New(id, cfg.Chain)}
-	slot, _ := chain.SlotAt(n.now)
-	now := n.instant(m)
-	startup := engine.NewStartup(engine.Instant{Wall: now.Wall.Add(-n.waited), Mono: now.Mono - n.waited})
-	startup.Hear(now, slot)
-	startup.Look(now, n.waited, cfg.MaxSkew)
-	m.Engine = engine.New(cfg, startup)
+	m.Engine = engine.New(cfg, recovery.NewClock(n.instant(m), maxSkew))
 	m.signer = slashing.NewSigner(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, cfg.Chain, func() time.Time { return n.instant(m).Wall })
 	n.members[id] = m
-	for epoch := chain.EpochOf(firstSlot); epoch < chain.EpochOf(firstSlot)+4; epoch++ {
+	for epoch := chain.EpochOf(firstSlot); epoch < chain.EpochOf(firstSlot)+6; epoch++ {
 		update := engine.Duties{Kind: duty.KindAttestation, Epoch: epoch}
 		for v := range duty.Slot(slotsPerEpoch) {
 			update.Duties = append(update.Duties, duty.Duty{Kind: update.Kind, Slot: chain.FirstSlot(epoch) + v, Validator: duty.ValidatorIndex(v)})
@@ -130,6 +129,9 @@ func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
 	}
 	return m
 }
+
+// setClocks puts the member's clock and its beacon node's off alike, as on one machine.
+func (m *member) setClocks(offset time.Duration) { m.offset, m.nodeOffset = offset, offset }
 
 func (n *network) kill(id cluster.OperatorID) { delete(n.members, id) }
 
@@ -155,9 +157,9 @@ func (n *network) runTo(s duty.Slot, into time.Duration) {
 		for _, op := range n.keys.Cluster.Operators() {
 			switch m := n.members[op.ID]; {
 			case m == nil:
-			case m.announced < slot+m.spareAhead && !m.headless:
+			case m.announced < slot+m.spareAhead && !m.headless && !m.nodeDown:
 				m.announced = slot + m.spareAhead
-				n.post(op.ID, engine.Head{Slot: m.announced, OneOfSeveral: m.spareAhead > 0})
+				n.post(op.ID, engine.Head{Slot: m.announced, Root: blockOf(m.announced)})
 			case !n.instant(m).Wall.Before(m.Wake()):
 				n.post(op.ID, engine.Tick{})
 			}
@@ -170,6 +172,8 @@ func (n *network) runTo(s duty.Slot, into time.Duration) {
 		}
 	}
 }
+
+func blockOf(s duty.Slot) duty.Root { return duty.Root{byte(s), 31: 1} }
 
 func (n *network) drain() {
 	for len(n.queue) > 0 {
@@ -221,10 +225,15 @@ func (n *network) perform(m *member, action engine.Action) {
 		if m.answer != nil {
 			data = m.answer(data)
 		}
-		n.post(m.Self, engine.Fetched{Query: a.Query, Value: data})
-	case engine.AskSlot:
-		slot, _ := chain.SlotAt(n.now)
-		n.post(m.Self, engine.BeaconSlot{Slot: slot + m.spareAhead, Spread: m.spareAhead, Ask: a})
+		if m.nodeDown {
+			n.post(m.Self, engine.Fetched{Query: a.Query, Err: errors.New("connection refused")})
+		} else {
+			n.post(m.Self, engine.Fetched{Query: a.Query, Value: data})
+		}
+	case engine.ReadClocks:
+		n.post(m.Self, engine.ClocksRead{Readings: n.readClocks(m)})
+	case engine.SavePlans:
+		n.post(m.Self, engine.PlansSaved{SavePlans: a, Err: m.signer.Commit()})
 	case engine.Sign:
 		n.post(m.Self, engine.Signed{Results: m.signer.Sign(a.Requests)})
 	case engine.Combine:
@@ -247,6 +256,18 @@ func (n *network) perform(m *member, action engine.Action) {
 	case engine.Notice:
 		m.notices += a.Text + "\n"
 	}
+}
+
+func (n *network) readClocks(m *member) (readings []recovery.Reading) {
+	if m.nodeDown {
+		return nil
+	}
+	mono := n.instant(m).Mono
+	for node, ahead := range slices.Compact([]duty.Slot{0, m.spareAhead}) {
+		shown := n.now.Add(m.nodeOffset + time.Duration(ahead)*chain.SlotLength)
+		readings = append(readings, recovery.Reading{Node: node, Date: shown.Truncate(time.Second), Asked: mono, Answered: mono})
+	}
+	return readings
 }
 
 // expectLanded takes one letter a slot, from firstSlot: x for landed, a dot for not.

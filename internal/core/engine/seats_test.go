@@ -71,10 +71,11 @@ func TestHandoverCostsNoDuty(t *testing.T) {
 func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 	n := newNetwork(t, 4, 1, 5, 6, 7)
 	for _, id := range []cluster.OperatorID{1, 5, 6, 7} {
-		n.members[id].offset = 2 * time.Second
+		n.members[id].setClocks(2 * time.Second)
 	}
-	if n.runTo(firstSlot+1, 0); !n.members[1].State().ClockWrong {
-		t.Fatal("three peers of three did not outvote our clock")
+	m := n.members[1]
+	if n.runTo(firstSlot+1, 0); m.State().PeersAheadMS == 0 {
+		t.Fatal("three peers of three did not cast doubt on our clock")
 	}
 	var successors []cluster.Validator
 	for _, v := range n.keys.Successors {
@@ -86,7 +87,10 @@ func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.reseat(c)
-	n.expectReleased(n.members[1], "........xx")
+	n.expectReleased(m, "........xx")
+	if ahead := m.State().PeersAheadMS; ahead != 0 {
+		t.Errorf("the peers still seem %d ms ahead", ahead)
+	}
 }
 
 // Operators 1 to 4 serve one pool, and all are honest. Another pool gives operator 1 more seats, each with three members that this pool controls.
@@ -106,31 +110,31 @@ func TestAnotherPoolsMembersDoNotOutvoteOurClock(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, id := range []cluster.OperatorID{5, 6, 7} {
-		n.members[id].offset = 2 * time.Second
+		n.members[id].setClocks(2 * time.Second)
 	}
 	n.reseat(c)
 	n.expectReleased(n.members[1], "xxxx")
 }
 
 // A member that is back with an old vault speaks of the old shares, and knows nothing of what the new ones signed.
-func TestAnswerForAnotherGenerationDoesNotLowerTheFence(t *testing.T) {
+func TestPlanOfAnotherGenerationOrKeyIsNotAdopted(t *testing.T) {
 	n := newNetwork(t, 4, 1, 2, 3, 4)
 	c, at := n.handedOver(), duty.Slot(firstSlot+slotsPerEpoch+2)
 	n.runTo(at, 5*time.Second)
 	m := n.start(1, memdisk.New())
 	n.reseat(c)
 	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
-	vote := duty.Attestation{Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
-	right := wire.WatermarkOf(c.Generations(5)[len(c.Generations(5))-1], duty.Watermark{})
+	vote := duty.Attestation{Slot: at + 3, Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
+	right := wire.PlanOf(c.Validator(5), slashing.Plan{Slot: vote.Slot, Source: 10})
 	otherGeneration, otherKey := right, right
 	otherGeneration.Generation--
 	otherKey.Key[0]++
 	for i, want := range []error{slashing.ErrFenced, slashing.ErrFenced, nil} {
 		for from := range cluster.OperatorID(3) {
-			answer := &wire.Answer{Slot: at, Watermarks: []wire.ValidatorWatermark{otherGeneration, otherKey, right}[i : i+1]}
+			answer := &wire.Plans{Plans: []wire.ValidatorPlan{otherGeneration, otherKey, right}[i : i+1]}
 			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
 		}
-		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), at+1, vote), want) {
+		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), vote.Slot, vote), want) {
 			t.Errorf("after answers of kind %d: want %v", i, want)
 		}
 	}

@@ -18,7 +18,6 @@ func (g guardRig) capsAt(asked duty.Watermark, source, target duty.Epoch) {
 func TestGenerationSignsOnlyBetweenItsWatermarkAndItsLimit(t *testing.T) {
 	g := newGuardRig(t)
 	g.validator.GenerationBounds = cluster.GenerationBounds{LowWatermark: duty.Watermark{Source: 3, Target: 5, Slot: 52}, SigningLimit: duty.Watermark{Source: 4, Target: 7, Slot: 70}}
-	g.hasWatermark(3, 5, 52)
 	g.records(49, duty.RandaoReveal{Epoch: 4}, slashing.ErrOutsideGeneration)
 	g.votes(49, 3, slashing.ErrOutsideGeneration)
 	g.votes(50, 2, slashing.ErrOutsideGeneration)
@@ -33,7 +32,7 @@ func TestGenerationSignsOnlyBetweenItsWatermarkAndItsLimit(t *testing.T) {
 	g.records(70, duty.RandaoReveal{Epoch: 7}, slashing.ErrOutsideGeneration)
 }
 
-func TestLimitCoversAllThatMayHaveBeenSigned(t *testing.T) {
+func TestLimitCoversAllThatTheStoreHolds(t *testing.T) {
 	low := duty.Watermark{Source: 1, Target: 2}
 	for _, test := range []struct {
 		before         func(guardRig)
@@ -42,7 +41,6 @@ func TestLimitCoversAllThatMayHaveBeenSigned(t *testing.T) {
 		{func(guardRig) {}, 1, 2},
 		{func(g guardRig) { g.votes(53, 3, nil) }, 3, 6},
 		{func(g guardRig) { g.proposes(60, nil) }, 1, 7},
-		{func(g guardRig) { g.Fence(53) }, 4, 6},
 		{func(g guardRig) { g.validator.LowWatermark = duty.Watermark{Source: 7, Target: 9, Slot: 90} }, 7, 9},
 	} {
 		g := newGuardRig(t)
@@ -55,21 +53,9 @@ func TestSigningLimitHoldsAtOnceAndForGood(t *testing.T) {
 	g := newGuardRig(t)
 	g.capsAt(duty.Watermark{Source: 4, Target: 6}, 4, 6)
 	g.capsAt(duty.Watermark{Source: 8, Target: 10}, 4, 6)
-	g.Fence(53)
-	g.Vouch()
+	g.Close()
+	g.OpenFrom(54)
 	g.votes(59, 4, nil)
 	g.votes(60, 4, slashing.ErrOutsideGeneration)
-
-	successor := *g.validator
-	successor.Generation++
-	guardRig{g.Guard, t, &successor, g.self}.votes(60, 5, nil)
-}
-
-func TestAnswersCountForOneGeneration(t *testing.T) {
-	g := newGuardRig(t)
-	successor := *g.validator
-	successor.Generation++
-	g.Fence(53)
-	g.hears(53, 0, 0, 2, 3, 4)
-	guardRig{g.Guard, t, &successor, g.self}.hasWatermark(4, 6, 54)
+	g.successor().votes(60, 5, nil)
 }

@@ -1,17 +1,16 @@
 package slashing_test
 
 import (
-	"crypto/rand"
 	"errors"
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -23,26 +22,26 @@ type guardRig struct {
 	*slashing.Guard
 	t         testing.TB
 	validator *cluster.Validator
-	self      cluster.OperatorID
 }
 
-// dealValidators returns two validators of operators n down to 1, so that ids and places differ.
-func dealValidators(t testing.TB, n int) []*cluster.Validator {
-	var members []uint32
-	for id := uint32(n); id > 0; id-- {
-		members = append(members, id)
-	}
-	keys, err := dealer.Deal(dealer.Order{Addresses: slices.Repeat([]string{"host:1"}, n), Committees: [][]uint32{members, members}}, rand.Reader)
-	noError(t, err)
-	return keys.Cluster.Validators()
+// guardOn returns a guard with every slot open.
+func guardOn(t testing.TB, fs disk.FS) *slashing.Guard {
+	guard := slashing.NewGuard(openStore(t, fs), decimalChain)
+	guard.OpenFrom(0)
+	return guard
 }
 
-func guardRigOf(t testing.TB, v *cluster.Validator, self cluster.OperatorID) guardRig {
-	return guardRig{slashing.NewGuard(openStore(t, memdisk.New()), decimalChain), t, v, self}
+// newGuardRig has an empty disk, and every slot open.
+func newGuardRig(t testing.TB) guardRig {
+	return guardRig{guardOn(t, memdisk.New()), t, &cluster.Validator{PublicKey: tbls.PublicKey{1}}}
 }
 
-// newGuardRig is operator 1 of 4, with an empty disk and no fence.
-func newGuardRig(t testing.TB) guardRig { return guardRigOf(t, dealValidators(t, 4)[0], 1) }
+// successor returns the same guard over the validator's next generation.
+func (g guardRig) successor() guardRig {
+	next := *g.validator
+	next.Generation++
+	return guardRig{g.Guard, g.t, &next}
+}
 
 func voteIn(s duty.Slot, source duty.Epoch) duty.Attestation {
 	return duty.Attestation{Slot: s, Source: duty.Checkpoint{Epoch: source}, Target: duty.Checkpoint{Epoch: decimalChain.EpochOf(s)}}
@@ -56,8 +55,10 @@ func (g guardRig) records(slot duty.Slot, m duty.Message, want error) {
 	}
 }
 
+// votes adopts a plan that fits the vote, so that no refusal is owed to the plan.
 func (g guardRig) votes(slot duty.Slot, source duty.Epoch, want error) {
 	g.t.Helper()
+	g.Adopt(g.validator, slashing.Plan{Slot: slot, Source: source})
 	g.records(slot, voteIn(slot, source), want)
 }
 
@@ -75,12 +76,13 @@ func (g guardRig) hasWatermark(source, target duty.Epoch, slot duty.Slot) {
 
 func TestGuardNeverRecordsTwoVotesThatConflict(t *testing.T) {
 	rapid.Check(t, func(random *rapid.T) {
-		guard := slashing.NewGuard(openStore(t, memdisk.New()), decimalChain)
+		guard, v := guardOn(t, memdisk.New()), new(cluster.Validator)
 		var signed []duty.Attestation
 		for range 10 {
 			target := rapid.IntRange(1, 9).Draw(random, "target")
 			vote := voteIn(duty.Slot(10*target), duty.Epoch(rapid.IntRange(0, target-1).Draw(random, "source")))
-			if guard.Record(new(cluster.Validator), vote.Slot, vote) != nil {
+			guard.Adopt(v, slashing.Plan{Slot: vote.Slot, Source: vote.Source.Epoch}) // so that only the store refuses
+			if guard.Record(v, vote.Slot, vote) != nil {
 				continue
 			}
 			for _, earlier := range signed {
@@ -92,6 +94,9 @@ func TestGuardNeverRecordsTwoVotesThatConflict(t *testing.T) {
 				}
 			}
 			signed = append(signed, vote)
+		}
+		if len(signed) == 0 {
+			random.Fatal("not even the first vote was recorded")
 		}
 	})
 }
@@ -115,23 +120,31 @@ func TestGuardAllowsWhatComesNextAndNothingAgain(t *testing.T) {
 	g.hasWatermark(3, 7, 62)
 }
 
-func TestCloseThroughHoldsForGood(t *testing.T) {
+func TestNothingIsAllowedInAClosedSlot(t *testing.T) {
 	g := newGuardRig(t)
-	g.CloseThrough(53)
-	for _, undo := range []func(){func() {}, func() { g.CloseThrough(40) }, func() { g.Fence(20) }, g.Vouch} {
-		undo()
-		g.votes(53, 4, slashing.ErrClosed)
-		g.proposes(52, slashing.ErrClosed)
-		if g.Open(53, duty.KindAttestation) || g.Open(53, duty.KindProposal) || !g.Open(54, duty.KindAttestation) {
-			t.Fatal("want slot 53 closed and slot 54 open")
+	closed := func(s duty.Slot) {
+		t.Helper()
+		g.votes(s, 4, slashing.ErrClosed)
+		g.proposes(s, slashing.ErrClosed)
+		g.records(s, duty.RandaoReveal{Epoch: 5}, slashing.ErrClosed)
+		if g.Open(s) {
+			t.Fatalf("slot %d is open", s)
 		}
 	}
+	g.Guard = slashing.NewGuard(openStore(t, memdisk.New()), decimalChain)
+	closed(0)
+	closed(54)
+	g.OpenFrom(54)
+	closed(52)
+	closed(53)
 	g.votes(54, 4, nil)
+	g.proposes(54, nil)
+	g.Close()
+	closed(1 << 40)
 }
 
 func TestWatermarkCoversWhatIsRecordedButNotYetCommitted(t *testing.T) {
 	g := newGuardRig(t)
 	g.votes(53, 4, nil)
-	g.CloseThrough(53)
 	g.hasWatermark(4, 6, 0)
 }

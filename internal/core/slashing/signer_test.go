@@ -20,7 +20,7 @@ const self cluster.OperatorID = 1
 var chain = &duty.Chain{Genesis: time.Unix(1_800_000_000, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 10, Deadline: 4 * time.Second}
 
 // rig is one operator's signer, with shares of validators 0 and 1 but not of 2.
-// It has no fence, so that every refusal is owed to the store.
+// Every slot is open, and each vote gets a plan that fits it, so that every refusal is owed to the store.
 type rig struct {
 	*testing.T
 	cluster *cluster.Cluster
@@ -53,6 +53,7 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	r.guard = slashing.NewGuard(store, chain)
+	r.guard.OpenFrom(0)
 	r.signer = slashing.NewSigner(r.cluster, r.shares, r.guard, chain, func() time.Time {
 		r.steps = append(r.steps, "clock")
 		return r.now
@@ -63,7 +64,18 @@ func (r *rig) restart() {
 func (r *rig) sign(want error, requests ...slashing.SignRequest) {
 	r.Helper()
 	r.now = chain.Start(requests[0].Duty.Slot)
+	r.adoptPlans(requests)
 	r.check(r.signer.Sign(requests), slices.Repeat([]error{want}, len(requests))...)
+}
+
+// adoptPlans gives each validator the plan of its first vote among the requests.
+func (r *rig) adoptPlans(requests []slashing.SignRequest) {
+	for _, request := range slices.Backward(requests) {
+		vote, attests := request.Message.(duty.Attestation)
+		if v := r.cluster.Validator(request.Duty.Validator); attests && v != nil {
+			r.guard.Adopt(v, slashing.Plan{Slot: vote.Slot, Source: vote.Source.Epoch})
+		}
+	}
 }
 
 // errAny matches every error.
@@ -147,6 +159,7 @@ func TestOneBatchCannotHoldAConflict(t *testing.T) {
 	r := newRig(t)
 	r.now = chain.Start(50)
 	batch := []slashing.SignRequest{attest(0, 50, 3), attest(0, 50, 4), propose(0, 50, 1), propose(0, 50, 2), attest(1, 50, 4)}
+	r.adoptPlans(batch)
 	r.check(r.signer.Sign(batch), nil, slashing.ErrConflict, nil, slashing.ErrConflict, nil)
 }
 
@@ -184,6 +197,7 @@ func TestNoSignatureUntilTheStoreWorksAgain(t *testing.T) {
 func TestSignsOnlyInsideTheWindow(t *testing.T) {
 	r := newRig(t)
 	request := []slashing.SignRequest{attest(0, 50, 4)}
+	r.adoptPlans(request)
 	for _, r.now = range []time.Time{chain.Genesis.Add(-1), chain.Start(50).Add(-1), chain.Due(50), chain.Start(51)} {
 		r.check(r.signer.Sign(request), slashing.ErrLate)
 	}
@@ -193,10 +207,10 @@ func TestSignsOnlyInsideTheWindow(t *testing.T) {
 
 func TestNoSignatureIfTheSlotEndsDuringTheFsync(t *testing.T) {
 	for name, meanwhile := range map[string]func(*rig){
-		"the deadline passes":   func(r *rig) { r.now = chain.Due(50) },
-		"the clock goes back":   func(r *rig) { r.now = chain.Start(49) },
-		"a fence goes up":       func(r *rig) { r.guard.Fence(50) },
-		"a peer has its answer": func(r *rig) { r.guard.CloseThrough(50) },
+		"the deadline passes": func(r *rig) { r.now = chain.Due(50) },
+		"the clock goes back": func(r *rig) { r.now = chain.Start(49) },
+		"there is a start":    func(r *rig) { r.guard.Close() },
+		"a start is placed":   func(r *rig) { r.guard.Close(); r.guard.OpenFrom(51) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -206,12 +220,33 @@ func TestNoSignatureIfTheSlotEndsDuringTheFsync(t *testing.T) {
 	}
 }
 
-func TestFenceIsObeyed(t *testing.T) {
+func TestClosedSlotsAndPlansAreObeyed(t *testing.T) {
 	r := newRig(t)
-	r.guard.Fence(50)
-	r.sign(errAny, propose(0, 50, 1), randaoReveal(0, 50))
-	r.sign(slashing.ErrFenced, attest(0, 51, 4))
-	r.sign(nil, attest(0, 60, 5))
+	r.guard.OpenFrom(51)
+	r.sign(errAny, propose(0, 50, 1), randaoReveal(0, 50), attest(0, 50, 4))
+
+	r.now = chain.Start(51)
+	r.guard.WritePlan(r.cluster.Validator(0), slashing.Plan{Slot: 51, Source: 3})
+	r.guard.Close()
+	r.guard.OpenFrom(51)
+	r.check(r.signer.Sign([]slashing.SignRequest{attest(1, 51, 3), attest(0, 51, 4), attest(0, 51, 3)}), slashing.ErrFenced, slashing.ErrOffPlan, nil)
+}
+
+func TestAPlanIsSyncedBeforeAnyVoteUnderIt(t *testing.T) {
+	r := newRig(t)
+	v, plan := r.cluster.Validator(0), slashing.Plan{Slot: 51, Source: 3}
+	r.guard.WritePlan(v, plan)
+	r.disk.SetHook(func(memdisk.Op) error { return errors.New("I/O error") })
+	if err := r.signer.Commit(); !errors.Is(err, slashing.ErrStore) {
+		t.Fatalf("a failed commit gave %v", err)
+	}
+	r.disk.SetHook(nil)
+	r.now = chain.Start(51)
+	r.check(r.signer.Sign([]slashing.SignRequest{attest(0, 51, 3)}), nil)
+	r.restart()
+	if got, written := r.guard.Written(v); !written || got != plan {
+		t.Errorf("after a power cut the plan is %+v", got)
+	}
 }
 
 func TestMessageMustFitItsDuty(t *testing.T) {

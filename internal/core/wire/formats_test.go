@@ -4,23 +4,21 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	stored "github.com/splitkey/splitkey/internal/lab/samples"
 )
 
 func TestSampleFrames(t *testing.T) {
-	watermark := wire.ValidatorWatermark{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Watermark: duty.Watermark{Source: 4, Target: 5, Slot: 6}}
+	plan := wire.ValidatorPlan{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Plan: slashing.Plan{Slot: 70, Source: 4}}
 	for name, want := range map[string]wire.Frame{
 		"consensus":          consensus(1, 2, attestation.Bytes()),
 		"partial-signatures": partials(attestation, 2),
-		"watermark-request":  &wire.Ask{Slot: 70},
-		"watermark-response": &wire.Answer{Slot: 70, Final: true, Watermarks: []wire.ValidatorWatermark{watermark}},
-		"clock-probe":        &wire.Probe{ClockWasSet: true},
-		"clock-echo":         &wire.Echo{Probed: stamp.Add(-time.Second)},
+		"plan-request":       &wire.PlanRequest{Epoch: 5},
+		"plans":              &wire.Plans{Plans: []wire.ValidatorPlan{plan}},
 	} {
 		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, p2p.Version), wire.Encode(stamp, want)))
 		if err != nil || !sent.Equal(stamp) || !reflect.DeepEqual(got, want) {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -46,10 +47,10 @@ func consensus(reports, votes int, value []byte) *wire.Consensus {
 	return &wire.Consensus{Instance: instance(duty.KindAttestation), Message: m}
 }
 
-func answer(watermarks int) *wire.Answer {
+func plans(count int) *wire.Plans {
 	const most = math.MaxUint64
-	watermark := wire.ValidatorWatermark{Validator: most, Watermark: duty.Watermark{Source: most - 1, Target: most - 2, Slot: most - 3}}
-	return &wire.Answer{Slot: 70, Final: true, Watermarks: slices.Repeat([]wire.ValidatorWatermark{watermark}, watermarks)}
+	plan := wire.ValidatorPlan{Validator: most, Key: [8]byte{7: 1}, Generation: math.MaxUint32, Plan: slashing.Plan{Slot: most - 1, Source: most - 2}}
+	return &wire.Plans{Plans: slices.Repeat([]wire.ValidatorPlan{plan}, count)}
 }
 
 func samples() []wire.Frame {
@@ -59,11 +60,9 @@ func samples() []wire.Frame {
 		partials(attestation, 2),
 		partials(duty.Header{Slot: 70, Proposer: 5, BodyRoot: duty.Root{3}}, 1),
 		partials(duty.RandaoReveal{Epoch: 2}, 1),
-		&wire.Ask{Slot: 70},
-		&wire.Answer{Slot: 70},
-		answer(2),
-		&wire.Probe{},
-		&wire.Echo{Probed: stamp.Add(-time.Second)},
+		&wire.PlanRequest{Epoch: 2},
+		&wire.Plans{},
+		plans(2),
 	}
 }
 
@@ -88,7 +87,7 @@ func TestEveryFrameRoundTrips(t *testing.T) {
 	for _, f := range samples() {
 		checkRoundTrip(t, stamp, f)
 	}
-	checkRoundTrip(t, time.UnixMilli(-1), &wire.Probe{}) // a clock that was never set must still be able to say so
+	checkRoundTrip(t, time.UnixMilli(-1), &wire.PlanRequest{}) // a clock that was never set must still be able to say so
 }
 
 // A build that changed a frame and kept its version would link to older builds, which would take it for Byzantine.
@@ -97,13 +96,13 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 5: 2b98df9b9a3f1c55" {
+	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 6: 520ad6dc64125c7e" {
 		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }
 
 func TestFullestFramesAreSmall(t *testing.T) {
-	for _, f := range []wire.Frame{consensus(13, int(qbft.MaxRound), attestation.Bytes()), partials(attestation, wire.MaxItems), answer(wire.MaxItems)} {
+	for _, f := range []wire.Frame{consensus(13, int(qbft.MaxRound), attestation.Bytes()), partials(attestation, wire.MaxItems), plans(wire.MaxItems)} {
 		if size := len(checkRoundTrip(t, stamp, f)); size > wire.SmallFrame {
 			t.Errorf("a full %T takes %d bytes", f, size)
 		}
@@ -127,7 +126,7 @@ func TestHostileFramesAreMalformed(t *testing.T) {
 		"too many reports":        consensus(14, 0, nil),
 		"too many votes":          consensus(1, int(qbft.MaxRound)+1, nil),
 		"too many partials":       partials(attestation, wire.MaxItems+1),
-		"too many watermarks":     answer(wire.MaxItems + 1),
+		"too many plans":          plans(wire.MaxItems + 1),
 		"message of another kind": mislabelled,
 		"message of no kind":      unknown,
 	} {

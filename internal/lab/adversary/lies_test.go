@@ -255,32 +255,33 @@ func TestHonestEngineTakesOver(t *testing.T) {
 	n.runSlot(next - 1)
 	n.how, n.nodes[1].down = nil, true
 	n.runSlot(next)
-	if status := n.nodes[0].honest.State(); !n.landed[attestation(next)] || status.FenceSlot != 0 {
+	if status := n.nodes[0].honest.State(); !n.landed[attestation(next)] || status.StartSlot != 0 {
 		t.Errorf("the former adversary was needed, and failed: %+v", status)
 	}
 }
 
 func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
+	const asks = 24
 	n := newNetwork(t, 1, "false_history")
-	n.runSlot(9)
-	for s := range duty.Slot(12) {
-		n.step(n.nodes[0], engine.Received{From: 2, Frame: wire.Encode(n.now, &wire.Ask{Slot: 100 + s})})
-	}
-	targets := map[duty.Epoch]int{}
-	answers, _ := fromAdversary[*wire.Answer](n)
-	for _, a := range answers {
-		if a.Slot >= 100 {
-			targets[a.Watermarks[0].Target]++
+	sources := map[duty.Epoch]int{}
+	for s := range duty.Slot(asks) {
+		n.runSlot(s)
+		before, _ := fromAdversary[*wire.Plans](n)
+		n.step(n.nodes[0], engine.Received{From: 2, Frame: wire.Encode(n.now, &wire.PlanRequest{Epoch: 100})}) // nobody has a plan for it
+		answers, _ := fromAdversary[*wire.Plans](n)
+		if len(answers) != len(before)+1 {
+			t.Fatalf("slot %d: %d answers", s, len(answers)-len(before))
 		}
+		sources[answers[len(before)].Plans[0].Source]++
 	}
-	if targets[0] == 0 || targets[math.MaxUint64] == 0 || targets[0]+targets[math.MaxUint64] != 12 {
-		t.Errorf("answers by target: %v", targets)
+	if sources[0] == 0 || sources[math.MaxUint64] == 0 {
+		t.Errorf("answers by source: %v", sources)
 	}
 }
 
 // FuzzFrame holds the adversary to surviving its own gang, and members that are broken.
 func FuzzFrame(f *testing.F) {
-	f.Add(wire.Encode(time.Time{}, &wire.Ask{}))
+	f.Add(wire.Encode(time.Time{}, &wire.PlanRequest{}))
 	id := wire.Instance{Slot: 1, Kind: duty.KindAttestation}
 	f.Add(wire.Encode(time.Time{}, &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.RoundChange, Round: 2}}))
 	f.Add(wire.Encode(time.Time{}, &wire.Partials{Instance: id, Message: duty.Attestation{}, Signatures: make([]wire.PartialSignature, 1)}))

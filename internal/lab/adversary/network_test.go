@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -84,7 +85,7 @@ func newNetwork(t *testing.T, f int, how ...string) *network {
 	plan, err := small.Plan()
 	check(t, err)
 	n := &network{
-		t: t, keys: keys, blocks: chain.NewWorld(plan), how: how, now: time.Unix(1e9-1, 0),
+		t: t, keys: keys, blocks: chain.NewWorld(plan), how: how, now: time.Unix(1e9-3, 0),
 		chain: &duty.Chain{Genesis: time.Unix(1e9, 0), SlotLength: 5 * time.Second, SlotsPerEpoch: 8, Deadline: 4 * time.Second},
 		gang:  map[cluster.OperatorID]adversary.Accomplice{}, told: map[string]int{}, landed: map[duty.Duty]bool{},
 	}
@@ -106,7 +107,7 @@ func check(t *testing.T, err error) {
 }
 
 func (n *network) instant() engine.Instant {
-	return engine.Instant{Wall: n.now, Mono: n.now.Sub(n.chain.Genesis)}
+	return engine.Instant{Wall: n.now, Mono: time.Hour + n.now.Sub(n.chain.Genesis)}
 }
 
 func (n *network) lying(id cluster.OperatorID) bool { return n.gang[id].Identity != nil }
@@ -118,11 +119,9 @@ func (n *network) boot(o *node) {
 	secrets := n.keys.Secrets[o.id]
 	cfg := engine.Config{
 		Self: o.id, Identity: secrets.Identity, Cluster: n.keys.Cluster, Chain: n.chain,
-		Guard: slashing.NewGuard(store, n.chain), AttestationWait: 2 * time.Second, MaxSkew: 500 * time.Millisecond,
+		Guard: slashing.NewGuard(store, n.chain), AttestationWait: 2 * time.Second,
 	}
-	startup := engine.NewStartup(n.instant())
-	startup.Hear(n.instant(), 0)
-	o.honest = engine.New(cfg, startup)
+	o.honest = engine.New(cfg, recovery.NewClock(n.instant(), 500*time.Millisecond))
 	o.machine, o.down = o.honest, false
 	o.signer = slashing.NewSigner(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
 	if n.lying(o.id) {
@@ -137,8 +136,9 @@ func (n *network) boot(o *node) {
 // forget gives an operator an empty disk and no fence, as a build without one would have.
 func (n *network) forget(o *node) {
 	n.boot(o)
-	o.honest.Guard.Fence(0)
-	o.honest.Guard.Vouch()
+	n.runUntil(n.now.Add(3 * hop))
+	n.step(o, engine.Vouch{})
+	o.honest.Guard.OpenFrom(0)
 }
 
 // issue gives a duty to some operators or, if none is named, to all.
@@ -202,9 +202,11 @@ func (n *network) step(o *node, event engine.Event) {
 			frame, _, _ := wire.Decode(a.Frame)
 			n.sent = append(n.sent, sentFrame{n.now, o.id, a.To, a.Frame, frame})
 			later(n.nodes[a.To-1], engine.Received{From: o.id, Frame: a.Frame})
-		case engine.AskSlot:
-			slot, _ := n.chain.SlotAt(n.now)
-			later(o, engine.BeaconSlot{Slot: slot, Ask: a})
+		case engine.ReadClocks:
+			now := n.instant().Mono
+			later(o, engine.ClocksRead{Readings: []recovery.Reading{{Date: n.now.Truncate(time.Second), Asked: now, Answered: now}}})
+		case engine.SavePlans:
+			later(o, engine.PlansSaved{SavePlans: a, Err: o.signer.Commit()})
 		case engine.Fetch:
 			later(o, engine.Fetched{Query: a.Query, Value: n.valueFor(o, a.Query)})
 		case engine.Sign:

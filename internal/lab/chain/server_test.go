@@ -213,7 +213,7 @@ func TestBeaconDownHangsUntilItIsOver(t *testing.T) {
 
 type listener struct{ duties func([]duty.Duty) }
 
-func (listener) Head(duty.Slot) {}
+func (listener) Head(duty.Slot, duty.Root) {}
 
 func (listener) Trouble(error) {}
 
