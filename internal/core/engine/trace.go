@@ -45,7 +45,7 @@ type MemberTrace struct {
 type Failure struct {
 	ClockWrong bool
 	Closed     bool // the fence forbade the slot
-	NotBegun   bool // the beacon node never said that the slot had begun
+	NotBegun   bool // no beacon node said that the slot had begun, and that it was in sync
 
 	Beacon  error                // why we had no value of our own
 	Misfit  error                // why we would not vote for another's
@@ -138,7 +138,8 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 
 func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	wait, known := e.recovery.Until(d.Slot)
-	f := &Failure{ClockWrong: e.recovery.State().ClockWrong, Closed: !e.Guard.Open(d.Slot), NotBegun: !known || wait > 0}
+	inSync := e.slot.inSync || e.head.Slot >= d.Slot || d.Kind.WaitsForHead() // the request for a vote makes its own check
+	f := &Failure{ClockWrong: e.recovery.State().ClockWrong, Closed: !e.Guard.Open(d.Slot), NotBegun: !known || wait > 0 || !inSync}
 	if t == nil {
 		return f
 	}

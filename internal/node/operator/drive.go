@@ -27,6 +27,7 @@ type driver struct {
 	signs         *queue[slashing.SignRequest]
 	saves         *queue[engine.SavePlans]
 	combines      *queue[engine.Combine]
+	blocks        *queue[engine.ParseBlock]
 	submits       *queue[duty.Signed]
 	subscriptions *queue[duty.Duty]
 }
@@ -38,7 +39,7 @@ const combineBatch = 64
 func (o *operator) drive(ctx context.Context, chain *duty.Chain, clock *recovery.Clock) {
 	d := &driver{
 		operator: o, chain: chain, signs: newQueue[slashing.SignRequest](), combines: newQueue[engine.Combine](),
-		saves: newQueue[engine.SavePlans](), submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: tracker.New(o.record.ID, chain),
+		blocks: newQueue[engine.ParseBlock](), saves: newQueue[engine.SavePlans](), submits: newQueue[duty.Signed](), subscriptions: newQueue[duty.Duty](), duties: tracker.New(o.record.ID, chain),
 	}
 	defer d.workers.Wait()
 	inService, shares := o.takeSeats()
@@ -92,6 +93,7 @@ func (d *driver) startWorkers(ctx context.Context, s *slashing.Signer) {
 	d.workers.Go(func() {
 		d.subscriptions.serve(ctx, math.MaxInt, func(aggregators []duty.Duty) { d.subscribe(ctx, aggregators) })
 	})
+	d.workers.Go(func() { d.blocks.serve(ctx, 1, func(jobs []engine.ParseBlock) { d.post(jobs[0].Run()) }) })
 	// One thread is left to the votes, on which the other members wait.
 	for range max(1, runtime.GOMAXPROCS(0)-1) {
 		d.workers.Go(func() {
@@ -123,6 +125,8 @@ func (d *driver) perform(ctx context.Context, action engine.Action) {
 		d.signs.push(a.Requests...)
 	case engine.Combine:
 		d.combines.push(a)
+	case engine.ParseBlock:
+		d.blocks.push(a)
 	case engine.Submit:
 		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
 		d.submits.push(a.Signed)
