@@ -42,6 +42,7 @@ type sinceStart struct {
 	startEpoch duty.Epoch
 	firstOwned duty.Epoch
 	vouched    bool
+	headAhead  bool       // the beacon node has had a block that our clock had not reached
 	epoch      duty.Epoch // the latest that we have been in
 
 	lowestSources map[cluster.GenerationID]duty.Epoch // of the generations for which a plan was written or adopted
@@ -120,6 +121,9 @@ func (m *Machine) place() {
 		return
 	}
 	s := &m.since
+	if s.headAhead && m.time.head > slot {
+		slot, afterGenesis = m.time.head, true // the clocks were behind, and an earlier image may have acted in that block's slot
+	}
 	s.placed, s.startSlot, s.startEpoch = true, slot, m.Chain.EpochOf(slot)
 	if afterGenesis {
 		s.firstOwned = s.startEpoch + 1

@@ -95,6 +95,7 @@ func (m *Machine) Until(s duty.Slot) (wait time.Duration, ok bool) {
 
 // keepTime does all that the passing of time calls for, apart from the catch-up.
 func (m *Machine) keepTime() {
+	m.since.headAhead = m.since.headAhead || m.headIsAhead()
 	if !m.time.reading && m.Clock.now.Mono >= m.time.readAt {
 		m.time.reading, m.orders.ReadClocks = true, true
 	}
