@@ -57,10 +57,6 @@ func newProposal(t testing.TB) *proposal {
 		p.members[id].headless = true
 		p.post(id, engine.Duties{Kind: d.Kind, Epoch: chain.EpochOf(d.Slot), Duties: []duty.Duty{d}})
 	}
-	p.runTo(firstSlot, step)
-	for _, id := range p.committee().Members {
-		p.post(id, engine.BeaconSlot{Slot: firstSlot, Ask: engine.AskSlot{At: p.now.Sub(chain.Genesis)}})
-	}
 	p.runTo(firstSlot, 2*grace)
 	if p.query.Kind != duty.KindProposal {
 		t.Fatal("nobody asked for a block")

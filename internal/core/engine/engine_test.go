@@ -105,7 +105,7 @@ func TestFailingDiskStopsSigningUntilItWorksAgain(t *testing.T) {
 }
 
 func TestWrongClockStopsSigningAndComesBack(t *testing.T) {
-	for _, offset := range []time.Duration{time.Second, -time.Second, time.Hour, -time.Minute} {
+	for _, offset := range []time.Duration{1200 * time.Millisecond, -1200 * time.Millisecond, time.Hour, -time.Minute} {
 		t.Run(offset.String(), func(t *testing.T) {
 			n := newNetwork(t, 4)
 			m := n.members[1]
@@ -125,6 +125,17 @@ func TestWrongClockStopsSigningAndComesBack(t *testing.T) {
 	}
 }
 
+func TestAClockTwoSkewsFromItsNodesCostsNoDuty(t *testing.T) {
+	for _, offset := range []time.Duration{2 * maxSkew, -2 * maxSkew} {
+		n := newNetwork(t, 4)
+		n.runTo(firstSlot, 5*time.Second)
+		n.kill(2)
+		n.members[1].offset = offset
+		n.post(1, engine.Tick{})
+		n.expectLanded("xxxxxxxxxx")
+	}
+}
+
 func TestClocksThatRunAheadTogetherSignNothingEarly(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.runTo(firstSlot, 5*time.Second)
@@ -138,7 +149,7 @@ func TestClocksThatRunAheadTogetherSignNothingEarly(t *testing.T) {
 		}
 		m.offset = 0
 	}
-	n.expectLanded("x...xxxxxx")
+	n.expectLanded("x....xxxxx")
 }
 
 func TestOneOfTwoBeaconNodesCannotBearOutClocksThatRunAhead(t *testing.T) {

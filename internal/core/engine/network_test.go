@@ -66,6 +66,7 @@ type member struct {
 	headless   bool          // its beacon node announces no block
 	spareAhead duty.Slot     // the clock of a second beacon node, which has blocks as early
 	nodeOffset time.Duration // of its beacon node's clock
+	syncing    bool          // its beacon node is not in sync
 	nodeDown   bool          // its beacon node answers nothing
 	answer     func(duty.Attestation) duty.Attestation
 	released   map[duty.Slot]bool
@@ -231,7 +232,7 @@ func (n *network) perform(m *member, action engine.Action) {
 			n.post(m.Self, engine.Fetched{Query: a.Query, Value: data})
 		}
 	case engine.ReadClocks:
-		n.post(m.Self, engine.ClocksRead{Readings: n.readClocks(m)})
+		n.post(m.Self, engine.ClocksRead{Readings: n.readClocks(m), InSync: !m.nodeDown && !m.syncing})
 	case engine.SavePlans:
 		n.post(m.Self, engine.PlansSaved{SavePlans: a, Err: m.signer.Commit()})
 	case engine.Sign:

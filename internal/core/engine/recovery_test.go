@@ -253,6 +253,26 @@ func TestTheWaitForTheBeaconNodeIsNoPartOfTheStart(t *testing.T) {
 	}
 }
 
+func TestNoBlockIsBegunWhileEveryBeaconNodeIsOutOfSync(t *testing.T) {
+	for _, syncing := range []bool{false, true} {
+		n, revealed := newNetwork(t, 4), false
+		n.intercept = func(_ *member, action engine.Action) bool {
+			if sign, ok := action.(engine.Sign); ok {
+				revealed = revealed || sign.Requests[0].Duty.Kind == duty.KindRandaoReveal
+			}
+			_, fetch := action.(engine.Fetch)
+			return fetch
+		}
+		for id, m := range n.members {
+			m.headless, m.syncing = true, syncing
+			n.post(id, engine.Duties{Kind: duty.KindProposal, Epoch: chain.EpochOf(firstSlot), Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: firstSlot}}})
+		}
+		if n.runTo(firstSlot+1, 0); revealed == syncing {
+			t.Errorf("out of sync: %v; the RANDAO reveal was signed: %v", syncing, revealed)
+		}
+	}
+}
+
 // The process stands still for two epochs, and the request for a limit is the first thing that it sees.
 func TestASigningLimitAskedForJustAfterAStallCoversTheStall(t *testing.T) {
 	n := newNetwork(t, 4)

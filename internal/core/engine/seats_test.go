@@ -87,7 +87,7 @@ func TestPeersThatHaveLeftDoNotJudgeOurClock(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.reseat(c)
-	n.expectReleased(m, "........xx")
+	n.expectReleased(m, ".x......xx")
 	if ahead := m.State().PeersAheadMS; ahead != 0 {
 		t.Errorf("the peers still seem %d ms ahead", ahead)
 	}
@@ -149,5 +149,5 @@ func TestSuccessorCatchesUpEvenIfTheOthersAnsweredBeforeTheyWereSeated(t *testin
 	n.post(1, engine.Reseat{Cluster: c})
 	n.runTo(firstSlot+slotsPerEpoch+1, 5*time.Second)
 	n.reseat(c)
-	n.expectReleased(m, "...........xxx")
+	n.expectReleased(m, "..........xxxx")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -45,11 +46,40 @@ func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 		ok(r.client.CurrentSlot(r.t.Context()))
 		r.client.nodes[1].markOvertaken()
 		r.at(10.6, func() {})
+		r.client.nodes[1].update(func(h *health) { h.clock.Date = h.clock.Date.Add(time.Second) }) // so that the old reading is no veto
 		if got := ok(r.client.CurrentSlot(r.t.Context())); got.Earliest != 10 {
 			t.Errorf("it is slot 10, and the spare says so within a tenth of the hedge, but slot %d counts as begun", got.Earliest)
 		}
 		time.Sleep(requestTimeout)
 	})
+}
+
+// Some clients give a sync_distance of 0 whenever they are in sync, however old their head.
+func TestTheTimeComesFromTheDateHeaderInEitherDialect(t *testing.T) {
+	for _, zeroDistance := range []bool{false, true} {
+		several(t, 3, func(r *rig) {
+			for _, n := range r.nodes {
+				n.zeroDistance, n.blockDelay = zeroDistance, 4*testSlot
+			}
+			r.nodes[1].ahead, r.nodes[1].syncing, r.nodes[2].undated = time.Hour, true, true
+			r.at(10.5, func() {})
+			ok(r.client.Chain(r.t.Context()))
+			before := monotonic.Now()
+			readings := ok(r.client.ReadClocks(r.t.Context()))
+			want := []time.Time{r.genesis.Add(10 * testSlot), r.genesis.Add(time.Hour + 10*testSlot), {}}
+			if len(readings) != len(want) {
+				t.Fatalf("got %+v", readings)
+			}
+			for i, got := range readings {
+				if got.Node != i || !got.Date.Equal(want[i]) || got.Asked < before || got.Answered < got.Asked || got.Answered > monotonic.Now() {
+					t.Errorf("node %d: got %+v, want the date %v", i, got, want[i])
+				}
+			}
+			if got := ok(r.client.CurrentSlot(r.t.Context())); got != (Slots{10, 3610}) {
+				t.Errorf("the slots are %+v", got)
+			}
+		})
+	}
 }
 
 // A node once gave validator 2's key a wrong index, which the share database has kept. This is an honest node's list after that.

@@ -59,7 +59,9 @@ type fakeNode struct {
 	syncing, optimistic bool
 	hung                func(path string) bool // such requests are never answered, and such streams never speak again
 	dead, failing       bool
-	refusals            int // of the next requests
+	zeroDistance        bool // its sync_distance is always 0
+	undated             bool // it sends no Date header
+	refusals            int  // of the next requests
 
 	requests []time.Duration // for duties, since genesis
 	calls    map[string]int  // by the path's last part
@@ -157,10 +159,13 @@ func (n *fakeNode) latestBlock() uint64 {
 func (n *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	var body io.ReadCloser
 	var err error
-	status := http.StatusOK
+	status, header := http.StatusOK, http.Header{}
 	n.rig.locked(func() {
 		if body, err = n.answer(request); n.refusals > 0 {
 			status, n.refusals = http.StatusServiceUnavailable, n.refusals-1
+		}
+		if !n.undated {
+			header.Set("Date", time.Now().Add(n.ahead).UTC().Format(http.TimeFormat))
 		}
 	})
 	if body == nil && err == nil {
@@ -170,7 +175,7 @@ func (n *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &http.Response{StatusCode: status, Body: body}, nil
+	return &http.Response{StatusCode: status, Header: header, Body: body}, nil
 }
 
 func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
@@ -202,7 +207,11 @@ func (n *fakeNode) data(request *http.Request) any {
 		return n.forks
 	case "syncing":
 		slot := uint64((time.Since(n.rig.genesis) + n.ahead) / testSlot)
-		return object{"head_slot": number(n.latestBlock()), "sync_distance": number(slot - n.latestBlock()), "is_syncing": n.syncing, "is_optimistic": n.optimistic}
+		head := min(n.latestBlock(), slot) // a node takes no block from its future
+		if n.zeroDistance {
+			slot = head
+		}
+		return object{"head_slot": number(head), "sync_distance": number(slot - head), "is_syncing": n.syncing, "is_optimistic": n.optimistic}
 	case "validators":
 		return []object{{"index": "1", "status": n.status, "validator": object{"pubkey": tbls.PublicKey{1}}}}
 	case "attestation_data":

@@ -112,6 +112,29 @@ func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
 	}
 }
 
+func TestATargetMustBeOursIfOurNodeKnowsOne(t *testing.T) {
+	ours, parent, foreign := Root{0xa}, Root{0xb}, Root{0xc}
+	naming := func(target Root) Attestation {
+		return voteWith(func(a *Attestation) { a.Head, a.Target.Root = Root{target[0], 1}, target })
+	}
+	for _, test := range []struct {
+		view   View
+		target Root
+		want   string
+	}{
+		{View{KnowsTarget: true}, ours, ""},
+		{View{KnowsTarget: true}, foreign, "target root"},
+		{View{KnowsTarget: true}, Root{}, "target root"}, // a view with no parent lets no zero root through
+		{View{}, foreign, ""},
+		{View{KnowsTarget: true, Parent: parent}, ours, ""},
+		{View{KnowsTarget: true, Parent: parent}, parent, ""},
+		{View{KnowsTarget: true, Parent: parent}, foreign, "target root"},
+	} {
+		test.view.Query, test.view.Own = Query{Kind: KindAttestation, Slot: vote.Slot}, naming(ours)
+		checkVerdict(t, test, naming(test.target).Fits(test.view), test.want)
+	}
+}
+
 func TestABlockMustFitTheQuery(t *testing.T) {
 	for want, q := range map[string]Query{
 		"":              chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, ProposerConfig{FeeRecipient: Address{9}}, tbls.Signature{8}, Root{}),

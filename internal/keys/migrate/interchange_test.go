@@ -67,9 +67,12 @@ func TestInterchangeVectors(t *testing.T) {
 				fs = fs.Durable()
 				store, err = slashing.Open(fs, slashing.Owner{})
 				must(t, err)
-				guard := slashing.NewGuard(store, &duty.Chain{SlotsPerEpoch: 32})
+				guard := slashing.NewGuard(store, &duty.Chain{SlotsPerEpoch: 1})
+				guard.OpenFrom(0)
 				try := func(a attempt, m duty.Message) {
-					if err := guard.Record(&cluster.Validator{PublicKey: a.Pubkey}, a.Slot, m); (err == nil) != a.Succeed {
+					v := &cluster.Validator{PublicKey: a.Pubkey}
+					guard.Adopt(v, slashing.Plan{Slot: duty.Slot(a.Target), Source: a.Source}) // so that only the store refuses
+					if err := guard.Record(v, a.Slot, m); (err == nil) != a.Succeed {
 						t.Errorf("step %d: %+v gave %v", i, a, err)
 					}
 				}
@@ -77,7 +80,7 @@ func TestInterchangeVectors(t *testing.T) {
 					try(a, duty.Header{Slot: a.Slot})
 				}
 				for _, a := range step.Attestations {
-					try(a, duty.Attestation{Source: duty.Checkpoint{Epoch: a.Source}, Target: duty.Checkpoint{Epoch: a.Target}})
+					try(a, duty.Attestation{Slot: duty.Slot(a.Target), Source: duty.Checkpoint{Epoch: a.Source}, Target: duty.Checkpoint{Epoch: a.Target}})
 				}
 			}
 		})

@@ -82,7 +82,6 @@ func TestSecondBlockIsSlashed(t *testing.T) {
 	n.how, n.nodes[3].down = []string{"silent"}, true
 	for _, o := range []*node{restored, missed} {
 		n.forget(o)
-		o.duties = nil
 	}
 	n.issue(proposal(s), restored, missed)
 	n.runSlot(s)

@@ -194,6 +194,16 @@ func spoilsPartials(n *network) error {
 	return expect(2*onCurve > len(frames) && found > 0, "curve points that honest members try, and find bad")
 }
 
+// loseADisk has an honest member ask for this epoch's plans. The next duties must land all the same.
+func (n *network) loseADisk() {
+	n.t.Helper()
+	current, _ := n.chain.SlotAt(n.now)
+	o := n.nodes[len(n.nodes)-1]
+	n.boot(o)
+	n.issue(attestation(current), o)
+	n.runEveryLead()
+}
+
 func TestEachLieIsToldAndBeaten(t *testing.T) {
 	for how, symptom := range symptoms {
 		for f := 1; f <= 2; f++ {
@@ -201,6 +211,9 @@ func TestEachLieIsToldAndBeaten(t *testing.T) {
 				t.Parallel()
 				n := newNetwork(t, f, how)
 				n.runEveryLead()
+				if how == "false_history" {
+					n.loseADisk()
+				}
 				check(t, symptom(n))
 				if how != "mixed" && (n.told[how] == 0 || len(n.told) != 1) {
 					t.Errorf("lies counted: %v", n.told)

@@ -112,7 +112,7 @@ func (n *network) instant() engine.Instant {
 
 func (n *network) lying(id cluster.OperatorID) bool { return n.gang[id].Identity != nil }
 
-// boot starts an operator from an empty disk.
+// boot starts an operator from an empty disk, beside a beacon node that has named no duty yet.
 func (n *network) boot(o *node) {
 	store, err := slashing.Open(memdisk.New(), slashing.Owner{})
 	check(n.t, err)
@@ -122,7 +122,7 @@ func (n *network) boot(o *node) {
 		Guard: slashing.NewGuard(store, n.chain), AttestationWait: 2 * time.Second,
 	}
 	o.honest = engine.New(cfg, recovery.NewClock(n.instant(), 500*time.Millisecond))
-	o.machine, o.down = o.honest, false
+	o.machine, o.down, o.duties = o.honest, false, nil
 	o.signer = slashing.NewSigner(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
 	if n.lying(o.id) {
 		o.machine = adversary.New(o.honest, adversary.Config{
@@ -204,7 +204,7 @@ func (n *network) step(o *node, event engine.Event) {
 			later(n.nodes[a.To-1], engine.Received{From: o.id, Frame: a.Frame})
 		case engine.ReadClocks:
 			now := n.instant().Mono
-			later(o, engine.ClocksRead{Readings: []recovery.Reading{{Date: n.now.Truncate(time.Second), Asked: now, Answered: now}}})
+			later(o, engine.ClocksRead{Readings: []recovery.Reading{{Date: n.now.Truncate(time.Second), Asked: now, Answered: now}}, InSync: true})
 		case engine.SavePlans:
 			later(o, engine.PlansSaved{SavePlans: a, Err: o.signer.Commit()})
 		case engine.Fetch:

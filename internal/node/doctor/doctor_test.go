@@ -15,22 +15,24 @@ import (
 // These are the faults that are hard to bring about. cmd/splitkey and e2e have the others, for real.
 func TestEachFaultIsFoundAndHasAFix(t *testing.T) {
 	chain := &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: 12 * time.Second}
-	nodeIn := func(s duty.Slot) []reading {
-		return []reading{{name: "node", chain: chain, slot: s, asked: chain.Start(9), answered: chain.Start(9)}}
+	nodeAhead := func(by time.Duration) []reading {
+		return []reading{{name: "node", chain: chain, slot: 9, date: chain.Start(9).Add(by), asked: chain.Start(9), answered: chain.Start(9)}}
 	}
 	for want, examine := range map[string]func(e *exam){
-		"ok it shows the same slot":       func(e *exam) { e.clock(nodeIn(8)) }, // within the skew
-		"fail node is in slot 7":          func(e *exam) { e.clock(nodeIn(7)) },
-		"fail node is in slot 10":         func(e *exam) { e.clock(nodeIn(10)) },
-		"fail it is more than 500ms":      func(e *exam) { e.live.ClockWrong = true; e.clock(nodeIn(9)) },
-		"ok an fsync takes 2ms":           func(e *exam) { e.judgeSyncs([]time.Duration{1e6, 2e6, 9e6}) },
-		"warn an fsync takes 2ms":         func(e *exam) { e.judgeSyncs([]time.Duration{1e6, 2e6, 9e8}) },
-		"fail an fsync takes 3s":          func(e *exam) { e.judgeSyncs([]time.Duration{3e9}) },
-		"fail open":                       func(e *exam) { e.Dir = "/no/such/folder"; e.disk() },
-		"fail the operator may open 1024": func(e *exam) { e.live.FileLimit, e.live.Links.Peers = 1024, 599; e.limits() },
-		"fail none of 3":                  func(e *exam) { e.live.Links.Peers = 3; e.peers() },
-		"fail 2 validators":               func(e *exam) { e.live.Risk.Stopped = 2; e.peers() },
-		"warn operators [4] say":          func(e *exam) { e.live.Links.SelfTwinReporters = []p2p.ID{4}; e.peers() },
+		"ok it shows the same time":           func(e *exam) { e.clock(append(nodeAhead(-2*time.Second), nodeAhead(time.Second)...)) }, // the header is cut to the second
+		"fail node shows 1970-01-01 00:01:45": func(e *exam) { e.clock(nodeAhead(-3 * time.Second)) },
+		"fail node shows 1970-01-01 00:01:50": func(e *exam) { e.clock(nodeAhead(2 * time.Second)) },
+		"warn node sends no Date":             func(e *exam) { e.clock([]reading{{name: "node"}}) },
+		"fail it is more than 1s":             func(e *exam) { e.live.ClockWrong = true; e.clock(nodeAhead(0)) },
+		"warn most peers' clocks seem -1500":  func(e *exam) { e.live.PeersAheadMS = -1500; e.clock(nodeAhead(0)) },
+		"ok an fsync takes 2ms":               func(e *exam) { e.judgeSyncs([]time.Duration{1e6, 2e6, 9e6}) },
+		"warn an fsync takes 2ms":             func(e *exam) { e.judgeSyncs([]time.Duration{1e6, 2e6, 9e8}) },
+		"fail an fsync takes 3s":              func(e *exam) { e.judgeSyncs([]time.Duration{3e9}) },
+		"fail open":                           func(e *exam) { e.Dir = "/no/such/folder"; e.disk() },
+		"fail the operator may open 1024":     func(e *exam) { e.live.FileLimit, e.live.Links.Peers = 1024, 599; e.limits() },
+		"fail none of 3":                      func(e *exam) { e.live.Links.Peers = 3; e.peers() },
+		"fail 2 validators":                   func(e *exam) { e.live.Risk.Stopped = 2; e.peers() },
+		"warn operators [4] say":              func(e *exam) { e.live.Links.SelfTwinReporters = []p2p.ID{4}; e.peers() },
 		"warn bob (2, at b:1): lying": func(e *exam) {
 			e.live.Peers = []monitor.Peer{{ID: 2, Name: "bob", Address: "b:1", Linked: true, Conduct: tracker.Lying}}
 			e.peers()
