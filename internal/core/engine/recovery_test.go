@@ -211,6 +211,15 @@ func TestClocksOnBothSidesWithinTheSkewLandEverything(t *testing.T) {
 	}
 }
 
+func TestAClockThatStepsBackOverTheSlotsStartDuringTheFsyncCostsNoDuty(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.kill(2)
+	n.runTo(firstSlot+1, -step)
+	m := n.members[1]
+	m.disk.SetHook(func(memdisk.Op) error { m.offset = -300 * time.Millisecond; return nil })
+	n.expectLanded("xxx")
+}
+
 func TestPeersClocksWarnAndStopNothing(t *testing.T) {
 	for stamped, want := range map[time.Duration]string{-time.Minute: "1m0s behind ours", time.Minute: "1m0s ahead of ours"} {
 		n := newNetwork(t, 4)

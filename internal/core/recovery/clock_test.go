@@ -53,8 +53,8 @@ func TestReadingsAreAwaitedOnlyWhereTheyCanWinASlot(t *testing.T) {
 	o.run(1300 * ms)
 	o.expectStart(53)
 
-	o = newOperator(t, 54, -1500*ms)
-	o.roundTrip = 900 * ms // no reading will ever tell
+	o = newOperator(t, 54, -950*ms)
+	o.wallAhead, o.roundTrip = -400*ms, 900*ms // no reading will ever tell
 	o.start(o.disk)
 	o.run(4 * time.Second)
 	o.expectStart(54)

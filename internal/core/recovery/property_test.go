@@ -90,7 +90,7 @@ func newHistory(t *rapid.T) *history {
 
 // some returns a few of the honest members.
 func (h *history) some() []*operator {
-	spared := rapid.IntRange(0, 1<<len(h.honest)-2).Draw(h.t, "members left out")
+	spared := rapid.IntRange(0, 1<<len(h.honest)-2).Draw(h.t, "members left out") // mostly few
 	return slices.DeleteFunc(slices.Clone(h.honest), func(o *operator) bool { return spared>>(o.self-1)&1 == 1 })
 }
 
@@ -223,9 +223,16 @@ func TestNoHistoryEndsInASlashing(t *testing.T) {
 	signed := 0
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHistory(t)
-		steps := []func(){h.bait, h.sign, h.pass, h.confirm, h.bait, h.sign, h.pass, h.restore}
-		for range 150 {
-			steps[rapid.Uint64().Draw(t, "step")%uint64(len(steps))]()
+		for range 40 {
+			h.pass()
+			for range rapid.IntRange(1, 3).Draw(t, "tries in this slot") {
+				h.bait()
+				h.confirm()
+				h.sign()
+				if rapid.IntRange(0, 5).Draw(t, "restore") == 3 {
+					h.restore()
+				}
+			}
 		}
 		for _, o := range h.honest {
 			h.limit(o)

@@ -220,6 +220,22 @@ func TestNoSignatureIfTheSlotEndsDuringTheFsync(t *testing.T) {
 	}
 }
 
+func TestOnlyTheVeryRequestThatCameTooEarlyMayBeMadeAgain(t *testing.T) {
+	r := newRig(t)
+	r.now = chain.Start(50)
+	r.duringSync(func() { r.now = chain.Start(50).Add(-1) })
+	results := r.signer.Sign([]slashing.SignRequest{propose(0, 50, 1)})
+	r.check(results, slashing.ErrEarly)
+	r.disk.SetHook(nil)
+
+	again, altered := results[0].SignRequest, results[0].SignRequest
+	altered.Message = propose(0, 50, 2).Message
+	r.sign(slashing.ErrConflict, altered, propose(0, 50, 1))
+	r.sign(nil, again)
+	r.guard.Close()
+	r.sign(slashing.ErrLate, again)
+}
+
 func TestClosedSlotsAndPlansAreObeyed(t *testing.T) {
 	r := newRig(t)
 	r.guard.OpenFrom(51)
