@@ -276,10 +276,11 @@ func TestALongWaitForTheNodeAddsOnlyTheDriftToTheStart(t *testing.T) {
 		o.start(o.disk)
 		o.run(wait)
 		o.expectUnplaced()
+		now, _ := o.chain.SlotAt(o.now)
 		o.nodes[0].down = false
+		o.do(func() { o.HearHead(now) })
 		o.run(3 * time.Second)
 		o.expectStart(want)
-		now, _ := o.chain.SlotAt(o.now)
 		o.plans(now, 4)
 	}
 }

@@ -57,6 +57,15 @@ func TestADutyOfAnotherEpochGetsNoPlan(t *testing.T) {
 	o.allows(65, 4, slashing.ErrFenced)
 }
 
+func TestAValidatorThatIsListedTwiceGetsTheEarlierSlot(t *testing.T) {
+	o := owner(t, 50)
+	o.do(func() {
+		o.HearAttesters(5, []duty.Duty{{Slot: 55}, {Slot: 53}, {Slot: 57}})
+		o.HearSource(o.vote(50, 4))
+	})
+	o.allows(53, 4, nil)
+}
+
 func TestAPlanOnTheDiskCountsHoweverOldTheImage(t *testing.T) {
 	o := owner(t, 50)
 	o.plans(58, 1)
@@ -139,6 +148,26 @@ func TestVouchingKeepsToTheVotesInTheStore(t *testing.T) {
 	o.do(o.Vouch)
 	o.sees(65, 2)
 	o.plans(65, 3) // which it could not, had it planned source 2
+}
+
+func TestVouchingDropsASourceThatWasOnlyAdopted(t *testing.T) {
+	o := fenced(t)
+	o.hears(55, 4, 2, 3, 4)
+	o.runTo(60, midSlot)
+	o.refuses(65, 2)
+	o.do(o.Vouch)
+	o.allows(65, 2, nil)
+}
+
+// Every clock had been ahead, which the rules do not allow for. The disk is then the second line of defence.
+func TestAPlanFromAfterTheStartRaisesTheLowestSource(t *testing.T) {
+	o := owner(t, 80)
+	o.plans(85, 7)
+	o.now = o.chain.Start(55)
+	o.start(o.image())
+	o.runTo(90, midSlot)
+	o.refuses(95, 6)
+	o.plans(95, 7)
 }
 
 func TestVouchingDoesNothingBeforeTheStartIsPlaced(t *testing.T) {

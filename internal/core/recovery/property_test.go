@@ -66,6 +66,13 @@ type history struct {
 	signers map[duty.Attestation][]*operator
 	claims  []claim // every confirmation ever sent, any of which may arrive at any later time
 	signed  []duty.Attestation
+	frozen  []snapshot
+}
+
+// snapshot is a process that was stopped with all its memory, while another took its place.
+type snapshot struct {
+	of *operator
+	operator
 }
 
 type claim struct {
@@ -114,8 +121,18 @@ func (h *history) pass() {
 	}
 }
 
+// restore replaces some members' processes: by a snapshot that has overslept, or by a new process on any image of the disk.
 func (h *history) restore() {
 	for _, o := range h.some() {
+		i := slices.IndexFunc(h.frozen, func(s snapshot) bool { return s.of == o && o.now.Sub(s.wakeAt) > time.Second })
+		if i >= 0 && rapid.Bool().Draw(h.t, "resume a snapshot") {
+			away := o.now.Sub(h.frozen[i].now)
+			*o = h.frozen[i].operator
+			h.frozen = slices.Delete(h.frozen, i, i+1)
+			o.stall(away)
+			continue
+		}
+		h.frozen = append(h.frozen, snapshot{o, *o})
 		if rapid.Bool().Draw(h.t, "other clocks") {
 			o.drawClocks(h.t, 900*ms)
 		}
