@@ -193,14 +193,20 @@ func (s *stage) connect(caller net.Conn, address string) {
 	if err != nil {
 		return
 	}
-	// Each side says hello in the clear, and goes on in TLS records. Of those only a pool's admission has one byte, and a farewell two.
-	const helloSize, header, admission, farewell = 54, 5, 17 + 1, 17 + 2
+	// Each side says hello and proves its key in the clear, and goes on in TLS records.
+	// A pool's hello has no id and no incarnation. The pool is admitted once both sides have repeated their hellos. A farewell has two bytes.
+	const helloSize, header, repeatedHello, farewell = 86, 5, 17 + 86, 17 + 2
+	inTheClear := map[net.Conn]int64{caller: 80 + 64, called: helloSize + 1 + 80} // that are left after the caller's hello
+	hello := make([]byte, helloSize)
+	_, _ = io.ReadFull(io.TeeReader(caller, called), hello) // after a failure, pass ends at once
+	isPool := [12]byte(hello[42:]) == [12]byte{}
 	onTurn := s.onTurn.Load()
-	var admitted, callerSpoke atomic.Bool
+	var repeated atomic.Int32
+	var callerSpoke atomic.Bool
 	pass := func(to, from net.Conn) {
 		defer func() { _ = to.Close() }()
 		record := make([]byte, header+1<<16)
-		for _, err := io.CopyN(to, from, helloSize); err == nil; {
+		for _, err := io.CopyN(to, from, inTheClear[from]); err == nil; {
 			if _, err := io.ReadFull(from, record[:header]); err != nil {
 				return
 			}
@@ -208,9 +214,11 @@ func (s *stage) connect(caller net.Conn, address string) {
 			if _, err := io.ReadFull(from, record[header:header+size]); err != nil {
 				return
 			}
-			if size == admission {
-				admitted.Store(true)
-			} else if ours := from == caller; admitted.Load() && size > farewell && callerSpoke.Swap(ours) != ours && onTurn != nil {
+			if repeated.Load() < 2 {
+				if size == repeatedHello {
+					repeated.Add(1)
+				}
+			} else if ours := from == caller; isPool && size > farewell && callerSpoke.Swap(ours) != ours && onTurn != nil {
 				(*onTurn)()
 			}
 			_, err = to.Write(record[:header+size])

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
 const (
-	// sparePlaces is how many handshakes may be pending, beyond one for each peer.
+	// sparePlaces is how many callers may wait that have not knocked yet, beyond one for each peer.
 	sparePlaces = 64
 	// handshakeBurst is how many handshakes a peer may ask for at once.
 	// The peer earns one more with each Config.Timeout.
@@ -24,14 +25,16 @@ func (n *network) accept() {
 		conn, err := n.listener.Accept()
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			s := &socket{TCPConn: tcp}
-			n.pending.enter(s)
+			n.strangers.enter(s)
 			go n.serve(s)
+			// On one thread, a flood would otherwise push callers out before their knocks are read, and queue ahead of the links.
+			runtime.Gosched()
 			continue
 		}
 		if !wait.Sleep(n.ctx, n.timeout/10) {
 			return
 		}
-		n.warnSparingly("cannot accept links; check the limit on open files", "error", err)
+		n.warnings.warn(n.log, "cannot accept links; check the limit on open files", "error", err)
 	}
 }
 
@@ -40,30 +43,32 @@ func (n *network) accept() {
 func (n *network) serve(s *socket) {
 	defer context.AfterFunc(n.ctx, s.hangUp)()
 	err := n.answer(s)
-	n.pending.leave(s)
+	n.strangers.leave(s)
 	if err != nil {
 		s.hangUp()
 	}
 	if errors.Is(err, errRefused) {
-		n.warnSparingly("refused a caller", "from", s.RemoteAddr(), "error", err)
+		n.refusals.warn(n.log, "refused a caller", "from", s.RemoteAddr(), "error", err)
 	}
 }
 
 // answer is the inbound side of a handshake, as call is the outbound.
+// A stranger costs one Ed25519 check at most, and touches nothing that belongs to a peer or a client.
 func (n *network) answer(s *socket) error {
-	if err := n.prepareHandshake(s); err != nil {
-		return err
-	}
 	// We say hello even to callers that we refuse, so that a refused caller can tell its user why.
-	if err := n.self.write(s); err != nil {
+	if err := errors.Join(s.SetDeadline(time.Now().Add(handshakeTime)), n.self.write(s)); err != nil {
 		return err
 	}
 	claimed, err := readHello(s, n.self.network)
 	if err != nil {
 		return err
 	}
-	if claimed == clientHello(n.self.network) {
-		return n.receiveClient(s, claimed)
+	exchange := &proofs{conn: s, identity: n.identity, own: n.self, other: claimed}
+	if err := exchange.check(stepKnock); err != nil {
+		return err
+	}
+	if claimed.isClient() {
+		return n.receiveClient(s, exchange)
 	}
 	p := n.peers()[claimed.id]
 	if p == nil {
@@ -72,41 +77,56 @@ func (n *network) answer(s *socket) error {
 		n.log.Debug("refused a caller", "from", s.RemoteAddr(), "error", err)
 		return err
 	}
+	if err := p.checkKey(claimed); err != nil {
+		return err
+	}
+	return p.receive(s, exchange)
+}
+
+// admit moves a caller whose knock was good from among the strangers to a room, and has it prove its key afresh.
+func (n *network) admit(s *socket, to *room, exchange *proofs) error {
+	n.strangers.leave(s)
+	to.enter(s)
+	if err := n.prepareHandshake(s); err != nil {
+		return err
+	}
+	return exchange.answer()
+}
+
+// receive links to a caller that has knocked with p's key.
+func (p *peer) receive(s *socket, exchange *proofs) error {
 	p.mu.Lock()
 	serial := p.serial
 	p.mu.Unlock()
-	defer p.endTurn(s)
-	// The caller is charged only when its first TLS message arrives.
-	// A call that was given up while we were paused costs us no cryptography, and so is free for the caller.
-	conn := tls.Server(s, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return n.tls, p.allowHandshake(s, claimed.incarnation, serial)
-	}})
-	if err := p.authenticate(conn, claimed); err != nil {
+	defer p.callers.leave(s)
+	if err := p.network.admit(s, &p.callers, exchange); err != nil {
 		return err
 	}
-	n.pending.leave(s) // a link must not be evicted
+	claimed := exchange.other
+	if err := p.allowHandshake(s, claimed.incarnation, serial); err != nil {
+		return err
+	}
+	defer p.endTurn(s)
+	conn := tls.Server(s, pin(p.network.tls, p.Identity))
+	if err := repeatHellos(conn, p.network.self, claimed); err != nil {
+		return err
+	}
+	p.callers.leave(s) // a link must not be evicted
 	return p.attach(s, conn, claimed.incarnation)
 }
 
-// allowHandshake decides whether to spend cryptography on a caller that claimed to be p when p.serial was serial.
-// The claim is not proven yet, so only calls from p's own host use p's allowance or p's turn.
-// An impostor on another host therefore cannot shut p out.
+// allowHandshake decides whether to run TLS with p, which knocked when p.serial was serial.
 func (p *peer) allowHandshake(s *socket, incarnation uint64, serial header) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fromHome, allowance := s.remote() == p.home, &p.callsFromElsewhere
-	if fromHome {
-		allowance = &p.callsFromHome
-	}
 	switch l := p.current(incarnation); {
 	case l != nil && l.busy.Load():
 		return errors.New("its link is not dead: we are behind with reading it")
 	case l != nil && l.serial > serial, p.turn.taken(incarnation):
 		return errCrossed
-	case !allowance.allow(time.Now()):
-		return fmt.Errorf("%w: too many handshakes in the name of operator %d", errRefused, p.ID)
-	case fromHome:
-		p.takeTurn(s, incarnation)
+	case !p.calls.allow(time.Now()):
+		return fmt.Errorf("%w: too many handshakes by operator %d", errRefused, p.ID)
 	}
+	p.takeTurn(s, incarnation)
 	return nil
 }

@@ -39,13 +39,33 @@ func TestOnlyListedPeersOfOurNetworkAreAdmitted(t *testing.T) {
 	}
 }
 
-// knock connects to n and says h in the clear.
-func knock(t *testing.T, n *node, h hello) net.Conn {
-	conn := must(net.Dial("tcp", n.address()))
+// connectFrom connects from a loopback address of the caller's choice.
+func connectFrom(t *testing.T, host net.IP, address string) net.Conn {
+	conn := must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: host}}).Dial("tcp", address))
 	t.Cleanup(func() { _ = conn.Close() })
 	must(0, conn.SetDeadline(time.Now().Add(handshakeTime/2)))
-	must(0, h.write(conn))
-	must(readHello(conn, h.network))
+	return conn
+}
+
+var localhost = net.IPv4(127, 0, 0, 1)
+
+func helloOf(id ID, incarnation uint64) hello {
+	return hello{id: id, incarnation: incarnation, key: publicKey(key(id))}
+}
+
+// knock connects to n, knocks with h and the key of holder, and hears n's answer.
+func knock(t *testing.T, n *node, h hello, holder ID) (net.Conn, *proofs) {
+	conn := connectFrom(t, localhost, n.address())
+	exchange := &proofs{conn: conn, identity: key(holder), own: h}
+	must(exchange.knock(n.entry().Identity))
+	must(0, exchange.awaitAnswer())
+	return conn, exchange
+}
+
+// prove takes a connection to n as far as TLS.
+func prove(t *testing.T, n *node, h hello, holder ID) net.Conn {
+	conn, exchange := knock(t, n, h, holder)
+	must(0, exchange.prove(stepConfirmation))
 	return conn
 }
 
@@ -60,17 +80,17 @@ func TestOtherVersionIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	conn := must(net.Dial("tcp", n.address()))
-	must(conn.Write([]byte(magic + "\x00\x07")))
+	must(conn.Write([]byte(magic + "\x01\x00")))
 	must(readHello(conn, n.cfg.Network)) // so the other side can explain it too
-	n.awaitLog(fmt.Sprint("speaks protocol version 7 and we speak ", Version))
+	n.awaitLog(fmt.Sprint("speaks protocol version 256 and we speak ", Version))
 	must(0, conn.Close())
 }
 
 func TestAlteredHelloIsRefused(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
-	conn := tls.Client(knock(t, n, hello{id: 2, incarnation: 1}), must(newTLSConfig(key(2))))
-	must(0, hello{id: 2, incarnation: 2}.write(conn))
+	conn := tls.Client(prove(t, n, helloOf(2, 1), 2), must(newTLSConfig(key(2))))
+	must(0, helloOf(2, 2).write(conn))
 	n.awaitLog("was altered")
 }
 
@@ -79,8 +99,8 @@ func TestStolenCertificateIsRefused(t *testing.T) {
 	n := newNode(t, 1).run(listed(2, nowhere))
 	thief := must(newTLSConfig(key(2)))
 	thief.Certificates[0].PrivateKey = key(9)
-	conn := tls.Client(knock(t, n, hello{id: 2}), thief)
-	_ = hello{id: 2}.write(conn)
+	conn := tls.Client(prove(t, n, helloOf(2, 0), 2), thief)
+	_ = helloOf(2, 0).write(conn)
 	if _, err := readHello(conn, n.cfg.Network); err == nil {
 		t.Error("admitted without the private key")
 	}
@@ -91,12 +111,9 @@ func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
 	n := newNode(t, 3)
 	n.cfg.Timeout = time.Hour
 	n.run(listed(2, nowhere))
-	n.peers()[2].mu.Lock()
-	n.peers()[2].callsFromElsewhere.charge(time.Now(), handshakeBurst) // as by an impostor on another host
-	n.peers()[2].mu.Unlock()
 	done := 0
 	for range 3 * handshakeBurst {
-		if tls.Client(knock(t, n, hello{id: 2}), must(newTLSConfig(key(2)))).Handshake() == nil {
+		if tls.Client(prove(t, n, helloOf(2, 0), 2), must(newTLSConfig(key(2)))).Handshake() == nil {
 			done++
 		}
 	}
@@ -108,9 +125,9 @@ func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
 func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
-	first := knock(t, n, hello{id: 2})
-	for range n.pending.capacity {
-		knock(t, n, hello{id: 2})
+	first := connectFrom(t, localhost, n.address())
+	for range n.strangers.capacity {
+		connectFrom(t, localhost, n.address())
 	}
 	expectHangUp(t, first)
 	newNode(t, 2).run(n.entry()).awaitLinks(1)
@@ -118,7 +135,7 @@ func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
 
 func TestEndlessHandshakeIsCutOff(t *testing.T) {
 	t.Parallel()
-	conn := knock(t, newNode(t, 1).run(listed(2, nowhere)), hello{id: 2})
+	conn := prove(t, newNode(t, 1).run(listed(2, nowhere)), helloOf(2, 0), 2)
 	// One 16,000-byte record, with the start of a 60,000-byte ClientHello.
 	_, _ = conn.Write(append([]byte{22, 3, 1, 0x3e, 0x80, 1, 0, 0xea, 0x60}, bytes.Repeat([]byte{1}, 15996)...))
 	expectHangUp(t, conn)

@@ -6,17 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/netip"
-	"slices"
-	"sync"
 	"time"
 )
 
 // ClientHandler receives callers that are no operators, such as a pool, on the port of the links.
 type ClientHandler interface {
-	// Admits is asked once the caller has proved that it holds key.
+	// Admits is asked for any key that has signed a knock. Anybody can make a key, so a refusal must be cheap.
 	Admits(key ed25519.PublicKey) bool
 	// Serve has the connection, with no deadline, until Serve returns or the Links are closed.
 	Serve(conn *tls.Conn, key ed25519.PublicKey)
@@ -30,92 +26,38 @@ var (
 )
 
 const (
-	// maxClients bounds the clients that are served at once, and the hosts remembered for them.
+	// maxClients bounds the clients that are served at once, and also those that are in their handshake.
 	maxClients = 64
-	// maxClientHosts bounds the hosts that have an allowance of their own. When it is reached, all start afresh.
-	maxClientHosts = 16 * maxClients
-	// After the hellos, one byte tells a client whether it is admitted.
-	turnedAway, admitted byte = 0, 1
 	// clientKeepAlive finds a client or an operator that has vanished in a long call.
 	clientKeepAlive = 15 * time.Second
 )
 
-// clientHello has neither id nor incarnation.
-func clientHello(network [32]byte) hello { return hello{network: network} }
-
-// clientState is all that we keep about clients.
-type clientState struct {
-	clients ClientHandler
-	served  pendingHandshakes
-
-	mu sync.Mutex
-	// Hosts from which a client was admitted have a separate allowance of handshakes, so that strangers cannot shut a pool out.
-	knownHosts                 []netip.Addr
-	fromKnownHosts, fromOthers bucket
-	byHost                     map[netip.Addr]*bucket // and each host has its own
-}
-
-func newClientState(clients ClientHandler) clientState {
-	calls := bucket{perSecond: 20, burst: 4 * maxClients}
-	return clientState{clients: clients, served: pendingHandshakes{capacity: maxClients}, fromKnownHosts: calls, fromOthers: calls, byHost: map[netip.Addr]*bucket{}}
-}
-
-// allowHandshake charges the host first, so that no one host can use up what all share.
-func (c *clientState) allowHandshake(host netip.Addr) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.byHost[host] == nil {
-		if len(c.byHost) >= maxClientHosts {
-			clear(c.byHost)
-		}
-		c.byHost[host] = &bucket{perSecond: 5, burst: 2 * maxClients}
-	}
-	shared := &c.fromOthers
-	if slices.Contains(c.knownHosts, host) {
-		shared = &c.fromKnownHosts
-	}
-	return c.byHost[host].allow(time.Now()) && shared.allow(time.Now())
-}
-
-func (c *clientState) remember(host netip.Addr) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !slices.Contains(c.knownHosts, host) {
-		if len(c.knownHosts) == maxClients {
-			c.knownHosts = c.knownHosts[1:]
-		}
-		c.knownHosts = append(c.knownHosts, host)
-	}
-}
-
 // receiveClient returns when the client has been served.
-func (n *network) receiveClient(s *socket, claimed hello) error {
-	c := &n.clientState
-	if !c.allowHandshake(s.remote()) {
-		return fmt.Errorf("%w: too many calls from clients", errRefused)
-	}
-	conn := tls.Server(s, n.tls)
-	if err := repeatHellos(conn, n.self, claimed); err != nil {
-		return err
-	}
-	key := provenKey(conn)
-	if c.clients == nil || key == nil || !c.clients.Admits(key) {
-		_, _ = conn.Write([]byte{turnedAway}) // only so that it can tell its user why
+func (n *network) receiveClient(s *socket, exchange *proofs) error {
+	key := ed25519.PublicKey(exchange.other.key[:])
+	if n.clients == nil || !n.clients.Admits(key) {
+		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
-	n.pending.leave(s)
-	c.remember(s.remote())
-	c.served.enter(s)
-	defer c.served.leave(s)
+	defer n.callingClients.leave(s)
+	if err := n.admit(s, &n.callingClients, exchange); err != nil {
+		return err
+	}
+	conn := tls.Server(s, pin(n.tls, key))
+	if err := repeatHellos(conn, n.self, exchange.other); err != nil {
+		return err
+	}
+	n.callingClients.leave(s)
+	n.servedClients.enter(s)
+	defer n.servedClients.leave(s)
 	s.trusted = true
-	_, err := conn.Write([]byte{admitted})
 	// Unlike a peer, a client may take its time over reading.
-	err = errors.Join(err, s.SetDeadline(time.Time{}), setUserTimeout(s.TCPConn, 0),
+	err := errors.Join(s.SetDeadline(time.Time{}), setUserTimeout(s.TCPConn, 0),
 		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: clientKeepAlive, Interval: clientKeepAlive}))
 	if err != nil {
 		return err
 	}
-	c.clients.Serve(conn, key)
+	n.clients.Serve(conn, key)
 	return conn.Close()
 }
 
@@ -135,8 +77,8 @@ func Call(ctx context.Context, address string, identity ed25519.PublicKey, netwo
 		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, err)
 	}
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
-	conn := tls.Client(raw, config)
-	err = introduce(conn, identity, clientHello(network))
+	conn := tls.Client(raw, pin(config, identity))
+	err = introduce(conn, identity, &proofs{conn: raw, identity: own, own: clientHello(network, own)})
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, limited.Err())
 	}
@@ -147,29 +89,22 @@ func Call(ctx context.Context, address string, identity ed25519.PublicKey, netwo
 	return conn, nil
 }
 
-func introduce(conn *tls.Conn, identity ed25519.PublicKey, own hello) error {
-	if err := own.write(conn.NetConn()); err != nil {
-		return err
-	}
-	claimed, err := readHello(conn.NetConn(), own.network)
+// introduce is a client's side of the handshake.
+func introduce(conn *tls.Conn, identity ed25519.PublicKey, exchange *proofs) error {
+	claimed, err := exchange.knock(identity)
 	if err != nil {
 		return err
 	}
-	if err := conn.Handshake(); err != nil {
-		return err
-	}
-	if !identity.Equal(provenKey(conn)) {
+	if !claimed.names(identity) {
 		return errOtherIdentity
 	}
-	if err := repeatHellos(conn, own, claimed); err != nil {
-		return err
-	}
-	var verdict [1]byte
-	if _, err := io.ReadFull(conn, verdict[:]); err != nil {
-		return err
-	}
-	if verdict[0] != admitted {
+	if err := exchange.awaitAnswer(); errors.Is(err, errTurnedAway) {
 		return errNotAdmitted
+	} else if err != nil {
+		return err
 	}
-	return nil
+	if err := exchange.prove(stepConfirmation); err != nil {
+		return err
+	}
+	return repeatHellos(conn, exchange.own, claimed)
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net/netip"
 	"strings"
 	"testing"
 )
@@ -65,24 +64,19 @@ func TestClientWithAStolenCertificateIsRefused(t *testing.T) {
 	n := hostOfSeven(t)
 	thief := must(newTLSConfig(key(7)))
 	thief.Certificates[0].PrivateKey = key(9)
-	conn := tls.Client(knock(t, n, hello{}), thief)
-	_ = hello{}.write(conn)
+	conn := tls.Client(prove(t, n, clientHello(n.cfg.Network, key(7)), 7), thief)
+	_ = clientHello(n.cfg.Network, key(7)).write(conn)
 	if _, err := readHello(conn, n.cfg.Network); err == nil {
 		t.Error("admitted without the private key")
 	}
 }
 
-func TestStrangersCannotShutOutAKnownClient(t *testing.T) {
+func TestServedClientsAreBounded(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	first := must(n.callAs(7))
-	n.clientState.mu.Lock()
-	n.clientState.fromOthers = bucket{perSecond: 1e-9}
-	n.clientState.fromKnownHosts.burst *= 2
-	n.clientState.mu.Unlock()
-	if n.clientState.allowHandshake(netip.MustParseAddr("192.0.2.1")) {
-		t.Error("strangers have no limit")
-	}
+	must(first.Write([]byte{1}))
+	must(first.Read(make([]byte, 1))) // so it has its place before the others
 	for range maxClients {
 		conn := must(n.callAs(7))
 		t.Cleanup(func() { _ = conn.Close() })

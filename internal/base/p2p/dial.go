@@ -75,7 +75,7 @@ func (p *peer) dial() {
 	lease.Stop()
 	release()
 	if errors.Is(err, errRefused) {
-		p.network.warnSparingly("cannot link to a peer", "peer", p.ID, "address", address, "error", err)
+		p.network.warnings.warn(p.network.log, "cannot link to a peer", "peer", p.ID, "address", address, "error", err)
 	}
 	p.endDial(err)
 }
@@ -138,15 +138,23 @@ func (p *peer) connect(address string) error {
 // call runs an outbound handshake, if p says hello by the deadline.
 func (p *peer) call(s *socket, deadline time.Time) error {
 	n := p.network
-	if err := errors.Join(s.SetDeadline(deadline), n.self.write(s)); err != nil {
+	if err := s.SetDeadline(deadline); err != nil {
 		return err
 	}
-	claimed, err := readHello(s, n.self.network)
+	exchange := &proofs{conn: s, identity: n.identity, own: n.self}
+	claimed, err := exchange.knock(p.Identity)
 	if err != nil {
 		return err
 	}
 	if claimed.id != p.ID {
 		return fmt.Errorf("%w: operator %d answers at this address; the operator record that gave the address may be old", errRefused, claimed.id)
+	}
+	if err := errors.Join(p.checkKey(claimed), n.prepareHandshake(s)); err != nil {
+		return err
+	}
+	// Whoever answers at the address gets p's turn only once it has proved p's key.
+	if err := exchange.awaitAnswer(); err != nil {
+		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	if _, onlySilent := p.state(); onlySilent {
 		// A peer that has just woken is about to answer on the link that we have.
@@ -160,11 +168,11 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	p.takeTurn(s, claimed.incarnation)
 	p.mu.Unlock()
 	defer p.endTurn(s)
-	if err := n.prepareHandshake(s); err != nil {
-		return err
+	conn := tls.Client(s, pin(n.tls, p.Identity))
+	if err = exchange.prove(stepConfirmation); err == nil {
+		err = repeatHellos(conn, n.self, claimed)
 	}
-	conn := tls.Client(s, n.tls)
-	if err := p.authenticate(conn, claimed); err != nil {
+	if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	return p.attach(s, conn, claimed.incarnation)

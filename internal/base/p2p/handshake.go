@@ -21,6 +21,7 @@ const (
 	keepAliveIdle = 5 * time.Minute
 )
 
+// newTLSConfig returns a configuration that takes any certificate. Every handshake must pin it first.
 func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, identity.Public(), identity)
@@ -31,7 +32,7 @@ func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: identity}},
 		// A certificate only carries a key. TLS proves that the other side
-		// holds it, and authenticate compares it with the pinned one.
+		// holds it, and pin says which key it must be.
 		InsecureSkipVerify:          true,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
@@ -39,6 +40,23 @@ func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 		DynamicRecordSizingDisabled: true,
 	}, nil
 }
+
+// pin returns a configuration that takes no certificate but one with this key.
+// TLS asks before it verifies a signature, so no other key is ever used: an RSA key could cost milliseconds.
+func pin(config *tls.Config, key ed25519.PublicKey) *tls.Config {
+	pinned := config.Clone()
+	pinned.VerifyPeerCertificate = func(chain [][]byte, _ [][]*x509.Certificate) error {
+		if len(chain) == 1 {
+			if certificate, err := x509.ParseCertificate(chain[0]); err == nil && key.Equal(certificate.PublicKey) {
+				return nil
+			}
+		}
+		return errOtherCertificate
+	}
+	return pinned
+}
+
+var errOtherCertificate = fmt.Errorf("%w: the other side's certificate has another key than its hello", errRefused)
 
 // prepareHandshake bounds the handshake's time, and has the kernel end the
 // connection whenever what we sent stays unacknowledged. A paused or starved
@@ -78,28 +96,16 @@ func (p *peer) endTurn(s *socket) {
 	}
 }
 
-// authenticate runs TLS and checks that the other side is p, and meant the hello
-// that it said in the clear.
-func (p *peer) authenticate(conn *tls.Conn, claimed hello) error {
-	if err := conn.Handshake(); err != nil {
-		return err
-	}
-	if !p.Identity.Equal(provenKey(conn)) {
+// checkKey refuses a hello in p's name that has another key than p's.
+func (p *peer) checkKey(claimed hello) error {
+	if !claimed.names(p.Identity) {
 		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; our copy of its operator record may be old", errRefused, p.ID)
 	}
-	// The dialler thus learns that it was admitted before it counts on the link.
-	return repeatHellos(conn, p.network.self, claimed)
+	return nil
 }
 
-// provenKey returns the key that the other side has proved to hold, or nil.
-func provenKey(conn *tls.Conn) (key ed25519.PublicKey) {
-	if certificates := conn.ConnectionState().PeerCertificates; len(certificates) > 0 {
-		key, _ = certificates[0].PublicKey.(ed25519.PublicKey)
-	}
-	return key
-}
-
-// repeatHellos says our hello inside TLS, and checks that the other side's is the one that it said in the clear.
+// repeatHellos runs TLS, says our hello inside it, and checks that the other side's is the one that it said in the clear.
+// The caller thus learns that it was admitted before it counts on the link.
 func repeatHellos(conn *tls.Conn, own, claimed hello) error {
 	if err := own.write(conn); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,34 +9,52 @@ import (
 )
 
 // Version is that of the links, and of all frames that they carry. Raise it with any change to either.
-const Version = 5
+const Version = 6
 
 // Every version of the protocol starts with the magic and its number.
 const (
 	magic      = "splitkey"
 	prefixSize = len(magic) + 2
-	helloSize  = prefixSize + 32 + 4 + 8
+	helloSize  = prefixSize + 32 + 4 + 8 + ed25519.PublicKeySize
 )
 
 // errRefused marks a failure that trying again will not mend.
 var errRefused = errors.New("link refused")
 
 // hello introduces a process. Each side says it twice: in the clear, so that no
-// cryptography is spent on a peer that is absent, paused or unwelcome; and again
-// inside TLS, which makes it trustworthy.
+// TLS is spent on a peer that is absent, paused or unwelcome; and again
+// inside TLS, which ties it to the link.
 type hello struct {
 	network     [32]byte
 	id          ID
 	incarnation uint64 // drawn at each start, so it tells apart two processes of one operator
+	key         [ed25519.PublicKeySize]byte
 }
 
-func (h hello) write(w io.Writer) error {
+// clientHello has neither id nor incarnation.
+func clientHello(network [32]byte, own ed25519.PrivateKey) hello {
+	return hello{network: network, key: publicKey(own)}
+}
+
+func publicKey(own ed25519.PrivateKey) [ed25519.PublicKeySize]byte {
+	return [ed25519.PublicKeySize]byte(own[ed25519.SeedSize:])
+}
+
+func (h hello) isClient() bool { return h.id == 0 && h.incarnation == 0 }
+
+func (h hello) names(key ed25519.PublicKey) bool { return key.Equal(ed25519.PublicKey(h.key[:])) }
+
+func (h hello) bytes() []byte {
 	b := append(make([]byte, 0, helloSize), magic...)
 	b = binary.BigEndian.AppendUint16(b, Version)
 	b = append(b, h.network[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.id))
 	b = binary.BigEndian.AppendUint64(b, h.incarnation)
-	_, err := w.Write(b)
+	return append(b, h.key[:]...)
+}
+
+func (h hello) write(w io.Writer) error {
+	_, err := w.Write(h.bytes())
 	return err
 }
 
@@ -61,6 +80,7 @@ func readHello(r io.Reader, network [32]byte) (hello, error) {
 		network:     [32]byte(body),
 		id:          ID(binary.BigEndian.Uint32(body[32:])),
 		incarnation: binary.BigEndian.Uint64(body[36:]),
+		key:         [ed25519.PublicKeySize]byte(body[44:]),
 	}
 	if h.network != network {
 		return hello{}, fmt.Errorf("%w: the other side is on network %#x and we are on %#x",

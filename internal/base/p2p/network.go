@@ -18,8 +18,10 @@ import (
 
 type network struct {
 	self     hello
+	identity ed25519.PrivateKey
 	timeout  time.Duration
 	handler  Handler
+	clients  ClientHandler
 	log      *slog.Logger
 	tls      *tls.Config
 	listener net.Listener
@@ -30,14 +32,15 @@ type network struct {
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
 
-	dialPermits chan struct{}
-	pending     pendingHandshakes
-	clientState clientState
+	dialPermits    chan struct{}
+	strangers      room // callers that have not knocked yet
+	callingClients room // between their knock and the end of their handshake
+	servedClients  room
 
 	dropped, oversize atomic.Uint64
 
-	warningsMu sync.Mutex
-	warnings   bucket
+	warnings sparing
+	refusals sparing // apart, so that strangers cannot drown a warning about a peer
 }
 
 // Open listens, starts to dial every peer, and returns without waiting for any.
@@ -94,16 +97,21 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 	if err != nil {
 		return nil, err
 	}
+	lines := bucket{perSecond: 0.1, burst: 10}
 	n := &network{
-		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64()},
-		timeout:     cfg.Timeout,
-		handler:     handler,
-		log:         cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		tls:         tlsConfig,
-		listener:    listener,
-		dialPermits: make(chan struct{}, concurrentDials),
-		clientState: newClientState(cfg.Clients),
-		warnings:    bucket{perSecond: 0.1, burst: 10},
+		self:           hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64(), key: publicKey(cfg.Identity)},
+		identity:       cfg.Identity,
+		timeout:        cfg.Timeout,
+		handler:        handler,
+		log:            cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		tls:            tlsConfig,
+		listener:       listener,
+		dialPermits:    make(chan struct{}, concurrentDials),
+		clients:        cfg.Clients,
+		callingClients: room{capacity: maxClients},
+		servedClients:  room{capacity: maxClients},
+		warnings:       sparing{lines: lines},
+		refusals:       sparing{lines: lines},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.list.Store(&map[ID]*peer{})
@@ -136,7 +144,7 @@ func (n *network) SetPeers(list []Peer) error {
 		after[p.ID] = p
 	}
 	n.list.Store(&after)
-	n.pending.resize(len(list) + sparePlaces)
+	n.strangers.resize(len(list) + sparePlaces)
 	for id, p := range before {
 		if after[id] != p {
 			p.close()
@@ -183,13 +191,18 @@ func (n *network) Close() error {
 
 func (n *network) closed() bool { return n.ctx.Err() != nil }
 
-// warnSparingly logs a warning that strangers can provoke, so only now and then.
-func (n *network) warnSparingly(message string, args ...any) {
-	n.warningsMu.Lock()
-	allowed := n.warnings.allow(time.Now())
-	n.warningsMu.Unlock()
+// sparing logs warnings that others can provoke, so only now and then.
+type sparing struct {
+	mu    sync.Mutex
+	lines bucket
+}
+
+func (s *sparing) warn(log *slog.Logger, message string, args ...any) {
+	s.mu.Lock()
+	allowed := s.lines.allow(time.Now())
+	s.mu.Unlock()
 	if allowed {
-		n.log.Warn(message, args...)
+		log.Warn(message, args...)
 	}
 }
 

@@ -100,10 +100,10 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 			}
 			if len(a.linksTo(ids[1])) == 1 && len(b.linksTo(ids[0])) == 1 {
 				s := &socket{TCPConn: must(net.Dial("tcp", b.address())).(*net.TCPConn)}
-				must(0, a.self.write(s))
-				claimed := must(readHello(s, a.cfg.Network))
+				exchange := &proofs{conn: s, identity: a.identity, own: a.self}
+				claimed := must(exchange.knock(b.entry().Identity))
 				p, conn := a.peers()[ids[1]], tls.Client(s, a.tls)
-				if p.authenticate(conn, claimed) == nil {
+				if exchange.awaitAnswer() == nil && exchange.prove(stepConfirmation) == nil && repeatHellos(conn, a.self, claimed) == nil {
 					must(0, p.attach(s, conn, claimed.incarnation))
 				}
 			}

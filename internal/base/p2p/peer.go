@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -34,13 +33,15 @@ type peer struct {
 
 	frames, bytes bucket // the Budget, shared by all its links
 
-	home                              netip.Addr // the host of its latest link
-	callsFromHome, callsFromElsewhere bucket
+	callers room   // its connections between their knock and their link
+	calls   bucket // its allowance of handshakes
 }
 
 func newPeer(n *network, id ID, identity ed25519.PublicKey) *peer {
-	calls := bucket{perSecond: 1 / n.timeout.Seconds(), burst: handshakeBurst}
-	return &peer{ID: id, Identity: identity, network: n, callsFromHome: calls, callsFromElsewhere: calls}
+	return &peer{
+		ID: id, Identity: identity, network: n,
+		callers: room{capacity: maxLinks}, calls: bucket{perSecond: 1 / n.timeout.Seconds(), burst: handshakeBurst},
+	}
 }
 
 // update takes over what the list says now. A link that is up stays, even to a former address.
@@ -49,10 +50,6 @@ func (p *peer) update(listed Peer) {
 	defer p.mu.Unlock()
 	p.frames.perSecond, p.frames.burst = listed.Budget.FramesPerSecond, float64(listed.Budget.FrameBurst)
 	p.bytes.perSecond, p.bytes.burst = listed.Budget.BytesPerSecond, float64(listed.Budget.ByteBurst)
-	if listed.Address != p.address {
-		address, _ := netip.ParseAddrPort(listed.Address) // a host name gives no home until the first link
-		p.home = address.Addr()
-	}
 	if listed.Address != p.address || listed.Passive != p.passive {
 		p.address, p.passive, p.dialler.failures = listed.Address, listed.Passive, 0
 		p.dialler.cancel()
@@ -104,7 +101,6 @@ func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
 	}
 	p.makeRoom(incarnation)
 	p.serial = (p.serial + 1).argument()
-	p.home = s.remote()
 	l := newLink(p, s, conn, incarnation)
 	older := slices.Clone(p.links)
 	p.links = append(p.links, l)

@@ -31,7 +31,7 @@ func (p *peer) reviewTwins() {
 // noteTwinReport records what the peer says about our own identity.
 func (l *link) noteTwinReport(reported bool) {
 	if reported && !l.reportsTwin {
-		l.peer.network.warnSparingly("A PEER SAYS THAT A SECOND PROCESS HOLDS OUR IDENTITY: one peer may be lying, "+
+		l.peer.network.warnings.warn(l.peer.network.log, "A PEER SAYS THAT A SECOND PROCESS HOLDS OUR IDENTITY: one peer may be lying, "+
 			"but if the status lists several, find the other process and stop it now", "reporter", l.peer.ID)
 	}
 	l.reportsTwin = reported

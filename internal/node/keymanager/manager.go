@@ -52,8 +52,9 @@ type Manager struct {
 	self     manifest.OperatorRecord
 	identity ed25519.PrivateKey
 
-	inbox   inbox
-	clearBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a watched key is clear; Run's alone
+	poolKeys poolKeys
+	inbox    inbox
+	clearBy  map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a watched key is clear; Run's alone
 
 	mu           sync.Mutex
 	participants map[manifest.Digest]*participant // the open items of all visits
@@ -76,7 +77,6 @@ func New(cfg Config) *Manager {
 // definition returns the charter of a pool that we serve.
 func (d *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
 	for _, path := range manifest.Files(d.Pools) {
-		// Strangers get this far, so only a charter with their key is worth two signature checks.
 		if c, err := manifest.PeekPoolDefinition(path); err == nil && c.Key == key && c.Network == d.self.Network && c.Verify() == nil {
 			return *c, true
 		}
@@ -86,6 +86,9 @@ func (d *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
 
 // Admits implements mesh.Guests.
 func (d *Manager) Admits(key ed25519.PublicKey) bool {
+	if !d.poolKeys.has(d.Pools, manifest.Key(key)) {
+		return false
+	}
 	_, served := d.definition(manifest.Key(key))
 	return served
 }
