@@ -4,7 +4,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -14,10 +16,17 @@ import (
 
 func main() {
 	if err := newCommand().ExecuteContext(context.Background()); err != nil {
-		fmt.Fprintln(os.Stderr, "splitkey:", err)
+		if !errors.As(err, new(printedError)) {
+			printError(os.Stderr, err)
+		}
 		os.Exit(1)
 	}
 }
+
+func printError(w io.Writer, err error) { fmt.Fprintln(w, "splitkey:", err) }
+
+// printedError is an error that its command has printed already.
+type printedError struct{ error }
 
 func newCommand() *cobra.Command {
 	root := &cobra.Command{

@@ -23,7 +23,14 @@ func runCommand(o *options) *cobra.Command {
 			}
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 			defer stop()
-			return operator.Run(ctx, o.dir, config, o.password, config.Logger(cmd.ErrOrStderr()), operator.Seams{})
+			signal.Ignore(syscall.SIGPIPE) // or the operator would die with the reader of its log
+			log := config.OpenLog(cmd.ErrOrStderr())
+			defer log.Close()
+			if err := operator.Run(ctx, o.dir, config, o.password, log, operator.Seams{}); err != nil {
+				printError(log, err) // through the buffer, so that a full pipe cannot keep the process from ending
+				return printedError{err}
+			}
+			return nil
 		},
 	}
 	settingFlags(cmd)

@@ -40,6 +40,7 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 		operator.Number:   {"7", []string{"7"}},
 		operator.Switch:   {"true", []string{"true"}},
 		operator.URLList:  {"[http://a, http://b]", []string{"http://a", "http://b"}},
+		operator.NameList: {"[a, b]", []string{"a", "b"}},
 		operator.Pairs:    {fmt.Sprintf("{%v: a=b}", key), []string{fmt.Sprint(key, "=a=b")}},
 	}
 	texts := map[string]string{"log_level": "debug", "log_format": "json", "graffiti": "null"}
@@ -112,9 +113,10 @@ func TestABadSettingNamesItsSource(t *testing.T) {
 
 func TestTheLogHasTheLevelAndFormatAskedFor(t *testing.T) {
 	var text strings.Builder
-	log := configOf(t, "log_level: warn\nlog_format: json").Logger(&text)
+	log := configOf(t, "log_level: warn\nlog_format: json").OpenLog(&text)
 	log.Info("routine")
 	log.Warn("trouble", "peer", 7)
+	log.Close()
 	var line struct {
 		Msg  string
 		Peer int

@@ -89,12 +89,14 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 		FS:    func(dir string) (disk.FS, error) { return b.Timetable.FS(dir, b.SyncedCopy) },
 		Links: links,
 	}
+	logger := config.OpenLog(log)
+	defer logger.Close()
 	if b.Adversary != nil {
-		if err := b.Adversary.wrap(&seams, b.Timetable, config.Logger(log)); err != nil {
+		if err := b.Adversary.wrap(&seams, b.Timetable, logger.Logger); err != nil {
 			return err
 		}
 	}
-	if err := operator.Run(ctx, dir, config, readPassword, config.Logger(log), seams); err != nil || stopped.Err() != nil {
+	if err := operator.Run(ctx, dir, config, readPassword, logger, seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)

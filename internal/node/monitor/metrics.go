@@ -76,6 +76,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
 	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
+	e.family("splitkey_log_lines_dropped_total", "Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
 	e.duties(totals)
 	e.phases(totals)
 	e.peers(s.Status, peers, totals)

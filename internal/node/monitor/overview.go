@@ -72,6 +72,8 @@ type Snapshot struct {
 	Tracker *tracker.Tracker
 	Store   string // its folder
 
+	LogLinesDropped uint64
+
 	// Nil until the engine runs.
 	Chain   *duty.Chain
 	Cluster *cluster.Cluster

@@ -21,7 +21,8 @@ type Operator interface {
 }
 
 // Serve listens on address until it is closed, and writes how to reach it to contactFile.
-func Serve(address, contactFile string, op Operator) (io.Closer, error) {
+// It answers requests for an IP address, for localhost, for the name in address, and for the names in hosts.
+func Serve(address string, hosts []string, contactFile string, op Operator) (io.Closer, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the status: %w; choose another status_listen", err)
@@ -39,7 +40,7 @@ func Serve(address, contactFile string, op Operator) (io.Closer, error) {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	server := &http.Server{Handler: onlyForHosts(append([]string{address}, hosts...), mux), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // ends only when closed
 	return server, nil
 }

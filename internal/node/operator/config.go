@@ -8,12 +8,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/logbuffer"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -33,6 +35,7 @@ type Config struct {
 	Beacon          URLs          `yaml:"beacon"`
 	PasswordFile    string        `yaml:"password_file,omitempty"` // from the folder, unless it is absolute
 	StatusListen    string        `yaml:"status_listen,omitempty"`
+	StatusHosts     []string      `yaml:"status_hosts,omitempty"`
 	Deadline        time.Duration `yaml:"deadline,omitempty"`
 	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
 	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
@@ -122,19 +125,23 @@ func (c Config) check() error {
 		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline", c.AttestationWait)
 	case c.MaxClockSkew < 10*time.Millisecond:
 		return fmt.Errorf("max_clock_skew is %v; make it 10ms or more, such as 500ms", c.MaxClockSkew)
+	case slices.ContainsFunc(c.StatusHosts, func(name string) bool { return strings.ContainsAny(name, "/* ") }):
+		return fmt.Errorf("status_hosts is %q; give whole host names, such as splitkey.example.org", c.StatusHosts)
 	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":
 		return fmt.Errorf("log_format is %q; make it text or json", c.LogFormat)
 	}
 	return nil
 }
 
-// Logger returns the log that the configuration asks for.
-func (c Config) Logger(w io.Writer) *slog.Logger {
+// OpenLog returns the log that the configuration asks for. The caller closes it.
+func (c Config) OpenLog(out io.Writer) *logbuffer.Log {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(w, options))
-	}
-	return slog.New(slog.NewTextHandler(w, options))
+	return logbuffer.New(out, func(w io.Writer) slog.Handler {
+		if c.LogFormat == "json" {
+			return slog.NewJSONHandler(w, options)
+		}
+		return slog.NewTextHandler(w, options)
+	})
 }
 
 // Save writes the configuration file, so that a power cut leaves the old one or the new.

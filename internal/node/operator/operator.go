@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/logbuffer"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
@@ -58,6 +59,7 @@ type operator struct {
 	peerList   peerList
 	seams      Seams
 	log        *slog.Logger
+	logDropped func() uint64
 	node       *beacon.Client
 	store      *slashing.Store
 	links      p2p.Links
@@ -74,7 +76,7 @@ type operator struct {
 }
 
 // Run runs the operator whose folder is dir, until ctx ends.
-func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slog.Logger, seams Seams) (err error) {
+func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *logbuffer.Log, seams Seams) (err error) {
 	seams.fillDefaults()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
@@ -87,7 +89,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		}
 	}()
 	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
-	o := &operator{dir: dir, config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
+	o := &operator{dir: dir, config: config, seams: seams, log: log.Logger, logDropped: log.Dropped, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1)}
 
 	if o.node, err = beacon.New(config.Beacon...); err != nil {
 		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)

@@ -18,7 +18,7 @@ type Setting struct {
 // Form is what a setting's value looks like.
 type Form string
 
-// The forms. The last two take several values.
+// The forms. The last three take several values.
 const (
 	Text     Form = "TEXT"
 	Address  Form = "HOST:PORT"
@@ -26,17 +26,19 @@ const (
 	Number   Form = "NUMBER"
 	Switch   Form = "BOOL"
 	URLList  Form = "URL"
+	NameList Form = "NAME"
 	Pairs    Form = "KEY=TEXT"
 )
 
 // Several reports whether a setting of this form takes more than one value.
-func (f Form) Several() bool { return f == URLList || f == Pairs }
+func (f Form) Several() bool { return f == URLList || f == NameList || f == Pairs }
 
 // Settings has every field of Config but password_file, whose flag and variable all commands share.
 var Settings = []Setting{
 	{"listen", Address, "where peers and pools reach this operator"},
 	{"beacon", URLList, "its beacon node; give several to have spares"},
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
+	{"status_hosts", NameList, "host names by which the status is reached, besides localhost and IP addresses"},
 	{"log_level", Text, "debug, info, warn or error (default: info)"},
 	{"log_format", Text, "text or json (default: text)"},
 	{"graffiti", Text, "what its validators write in their blocks, if their pool has not said"},
@@ -70,7 +72,7 @@ func (c *Config) Apply(overrides ...Override) error {
 
 func (o Override) node() *yaml.Node {
 	switch o.Form {
-	case URLList:
+	case URLList, NameList:
 		list := &yaml.Node{Kind: yaml.SequenceNode}
 		for _, value := range o.Values {
 			list.Content = append(list.Content, textNode(value))

@@ -13,7 +13,7 @@ import (
 )
 
 func (o *operator) serveStatus() (io.Closer, error) {
-	return monitor.Serve(o.config.StatusListen, filepath.Join(o.dir, StatusFile), o)
+	return monitor.Serve(o.config.StatusListen, o.config.StatusHosts, filepath.Join(o.dir, StatusFile), o)
 }
 
 // outcomes returns the tracker of duties, or an empty one until the engine runs.
@@ -37,6 +37,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		Total:     s.Tracker.Totals().Tally,
 		FileLimit: monitor.FileLimit(),
 	}
+	s.LogLinesDropped = o.logDropped()
 	if s.Ready {
 		s.Cluster = o.inService.Load()
 	}
