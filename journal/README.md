@@ -36,6 +36,8 @@ One entry for each design decision: the problem, every option tried with its num
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
+| [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
+| [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
 | [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |

@@ -1,6 +1,6 @@
 # Links between operators
 
-**2027-01-04 · commit 97347a1 · holds**
+**2027-01-04 · commit 97347a1 · holds, except for what a caller gets before it has proved its key**
 
 **Result:** Operators link by TCP and TLS 1.3 with pinned Ed25519 keys, which is also all that protects a DKG's shares in transit. A process with 510 links takes 21 MiB, and 35 MiB once every link has carried a block.
 
@@ -76,6 +76,8 @@ peer's known host may take that one handshake. Where the source address differs 
 often (55,000 to 64,000, and twice a few links were still missing after 18 s); the first link teaches us the host.
 
 ## What a stranger can cost us
+
+These limits were not enough. [strangers.md](strangers.md) replaces them, and the rule above about a peer's known host.
 
 - Pending handshakes are limited to one for each peer and 64 more. At that limit, the host with the most of them loses its oldest.
 - Each handshake may take 10 s and 8 KiB.
