@@ -64,7 +64,8 @@ func TestOperatorGoesOnWhenNobodyReadsItsLog(t *testing.T) {
 
 	pipe, client := s.runIntoPipe()
 	s.makeEngineWarn(client, overflow)
-	response := must(http.Get(client.URL() + "/metrics"))
+	response, err := http.Get(client.URL() + "/metrics")
+	s.ok(err)
 	metrics := must(io.ReadAll(response.Body))
 	s.ok(response.Body.Close())
 	if !regexp.MustCompile(`\nsplitkey_log_lines_dropped_total [1-9]`).Match(metrics) {

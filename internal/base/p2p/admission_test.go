@@ -49,8 +49,9 @@ func connectFrom(t *testing.T, host net.IP, address string) net.Conn {
 
 var localhost = net.IPv4(127, 0, 0, 1)
 
-func helloOf(id ID, incarnation uint64) hello {
-	return hello{id: id, incarnation: incarnation, key: publicKey(key(id))}
+// peerTwo is the hello of operator 2.
+func peerTwo(incarnation uint64) hello {
+	return hello{id: 2, incarnation: incarnation, key: publicKey(key(2))}
 }
 
 // knock connects to n, knocks with h and the key of holder, and hears n's answer.
@@ -89,8 +90,8 @@ func TestOtherVersionIsRefusedByName(t *testing.T) {
 func TestAlteredHelloIsRefused(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
-	conn := tls.Client(prove(t, n, helloOf(2, 1), 2), must(newTLSConfig(key(2))))
-	must(0, helloOf(2, 2).write(conn))
+	conn := tls.Client(prove(t, n, peerTwo(1), 2), must(newTLSConfig(key(2))))
+	must(0, peerTwo(2).write(conn))
 	n.awaitLog("was altered")
 }
 
@@ -99,8 +100,8 @@ func TestStolenCertificateIsRefused(t *testing.T) {
 	n := newNode(t, 1).run(listed(2, nowhere))
 	thief := must(newTLSConfig(key(2)))
 	thief.Certificates[0].PrivateKey = key(9)
-	conn := tls.Client(prove(t, n, helloOf(2, 0), 2), thief)
-	_ = helloOf(2, 0).write(conn)
+	conn := tls.Client(prove(t, n, peerTwo(0), 2), thief)
+	_ = peerTwo(0).write(conn)
 	if _, err := readHello(conn, n.cfg.Network); err == nil {
 		t.Error("admitted without the private key")
 	}
@@ -113,7 +114,7 @@ func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
 	n.run(listed(2, nowhere))
 	done := 0
 	for range 3 * handshakeBurst {
-		if tls.Client(prove(t, n, helloOf(2, 0), 2), must(newTLSConfig(key(2)))).Handshake() == nil {
+		if tls.Client(prove(t, n, peerTwo(0), 2), must(newTLSConfig(key(2)))).Handshake() == nil {
 			done++
 		}
 	}
@@ -135,7 +136,7 @@ func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
 
 func TestEndlessHandshakeIsCutOff(t *testing.T) {
 	t.Parallel()
-	conn := prove(t, newNode(t, 1).run(listed(2, nowhere)), helloOf(2, 0), 2)
+	conn := prove(t, newNode(t, 1).run(listed(2, nowhere)), peerTwo(0), 2)
 	// One 16,000-byte record, with the start of a 60,000-byte ClientHello.
 	_, _ = conn.Write(append([]byte{22, 3, 1, 0x3e, 0x80, 1, 0, 0xea, 0x60}, bytes.Repeat([]byte{1}, 15996)...))
 	expectHangUp(t, conn)

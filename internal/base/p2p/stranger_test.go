@@ -69,7 +69,7 @@ func TestStrangerGetsOnlyAHello(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	must(0, n.SetPeers([]Peer{listed(2, nowhere)}))
-	for _, h := range []hello{helloOf(2, 1), clientHello(n.cfg.Network, key(7))} {
+	for _, h := range []hello{peerTwo(1), clientHello(n.cfg.Network, key(7))} {
 		for range 2 * handshakeBurst {
 			if answer := impersonate(n.address(), forge(h)); !bytes.Equal(answer, n.self.bytes()) {
 				t.Fatalf("the stranger was answered with %x", answer)
@@ -83,7 +83,7 @@ func TestRecordedHandshakeCannotBeRepeated(t *testing.T) {
 	t.Parallel()
 	n, other := newNode(t, 1).run(listed(2, nowhere)), newNode(t, 3).run(listed(2, nowhere))
 	conn, recorded := connectFrom(t, localhost, n.address()), new(bytes.Buffer)
-	exchange := &proofs{identity: key(2), own: helloOf(2, 1), conn: struct {
+	exchange := &proofs{identity: key(2), own: peerTwo(1), conn: struct {
 		io.Reader
 		io.Writer
 	}{conn, io.MultiWriter(conn, recorded)}}
@@ -104,7 +104,7 @@ func TestIdleCallersFromManyAddressesEvictNobodyWhoHasKnocked(t *testing.T) {
 	t.Parallel()
 	n := hostOfSeven(t)
 	must(0, n.SetPeers([]Peer{listed(2, nowhere)}))
-	for holder, h := range map[ID]hello{2: helloOf(2, 1), 7: clientHello(n.cfg.Network, key(7))} {
+	for holder, h := range map[ID]hello{2: peerTwo(1), 7: clientHello(n.cfg.Network, key(7))} {
 		conn, exchange := knock(t, n, h, holder)
 		for i := range 2 * sparePlaces { // all within one round trip of the real caller
 			must(readHello(connectFrom(t, net.IPv4(127, 1, byte(holder), byte(i+1)), n.address()), n.cfg.Network))
@@ -132,7 +132,7 @@ func TestStrangerAtAPeersAddressDoesNotHoldItsTurn(t *testing.T) {
 func TestNoOtherKeyIsUsedToVerify(t *testing.T) {
 	t.Parallel()
 	const refusal = "certificate has another key" // a failed signature check would say "invalid signature"
-	for holder, h := range map[ID]hello{2: helloOf(2, 1), 7: clientHello([32]byte{}, key(7))} {
+	for holder, h := range map[ID]hello{2: peerTwo(1), 7: clientHello([32]byte{}, key(7))} {
 		n := hostOfSeven(t)
 		must(0, n.SetPeers([]Peer{listed(2, nowhere)}))
 		_ = tls.Client(prove(t, n, h, holder), junkTLS()).Handshake()
@@ -142,7 +142,7 @@ func TestNoOtherKeyIsUsedToVerify(t *testing.T) {
 	callee := newNode(t, 2)
 	go func() {
 		for conn, err := callee.door.Accept(); err == nil; conn, err = callee.door.Accept() {
-			exchange := &proofs{conn: conn, identity: key(2), own: helloOf(2, 1)}
+			exchange := &proofs{conn: conn, identity: key(2), own: peerTwo(1)}
 			exchange.other, _ = readHello(conn, [32]byte{})
 			_ = errors.Join(exchange.own.write(conn), exchange.check(stepKnock), exchange.answer(), tls.Server(conn, junkTLS()).Handshake(), conn.Close())
 		}
