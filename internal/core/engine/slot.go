@@ -83,12 +83,13 @@ func (e *Engine) nextWake() time.Time {
 
 func (e *Engine) beginSlot(number duty.Slot) {
 	e.slot = &slot{
-		number:   number,
-		headSeen: e.head.Slot >= number,
-		reached:  e.Chain.Start(number),
-		taskByID: map[wire.Instance]*task{},
-		fetches:  map[duty.Query]*fetch{},
-		voted:    map[wire.Instance]duty.Message{},
+		number:    number,
+		headSeen:  e.head.Slot >= number,
+		reached:   e.Chain.Start(number),
+		askSyncAt: e.now.Wall.Add(e.retryPause()), // each slot begins with a ReadClocks
+		taskByID:  map[wire.Instance]*task{},
+		fetches:   map[duty.Query]*fetch{},
+		voted:     map[wire.Instance]duty.Message{},
 	}
 	if e.settled.IsZero() || e.settled.After(e.Chain.Start(number+1)) { // the clock went back
 		e.settled = e.slot.reached

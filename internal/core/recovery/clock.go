@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -10,6 +11,10 @@ const (
 	stallLimit = time.Second
 	// driftShare says how far the monotonic clock may run fast or slow: by one part in so many.
 	driftShare = 2000
+	// dateAge is how long a server that caches its Date header may keep it.
+	dateAge = time.Second
+	// cachedReadings is how many readings of such a server it takes to be fairly sure of a fresh header.
+	cachedReadings = 16
 	// burstLength is how long the nodes' clocks are read in quick succession. A Date header is sure to change within it.
 	burstLength = 1250 * time.Millisecond
 )
@@ -45,15 +50,21 @@ type Reading struct {
 //
 // The Beacon API has no clock: sync_distance is 0 on some clients whenever they are in sync, and a head can lag by any time.
 // So a node's clock is read from HTTP's Date header. One reading leaves a second open. Further readings, joined by the
-// monotonic clock, narrow that interval to a few hundredths.
+// monotonic clock, narrow that interval to about a tenth. Some servers keep a Date header for a second after they made it.
+// Such a node looks up to a second behind until its headers contradict each other; after that its interval allows for the age.
+//
+// A snapshot may be resumed with both of our own clocks standing where they stood, and old readings would then agree with them.
+// So a slot has begun only once a node has answered a question that was asked in that slot.
 type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
 	wasSet  time.Duration // when the wall clock was last seen to be set; 0 if never
 
-	nodes      []nodeClock // those that have answered since the start
+	nodes      []nodeClock   // those that have answered since the start
+	lastAsked  time.Duration // when the latest of their readings was asked for
 	burstUntil time.Duration
+	caching    map[int]bool // the nodes that have sent a stale Date header
 }
 
 // nodeClock says that at one moment of the monotonic clock, a node's clock showed a time between two others.
@@ -61,12 +72,14 @@ type nodeClock struct {
 	node             int
 	at               time.Duration
 	earliest, latest time.Time
+	borneOut         time.Time // the earliest time by the latest readings alone
+	readings         int
 	undated          bool // the node sends no Date header, so our own wall clock stands in
 }
 
 // NewClock returns the clock of a process that starts now. Call it as soon as no other process of the operator can be running.
 func NewClock(now Instant, maxSkew time.Duration) *Clock {
-	return &Clock{maxSkew: maxSkew, now: now, start: now}
+	return &Clock{maxSkew: maxSkew, now: now, start: now, caching: map[int]bool{}}
 }
 
 // Look takes a reading of our own clocks, which was due at most expected after the last one.
@@ -102,6 +115,7 @@ func (n nodeClock) asOf(mono time.Duration) nodeClock {
 	elapsed := mono - n.at
 	drift := elapsed.Abs() / driftShare
 	n.at, n.earliest, n.latest = mono, n.earliest.Add(elapsed-drift), n.latest.Add(elapsed+drift)
+	n.borneOut = n.borneOut.Add(elapsed - drift)
 	return n
 }
 
@@ -110,36 +124,64 @@ func (n nodeClock) width() time.Duration { return n.latest.Sub(n.earliest) }
 // hear narrows a node's interval by a reading. A reading that contradicts the interval replaces it.
 // If the node's clock has leapt ahead of the monotonic clock, that is a start, and hear says so.
 func (c *Clock) hear(r Reading) (cause string) {
-	if r.Asked < c.start.Mono {
-		return "" // the answer may be from before a snapshot was taken
+	i := slices.IndexFunc(c.nodes, func(n nodeClock) bool { return n.node == r.Node })
+	if r.Asked < c.start.Mono || i >= 0 && r.Answered <= c.nodes[i].at {
+		return "" // the answer may be from before a snapshot was taken, or we have had it
 	}
-	took := r.Answered - r.Asked
-	heard := nodeClock{node: r.Node, at: r.Answered, earliest: r.Date, latest: r.Date.Add(time.Second + took + took/driftShare)}
-	if r.Date.IsZero() {
-		heard = nodeClock{node: r.Node, at: c.now.Mono, earliest: c.now.Wall, latest: c.now.Wall, undated: true}
+	c.lastAsked = max(c.lastAsked, r.Asked)
+	heard := c.intervalOf(r)
+	if i < 0 {
+		c.nodes, c.burstUntil = append(c.nodes, heard), c.now.Mono+burstLength
+		return ""
 	}
-	for i, known := range c.nodes {
-		if known.node != r.Node {
-			continue
-		}
-		if r.Answered <= known.at {
-			return "" // we have had this reading
-		}
-		known = known.asOf(heard.at)
-		switch leap := heard.earliest.Sub(known.latest); {
-		case leap > c.maxSkew:
-			c.Restart()
-			return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
-		case leap > 0 || heard.latest.Before(known.earliest) || heard.undated || known.undated:
-			c.burstUntil = c.now.Mono + burstLength
-		default:
-			heard.earliest, heard.latest = later(heard.earliest, known.earliest), earlier(heard.latest, known.latest)
-		}
+	known := c.nodes[i].asOf(heard.at)
+	if heard.undated || known.undated {
 		c.nodes[i] = heard
 		return ""
 	}
-	c.nodes, c.burstUntil = append(c.nodes, heard), c.now.Mono+burstLength
+	leap, fall := heard.earliest.Sub(known.latest), known.earliest.Sub(heard.latest)
+	if gap := max(leap, fall); gap > 0 && gap <= dateAge && !c.caching[r.Node] {
+		c.caching[r.Node], leap = true, leap-dateAge
+		heard, fall = c.intervalOf(r), gap // the interval begins afresh
+	}
+	if c.caching[r.Node] && known.earliest.Sub(c.now.Wall) > 2*c.maxSkew {
+		fall += dateAge // this node stops all signing, so any sign that its clock was put back is taken up
+	}
+	switch {
+	case leap > c.maxSkew:
+		c.Restart()
+		return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
+	case leap > 0 || fall > 0:
+		c.burstUntil = c.now.Mono + burstLength
+		c.nodes[i] = heard
+	default:
+		c.nodes[i] = known.narrowedBy(heard, c.caching[r.Node])
+	}
 	return ""
+}
+
+// narrowedBy joins two intervals of the same moment. A small step back of a caching node's clock contradicts no reading.
+// So such a node's earliest time rests only on its last few readings.
+func (n nodeClock) narrowedBy(heard nodeClock, caching bool) nodeClock {
+	n.earliest, n.latest = later(n.earliest, heard.earliest), earlier(n.latest, heard.latest)
+	n.borneOut = later(n.borneOut, heard.earliest)
+	if n.readings++; caching && n.readings%cachedReadings == 0 {
+		n.earliest, n.borneOut = n.borneOut, heard.earliest
+	}
+	return n
+}
+
+// intervalOf returns what one reading says by itself.
+func (c *Clock) intervalOf(r Reading) nodeClock {
+	if r.Date.IsZero() {
+		return nodeClock{node: r.Node, at: c.now.Mono, earliest: c.now.Wall, latest: c.now.Wall, undated: true}
+	}
+	took := r.Answered - r.Asked
+	width := time.Second + took + took/driftShare
+	if c.caching[r.Node] {
+		width += dateAge
+	}
+	return nodeClock{node: r.Node, at: r.Answered, earliest: r.Date, latest: r.Date.Add(width)}
 }
 
 // forgetSilent drops the nodes that have not answered for a time in which another one has.

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 func (o *operator) firstBegun(s duty.Slot) time.Duration {
 	o.t.Helper()
 	o.runTo(s, -3*time.Second)
-	wait, known := o.Until(s)
-	for ; known && wait > 0; wait, known = o.Until(s) {
-		o.run(min(wait, 10*ms))
+	for !o.begun(s) {
+		if o.run(ms); o.now.After(o.chain.Start(s + 1)) {
+			o.t.Fatalf("slot %d never began", s)
+		}
 	}
-	expect(o.t, "the time is known", known, true)
 	return o.now.Sub(o.chain.Start(s))
 }
 
@@ -66,10 +67,10 @@ func TestASlotHasBegunOnceEveryWitnessSaysSo(t *testing.T) {
 		nodes       []time.Duration
 		from, until time.Duration
 	}{
-		{0, []time.Duration{0}, 0, ms},
-		{300 * ms, []time.Duration{300 * ms}, -300 * ms, -299 * ms},
-		{-300 * ms, []time.Duration{0}, 300 * ms, 301 * ms},
-		{0, []time.Duration{900 * ms}, 0, ms},
+		{0, []time.Duration{0}, 0, 5 * ms},
+		{300 * ms, []time.Duration{300 * ms}, -300 * ms, -295 * ms},
+		{-300 * ms, []time.Duration{0}, 300 * ms, 305 * ms},
+		{0, []time.Duration{900 * ms}, 0, 5 * ms},
 		{900 * ms, []time.Duration{0}, -maxSkew / 2, 0},
 		{900 * ms, []time.Duration{0, 900 * ms}, -maxSkew / 2, 0},
 		{900 * ms, []time.Duration{900 * ms, 0}, -maxSkew / 2, 0},
@@ -92,13 +93,53 @@ func TestUntilIsLongEnough(t *testing.T) {
 	o := newOperator(t, 50, 0)
 	o.wallAhead = 900 * ms
 	o.start(o.disk)
-	o.run(midSlot)
+	o.runTo(58, -850*ms)   // the slot's own reading has been answered
 	o.nodes[0].down = true // so that its interval only widens
-	wait, _ := o.Until(58)
+	wait, known := o.Until(58)
+	expect(t, "there is a wait", known && wait > 100*ms, true)
 	o.run(wait - ms)
 	expect(t, "begun a moment before", o.begun(58), false)
 	o.run(ms)
 	expect(t, "begun after the wait", o.begun(58), true)
+}
+
+func TestASnapshotWithFrozenClocksBeginsNoSlotOnOldReadings(t *testing.T) {
+	o := owner(t, 59)
+	o.runTo(60, -time.Second)
+	o.roundTrip = 100 * ms
+	away := 5 * o.chain.SlotLength
+	o.wallAhead, o.frozen = -away, away
+	o.stall(away)
+	for range 300 {
+		o.run(10 * ms)
+		expect(t, "slot 60 has begun", o.begun(60), false)
+	}
+	expect(t, "starts", o.starts, 1)
+}
+
+func TestASigningLimitWaitsForAFreshReading(t *testing.T) {
+	o := owner(t, 50)
+	var err error
+	o.do(func() { _, err = o.SetSigningLimit(o.validator(0), duty.Watermark{}) })
+	expect(t, "half a slot after a reading", err, recovery.ErrUnplaced)
+	o.run(0)
+	_, err = o.SetSigningLimit(o.validator(0), duty.Watermark{})
+	expect(t, "after the reading that it ordered", err, nil)
+}
+
+func TestACachedDateHeaderIsNoStart(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 70 * ms {
+		o := newOperator(t, 50, phase)
+		o.roundTrip, o.nodes[0].ages = 4*ms, rand.New(rand.NewPCG(uint64(phase), 0))
+		o.start(o.disk)
+		for s := duty.Slot(51); s < 90; s++ {
+			if late := o.firstBegun(s); late < 0 || late > time.Second {
+				t.Fatalf("slot %d was taken for begun after %v", s, late)
+			}
+		}
+		expect(t, "starts", o.starts, 0)
+		o.expectSaid("signing has stopped", 0)
+	}
 }
 
 func TestWhatCountsAsAStart(t *testing.T) {
@@ -305,7 +346,7 @@ func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 		"all is well":    {func(*operator) {}, 4, 1},
 		"fenced":         {func(o *operator) { o.stall(time.Minute); o.sees(59, 1) }, 4, 1},
 		"no Date header": {func(o *operator) { o.nodes[0].undated = true }, 4, 1},
-		"a slow node":    {func(o *operator) { o.roundTrip = 2 * time.Second; o.start(o.disk) }, 6, 2},
+		"a slow node":    {func(o *operator) { o.roundTrip = 2 * time.Second; o.start(o.disk) }, 6, 3},
 		"a hung node":    {func(o *operator) { o.roundTrip = time.Hour; o.start(o.disk) }, 4, 0},
 		"a dead spare":   {func(o *operator) { o.nodes = []*node{{}, {}}; o.start(o.disk); o.nodes[1].down = true }, 8, 3},
 		"a dead node":    {func(o *operator) { o.nodes[0].down = true }, 8, 3},
@@ -315,14 +356,14 @@ func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			o := owner(t, 50)
 			test.arrange(o)
-			const slots = 200
+			const slots, burst = 200, 11
 			o.looks, o.readings = 0, 0
 			for range slots {
 				if o.run(o.chain.SlotLength); o.sleep > o.chain.SlotLength {
 					t.Fatalf("it would sleep for %v", o.sleep)
 				}
 			}
-			if o.looks > slots*test.looks || o.readings > slots*test.readings {
+			if o.looks > slots*test.looks || o.readings > slots*test.readings+burst {
 				t.Errorf("%d looks and %d readings in %d slots", o.looks, o.readings, slots)
 			}
 		})

@@ -110,7 +110,7 @@ func (m *Machine) start(cause string) {
 func (m *Machine) forget() {
 	m.Guard.Close()
 	m.since = sinceStart{lowestSources: map[cluster.GenerationID]duty.Epoch{}}
-	m.time.readAt, m.time.reading = m.Clock.now.Mono, false
+	m.time.readAt, m.time.reading, m.time.askedBefore, m.time.readBefore = m.Clock.now.Mono, false, 0, 0
 }
 
 // place fixes the start slot, as soon as the clocks agree and further readings would not make it earlier.

@@ -144,12 +144,19 @@ func (m *Machine) lowestSourceAtStart(v *cluster.Validator) duty.Epoch {
 }
 
 // ErrUnplaced says that an operator cannot yet tell what it may have signed.
-var ErrUnplaced = errors.New("this operator has just started, or its clock and its beacon node's disagree, so it cannot say what it may have signed")
+var ErrUnplaced = errors.New("this operator's beacon node has not confirmed its clock, so it cannot say what it may have signed")
 
 // SetSigningLimit ends a generation for a handover, and returns a limit over all that any image of this operator has
 // planned or signed in it. The limit is the one asked for, if that is high enough. It never cuts the present epoch short.
+// It needs a reading of the nodes' clocks that is under a second old. If there is none, it orders one, and the caller should ask again.
 func (m *Machine) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) (duty.Watermark, error) {
 	if !m.since.placed || m.time.wrong {
+		return duty.Watermark{}, ErrUnplaced
+	}
+	if m.Clock.now.Mono-m.Clock.lastAsked > stallLimit {
+		if !m.time.reading {
+			m.readClocks()
+		}
 		return duty.Watermark{}, ErrUnplaced
 	}
 	slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)

@@ -184,6 +184,7 @@ func TestVouchingDoesNothingBeforeTheStartIsPlaced(t *testing.T) {
 
 func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {
 	o.t.Helper()
+	o.do(func() { o.HearClocks(o.readClocks()) })
 	got, err := o.SetSigningLimit(o.validator(0), asked)
 	expect(o.t, "the error", err, nil)
 	expect(o.t, "the signing limit", got, duty.Watermark{Source: source, Target: target, Slot: o.chain.FirstSlot(target)})

@@ -228,6 +228,7 @@ func (h *history) complete(vote duty.Attestation) {
 
 // limit checks that a member's signing limit covers each chosen plan that it wrote.
 func (h *history) limit(o *operator) {
+	o.do(func() { o.HearClocks(o.readClocks()) })
 	limit, err := o.SetSigningLimit(o.validator(0), duty.Watermark{})
 	for plan, writers := range h.writers {
 		if err == nil && h.chosen(plan) && slices.Contains(writers, o) && (plan.Source > limit.Source || plan.Slot >= limit.Slot) {

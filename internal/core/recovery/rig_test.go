@@ -75,6 +75,7 @@ type operator struct {
 type node struct {
 	ahead         time.Duration
 	down, undated bool
+	ages          *rand.Rand        // if set, each Date header is up to a second old
 	last          *recovery.Reading // a beacon client repeats it while the node is down
 }
 
@@ -157,7 +158,11 @@ func (o *operator) readClocks() (readings []recovery.Reading) {
 		if !n.down {
 			n.last = &recovery.Reading{Node: i, Asked: mono - o.roundTrip, Answered: mono}
 			if !n.undated {
-				n.last.Date = o.now.Add(n.ahead - o.roundTrip/2).Truncate(time.Second)
+				var age time.Duration
+				if n.ages != nil {
+					age = time.Duration(n.ages.Int64N(int64(time.Second)))
+				}
+				n.last.Date = o.now.Add(n.ahead - age - o.roundTrip/2).Truncate(time.Second)
 			}
 		}
 		if n.last != nil {

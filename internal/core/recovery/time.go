@@ -12,8 +12,6 @@ import (
 const (
 	// silentSlots is for how long a beacon node that has fallen silent still counts as a witness.
 	silentSlots = 32
-	// restSlots is how long the nodes' clocks go unread while all is well.
-	restSlots = 4
 	// unsteadyPause is how often a wall clock that was lately set is looked at. A start is placed where it is noticed, so this keeps the next one early.
 	unsteadyPause = 50 * time.Millisecond
 	// earlyBlock is how long before its slot a beacon node may accept a block: the specification's MAXIMUM_GOSSIP_CLOCK_DISPARITY.
@@ -22,11 +20,14 @@ const (
 
 // timeKeeping is when the beacon nodes' clocks are read, and what has come of it.
 type timeKeeping struct {
-	reading bool          // a ReadClocks is under way
-	readAt  time.Duration // when the next is due, on the monotonic clock
-	head    duty.Slot     // of the beacon node's latest head
-	wrong   bool          // the witnesses disagree
-	undated bool          // a person has been told that a node sends no Date header
+	reading     bool          // a ReadClocks is under way
+	readAt      time.Duration // when one is next due, on the monotonic clock, besides the one with which each slot begins
+	askedBefore duty.Slot     // each slot before this one has had its first
+	askedAt     time.Duration // when the last of those had it
+	readBefore  duty.Slot     // a node has answered one that was asked in the slot before this one
+	head        duty.Slot     // of the beacon node's latest head
+	wrong       bool          // the witnesses disagree
+	undated     bool          // a person has been told that a node sends no Date header
 }
 
 // HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.
@@ -36,6 +37,9 @@ func (m *Machine) HearClocks(readings []Reading) {
 		m.start(cause)
 		m.keepTime()
 		return
+	}
+	if len(m.Clock.nodes) > 0 && m.Clock.lastAsked >= m.time.askedAt {
+		m.time.readBefore = m.time.askedBefore
 	}
 	m.Clock.forgetSilent(silentSlots * m.Chain.SlotLength)
 	if !m.time.undated && slices.ContainsFunc(m.Clock.nodes, func(n nodeClock) bool { return n.undated }) {
@@ -81,9 +85,9 @@ func (m *Machine) headIsAhead() bool {
 }
 
 // Until returns how long it is until every witness says that a slot has begun: zero or less if they do now.
-// ok is false while we are unplaced or the witnesses disagree. Orders then says when to ask again.
+// ok is false while we are unplaced, the witnesses disagree, or no node has answered in that slot. Orders then says when to ask again.
 func (m *Machine) Until(s duty.Slot) (wait time.Duration, ok bool) {
-	if !m.since.placed || m.time.wrong {
+	if !m.since.placed || m.time.wrong || s >= m.time.readBefore {
 		return 0, false
 	}
 	wait = m.Chain.Start(s).Sub(m.Clock.reached())
@@ -96,8 +100,12 @@ func (m *Machine) Until(s duty.Slot) (wait time.Duration, ok bool) {
 // keepTime does all that the passing of time calls for, apart from the catch-up.
 func (m *Machine) keepTime() {
 	m.since.headAhead = m.since.headAhead || m.headIsAhead()
-	if !m.time.reading && m.Clock.now.Mono >= m.time.readAt {
-		m.time.reading, m.orders.ReadClocks = true, true
+	slot, begun := m.Chain.SlotAt(m.Clock.now.Wall)
+	if begun && slot >= m.time.askedBefore {
+		m.time.askedBefore, m.time.askedAt = slot+1, m.Clock.now.Mono
+		m.readClocks()
+	} else if !m.time.reading && m.Clock.now.Mono >= m.time.readAt {
+		m.readClocks()
 	}
 	if m.judgeClocks(); m.time.wrong || len(m.Clock.nodes) == 0 {
 		return
@@ -105,10 +113,13 @@ func (m *Machine) keepTime() {
 	if !m.since.placed {
 		m.place()
 	}
-	if slot, _ := m.Chain.SlotAt(m.Clock.reached()); m.since.placed && m.Chain.EpochOf(slot) > m.since.epoch {
-		m.enter(m.Chain.EpochOf(slot))
+	reached, _ := m.Chain.SlotAt(m.Clock.reached())
+	if epoch := m.Chain.EpochOf(min(reached, max(m.time.readBefore, 1)-1)); m.since.placed && epoch > m.since.epoch {
+		m.enter(epoch)
 	}
 }
+
+func (m *Machine) readClocks() { m.time.reading, m.orders.ReadClocks = true, true }
 
 // judgeClocks stops all signing while the witnesses disagree by more than two healthy clocks can.
 // Safety does not need this. It keeps a wrong clock from signing late, or from placing a start far in the future.
@@ -139,23 +150,24 @@ func (m *Machine) judgeClocks() {
 // untilNextReading spaces the readings. Outside a burst, it picks the moment at which the Date header of the
 // least known node may or may not have changed, so that either answer halves that node's interval.
 func (m *Machine) untilNextReading() time.Duration {
-	c, wait := m.Clock, restSlots*m.Chain.SlotLength
+	c, n := m.Clock, m.Clock.widest()
 	switch {
-	case len(c.nodes) == 0:
-		return m.Chain.SlotLength / 16
 	case c.narrowing():
 		return max(c.maxSkew/4, 25*time.Millisecond)
-	case m.time.wrong || c.widest().width() > c.maxSkew/4:
-		wait = m.Chain.SlotLength / 2
+	case len(c.nodes) == 0 || m.time.readBefore < m.time.askedBefore && c.now.Wall.Before(m.Chain.Due(m.time.askedBefore-1)):
+		return m.Chain.SlotLength / 16
+	case n.width() <= c.maxSkew/2 || c.reached().Equal(c.now.Wall):
+		return 2 * m.Chain.SlotLength // no node holds us up, so the next slot's own reading will do
 	}
-	n := c.widest()
+	wait := m.Chain.SlotLength / 2
 	middle := n.earliest.Add(n.width()/2 + wait)
 	return wait + middle.Truncate(time.Second).Add(time.Second).Sub(middle)
 }
 
 // untilTimeKeeping returns how long keepTime can wait.
 func (m *Machine) untilTimeKeeping() time.Duration {
-	c, wait := m.Clock, m.Chain.SlotLength
+	c := m.Clock
+	wait := min(m.Chain.SlotLength, m.Chain.Start(m.time.askedBefore).Sub(c.now.Wall))
 	if !m.time.reading {
 		wait = min(wait, m.time.readAt-c.now.Mono)
 	}

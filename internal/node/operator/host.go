@@ -65,12 +65,16 @@ func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked 
 	validator := v.Generations[i].ValidatorWithLimit(v.Index)
 	o.limitsMu.Lock()
 	defer o.limitsMu.Unlock()
-	o.post(engine.SetSigningLimit{Validator: &validator, Asked: asked})
-	select {
-	case set := <-o.limits:
-		return set.Limit, set.Err
-	case <-o.done:
-		return duty.Watermark{}, errors.New("this operator is stopping")
+	for end := time.Now().Add(time.Second); ; time.Sleep(20 * time.Millisecond) { // for the reading that the first try orders
+		o.post(engine.SetSigningLimit{Validator: &validator, Asked: asked})
+		select {
+		case set := <-o.limits:
+			if set.Err == nil || time.Now().After(end) {
+				return set.Limit, set.Err
+			}
+		case <-o.done:
+			return duty.Watermark{}, errors.New("this operator is stopping")
+		}
 	}
 }
 
