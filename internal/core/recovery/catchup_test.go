@@ -66,7 +66,7 @@ func TestAConfirmationIsForOneValidatorGenerationAndEpoch(t *testing.T) {
 	o.allowsFor(o.validator(1), 55, 1, slashing.ErrFenced)
 
 	o = fenced(t)
-	old, _ := o.handOver(1, 5)
+	old := o.handOver(1, 5)
 	for _, id := range []cluster.OperatorID{2, 3} {
 		o.do(func() {
 			o.HearPlans(id, []recovery.Confirmation{{Validator: old, Plan: slashing.Plan{Slot: 55, Source: 1}}})
@@ -145,8 +145,8 @@ func TestTheOthersAreAskedAtOnceAndThenOnceASlotUntilTheyAgree(t *testing.T) {
 	o.runTo(59, midSlot)
 	at := func(s duty.Slot, into time.Duration) time.Time { return o.chain.Start(s).Add(into) }
 	expect(t, "asked", o.asked, []time.Time{at(53, midSlot), at(54, askAfter), at(55, askAfter), at(56, askAfter)})
-	o.expectSaid("wait behind the fence", 1)
-	o.expectSaid("caught up", 1)
+	o.expectSaidOnce("wait behind the fence")
+	o.expectSaidOnce("caught up")
 }
 
 func TestAskingEndsOnceTooFewAreLeftForAnotherPlan(t *testing.T) {
@@ -165,7 +165,7 @@ func TestAnOwnerBehindTheFenceAsksAndSaysWhatAPersonCanDo(t *testing.T) {
 	o.runTo(60, midSlot)
 	o.refuses(68, 1)
 	o.runTo(65, midSlot)
-	o.expectSaid("splitkey vouch", 1)
+	o.expectSaidOnce("splitkey vouch")
 	o.hears(68, 1, 2, 3, 4)
 	o.allows(68, 1, nil)
 }

@@ -233,8 +233,8 @@ func TestWorstCaseCoversTheSlotTwoSkewsOn(t *testing.T) {
 	expect(t, "at genesis", recovery.WorstCase(decimalChain, decimalChain.Genesis, maxSkew), duty.Watermark{Target: 1, Slot: 1})
 }
 
-// handOver gives validator 0 a second generation with the same members, and returns both.
-func (o *operator) handOver(source, target duty.Epoch) (old, successor *cluster.Validator) {
+// handOver gives validator 0 a second generation with the same members, and returns the first.
+func (o *operator) handOver(source, target duty.Epoch) *cluster.Validator {
 	before, after := *o.validator(0), *o.validator(0)
 	before.SigningLimit = duty.Watermark{Source: source, Target: target, Slot: o.chain.FirstSlot(target)}
 	after.Generation, after.LowWatermark = before.Generation+1, before.SigningLimit
@@ -242,12 +242,12 @@ func (o *operator) handOver(source, target duty.Epoch) (old, successor *cluster.
 	expect(o.t, "the error", err, nil)
 	o.cluster = c
 	o.do(func() { o.SetCluster(c) })
-	return c.Generations(0)[0], c.Generations(0)[1]
+	return c.Generations(0)[0]
 }
 
 func TestEachGenerationPlansItsOwnEpochs(t *testing.T) {
 	o := owner(t, 50)
-	old, _ := o.handOver(3, 6)
+	old := o.handOver(3, 6)
 	o.sees(55, 3)
 	o.allowsFor(old, 55, 3, nil)
 	o.runTo(60, midSlot)

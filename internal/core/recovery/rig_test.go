@@ -283,10 +283,10 @@ func (o *operator) begun(s duty.Slot) bool {
 	return known && wait <= 0
 }
 
-func (o *operator) expectSaid(text string, times int) {
+func (o *operator) expectSaidOnce(text string) {
 	o.t.Helper()
-	if strings.Count(o.notices, text) != times {
-		o.t.Fatalf("want %q %d times in:\n%s", text, times, o.notices)
+	if strings.Count(o.notices, text) != 1 {
+		o.t.Fatalf("want %q once in:\n%s", text, o.notices)
 	}
 }
 
