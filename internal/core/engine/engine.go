@@ -80,7 +80,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		held:   map[wire.Instance][]heldFrame{},
 	}
 	e.recovery = recovery.New(recovery.Config{
-		Self: cfg.Self, Chain: cfg.Chain, Guard: cfg.Guard, Clock: clock, AskAfter: (cfg.AttestationWait + cfg.Chain.Deadline) / 2,
+		Self: cfg.Self, Chain: cfg.Chain, Guard: cfg.Guard, Clock: clock, AskAfter: cfg.Chain.Deadline + 2*clock.MaxSkew(),
 	}, cfg.Cluster)
 	e.meetPeers()
 	return e

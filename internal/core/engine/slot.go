@@ -142,6 +142,7 @@ func (e *Engine) doPeriodicJobs() {
 	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head.Slot })
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool { return t.slot < number || t.slot > number+duty.SelectionLead })
 	e.compareClocks()
+	e.recovery.CloseSlot(number)
 }
 
 func (e *Engine) advanceAll() {

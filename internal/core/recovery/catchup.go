@@ -48,6 +48,9 @@ func (m *Machine) Confirm(validators []*cluster.Validator, epoch duty.Epoch) (co
 	}
 	for _, v := range validators {
 		if plan, planned := m.Guard.Plan(v, epoch); planned {
+			if m.Guard.Watermark(v).Target > epoch || !m.Guard.Remembers(v, epoch) {
+				plan.Slot = m.Chain.FirstSlot(epoch) + 1
+			}
 			confirmed = append(confirmed, Confirmation{v, plan})
 		}
 	}
@@ -64,14 +67,14 @@ func (m *Machine) HearPlans(from cluster.OperatorID, confirmed []Confirmation) {
 			continue
 		}
 		p.plans[from] = c.Plan
-		own, planned := m.Guard.Plan(v, s.epoch)
-		switch count := p.count(c.Plan); {
-		case count >= v.Committee().Threshold():
-			m.Guard.Adopt(v, c.Plan)
-			s.lowestSources[v.GenerationID()] = c.Plan.Source
-			p.over, m.orders.Unblocked = true, true
-		case planned && c.Plan == own && count > v.Committee().F():
-			p.over = true // too few members are left for another plan
+		clean := slashing.Plan{Slot: m.Chain.FirstSlot(s.epoch), Source: c.Plan.Source}
+		used := slashing.Plan{Slot: clean.Slot + 1, Source: clean.Source}
+		if threshold := v.Committee().Threshold(); p.count(clean)+p.count(used) >= threshold {
+			if p.over = p.count(clean) >= threshold; p.over {
+				used = clean
+			}
+			m.Guard.Adopt(v, used)
+			s.lowestSources[v.GenerationID()], m.orders.Unblocked = c.Plan.Source, true
 		}
 		changed = changed || p.over
 	}
@@ -126,7 +129,7 @@ func (m *Machine) askIfDue() {
 // ask asks every other member of each lacking validator. One that has answered may have adopted another plan since.
 func (m *Machine) ask() {
 	c := &m.since.catchUp
-	if c.nextAsk = m.nextAskTime(); len(c.lacking) == 0 {
+	if c.nextAsk = m.nextAskTime(); len(c.lacking) == 0 || m.Clock.now.Wall.Before(m.Chain.Due(m.since.startSlot).Add(2*m.Clock.maxSkew)) {
 		return
 	}
 	var members []cluster.OperatorID

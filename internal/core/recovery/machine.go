@@ -41,6 +41,7 @@ type sinceStart struct {
 	startSlot  duty.Slot
 	startEpoch duty.Epoch
 	firstOwned duty.Epoch
+	remembered duty.Epoch
 	vouched    bool
 	epoch      duty.Epoch // the latest that we have been in
 
@@ -123,6 +124,10 @@ func (m *Machine) place() {
 	s.placed, s.startSlot, s.startEpoch = true, slot, m.Chain.EpochOf(slot)
 	if afterGenesis {
 		s.firstOwned = s.startEpoch + 1
+		if s.remembered = s.firstOwned; m.Guard.Closed(slot) {
+			s.remembered = s.startEpoch
+		}
+		m.Guard.RememberFrom(s.remembered)
 		m.Guard.OpenFrom(slot + 1)
 		m.notice(slog.LevelInfo, "started in slot %d; we sign from the next one on", slot)
 	} else {

@@ -75,8 +75,8 @@ func (m *Machine) review() {
 		if m.cluster.During(v.Index, s.epoch) != v {
 			continue
 		}
-		slot, listed := list.slots[v.Index]
-		wanted := slashing.Plan{Slot: slot}
+		_, listed := list.slots[v.Index]
+		wanted := slashing.Plan{Slot: m.Chain.FirstSlot(s.epoch)}
 		if known {
 			wanted.Source = s.source.epoch
 		}
@@ -87,7 +87,7 @@ func (m *Machine) review() {
 		case !planned && (listed || m.attesters[s.epoch+1].has(v.Index)):
 			s.catchUp.unplanned = s.catchUp.unplanned || owner && listed // the node may yet name a better source
 			lacking = append(lacking, v)
-		case planned && listed && (plan.Slot != wanted.Slot || known && plan.Source != wanted.Source):
+		case planned && listed && (!m.Guard.Remembers(v, s.epoch) || known && plan.Source != wanted.Source):
 			lacking = append(lacking, v) // either our plan or our node is wrong
 		}
 	}
@@ -163,4 +163,12 @@ func WorstCase(c *duty.Chain, until time.Time, maxSkew time.Duration) duty.Water
 	slot, _ := c.SlotAt(until.Add(2 * maxSkew))
 	epoch := c.EpochOf(slot)
 	return duty.Watermark{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: slot + 1}
+}
+
+// CloseSlot syncs, once a slot's deadline has passed, that the store has all that we signed through it.
+func (m *Machine) CloseSlot(slot duty.Slot) {
+	if s := &m.since; s.placed && s.epoch >= s.remembered {
+		m.Guard.MarkClosed(slot)
+		m.orders.SavePlans = max(m.written, 1)
+	}
 }

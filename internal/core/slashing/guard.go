@@ -25,10 +25,11 @@ type Guard struct {
 	store *Store
 	chain *duty.Chain
 
-	mu        sync.Mutex
-	firstOpen duty.Slot
-	adopted   map[cluster.GenerationID]Plan
-	limits    map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
+	mu             sync.Mutex
+	firstOpen      duty.Slot
+	rememberedFrom duty.Epoch
+	adopted        map[cluster.GenerationID]Plan
+	limits         map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
 }
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.

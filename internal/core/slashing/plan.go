@@ -61,11 +61,40 @@ func (g *Guard) followsPlan(v *cluster.Validator, vote duty.Attestation) error {
 	switch p, planned := g.plan(v, vote.Target.Epoch); {
 	case !planned:
 		return ErrFenced
-	case vote.Slot != p.Slot || vote.Source.Epoch != p.Source:
+	case vote.Source.Epoch != p.Source:
 		return ErrOffPlan
+	case !g.remembers(v, vote.Target.Epoch):
+		return ErrFenced
 	}
 	return nil
 }
 
 // Watermark returns the store's low watermark for a validator.
 func (g *Guard) Watermark(v *cluster.Validator) duty.Watermark { return g.store.Watermark(v.PublicKey) }
+
+// The rival rule: a plan binds only the source. Its Slot is the epoch's first, or the second if the validator may have attested.
+
+// RememberFrom says that the store has every vote from an epoch on.
+func (g *Guard) RememberFrom(epoch duty.Epoch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.rememberedFrom = epoch
+}
+
+// Remembers reports whether the store, or the other members, vouch for all of a validator's votes in an epoch.
+func (g *Guard) Remembers(v *cluster.Validator, epoch duty.Epoch) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.remembers(v, epoch)
+}
+
+func (g *Guard) remembers(v *cluster.Validator, epoch duty.Epoch) bool {
+	p, adopted := g.adopted[v.GenerationID()]
+	return epoch >= g.rememberedFrom || adopted && p.Slot == g.chain.FirstSlot(epoch)
+}
+
+// MarkClosed stages the statement that the store has all that we signed through a slot.
+func (g *Guard) MarkClosed(s duty.Slot) { g.store.Raise([48]byte{}, duty.Watermark{Slot: s + 1}) }
+
+// Closed reports whether the store has that statement for a slot.
+func (g *Guard) Closed(s duty.Slot) bool { return g.store.Watermark([48]byte{}).Slot > s }
