@@ -15,7 +15,9 @@ One entry for each design decision: the problem, every option tried with its num
 |---|---|
 | [main-job](decisions/main-job.md) | the job, its number, its target, and the baseline |
 | **Safety** | |
-| [fence](decisions/fence.md) | when a restarted operator catches up, and all that we got wrong about clocks |
+| [epoch-plan](decisions/epoch-plan.md) | what a restarted operator may sign, against a rival rule |
+| [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
+| [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | **Keys** | |

@@ -63,3 +63,7 @@ One price shows in entry after entry: when many members of a committee stall or 
 
 **7. Making the code readable.** What is stored or signed got [explicit formats](decisions/formats.md), with numbered CBOR fields in place of gob and signed JSON.
 The packages moved into six folders, and private words gave way to [the field's own](decisions/layout-and-words.md).
+
+**8. Every duty that was possible.** The lab had been kinder than the world. A second judge, which excuses no short absence, showed that the fence lost two thirds of the possible duties on an ordinary bad day.
+[The epoch plan](decisions/epoch-plan.md) replaced it, and [time](decisions/time.md) now comes from the Date header, since the old rule relied on one client's dialect.
+[Strangers](decisions/strangers.md) and [a Byzantine member's largest blocks](decisions/liars-blocks.md) can no longer hold up the votes.

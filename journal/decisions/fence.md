@@ -1,6 +1,6 @@
 # The fence, the catch-up and the clock
 
-**2027-01-04 · commit 2d07075 · holds**
+**2027-01-04 · commit 2d07075 · replaced by [epoch-plan](epoch-plan.md) and [time](time.md)**
 
 **Result:** A starting operator assumes that it has signed all that it could have, until its peers show otherwise, and signs only in a slot that its beacon node has reached. Six wrong beliefs about clocks each got test validators slashed on the way to that rule.
 

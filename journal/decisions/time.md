@@ -1,0 +1,41 @@
+# What time it is: two kinds of witness
+
+**2027-01-04 · commit 6921a7e · holds**
+
+**Result:** An operator goes by its own clock and by each beacon node's Date header, and one of them must be right. Peers' clocks and `sync_distance` no longer decide anything. slow-restart-late-head.yaml, which got 19 of 80 validators slashed in Teku's dialect, is safe in both.
+
+**Problem.** [The old rules](fence.md) took `head_slot + sync_distance` for the node's clock. That holds on Prysm, which was the only client that we had tried. The API says that the distance is 0 when the node is in sync.
+With the simulated node answering so, zero-dialect.yaml landed 25 of 40 duties, and slow-restart-late-head.yaml got 19 validators slashed.
+A second set of rules stopped an operator whose clock was more than one skew from most peers'. But two healthy clocks can be two skews apart, so healthy-clocks-apart.yaml landed 0 of 45.
+Those rules had needed six fixes, each after a slashing, and had grown to a poll for each pool, probes, echoes and a fence that could move back. So we changed the design.
+
+## What is left to ask
+
+| Source | Tells | Verdict |
+|---|---|---|
+| `sync_distance` | the node's slot, on some clients | we cannot tell which kind a node is until its head lags |
+| a block | that its slot has begun | no upper bound, so it cannot place a start. back-in-time.yaml has clocks and heads late together |
+| the peers' stamps | their clocks, less the delay | peers lie, and the scenarios that slashed have all clocks wrong together |
+| **HTTP's Date header** | the node's clock, cut to the second | both bounds, on every client whose source we read |
+
+These were weighed by argument and against the existing scenarios; only the last was built.
+
+**A second is too coarse.** It would delay each proposal by up to 750 ms, or put each start up to a second too late. So readings are joined by the monotonic clock, as in Marzullo's algorithm.
+After a start we read every quarter of a skew until the header changes, which takes at most a second and about ten requests. Nothing waits for that, because nothing may be signed in the start slot anyway.
+
+**The margins.** The wall clock may be one skew off. We ask that a node be within half a skew, and spend the other half on the width of its interval.
+With a whole skew for both, a healthy node would put some starts later than the scenario format allows.
+
+**Peers' clocks only warn.** Keeping them as a rule would have kept the polls, the attack by which one pool's members outvote a clock, and two kinds of frame. What we give up: an operator whose node shares its wrong clock is no longer stopped by its peers.
+It gets a warning. It can sign with nobody while it is in another slot, but with an old disk as well it counts as Byzantine. That was already the documented assumption.
+
+## What failed
+
+| We believed | Until | Now |
+|---|---|---|
+| a Date header is at most a second behind | hyper 0.14, under older Lighthouse, keeps a header for a second *after it was made*. Before a real Prysm, through a proxy that did the same, six operators took 7 fresh headers for leaps, and slot 1 was lost | a node that contradicts itself by under a second is marked, and its interval is a second wider |
+| one reading in four slots is enough | a snapshot resumed with both of its clocks frozen agreed with its own old readings, and planned an epoch twice. 18 of the first 600 simulated seeds with such snapshots broke safety | a slot begins only after a reading that was asked in it, and a signing limit needs one under a second old. That is one more request in each slot |
+| the first answers place the start | a local node with the same wrong clock always answers first | a node that answers later can cause a new start |
+| a block from the future need only cause a start | the same slow clock then placed that start before the block | the start slot is at least the head's |
+
+The first was found by reading the clients' sources, the second by the simulation, the third while writing the model, and the fourth by a unit test. None was found by a scenario.
