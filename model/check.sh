@@ -1,28 +1,98 @@
 #!/bin/sh
-# Checks both models with Spin, two searches at a time. It fails unless every search of the real
-# rules is complete and finds nothing, and every other search breaks just the property named here.
+# Checks the models with Spin. It fails unless every search of the real rules is complete and finds nothing,
+# and every other search breaks just the property named here. README.md explains each search.
+#
+#   check.sh          the usual searches
+#   check.sh --deep   the searches with wider bounds, in their place
+#
+# JOBS is how many searches run at once. The default is one for each core, up to 8.
 set -eu
 
+# The longest come first, so that the short ones fill the other cores.
 searches='
-catchup holds
-rounds  holds
-catchup holds                     -DSKEW=1 -DEPOCHS=3
-rounds  agreement                 -DSMALL_QUORUM
-rounds  agreement                 -DUNJUSTIFIED
-rounds  agreement                 -DF_WITNESSES
-rounds  agreement                 -DSTALE_WITNESS
-rounds  agreement                 -DNO_UNOPPOSED
-rounds  agreement                 -DF_CLAIMS
-rounds  leader_can_propose        -DVOTE_TWICE
-rounds  leader_can_propose        -DLAST_VOTE_ONLY
-rounds  validity                  -DANY_VALUE
-rounds  goal_unreached            -DGOAL
-catchup no_double_vote            -DNO_FENCE -DEPOCHS=1
-catchup no_double_vote            -DNEXT_ANSWER -DEPOCHS=1
-catchup no_double_vote            -DEARLY_ANSWERS -DEPOCHS=1
-catchup no_double_vote            -DANSWER_FROM_DISK -DEPOCHS=1
-catchup no_surround_vote          -DNO_FENCE_SOURCE
-catchup goal_unreached            -DGOAL
+rounds   holds
+recovery holds
+recovery holds                 -DEPOCHS=3 -DSLOTS=1
+recovery holds                 -DEPOCHS=4 -DLAG=0
+recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
+recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DBLOCKS -DLAG=3
+recovery holds                 -DBLOCKS -DHANDOVER
+clock    holds
+clock    holds                 -DZERO_NODES=1
+clock    holds                 -DNODES=2 -DZERO_NODES=1 -DCOARSE -DROUND_TRIP=1
+clock    holds                 -DSYNC_DISTANCE
+rounds   agreement             -DSMALL_QUORUM
+rounds   agreement             -DUNJUSTIFIED
+rounds   agreement             -DF_WITNESSES
+rounds   agreement             -DSTALE_WITNESS
+rounds   agreement             -DNO_UNOPPOSED
+rounds   agreement             -DF_CLAIMS
+rounds   leader_can_propose    -DVOTE_TWICE
+rounds   leader_can_propose    -DLAST_VOTE_ONLY
+rounds   validity              -DANY_VALUE
+rounds   goal_unreached        -DGOAL
+recovery no_double_vote        -DLATE_STARTER -DEPOCHS=1 -DSTARTS=1
+recovery no_double_vote        -DPLAN_EARLY -DLAG=0
+recovery no_double_vote        -DONE_SKEW -DEPOCHS=1
+recovery no_double_proposal    -DONE_SKEW -DBLOCKS
+recovery no_double_vote        -DBARE_CLOCK_EPOCH -DEPOCHS=1 -DSTARTS=1
+recovery no_double_vote        -DWOKEN_KEEPS_OWNED -DEPOCHS=1 -DSTARTS=1
+recovery no_double_vote        -DSIGN_IN_START_SLOT -DEPOCHS=1
+recovery no_double_proposal    -DSIGN_IN_START_SLOT -DBLOCKS
+recovery no_double_vote        -DFEW_CONFIRMATIONS -DEPOCHS=1
+recovery no_surround_vote      -DADOPT_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSOURCE_FROM_ANY_DISK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSOURCE_FROM_LAST_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
+recovery no_overlap            -DLIMIT_FROM_STORE -DHANDOVER -DSLOTS=1 -DLAG=0
+recovery no_double_vote        -DSIGN_LATER -DEPOCHS=1
+recovery no_surround_vote      -DSOURCE_TOO_LOW -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DPLAN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
+recovery no_overlap            -DLIMIT_IN_THIS_EPOCH -DHANDOVER -DSLOTS=1 -DLAG=0
+recovery no_overlap            -DPLAN_OVER_LIMIT -DHANDOVER -DSLOTS=1 -DLAG=0
+recovery no_overlap            -DBLOCK_OVER_LIMIT -DHANDOVER -DBLOCKS
+recovery no_overlap            -DLIMIT_ROLLED_BACK -DHANDOVER -DSLOTS=1 -DLAG=0 -DSTARTS=1
+recovery no_double_vote        -DUNNOTICED_SNAPSHOT -DEPOCHS=1 -DSTARTS=0
+recovery goal_unreached        -DGOAL_SIGNATURE -DEPOCHS=1
+recovery goal_unreached        -DGOAL_SIGNATURE -DBLOCKS
+recovery goal_unreached        -DGOAL_ADOPTION -DEPOCHS=1
+recovery goal_unreached        -DGOAL_RESUME -DEPOCHS=1
+recovery goal_unreached        -DGOAL_ROLLBACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
+clock    start_covers_the_past -DSYNC_DISTANCE -DZERO_NODES=1
+clock    start_covers_the_past -DBEGUN_BY_WALL_ALONE
+clock    start_covers_the_past -DBEGUN_BY_NODES_ALONE
+clock    start_covers_the_past -DBEGUN_BY_LATEST_NODE -DNODES=2 -DCOARSE -DROUND_TRIP=0
+clock    start_covers_the_past -DBEGUN_BY_INTERVAL_END
+clock    start_covers_the_past -DSTART_BY_WALL_ALONE
+clock    start_covers_the_past -DSTART_BY_NODES_ALONE
+clock    start_covers_the_past -DSTART_BY_EARLIEST_NODE -DNODES=2 -DCOARSE -DROUND_TRIP=0
+clock    start_covers_the_past -DSTART_BY_INTERVAL_BEGIN
+clock    start_covers_the_past -DWALL_MARGIN=3
+clock    start_covers_the_past -DNODE_MARGIN=2
+clock    start_covers_the_past -DNODE_EARLY=2
+clock    start_covers_the_past -DDATE_IS_EXACT
+clock    start_covers_the_past -DNO_ROUND_TRIP
+clock    start_covers_the_past -DKEEP_READINGS
+clock    start_covers_the_past -DRIGHT_ONLY_NOW
+clock    start_covers_the_past -DNO_RIGHT_WITNESS
+clock    goal_unreached        -DGOAL_WRONG_WALL
+clock    goal_unreached        -DGOAL_WRONG_NODE
+'
+
+deep_searches='
+recovery holds                 -DEPOCHS=3
+clock    holds                 -DNODES=2 -DZERO_NODES=1 -DFAR=5 -DROUND_TRIP=1 -DSECONDS=2
+recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
+recovery holds                 -DF=2 -DHANDOVER -DSLOTS=1 -DLAG=0
+recovery holds                 -DEPOCHS=4 -DSLOTS=1
+recovery holds                 -DHANDOVER -DEPOCHS=3 -DLAG=0
+clock    holds                 -DNODES=3 -DZERO_NODES=1 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
+recovery holds                 -DHANDOVER -DSLOTS=1
+recovery holds                 -DF=2 -DEPOCHS=1
+recovery holds                 -DF=2 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 '
 
 search() {
@@ -33,18 +103,19 @@ search() {
 	cp "$models/$model.pml" "$folder"
 	cd "$folder"
 	{
-		spin "$@" -a "$model.pml" &&
-			"$CC" -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=3072 -o pan pan.c &&
-			./pan -n -w25 -m10000
+		spin -DSYMMETRY "$@" -a "$model.pml" &&
+			"$CC" -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="$megabytes" -o pan pan.c &&
+			./pan -n -w"$hash_bits" -m1000000
 	} >log 2>&1 || fail "could not be searched"
 
+	states=$(awk '/states, stored/ { print $1 }' log)
 	if [ "$expected" = holds ]; then
 		grep -q 'errors: 0$' log || fail "has a counterexample"
 		! grep -Eq 'not completed|too small|MEMLIM|out of memory' log || fail "was not searched to the end"
-		printf 'ok    %-40s holds in all %s states\n' "$name" "$(awk '/states, stored/ { print $1 }' log)"
+		printf 'ok    %-70s holds in all %s states\n' "$name" "$states"
 	else
 		grep -q "assertion violated $expected " log || fail "should have broken $expected"
-		printf 'ok    %-40s breaks %s, as it should\n' "$name" "$expected"
+		printf 'ok    %-70s breaks %s after %s states, as it should\n' "$name" "$expected" "$states"
 	fi
 }
 
@@ -54,10 +125,18 @@ fail() {
 	exit 1
 }
 
-if [ "${1-}" = search ]; then
+case "${1-}" in
+search)
 	"$@"
 	exit
-fi
+	;;
+--deep) searches=$deep_searches megabytes=16384 hash_bits=26 ;;
+'') megabytes=3072 hash_bits=24 ;;
+*)
+	echo "Usage: $0 [--deep]" >&2
+	exit 2
+	;;
+esac
 
 : "${CC:=cc}"
 for tool in spin "$CC"; do
@@ -71,6 +150,7 @@ models=$(cd "$(dirname "$0")" && pwd)
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 trap 'exit 130' INT TERM
-export CC models scratch
-echo "$searches" | xargs -L 1 -P 2 sh "$models/check.sh" search
-echo "Both models hold, and every weakening was caught."
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+export CC models scratch megabytes hash_bits
+echo "$searches" | xargs -L 1 -P "${JOBS:-$((cores < 8 ? cores : 8))}" sh "$models/check.sh" search
+echo "Every search ended as it should."

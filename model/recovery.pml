@@ -1,0 +1,475 @@
+/*
+ * The six rules of internal/core/recovery/doc.go, for one generation of one validator.
+ *
+ * The state is that of the 2f+1 honest members. The f Byzantine members have signed and confirmed everything,
+ * so f+1 honest partials make a signature, and f+1 honest confirmations let a member adopt a plan.
+ * There is no consensus: a member writes any plan and signs any head that the rules allow.
+ *
+ * Of the clocks, this model assumes only what clock.pml shows: no earlier image acted after the start slot.
+ * README.md has the bounds, the abstractions and the switches.
+ */
+
+#ifndef F
+#define F 1
+#endif
+
+/* The search covers epochs 1 to EPOCHS. Every member first starts in epoch 0. */
+#ifndef EPOCHS
+#define EPOCHS 2
+#endif
+
+/* Slots in an epoch. */
+#ifndef SLOTS
+#define SLOTS 2
+#endif
+
+/* By how many slots a member may lag behind the foremost. Each member picks its lag anew for each step. */
+#ifndef LAG
+#define LAG 1
+#endif
+
+#if SLOTS * EPOCHS > 8
+#error "A set of plans is one byte, so SLOTS * EPOCHS must be at most 8."
+#endif
+
+#define HONEST (2 * F + 1)
+#define ENOUGH (F + 1)
+
+#ifdef FEW_CONFIRMATIONS
+#define CONFIRMATIONS 1
+#else
+#define CONFIRMATIONS ENOUGH
+#endif
+
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define epochOf(slot) ((slot) / SLOTS)
+
+/* Within its epoch, a plan is a number from 1 up. A vote has the number of the plan that it fits. */
+#define NONE 0
+#define planFor(slot, source) ((slot) % SLOTS * EPOCHS + (source) + 1)
+#define sourceOf(plan) (((plan) - 1) % EPOCHS)
+#define slotOf(plan, epoch) ((epoch) * SLOTS + ((plan) - 1) / EPOCHS)
+#define only(plan) (1 << (plan) - 1)
+#define has(set, plan) ((set) >> (plan) - 1 & 1)
+
+typedef Epoch {
+	/* What the running process knows. */
+	byte own;
+	byte adopted;
+
+	/* What all images of the member have done. These are sets of plans or votes, and no rollback shrinks them. */
+	byte written;
+	byte confirmed;
+	byte signedOnce;
+	byte signedTwice /* on two different heads */
+}
+
+typedef Member {
+	Epoch in[EPOCHS + 1];
+	byte firstSlot;    /* the slot after the start slot */
+	byte firstOwned;   /* the epoch after the start epoch */
+	byte latest;       /* the latest epoch that the process has been in */
+	byte lowestSource;
+	byte acted;        /* the latest slot in which any image has acted */
+
+	/* The slashing store. Every start empties it, which is the worst that a rollback can do. */
+	byte storeTarget;  /* the lowest target that may still be signed */
+#ifdef LIMIT_FROM_STORE
+	byte storeSource;
+#endif
+#ifdef BLOCKS
+	byte storeSlot;    /* the lowest slot whose block may still be signed */
+	byte blocks[(EPOCHS + 1) * SLOTS]; /* how many blocks all images have signed for each slot */
+#endif
+
+#ifdef HANDOVER
+	/* The signing limit: no source over limitSource, and no epoch from limitEpoch on. limitEpoch is 0 until it is given. */
+	byte limitSource;
+	byte limitEpoch;
+#ifdef LIMIT_ROLLED_BACK
+	bool limitLost;
+#endif
+#endif
+#if defined(GOAL_ROLLBACK) || defined(GOAL_RESUME)
+	bool lostPlan;
+	bool foundPlan;
+#endif
+}
+
+Member members[HONEST];
+
+/* The latest slot that any member may take for begun. Nobody acts before the oldest slot any more. */
+byte newest = SLOTS;
+#define oldest (newest > SLOTS + LAG -> newest - LAG : SLOTS)
+
+/* Starts are not limited, unless STARTS is set to find a counterexample sooner. */
+#ifdef STARTS
+byte starts;
+#endif
+
+/* What the chain has seen. */
+byte voted[EPOCHS + 1]; /* for each epoch that is still open, the source of its signature plus one */
+byte closedSource;      /* the highest source of any earlier epoch */
+#ifdef HANDOVER
+byte signedUntil;       /* the latest epoch with a signature */
+#endif
+
+/* The properties. Each has a name so that check.sh can tell which one failed. */
+bool no_double_vote = true, no_surround_vote = true, no_double_proposal = true, no_overlap = true, goal_unreached = true;
+
+#define check(property, condition) property = (condition); assert(property)
+
+/* Scratch values, which are 0 between steps. */
+byte m, slot, epoch, plan, source, i, count, partials;
+#define me members[m]
+
+#if !defined(HANDOVER) || defined(PLAN_OVER_LIMIT)
+#define underLimit(source, epoch) true
+#elif defined(LIMIT_ROLLED_BACK)
+#define underLimit(source, epoch) (me.limitLost || me.limitEpoch == 0 || epoch < me.limitEpoch && source <= me.limitSource)
+#else
+#define underLimit(source, epoch) (me.limitEpoch == 0 || epoch < me.limitEpoch && source <= me.limitSource)
+#endif
+
+/* A step that the rules forbid changes nothing. */
+#define require(condition) if :: (condition) :: else -> goto done fi
+
+inline act(when) {
+	me.acted = max(me.acted, when);
+	me.latest = max(me.latest, epochOf(when))
+}
+
+/* Rule 3. The image on the disk is any that there has been: it holds any plan that the member wrote for the epoch, or none. */
+inline findPlan(e) {
+	select (plan : NONE .. SLOTS * EPOCHS);
+	require(plan == NONE || has(me.in[e].written, plan))
+}
+
+/* Rules 1 to 5 at a start, be it of a new process or of a resumed snapshot. */
+inline start() {
+#ifdef ONE_SKEW
+	select (slot : max(oldest, me.acted - 1) .. newest);
+#else
+	select (slot : max(oldest, me.acted) .. newest);
+#endif
+	epoch = epochOf(slot);
+#ifdef BARE_CLOCK_EPOCH
+	if
+	:: epoch = epochOf(slot - 1)
+	:: true
+	fi;
+#endif
+
+	source = max(epoch, 1) - 1;
+#ifdef SOURCE_FROM_ANY_DISK
+	select (source : 0 .. me.lowestSource);
+#endif
+#ifdef SOURCE_FROM_LAST_EPOCH
+	findPlan(epoch - 1);
+	source = (plan == NONE -> source : sourceOf(plan));
+#endif
+#ifdef SOURCE_TOO_LOW
+	source = max(epoch, 2) - 2;
+#endif
+	findPlan(epoch);
+
+	d_step {
+		for (i : 0 .. EPOCHS) { me.in[i].own = NONE; me.in[i].adopted = NONE }
+		me.in[epoch].own = plan;
+		me.lowestSource = (plan == NONE -> source : sourceOf(plan));
+#ifdef LATEST_NOT_START
+		me.latest = epochOf(oldest);
+#else
+		me.latest = epoch;
+#endif
+#ifdef SIGN_IN_START_SLOT
+		me.firstSlot = slot;
+#else
+		me.firstSlot = slot + 1;
+#endif
+#if defined(LATE_STARTER)
+		me.firstOwned = epoch;
+#elif !defined(WOKEN_KEEPS_OWNED)
+		me.firstOwned = epoch + 1;
+#endif
+		me.storeTarget = 0;
+#ifdef LIMIT_FROM_STORE
+		me.storeSource = 0;
+#endif
+#ifdef BLOCKS
+		me.storeSlot = 0;
+#endif
+#ifdef LIMIT_ROLLED_BACK
+		me.limitLost = me.limitEpoch > 0;
+#endif
+#if defined(GOAL_ROLLBACK) || defined(GOAL_RESUME)
+		me.lostPlan = plan == NONE && me.in[epoch].written != 0;
+		me.foundPlan = plan != NONE;
+#endif
+	}
+}
+
+/* Rules 1, 4, 5 and 6. The owner writes any slot and any source, also after it has adopted. */
+inline write() {
+#ifdef PLAN_EARLY
+	select (epoch : epochOf(oldest) .. epochOf(newest + 1));
+	require(epoch <= EPOCHS);
+#else
+	select (epoch : epochOf(oldest) .. epochOf(newest));
+#endif
+	require(epoch >= me.firstOwned && me.in[epoch].own == NONE);
+#ifndef PLAN_OLD_EPOCH
+	require(epoch >= me.latest);
+#endif
+	require(me.lowestSource < epoch);
+	select (source : me.lowestSource .. epoch - 1);
+	require(underLimit(source, epoch));
+	select (slot : 0 .. SLOTS - 1);
+	skip;
+	d_step {
+		plan = planFor(slot, source);
+		me.in[epoch - 1].own = NONE; /* the store keeps only the last plan */
+		me.in[epoch].own = plan;
+		me.in[epoch].written = me.in[epoch].written | only(plan);
+		me.in[epoch].confirmed = me.in[epoch].confirmed | only(plan);
+		me.lowestSource = source;
+#ifdef PLAN_EARLY
+		act(epoch * SLOTS - 1)
+#else
+		act(epoch * SLOTS)
+#endif
+	}
+}
+
+/* Rules 4 and 5. A confirmation may be of any age, and from an image that is long gone. */
+inline adopt() {
+	select (epoch : epochOf(oldest) .. epochOf(newest));
+#ifndef ADOPT_OLD_EPOCH
+	require(epoch >= me.latest);
+#endif
+	select (plan : 1 .. SLOTS * EPOCHS);
+	skip;
+	d_step {
+		for (i : 0 .. HONEST - 1) { count = count + (i != m && has(members[i].in[epoch].confirmed, plan)) }
+		skip
+	}
+	require(count >= CONFIRMATIONS);
+	d_step {
+		me.in[epoch - 1].adopted = NONE;
+		me.in[epoch].adopted = plan;
+		me.in[epoch].confirmed = me.in[epoch].confirmed | only(plan);
+		me.lowestSource = sourceOf(plan);
+		me.latest = max(me.latest, epoch)
+	}
+}
+
+/* Rule 2. A second partial for the same slot and source is on another head. */
+inline attest() {
+	select (epoch : epochOf(oldest) .. epochOf(newest));
+	plan = (me.in[epoch].adopted != NONE -> me.in[epoch].adopted : me.in[epoch].own);
+	require(plan != NONE && epoch >= me.storeTarget);
+#ifdef SIGN_LATER
+	select (slot : slotOf(plan, epoch) .. (epoch + 1) * SLOTS - 1);
+#else
+	slot = slotOf(plan, epoch);
+#endif
+	require(slot >= me.firstSlot && slot >= oldest && slot <= newest);
+	source = sourceOf(plan);
+	plan = planFor(slot, source);
+	require(!has(me.in[epoch].signedTwice, plan));
+	d_step {
+		act(slot);
+		me.storeTarget = epoch + 1;
+#ifdef LIMIT_FROM_STORE
+		me.storeSource = source;
+#endif
+		me.in[epoch].signedTwice = me.in[epoch].signedTwice | me.in[epoch].signedOnce & only(plan);
+		me.in[epoch].signedOnce = me.in[epoch].signedOnce | only(plan);
+		for (i : 0 .. HONEST - 1) {
+			count = count + has(members[i].in[epoch].signedOnce, plan);
+			partials = partials + has(members[i].in[epoch].signedOnce, plan) + has(members[i].in[epoch].signedTwice, plan)
+		}
+		/* No member signs one head twice, so twice enough partials can be dealt to two heads. */
+		if
+		:: count == ENOUGH && !has(me.in[epoch].signedTwice, plan) || partials == 2 * ENOUGH -> completeVote()
+		:: else
+		fi
+	}
+}
+
+inline completeVote() {
+	check(no_double_vote, voted[epoch] == 0);
+	check(no_surround_vote, source >= closedSource);
+	voted[epoch] = source + 1;
+	for (i : 1 .. EPOCHS) {
+		check(no_surround_vote, voted[i] == 0 || (i < epoch -> voted[i] <= voted[epoch] : voted[i] >= voted[epoch]))
+	}
+#ifdef HANDOVER
+	signedUntil = max(signedUntil, epoch);
+#endif
+#if defined(GOAL_SIGNATURE)
+	check(goal_unreached, false)
+#elif defined(GOAL_ADOPTION)
+	check(goal_unreached, me.in[epoch].own == NONE || me.in[epoch].own == plan)
+#elif defined(GOAL_RESUME)
+	check(goal_unreached, !(me.foundPlan && epoch < me.firstOwned && me.in[epoch].adopted == NONE))
+#elif defined(GOAL_ROLLBACK)
+	/* The member lost its plan in epoch 2, and yet it writes one for epoch 3 with source 0: the chain need not finalise. */
+	check(goal_unreached, !(me.lostPlan && me.firstOwned == 3 && epoch == 3 && me.in[epoch].own == plan && source == 0))
+#else
+	skip
+#endif
+}
+
+#ifdef BLOCKS
+/* Rule 2, and the signing limit. Every block that a member signs differs from its others. */
+inline propose() {
+	select (slot : oldest .. newest);
+	require(slot >= me.firstSlot && slot >= me.storeSlot && me.blocks[slot] < 2);
+#ifndef BLOCK_OVER_LIMIT
+	require(underLimit(0, epochOf(slot)));
+#endif
+	d_step {
+		act(slot);
+		me.storeSlot = slot + 1;
+		me.blocks[slot]++;
+		for (i : 0 .. HONEST - 1) {
+			count = count + (members[i].blocks[slot] > 0);
+			partials = partials + members[i].blocks[slot]
+		}
+		check(no_double_proposal, partials < 2 * ENOUGH);
+#ifdef HANDOVER
+		signedUntil = max(signedUntil, (count >= ENOUGH -> epochOf(slot) : 0));
+#endif
+#ifdef GOAL_SIGNATURE
+		check(goal_unreached, count < ENOUGH)
+#endif
+	}
+}
+#endif
+
+#ifdef HANDOVER
+/* Rule 6. Only f+1 honest members ever give a limit. The others are absent from the handover, and go on signing. */
+inline giveLimit() {
+	d_step {
+		for (i : 0 .. HONEST - 1) { count = count + (members[i].limitEpoch > 0) }
+		skip
+	}
+	require(me.limitEpoch == 0 && count < ENOUGH);
+#ifdef LIMIT_FROM_STORE
+	source = me.storeSource;
+#else
+	source = me.lowestSource;
+#endif
+#ifdef LIMIT_IN_THIS_EPOCH
+	epoch = me.latest;
+#else
+	epoch = me.latest + 1;
+#endif
+	select (source : source .. EPOCHS - 1);
+	select (epoch : epoch .. EPOCHS + 1);
+	me.limitSource = source;
+	me.limitEpoch = epoch
+}
+
+/* The next generation may sign from the highest limit on. No signature of this one may reach into that. */
+inline checkHandover() {
+	count = 0; source = 0; epoch = 0;
+	for (i : 0 .. HONEST - 1) {
+		count = count + (members[i].limitEpoch > 0);
+		source = max(source, members[i].limitSource);
+		epoch = max(epoch, members[i].limitEpoch)
+	}
+	check(no_overlap, count < ENOUGH || signedUntil < epoch && closedSource <= source);
+	for (i : 1 .. EPOCHS) { check(no_overlap, count < ENOUGH || voted[i] <= source + 1) }
+#ifdef GOAL_HANDOVER
+	check(goal_unreached, count < ENOUGH || signedUntil == 0 || epoch > EPOCHS);
+#endif
+}
+#endif
+
+/* Forgets what can no longer matter, which merges states that behave alike. */
+inline forget() {
+	for (m : 0 .. HONEST - 1) {
+		me.firstSlot = max(me.firstSlot, oldest);
+		me.acted = max(me.acted, oldest);
+		me.firstOwned = max(me.firstOwned, epochOf(oldest));
+		me.latest = max(me.latest, epochOf(oldest));
+#ifdef BLOCKS
+		me.storeSlot = max(me.storeSlot, me.firstSlot);
+		me.blocks[oldest - 1] = 0;
+#else
+		/* Where a process can attest no more, its plans matter only to keep it from writing a second one. */
+		me.storeTarget = max(me.storeTarget, epochOf(me.firstSlot));
+		me.firstSlot = max(me.firstSlot, me.storeTarget * SLOTS);
+		for (epoch : 0 .. me.storeTarget - 1) {
+			me.in[epoch].adopted = NONE;
+			me.in[epoch].own = (epoch < me.firstOwned -> NONE : me.in[epoch].own)
+		}
+#endif
+		i = ~((1 << oldest % SLOTS * EPOCHS) - 1); /* the votes for the oldest slot and later ones */
+		epoch = epochOf(oldest);
+		me.in[epoch].signedOnce = me.in[epoch].signedOnce & i;
+		me.in[epoch].signedTwice = me.in[epoch].signedTwice & i;
+		epoch--;
+		me.in[epoch].own = NONE;
+		me.in[epoch].adopted = NONE;
+		me.in[epoch].written = 0;
+		me.in[epoch].confirmed = 0;
+		me.in[epoch].signedOnce = 0;
+		me.in[epoch].signedTwice = 0
+	}
+	closedSource = max(closedSource + 1, voted[epoch]) - 1;
+	voted[epoch] = 0
+}
+
+active proctype committee() {
+	do
+	:: atomic {
+		select (m : 0 .. HONEST - 1);
+		if
+#ifdef STARTS
+		:: starts < STARTS -> start(); starts++
+#else
+		:: start()
+#endif
+#ifdef BLOCKS
+		:: propose()
+#else
+		:: write()
+		:: adopt()
+		:: attest()
+#endif
+#ifdef HANDOVER
+		:: giveLimit()
+#endif
+#ifdef ONE_LOWEST_SOURCE
+		/* The member adopts for another validator, whose committee has chosen a lower source. */
+		:: select (source : 0 .. me.lowestSource); me.lowestSource = source
+#endif
+#ifdef UNNOTICED_SNAPSHOT
+		/* An owner's snapshot from before a signature is resumed, and the process does not take that for a start. */
+		:: me.firstOwned <= epochOf(newest) -> me.storeTarget = 0; me.firstSlot = me.firstOwned * SLOTS
+#endif
+		:: m == 0 && newest < (EPOCHS + 1) * SLOTS - 1 -> newest++
+		fi;
+		skip;
+		d_step {
+			forget();
+#ifdef HANDOVER
+			checkHandover();
+#endif
+#ifdef SYMMETRY
+			/* The members are alike, so their order does not matter. */
+			c_code { qsort(now.members, sizeof now.members / sizeof now.members[0], sizeof now.members[0], compareMembers); }
+#endif
+			skip
+		}
+done:		m = 0; slot = 0; epoch = 0; plan = 0; source = 0; i = 0; count = 0; partials = 0
+	}
+	od
+}
+
+#ifdef SYMMETRY
+c_code { static int compareMembers(const void *a, const void *b) { return memcmp(a, b, sizeof now.members[0]); } }
+#endif
