@@ -75,7 +75,7 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 soak: build ## the deterministic simulation, on new seeds, for SOAK
 	bin/devnet soak --for $(SOAK)
 
-model: ## check the round rules and the catch-up exhaustively; needs Spin
+model: ## check the round rules and the recovery rules exhaustively; needs Spin
 	model/check.sh
 
 mutants: ## plant bugs one at a time, and see each one caught

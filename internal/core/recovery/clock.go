@@ -40,7 +40,7 @@ type Reading struct {
 //
 // There are two kinds of witness: the operator's wall clock, and the clock of each beacon node.
 // It is enough that one witness is right, and it need not be known which. The wall clock is right if it is within one skew
-// of true time. A node's clock is right if it is within half a skew.
+// of true time. A node's clock is right if it has been within half a skew at each reading since the start.
 //
 //   - A slot has begun once every witness says so. A node may say so half a skew early.
 //   - A start is placed by the latest witness: the wall clock plus two skews, or a node's clock plus one and a half.

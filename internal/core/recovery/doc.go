@@ -58,5 +58,5 @@
 // # Shape
 //
 // The package has no goroutine, socket or file, and reads no clock. A [Machine] never calls its caller: each method returns
-// before anything else happens, and what the machine wants done waits in [Machine.Orders]. model/recovery.pml checks these rules.
+// before anything else happens, and what the machine wants done waits in [Machine.Orders]. model/recovery.pml and model/clock.pml check these rules.
 package recovery

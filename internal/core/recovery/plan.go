@@ -64,7 +64,7 @@ func (m *Machine) review() {
 	if !s.placed || list == nil || list.withdrawn {
 		return
 	}
-	owner, known := s.epoch >= s.firstOwned, s.source != nil && s.source.target == s.epoch
+	owner, known := s.epoch >= s.firstOwned, s.source != nil && s.source.target == s.epoch && !m.Clock.now.Wall.Before(m.Chain.Genesis)
 	s.catchUp.unplanned = owner && !known
 	if s.catchUp.unplanned {
 		return

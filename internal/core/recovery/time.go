@@ -54,7 +54,6 @@ func (m *Machine) HearClocks(readings []Reading) {
 
 // hear returns why the readings count as a start, if they do.
 func (m *Machine) hear(readings []Reading) (cause string) {
-	known := len(m.Clock.nodes)
 	for _, r := range readings {
 		if cause := m.Clock.hear(r); cause != "" {
 			return cause
@@ -62,9 +61,9 @@ func (m *Machine) hear(readings []Reading) (cause string) {
 	}
 	// The one right witness may be a node that was too slow to help place the start.
 	_, atLeast := m.Clock.startTime()
-	if slot, _ := m.Chain.SlotAt(atLeast); m.since.placed && known < len(m.Clock.nodes) && slot > m.since.startSlot {
+	if slot, _ := m.Chain.SlotAt(atLeast); m.since.placed && slot > m.since.startSlot {
 		m.Clock.Restart()
-		return fmt.Sprintf("a beacon node that has only now answered puts our start in slot %d", slot)
+		return fmt.Sprintf("a beacon node's clock now puts our start in slot %d", slot)
 	}
 	return ""
 }
