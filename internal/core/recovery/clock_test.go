@@ -138,7 +138,7 @@ func TestACachedDateHeaderIsNoStart(t *testing.T) {
 			}
 		}
 		expect(t, "starts", o.starts, 0)
-		o.expectSaid("signing has stopped", 0)
+		("signing has stopped", 0)
 	}
 }
 
@@ -191,7 +191,7 @@ func TestDisagreeingClocksStopEverythingUntilTheyAgree(t *testing.T) {
 				o.confirms(6)
 				expect(t, "the clock is wrong", o.State().ClockWrong, true)
 				expect(t, "slot 51 has begun", o.begun(51), false)
-				o.expectSaidOnce("signing has stopped")
+				Once("signing has stopped")
 
 				*clock = 0
 				o.runTo(63, 0)
@@ -253,7 +253,7 @@ func TestASilentNodeKeepsItsVetoFor32Slots(t *testing.T) {
 	o.runTo(84, 0)
 	o.expectStart(50)
 	o.runTo(200, 0)
-	o.expectSaidOnce("signing has stopped")
+	Once("signing has stopped")
 }
 
 func TestTheOnlyNodeIsNeverForgotten(t *testing.T) {
@@ -274,7 +274,7 @@ func TestANodeWithNoDateHeaderLeavesItToOurClock(t *testing.T) {
 	if late := o.firstBegun(150); late < 0 || late > ms {
 		t.Errorf("the slot was taken for begun after %v", late)
 	}
-	o.expectSaidOnce("no Date header")
+	Once("no Date header")
 	expect(t, "starts", o.starts, 0)
 }
 
