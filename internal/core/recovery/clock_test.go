@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,7 +139,7 @@ func TestACachedDateHeaderIsNoStart(t *testing.T) {
 			}
 		}
 		expect(t, "starts", o.starts, 0)
-		("signing has stopped", 0)
+		expect(t, "notices", strings.Contains(o.notices, "signing has stopped"), false)
 	}
 }
 
@@ -191,7 +192,7 @@ func TestDisagreeingClocksStopEverythingUntilTheyAgree(t *testing.T) {
 				o.confirms(6)
 				expect(t, "the clock is wrong", o.State().ClockWrong, true)
 				expect(t, "slot 51 has begun", o.begun(51), false)
-				Once("signing has stopped")
+				o.expectSaidOnce("signing has stopped")
 
 				*clock = 0
 				o.runTo(63, 0)
@@ -253,7 +254,7 @@ func TestASilentNodeKeepsItsVetoFor32Slots(t *testing.T) {
 	o.runTo(84, 0)
 	o.expectStart(50)
 	o.runTo(200, 0)
-	Once("signing has stopped")
+	o.expectSaidOnce("signing has stopped")
 }
 
 func TestTheOnlyNodeIsNeverForgotten(t *testing.T) {
@@ -274,7 +275,7 @@ func TestANodeWithNoDateHeaderLeavesItToOurClock(t *testing.T) {
 	if late := o.firstBegun(150); late < 0 || late > ms {
 		t.Errorf("the slot was taken for begun after %v", late)
 	}
-	Once("no Date header")
+	o.expectSaidOnce("no Date header")
 	expect(t, "starts", o.starts, 0)
 }
 
