@@ -11,7 +11,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test test-scenarios test-clockless test-others race endurance lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test test-scenarios test-clockless test-others race endurance absences lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -55,6 +55,9 @@ race: ## the beacon client, the share database, the status port and the key mana
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
+
+absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: eight minutes on 16 cores
+	go test -count=1 -timeout 2h -parallel 64 -v ./e2e/ -run ShortAbsences -every-absence
 
 lint: ## golangci-lint
 	go run $(LINTER) run

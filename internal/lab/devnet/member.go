@@ -69,15 +69,19 @@ func (m *member) awake() bool {
 	return m.current != nil && m.pauses == 0
 }
 
-// kill sends SIGKILL now, and damages the disk once the process is gone.
+// kill signals the process now, and damages the disk once the process is gone.
 func (m *member) kill(f planned) (then func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	victim := m.current
 	m.current = nil
 	m.kills++
+	signal := syscall.SIGKILL
+	if f.Graceful && m.pauses == 0 { // a paused process cannot shut down
+		signal = syscall.SIGTERM
+	}
 	if victim != nil {
-		victim.end(syscall.SIGKILL)
+		victim.end(signal)
 	}
 	at := time.Now()
 	return m.host.enqueue(&m.work, func() error {

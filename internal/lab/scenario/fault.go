@@ -43,7 +43,7 @@ var actions = map[Action]struct {
 	keys       []string // of Details
 	wholeChain bool     // takes no `who`
 }{
-	Kill:       {countsAs: Faulty, keys: []string{"disk", "stale_slots", "move"}},
+	Kill:       {countsAs: Faulty, keys: []string{"disk", "stale_slots", "move", "graceful"}},
 	Pause:      {countsAs: Faulty},
 	Isolate:    {countsAs: Faulty, keys: []string{"direction"}},
 	Partition:  {countsAs: Faulty},
@@ -123,6 +123,7 @@ var Lies = []string{
 type Details struct {
 	Disk       string  `yaml:"disk,omitempty" json:"disk,omitempty"`
 	StaleSlots float64 `yaml:"stale_slots,omitempty" json:"stale_slots,omitempty"`
+	Graceful   bool    `yaml:"graceful,omitempty" json:"graceful,omitempty"` // a kill by SIGTERM
 	Direction  string  `yaml:"direction,omitempty" json:"direction,omitempty"`
 	DelayMS    int64   `yaml:"delay_ms,omitempty" json:"delay_ms,omitempty"`
 	OffsetMS   int64   `yaml:"offset_ms,omitempty" json:"offset_ms,omitempty"`

@@ -124,7 +124,7 @@ func (e *Event) read(node *yaml.Node) error {
 	var move bool
 	all := fields{"at": &e.At, "for": &e.For, "every": &e.Every, "who": &who, "do": &e.Do}
 	details := fields{
-		"disk": &e.Disk, "stale_slots": &e.StaleSlots, "direction": &e.Direction, "delay_ms": &e.DelayMS,
+		"disk": &e.Disk, "stale_slots": &e.StaleSlots, "graceful": &e.Graceful, "direction": &e.Direction, "delay_ms": &e.DelayMS,
 		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With, "move": &move,
 	}
 	maps.Copy(all, details)
