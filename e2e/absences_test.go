@@ -111,9 +111,7 @@ func TestShortAbsencesCostOnlyTheirSlotsAndTheNext(t *testing.T) {
 			for _, finality := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%d-%s-finality=%v", i, dialect, finality), func(t *testing.T) {
 					t.Parallel()
-					path := filepath.Join(t.TempDir(), "absences.yaml")
-					check(os.WriteFile(path, []byte(a.scenario(finality)), 0o600))
-					r := start(t, path, "--no-partials", "--dialects", dialect)
+					r := play(t, a.scenario(finality), "--no-partials", "--dialects", dialect)
 					programs := r.watchPrograms()
 					if err := r.cmd.Wait(); err != nil {
 						t.Errorf("%v\n%s", err, &r.output)

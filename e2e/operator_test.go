@@ -20,8 +20,12 @@ func plain(t *testing.T, keys string) *run {
 }
 
 func committee(t *testing.T, keys string, flags ...string) *run {
+	return play(t, "operators: 4\ncommittee_sizes: {4: 1}\nslot_ms: 2000\nslots_per_epoch: 4\ndeadline_ms: 1500\n"+keys, flags...)
+}
+
+// play starts a scenario that is given as text.
+func play(t *testing.T, text string, flags ...string) *run {
 	path := filepath.Join(t.TempDir(), "plain.yaml")
-	text := "operators: 4\ncommittee_sizes: {4: 1}\nslot_ms: 2000\nslots_per_epoch: 4\ndeadline_ms: 1500\n" + keys
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -30,7 +30,7 @@ func TestStatusPage(t *testing.T) {
 	t.Parallel()
 	b := newBrowser(t)
 	r := plain(t, "validators: 8\nslots: 1000\n")
-	defer func() { _, _ = r.cmd.Process.Signal(os.Interrupt), r.cmd.Wait() }()
+	defer r.interrupt()
 	kill := func(operator int) {
 		pid, err := strconv.Atoi(r.await(fmt.Sprint("operators/", operator, "/pid")))
 		r.must(err)

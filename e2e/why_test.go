@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -76,10 +75,7 @@ func (r *run) get(id uint32, path string) (code int, body []byte) {
 func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	t.Parallel()
 	r := committee(t, oneFaultAfterAnother, "--keys", "dkg", "--no-partials")
-	defer func() {
-		r.must(r.cmd.Process.Signal(os.Interrupt))
-		_ = r.cmd.Wait()
-	}()
+	defer r.interrupt()
 	r.await("cluster.json")
 	// expect takes the witnesses' endings in any order, since the collectors take turns.
 	expect := func(fault string, slot duty.Slot, witnesses []uint32, want ...string) {
