@@ -27,7 +27,7 @@ var (
 	ErrPassword = errors.New("wrong password")
 	ErrDamaged  = errors.New("it is damaged: restore it from a backup")
 	ErrForeign  = errors.New("it is not the vault that is needed here")
-	ErrVersion  = errors.New("it was written by another release of Splitkey")
+	ErrVersion  = errors.New("it was written by another build of Splitkey")
 	ErrExposed  = errors.New("other users of this machine can get at it: make it private with chmod 600")
 )
 
@@ -38,7 +38,7 @@ const Version = "v1"
 // AES-256-GCM, and a checksum. The checksum needs no key, and so tells damage from a wrong password.
 var firstLine = regexp.MustCompile(`^splitkey vault (v[0-9]{1,4}) ([ -~]{1,64})\n`)
 
-// Cost is what one guess at a password takes, in the terms of Argon2id.
+// Cost is the work that one guess at a password takes, as parameters of Argon2id.
 type Cost struct {
 	KiB    uint32
 	Passes uint8
@@ -52,7 +52,7 @@ var (
 	Light = Cost{KiB: 64, Passes: 1, Lanes: 1}
 )
 
-// bearable keeps a file from taking all of our memory or time.
+// bearable reports whether we can afford the cost, so that a damaged file cannot take all of our memory or time.
 func (c Cost) bearable() bool {
 	return c.KiB <= 4<<20 && c.Passes >= 1 && c.Passes <= 16 && c.Lanes >= 1
 }
@@ -132,7 +132,7 @@ func (v *Vault) open(kind string, password Password) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	header, d, sealed, err := parse(data, kind)
+	header, d, encrypted, err := parse(data, kind)
 	if err != nil {
 		return nil, err
 	}
@@ -143,21 +143,21 @@ func (v *Vault) open(kind string, password Password) ([]byte, error) {
 	if v.aead, err = d.cipher(password); err != nil {
 		return nil, err
 	}
-	contents, err := v.aead.Open(sealed[:0], nil, sealed, header)
+	contents, err := v.aead.Open(encrypted[:0], nil, encrypted, header)
 	if err != nil {
 		return nil, ErrPassword
 	}
 	return contents, nil
 }
 
-func parse(data []byte, kind string) (header []byte, d derivation, sealed []byte, err error) {
+func parse(data []byte, kind string) (header []byte, d derivation, encrypted []byte, err error) {
 	line := firstLine.FindSubmatch(data)
 	end := len(data) - sha256.Size
 	switch {
 	case line == nil:
 		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, restore it from a backup", ErrForeign)
 	case string(line[1]) != Version:
-		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this release reads %s", ErrVersion, line[1], Version)
+		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this build reads %s", ErrVersion, line[1], Version)
 	case end < len(line[0]) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]):
 		return nil, d, nil, ErrDamaged
 	case string(line[2]) != kind:
@@ -179,7 +179,8 @@ func (v *Vault) Save(contents []byte) error {
 	})
 }
 
-// SaveFrom is Save for what write writes, about size bytes. They are sealed where they lie, so large contents are in memory once.
+// SaveFrom is like Save for the contents that write produces, which are about size bytes. They are encrypted in place,
+// so large contents are in memory once.
 func (v *Vault) SaveFrom(size int, write func(io.Writer) error) error {
 	trailer := v.aead.Overhead() + sha256.Size
 	b := bytes.NewBuffer(append(make([]byte, 0, len(v.header)+size+trailer), v.header...))

@@ -21,7 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// No liar: the commit reached one member, which is down during the second import. The other three answer the census.
+// Nobody is Byzantine. The commit reached one member, which is down during the second import. The other three answer the inventory.
 func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 40, 10)
@@ -31,7 +31,7 @@ func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 		first := w.uncommitted(keys)
 		one := w.nodes[first.Members[0].ID]
 		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
-		w.ok(ask(w.visit(one.record.ID, first.Pool, nil), keyapi.Commit, *first)) // the one commit that got through
+		w.ok(ask(w.connect(one.record.ID, first.Pool, nil), keyapi.Commit, *first)) // the one commit that got through
 		one.kill()
 		time.Sleep(200 * time.Millisecond)
 		w.hooks(nil, nil)
@@ -48,13 +48,13 @@ func TestPendingSharesMakeNoSecondCommittee(t *testing.T) {
 	}
 }
 
-// No backup: one liar, and one member that is back with an old disk.
+// No backup: one Byzantine operator, and one member that is back with an old disk.
 func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 	t.Parallel()
 	for range 10 {
 		w := newWorld(t, 40, 10)
 		keys := oneKey()
-		first := w.uncommitted(keys) // it is in cluster.json, and the liar may have had its commit
+		first := w.uncommitted(keys) // it is in cluster.json, and the Byzantine operator may have had its commit
 		ids := first.Members.IDs()
 		w.dropPending(first.Ticket, ids[0])
 		w.deny(ids[1], "survey")
@@ -64,7 +64,7 @@ func TestDiscardThenImportMakesNoSecondCommittee(t *testing.T) {
 			continue
 		}
 		second := w.pool.Validators()[0]
-		w.ok(ask(w.visit(ids[1], first.Pool, nil), keyapi.Commit, *first)) // the liar takes the certificate in, and tells its peers
+		w.ok(ask(w.connect(ids[1], first.Pool, nil), keyapi.Commit, *first)) // the Byzantine operator takes the certificate in, and tells its peers
 		w.nodes[ids[1]].kill()
 		w.nodes[ids[1]].start()
 		w.awaitService(first, 3, 10*time.Second)
@@ -78,14 +78,14 @@ func TestAThiefsNewKeyDoesNotPassForTheImport(t *testing.T) {
 	for _, history := range []duty.Watermark{{}, {Source: 8, Target: 9}} {
 		w := newWorld(t, 4, 10)
 		ours := must(tbls.GenerateKey(rand.Reader))
-		it := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
-		it.Gwei, it.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Definition().Withdrawal))
-		it.Members = w.committee(four...)
-		if ask(w.visit(1, it.Pool, nil, w.pool.Operators()...), keyapi.Open, keyapi.Opening{Session: it}) != nil {
+		session := dkg.Session{ValidatorParameters: w.pool.Definition().DefaultParameters(), Ticket: dkg.ImportTicket(ours.PublicKey())}
+		session.Gwei, session.Credentials = 32e9, must(deposit.NewCredentials(1, w.pool.Definition().Withdrawal))
+		session.Members = w.committee(four...)
+		if ask(w.connect(1, session.Pool, nil, w.pool.Operators()...), keyapi.Open, keyapi.Opening{Session: session}) != nil {
 			return
 		}
-		it.Attempt[0]++
-		if _, err := w.finish(it, w.openEverywhere(it, nil), duty.Watermark{}); err != nil {
+		session.Attempt[0]++
+		if _, err := w.finish(session, w.openEverywhere(session, nil), duty.Watermark{}); err != nil {
 			return
 		}
 		o := must(w.pool.Import(t.Context(), []coordinator.WholeKey{{Secret: ours, History: history}}, 4, 0, coordinator.ValidatorOptions{}))
@@ -144,7 +144,7 @@ func TestAnEvictedOperatorOfAFoundValidatorStaysOut(t *testing.T) {
 	}
 }
 
-func TestASeatlessLiarIsAskedLittle(t *testing.T) {
+func TestASeatlessByzantineOperatorIsAskedLittle(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 10)
 	w.create(four)
@@ -166,11 +166,11 @@ func TestASeatlessLiarIsAskedLittle(t *testing.T) {
 	w.ok(err)
 	runtime.ReadMemStats(&after)
 	if n := asked.Load(); n > 100 {
-		t.Errorf("capacity 10, no seat: asked %d questions, for which it may take %v; took %v, heap grew %d MiB (the liar's own too)", n, time.Duration(n)*40*time.Millisecond, time.Since(start), (after.HeapSys-before.HeapSys)>>20)
+		t.Errorf("capacity 10, no seat: asked %d questions, for which it may take %v; took %v, heap grew %d MiB (the Byzantine operator's own too)", n, time.Duration(n)*40*time.Millisecond, time.Since(start), (after.HeapSys-before.HeapSys)>>20)
 	}
 }
 
-func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
+func TestNoGraffitiBreaksTheRegistrysSignature(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	if w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{Graffiti: "caf\xe9"}) != nil {
@@ -182,7 +182,7 @@ func TestNoGraffitiBreaksTheBooksSignature(t *testing.T) {
 	}
 }
 
-func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
+func TestOneFalseAnswerDoesNotBlockAnImportForGood(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	keys := oneKey()
@@ -198,7 +198,7 @@ func TestOneLieDoesNotBlockAnImportForGood(t *testing.T) {
 	lying = false
 	n := must(w.pool.Discard(t.Context()))
 	if o := must(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{})); o.Err() != nil {
-		t.Errorf("after one lie, discard gives up %d, and import: %v", n, o)
+		t.Errorf("after one false answer, discard gives up %d, and import: %v", n, o)
 	}
 }
 
@@ -214,7 +214,7 @@ func TestARestoredFolderFindsItsValidatorsAtTheOperators(t *testing.T) {
 	}
 }
 
-func TestMembersReleaseToNoSuccessorThatTheGuardianDidNotSign(t *testing.T) {
+func TestMembersHandOverToNoPendingReshareThatTheGuardianDidNotSign(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 10)
 	c := w.create(four)[0]
@@ -223,14 +223,14 @@ func TestMembersReleaseToNoSuccessorThatTheGuardianDidNotSign(t *testing.T) {
 	for _, m := range reshare.Sharing.Members {
 		reshare.Receipts = append(reshare.Receipts, manifest.Sign(w.nodes[m.ID].stored().Identity, reshare.Sharing.Digest()))
 	}
-	conn := w.visit(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
+	conn := w.connect(1, c.Pool, consentOf(w.secret("pool.guardian", "guardian")))
 	w.refused("did not approve", ask(conn, keyapi.Handover, keyapi.HandoverRequest{PendingReshare: reshare, SigningLimit: duty.Watermark{Target: 12}}))
 }
 
-// A thief of the pool key and one liar: nothing in a new key's certificate shows that its members have the key.
+// A thief of the pool key and one Byzantine operator: nothing in a new key's certificate shows that its members have the key.
 func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 	t.Parallel()
-	for range 10 { // the census hears operators in random order
+	for range 10 { // the inventory hears operators in random order
 		w := newWorld(t, 5, 10)
 		restore := w.snapshot()
 		real := w.create([]id{2, 3, 4, 5})[0]
@@ -244,7 +244,7 @@ func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 		for _, key := range keys {
 			forged.Receipts = append(forged.Receipts, manifest.Sign(key, forged.Digest()))
 		}
-		forged.Seal(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
+		forged.Sign(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
 		restore()
 		dial := w.pool.Dial
 		w.pool.Dial = func(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, error) {
@@ -256,7 +256,7 @@ func TestAForgedCertificateHidesNoValidator(t *testing.T) {
 		w.tamper(1, func(step string, _ int) any { return showing(&forged, step) })
 		must(w.pool.Summary(t.Context()))
 		if exits, o, _ := w.pool.SignExits(t.Context(), nil); len(exits) == 0 {
-			t.Errorf("the book has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)
+			t.Errorf("the registry has members %v, for good; no exit: %v", w.pool.Validators()[0].Members.IDs(), o.Failed)
 			return
 		}
 	}
