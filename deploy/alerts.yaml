@@ -21,7 +21,7 @@ groups:
         expr: splitkey_clock_wrong == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Our clock disagrees with the peers, so signing has stopped. Repair the time service."}
+        annotations: {summary: "Our clock and a beacon node's disagree, so signing has stopped. Check the time service on both machines."}
       - alert: SplitkeyStoreFailing
         expr: splitkey_store_failing == 1
         for: 1m
@@ -32,8 +32,17 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "No beacon node is up and in sync."}
+      - alert: SplitkeyCannotSign
+        expr: splitkey_problem{problem=~"no_chain|engine_stuck|store_slow|no_links|starting|duties_unknown"} == 1
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "Signing has stopped: {{ $labels.problem }}. splitkey status says what to do."}
+      - alert: SplitkeyUnknownForkNear
+        expr: splitkey_unknown_fork_in_seconds < 24 * 3600
+        labels: {severity: page}
+        annotations: {summary: "A fork that this build does not sign for is here, or under a day away. Upgrade splitkey now."}
       - alert: SplitkeyValidatorsStopped
-        expr: splitkey_validators_stopped > 0
+        expr: splitkey_validators_stopped - splitkey_validators_stopped_here > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} validators have too few members to sign. The status page names who is missing."}
@@ -52,6 +61,15 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Beacon node {{ $labels.node }} is down or out of sync."}
+      - alert: SplitkeyUnknownForkAhead
+        expr: splitkey_warning{warning="fork_ahead"} == 1
+        labels: {severity: ticket}
+        annotations: {summary: "A fork is scheduled that this build does not sign for. splitkey status says by when to upgrade."}
+      - alert: SplitkeyPeersClocksDiffer
+        expr: splitkey_warning{warning="peer_clocks"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Most peers' clocks seem far from ours. Check the time service here and on the beacon node's machine."}
       - alert: SplitkeyOneFailureFromStopping
         expr: splitkey_validators_brink > 0
         for: 30m

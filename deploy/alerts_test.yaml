@@ -14,7 +14,12 @@ tests:
       - {series: 'splitkey_beacon_node_healthy{node="b",place="2"}', values: 1x60}
       - {series: splitkey_validators_fenced, values: 0x10 300x6 0x42}
       - {series: splitkey_validators_brink, values: 0x9 20x9 0x40}
-      - {series: splitkey_validators_stopped, values: 0x10 300 0x48}
+      - {series: splitkey_validators_stopped, values: 0x10 300x6 0x42}
+      - {series: splitkey_validators_stopped_here, values: 0x10 0 300x5 0x42}
+      - {series: 'splitkey_problem{problem="starting"}', values: 0x10 1 0x48}
+      - {series: 'splitkey_problem{problem="fenced"}', values: 0x10 1x6 0x42}
+      - {series: 'splitkey_warning{warning="peer_clocks"}', values: 0x10 1x3 0x45}
+      - {series: splitkey_unknown_fork_in_seconds, values: +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf NaN +Inf}
       - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+50x10 0+50x49}
       - {series: 'splitkey_duties_total{kind="attestation",outcome="missed"}', values: 0x10 20x49}
       - {series: 'splitkey_peer_faults_total{conduct="absent"}', values: 0+5x60}
@@ -35,7 +40,10 @@ tests:
       - {series: splitkey_clock_wrong, values: 1x40}
       - {series: splitkey_store_failing, values: 1x40}
       - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 1x14 0x25}
-      - {series: splitkey_validators_stopped, values: 3x40}
+      - {series: splitkey_validators_stopped, values: 303x40}
+      - {series: splitkey_validators_stopped_here, values: 300x40}
+      - {series: 'splitkey_problem{problem="duties_unknown"}', values: 0x15 1x25}
+      - {series: splitkey_unknown_fork_in_seconds, values: 87000-60x40}
       - {series: splitkey_validators_fenced, values: 300x40}
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
@@ -47,6 +55,8 @@ tests:
           - {labels: '{alertname="SplitkeyClockWrong",severity="page"}', value: 1}
           - {labels: '{alertname="SplitkeyStoreFailing",severity="page"}', value: 1}
           - {labels: '{alertname="SplitkeyNoBeaconNode",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyCannotSign",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyUnknownForkNear",severity="page"}', value: 1}
           - {labels: '{alertname="SplitkeyValidatorsStopped",severity="page"}', value: 1}
           - {labels: '{alertname="SplitkeyFenced",severity="page"}', value: 1}
 
@@ -68,6 +78,9 @@ tests:
       - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 0x40}
       - {series: 'splitkey_beacon_node_healthy{node="b",place="2"}', values: 1x40}
       - {series: splitkey_validators_brink, values: 20x40}
+      - {series: 'splitkey_warning{warning="fork_ahead"}', values: 1x40}
+      - {series: splitkey_unknown_fork_in_seconds, values: 900000-60x40}
+      - {series: 'splitkey_warning{warning="peer_clocks"}', values: 1x40}
       - {series: 'splitkey_peer_faults_total{conduct="lying"}', values: 0x19 1x20}
       - {series: splitkey_peers_twinned, values: 1x40}
       - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="0.5"}', values: 0+45x40}
@@ -80,6 +93,8 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="SplitkeyBeaconNodeDown",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyUnknownForkAhead",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyPeersClocksDiffer",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyOneFailureFromStopping",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyPeerLies",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyPeerRunsTwice",severity="ticket"}', value: 1}

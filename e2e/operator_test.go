@@ -37,8 +37,10 @@ func TestOperatorsCommands(t *testing.T) {
 	r := plain(t, "validators: 4\nslots: 1000\n")
 	dir := record.OperatorDir(r.dir, 1)
 	r.await("cluster.json")
-	for !strings.Contains(r.log(1), "fenced") {
-		time.Sleep(50 * time.Millisecond)
+	for limit := time.Now().Add(time.Minute); !strings.Contains(r.log(1), "started in slot"); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatalf("the operator never placed its start:\n%s", r.log(1))
+		}
 	}
 	expect := func(input, command string, wantCode int, want string) {
 		t.Helper()

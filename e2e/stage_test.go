@@ -134,13 +134,13 @@ func (s *stage) revive() {
 		}
 	}
 	for _, name := range stageOperators {
-		s.eventually("operator "+name+" is ready", func() bool {
+		s.eventually("operator "+name+" has reached the chain", func() bool {
 			client, err := monitor.Find(s.path(name, operator.StatusFile))
 			if err != nil {
 				return false
 			}
 			report, _ := client.Status(s.Context())
-			return report.Ready && report.Operator == cluster.OperatorID(name[0]-'0')
+			return report.Running && report.Operator == cluster.OperatorID(name[0]-'0')
 		})
 	}
 }

@@ -94,7 +94,7 @@ func TestAnOperatorThatCannotSignSaysSoEverywhere(t *testing.T) {
 		for i, f := range faults {
 			b.open(r.await(fmt.Sprint("operators/", i+1, "/url")))
 			b.see("#verdict.bad", "Cannot sign", f.words[1:])
-			b.see("#figures", "8 stopped")
+			b.see("#figures", "Stopped 8")
 			b.inspect()
 		}
 	})

@@ -115,7 +115,7 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	expect("a beacon node down", 3, []uint32{2, 4}, "beacon_node", "done absent[2]")
 	expect("a wrong clock", 5, []uint32{3}, "clock_wrong")
 	expect("a wrong clock", 5, []uint32{4}, "done absent[3]")
-	expect("a fence", 8, []uint32{2, 4}, "done absent[4]", "fenced")
+	expect("a pause", 8, []uint32{2, 4}, "done absent[4]", "starting")
 	expect("a dead peer", 11, []uint32{2, 4}, "done absent[1]", "done absent[1]")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_brink 8\n")
 	for slot := duty.Slot(12); slot <= 14; slot++ { // by then both have collected

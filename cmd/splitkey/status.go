@@ -51,14 +51,16 @@ func statusCommand(o *options) *cobra.Command {
 }
 
 func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
-	say(cmd, "%s (operator %d), slot %d: %s\n", v.Name, v.Operator, v.Slot, cmp.Or(strings.Join(v.Problems, "; "), "ready"))
+	say(cmd, "%s (operator %d), slot %d: %s", v.Name, v.Operator, v.Slot, verdictOf(v))
+	for _, c := range slices.Concat(v.Problems, v.Warnings) {
+		say(cmd, "  - %s.\n    %s", c.Text, c.Fix)
+	}
+	say(cmd, "")
 	var phases []string
 	for _, l := range v.Latency {
 		phases = append(phases, fmt.Sprintf("%s %.0f/%.0f", l.Phase, l.P50MS, l.P99MS))
 	}
-	rows := []string{
-		fmt.Sprintf("Validators\t%d: %d stopped, %d one failure from stopping, %d fenced", v.Validators, v.Risk.Stopped, v.Risk.Brink, v.Fenced),
-	}
+	rows := []string{"Validators\t" + riskOf(v)}
 	if v.Undeposited+v.DoppelgangerChecking+v.DoppelgangerDetected > 0 {
 		rows = append(rows, fmt.Sprintf("\t%d not on the chain yet, %d in their doppelganger check, %d live elsewhere", v.Undeposited, v.DoppelgangerChecking, v.DoppelgangerDetected))
 	}
@@ -87,6 +89,44 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			say(cmd, "    %s. %s", advice.Meaning, advice.Fix)
 		}
 	}
+}
+
+// verdictOf says "ready" only if nothing at all is known to be wrong.
+func verdictOf(v monitor.Overview) string {
+	const lately = 4 // slots
+	switch {
+	case slices.ContainsFunc(v.Problems, func(c monitor.Concern) bool { return c.Halts }):
+		return "CANNOT SIGN"
+	case v.Fenced > 0:
+		return "FENCED"
+	case len(v.Problems) > 0:
+		return "ABOUT TO STOP"
+	case v.Risk.Stopped > 0:
+		return "too many other members are failing"
+	case len(v.Misses) > 0 && v.Misses[0].Slot+lately >= v.Slot:
+		return "it has just missed a duty"
+	case len(v.Warnings) > 0:
+		return "signing, but it needs a look"
+	}
+	return "ready"
+}
+
+// riskOf leaves out each count of 0, which would read as an assurance.
+func riskOf(v monitor.Overview) string {
+	var counts []string
+	add := func(n int, what string) {
+		if n > 0 {
+			counts = append(counts, fmt.Sprint(n, " ", what))
+		}
+	}
+	add(v.Risk.Stopped-v.Risk.StoppedHere, "stopped")
+	add(v.Risk.StoppedHere, "stopped here (we cannot see whether the other members sign)")
+	add(v.Risk.Brink, "one failure from stopping")
+	add(v.Fenced, "fenced")
+	if len(counts) == 0 {
+		return fmt.Sprint(v.Validators)
+	}
+	return fmt.Sprintf("%d: %s", v.Validators, strings.Join(counts, ", "))
 }
 
 func headline(d tracker.Duty) string {

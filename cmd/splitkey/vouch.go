@@ -10,11 +10,12 @@ import (
 const (
 	vouchWarning = `WARNING: this can get validators slashed.
 
-After every start an operator assumes that its disk may be old, and signs nothing that could
-conflict with what it may have forgotten until the other members have shown that to be safe.
-Vouching skips that check. Do it only if the data folder was never restored from a backup or
-a snapshot, emptied, or used by a second process. Waiting costs some rewards; being wrong
-costs stake. Your word holds until the next start or jump of the clock.
+After every start an operator assumes that its disk may be old. For that epoch it follows only
+a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
+finalise, the same holds for the later epochs. Vouching has it write plans by its disk alone.
+Do it only if the data folder was never restored from a backup or a snapshot, emptied, or
+used by a second process. Waiting costs some rewards; being wrong costs stake.
+Your word holds until the next start, pause or jump of the clock.
 `
 	vouchPhrase = "my disk is current"
 )
@@ -22,7 +23,7 @@ costs stake. Your word holds until the next start or jump of the clock.
 func vouchCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:   "vouch",
-		Short: "Tell the running operator to trust its disk without catching up",
+		Short: "Tell the running operator that its disk is current, so that it may plan without the other members",
 		Long:  vouchWarning,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -34,18 +35,21 @@ func vouchCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !report.Placed {
+				return monitor.ErrUnplaced
+			}
 			cmd.Print(vouchWarning, "\n")
 			if report.SetAside != "" {
 				cmd.Printf("This operator's store was corrupt at its start (see %s). Its disk is NOT current.\n\n", report.SetAside)
 			}
-			cmd.Printf("Operator %d has %d of %d validators waiting. ", report.Operator, report.Fenced, report.Validators)
+			cmd.Printf("Operator %d has %d of %d validators behind the fence. ", report.Operator, report.Fenced, report.Validators)
 			if err := confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
 			}
 			if err := client.Vouch(cmd.Context()); err != nil {
 				return err
 			}
-			cmd.Println("Vouched. The operator now goes by its disk alone.")
+			cmd.Println("Vouched. The operator now plans by its disk alone. `splitkey status` shows whether the fence has fallen.")
 			return nil
 		},
 	}

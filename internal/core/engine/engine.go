@@ -42,6 +42,7 @@ type Engine struct {
 	actions []Action // of the present Step
 
 	duties       map[duty.Slot][]duty.Duty
+	listed       map[dutyList]bool       // for State alone
 	proofs       map[turn]tbls.Signature // from early selections
 	head         Head
 	epochParent  duty.Root // the last head before the head's epoch
@@ -76,6 +77,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		now:    clock.Now(),
 		wake:   clock.Now().Wall,
 		duties: map[duty.Slot][]duty.Duty{},
+		listed: map[dutyList]bool{},
 		proofs: map[turn]tbls.Signature{},
 		held:   map[wire.Instance][]heldFrame{},
 	}
@@ -167,6 +169,7 @@ func (e *Engine) onHead(h Head) {
 }
 
 func (e *Engine) onDuties(update Duties) {
+	e.noteList(update)
 	first, end := e.Chain.FirstSlot(update.Epoch), e.Chain.FirstSlot(update.Epoch+1)
 	for s := first; s < end; s++ {
 		e.duties[s] = slices.DeleteFunc(e.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })

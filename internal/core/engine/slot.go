@@ -140,6 +140,7 @@ func (e *Engine) doPeriodicJobs() {
 	number := e.slot.number
 	// Our clock alone does not make a duty past: it may be ahead, and come back.
 	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head.Slot })
+	maps.DeleteFunc(e.listed, func(l dutyList, _ bool) bool { return l.epoch < e.Chain.EpochOf(min(number, e.head.Slot)) })
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool { return t.slot < number || t.slot > number+duty.SelectionLead })
 	e.compareClocks()
 }

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -10,9 +12,11 @@ type State struct {
 	Slot duty.Slot `json:"slot"`
 	recovery.State
 	// PeersAheadMS is how far most peers' clocks seem ahead of ours, or behind if it is negative. It is 0 while they seem to agree.
-	PeersAheadMS int64    `json:"peers_ahead_ms"`
-	StoreFailing bool     `json:"store_failing"`
-	Counters     Counters `json:"counters"`
+	PeersAheadMS int64 `json:"peers_ahead_ms"`
+	// DutiesUnknown says that no beacon node has named this epoch's attesters, its proposers or, after its first slot, its source.
+	DutiesUnknown bool     `json:"duties_unknown"`
+	StoreFailing  bool     `json:"store_failing"`
+	Counters      Counters `json:"counters"`
 }
 
 // Counters count from the engine's start.
@@ -38,6 +42,28 @@ func (e *Engine) State() State {
 	s := State{State: e.recovery.State(), PeersAheadMS: e.peersAhead.Milliseconds(), StoreFailing: e.storeFailing, Counters: e.counters}
 	if e.slot != nil {
 		s.Slot = e.slot.number
+		epoch := e.Chain.EpochOf(s.Slot)
+		listed := e.listed[dutyList{duty.KindAttestation, epoch}] && e.listed[dutyList{duty.KindProposal, epoch}]
+		sourceLate := e.recovery.WantsSource() && s.Fenced == 0 && s.Slot > e.Chain.FirstSlot(epoch)
+		s.DutiesUnknown = len(e.Cluster.Validators()) > 0 && (!listed || sourceLate)
 	}
 	return s
+}
+
+// dutyList names one kind's duties in one epoch.
+type dutyList struct {
+	kind  duty.Kind
+	epoch duty.Epoch
+}
+
+// noteList remembers that a list has come, before it replaces the last one.
+// An empty list of attesters that takes duties away is a withdrawal, and the true list is still to come.
+func (e *Engine) noteList(update Duties) {
+	withdrawn := false
+	if update.Kind == duty.KindAttestation && len(update.Duties) == 0 {
+		for s := e.Chain.FirstSlot(update.Epoch); s < e.Chain.FirstSlot(update.Epoch+1); s++ {
+			withdrawn = withdrawn || slices.ContainsFunc(e.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
+		}
+	}
+	e.listed[dutyList{update.Kind, update.Epoch}] = !withdrawn
 }

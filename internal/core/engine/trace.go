@@ -44,7 +44,7 @@ type MemberTrace struct {
 // Failure is how things stood when a duty was given up.
 type Failure struct {
 	ClockWrong bool
-	Closed     bool // the fence forbade the slot
+	Closed     bool // the slot is that of a start or before it, or we were unplaced
 	NotBegun   bool // no beacon node said that the slot had begun, and that it was in sync
 
 	Beacon  error                // why we had no value of our own

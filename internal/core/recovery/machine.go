@@ -160,6 +160,7 @@ func (m *Machine) Vouch() {
 type State struct {
 	Placed    bool      `json:"placed"` // false while it waits, after a start, for a beacon node's clock to agree with its own
 	StartSlot duty.Slot `json:"start_slot"`
+	Vouched   bool      `json:"vouched"` // since the start
 	// ClockWrong says that our clock and a beacon node's disagree. Nothing is signed meanwhile.
 	ClockWrong bool `json:"clock_wrong"`
 	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
@@ -170,7 +171,7 @@ type State struct {
 // State returns how the recovery stands.
 func (m *Machine) State() State {
 	s := &m.since
-	return State{Placed: s.placed, StartSlot: s.startSlot, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
+	return State{Placed: s.placed, StartSlot: s.startSlot, Vouched: s.vouched, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
 }
 
 func (m *Machine) notice(level slog.Level, format string, args ...any) {

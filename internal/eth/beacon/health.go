@@ -13,6 +13,7 @@ import (
 var (
 	errSyncing    = errors.New("the node is syncing")
 	errOptimistic = errors.New("the node is optimistic: its execution client has not checked its head")
+	errUnheard    = errors.New("the node has not yet said whether it is in sync")
 	errOvertaken  = errors.New("another node answered sooner")
 )
 
@@ -24,6 +25,7 @@ type health struct {
 	problem      error     // why the node is asked last; nil once the node has shown that it is in sync
 	head         duty.Slot // the node's head when it was last in sync
 	inSyncBefore duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
+	syncingTo    duty.Slot // where the node was bound when it last said that it was syncing; 0 if it has said otherwise since
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
@@ -92,7 +94,10 @@ func (n *node) checkSync(ctx context.Context) error {
 	}
 	n.update(func(h *health) {
 		h.note(slot, s.Head, err)
-		h.clockOverdue = false
+		h.clockOverdue, h.syncingTo = false, 0
+		if s.Syncing {
+			h.syncingTo = max(slot, s.Head+1)
+		}
 		if asked >= h.clock.Asked {
 			h.clock = reading
 		}
@@ -121,8 +126,13 @@ func (c *Client) Health() []Health {
 	for i, n := range c.nodes {
 		h := n.snapshot()
 		all[i] = Health{Address: n.name, Head: h.head}
-		if h.problem != nil {
+		switch {
+		case h.problem != nil:
 			all[i].Problem = h.problem.Error()
+		case h.inSyncBefore == 0:
+			all[i].Problem = errUnheard.Error()
+		case h.head < h.syncingTo: // it announces the old blocks that it imports
+			all[i].Problem = errSyncing.Error()
 		}
 	}
 	return all

@@ -111,14 +111,14 @@ func (o *operators) launch(i int) (err error) {
 	return err
 }
 
-// report returns the status of an operator that is ready.
+// report returns the status of an operator whose engine runs.
 func (o *operators) report(ctx context.Context, i int) (r monitor.Status, err error) {
 	client, err := monitor.Find(o.site.path(operatorDir(i), operator.StatusFile))
 	if err != nil {
 		return r, err
 	}
-	if r, err = client.Status(ctx); err == nil && !r.Ready {
-		err = errors.New("it is not ready")
+	if r, err = client.Status(ctx); err == nil && !r.Running {
+		err = errors.New("it has not reached its beacon node")
 	}
 	return r, err
 }

@@ -80,8 +80,8 @@ func (e *exam) judgeNode(r reading) {
 	}
 }
 
-// clock checks our clock against the time service, the beacon nodes and the peers.
-// A beacon node names the time only to the second. The running operator has narrowed that down, and has heard the peers.
+// clock checks our clock against the time service and the beacon nodes.
+// A beacon node names the time only to the second. The running operator has narrowed that down, and the check of the signing has its word.
 func (e *exam) clock(readings []reading) {
 	const fix = "Run a time service such as chrony, and see that `chronyc tracking` shows a small offset."
 	skew, before := e.Config.MaxClockSkew, len(e.findings)
@@ -94,14 +94,10 @@ func (e *exam) clock(readings []reading) {
 		}
 	}
 	switch {
-	case e.live == nil:
-	case e.live.ClockWrong:
-		e.note(Failure, fix+" Do the same on the node's machine.", "it is more than %v from a beacon node's, so signing has stopped", 2*skew)
-	case e.live.PeersAheadMS != 0:
-		e.note(Warning, fix, "most peers' clocks seem %+d ms from it", e.live.PeersAheadMS)
-	}
-	if len(e.findings) == before && len(readings) > 0 {
-		e.note(Healthy, "", "it shows the same time as the beacon node")
+	case len(readings) == 0:
+		e.note(Warning, "Mend the beacon node, and ask again.", "no beacon node in sync is there to check it against")
+	case len(e.findings) == before && (e.live == nil || !e.live.ClockWrong):
+		e.note(Healthy, "", "it shows the same second as the beacon node")
 	}
 	if clockUnsynchronised() {
 		e.note(Warning, fix, "the kernel says that no time service keeps it")

@@ -89,6 +89,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.limits()
 	e.check = "peers"
 	e.peers()
+	e.check = "signing"
+	e.signing()
 	return e.findings
 }
 
@@ -149,8 +151,8 @@ func (e *exam) peers() {
 	case links.Peers > 0 && links.Linked == 0:
 		e.note(Failure, "Let TCP in at "+e.record.Address+", and out to the peers.", "none of %d is linked", links.Peers)
 		return
-	case risk.Stopped > 0:
-		e.note(Failure, "Mend what fails here, then tell the members named below, or their pool.", "%d validators have too many members failing to sign", risk.Stopped)
+	case risk.Stopped > risk.StoppedHere:
+		e.note(Failure, "Mend what fails here, then tell the members named below, or their pool.", "%d validators have too many members failing to sign", risk.Stopped-risk.StoppedHere)
 	default:
 		e.note(Healthy, "", "%d of %d are linked", links.Linked, links.Peers)
 	}
@@ -162,5 +164,27 @@ func (e *exam) peers() {
 		if p.Failing() {
 			e.note(Warning, "Tell its owner, or the pool, whose `splitkey pool scorecard` shows whether others see the same.", "%v", p)
 		}
+	}
+}
+
+// signing gives the running operator's own account, since its beacon nodes may answer us and not it.
+func (e *exam) signing() {
+	if e.live == nil {
+		return // the check of the peers has said so
+	}
+	if e.live.Ready {
+		e.note(Healthy, "", "the operator finds no problem in slot %d", e.live.Slot)
+	}
+	for _, c := range e.live.Problems {
+		switch {
+		case c.Name == monitor.NoLinks: // the check of the peers has said so
+		case c.Name == monitor.Starting && e.live.Placed:
+			e.note(Warning, c.Fix, "%s", c.Text)
+		default:
+			e.note(Failure, c.Fix, "%s", c.Text)
+		}
+	}
+	for _, c := range e.live.Warnings {
+		e.note(Warning, c.Fix, "%s", c.Text)
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 const (
@@ -35,9 +34,6 @@ func (e *exam) disk() {
 	err := unix.Statfs(dir, &fs)
 	if free := fs.Bavail * uint64(fs.Bsize); err == nil && free < leastFree {
 		e.note(Warning, "Free some space: on a full disk, signing stops.", "only %d MiB are free", free>>20)
-	}
-	if e.live != nil && e.live.StoreFailing {
-		e.note(Failure, tracker.DiskFailed.Advice().Fix, "%s", tracker.DiskFailed.Advice().Meaning)
 	}
 	if e.live != nil && e.live.SetAside != "" {
 		e.note(Warning, "Check the disk. Do not vouch for it.", "the store was corrupt at this start, and was set aside as %s", e.live.SetAside)

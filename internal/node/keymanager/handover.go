@@ -2,6 +2,8 @@ package keymanager
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -28,6 +30,9 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		}
 		return manifest.Handover{From: pc.self.ID}, h.Verify()
 	})
+	if slices.Contains(refusals, nil) {
+		pc.awaitPlacing()
+	}
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		next, limit := &requests[i].Sharing, requests[i].SigningLimit
 		validator, err := pc.validator(c, next.PublicKey)
@@ -67,3 +72,12 @@ var (
 	errDoppelgangerCheck = errors.New("the key is still under its doppelganger check, or has failed it")
 	errReshared          = errors.New("it has been reshared since")
 )
+
+// awaitPlacing gives an operator that has just started the second or so that it needs to read its beacon nodes' clocks.
+// The wait comes before the share database is locked, and once for a whole request.
+func (pc *poolConnection) awaitPlacing() {
+	const longest, pause = 3 * time.Second, 20 * time.Millisecond
+	for end := time.Now().Add(longest); !pc.Host.Placed() && time.Now().Before(end); {
+		time.Sleep(pause)
+	}
+}

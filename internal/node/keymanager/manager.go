@@ -29,6 +29,8 @@ type Host interface {
 	// Chain is nil until the operator has reached its beacon node.
 	Chain() *duty.Chain
 	Now() time.Time
+	// Placed reports whether the operator knows when it last started. Until it does, SetSigningLimit fails.
+	Placed() bool
 	// SetSigningLimit forbids one generation's share to sign over a limit, and returns that limit. The limit is the one
 	// asked for, unless the share may already have signed over it.
 	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/monitor/page"
@@ -17,7 +18,7 @@ func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
 	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
 	mux.Handle("GET /", page.Handler())
-	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().Status) })
+	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().status()) })
 	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().overview()) })
 	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, tracker.Catalogue) })
 	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
@@ -38,12 +39,15 @@ func routes(op Operator) *http.ServeMux {
 	})
 	get("/healthz", func(w http.ResponseWriter, _ *http.Request) {
 		var problems []string
-		if op.Observe().stuck() {
+		if op.Observe().lagsBy(30 * time.Second) {
 			problems = []string{"the engine has stopped keeping time; restart the operator"}
 		}
-		verdict(w, problems)
+		verdict(w, problems, nil)
 	})
-	get("/readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, op.Observe().problems()) })
+	get("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+		status := op.Observe().status()
+		verdict(w, Texts(status.Problems), Texts(status.Warnings))
+	})
 	return mux
 }
 
@@ -59,10 +63,13 @@ func reply(w http.ResponseWriter, body any) {
 }
 
 // verdict answers a health check.
-func verdict(w http.ResponseWriter, problems []string) {
+func verdict(w http.ResponseWriter, problems, warnings []string) {
 	if len(problems) > 0 {
 		http.Error(w, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
 	} else {
 		fmt.Fprintln(w, "ok")
+	}
+	for _, text := range warnings {
+		fmt.Fprintln(w, "warning:", text)
 	}
 }

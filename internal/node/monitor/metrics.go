@@ -3,9 +3,11 @@ package monitor
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -62,17 +64,22 @@ func (e exposition) series(name string) sample {
 
 func (s Snapshot) writeMetrics(w io.Writer) {
 	e, totals, peers := exposition{w}, s.Tracker.Totals(), s.peers()
-	risk := s.risk(peers)
+	status := s.status()
+	risk := s.risk(status.Problems, peers)
 	e.family("splitkey_build_info", "Always 1.")(1, "version", buildinfo.Version())
-	e.family("splitkey_ready", "1 if /readyz finds no problem.")(len(s.problems()) == 0)
-	e.family("splitkey_clock_wrong", "1 while most peers' clocks differ from ours.")(s.ClockWrong)
+	e.family("splitkey_ready", "1 if /readyz finds no problem.")(status.Ready)
+	e.concerns("problem", "1 while this keeps the operator from being ready.", problemNames, status.Problems)
+	e.concerns("warning", "1 while this needs a look, though the operator signs.", warningNames, status.Warnings)
+	e.family("splitkey_clock_wrong", "1 while our clock and a beacon node's disagree.")(s.ClockWrong)
 	e.family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
+	e.family("splitkey_unknown_fork_in_seconds", "The time until a fork that this build does not sign for.")(s.secondsToUnknownFork())
 	e.family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
 	e.family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
 	e.family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
-	e.family("splitkey_validators_fenced", "Validators that we may not sign for until we have caught up.")(s.Fenced)
+	e.family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
 	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(risk.Brink)
-	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear.")(risk.Stopped)
+	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear, or for which we cannot sign.")(risk.Stopped)
+	e.family("splitkey_validators_stopped_here", "Stopped validators for which enough other members may still sign.")(risk.StoppedHere)
 	e.family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
 	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
@@ -81,6 +88,25 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.peers(s.Status, peers, totals)
 	e.beacons(s.Status)
 	e.process()
+}
+
+// concerns writes a series for each name, whether or not it holds.
+func (e exposition) concerns(kind, help string, names []ConcernName, holding []Concern) {
+	holds := e.family("splitkey_"+kind, help)
+	for _, name := range names {
+		holds(slices.ContainsFunc(holding, func(c Concern) bool { return c.Name == name }), kind, string(name))
+	}
+}
+
+// secondsToUnknownFork is infinite if no such fork is scheduled, and no number while the schedule is unknown.
+func (s Snapshot) secondsToUnknownFork() float64 {
+	switch fork, found := s.unknownFork(); {
+	case s.Chain == nil:
+		return math.NaN()
+	case found:
+		return s.begins(fork).Sub(s.Now).Seconds()
+	}
+	return math.Inf(1)
 }
 
 func (e exposition) beacons(s Status) {

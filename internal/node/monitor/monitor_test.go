@@ -37,7 +37,7 @@ func (f *fixed) get(path string) (int, string) {
 func seated(t testing.TB, seats int) *fixed {
 	chain := &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second}
 	f := &fixed{Snapshot{Chain: chain, Now: chain.Start(70), Tracker: tracker.New(1, chain), Seats: map[id]int{}, Store: t.TempDir()}}
-	f.Operator, f.Ready, f.Slot, f.Beacons = 1, true, 70, []beacon.Health{{Address: "host:1"}, {Address: "host:1", Problem: "down"}}
+	f.Operator, f.Running, f.Placed, f.Slot, f.Beacons = 1, true, true, 70, []beacon.Health{{Address: "host:1"}, {Address: "host:1", Problem: "down"}}
 	var operators []cluster.Operator
 	for i := range id(603) {
 		operators = append(operators, cluster.Operator{ID: i + 1})
@@ -88,7 +88,7 @@ func TestPromtoolAcceptsTheMetrics(t *testing.T) {
 func TestNoAnswerGrowsWithTheSeats(t *testing.T) {
 	_, few := seated(t, 4).get("/metrics")
 	whale := seated(t, 30_000)
-	whale.ClockWrong = true // which puts every validator on the brink
+	whale.ClockWrong = true // which stops every validator here
 	if _, many := whale.get("/metrics"); strings.Count(many, "\n") != strings.Count(few, "\n") {
 		t.Errorf("the metrics grew to:\n%s", many)
 	}
@@ -107,14 +107,14 @@ func TestRiskListsTheWorstFirst(t *testing.T) {
 	for _, v := range risk.Validators {
 		order = append(order, v.Index)
 	}
-	if risk.Stopped != 2 || risk.Brink != 3 || !slices.Equal(order, []duty.ValidatorIndex{299, 300, 7, 298, 301}) {
+	if risk.Stopped != 3 || risk.StoppedHere != 1 || risk.Brink != 2 || !slices.Equal(order, []duty.ValidatorIndex{299, 300, 7, 298, 301}) {
 		t.Fatalf("%+v", risk)
 	}
 	if fenced := risk.Validators[2]; !fenced.Fenced || !slices.Equal(fenced.Failing, []id{1}) {
 		t.Errorf("%+v", fenced)
 	}
 	f.StoreFailing = true
-	if risk = f.overview().Risk; risk.Stopped != 4 || risk.Brink != 396 || len(risk.Validators) != mostValidators || risk.Validators[0].Index != 299 {
+	if risk = f.overview().Risk; risk.Stopped != 400 || risk.StoppedHere != 396 || risk.Brink != 0 || len(risk.Validators) != mostValidators || risk.Validators[0].Index != 299 {
 		t.Errorf("with our own store failing: %d stopped, %d on the brink, first %+v", risk.Stopped, risk.Brink, risk.Validators[0])
 	}
 }
@@ -127,7 +127,7 @@ func TestProbesAndQueries(t *testing.T) {
 		want string
 	}{
 		{nil, "/readyz", 200, "ok"},
-		{func(f *fixed) { f.Ready = false }, "/readyz", 503, "chain"},
+		{func(f *fixed) { f.Running = false }, "/readyz", 503, "chain"},
 		{func(f *fixed) { f.Beacons[0].Problem = "syncing" }, "/readyz", 503, "beacon node"},
 		{func(f *fixed) { f.ClockWrong = true }, "/readyz", 503, "clock"},
 		{func(f *fixed) { f.StoreFailing = true }, "/readyz", 503, "store"},

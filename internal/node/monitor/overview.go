@@ -9,7 +9,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -18,8 +17,7 @@ import (
 // Overview is all that the status page shows at once. Its size does not grow with the seats.
 type Overview struct {
 	Status
-	Name     string   `json:"name"`
-	Problems []string `json:"problems"` // why it cannot sign now; /readyz says the same
+	Name string `json:"name"`
 
 	// These are zero until it knows its chain.
 	NowMS         int64  `json:"now_ms"` // Unix, by its own clock
@@ -47,10 +45,13 @@ type Peer struct {
 }
 
 // Risk counts the validators that have members failing: unlinked, absent, late or lying, or we ourselves.
+//
+// While we cannot sign for a validator, we take no part in its duties, and cannot see whether the other members do. So it counts as stopped.
 type Risk struct {
-	Stopped    int               `json:"stopped"`    // more than f members
-	Brink      int               `json:"brink"`      // just f, so one failure from stopping
-	Validators []ValidatorAtRisk `json:"validators"` // the worst 100 of those and of the fenced, worst first
+	Stopped     int               `json:"stopped"`      // more than f members fail, or we do
+	StoppedHere int               `json:"stopped_here"` // those of them for which enough other members may still sign
+	Brink       int               `json:"brink"`        // just f other members fail, so one failure from stopping
+	Validators  []ValidatorAtRisk `json:"validators"`   // the worst 100 of all those, worst first
 }
 
 // ValidatorAtRisk is a validator at risk.
@@ -64,7 +65,7 @@ type ValidatorAtRisk struct {
 
 // Snapshot is an operator's state at one moment. The overview, the metrics and the health checks are all made from it.
 type Snapshot struct {
-	Status
+	Status  // without Ready, Problems and Warnings, which are worked out from the rest
 	Name    string
 	Now     time.Time
 	Records map[cluster.OperatorID]manifest.OperatorRecord
@@ -86,11 +87,11 @@ const (
 )
 
 func (s Snapshot) overview() Overview {
-	peers := s.peers()
+	status, peers := s.status(), s.peers()
 	o := Overview{
-		Status: s.Status, Name: s.Name, Slots: s.Tracker.Slots(), Latency: s.Tracker.Latency(),
+		Status: status, Name: s.Name, Slots: s.Tracker.Slots(), Latency: s.Tracker.Latency(),
 		Misses: s.Tracker.Duties(mostMisses, func(_ duty.Duty, o tracker.Outcome) bool { return o == tracker.Missed }),
-		Peers:  peers[:min(len(peers), mostPeers)], Risk: s.risk(peers), Problems: s.problems(),
+		Peers:  peers[:min(len(peers), mostPeers)], Risk: s.risk(status.Problems, peers),
 	}
 	if c := s.Chain; c != nil {
 		o.NowMS, o.GenesisMS, o.SlotsPerEpoch = s.Now.UnixMilli(), c.Genesis.UnixMilli(), c.SlotsPerEpoch
@@ -138,9 +139,10 @@ func (s Snapshot) peers() []Peer {
 	return peers
 }
 
-func (s Snapshot) risk(peers []Peer) Risk {
+func (s Snapshot) risk(problems []Concern, peers []Peer) Risk {
 	risk := Risk{Validators: []ValidatorAtRisk{}}
 	if s.Cluster == nil {
+		risk.Stopped, risk.StoppedHere = s.Validators, s.Validators
 		return risk
 	}
 	failing := map[cluster.OperatorID]bool{}
@@ -149,10 +151,10 @@ func (s Snapshot) risk(peers []Peer) Risk {
 			failing[p.ID] = true
 		}
 	}
-	cannotSign, epoch := s.cannotSign(), s.Chain.EpochOf(s.Slot)
+	halted, epoch := slices.ContainsFunc(problems, func(c Concern) bool { return c.Halts }), s.Chain.EpochOf(s.Slot)
 	for _, v := range s.Cluster.Validators() {
 		_, fenced := slices.BinarySearch(s.Waiting, v.Index)
-		failing[s.Operator] = cannotSign || fenced
+		failing[s.Operator] = halted || fenced
 		healthy := func(id cluster.OperatorID) bool { return !failing[id] }
 		spare := v.Committee().F()
 		for _, id := range v.Operators {
@@ -160,15 +162,19 @@ func (s Snapshot) risk(peers []Peer) Risk {
 				spare--
 			}
 		}
-		if spare > 0 && !fenced {
+		if spare > 0 && !failing[s.Operator] {
 			continue
 		}
 		if s.Cluster.During(v.Index, epoch) != v {
 			continue // another committee has the validator in this epoch
 		}
-		if spare < 0 {
+		switch {
+		case spare < 0:
 			risk.Stopped++
-		} else if spare == 0 {
+		case failing[s.Operator]:
+			risk.Stopped++
+			risk.StoppedHere++
+		default:
 			risk.Brink++
 		}
 		// The list stays sorted and short as it grows: v goes behind all that are no better off, and pushes out the last.
@@ -179,34 +185,4 @@ func (s Snapshot) risk(peers []Peer) Risk {
 		}
 	}
 	return risk
-}
-
-// cannotSign reports whether we can sign for no validator at all.
-func (s Status) cannotSign() bool { return s.ClockWrong || s.StoreFailing || !s.hasBeaconNode() }
-
-func (s Status) hasBeaconNode() bool {
-	return slices.ContainsFunc(s.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
-}
-
-// problems lists why the operator is not ready.
-func (s Status) problems() []string {
-	problems := []string{}
-	note := func(holds bool, format string, args ...any) {
-		if holds {
-			problems = append(problems, fmt.Sprintf(format, args...))
-		}
-	}
-	note(!s.Ready, "it has not learnt its chain from a beacon node yet")
-	note(s.Ready && !s.hasBeaconNode(), "no beacon node is up and in sync")
-	note(s.ClockWrong, "its clock differs from most peers'")
-	note(s.StoreFailing, "the slashing store cannot be written")
-	note(s.Fenced > 0, "%d of its validators wait behind the fence", s.Fenced)
-	note(s.Links.Peers > 0 && s.Links.Linked == 0, "it has no link to any peer")
-	return problems
-}
-
-// stuck reports whether the engine has stopped keeping time, which only a restart would mend.
-func (s Snapshot) stuck() bool {
-	const slack = 30 * time.Second
-	return s.Chain != nil && s.Slot != 0 && s.Now.After(s.Chain.Start(s.Slot+1).Add(slack))
 }

@@ -20,6 +20,9 @@ type Operator interface {
 	Vouch(context.Context) error
 }
 
+// ErrUnplaced says that a vouching came too soon to count.
+var ErrUnplaced = errors.New("nothing was changed, since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, and vouch once that is mended")
+
 // Serve listens on address until it is closed, and writes how to reach it to contactFile.
 func Serve(address, contactFile string, op Operator) (io.Closer, error) {
 	listener, err := net.Listen("tcp", address)

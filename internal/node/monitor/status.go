@@ -15,7 +15,10 @@ import (
 type Status struct {
 	Operator cluster.OperatorID `json:"operator"`
 	sharedb.Count
-	Ready     bool            `json:"ready"` // it knows its chain, and the engine runs
+	Running   bool            `json:"running"` // it knows its chain, and the engine runs
+	Ready     bool            `json:"ready"`   // it has no problem; /readyz says the same
+	Problems  []Concern       `json:"problems"`
+	Warnings  []Concern       `json:"warnings"`
 	Links     p2p.Stats       `json:"links"`
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start

@@ -52,6 +52,9 @@ func (o *operator) Chain() *duty.Chain {
 // Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
+// Placed implements keymanager.Host.
+func (o *operator) Placed() bool { return o.state().Placed }
+
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
 func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
 	if !o.running() {

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -30,31 +29,38 @@ func (o *operator) Observe() monitor.Snapshot {
 	s.Status = monitor.Status{
 		Operator:  o.record.ID,
 		Count:     o.shareDB.Contents().Count(),
-		Ready:     s.Chain != nil,
+		Running:   s.Chain != nil,
 		Links:     o.links.Stats(),
 		Beacons:   o.node.Health(),
 		SetAside:  o.store.SetAside(),
 		Total:     s.Tracker.Totals().Tally,
 		FileLimit: monitor.FileLimit(),
 	}
-	if s.Ready {
+	if s.Running {
 		s.Cluster = o.inService.Load()
 	}
 	o.peerList.mu.Lock()
 	s.Records, s.Seats = o.peerList.records, o.peerList.seats
 	o.peerList.mu.Unlock()
-	o.statusMu.Lock()
-	s.State = o.status
-	o.statusMu.Unlock()
+	s.State = o.state()
 	return s
+}
+
+func (o *operator) state() engine.State {
+	o.statusMu.Lock()
+	defer o.statusMu.Unlock()
+	return o.status
 }
 
 // Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {
-	if !o.running() {
-		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
+	if o.running() {
+		o.post(engine.Vouch{})
+		o.post(engine.Tick{}) // which is taken only once the state shows what came of the vouching
 	}
-	o.post(engine.Vouch{})
+	if !o.state().Vouched {
+		return monitor.ErrUnplaced
+	}
 	return nil
 }
 

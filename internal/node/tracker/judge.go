@@ -21,6 +21,7 @@ type entry struct {
 	delivery
 	self       cluster.OperatorID
 	opens, due time.Duration
+	forkErr    error // why nothing may be signed in the duty's epoch
 	reason     Reason
 }
 
@@ -50,10 +51,16 @@ func (e *entry) explain() (Reason, error) {
 		return NotAccepted, e.err
 	case e.Done:
 		return "", nil
+	case e.forkErr != nil:
+		return UnknownFork, e.forkErr
 	case f.ClockWrong:
 		return ClockWrong, nil
-	case f.Closed, errors.Is(f.Refusal, slashing.ErrFenced), errors.Is(f.Refusal, slashing.ErrClosed):
+	case f.Closed, errors.Is(f.Refusal, slashing.ErrClosed):
+		return Starting, nil
+	case errors.Is(f.Refusal, slashing.ErrFenced):
 		return Fenced, f.Refusal
+	case errors.Is(f.Refusal, slashing.ErrOffPlan):
+		return OffPlan, f.Refusal
 	case errors.Is(f.Refusal, slashing.ErrStore):
 		return DiskFailed, f.Refusal
 	case errors.Is(f.Refusal, engine.ErrBadShares):

@@ -5,8 +5,11 @@ type Reason string
 
 // The reasons.
 const (
+	UnknownFork    Reason = "unknown_fork"
 	ClockWrong     Reason = "clock_wrong"
+	Starting       Reason = "starting"
 	Fenced         Reason = "fenced"
+	OffPlan        Reason = "off_plan"
 	BeaconNode     Reason = "beacon_node"
 	Refused        Reason = "refused"
 	DiskFailed     Reason = "disk_failed"
@@ -30,8 +33,11 @@ type Advice struct {
 
 // Catalogue has every reason.
 var Catalogue = []Advice{
-	{ClockWrong, true, "our clock is wrong", "Repair the time service. Signing resumes by itself."},
-	{Fenced, true, "it lies behind the fence", "After a start, a pause or a jump of the clock, wait: the fence falls once the other members answer. If it stays, see who is down."},
+	{UnknownFork, true, "the chain is at a fork that this build does not know", "Upgrade splitkey."},
+	{ClockWrong, true, "our clock and a beacon node's disagree", "Check the time service here and on the machine of each beacon node. Signing resumes by itself."},
+	{Starting, true, "we had only just started, or stood still", "Wait: signing resumes within two slots, once a beacon node has told the time. If nobody restarted the operator, the log says what counted as a start."},
+	{Fenced, true, "we have no plan for this epoch, so it lies behind the fence", "Wait: the fence falls once 2f+1 other members confirm a plan, or with the next epoch if the chain finalises. If it stays, see who is down, and read the runbook on finality."},
+	{OffPlan, true, "its slot or its source is not the one that we planned for this epoch", "After a reorg, nothing: the next epoch has a new plan. If it recurs, compare the beacon node's duties and justified checkpoint with another node's."},
 	{BeaconNode, true, "our beacon node gave us nothing to sign", "Check that the node is up, in sync and has the right time. List a spare under `beacon`."},
 	{Refused, true, "signing it could have been slashable", "Once after a reorg or a handover, nothing. If it recurs, compare the beacon node with another. Never delete the store."},
 	{DiskFailed, true, "the slashing store could not be written", "Free space or repair the disk. Signing resumes by itself."},

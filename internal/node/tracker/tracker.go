@@ -60,6 +60,9 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		start := t.chain.Start(latest)
 		opens, due := t.chain.Window(a.Duty.Kind, latest)
 		e := &entry{DutyTrace: a, delivery: t.deliveries[a.Duty], self: t.self, opens: opens.Sub(start), due: due.Sub(start)}
+		if !a.Done {
+			e.forkErr = t.chain.CheckFork(t.chain.EpochOf(latest))
+		}
 		e.reason, _ = e.explain()
 		if e.missed() {
 			missed++

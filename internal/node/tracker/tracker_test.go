@@ -51,7 +51,7 @@ func TestMemoryIsBoundedAndAnOldMissOutlastsTheRest(t *testing.T) {
 	if len(tracker.slots) != keptSlots || len(tracker.recent) != keptDuties || len(tracker.deliveries) > 1 || tracker.Totals().Signed != 300_000 {
 		t.Errorf("%d slots, %d duties, %d deliveries, %+v", len(tracker.slots), len(tracker.recent), len(tracker.deliveries), tracker.Totals().Tally)
 	}
-	if all := tracker.Duties(2, func(duty.Duty, Outcome) bool { return true }); all[0].Reason != Fenced || all[1].Slot != 2999 {
+	if all := tracker.Duties(2, func(duty.Duty, Outcome) bool { return true }); all[0].Reason != Starting || all[1].Slot != 2999 {
 		t.Errorf("%+v", all)
 	}
 	if counts := tracker.Peers(nil)[4]; counts.Absent != 100*(3000-1024) {

@@ -50,6 +50,8 @@ type world struct {
 
 // node is an operator's machine.
 type node struct {
+	unplacedFor atomic.Int32 // how many more times it says that it is not placed
+
 	w      *world
 	record manifest.OperatorRecord
 	disk   *memdisk.Disk
@@ -317,7 +319,12 @@ func (n *node) Now() time.Time                        { return time.Now() }
 
 func (n *node) PeerStats(manifest.Key) map[id]keyapi.PeerStats { return nil }
 
+func (n *node) Placed() bool { return n.unplacedFor.Add(-1) < 0 }
+
 func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked duty.Watermark) (duty.Watermark, error) {
+	if n.unplacedFor.Load() > 0 {
+		return duty.Watermark{}, errors.New("this operator has just started")
+	}
 	return asked.Max(n.limit), nil
 }
 

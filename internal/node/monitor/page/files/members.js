@@ -30,10 +30,10 @@ export function showPeers(o, unfolded) {
 export function showRisk(o, unfolded) {
   const { stopped, brink, validators } = o.risk;
   show("risk-total", validators.length > 0 && `${count(stopped)} stopped, ${count(brink)} on the brink, ${count(o.fenced_validators)} fenced`);
-  if (!validators.length) return show("risk", el("p.quiet", "None is fenced, and each can lose a member."));
+  if (!validators.length) return show("risk", el("p.quiet", o.ready ? "None is fenced, and each can lose a member." : "Not known while this operator is not ready."));
   showList("risk", unfolded, validators, stopped + brink, [["th", "Validator"], ["th", "Now"], ["th", "Failing"]], v => [
     el("td", el("a", { href: `#validator=${v.index}` }, String(v.index))),
-    el("td", el("span.tags", v.spare < 0 && tag("bad", "stopped"), v.spare === 0 && tag("warn", "brink"), v.fenced && tag("warn", "fenced"))),
+    el("td", el("span.tags", v.spare < 0 ? tag("bad", "stopped") : v.failing.includes(o.operator) ? tag("bad", "stopped\u00a0here") : tag("warn", "brink"), v.fenced && tag("warn", "fenced"))),
     el("td", v.failing.map(o.nameOf).join(", "), el("span.quiet", ` (${v.failing.length}\u00a0of\u00a0${v.members})`)),
   ]);
 }

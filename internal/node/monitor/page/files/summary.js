@@ -31,12 +31,12 @@ export function showVerdict(tone, headline, ...details) {
 // judge returns what most needs saying, as the arguments of showVerdict.
 export function judge(o) {
   const lines = texts => texts.filter(Boolean).map(text => el("p", text));
-  const { stopped, brink } = o.risk;
+  const { brink } = o.risk, stopped = o.risk.stopped - o.risk.stopped_here;
   const unfit = o.beacon_nodes.filter(node => node.problem).length;
   const warnings = [
     stopped && `${plural(stopped, "validator has", "validators have")} stopped, with too many members failing.`,
     brink && `${plural(brink, "validator is", "validators are")} one failure from stopping.`,
-    o.fenced_validators && `${plural(o.fenced_validators, "validator is", "validators are")} fenced until the other members answer.`,
+    ...o.warnings.map(warning => `${sentence(warning.text)}. ${warning.fix}`),
     unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
     o.validators_doppelganger_detected && `${plural(o.validators_doppelganger_detected, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign (doppelganger detected).`,
     o.links.self_twin_reporters?.length && "Peers see this operator run twice. Stop the other copy.",
@@ -48,9 +48,11 @@ export function judge(o) {
   const miss = recentMiss(o), advice = o.advice(miss?.reason);
   const remedy = miss && [culprits(o, miss.members, advice.ours), el("p", prose(advice.fix), " ", linkTo(miss, "See the last miss"))];
 
-  // The fence is the one problem that may hold back only a few validators.
-  if (o.problems.length > Math.sign(o.fenced_validators)) {
-    return ["bad", `Cannot sign: ${o.problems[0]}`, lines(o.problems.slice(1).map(problem => `${sentence(problem)}.`)), advice.ours && remedy];
+  // A problem that does not halt everything is a fence before some validators, or a fork in the next epoch.
+  if (o.problems.length) {
+    const [first, ...others] = o.problems, all = first.halts || o.risk.stopped === o.validators;
+    return ["bad", `${all ? "Cannot sign" : "Not ready"}: ${first.text}`, el("p", prose(first.fix)),
+      lines([...others.map(problem => `${sentence(problem.text)}.`), warnings.join(" ")]), miss && el("p", linkTo(miss, "See the last miss"))];
   }
   if (miss) return ["bad", `Duty missed: ${advice.meaning}`, remedy, lines([warnings.join(" ")])];
   if (warnings.length || failing.length) {
@@ -63,12 +65,14 @@ export function judge(o) {
 export function showFigures(o) {
   const figure = (name, value, note, tone) => el(tone ? `div.${tone}` : "div", el("dt", name), el("dd", el("b", value), el("span.note", note)));
   const good = sum(o.slots, done), all = good + sum(o.slots, slot => slot.missed);
-  const { stopped, brink } = o.risk;
+  const { stopped, stopped_here: here, brink } = o.risk;
   const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_doppelganger_checking, "in their doppelganger check"], [o.validators_handing_over, "being handed over"]];
   show("figures",
     figure("Validators", count(o.validators), waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each"),
     figure("Duties with our part done", all ? fraction(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
-    figure("One failure from stopping", count(brink), [el(stopped ? "span.loud.bad" : "span", `${count(stopped)} stopped`), `, ${count(o.fenced_validators)}\u00a0fenced`], brink && "warn"),
+    stopped
+      ? figure("Stopped", count(stopped), `${count(here)} perhaps only here, ${count(o.fenced_validators)}\u00a0fenced`, "bad")
+      : figure("One failure from stopping", count(brink), o.ready && !o.warnings.length ? "none has stopped" : "", brink && "warn"),
     figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"));
 }
 
