@@ -133,7 +133,8 @@ func (m *Machine) place() {
 
 // enter makes an epoch the latest that we have been in.
 func (m *Machine) enter(epoch duty.Epoch) {
-	m.since.epoch, m.since.catchUp = epoch, catchUp{}
+	// The fenced validators stay fenced until a review says otherwise, which may have to wait for the beacon node.
+	m.since.epoch, m.since.catchUp = epoch, catchUp{fenced: m.since.catchUp.fenced}
 	for e := range m.attesters {
 		if e < epoch {
 			delete(m.attesters, e)
