@@ -33,7 +33,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No beacon node is up and in sync."}
       - alert: SplitkeyCannotSign
-        expr: splitkey_problem{problem=~"no_chain|engine_stuck|store_slow|no_links|starting|duties_unknown"} == 1
+        expr: splitkey_problem{problem=~"no_chain|engine_stuck|store_slow|no_links|alone|starting|duties_unknown"} == 1
         for: 3m
         labels: {severity: page}
         annotations: {summary: "Signing has stopped: {{ $labels.problem }}. splitkey status says what to do."}

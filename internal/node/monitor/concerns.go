@@ -31,6 +31,7 @@ const (
 	StoreFailing  ConcernName = "store_failing"
 	StoreSlow     ConcernName = "store_slow"
 	NoLinks       ConcernName = "no_links"
+	Alone         ConcernName = "alone"
 	Starting      ConcernName = "starting"
 	DutiesUnknown ConcernName = "duties_unknown"
 	Fenced        ConcernName = "fenced"
@@ -43,7 +44,7 @@ const (
 )
 
 var (
-	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Starting, DutiesUnknown, Fenced}
+	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
 	warningNames = []ConcernName{ForkAhead, PeerClocks}
 )
 
@@ -73,8 +74,10 @@ func (s Snapshot) problems() []Concern {
 	halts(forkErr != nil, UnknownFork, tracker.UnknownFork.Advice().Fix, "%v", forkErr)
 	halts(s.ClockWrong, ClockWrong, tracker.ClockWrong.Advice().Fix, "its clock and a beacon node's disagree")
 	halts(s.StoreFailing, StoreFailing, tracker.DiskFailed.Advice().Fix, "the slashing store cannot be written")
-	halts(s.storeIsSlow(), StoreSlow, tracker.DiskSlow.Advice().Fix, "the slashing store was synced too late for every duty of its last two busy slots")
-	halts(s.Links.Peers > 0 && s.Links.Linked == 0, NoLinks, tracker.CutOff.Advice().Fix, "it has no link to any peer")
+	halts(s.keepsMissing(tracker.DiskSlow), StoreSlow, tracker.DiskSlow.Advice().Fix, "the slashing store was synced too late for every duty of its last two busy slots")
+	unlinked := s.Links.Peers > 0 && s.Links.Linked == 0
+	halts(unlinked, NoLinks, tracker.CutOff.Advice().Fix, "it has no link to any peer")
+	halts(!unlinked && s.keepsMissing(tracker.CutOff), Alone, tracker.CutOff.Advice().Fix, "no other member took part in any duty of its last two busy slots")
 	halts(!s.Placed && !s.ClockWrong, Starting, tracker.Starting.Advice().Fix, "it has not read the time from a beacon node since its start")
 	halts(s.Placed && s.StartSlot > 0 && s.Slot <= s.StartSlot, Starting, tracker.Starting.Advice().Fix, "it has just started, and signs from slot %d on", s.StartSlot+1)
 	halts(s.DutiesUnknown, DutiesUnknown, mendNode, "no beacon node has named the duties and the source of epoch %d", epoch)
@@ -122,11 +125,12 @@ func (s Snapshot) forkConcern(name ConcernName, f duty.Fork) Concern {
 	return Concern{Name: name, Text: text, Fix: "Upgrade splitkey before then."}
 }
 
-// storeIsSlow is the only sign of a disk that hangs, since such a disk reports no error.
-func (s Snapshot) storeIsSlow() bool {
+// keepsMissing reports whether we did no duty in the last two busy slots, and missed some in each for this reason.
+// That is the only sign of a disk that hangs, and of peers that are linked but cannot sign.
+func (s Snapshot) keepsMissing(reason tracker.Reason) bool {
 	slots := s.Tracker.Slots()
 	return len(slots) >= 2 && !slices.ContainsFunc(slots[len(slots)-2:], func(slot tracker.Slot) bool {
-		return slot.Signed+slot.Submitted > 0 || slot.Reasons[tracker.DiskSlow] == 0
+		return slot.Signed+slot.Submitted > 0 || slot.Reasons[reason] == 0
 	})
 }
 

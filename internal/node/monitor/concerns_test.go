@@ -18,11 +18,12 @@ func forkAt(epoch duty.Epoch) func(*fixed) {
 	}
 }
 
-func hangTheDisk(f *fixed) {
-	for s := duty.Slot(70); s < 72; s++ {
-		f.Tracker.Settle([]engine.DutyTrace{{
-			Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Trace: &engine.TaskTrace{Round: 1, Decided: time.Millisecond}, Failure: new(engine.Failure),
-		}})
+// missTwice has an attestation go no further than a trace shows, in two slots.
+func missTwice(trace engine.TaskTrace) func(*fixed) {
+	return func(f *fixed) {
+		for s := duty.Slot(70); s < 72; s++ {
+			f.Tracker.Settle([]engine.DutyTrace{{Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Trace: &trace, Failure: new(engine.Failure)}})
+		}
 	}
 }
 
@@ -43,7 +44,8 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 		{ForkAhead, 0, forkAt(4)},
 		{ClockWrong, 8, func(f *fixed) { f.ClockWrong, f.Placed = true, false }},
 		{StoreFailing, 8, func(f *fixed) { f.StoreFailing = true }},
-		{StoreSlow, 8, hangTheDisk},
+		{StoreSlow, 8, missTwice(engine.TaskTrace{Round: 1, Decided: time.Millisecond})},
+		{Alone, 8, missTwice(engine.TaskTrace{Round: 1, Members: []engine.MemberTrace{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}})},
 		{NoLinks, 8, func(f *fixed) { f.Links.Peers = 3 }},
 		{Starting, 8, func(f *fixed) { f.Placed = false }},
 		{Starting, 8, func(f *fixed) { f.StartSlot = 70 }},

@@ -42,7 +42,7 @@ var Catalogue = []Advice{
 	{Refused, true, "signing it could have been slashable", "Once after a reorg or a handover, nothing. If it recurs, compare the beacon node with another. Never delete the store."},
 	{DiskFailed, true, "the slashing store could not be written", "Free space or repair the disk. Signing resumes by itself."},
 	{DiskSlow, true, "the slashing store was not synced in time", "Give the data folder a faster disk, or one of its own. `splitkey doctor` times it."},
-	{CutOff, true, "no other member was heard", "Check our network and firewall, and that peers reach the address in our operator record."},
+	{CutOff, true, "no other member was heard", "Check our network and firewall, and that peers reach the address in our operator record. Members that are linked all the same are fenced, or have no beacon node."},
 	{NoQuorum, false, "too few members took part in time", "Tell the absent members, or have the pool replace them."},
 	{NoAgreement, false, "the members did not agree in time", "Compare our beacon node's head with another's. If it is right, look at the late and lying members."},
 	{TooFewPartials, false, "too few good partial signatures came", "A late member may have a slow disk. Have the pool replace one that lies."},
