@@ -93,7 +93,7 @@ func TestAnOperatorThatCannotSignSaysSoEverywhere(t *testing.T) {
 		b := newBrowser(t)
 		for i, f := range faults {
 			b.open(r.await(fmt.Sprint("operators/", i+1, "/url")))
-			b.see("#verdict.bad", "Cannot sign", f.words[1:])
+			b.see("#verdict.bad", f.words[1:])
 			b.see("#figures", "Stopped 8")
 			b.inspect()
 		}

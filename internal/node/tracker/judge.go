@@ -60,7 +60,7 @@ func (e *entry) explain() (Reason, error) {
 	case errors.Is(f.Refusal, slashing.ErrFenced):
 		return Fenced, f.Refusal
 	case errors.Is(f.Refusal, slashing.ErrOffPlan):
-		return OffPlan, f.Refusal
+		return OffPlan, nil
 	case errors.Is(f.Refusal, slashing.ErrStore):
 		return DiskFailed, f.Refusal
 	case errors.Is(f.Refusal, engine.ErrBadShares):

@@ -50,8 +50,8 @@ export function judge(o) {
 
   // A problem that does not halt everything is a fence before some validators, or a fork in the next epoch.
   if (o.problems.length) {
-    const [first, ...others] = o.problems, all = first.halts || o.risk.stopped === o.validators;
-    return ["bad", `${all ? "Cannot sign" : "Not ready"}: ${first.text}`, el("p", prose(first.fix)),
+    const [first, ...others] = o.problems;
+    return ["bad", `${first.halts ? "Cannot sign" : "Not ready"}: ${first.text}`, el("p", prose(first.fix)),
       lines([...others.map(problem => `${sentence(problem.text)}.`), warnings.join(" ")]), miss && el("p", linkTo(miss, "See the last miss"))];
   }
   if (miss) return ["bad", `Duty missed: ${advice.meaning}`, remedy, lines([warnings.join(" ")])];
