@@ -24,7 +24,8 @@ type Operator interface {
 var ErrUnplaced = errors.New("nothing was changed, since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, and vouch once that is mended")
 
 // Serve listens on address until it is closed, and writes how to reach it to contactFile.
-func Serve(address, contactFile string, op Operator) (io.Closer, error) {
+// It answers requests for an IP address, for localhost, for the name in address, and for the names in hosts.
+func Serve(address string, hosts []string, contactFile string, op Operator) (io.Closer, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the status: %w; choose another status_listen", err)
@@ -42,7 +43,7 @@ func Serve(address, contactFile string, op Operator) (io.Closer, error) {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	server := &http.Server{Handler: onlyForHosts(append([]string{address}, hosts...), mux), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // ends only when closed
 	return server, nil
 }
