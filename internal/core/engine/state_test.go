@@ -37,10 +37,12 @@ func TestTheFenceShowsUntilANewEpochHasItsPlans(t *testing.T) {
 	n.kill(4)
 	n.runTo(firstSlot, time.Second)
 	m := n.start(3, memdisk.New())
-	m.headless = true // so the source is asked for only 2 s into a slot
+	n.runTo(firstSlot+slotsPerEpoch, -step)
+	m.nodeDown = true
 	if n.runTo(firstSlot+slotsPerEpoch, time.Second); m.State().Fenced != slotsPerEpoch {
 		t.Errorf("before the source: %+v", m.State())
 	}
+	m.nodeDown = false
 	if n.runTo(firstSlot+slotsPerEpoch, 3*time.Second); m.State().Fenced != 0 {
 		t.Errorf("after the source: %+v", m.State())
 	}
