@@ -13,6 +13,8 @@ type State struct {
 	recovery.State
 	// PeersAheadMS is how far most peers' clocks seem ahead of ours, or behind if it is negative. It is 0 while they seem to agree.
 	PeersAheadMS int64 `json:"peers_ahead_ms"`
+	// NodesSilent says that no beacon node has told the time in this slot or the last. Nothing is signed in a slot until one has.
+	NodesSilent bool `json:"nodes_silent"`
 	// DutiesUnknown says that no beacon node has named this epoch's attesters, its proposers or, after its first slot, its source.
 	DutiesUnknown bool     `json:"duties_unknown"`
 	StoreFailing  bool     `json:"store_failing"`
@@ -42,6 +44,8 @@ func (e *Engine) State() State {
 	s := State{State: e.recovery.State(), PeersAheadMS: e.peersAhead.Milliseconds(), StoreFailing: e.storeFailing, Counters: e.counters}
 	if e.slot != nil {
 		s.Slot = e.slot.number
+		_, told := e.recovery.Until(max(s.Slot, 1) - 1)
+		s.NodesSilent = s.Placed && !s.ClockWrong && s.Slot > s.StartSlot && !told
 		epoch := e.Chain.EpochOf(s.Slot)
 		listed := e.listed[dutyList{duty.KindAttestation, epoch}] && e.listed[dutyList{duty.KindProposal, epoch}]
 		sourceLate := e.recovery.WantsSource() && s.Fenced == 0 && s.Slot > e.Chain.FirstSlot(epoch)

@@ -25,10 +25,10 @@ func TestDutiesAreUnknownUntilBothListsAndTheSourceHaveCome(t *testing.T) {
 	n.post(1, engine.Duties{Kind: duty.KindAttestation, Epoch: epoch})
 	expect("with the attesters withdrawn", firstSlot+2, true)
 
-	m.nodeDown = true
+	m.answer = func(duty.Attestation) duty.Attestation { return duty.Attestation{} } // which fits no duty
 	expect("while the source may still come", firstSlot+slotsPerEpoch, false)
 	expect("with no source", firstSlot+slotsPerEpoch+1, true)
-	m.nodeDown = false
+	m.answer = nil
 	expect("with the source", firstSlot+slotsPerEpoch+2, false)
 }
 
@@ -38,12 +38,23 @@ func TestTheFenceShowsUntilANewEpochHasItsPlans(t *testing.T) {
 	n.runTo(firstSlot, time.Second)
 	m := n.start(3, memdisk.New())
 	n.runTo(firstSlot+slotsPerEpoch, -step)
-	m.nodeDown = true
+	m.answer = func(duty.Attestation) duty.Attestation { return duty.Attestation{} } // which fits no duty
 	if n.runTo(firstSlot+slotsPerEpoch, time.Second); m.State().Fenced != slotsPerEpoch {
 		t.Errorf("before the source: %+v", m.State())
 	}
-	m.nodeDown = false
+	m.answer = nil
 	if n.runTo(firstSlot+slotsPerEpoch, 3*time.Second); m.State().Fenced != 0 {
 		t.Errorf("after the source: %+v", m.State())
+	}
+}
+
+func TestNodesAreSilentOnceASlotHasPassedWithNoReading(t *testing.T) {
+	n := newNetwork(t, 4)
+	m := n.members[1]
+	for i, c := range []struct{ down, silent bool }{{false, false}, {true, false}, {true, true}, {false, false}} {
+		m.nodeDown = c.down
+		if n.runTo(firstSlot+duty.Slot(i), time.Second); m.State().NodesSilent != c.silent {
+			t.Errorf("%+v: %+v", c, m.State())
+		}
 	}
 }
