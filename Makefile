@@ -56,7 +56,7 @@ race: ## the beacon client, the share database, the status port and the key mana
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
 
-absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: eight minutes on 16 cores
+absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: 48 chains at once, for eight minutes
 	go test -count=1 -timeout 2h -parallel 64 -v ./e2e/ -run ShortAbsences -every-absence
 
 lint: ## golangci-lint

@@ -28,7 +28,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The slashing store cannot be written, so signing has stopped. Free space or repair the disk."}
       - alert: SplitkeyNoBeaconNode
-        expr: max without (node, place) (splitkey_beacon_node_healthy) == 0
+        expr: max without (node, place) (splitkey_beacon_node_healthy) == 0 or max without (problem) (splitkey_problem{problem="no_beacon_node"}) == 1
         for: 2m
         labels: {severity: page}
         annotations: {summary: "No beacon node is up and in sync."}

@@ -60,6 +60,16 @@ tests:
           - {labels: '{alertname="SplitkeyValidatorsStopped",severity="page"}', value: 1}
           - {labels: '{alertname="SplitkeyFenced",severity="page"}', value: 1}
 
+  - name: a node that announces blocks and answers nothing pages too
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 1x10}
+      - {series: 'splitkey_problem{problem="no_beacon_node"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SplitkeyNoBeaconNode"}', value: 1}]
+
   - name: steady misses page, with their fraction of all kinds
     interval: 1m
     input_series:

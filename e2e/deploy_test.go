@@ -13,7 +13,7 @@ import (
 )
 
 // A series that a query asks for: a metric's name, and perhaps the value of a label that the metric itself has.
-var seriesPattern = regexp.MustCompile(`\b((?:splitkey|process|go)_\w+)(?:\{((?:outcome|conduct|phase|warning)="\w+")\})?`)
+var seriesPattern = regexp.MustCompile(`\b((?:splitkey|process|go)_\w+)(?:\{((?:outcome|conduct|phase|problem|warning)="\w+")\})?`)
 
 func deployFile(name string) string {
 	text, err := os.ReadFile(filepath.Join("../deploy", name))

@@ -33,6 +33,7 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 	if slices.Contains(refusals, nil) {
 		pc.awaitPlacing()
 	}
+	var unable error // the host may take a second to fail, so the first failure answers for the rest
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		next, limit := &requests[i].Sharing, requests[i].SigningLimit
 		validator, err := pc.validator(c, next.PublicKey)
@@ -49,8 +50,11 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 			return errDoppelgangerCheck
 		}
 		if limit = limit.Max(held.LowWatermark); held.Share != nil {
-			if limit, err = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit); err != nil {
-				return err
+			if unable == nil {
+				limit, unable = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit)
+			}
+			if unable != nil {
+				return unable
 			}
 		}
 		c.Change(next.PublicKey, func(validator *sharedb.ValidatorShares) {

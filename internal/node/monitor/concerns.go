@@ -69,7 +69,9 @@ func (s Snapshot) problems() []Concern {
 	}
 	epoch := s.Chain.EpochOf(s.Slot)
 	forkErr := s.Chain.CheckFork(epoch)
-	halts(!slices.ContainsFunc(s.Beacons, func(h beacon.Health) bool { return h.Problem == "" }), NoBeaconNode, mendNode, "no beacon node is up and in sync")
+	inSync := slices.ContainsFunc(s.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
+	halts(!inSync, NoBeaconNode, mendNode, "no beacon node is up and in sync")
+	halts(inSync && s.NodesSilent, NoBeaconNode, mendNode, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
 	halts(s.lagsBy(time.Second), EngineStuck, "Look at this machine's load. If it lasts, restart the operator.", "the engine is still in slot %d, which is over", s.Slot)
 	halts(forkErr != nil, UnknownFork, tracker.UnknownFork.Advice().Fix, "%v", forkErr)
 	halts(s.ClockWrong, ClockWrong, tracker.ClockWrong.Advice().Fix, "its clock and a beacon node's disagree")

@@ -37,6 +37,7 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 	}{
 		{NoChain, 8, func(f *fixed) { f.Running, f.Chain, f.Cluster = false, nil, nil }},
 		{NoBeaconNode, 8, func(f *fixed) { f.Beacons[0].Problem = "syncing" }},
+		{NoBeaconNode, 8, func(f *fixed) { f.NodesSilent = true }},
 		{EngineStuck, 8, func(f *fixed) { f.Now = f.Chain.Start(71).Add(2 * time.Second) }},
 		{UnknownFork, 8, forkAt(1)},
 		{UnknownFork, 8, forkAt(2)},

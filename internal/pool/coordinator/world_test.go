@@ -51,6 +51,7 @@ type world struct {
 // node is an operator's machine.
 type node struct {
 	unplacedFor atomic.Int32 // how many more times it says that it is not placed
+	limitsAsked atomic.Int32
 
 	w      *world
 	record manifest.OperatorRecord
@@ -322,7 +323,7 @@ func (n *node) PeerStats(manifest.Key) map[id]keyapi.PeerStats { return nil }
 func (n *node) Placed() bool { return n.unplacedFor.Add(-1) < 0 }
 
 func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked duty.Watermark) (duty.Watermark, error) {
-	if n.unplacedFor.Load() > 0 {
+	if n.limitsAsked.Add(1); n.unplacedFor.Load() > 0 {
 		return duty.Watermark{}, errors.New("this operator has just started")
 	}
 	return asked.Max(n.limit), nil
