@@ -125,15 +125,16 @@ func TestShortAbsencesCostOnlyTheirSlotsAndTheNext(t *testing.T) {
 }
 
 // watchPrograms notes what the kernel says that each of the survivors' processes runs, until the returned function is called.
-func (r *run) watchPrograms() (stop func() map[string]string) {
-	programs, done := map[string]string{}, make(chan struct{})
+func (r *run) watchPrograms() (stop func() []string) {
+	var programs []string
+	lastPID, done := map[uint32]string{}, make(chan struct{}) // only the last, since a busy machine uses a pid again within minutes
 	go func() {
 		for {
 			for _, id := range survivors {
 				text, _ := os.ReadFile(filepath.Join(record.OperatorDir(r.dir, id), "pid"))
 				pid := strings.TrimSpace(string(text))
-				if program, err := os.Readlink("/proc/" + pid + "/exe"); pid != "" && err == nil {
-					programs[pid] = program
+				if program, err := os.Readlink("/proc/" + pid + "/exe"); pid != "" && pid != lastPID[id] && err == nil {
+					programs, lastPID[id] = append(programs, program), pid
 				}
 			}
 			select {
@@ -145,14 +146,14 @@ func (r *run) watchPrograms() (stop func() map[string]string) {
 			}
 		}
 	}()
-	return func() map[string]string {
+	return func() []string {
 		done <- struct{}{}
 		return programs
 	}
 }
 
 // judgeProcesses wants each restart to have made a process of the production program, and each SIGTERM a clean stop.
-func (a absenceRun) judgeProcesses(r *run, programs map[string]string) {
+func (a absenceRun) judgeProcesses(r *run, programs []string) {
 	signals := map[string]int{}
 	for _, away := range a.absences {
 		signals[away.signal]++
@@ -168,9 +169,9 @@ func (a absenceRun) judgeProcesses(r *run, programs map[string]string) {
 	if want := len(survivors) * (1 + signals[sigterm] + signals[sigkill]); len(programs) != want {
 		r.Errorf("%d processes were seen, want %d", len(programs), want)
 	}
-	for pid, program := range programs {
+	for _, program := range programs {
 		if filepath.Base(program) != "splitkey" {
-			r.Errorf("process %s ran %s", pid, program)
+			r.Errorf("an operator ran %s", program)
 		}
 	}
 }
