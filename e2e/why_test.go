@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -76,10 +75,7 @@ func (r *run) get(id uint32, path string) (code int, body []byte) {
 func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	t.Parallel()
 	r := committee(t, oneFaultAfterAnother, "--keys", "dkg", "--no-partials")
-	defer func() {
-		r.must(r.cmd.Process.Signal(os.Interrupt))
-		_ = r.cmd.Wait()
-	}()
+	defer r.interrupt()
 	r.await("cluster.json")
 	// expect takes the witnesses' endings in any order, since the collectors take turns.
 	expect := func(fault string, slot duty.Slot, witnesses []uint32, want ...string) {
@@ -119,7 +115,7 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	expect("a beacon node down", 3, []uint32{2, 4}, "beacon_node", "done absent[2]")
 	expect("a wrong clock", 5, []uint32{3}, "clock_wrong")
 	expect("a wrong clock", 5, []uint32{4}, "done absent[3]")
-	expect("a fence", 8, []uint32{2, 4}, "done absent[4]", "fenced")
+	expect("a pause", 8, []uint32{2, 4}, "done absent[4]", "starting")
 	expect("a dead peer", 11, []uint32{2, 4}, "done absent[1]", "done absent[1]")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_brink 8\n")
 	for slot := duty.Slot(12); slot <= 14; slot++ { // by then both have collected
