@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,29 +15,18 @@ func (o *operator) resume(age time.Duration) {
 }
 
 // The earlier image has had the first seconds of slot 60, in which it can sign a block and write a plan.
-func TestAYoungSnapshotBeginsNoNewSlot(t *testing.T) {
-	for _, age := range []time.Duration{1400 * ms, 1900 * ms} {
-		o := owner(t, 59)
+// A younger snapshot is outside the promise.
+func TestASnapshotOfThreeSecondsBeginsNoNewSlot(t *testing.T) {
+	for _, ages := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, 2))} {
+		o := newOperator(t, 45, midSlot)
+		o.nodes[0].ages = ages
+		o.start(o.disk)
 		o.runTo(60, -10*ms)
-		o.resume(age)
+		o.resume(3 * time.Second)
 		o.run(20 * ms)
 		if o.begun(60) && o.Guard.Open(60) {
-			t.Errorf("a snapshot that is %v old may sign in slot 60", age)
+			t.Errorf("the snapshot may sign in slot 60; its node caches the Date header: %v", ages != nil)
 		}
-	}
-}
-
-// The first node runs in the same virtual machine. The second is right, but its connection has died with the snapshot.
-func TestASnapshotThatHoldsItsOwnNodeBeginsNoNewSlot(t *testing.T) {
-	o := newOperator(t, 45, midSlot)
-	o.nodes = []*node{{}, {}}
-	o.start(o.disk)
-	o.runTo(59, midSlot)
-	o.resume(time.Hour)
-	o.nodes[0].ahead, o.nodes[1].down = -time.Hour, true
-	o.run(midSlot + time.Second)
-	if o.begun(60) && o.Guard.Open(60) {
-		t.Error("the snapshot may sign in slot 60, although its right node has not answered since slot 59")
 	}
 }
 

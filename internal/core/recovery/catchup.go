@@ -16,6 +16,7 @@ type catchUp struct {
 	lacking   []*cluster.Validator  // they have no plan, or one that our beacon node contradicts
 	fenced    []duty.ValidatorIndex // those of them that have none
 	polls     map[cluster.GenerationID]*poll
+	ended     int // how many of their polls have ended since those lists were made
 	nextAsk   time.Time
 	asks      int
 }
@@ -29,6 +30,15 @@ type poll struct {
 func (p *poll) count(plan slashing.Plan) (n int) {
 	for _, confirmed := range p.plans {
 		if confirmed == plan {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *poll) countOver(source duty.Epoch) (n int) {
+	for _, confirmed := range p.plans {
+		if confirmed.Source > source {
 			n++
 		}
 	}
@@ -56,7 +66,7 @@ func (m *Machine) Confirm(validators []*cluster.Validator, epoch duty.Epoch) (co
 
 // HearPlans takes another member's confirmations, and adopts each plan that 2f+1 other members have now confirmed.
 func (m *Machine) HearPlans(from cluster.OperatorID, confirmed []Confirmation) {
-	s, changed := &m.since, false
+	s := &m.since
 	for _, c := range confirmed {
 		v := c.Validator
 		p := s.catchUp.polls[v.GenerationID()]
@@ -67,16 +77,30 @@ func (m *Machine) HearPlans(from cluster.OperatorID, confirmed []Confirmation) {
 		own, planned := m.Guard.Plan(v, s.epoch)
 		switch count := p.count(c.Plan); {
 		case count >= v.Committee().Threshold():
-			m.Guard.Adopt(v, c.Plan)
-			s.lowestSources[v.GenerationID()] = c.Plan.Source
-			p.over, m.orders.Unblocked = true, true
+			m.adopt(v, c.Plan)
+			p.over = true
 		case planned && c.Plan == own && count > v.Committee().F():
 			p.over = true // too few members are left for another plan
 		}
-		changed = changed || p.over
+		if p.over {
+			s.catchUp.ended++
+		}
 	}
-	if changed {
+	// The lists are not rebuilt for each frame, or a peer could have that done for each of thousands of validators.
+	if s.catchUp.ended > 0 && 8*s.catchUp.ended >= len(s.catchUp.lacking) {
 		m.setLacking(s.catchUp.lacking)
+	}
+}
+
+// adopt follows a plan that 2f+1 others confirm. An owner that has written none writes this one, so as to find it after a restart.
+func (m *Machine) adopt(v *cluster.Validator, p slashing.Plan) {
+	s := &m.since
+	m.Guard.Adopt(v, p)
+	if s.lowestSources[v.GenerationID()] = p.Source; s.epoch >= s.firstOwned {
+		m.write(v, p)
+	}
+	if slot, _ := m.Chain.SlotAt(m.Clock.now.Wall); p.Slot == slot {
+		m.orders.Unblocked = true
 	}
 }
 
@@ -87,7 +111,7 @@ func (m *Machine) setLacking(validators []*cluster.Validator) {
 		c.polls = map[cluster.GenerationID]*poll{}
 	}
 	wasIdle, wasFenced := len(c.lacking) == 0, len(c.fenced) > 0
-	c.lacking, c.fenced = validators[:0], nil
+	c.lacking, c.fenced, c.ended = validators[:0], nil, 0
 	for _, v := range validators {
 		if p := c.polls[v.GenerationID()]; p == nil {
 			c.polls[v.GenerationID()] = &poll{plans: map[cluster.OperatorID]slashing.Plan{}}
@@ -95,7 +119,7 @@ func (m *Machine) setLacking(validators []*cluster.Validator) {
 			continue
 		}
 		c.lacking = append(c.lacking, v)
-		if _, planned := m.Guard.Plan(v, m.since.epoch); !planned {
+		if _, planned := m.Guard.Plan(v, m.since.epoch); !planned && !m.writesSoon(v) {
 			c.fenced = append(c.fenced, v.Index)
 		}
 	}
@@ -109,6 +133,12 @@ func (m *Machine) setLacking(validators []*cluster.Validator) {
 	}
 }
 
+// writesSoon reports whether a validator's plan only waits for the beacon node to repeat its source.
+func (m *Machine) writesSoon(v *cluster.Validator) bool {
+	s := &m.since
+	return s.epoch >= s.firstOwned && s.source != nil && s.source.first == s.source.last && s.source.epoch >= m.lowestSource(v)
+}
+
 // askIfDue repeats, once a slot, what has not yet succeeded: the saving of our plans, and the polls.
 func (m *Machine) askIfDue() {
 	c := &m.since.catchUp
@@ -117,6 +147,9 @@ func (m *Machine) askIfDue() {
 	}
 	if m.saved < m.written {
 		m.orders.SavePlans = m.written
+	}
+	if c.ended > 0 {
+		m.setLacking(c.lacking)
 	}
 	if m.ask(); c.asks == 3 && len(c.fenced) > 0 {
 		m.warnOfFence()

@@ -46,6 +46,7 @@ type Reading struct {
 //   - A start is placed by the latest witness: the wall clock plus two skews, or a node's clock plus one and a half.
 //
 // A node is a witness once it has answered since the start, and until it has been silent for 32 slots while another has not.
+// A node that has answered only before the start can still show that our clock is behind.
 // A node on the operator's own machine shares its wall clock, and so is no guard against it.
 //
 // The Beacon API has no clock: sync_distance is 0 on some clients whenever they are in sync, and a head can lag by any time.
@@ -55,6 +56,7 @@ type Reading struct {
 //
 // A snapshot may be resumed with both of our own clocks standing where they stood, and old readings would then agree with them.
 // So a slot has begun only once a node has answered a question that was asked in that slot.
+// That gives the snapshot away if the node that answers is right, and if the snapshot is at least three seconds old.
 type Clock struct {
 	maxSkew time.Duration
 	now     Instant
@@ -64,7 +66,7 @@ type Clock struct {
 	nodes      []nodeClock   // those that have answered since the start
 	lastAsked  time.Duration // when the latest of their readings was asked for
 	burstUntil time.Duration
-	caching    map[int]bool // the nodes that have sent a stale Date header
+	former     []nodeClock // from before the start, of the nodes that have not answered since
 }
 
 // nodeClock says that at one moment of the monotonic clock, a node's clock showed a time between two others.
@@ -75,11 +77,12 @@ type nodeClock struct {
 	borneOut         time.Time // the earliest time by the latest readings alone
 	readings         int
 	undated          bool // the node sends no Date header, so our own wall clock stands in
+	caching          bool // the node has sent a stale Date header
 }
 
 // NewClock returns the clock of a process that starts now. Call it as soon as no other process of the operator can be running.
 func NewClock(now Instant, maxSkew time.Duration) *Clock {
-	return &Clock{maxSkew: maxSkew, now: now, start: now, caching: map[int]bool{}}
+	return &Clock{maxSkew: maxSkew, now: now, start: now}
 }
 
 // Look takes a reading of our own clocks, which was due at most expected after the last one.
@@ -107,8 +110,11 @@ func (c *Clock) Now() Instant { return c.now }
 func (c *Clock) MaxSkew() time.Duration { return c.maxSkew }
 
 // Restart says that another process of this operator may have run until the last Look.
-// It forgets the nodes' clocks, since the monotonic clock may have stood still.
-func (c *Clock) Restart() { c.start, c.nodes = c.now, nil }
+// The monotonic clock may have stood still, so of the nodes' intervals only the earliest times remain true.
+func (c *Clock) Restart() {
+	c.former = append(c.former, slices.DeleteFunc(c.nodes, func(n nodeClock) bool { return n.undated })...)
+	c.start, c.nodes = c.now, nil
+}
 
 // asOf carries the interval to another moment, and widens it by the drift that the monotonic clock may have had.
 func (n nodeClock) asOf(mono time.Duration) nodeClock {
@@ -129,71 +135,62 @@ func (c *Clock) hear(r Reading) (cause string) {
 		return "" // the answer may be from before a snapshot was taken, or we have had it
 	}
 	c.lastAsked = max(c.lastAsked, r.Asked)
-	heard := c.intervalOf(r)
 	if i < 0 {
-		c.nodes, c.burstUntil = append(c.nodes, heard), c.now.Mono+burstLength
+		c.former = slices.DeleteFunc(c.former, func(n nodeClock) bool { return n.node == r.Node })
+		c.nodes, c.burstUntil = append(c.nodes, c.intervalOf(r, false)), c.now.Mono+burstLength
 		return ""
 	}
+	heard := c.intervalOf(r, c.nodes[i].caching)
 	known := c.nodes[i].asOf(heard.at)
-	if heard.undated || known.undated {
+	leap, fall := heard.earliest.Sub(known.latest), known.earliest.Sub(heard.latest)
+	switch gap := max(leap, fall); {
+	case heard.undated || known.undated:
 		c.nodes[i] = heard
 		return ""
-	}
-	leap, fall := heard.earliest.Sub(known.latest), known.earliest.Sub(heard.latest)
-	if gap := max(leap, fall); gap > 0 && gap <= dateAge && !c.caching[r.Node] {
-		c.caching[r.Node], leap = true, leap-dateAge
-		heard, fall = c.intervalOf(r), gap // the interval begins afresh
-	}
-	if c.caching[r.Node] && known.earliest.Sub(c.now.Wall) > 2*c.maxSkew {
-		fall += dateAge // this node stops all signing, so any sign that its clock was put back is taken up
-	}
-	switch {
+	case !known.caching && gap > 0 && gap <= dateAge:
+		heard = c.intervalOf(r, true)
 	case leap > c.maxSkew:
 		c.Restart()
 		return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
-	case leap > 0 || fall > 0:
-		c.burstUntil = c.now.Mono + burstLength
-		c.nodes[i] = heard
-	default:
-		c.nodes[i] = known.narrowedBy(heard, c.caching[r.Node])
+	case known.caching && fall > -dateAge && known.earliest.Sub(c.now.Wall) > 2*c.maxSkew:
+		// This node stops all signing, so any sign that its clock was put back is taken up.
+	case gap <= 0:
+		c.nodes[i] = known.narrowedBy(heard)
+		return ""
 	}
+	c.nodes[i], c.burstUntil = heard, c.now.Mono+burstLength
 	return ""
 }
 
 // narrowedBy joins two intervals of the same moment. A small step back of a caching node's clock contradicts no reading.
 // So such a node's earliest time rests only on its last few readings.
-func (n nodeClock) narrowedBy(heard nodeClock, caching bool) nodeClock {
+func (n nodeClock) narrowedBy(heard nodeClock) nodeClock {
 	n.earliest, n.latest = later(n.earliest, heard.earliest), earlier(n.latest, heard.latest)
 	n.borneOut = later(n.borneOut, heard.earliest)
-	if n.readings++; caching && n.readings%cachedReadings == 0 {
+	if n.readings++; n.caching && n.readings%cachedReadings == 0 {
 		n.earliest, n.borneOut = n.borneOut, heard.earliest
 	}
 	return n
 }
 
 // intervalOf returns what one reading says by itself.
-func (c *Clock) intervalOf(r Reading) nodeClock {
+func (c *Clock) intervalOf(r Reading, caching bool) nodeClock {
 	if r.Date.IsZero() {
 		return nodeClock{node: r.Node, at: c.now.Mono, earliest: c.now.Wall, latest: c.now.Wall, undated: true}
 	}
 	took := r.Answered - r.Asked
 	width := time.Second + took + took/driftShare
-	if c.caching[r.Node] {
+	if caching {
 		width += dateAge
 	}
-	return nodeClock{node: r.Node, at: r.Answered, earliest: r.Date, latest: r.Date.Add(width)}
+	return nodeClock{node: r.Node, at: r.Answered, earliest: r.Date, latest: r.Date.Add(width), caching: caching}
 }
 
 // forgetSilent drops the nodes that have not answered for a time in which another one has.
 func (c *Clock) forgetSilent(limit time.Duration) {
 	newest := c.lastHeard()
-	kept := c.nodes[:0]
-	for _, n := range c.nodes {
-		if newest-n.at <= limit {
-			kept = append(kept, n)
-		}
-	}
-	c.nodes = kept
+	silent := func(n nodeClock) bool { return newest-n.at > limit }
+	c.nodes, c.former = slices.DeleteFunc(c.nodes, silent), slices.DeleteFunc(c.former, silent)
 }
 
 func (c *Clock) lastHeard() (mono time.Duration) {
@@ -224,6 +221,11 @@ func (c *Clock) offset() (worst time.Duration) {
 		n = n.asOf(c.now.Mono)
 		if offset := max(0, c.now.Wall.Sub(n.latest)) + min(0, c.now.Wall.Sub(n.earliest)); offset.Abs() > worst.Abs() {
 			worst = offset
+		}
+	}
+	for _, n := range c.former {
+		if behind := n.asOf(c.now.Mono).earliest.Sub(c.now.Wall); behind > worst.Abs() {
+			worst = -behind
 		}
 	}
 	return worst

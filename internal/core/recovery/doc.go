@@ -21,9 +21,11 @@
 //     A start forgets what was adopted.
 //  5. Each validator has a lowest source, and no plan is written under it. After a start it is the source of the disk's plan
 //     for the start epoch E, and E-1 if there is none. Writing or adopting a plan sets it to that plan's source.
+//     It is 0 for a generation that takes office after the start epoch, since no earlier image can have planned for that.
 //  6. A signing limit lies past the latest epoch, and at or over the lowest source. Nothing is planned or signed over a signing limit.
 //
 // All of this holds for each generation of a validator apart. Signing limits keep the generations from conflicting.
+// A person can set rules 1 and 5 aside, by vouching that the disk is current. The proof then rests on that person's word.
 //
 // # Why nothing slashable is signed
 //
@@ -39,10 +41,11 @@
 // No double vote: two signatures for one epoch are for one slot, and have an honest signer in common. Within one start, that
 // signer's store refuses the second. Across starts, rule 2 does. The same goes for two blocks.
 //
-// No surrounding vote: the chosen plans for epochs D and E, with D before E, have an honest writer in common. Ever since it wrote
+// No surrounding vote: the chosen plans for epochs D and E, with D before E, have an honest writer in common, even among the
+// first f+1 honest writers of each, who wrote before anybody could adopt that plan. Ever since it wrote
 // its plan for D, that member's lowest source has been at least that plan's source. A start sets it to the source of a plan for
 // D or later that the member wrote, or to the start epoch less one, which no source in D exceeds. Adopting sets it to the source
-// of a chosen plan for D or later. So, by induction, the source of the chosen plans never falls.
+// of a chosen plan for an epoch from D to before E. So, by induction, the source of the chosen plans never falls.
 //
 // No overlap at a handover: 2f+1 members give a signing limit, so one of them wrote each chosen plan. If it wrote the plan
 // before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule 6 does. Likewise one of

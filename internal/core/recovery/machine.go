@@ -30,7 +30,7 @@ type Machine struct {
 	attesters map[duty.Epoch]*attesters
 	since     sinceStart
 	time      timeKeeping
-	written   uint64 // how many batches of plans were written,
+	written   uint64 // how many plans were written,
 	saved     uint64 // and how many of those are known to be synced
 	orders    Orders
 }
@@ -139,11 +139,6 @@ func (m *Machine) place() {
 func (m *Machine) enter(epoch duty.Epoch) {
 	// The fenced validators stay fenced until a review says otherwise, which may have to wait for the beacon node.
 	m.since.epoch, m.since.catchUp = epoch, catchUp{fenced: m.since.catchUp.fenced}
-	for e := range m.attesters {
-		if e < epoch {
-			delete(m.attesters, e)
-		}
-	}
 	m.orders.Unblocked = true
 	m.review()
 }

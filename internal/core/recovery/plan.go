@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -16,7 +17,10 @@ type attesters struct {
 }
 
 // source is the source epoch that the beacon node names for votes with a target epoch.
-type source struct{ epoch, target duty.Epoch }
+type source struct {
+	epoch, target duty.Epoch
+	first, last   duty.Slot // the slots in which it has done so
+}
 
 // SetCluster replaces the validators that we serve.
 func (m *Machine) SetCluster(c *cluster.Cluster) {
@@ -31,6 +35,10 @@ func (m *Machine) HearAttesters(epoch duty.Epoch, duties []duty.Duty) {
 	if list == nil {
 		list = &attesters{slots: make(map[duty.ValidatorIndex]duty.Slot, len(duties))}
 		m.attesters[epoch] = list
+		slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
+		maps.DeleteFunc(m.attesters, func(e duty.Epoch, _ *attesters) bool {
+			return e != m.since.epoch && e+2 < min(epoch, m.Chain.EpochOf(slot))
+		})
 	}
 	list.withdrawn = len(duties) == 0
 	seen := make(map[duty.ValidatorIndex]bool, len(duties))
@@ -46,10 +54,15 @@ func (m *Machine) HearAttesters(epoch duty.Epoch, duties []duty.Duty) {
 
 // HearSource takes attestation data from our own beacon node, which has been checked against its duty.
 func (m *Machine) HearSource(data duty.Attestation) {
-	if heard := (source{data.Source.Epoch, data.Target.Epoch}); m.since.source == nil || *m.since.source != heard {
-		m.since.source = &heard
-		m.review()
+	switch known := m.since.source; {
+	case known == nil || known.epoch != data.Source.Epoch || known.target != data.Target.Epoch:
+		m.since.source = &source{epoch: data.Source.Epoch, target: data.Target.Epoch, first: data.Slot, last: data.Slot}
+	case data.Slot > known.last && m.WantsSource():
+		known.last = data.Slot
+	default:
+		return
 	}
+	m.review()
 }
 
 // WantsSource reports whether the machine needs attestation data in this slot, even if no validator attests in it.
@@ -70,7 +83,6 @@ func (m *Machine) review() {
 		return
 	}
 	var lacking []*cluster.Validator
-	wrote := false
 	for _, v := range m.cluster.Validators() {
 		if m.cluster.During(v.Index, s.epoch) != v {
 			continue
@@ -80,8 +92,8 @@ func (m *Machine) review() {
 		if known {
 			wanted.Source = s.source.epoch
 		}
-		if owner && listed {
-			wrote = m.write(v, wanted) || wrote
+		if owner && listed && !m.putsOff(v, wanted) {
+			m.write(v, wanted)
 		}
 		switch plan, planned := m.Guard.Plan(v, s.epoch); {
 		case !planned && (listed || m.attesters[s.epoch+1].has(v.Index)):
@@ -91,11 +103,25 @@ func (m *Machine) review() {
 			lacking = append(lacking, v) // either our plan or our node is wrong
 		}
 	}
-	if wrote {
-		m.written++
-		m.orders.SavePlans, m.orders.Unblocked = m.written, true
-	}
+	m.orders.Unblocked = true
 	m.setLacking(lacking)
+}
+
+// putsOff reports whether a plan should wait, because our node may be lagging. A wrong plan would cost the whole epoch.
+// A source is beyond doubt if it is the latest possible, or if it has stood still since the epoch before last.
+// For any other, a validator that attests later waits until the node has named that source in two slots.
+// No plan is written while f+1 members confirm a later source.
+func (m *Machine) putsOff(v *cluster.Validator, p slashing.Plan) bool {
+	s := &m.since
+	if p.Source+1 >= s.epoch {
+		return false
+	}
+	if poll := s.catchUp.polls[v.GenerationID()]; poll != nil && poll.countOver(p.Source) > v.Committee().F() {
+		return true
+	}
+	before, planned := m.Guard.Plan(v, s.epoch-1)
+	stoodStill := planned && before.Source == p.Source && p.Source+2 < s.epoch
+	return !stoodStill && p.Slot > s.source.last && s.source.last == s.source.first
 }
 
 func (a *attesters) has(v duty.ValidatorIndex) bool {
@@ -106,13 +132,14 @@ func (a *attesters) has(v duty.ValidatorIndex) bool {
 	return listed
 }
 
-// write writes a plan for an epoch that we own, and reports whether it did. The guard refuses a second one.
-func (m *Machine) write(v *cluster.Validator, p slashing.Plan) bool {
+// write writes a plan for an epoch that we own, unless rule 5 or the guard forbids it. The guard refuses a second one.
+func (m *Machine) write(v *cluster.Validator, p slashing.Plan) {
 	if p.Source < m.lowestSource(v) || !m.Guard.WritePlan(v, p) {
-		return false
+		return
 	}
 	m.since.lowestSources[v.GenerationID()] = p.Source
-	return true
+	m.written++
+	m.orders.SavePlans = m.written
 }
 
 // lowestSource returns the source under which no plan may be written for a generation: rule 5.

@@ -370,3 +370,37 @@ func TestEachWeakeningOfTheRulesIsRefused(t *testing.T) {
 		t.Run(name, history)
 	}
 }
+
+func TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord(t *testing.T) {
+	names := func(o *operator, s duty.Slot, source duty.Epoch) {
+		o.runTo(s, time.Second)
+		o.do(func() { o.HearSource(o.vote(s, source)) })
+	}
+	lagging := func() *operator {
+		o := owner(t, 49)
+		o.lists(58, 0)
+		names(o, 50, 3)
+		o.allows(58, 3, slashing.ErrFenced)
+		expect(t, "fenced", o.State().Fenced, 0)
+		return o
+	}
+
+	o := lagging()
+	names(o, 51, 4)
+	o.allows(58, 4, nil)
+
+	o = lagging()
+	o.hears(58, 4, 2, 3)
+	names(o, 51, 3)
+	o.allows(58, 3, slashing.ErrFenced)
+	names(o, 52, 4)
+	o.allows(58, 4, nil)
+
+	o = lagging() // the chain has really stopped finalising, whatever one member says
+	o.hears(58, 4, 2)
+	names(o, 51, 3)
+	o.allows(58, 3, nil)
+	o.lists(68, 0)
+	names(o, 60, 3)
+	o.allows(68, 3, nil)
+}

@@ -80,7 +80,8 @@ func (m *Machine) HearHead(s duty.Slot) {
 }
 
 func (m *Machine) headIsAhead() bool {
-	return m.time.head > 0 && m.Chain.Start(m.time.head).Sub(m.Clock.now.Wall) > 2*m.Clock.maxSkew+earlyBlock
+	reached, _ := m.Chain.SlotAt(m.Clock.now.Wall.Add(2*m.Clock.maxSkew + earlyBlock))
+	return m.time.head > reached
 }
 
 // Until returns how long it is until every witness says that a slot has begun: zero or less if they do now.
@@ -127,18 +128,10 @@ func (m *Machine) judgeClocks() {
 		return
 	}
 	offset := m.Clock.offset()
-	if m.headIsAhead() {
-		offset = m.Clock.now.Wall.Sub(m.Chain.Start(m.time.head))
-	}
-	wrong := offset.Abs() > 2*m.Clock.maxSkew
+	wrong := offset.Abs() > 2*m.Clock.maxSkew || m.headIsAhead()
 	switch {
 	case wrong && !m.time.wrong:
-		way := "ahead of"
-		if offset < 0 {
-			way = "behind"
-		}
-		m.notice(slog.LevelError, "signing has stopped: our clock is at least %v %s a beacon node's. Check the time service on both machines; signing resumes by itself",
-			offset.Abs().Round(time.Millisecond), way)
+		m.notice(slog.LevelError, "signing has stopped: %s. Check the time service on both machines; signing resumes by itself", m.disagreement(offset))
 	case !wrong && m.time.wrong:
 		m.orders.Unblocked = true
 		m.notice(slog.LevelInfo, "our clock agrees with the beacon nodes' again")
@@ -146,8 +139,19 @@ func (m *Machine) judgeClocks() {
 	m.time.wrong = wrong
 }
 
-// untilNextReading spaces the readings. Outside a burst, it picks the moment at which the Date header of the
-// least known node may or may not have changed, so that either answer halves that node's interval.
+func (m *Machine) disagreement(offset time.Duration) string {
+	switch rounded := offset.Abs().Round(time.Millisecond); {
+	case rounded <= 2*m.Clock.maxSkew && m.headIsAhead():
+		return fmt.Sprintf("our clock is behind a beacon node's block of slot %d", m.time.head)
+	case offset < 0:
+		return fmt.Sprintf("our clock is at least %v behind a beacon node's", rounded)
+	default:
+		return fmt.Sprintf("our clock is at least %v ahead of a beacon node's", rounded)
+	}
+}
+
+// untilNextReading spaces the readings between those with which the slots begin. Outside a burst, it picks a moment at which
+// the Date header of the least known node may just have changed, so that the answer can raise that node's earliest time.
 func (m *Machine) untilNextReading() time.Duration {
 	c, n := m.Clock, m.Clock.widest()
 	switch {
@@ -159,8 +163,9 @@ func (m *Machine) untilNextReading() time.Duration {
 		return 2 * m.Chain.SlotLength // no node holds us up, so the next slot's own reading will do
 	}
 	wait := m.Chain.SlotLength / 2
-	middle := n.earliest.Add(n.width()/2 + wait)
-	return wait + middle.Truncate(time.Second).Add(time.Second).Sub(middle)
+	gain := min(n.width(), c.now.Wall.Sub(n.earliest).Abs()) >> (1 + n.readings%3)
+	guess := n.earliest.Add(gain + wait)
+	return wait + guess.Truncate(time.Second).Add(time.Second).Sub(guess)
 }
 
 // untilTimeKeeping returns how long keepTime can wait.
