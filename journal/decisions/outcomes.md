@@ -62,3 +62,13 @@ The Byzantine member scored 31.8% and was caught lying. A Byzantine member can s
 
 Lies were first recorded in the duty trace. Every test passed, and then the whale's status showed all well beside a peer that had told 4,436 lies.
 That peer had been caught in its first RANDAO reveal, which has no duty trace, and a suspect's partials are not checked again for 64 slots. The engine now reports a lie by an action of its own.
+
+## A later change: a status that cannot look says so
+
+`e2e/truth_test.go` gives each of seven operators a lasting fault, and asks each in seven ways. Before the change, every one of them said "0 stopped". `doctor` passed a fenced operator,
+`vouch` reported success on an operator that was not placed, and an operator past an unknown fork said "ready" and blamed its beacon node. Each view had worked out its own verdict. Now all read one list of problems.
+
+An operator that cannot sign takes no part, and so cannot see whether the other members sign. It used to count itself as one failing member, and the rest as sound.
+We weighed a third count, "unknown". That would have left `"stopped": 0` in the JSON and the metrics, which is what a tired reader looks at. So such a validator counts as stopped, and `stopped_here` says for how many that may be true only here.
+
+The test also asks a fenced operator every 2 ms across an epoch's start. That found a gap: the fence vanished from the status until the new epoch's source had come.
