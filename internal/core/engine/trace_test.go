@@ -136,7 +136,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 			return r.third, "refused, with a detail"
 		},
 		"a wrong clock": func(r roles) (*member, string) {
-			r.third.offset = -2 * time.Second
+			r.third.offset = -1200 * time.Millisecond
 			r.runTo(firstSlot+1, time.Second)
 			return r.third, "clock_wrong"
 		},

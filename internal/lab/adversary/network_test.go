@@ -47,13 +47,14 @@ type network struct {
 }
 
 type node struct {
-	id      cluster.OperatorID
-	honest  *engine.Engine
-	machine engine.Machine
-	signer  *slashing.Signer
-	down    bool
-	duties  []duty.Duty
-	bait    func(*duty.Attestation)
+	id       cluster.OperatorID
+	honest   *engine.Engine
+	machine  engine.Machine
+	signer   *slashing.Signer
+	down     bool
+	unfenced bool // it has no catch-up either, so it asks nobody for plans
+	duties   []duty.Duty
+	bait     func(*duty.Attestation)
 }
 
 type delivery struct {
@@ -135,6 +136,7 @@ func (n *network) boot(o *node) {
 
 // forget gives an operator an empty disk and no fence, as a build without one would have.
 func (n *network) forget(o *node) {
+	o.unfenced = true
 	n.boot(o)
 	n.runUntil(n.now.Add(3 * hop))
 	n.step(o, engine.Vouch{})
@@ -200,6 +202,9 @@ func (n *network) step(o *node, event engine.Event) {
 		switch a := action.(type) {
 		case engine.Send:
 			frame, _, _ := wire.Decode(a.Frame)
+			if _, asks := frame.(*wire.PlanRequest); asks && o.unfenced {
+				continue
+			}
 			n.sent = append(n.sent, sentFrame{n.now, o.id, a.To, a.Frame, frame})
 			later(n.nodes[a.To-1], engine.Received{From: o.id, Frame: a.Frame})
 		case engine.ReadClocks:
