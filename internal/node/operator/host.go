@@ -2,19 +2,15 @@ package operator
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // Send implements keymanager.Host.
@@ -42,42 +38,23 @@ func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
 }
 
 // Chain implements keymanager.Host.
-func (o *operator) Chain() *duty.Chain {
-	if d := o.driver.Load(); d != nil {
-		return d.chain
-	}
-	return nil
-}
+func (o *operator) Chain() *duty.Chain { return o.driver.Chain() }
 
 // Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
-func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
-	if !o.running() {
-		return duty.Watermark{}, recovery.ErrUnplaced
-	}
-	v := o.shareDB.Contents().Validators[key]
-	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
-	if i < 0 {
-		return duty.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
-	}
-	validator := v.Generations[i].ValidatorWithLimit(v.Index)
-	o.limitsMu.Lock()
-	defer o.limitsMu.Unlock()
-	o.post(engine.SetSigningLimit{Validator: &validator, Asked: asked})
-	select {
-	case set := <-o.limits:
-		return set.Limit, set.Err
-	case <-o.done:
+func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (limit duty.Watermark, err error) {
+	if !o.platform.await(func() { limit, err = o.driver.SetSigningLimit(key, generation, asked) }) {
 		return duty.Watermark{}, errors.New("this operator is stopping")
 	}
+	return limit, err
 }
 
 // PeerStats implements keymanager.Host.
 func (o *operator) PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
-	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
+	for id, s := range o.driver.Outcomes().Peers((*[32]byte)(&pool)) {
 		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Lies: uint32(s.Lies)}
 	}
 	return seen

@@ -3,11 +3,9 @@ package operator
 import (
 	"io"
 	"path/filepath"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
@@ -32,6 +30,12 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 	return o.links, err
 }
 
+// driverLinks is the links as a driver.Links.
+type driverLinks struct{ p2p.Links }
+
+func (l driverLinks) Send(to cluster.OperatorID, frame []byte) { l.Links.Send(p2p.ID(to), frame) }
+func (l driverLinks) Twinned() bool                            { return len(l.Stats().SelfTwinReporters) > 0 }
+
 // budget is a peer's fair part of our work. The budget covers a duty in every slot for every validator that we both serve,
 // round changes included. So the budget holds back only a flood.
 func (o *operator) budget(seats int) p2p.Budget {
@@ -48,14 +52,14 @@ func (o *operator) budget(seats int) p2p.Budget {
 func (o *operator) Frame(from p2p.ID, frame []byte) {
 	if len(frame) > 0 && frame[0] == keymanager.Tag {
 		o.keyManager.Frame(cluster.OperatorID(from), frame)
-	} else if o.running() {
-		o.post(engine.Received{From: cluster.OperatorID(from), Frame: frame})
+	} else {
+		o.driver.Receive(cluster.OperatorID(from), frame)
 	}
 }
 
 // MaxFrame implements p2p.Handler.
 func (o *operator) MaxFrame(from p2p.ID) int {
-	if expected := o.blockSenders.Load(); expected != nil && slices.Contains(expected.From, cluster.OperatorID(from)) {
+	if o.driver.ExpectsBlock(cluster.OperatorID(from)) {
 		return wire.BlockFrame
 	}
 	return wire.SmallFrame

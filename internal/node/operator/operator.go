@@ -1,4 +1,4 @@
-// Package operator is the one place that wires a clock, a disk, links and a beacon node to the engine.
+// Package operator is a real process: it gives the driver real clocks and threads, a folder, links and beacon nodes.
 package operator
 
 import (
@@ -10,19 +10,16 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
@@ -44,12 +41,9 @@ func (s *Seams) fillDefaults() {
 	if s.Links == nil {
 		s.Links = p2p.Open
 	}
-	if s.Machine == nil {
-		s.Machine = func(honest *engine.Engine, _ engine.Config) engine.Machine { return honest }
-	}
 }
 
-// operator is what exists from the start. What needs the chain, and so a beacon node's answer, is in driver.
+// operator is the parts of a running operator.
 type operator struct {
 	dir        string
 	config     Config
@@ -62,18 +56,9 @@ type operator struct {
 	node       *beacon.Client
 	store      *slashing.Store
 	links      p2p.Links
-	done       <-chan struct{}
-	events     chan engine.Event
-	limits     chan engine.SigningLimitSet
-	limitsMu   sync.Mutex    // held from a SetSigningLimit to its answer
-	reseat     chan struct{} // the share database has changed
-
-	driver       atomic.Pointer[driver]          // nil until the engine runs, and its frames are dropped until then
-	inService    atomic.Pointer[cluster.Cluster] // the seats last handed to the engine
-	blockSenders atomic.Pointer[engine.ExpectBlocks]
-	statusMu     sync.Mutex
-	status       engine.State // as of the engine's last step
-	complaints   throttle     // of beacon nodes
+	platform   *platform
+	driver     *driver.Driver
+	upkeep     chan struct{} // tells the key manager's upkeep that the share database has changed
 }
 
 // Run runs the operator whose folder is dir, until ctx ends.
@@ -89,8 +74,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 			err = errors.Join(err, closer.Close())
 		}
 	}()
-	// Events are not buffered: each link then has one frame waiting at most, and they take turns.
-	o := &operator{dir: dir, config: config, seams: seams, log: log, done: ctx.Done(), events: make(chan engine.Event), reseat: make(chan struct{}, 1), limits: make(chan engine.SigningLimitSet, 1)}
+	o := &operator{dir: dir, config: config, seams: seams, log: log, upkeep: make(chan struct{}, 1)}
 
 	if o.node, err = beacon.New(config.Beacon...); err != nil {
 		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
@@ -108,15 +92,15 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	if err != nil {
 		return err
 	}
-	clock := recovery.NewClock(o.instant(), o.config.MaxClockSkew)
-	folderOpen, chainFound := make(chan struct{}), make(chan error, 1)
 	o.node.Require(o.record.Network)
-	var chain *duty.Chain
-	go func() {
-		var err error
-		chain, err = o.awaitChain(ctx, clock, folderOpen)
-		chainFound <- err
-	}()
+	o.platform = newPlatform(ctx, seams.Now)
+	o.driver = driver.New(driver.Config{
+		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: log, Seams: driver.Seams{Machine: seams.Machine},
+		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
+		ChainTimeout: config.pace(), OnChain: o.onChain,
+	})
+	ended := make(chan error, 1)
+	background.Go(func() { ended <- o.platform.run(o.driver.Start) })
 
 	if err := o.openShareDB(password); err != nil {
 		return err
@@ -129,22 +113,17 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 		}
 		opened = append(opened, closer)
 	}
-	close(folderOpen)
+	o.platform.Post(func() { o.driver.Open(driver.Folder{Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}}) })
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
 	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
-	if err := <-chainFound; err != nil {
+	if err := <-ended; err != nil {
 		return err
-	}
-	if chain != nil {
-		o.drive(ctx, chain, clock)
 	}
 	log.Info("stopped")
 	return nil
 }
-
-func (o *operator) running() bool { return o.driver.Load() != nil }
 
 func (o *operator) openStore() (io.Closer, error) {
 	fs, err := o.seams.FS(filepath.Join(o.dir, DataDir))

@@ -3,30 +3,19 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
 
-	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/node/monitor"
-	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 func (o *operator) serveStatus() (io.Closer, error) {
 	return monitor.Serve(o.config.StatusListen, filepath.Join(o.dir, StatusFile), o)
 }
 
-// outcomes returns the tracker of duties, or an empty one until the engine runs.
-func (o *operator) outcomes() *tracker.Tracker {
-	if d := o.driver.Load(); d != nil {
-		return d.duties
-	}
-	return tracker.New(o.record.ID, nil)
-}
-
 // Observe implements monitor.Operator.
 func (o *operator) Observe() monitor.Snapshot {
-	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
+	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.driver.Outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
 	s.Status = monitor.Status{
 		Operator:  o.record.ID,
 		Count:     o.shareDB.Contents().Count(),
@@ -38,42 +27,20 @@ func (o *operator) Observe() monitor.Snapshot {
 		FileLimit: monitor.FileLimit(),
 	}
 	if s.Ready {
-		s.Cluster = o.inService.Load()
+		s.Cluster = o.driver.InService()
 	}
 	o.peerList.mu.Lock()
 	s.Records, s.Seats = o.peerList.records, o.peerList.seats
 	o.peerList.mu.Unlock()
-	o.statusMu.Lock()
-	s.State = o.status
-	o.statusMu.Unlock()
+	s.State = o.driver.State()
 	return s
 }
 
 // Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {
-	if !o.running() {
+	if !o.driver.Running() {
 		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
 	}
-	o.post(engine.Vouch{})
+	o.driver.Vouch()
 	return nil
-}
-
-// settle gives the tracker the duties that are over, and logs one line for all the misses among them.
-func (d *driver) settle(traces []engine.DutyTrace) {
-	missed, example := d.duties.Settle(traces)
-	if missed == 0 {
-		return
-	}
-	advice := example.Reason.Advice()
-	facts := []any{"reason", example.Reason}
-	if example.Detail != "" {
-		facts = append(facts, "detail", example.Detail)
-	}
-	for _, conduct := range tracker.Faults {
-		if ids := example.Culprits(conduct); len(ids) > 0 {
-			facts = append(facts, string(conduct), ids)
-		}
-	}
-	d.log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, such as validator %d's %s: %s",
-		example.Slot, missed, len(traces), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
 }

@@ -1,0 +1,114 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// listener is the driver as a beacon.Listener. It is called from outside the loop.
+type listener struct{ *Driver }
+
+func (l listener) Head(s duty.Slot, root duty.Root) { l.post(engine.Head{Slot: s, Root: root}) }
+
+func (l listener) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
+	l.post(engine.Duties{Kind: k, Epoch: e, Duties: duties})
+}
+
+// Misnamed has the indices looked up again, since one wrong answer must not stop a validator for good.
+func (l listener) Misnamed(keys []tbls.PublicKey) {
+	l.Trouble(fmt.Errorf("the index that we have for %v is another key's; we will look it up again", keys[0]))
+	forget := func(context.Context) {
+		if err := l.folder.ShareDB.Update(func(c *sharedb.Contents) bool { return c.ForgetIndices(keys) }); err != nil {
+			l.cfg.Log.Error("a wrong index stays", "error", err)
+		}
+	}
+	l.platform.Post(func() { l.platform.Go(Forever, forget, nil) })
+}
+
+func (l listener) Notice(level slog.Level, text string) {
+	l.cfg.Log.Log(context.Background(), level, text)
+}
+
+func (d *Driver) fetch(q duty.Query) {
+	_, due := d.chain.Window(q.Kind, q.Slot)
+	answer := engine.Fetched{Query: q}
+	d.platform.Go(due.Sub(d.platform.Wall()), func(ctx context.Context) {
+		answer.Value, answer.Err = d.cfg.Beacon.Fetch(ctx, q)
+	}, func() { d.step(answer) })
+}
+
+func (d *Driver) readClocks() {
+	var answer engine.ClocksRead
+	d.platform.Go(d.chain.Deadline, func(ctx context.Context) {
+		readings, err := d.cfg.Beacon.ReadClocks(ctx)
+		d.complain(ctx, err)
+		for _, r := range readings {
+			answer.Readings = append(answer.Readings, recovery.Reading(r))
+		}
+	}, func() { d.step(answer) })
+}
+
+func (d *Driver) submit(ctx context.Context, done []duty.Signed) error {
+	err := d.cfg.Beacon.Submit(ctx, done)
+	d.duties.Delivered(done, d.platform.Wall(), err)
+	return err
+}
+
+func (d *Driver) lastDue(done []duty.Signed) (last time.Time) {
+	for _, s := range done {
+		if due := d.chain.DueAt(s.Duty); due.After(last) {
+			last = due
+		}
+	}
+	return last
+}
+
+func (d *Driver) firstSlotBegins(aggregators []duty.Duty) time.Time {
+	return d.chain.Start(aggregators[0].Slot)
+}
+
+// complain reports an error, unless we are stopping.
+func (d *Driver) complain(ctx context.Context, err error) {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		d.Trouble(err)
+	}
+}
+
+// Trouble logs a beacon node's failure. It may be called anywhere.
+func (d *Driver) Trouble(err error) {
+	if node, _, _ := strings.Cut(err.Error(), ": "); d.complaints.allow(node, d.platform.Now().Mono) {
+		d.cfg.Log.Warn("trouble with a beacon node; we keep trying", "error", err)
+	}
+}
+
+// throttle keeps a lasting failure from filling the log, or from hiding another.
+type throttle struct {
+	mu    sync.Mutex
+	quiet map[string]time.Duration // until when, on the monotonic clock
+}
+
+func (t *throttle) allow(subject string, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.quiet, func(_ string, until time.Duration) bool { return now >= until })
+	if _, quiet := t.quiet[subject]; quiet {
+		return false
+	}
+	if t.quiet == nil {
+		t.quiet = map[string]time.Duration{}
+	}
+	t.quiet[subject] = now + 10*time.Second
+	return true
+}

@@ -1,0 +1,168 @@
+// Package driver runs an operator's engine: it starts the engine, feeds it events, and carries out its actions.
+// A real process and the simulation both run this driver, each on a [Platform] of its own.
+//
+// The driver has no goroutine, timer or socket, and reads no clock but the platform's. Its state belongs to the platform's loop.
+// All that could keep the loop waiting runs beside it: the fsync, the pairings, and each request to a beacon node.
+// A method is for the loop alone, unless its comment says otherwise.
+package driver
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// Config is what a driver needs from the first moment of its process.
+type Config struct {
+	Self     cluster.OperatorID
+	Platform Platform
+	Beacon   Beacon
+	Log      *slog.Logger
+	Seams    Seams
+
+	MaxClockSkew    time.Duration
+	AttestationWait time.Duration // zero: a third of the slot
+	Preferences     duty.Preferences
+	// ChainTimeout is how long a beacon node may take to name its chain.
+	ChainTimeout time.Duration
+	// OnChain is called on the loop, once, just before the engine starts. It may change the chain's deadlines. An error stops the operator.
+	OnChain func(*duty.Chain) error
+}
+
+// Folder is what takes a while to open. The driver asks for the chain meanwhile.
+type Folder struct {
+	Store   *slashing.Store
+	ShareDB ShareDB
+	Links   Links
+}
+
+// Driver is one process's driver.
+type Driver struct {
+	cfg      Config
+	platform Platform
+	clock    *recovery.Clock
+	folder   *Folder     // nil until it is open
+	chain    *duty.Chain // nil until a beacon node has named it
+	asking   bool        // for the chain
+
+	honest  *engine.Engine
+	machine engine.Machine // nil until the engine runs
+	signer  Signer
+	duties  *tracker.Tracker
+	tick    func()
+	limit   engine.SigningLimitSet // the engine's last answer
+	queues
+
+	running      atomic.Bool // once it is set, chain and duties may be read anywhere
+	inService    atomic.Pointer[cluster.Cluster]
+	blockSenders atomic.Pointer[engine.ExpectBlocks]
+	stateMu      sync.Mutex
+	state        engine.State
+	complaints   throttle // of beacon nodes
+}
+
+// New returns a driver, and takes this moment for the start of the process. So call it as soon as
+// no other process of the operator can be running. Nothing happens until the loop calls Start.
+func New(cfg Config) *Driver {
+	cfg.Seams.fillDefaults()
+	d := &Driver{cfg: cfg, platform: cfg.Platform, clock: recovery.NewClock(cfg.Platform.Now(), cfg.MaxClockSkew)}
+	d.tick = func() { d.step(engine.Tick{}) }
+	return d
+}
+
+// step gives the engine one event, and carries out what it asks for.
+func (d *Driver) step(event engine.Event) {
+	now := d.platform.Now()
+	for _, action := range d.machine.Step(now, event) {
+		d.perform(action)
+	}
+	d.submits.flush()
+	d.subscriptions.flush()
+	d.platform.SetAlarm(d.machine.Wake().Sub(now.Wall)-(d.platform.Now().Mono-now.Mono), d.tick)
+	d.stateMu.Lock()
+	defer d.stateMu.Unlock()
+	d.state = d.honest.State()
+}
+
+func (d *Driver) perform(action engine.Action) {
+	switch a := action.(type) {
+	case engine.Send:
+		d.folder.Links.Send(a.To, a.Frame)
+	case engine.Fetch:
+		d.fetch(a.Query)
+	case engine.ReadClocks:
+		d.readClocks()
+	case engine.SavePlans:
+		d.writes.push(write{save: &a})
+	case engine.Sign:
+		d.writes.push(write{requests: a.Requests})
+	case engine.Combine:
+		d.combines.push(a)
+	case engine.ParseBlock:
+		d.blocks.push(a)
+	case engine.Submit:
+		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
+		d.submits.add(a.Signed)
+	case engine.Subscribe:
+		d.subscriptions.add(a.Duty)
+	case engine.SigningLimitSet:
+		d.limit = a
+	case engine.ExpectBlocks:
+		d.blockSenders.Store(&a)
+	case engine.Settled:
+		d.settle(a.Traces)
+	case engine.Caught:
+		d.duties.Caught(a)
+	case engine.Notice:
+		d.cfg.Log.Log(context.Background(), a.Level, a.Text)
+	}
+}
+
+// post hands the engine an event from outside the loop. The event is dropped until the engine runs.
+func (d *Driver) post(event engine.Event) {
+	if d.Running() {
+		d.platform.Post(func() { d.step(event) })
+	}
+}
+
+// Receive takes a frame from an authenticated peer. It is called from outside the loop, and may wait until the loop takes the frame.
+func (d *Driver) Receive(from cluster.OperatorID, frame []byte) {
+	d.post(engine.Received{From: from, Frame: frame})
+}
+
+// Vouch tells a running engine that a person vouches for the disk. It is called from outside the loop.
+func (d *Driver) Vouch() { d.post(engine.Vouch{}) }
+
+// Running reports whether the engine has started. It may be called anywhere.
+func (d *Driver) Running() bool { return d.running.Load() }
+
+// Chain returns the engine's chain, or nil until the engine runs. It may be called anywhere.
+func (d *Driver) Chain() *duty.Chain {
+	if !d.Running() {
+		return nil
+	}
+	return d.chain
+}
+
+// State returns the engine's state as of its last step. It may be called anywhere.
+func (d *Driver) State() engine.State {
+	d.stateMu.Lock()
+	defer d.stateMu.Unlock()
+	return d.state
+}
+
+// ExpectsBlock reports whether a peer has a reason to send a large frame. It may be called anywhere.
+func (d *Driver) ExpectsBlock(from cluster.OperatorID) bool {
+	expected := d.blockSenders.Load()
+	return expected != nil && slices.Contains(expected.From, from)
+}

@@ -1,0 +1,36 @@
+package driver
+
+import (
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// Outcomes returns the tracker of duties, or an empty one until the engine runs. It may be called anywhere.
+func (d *Driver) Outcomes() *tracker.Tracker {
+	if !d.Running() {
+		return tracker.New(d.cfg.Self, nil)
+	}
+	return d.duties
+}
+
+// settle gives the tracker the duties that are over, and logs one line for all the misses among them.
+func (d *Driver) settle(traces []engine.DutyTrace) {
+	missed, example := d.duties.Settle(traces)
+	if missed == 0 {
+		return
+	}
+	advice := example.Reason.Advice()
+	facts := []any{"reason", example.Reason}
+	if example.Detail != "" {
+		facts = append(facts, "detail", example.Detail)
+	}
+	for _, conduct := range tracker.Faults {
+		if ids := example.Culprits(conduct); len(ids) > 0 {
+			facts = append(facts, string(conduct), ids)
+		}
+	}
+	d.cfg.Log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, such as validator %d's %s: %s",
+		example.Slot, missed, len(traces), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
+}

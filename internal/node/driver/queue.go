@@ -1,0 +1,127 @@
+package driver
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// wholeQueue is the size of a batch that takes all there is.
+const wholeQueue = math.MaxInt32
+
+// worker does a batch beside the loop, and returns what the loop must then do.
+type worker[T any] func(batch []T) (done func())
+
+// queue passes work from the loop, which must never wait, to workers that may.
+// It stays short without a bound of its own, since the engine asks for each piece of a slot's work once.
+// A worker takes its batch only when it gets a processor, so a busy machine makes larger batches.
+type queue[T any] struct {
+	platform Platform
+	most     int // items in a batch
+	idle     []worker[T]
+
+	mu     sync.Mutex
+	items  []T
+	called int // workers that are on their way to take a batch
+}
+
+func newQueue[T any](p Platform, most int, workers ...worker[T]) *queue[T] {
+	return &queue[T]{platform: p, most: most, idle: workers}
+}
+
+func (q *queue[T]) push(item T) {
+	q.mu.Lock()
+	q.items = append(q.items, item)
+	q.mu.Unlock()
+	q.callWorker()
+}
+
+// drop takes back items that no worker has begun.
+func (q *queue[T]) drop(needless func(T) bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.items = slices.DeleteFunc(q.items, needless)
+}
+
+// callWorker sets an idle worker going, unless those that are on their way will empty the queue.
+func (q *queue[T]) callWorker() {
+	if len(q.idle) == 0 || !q.reserveBatch() {
+		return
+	}
+	work, done := q.idle[len(q.idle)-1], func() {} // the last to finish has the freshest cache
+	q.idle = q.idle[:len(q.idle)-1]
+	q.platform.Go(Forever, func(context.Context) {
+		if batch := q.take(); len(batch) > 0 {
+			done = work(batch)
+		}
+	}, func() {
+		q.idle = append(q.idle, work)
+		q.callWorker()
+		done()
+	})
+}
+
+func (q *queue[T]) reserveBatch() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	unreserved := len(q.items) > q.called*q.most
+	if unreserved {
+		q.called++
+	}
+	return unreserved
+}
+
+func (q *queue[T]) take() (batch []T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.called--
+	if batch, q.items = q.items, nil; len(batch) > q.most {
+		batch, q.items = batch[:q.most], batch[q.most:]
+	}
+	return batch
+}
+
+// outbox sends batches to the beacon nodes. It sends each at least once, and retries until the batch is due:
+// we may be the committee's only healthy collector.
+type outbox[T any] struct {
+	driver *Driver
+	due    func([]T) time.Time
+	send   func(context.Context, []T) error
+
+	items   []T
+	holding bool // the items wait for the last batch's first try
+}
+
+func (o *outbox[T]) add(item T) { o.items = append(o.items, item) }
+
+// flush sends the items. Later ones wait until that try has ended or a moment has passed, so that they make one batch.
+// A longer wait would not do: a node may hang, or be busy with a block or a builder.
+func (o *outbox[T]) flush() {
+	if o.holding || len(o.items) == 0 {
+		return
+	}
+	release := sync.OnceFunc(func() {
+		o.holding = false
+		o.flush()
+	})
+	batch := o.items
+	o.items, o.holding = nil, true
+	o.driver.platform.After(o.driver.chain.Deadline/40, release)
+	o.try(batch, release)
+}
+
+func (o *outbox[T]) try(batch []T, tried func()) {
+	d := o.driver
+	var err error
+	d.platform.Go(d.chain.Deadline, func(ctx context.Context) {
+		err = o.send(ctx, batch)
+		d.complain(ctx, err)
+	}, func() {
+		tried()
+		if pause := d.chain.Deadline / 10; err != nil && d.platform.Wall().Add(pause).Before(o.due(batch)) {
+			d.platform.After(pause, func() { o.try(batch, tried) })
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package driver
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+)
+
+// heldWork is a platform on which work begins only when the test says so.
+type heldWork struct {
+	Platform
+	work []func()
+}
+
+func (p *heldWork) Go(_ time.Duration, work func(context.Context), done func()) {
+	p.work = append(p.work, func() { work(context.Background()); done() })
+}
+
+func TestWorkersTakeWhatIsLeftWhenTheyBegin(t *testing.T) {
+	var batches [][]int
+	note := func(batch []int) func() { return func() { batches = append(batches, batch) } }
+	platform := new(heldWork)
+	q := newQueue(platform, 2, note, note)
+	for i := 1; i <= 8; i++ {
+		q.push(i)
+	}
+	if len(platform.work) != 2 {
+		t.Fatalf("%d workers were called, of 2", len(platform.work))
+	}
+	platform.work[0]()
+	q.drop(func(i int) bool { return i%2 == 0 })
+	for i := 1; i < len(platform.work); i++ {
+		platform.work[i]()
+	}
+	if want := [][]int{{1, 2}, {3, 5}, {7}}; !slices.EqualFunc(batches, want, slices.Equal) {
+		t.Errorf("the batches were %v, not %v", batches, want)
+	}
+}

@@ -1,0 +1,82 @@
+package driver
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// combineBatch is where a larger batch stops making each check cheaper, and only makes the first one later.
+const combineBatch = 64
+
+// queues holds the work that waits for its turn beside the loop.
+type queues struct {
+	writes        *queue[write]
+	combines      *queue[engine.Combine]
+	blocks        *queue[engine.ParseBlock]
+	reseats       *queue[struct{}]
+	submits       outbox[duty.Signed]
+	subscriptions outbox[duty.Duty]
+}
+
+// write is work that needs an fsync of the slashing store: signatures, or plans to save.
+type write struct {
+	requests []slashing.SignRequest
+	save     *engine.SavePlans
+}
+
+func (d *Driver) makeQueues() {
+	var combiners []worker[engine.Combine]
+	for range max(1, d.platform.Cores()-1) { // one core is left to the votes, on which the other members wait
+		combiner := d.cfg.Seams.Combiner()
+		combiners = append(combiners, func(jobs []engine.Combine) func() { return d.combine(combiner, jobs) })
+	}
+	d.queues = queues{
+		writes:        newQueue(d.platform, wholeQueue, d.write),
+		combines:      newQueue(d.platform, combineBatch, combiners...),
+		blocks:        newQueue(d.platform, 1, d.parseBlock),
+		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
+		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
+		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstSlotBegins, send: d.cfg.Beacon.Subscribe},
+	}
+}
+
+// write does all that has piled up, as a rule with one fsync: the signatures' commit also saves the plans.
+func (d *Driver) write(writes []write) (done func()) {
+	var requests []slashing.SignRequest
+	var save *engine.SavePlans
+	for _, w := range writes {
+		if requests = append(requests, w.requests...); w.save != nil {
+			save = w.save
+		}
+	}
+	var answers []engine.Event
+	if len(requests) > 0 {
+		answers = append(answers, engine.Signed{Results: d.signer.Sign(requests)})
+	}
+	if save != nil {
+		answers = append(answers, engine.PlansSaved{SavePlans: *save, Err: d.signer.Commit()})
+	}
+	return stepAll(d, answers)
+}
+
+func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func()) {
+	now := d.platform.Wall()
+	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) })))
+}
+
+func (d *Driver) parseBlock(jobs []engine.ParseBlock) (done func()) {
+	parsed := jobs[0].Run()
+	return func() { d.step(parsed) }
+}
+
+// stepAll returns a function that gives the engine some events.
+func stepAll[E engine.Event](d *Driver, events []E) func() {
+	return func() {
+		for _, event := range events {
+			d.step(event)
+		}
+	}
+}

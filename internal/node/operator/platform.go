@@ -1,0 +1,112 @@
+package operator
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/monotonic"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/node/driver"
+)
+
+// platform is the driver.Platform of a real process. One goroutine is its loop.
+type platform struct {
+	ctx     context.Context //nolint:containedctx // the platform's lifetime
+	stop    context.CancelFunc
+	wall    func() time.Time
+	inbox   chan func() // not buffered: each link then has one frame waiting at most, and they take turns
+	workers sync.WaitGroup
+
+	alarm   *time.Timer
+	onAlarm func()
+	failure error
+}
+
+func newPlatform(ctx context.Context, wall func() time.Time) *platform {
+	p := &platform{wall: wall, inbox: make(chan func()), alarm: time.NewTimer(driver.Forever)}
+	p.ctx, p.stop = context.WithCancel(ctx)
+	return p
+}
+
+// run is the loop. It returns once the context has ended or the driver has failed, and all work has ended too.
+func (p *platform) run(first func()) error {
+	defer p.workers.Wait()
+	defer p.alarm.Stop()
+	for do := first; ; {
+		if do(); p.failure != nil {
+			return p.failure
+		}
+		select {
+		case do = <-p.inbox:
+		case <-p.alarm.C:
+			do = p.onAlarm
+		case <-p.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Now reads again if the process lost the processor between the two clocks, since that gap would look like a jump of the wall clock.
+func (p *platform) Now() engine.Instant {
+	for {
+		before := monotonic.Now()
+		now := engine.Instant{Wall: p.wall().Round(0), Mono: monotonic.Now()}
+		if now.Mono-before < time.Millisecond {
+			return now
+		}
+	}
+}
+
+func (p *platform) Wall() time.Time { return p.wall() }
+
+// Post returns once the loop has taken do, or the operator is stopping.
+func (p *platform) Post(do func()) { p.offer(do) }
+
+func (p *platform) offer(do func()) (taken bool) {
+	select {
+	case p.inbox <- do:
+		return true
+	case <-p.ctx.Done():
+		return false
+	}
+}
+
+// await is Post, but it returns only after do has. It reports false if the operator is stopping.
+func (p *platform) await(do func()) (done bool) {
+	finished := make(chan struct{})
+	if !p.offer(func() { do(); close(finished) }) {
+		return false
+	}
+	<-finished
+	return true
+}
+
+func (p *platform) After(d time.Duration, do func()) { time.AfterFunc(d, func() { p.Post(do) }) }
+
+func (p *platform) SetAlarm(d time.Duration, do func()) {
+	p.onAlarm = do
+	p.alarm.Reset(d)
+}
+
+func (p *platform) Go(limit time.Duration, work func(context.Context), done func()) {
+	p.workers.Go(func() {
+		ctx := p.ctx
+		if limit != driver.Forever {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, limit)
+			defer cancel()
+		}
+		if work(ctx); done != nil {
+			p.Post(done)
+		}
+	})
+}
+
+func (p *platform) Cores() int { return runtime.GOMAXPROCS(0) }
+
+func (p *platform) Fail(err error) {
+	p.failure = err
+	p.stop()
+}
