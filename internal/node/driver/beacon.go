@@ -54,6 +54,7 @@ func (d *Driver) readClocks() {
 	d.platform.Go(d.chain.Deadline, func(ctx context.Context) {
 		readings, err := d.cfg.Beacon.ReadClocks(ctx)
 		d.complain(ctx, err)
+		answer.InSync = err == nil
 		for _, r := range readings {
 			answer.Readings = append(answer.Readings, recovery.Reading(r))
 		}
