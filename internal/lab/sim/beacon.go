@@ -1,24 +1,37 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 )
 
-// beaconDelay is how long a beacon node takes to answer, at most.
-const beaconDelay = 10 * time.Millisecond
+const (
+	// beaconDelay is how long a beacon node takes to answer, at most.
+	beaconDelay = 10 * time.Millisecond
+	// hangPause is how often a request that hangs looks whether its node is back.
+	hangPause = 100 * time.Millisecond
+)
 
 var errNoAnswer = errors.New("no answer")
 
-// beaconState is what a process has heard from its beacon node, as package beacon keeps it.
-type beaconState struct {
+// client is a process's driver.Beacon. It stands in for package beacon, whose goroutines and sockets no seed can replay.
+type client struct {
+	p          *process
+	validators []duty.ValidatorIndex
+	clocks     []beacon.ClockReading // the latest of each node
+	listener   beacon.Listener       // nil until Follow
+	heard
+}
+
+// heard is what the listener has been told.
+type heard struct {
 	head     chain.HeadEvent
 	roots    map[dutyList]duty.Root
 	syncFrom duty.Epoch    // the first whose sync duties it has not been told
@@ -30,105 +43,165 @@ type dutyList struct {
 	epoch duty.Epoch
 }
 
-func (m *machine) node() chain.View { return m.world.View(uint32(m.id), m.now) }
+func newClient(p *process) *client {
+	return &client{p: p, clocks: make([]beacon.ClockReading, len(p.ownNodes()))}
+}
 
-// follow reports the node's head, and the duties of this epoch and the next, whenever they change.
-func (p *process) follow() {
-	node := p.node()
-	p.later(min(node.NextChange()-p.now, p.chain.Start(p.ownSlot()+1).Sub(p.wall())), p.follow)
-	if p.listen(); !node.Down() {
+func (c *client) hedgeDelay() time.Duration { return c.p.chain.SlotLength / 48 }
+
+// reach waits until a request has come to a node that answers. Each silent node before that one costs a moment.
+func (c *client) reach() bool {
+	for {
+		if i := slices.IndexFunc(c.p.ownNodes(), c.p.answers); i >= 0 {
+			return c.p.sleep(time.Duration(min(i, 1))*c.hedgeDelay() + c.p.upTo(beaconDelay/2))
+		}
+		if !c.p.sleep(hangPause) {
+			return false
+		}
+	}
+}
+
+// answer waits for an answer to come back.
+func (c *client) answer() error {
+	if !c.p.sleep(c.p.upTo(beaconDelay / 2)) {
+		return errNoAnswer
+	}
+	return nil
+}
+
+func (c *client) Chain(context.Context) (*duty.Chain, error) {
+	if !c.reach() {
+		return nil, errNoAnswer
+	}
+	return c.p.chain, c.answer()
+}
+
+// ReadClocks, like the real one, returns the latest reading of each node that has ever given one.
+func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, err error) {
+	asked, dates := c.p.mono(), map[int]time.Time{}
+	if err = errNoAnswer; c.reach() {
+		for i, n := range c.p.ownNodes() {
+			if c.p.answers(n) {
+				dates[i] = c.p.date(n)
+			}
+		}
+		err = c.answer()
+	}
+	for i := range c.clocks {
+		if date, answered := dates[i]; answered && err == nil {
+			c.clocks[i] = beacon.ClockReading{Node: i, Date: date, Asked: asked, Answered: c.p.mono()}
+		}
+		if c.clocks[i].Answered != 0 {
+			readings = append(readings, c.clocks[i])
+		}
+	}
+	return readings, err
+}
+
+func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err error) {
+	if !c.reach() {
+		return nil, errNoAnswer
+	}
+	var bait bool
+	switch view := c.p.view(); q.Kind {
+	case duty.KindProposal:
+		value, bait, err = view.Block(q)
+	case duty.KindAttestation:
+		value, bait = view.Attestation(q.Slot)
+	case duty.KindSyncMessage:
+		value = duty.SyncMessage{Slot: q.Slot, Head: view.Head().Block}
+	default:
+		value, err = c.p.fetchSum(q)
+	}
+	if bait {
+		c.p.counts.Baits++
+	}
+	return value, errors.Join(err, c.answer())
+}
+
+// Submit fails at once while no node answers, so that the driver has to try again.
+func (c *client) Submit(_ context.Context, done []duty.Signed) error {
+	if !slices.ContainsFunc(c.p.ownNodes(), c.p.answers) {
+		return errNoAnswer
+	}
+	c.p.after(c.p.upTo(beaconDelay), func() {
+		for _, s := range done {
+			c.p.witnessSubmission(s)
+		}
+	})
+	return c.answer()
+}
+
+func (c *client) Subscribe(context.Context, []duty.Duty) error { return c.answer() }
+
+func (c *client) SetValidators(followed []beacon.FollowedValidator) {
+	var validators []duty.ValidatorIndex
+	for _, v := range followed {
+		validators = append(validators, v.Index)
+	}
+	if slices.Sort(validators); !slices.Equal(validators, c.validators) {
+		c.validators, c.roots = validators, nil
+		if c.listener != nil {
+			c.p.After(0, c.listen)
+		}
+	}
+}
+
+// Follow returns at once, and leaves its work to the process's timers.
+func (c *client) Follow(_ context.Context, _ *duty.Chain, _ func() time.Time, l beacon.Listener) {
+	c.listener = l
+	c.p.After(0, c.follow)
+}
+
+// follow reports the nodes' head, and the duties of this epoch and the next, whenever they change.
+func (c *client) follow() {
+	p, view := c.p, c.p.view()
+	p.After(min(view.NextChange()-p.now, p.chain.Start(p.ownSlot()+1).Sub(p.wall())), c.follow)
+	if c.listen(); !view.Down() {
 		p.erase()
 	}
 }
 
-// listen passes on what has changed at the node. It starts afresh if the node was down, or our clock jumped.
-func (p *process) listen() {
-	node, now, slot := p.node(), p.instant(), p.ownSlot()
-	offset := now.Wall.Sub(origin) - now.Mono
-	if node.Down() || (offset-p.offset).Abs() > p.chain.SlotLength {
-		p.beaconState = beaconState{}
+// listen passes on what has changed at the nodes. It starts afresh if they were down, or our clock jumped.
+func (c *client) listen() {
+	p, view := c.p, c.p.view()
+	offset := p.wall().Sub(origin) - p.mono()
+	if view.Down() || (offset-c.offset).Abs() > p.chain.SlotLength {
+		c.heard = heard{}
 	}
-	if p.offset = offset; node.Down() {
+	if c.offset = offset; view.Down() {
 		return
 	}
-	if head := node.Head(); head != p.head {
-		p.head = head
-		p.step(engine.Head{Slot: head.Slot, Root: head.Block})
+	if head := view.Head(); head != c.head {
+		c.head = head
+		c.listener.Head(head.Slot, head.Block)
 	}
-	roots, epoch := map[dutyList]duty.Root{}, p.chain.EpochOf(slot)
+	roots, epoch := map[dutyList]duty.Root{}, p.chain.EpochOf(p.ownSlot())
 	for _, list := range []dutyList{
 		{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindProposal, epoch + 1}, {duty.KindAttestation, epoch + 1},
 	} {
-		if roots[list] = node.DependentRoot(list.kind, list.epoch); roots[list] != p.roots[list] {
-			update := engine.Duties{Kind: list.kind, Epoch: list.epoch, Duties: p.dutiesOn(list)}
-			p.later(beaconDelay, func() { p.step(update) })
+		if roots[list] = view.DependentRoot(list.kind, list.epoch); roots[list] != c.roots[list] {
+			c.report(list, c.dutiesOn(list))
 		}
 	}
-	p.roots = roots
-	for e := max(epoch, p.syncFrom); e <= epoch+1 && p.plan.SyncCommittee > 0; e++ {
-		p.syncFrom = e + 1
-		p.later(beaconDelay, func() { p.step(engine.Duties{Kind: duty.KindSyncMessage, Epoch: e, Duties: p.syncDuties(e)}) })
+	c.roots = roots
+	for e := max(epoch, c.syncFrom); e <= epoch+1 && p.plan.SyncCommittee > 0; e++ {
+		c.syncFrom = e + 1
+		c.report(dutyList{duty.KindSyncMessage, e}, p.syncDuties(e))
 	}
 }
 
-func (p *process) dutiesOn(list dutyList) []duty.Duty {
+func (c *client) report(list dutyList, duties []duty.Duty) {
+	c.p.After(beaconDelay, func() { c.listener.Duties(list.kind, list.epoch, duties) })
+}
+
+func (c *client) dutiesOn(list dutyList) []duty.Duty {
 	if list.kind == duty.KindProposal {
-		duties, _ := p.node().ProposerDuties(list.epoch)
-		return slices.DeleteFunc(duties, func(d duty.Duty) bool { return p.cluster.Validator(d.Validator) == nil })
+		duties, _ := c.p.view().ProposerDuties(list.epoch)
+		return slices.DeleteFunc(duties, func(d duty.Duty) bool { return !slices.Contains(c.validators, d.Validator) })
 	}
-	var validators []duty.ValidatorIndex
-	for _, v := range p.cluster.Validators() {
-		validators = append(validators, v.Index)
-	}
-	duties, _ := p.node().AttesterDuties(list.epoch, slices.Compact(validators))
+	duties, _ := c.p.view().AttesterDuties(list.epoch, c.validators)
 	return duties
-}
-
-func (p *process) fetch(q duty.Query) {
-	node, answer := p.node(), engine.Fetched{Query: q}
-	var bait bool
-	switch {
-	case node.Down() && p.wall().Before(p.dueAt(q.Kind, q.Slot)):
-		p.later(100*time.Millisecond, func() { p.fetch(q) }) // the request hangs
-		return
-	case node.Down():
-		answer.Err = errNoAnswer
-	case q.Kind == duty.KindProposal:
-		answer.Value, bait, answer.Err = node.Block(q)
-	case q.Kind == duty.KindSyncMessage:
-		answer.Value = duty.SyncMessage{Slot: q.Slot, Head: node.Head().Block}
-	case q.Kind != duty.KindAttestation:
-		answer.Value, answer.Err = p.fetchSum(q)
-	default:
-		answer.Value, bait = node.Attestation(q.Slot)
-	}
-	if bait {
-		p.counts.Baits++
-	}
-	p.later(p.upTo(beaconDelay), func() {
-		p.step(answer)
-		if p.consensusOff && answer.Err == nil {
-			p.dictate(q, answer.Value)
-		}
-	})
-}
-
-func (p *process) readClocks() {
-	asked, down := p.instant().Mono, p.node().Down()
-	date := origin.Add(p.now).Truncate(time.Second)
-	p.later(p.upTo(beaconDelay), func() {
-		answer := engine.ClocksRead{InSync: !down}
-		if !down {
-			answer.Readings = []recovery.Reading{{Date: date, Asked: asked, Answered: p.instant().Mono}}
-		}
-		p.step(answer)
-	})
-}
-
-func (p *process) submit(done duty.Signed) {
-	if !p.node().Down() {
-		p.after(p.upTo(beaconDelay), func() { p.witnessSubmission(done) })
-	}
 }
 
 // committeeOf returns the committee in which the engine does a duty, or nil.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -12,7 +11,7 @@ import (
 
 // dictate is how consensus is switched off, with no help from the code under test. The network drops every vote,
 // and the simulation, which is every link, has f+1 others tell each member that they decided whatever that
-// member's own beacon node showed it, often with a head of its own. Only the signer and the fence are left.
+// member's own beacon node showed it, often with a head of its own. Only the signer and the plans are left.
 func (p *process) dictate(q duty.Query, shown duty.Value) {
 	for _, c := range p.honest.Cluster.Committees() {
 		d := duty.Duty{Kind: q.Kind, Slot: q.Slot, Validator: max(q.Proposer, q.Aggregator), CommitteeIndex: q.CommitteeIndex}
@@ -28,7 +27,7 @@ func (p *process) dictate(q duty.Query, shown duty.Value) {
 		decision := &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Decided, Round: 1, Value: value.Bytes()}}
 		others := slices.DeleteFunc(slices.Clone(c.Members), func(id cluster.OperatorID) bool { return id == p.id || p.isByzantine(uint32(id)) })
 		for _, from := range others[:min(len(others), c.F()+1)] {
-			p.step(engine.Received{From: from, Frame: wire.Encode(p.machineOf(from).wall(), decision)})
+			p.driver.Receive(from, wire.Encode(p.machineOf(from).wall(), decision))
 		}
 	}
 }

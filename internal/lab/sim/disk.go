@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"iter"
 	"syscall"
 	"time"
 
@@ -37,44 +36,30 @@ func (m *machine) restore(at time.Duration) *volume {
 	return m.volume.fork()
 }
 
-// onDisk runs production code that blocks on the disk, and calls done when it returns. The code runs as a
-// coroutine that sleeps before each operation, so that anything can happen in the middle of a write.
-func (p *process) onDisk(work, done func()) {
+// backUp keeps the disk as it is now, for a later restore.
+func (m *machine) backUp(v *volume) { m.backups = append(m.backups, backup{m.now, v.Clone()}) }
+
+// onDisk runs production code that blocks on the disk. Its thread sleeps before each operation, so that anything can happen in the middle of a write.
+func (p *process) onDisk(work func()) {
+	if p.killed {
+		return
+	}
 	disk := p.volume.Disk
-	p.backups = append(p.backups, backup{p.now, disk.Clone()})
-	next, stop := iter.Pull(func(sleep func(time.Duration) bool) {
-		disk.SetHook(func(op memdisk.Op) error {
-			if !sleep(p.lengthOf(op)) {
-				return syscall.EIO
-			}
-			return p.failureOf(op)
-		})
-		defer disk.SetHook(nil)
-		work()
-	})
-	p.abandon = stop
-	var resume func()
-	resume = func() {
-		length, sleeps := next()
-		if !sleeps {
-			p.abandon = nil
-			done()
-			return
-		}
-		if p.chance(0.5) {
+	p.backUp(p.volume)
+	disk.SetHook(func(op memdisk.Op) error {
+		length := p.lengthOf(op)
+		if !p.killed && p.chance(0.5) {
 			p.trigger(inDiskOperation, length-1)
 		}
-		p.later(length, resume)
-	}
-	resume()
-}
-
-// detachDisk lets unfinished work run out on a disk that nobody will read, since a coroutine cannot be killed.
-func (p *process) detachDisk() {
-	if p.abandon != nil {
-		p.volume.Disk = p.volume.Clone()
-		p.abandon()
-	}
+		if !p.sleep(length) {
+			return syscall.EIO
+		}
+		return p.failureOf(op)
+	})
+	p.writing = true
+	work()
+	p.writing = false
+	disk.SetHook(nil)
 }
 
 func (p *process) lengthOf(op memdisk.Op) time.Duration {

@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -96,40 +97,54 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 	})
 }
 
-// call has a key manager do something, as soon as its operator can be reached.
+// call has a key manager do something, as soon as its operator can be reached. A call to a paused process waits in its socket.
 func (m *machine) call(after time.Duration, do func(*process)) {
 	m.after(after, func() {
-		if p := m.main; p != nil && p.engine != nil && !p.frozen() && !m.under(scenario.Isolate) {
-			do(p)
-		} else {
-			m.call(callPause, do)
+		p, answered := m.main, false
+		if p.serving() && !m.under(scenario.Isolate) {
+			p.Post(func() {
+				if !answered {
+					answered = true
+					do(p)
+				}
+			})
+		}
+		if !answered {
+			m.after(callPause, func() {
+				if !answered {
+					answered = true
+					m.call(0, do)
+				}
+			})
 		}
 	})
 }
 
-// release is what an operator's SetSigningLimit and its key manager do. A Byzantine member promises to have signed nothing, and carries on.
+// release is what a key manager does when its pool asks for signing limits. A Byzantine member promises to have signed nothing, and carries on.
 func (p *process) release() {
-	p.step(engine.Tick{})
-	if state := p.honest.State(); !state.Placed || state.ClockWrong {
-		p.call(callPause, (*process).release)
-		return
+	var open, certified []*succession
+	limits := map[*succession]duty.Watermark{}
+	for _, index := range p.handover.Validators {
+		c := p.successions[duty.ValidatorIndex(index)]
+		if c.watermark != nil {
+			continue
+		}
+		if open = append(open, c); p.lies {
+			continue
+		}
+		limit, err := p.driver.SetSigningLimit(c.sharing.PublicKey, 0, p.asked)
+		if errors.Is(err, recovery.ErrUnplaced) {
+			p.call(callPause, (*process).release)
+			return
+		}
+		limits[c] = must(limit, err)
 	}
-	var certified []*succession
 	p.promised = true
 	p.update(func(vault *sharedb.Contents) {
-		for _, index := range p.handover.Validators {
-			c := p.successions[duty.ValidatorIndex(index)]
-			if c.watermark != nil {
-				continue
+		for _, c := range open {
+			if c.releases[p.id] = limits[c]; !p.lies {
+				vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(limits[c]) })
 			}
-			c.releases[p.id] = duty.Watermark{}
-			vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) {
-				if generation := v.Newest().ValidatorWithLimit(v.Index); !p.lies {
-					p.step(engine.SetSigningLimit{Validator: &generation, Asked: p.asked})
-					c.releases[p.id] = must(p.limitSet.Limit, p.limitSet.Err)
-					v.Newest().LowerSigningLimit(c.releases[p.id])
-				}
-			})
 			if len(c.releases) == c.generations[0].Committee().Threshold() {
 				certified = append(certified, c)
 			}
@@ -183,16 +198,22 @@ func (p *process) erase() {
 	}
 }
 
-// update changes a copy of the vault, and has the running operator follow.
-func (p *process) update(change func(*sharedb.Contents)) {
+// Contents implements driver.ShareDB.
+func (p *process) Contents() *sharedb.Contents { return p.volume.vault }
+
+// Update implements driver.ShareDB. It changes a copy of the vault, and has the running operator follow.
+func (p *process) Update(change func(*sharedb.Contents) bool) error {
 	vault := *p.volume.vault
 	vault.Validators, vault.Pending = maps.Clone(vault.Validators), maps.Clone(vault.Pending)
-	change(&vault)
-	p.volume.vault = &vault
-	p.signer.Reseat(p.takeSeats())
-	p.step(engine.Reseat{Cluster: p.cluster})
-	p.roots = nil
-	p.listen()
+	if change(&vault) {
+		p.volume.vault = &vault
+		p.After(0, p.driver.Reseat)
+	}
+	return nil
+}
+
+func (p *process) update(change func(*sharedb.Contents)) {
+	_ = p.Update(func(vault *sharedb.Contents) bool { change(vault); return true }) // a simulated vault never fails
 }
 
 // vaultAfterLoss returns the vault that an operator has when it is back with an old or empty disk.

@@ -18,18 +18,21 @@ type Check string
 
 // The checks. Their slashing rules are the simulated chain's, which shares none with the operators.
 const (
-	Slashable     Check = "slashable"      // conflicting messages reached the chain, or could with the Byzantine shares
-	Overlap       Check = "overlap"        // former members signed, or could with the Byzantine shares, what was the new members' to sign
-	DoublePartial Check = "double-partial" // an operator released conflicting partials from one disk
-	NotDurable    Check = "not-durable"    // a partial left before the disk would remember it
-	OutsideWindow Check = "outside-window" // a partial was made or released early or late, by the operator's own clock
-	Disagreement  Check = "disagreement"   // honest members decided different values in one instance
-	Missed        Check = "missed"         // an eligible duty did not land, though the network was timely
-	Crash         Check = "crash"          // a panic, or a store that would not open
+	Slashable     Check = "slashable"       // conflicting messages reached the chain, or could with the Byzantine shares
+	Overlap       Check = "overlap"         // former members signed, or could with the Byzantine shares, what was the new members' to sign
+	DoublePartial Check = "double-partial"  // an operator released conflicting partials from one disk
+	NotDurable    Check = "not-durable"     // a partial left before the disk would remember it
+	OutsideWindow Check = "outside-window"  // a partial was made or released early or late, by the operator's own clock
+	SecondPlan    Check = "second-plan"     // two images of an honest operator wrote different plans for one validator and epoch
+	BeforeItsSlot Check = "before-its-slot" // a partial left more than a skew before its slot truly began
+	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
+	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
+	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
+	Crash         Check = "crash"           // a panic, or a store that would not open
 )
 
 // Checks lists them all.
-var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, Disagreement, Missed, Crash}
+var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, WrongTarget, Disagreement, Missed, Crash}
 
 // Violation is a failed check.
 type Violation struct {
@@ -48,12 +51,12 @@ func (s *simulation) violate(c Check, format string, args ...any) {
 }
 
 func (s *simulation) judge() {
-	byzantine := byzantineSet(s.happened.Byzantine(s.plan.SlotMS))
-	s.judgeSlashable(byzantine)
+	s.judgeSlashable(s.byzantine)
 	if s.consensusOff {
 		s.counts.ConsensusOff++
 	} else {
-		s.judgeAgreement(byzantine)
+		s.judgeAgreement(s.byzantine)
+		s.judgeTargets()
 	}
 	s.judgeDuties()
 	if s.plan.HasExtras() {
@@ -61,8 +64,8 @@ func (s *simulation) judge() {
 	}
 }
 
-// byzantineSet holds the operators that were Byzantine at any time. Losing a disk
-// under a wrong clock makes one, so by chance a committee can have more than f.
+// byzantineSet holds the operators that lie or have a twin at any time. The audit also excuses one that loses its disk
+// under a wrong clock. The simulation does not, since each of its operators always has one witness whose clock is right.
 type byzantineSet map[uint32]bool
 
 func (t byzantineSet) among(ids []cluster.OperatorID) (n int) {
@@ -128,6 +131,24 @@ func (s *simulation) judgeAgreement(byzantine byzantineSet) {
 	}
 }
 
+// judgeTargets holds each attestation on the chain to the audit's rule on targets.
+func (s *simulation) judgeTargets() {
+	timeline := must(audit.NewTimeline(s.asRecord(s.plan.DeadlineMS)))
+	for _, b := range s.ballots {
+		vote, attests := b.message.(duty.Attestation)
+		if !attests || !b.onChain {
+			continue
+		}
+		members := s.plan.Committees[b.validator]
+		if len(b.signers[1]) > 0 {
+			members = s.handover.Successors
+		}
+		if timeline.WrongTarget(vote, members) {
+			s.violate(WrongTarget, "operators %v signed validator %d's %v, whose target root is %.10s", members, b.validator, described{vote}, vote.Target.Root)
+		}
+	}
+}
+
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.
 func (s *simulation) judgeDuties() {
 	timeline := must(audit.NewTimeline(s.asRecord(s.plan.DeadlineMS)))
@@ -137,6 +158,11 @@ func (s *simulation) judgeDuties() {
 			class := timeline.Classify(record.Duty{Kind: kind, Validator: d.Validator, Slot: slot}, s.membersFor(d))
 			if s.counts.Duties++; s.landed[taskOf(d)] {
 				s.counts.Landed++
+			}
+			if class.Possible && s.owed(d) != nil {
+				if s.counts.Possible++; s.landed[taskOf(d)] {
+					s.counts.PossibleLanded++
+				}
 			}
 			if s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible }) {
 				s.counts.Required++
@@ -148,10 +174,18 @@ func (s *simulation) judgeDuties() {
 	}
 }
 
+// owed returns the members that owe a duty if they are able, or nil if the network, the lack of consensus or a handover excuses them.
+func (s *simulation) owed(d duty.Duty) []uint32 {
+	if !s.weather.Timely || s.consensusOff {
+		return nil
+	}
+	return s.membersFor(d)
+}
+
 // require reports whether a duty had to land, and wants it if so.
 func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.Slot) bool) bool {
-	members := s.membersFor(d)
-	required := s.weather.Timely && !s.consensusOff && members != nil && able(members, d.Slot)
+	members := s.owed(d)
+	required := members != nil && able(members, d.Slot)
 	if required && !s.landed[taskOf(d)] {
 		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -16,7 +17,8 @@ type machine struct {
 	*simulation
 	id         cluster.OperatorID
 	firstVault *sharedb.Contents
-	promised   bool // it has signed a handover of its shares
+	plans      map[planKey]slashing.Plan // that any image of it has written
+	promised   bool                      // it has signed a handover of its shares
 
 	volume     *volume
 	backups    []backup // one from before each write
@@ -71,6 +73,7 @@ func (m *machine) begin(f *fault) {
 	case f.Do == scenario.Kill:
 		m.main.kill()
 		m.main = nil
+		m.backUp(m.volume)
 		m.damageDisk(f.Details)
 	case f.Do == scenario.Twin && m.twin == nil:
 		m.twin = m.launch(m.volume.fork())
@@ -85,6 +88,11 @@ func (m *machine) end(f *fault) {
 		m.main.kill()
 		m.main, m.volume, m.suspended = m.suspended, m.suspended.volume, nil
 		m.rollBack()
+		if f.unsteppedMS > 0 {
+			m.begin(&fault{Fault: scenario.Fault{
+				Operator: f.Operator, Do: scenario.Clock, ToMS: f.unsteppedMS, Details: scenario.Details{OffsetMS: (m.main.suspendedAt - m.now).Milliseconds()},
+			}})
+		}
 		if m.main.resume(); m.dead() {
 			m.main.kill()
 			m.main = nil
@@ -101,6 +109,8 @@ func (m *machine) end(f *fault) {
 
 func (f *fault) name() string {
 	switch {
+	case f.snapshot && f.unsteppedMS > 0:
+		return "resumed snapshot with its old time"
 	case f.snapshot:
 		return "resumed snapshot"
 	case f.Disk+f.With != "":

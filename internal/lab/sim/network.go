@@ -88,8 +88,8 @@ func (m *machine) receive(r engine.Received) {
 		}
 	}
 	for _, p := range targets {
-		if p != nil && p.engine != nil {
-			p.whenAwake(func() { p.step(r) })
+		if p.serving() {
+			p.driver.Receive(r.From, r.Frame)
 		}
 	}
 }

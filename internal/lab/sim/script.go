@@ -13,6 +13,7 @@ import (
 type script struct {
 	plan         *scenario.Plan // with the faults as they are intended
 	faults       []fault
+	nodes        map[uint32][]node // by operator
 	weather      weather
 	handover     *handover // nil if there is none
 	consensusOff bool      // members sign whatever they are shown
@@ -24,6 +25,8 @@ type fault struct {
 	scenario.Fault
 	ambush   ambush // the fault lies in wait from FromMS, and keeps its length
 	snapshot bool   // of a kill: another process runs meanwhile, and then this one carries on as it was
+	// unsteppedMS is for how long a resumed snapshot keeps the wall clock of the moment at which it was taken.
+	unsteppedMS int64
 }
 
 // ambush is the moment that a fault waits for.
@@ -51,7 +54,7 @@ type scriptWriter struct {
 func drawScript(seed uint64) *script {
 	a := &scriptWriter{script: new(script), Rand: rand.New(scenario.Stream(seed, "script"))}
 	a.plan = must(a.drawScenario(seed).Plan())
-	a.sets = operatorSets(a.plan)
+	a.sets, a.nodes = operatorSets(a.plan), drawNodes(a.plan)
 	for _, f := range a.plan.Faults {
 		a.faults = append(a.faults, fault{Fault: f})
 	}

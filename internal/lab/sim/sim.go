@@ -1,5 +1,5 @@
-// Package sim runs whole committees of production operators (engine, QBFT, signer, guard and store, with
-// real BLS) on a clock, a network and disks that are all drawn from one seed, and holds what they do
+// Package sim runs whole committees of production operators (driver, engine, recovery, QBFT, signer, guard, store and
+// tracker, with real BLS) on clocks, a network, disks and beacon nodes that are all drawn from one seed, and holds what they do
 // against the promises. One seed always gives one history, so a failure can be replayed and traced.
 package sim
 
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
@@ -54,11 +55,12 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 // simulation is one seed's run.
 type simulation struct {
 	*script
-	world    *chain.World
-	chain    *duty.Chain
-	pool     *chain.VotePool
-	keys     *dealer.Keys
-	machines []*machine // operator id - 1
+	world     *chain.World
+	chain     *duty.Chain
+	pool      *chain.VotePool
+	keys      *dealer.Keys
+	machines  []*machine // operator id - 1
+	byzantine byzantineSet
 
 	successions map[duty.ValidatorIndex]*succession
 	asked       duty.Watermark // of the former members, by the pool
@@ -77,7 +79,7 @@ type simulation struct {
 
 func (s *simulation) setUp(seed uint64) {
 	s.script = drawScript(seed)
-	s.world = chain.NewWorld(s.plan)
+	s.world, s.byzantine = chain.NewWorld(s.plan), s.plan.Faults.Doing(scenario.Lie, scenario.Twin).Byzantine(s.plan.SlotMS)
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
 	for i := range s.plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
@@ -100,12 +102,21 @@ func (s *simulation) setUp(seed uint64) {
 	for i := range s.plan.Operators {
 		id := cluster.OperatorID(i + 1)
 		vault := s.keys.ShareDB(id, records)
-		m := &machine{simulation: s, id: id, firstVault: vault, volume: &volume{Disk: memdisk.New(), vault: vault}}
+		m := &machine{simulation: s, id: id, firstVault: vault, plans: map[planKey]slashing.Plan{}, volume: &volume{Disk: memdisk.New(), vault: vault}}
 		s.machines = append(s.machines, m)
 		s.after(s.upTo(s.chain.SlotLength/2), m.revive)
 	}
 	if s.handover != nil {
 		s.prepareHandover(records)
+	}
+	s.happened = s.nodeFaults()
+	for _, id := range s.plan.OperatorIDs() {
+		for _, n := range s.nodes[id] {
+			for _, f := range n.faults {
+				s.log("operator %d: one node will have %s from %d to %d ms %+v", id, f.Do, f.FromMS, f.ToMS, f.Details)
+				s.counts.Faults.add("one node's "+string(f.Do), 1)
+			}
+		}
 	}
 	for _, f := range s.faults {
 		s.at(milliseconds(f.FromMS), func() { s.inject(f) })

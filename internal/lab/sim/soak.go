@@ -46,14 +46,15 @@ func Soak(ctx context.Context, from, count uint64, workers int) iter.Seq[Result]
 
 // Counts say how much was tested, so that a toothless run shows.
 type Counts struct {
-	Seeds, ConsensusOff    int
-	Duties, Landed         int
-	Required               int // duties that had to land: eligible, on a timely network
-	Handovers              int // of validators
-	RequiredOfSuccessors   int
-	Baits                  int
-	Extras                 Tally // the extra duties, which are not counted above
-	Faults, Lies, Refusals Tally // refusals are the signer's
+	Seeds, ConsensusOff      int
+	Duties, Landed           int
+	Possible, PossibleLanded int // on a timely network, with consensus on
+	Required                 int // duties that had to land: eligible, on a timely network
+	Handovers                int // of validators
+	RequiredOfSuccessors     int
+	Baits                    int
+	Extras                   Tally // the extra duties, which are not counted above
+	Faults, Lies, Refusals   Tally // refusals are the signer's
 }
 
 // Add adds other counts to these.
@@ -62,6 +63,8 @@ func (c *Counts) Add(other Counts) {
 	c.ConsensusOff += other.ConsensusOff
 	c.Duties += other.Duties
 	c.Landed += other.Landed
+	c.Possible += other.Possible
+	c.PossibleLanded += other.PossibleLanded
 	c.Required += other.Required
 	c.Baits += other.Baits
 	c.RequiredOfSuccessors += other.RequiredOfSuccessors
@@ -74,8 +77,8 @@ func (c *Counts) Add(other Counts) {
 
 func (c Counts) String() string {
 	return fmt.Sprintf("seeds     %d, of which %d with consensus off\nduties    %d, of which %d landed and %d had to\n"+
-		"later     %v\nbaits     %d\nhandovers %d, after which %d duties had to land\nfaults    %v\nlies      %v\nrefusals  %v",
-		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Extras, c.Baits, c.Handovers, c.RequiredOfSuccessors, c.Faults, c.Lies, c.Refusals)
+		"possible  %d on a timely network, of which %d landed\nlater     %v\nbaits     %d\nhandovers %d, after which %d duties had to land\nfaults    %v\nlies      %v\nrefusals  %v",
+		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Possible, c.PossibleLanded, c.Extras, c.Baits, c.Handovers, c.RequiredOfSuccessors, c.Faults, c.Lies, c.Refusals)
 }
 
 // Tally counts by kind.

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -77,7 +78,33 @@ func (p *process) witnessDecision(requests []slashing.SignRequest) {
 	}
 }
 
-func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results []slashing.SignResult) {
+// planKey names what an operator may write one plan for.
+type planKey struct {
+	generation cluster.GenerationID
+	epoch      duty.Epoch
+}
+
+// witnessPlans holds the plans that a process has just written against those of the operator's other images.
+func (p *process) witnessPlans() {
+	if p.byzantine[uint32(p.id)] {
+		return
+	}
+	for _, v := range p.honest.Cluster.Validators() {
+		plan, written := p.honest.Guard.Written(v)
+		if !written {
+			continue
+		}
+		key := planKey{v.GenerationID(), p.chain.EpochOf(plan.Slot)}
+		if first, known := p.plans[key]; !known {
+			p.log("operator %d: plans for validator %d %+v", p.id, v.Index, plan)
+			p.plans[key] = plan
+		} else if first != plan {
+			p.violate(SecondPlan, "operator %d wrote %+v for validator %d, and then %+v", p.id, first, v.Index, plan)
+		}
+	}
+}
+
+func (p *process) witnessSigning(seats *cluster.Cluster, vault *sharedb.Contents, promised bool, results []slashing.SignResult) {
 	for _, r := range results {
 		if r.Err != nil {
 			p.log("operator %d: refuses for validator %d %v: %v", p.id, r.Duty.Validator, described{r.Message}, r.Err)
@@ -86,7 +113,8 @@ func (p *process) witnessSigning(seats *cluster.Cluster, promised bool, results 
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
 		p.genuine[tbls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
-		p.partials[r.Partial] = signerState{v, v.Generation == 0 && v.SigningLimit == duty.Watermark{} && promised}
+		limited := slices.ContainsFunc(vault.Validators[v.PublicKey].Generations, func(g sharedb.CertifiedShare) bool { return g.SigningLimit != nil })
+		p.partials[r.Partial] = signerState{v, v.Generation == 0 && promised && !limited && !v.HasSigningLimit()}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
 }
@@ -123,6 +151,9 @@ func (p *process) witnessRelease(f *wire.Partials) {
 	p.checkWindow("released", f.Instance.Kind, f.Instance.Slot)
 	if k := f.Instance.Kind; k != duty.KindAttestation && k != duty.KindProposal {
 		return
+	}
+	if early := p.world.Start(f.Instance.Slot) - p.now; early > maxSkew && !p.byzantine[uint32(p.id)] {
+		p.violate(BeforeItsSlot, "operator %d released a partial %v before slot %d truly began", p.id, early, f.Instance.Slot)
 	}
 	p.trigger(afterRelease, p.weather.Delay)
 	durable, err := slashing.Read(p.volume.Durable())

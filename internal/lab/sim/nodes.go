@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// node is one of an operator's beacon nodes. All of an operator's nodes show the same chain, so a bait,
+// a fork or a beacon_down strikes them all. Each has its own clock, and can fall silent alone.
+type node struct {
+	local   bool            // it runs on the operator's machine, and so shares that clock
+	undated bool            // a proxy takes its Date header away
+	faults  scenario.Faults // its own: Clock and BeaconDown
+}
+
+// drawNodes gives each operator one to three healthy nodes. It has a stream of its own, so that it shifts no other draw.
+func drawNodes(plan *scenario.Plan) map[uint32][]node {
+	random, nodes := rand.New(scenario.Stream(plan.Seed, "nodes")), map[uint32][]node{}
+	for _, id := range plan.OperatorIDs() {
+		nodes[id] = make([]node, 1+random.IntN(3))
+	}
+	return nodes
+}
+
+// view returns what the operator's nodes show now.
+func (m *machine) view() chain.View { return m.world.View(uint32(m.id), m.now) }
+
+func (m *machine) ownNodes() []node { return m.nodes[uint32(m.id)] }
+
+func (m *machine) answers(n node) bool {
+	return !m.view().Down() && len(n.faults.Doing(scenario.BeaconDown).At(m.now.Milliseconds())) == 0
+}
+
+// date returns the Date header of a node's answer.
+func (m *machine) date(n node) time.Time {
+	shown := origin.Add(m.now)
+	switch {
+	case n.undated:
+		return time.Time{}
+	case n.local:
+		shown = m.wall()
+	}
+	for _, f := range n.faults.Doing(scenario.Clock).At(m.now.Milliseconds()) {
+		shown = shown.Add(milliseconds(f.OffsetMS))
+	}
+	return shown.Truncate(time.Second)
+}
+
+// nodeFaults returns the nodes' wrong clocks as the audit would count them, if it knew of several nodes.
+// An operator stops signing while any node's clock disagrees with its own, so that is a faulty clock of the operator's.
+// The fault lasts until the node's clock is next read. A silent node is no fault, since another one answers.
+func (s *script) nodeFaults() (faults scenario.Faults) {
+	const readWithinSlots = 5
+	for _, id := range s.plan.OperatorIDs() {
+		for _, n := range s.nodes[id] {
+			silences := n.faults.Doing(scenario.BeaconDown)
+			for _, f := range n.faults.Doing(scenario.Clock) {
+				for _, silence := range silences {
+					f.ToMS = max(f.ToMS, silence.ToMS)
+				}
+				f.Operator, f.OffsetMS, f.ToMS = id, s.plan.EndMS(), f.ToMS+readWithinSlots*s.plan.SlotMS
+				faults = append(faults, f)
+			}
+		}
+	}
+	return faults
+}
