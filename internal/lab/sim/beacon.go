@@ -107,7 +107,7 @@ func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err e
 	case duty.KindProposal:
 		value, bait, err = view.Block(q)
 	case duty.KindAttestation:
-		value, bait = view.Attestation(q.Slot)
+		value, bait = c.attestation(q.Slot)
 	case duty.KindSyncMessage:
 		value = duty.SyncMessage{Slot: q.Slot, Head: view.Head().Block}
 	default:
@@ -117,6 +117,15 @@ func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err e
 		c.p.counts.Baits++
 	}
 	return value, errors.Join(err, c.answer())
+}
+
+func (c *client) attestation(s duty.Slot) (data duty.Attestation, bait bool) {
+	p := c.p
+	if data, bait = p.view().Attestation(s); !bait && p.baitWith(baitLagging) != nil {
+		source := p.world.Source(data.Target.Epoch - 1)
+		data.Source, bait = duty.Checkpoint{Epoch: source, Root: p.world.Head(p.chain.FirstSlot(source))}, true
+	}
+	return data, bait || p.baitWith(baitRedraw) != nil
 }
 
 // Submit fails at once while no node answers, so that the driver has to try again.
@@ -201,6 +210,14 @@ func (c *client) dutiesOn(list dutyList) []duty.Duty {
 		return slices.DeleteFunc(duties, func(d duty.Duty) bool { return !slices.Contains(c.validators, d.Validator) })
 	}
 	duties, _ := c.p.view().AttesterDuties(list.epoch, c.validators)
+	if c.p.baitWith(baitLagging) != nil {
+		duties = slices.DeleteFunc(duties, func(d duty.Duty) bool { return d.Validator%2 == 1 })
+	}
+	if redraw := c.p.baitWith(baitRedraw); redraw != nil {
+		for i, d := range duties {
+			duties[i].Slot = c.p.chain.FirstSlot(list.epoch) + (d.Slot+duty.Slot(redraw.shift))%duty.Slot(c.p.chain.SlotsPerEpoch)
+		}
+	}
 	return duties
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// From firstHandoverSeed on, two seeds in four have a handover.
+// From firstHandoverSeed on, two seeds in four have a handover, apart from the aimed ones, which draw their own.
 const firstHandoverSeed = 2_000_000_000
 
 // callPause is how long a pool or a peer waits before it tries an operator again.
@@ -28,6 +28,7 @@ type handover struct {
 	Validators         []int
 	At                 time.Duration
 	Careless           bool          // the pool asks for no signing limit at all, so each member's own must do
+	CallsSnapshots     bool          // the pool's call waits for a suspended snapshot, which finds it on waking
 	Lag                time.Duration // how late a member may hear of the certificate
 	Rollbacks          float64       // share of the lost disks that bring back the vault from before the handover
 }
@@ -92,7 +93,11 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 		}
 		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
 		for _, id := range s.handover.Former {
-			s.machineOf(cluster.OperatorID(id)).call(s.upTo(callPause), (*process).release)
+			if m := s.machineOf(cluster.OperatorID(id)); s.handover.CallsSnapshots && m.suspended.serving() {
+				m.suspended.Post(m.suspended.release)
+			} else {
+				m.call(s.upTo(callPause), (*process).release)
+			}
 		}
 	})
 }

@@ -88,11 +88,7 @@ func (m *machine) end(f *fault) {
 		m.main.kill()
 		m.main, m.volume, m.suspended = m.suspended, m.suspended.volume, nil
 		m.rollBack()
-		if f.unsteppedMS > 0 {
-			m.begin(&fault{Fault: scenario.Fault{
-				Operator: f.Operator, Do: scenario.Clock, ToMS: f.unsteppedMS, Details: scenario.Details{OffsetMS: (m.main.suspendedAt - m.now).Milliseconds()},
-			}})
-		}
+		m.keepOldTime(f, m.now-m.main.suspendedAt)
 		if m.main.resume(); m.dead() {
 			m.main.kill()
 			m.main = nil
@@ -107,9 +103,23 @@ func (m *machine) end(f *fault) {
 	m.twin.thaw()
 }
 
+// keepOldTime leaves a resumed snapshot's wall clock behind by the time for which it stood still, if its fault says so.
+func (m *machine) keepOldTime(f *fault, away time.Duration) {
+	const slewStepMS, slewPauseMS = 400, 100
+	lengthMS := f.oldTimeMS
+	for leftMS := away.Milliseconds(); leftMS > 0 && f.oldTimeMS > 0; lengthMS += slewPauseMS {
+		stepMS := leftMS
+		if f.slewed {
+			stepMS = min(leftMS, slewStepMS)
+		}
+		m.begin(&fault{Fault: scenario.Fault{Operator: f.Operator, Do: scenario.Clock, ToMS: lengthMS, Details: scenario.Details{OffsetMS: -stepMS}}})
+		leftMS -= stepMS
+	}
+}
+
 func (f *fault) name() string {
 	switch {
-	case f.snapshot && f.unsteppedMS > 0:
+	case f.snapshot && f.oldTimeMS > 0:
 		return "resumed snapshot with its old time"
 	case f.snapshot:
 		return "resumed snapshot"
@@ -158,6 +168,16 @@ func (m *machine) dead() bool {
 
 func (m *machine) under(do scenario.Action) bool {
 	return slices.ContainsFunc(m.active, func(f *fault) bool { return f.Do == do })
+}
+
+// baitWith returns the latest active bait of one kind, or nil.
+func (m *machine) baitWith(with string) *fault {
+	for _, f := range slices.Backward(m.active) {
+		if f.Do == scenario.Bait && f.With == with {
+			return f
+		}
+	}
+	return nil
 }
 
 // delayBy adds up the delays, or the clock offsets, of the active faults of one kind.

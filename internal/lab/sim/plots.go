@@ -38,15 +38,7 @@ func (a *scriptWriter) plotAmnesia(set []uint32) {
 
 // plotSecondBlock restarts a member that has just signed a block, without its disk and in time to sign another.
 func (a *scriptWriter) plotSecondBlock(set []uint32) {
-	world := chain.NewWorld(a.plan)
-	var starts []int64
-	for i := range duty.Slot(a.plan.Slots) {
-		for _, d := range world.Owed(world.FirstSlot() + i) {
-			if d.Kind == duty.KindProposal && slices.Equal(a.plan.Committees[d.Validator], set) {
-				starts = append(starts, world.Start(d.Slot).Milliseconds())
-			}
-		}
-	}
+	starts := a.proposalStarts(set)
 	if len(starts) == 0 {
 		return
 	}
@@ -59,6 +51,19 @@ func (a *scriptWriter) plotSecondBlock(set []uint32) {
 	bait.With = scenario.BaitProposal
 	a.add(bait, set...)
 	a.enlist(set, pick(a.Rand, "equivocate", "withhold"))
+}
+
+// proposalStarts returns when the slots begin in which a committee proposes.
+func (a *scriptWriter) proposalStarts(set []uint32) (starts []int64) {
+	world := chain.NewWorld(a.plan)
+	for i := range duty.Slot(a.plan.Slots) {
+		for _, d := range world.Owed(world.FirstSlot() + i) {
+			if d.Kind == duty.KindProposal && slices.Equal(a.plan.Committees[d.Validator], set) {
+				starts = append(starts, world.Start(d.Slot).Milliseconds())
+			}
+		}
+	}
+	return starts
 }
 
 // plotBlackout cuts the power of a whole committee as it signs, and asks it to sign again.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -25,8 +26,10 @@ type fault struct {
 	scenario.Fault
 	ambush   ambush // the fault lies in wait from FromMS, and keeps its length
 	snapshot bool   // of a kill: another process runs meanwhile, and then this one carries on as it was
-	// unsteppedMS is for how long a resumed snapshot keeps the wall clock of the moment at which it was taken.
-	unsteppedMS int64
+	// oldTimeMS is for how long a resumed snapshot goes on from the wall time at which it was taken. Zero: its clock is set at once.
+	oldTimeMS int64
+	slewed    bool // its clock then catches up in steps too small to notice
+	shift     int  // of a redraw: by how many slots the attesters move
 }
 
 // ambush is the moment that a fault waits for.
@@ -64,17 +67,23 @@ func drawScript(seed uint64) *script {
 
 	// The Byzantine operators fill one committee first, and the plots aim at that one.
 	target := pick(a.Rand, a.sets...)
-	if !a.oneIn(4) {
+	if aimed(seed) || !a.oneIn(4) {
 		a.recruit(target)
 		a.recruit(a.plan.OperatorIDs())
 	}
-	for range pick(a.Rand, 0, 0, 1, 2, 3) {
-		pick(a.Rand, a.plotAmnesia, pick(a.Rand, a.plotAmnesia, a.plotSecondBlock, a.plotBlackout, a.plotClocksAhead))(target)
+	if aimed(seed) {
+		a.consensusOff = a.oneIn(2)
+		if a.oneIn(2) { // some plots need all to happen within a tenth of a second
+			a.weather = weather{Timely: true, Delay: time.Millisecond}
+		}
 	}
-	a.scatterLies()
-	a.scatterTrouble()
-	if seed >= firstHandoverSeed && seed%4 < 2 {
-		a.handover = a.drawHandover(target)
+	switch {
+	case inRange(seed, firstClockSeed):
+		a.writeClocks(target)
+	case inRange(seed, firstRestoreSeed):
+		a.writeRestores(target)
+	default:
+		a.writeMixture(target)
 	}
 
 	a.plan.Faults = nil
@@ -84,11 +93,32 @@ func drawScript(seed uint64) *script {
 	return a.script
 }
 
+// inRange reports whether a seed is among the billion from first on.
+func inRange(seed, first uint64) bool { return seed >= first && seed < first+1_000_000_000 }
+
+// aimed reports whether a seed is in a range that attacks the recovery, with small committees and no extra duties.
+func aimed(seed uint64) bool { return inRange(seed, firstClockSeed) || inRange(seed, firstRestoreSeed) }
+
+// writeMixture draws from every kind of trouble.
+func (a *scriptWriter) writeMixture(target []uint32) {
+	for range pick(a.Rand, 0, 0, 1, 2, 3) {
+		pick(a.Rand, a.plotAmnesia, pick(a.Rand, a.plotAmnesia, a.plotSecondBlock, a.plotBlackout, a.plotClocksAhead))(target)
+	}
+	a.scatterLies()
+	a.scatterTrouble()
+	if seed := a.plan.Seed; seed >= firstHandoverSeed && seed%4 < 2 {
+		a.handover = a.drawHandover(target)
+	}
+}
+
 // drawScenario draws the committees and the chain's own troubles, which fix who owes what and when.
 func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 	s := scenario.Default()
 	s.Seed, s.BlockKB = seed, 2
 	largest := pick(a.Rand, 4, 4, 4, 4, 4, 4, 4, 4, 7, 7, 7, 7, 7, 7, 10, 13)
+	if aimed(seed) {
+		largest = pick(a.Rand, 4, 4, 4, 7)
+	}
 	s.CommitteeSizes = map[int]float64{largest: 1}
 	s.CommitteeSizes[4]++
 	s.Operators = largest + a.IntN(4)
@@ -106,7 +136,7 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		length := float64(s.SlotsPerEpoch * (1 + a.IntN(3)))
 		s.Events = append(s.Events, scenario.Event{At: float64(a.IntN(s.Slots)), For: &length, Do: scenario.NoFinality})
 	}
-	if seed >= firstBusySeed && seed%2 == 0 {
+	if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {
 		addExtras(s)
 	}
 	return s
