@@ -181,19 +181,22 @@ func (c *client) listen() {
 	if c.offset = offset; view.Down() {
 		return
 	}
-	if head := view.Head(); head != c.head {
-		c.head = head
-		c.listener.Head(head.Slot, head.Block)
-	}
 	roots, epoch := map[dutyList]duty.Root{}, p.chain.EpochOf(p.ownSlot())
 	for _, list := range []dutyList{
 		{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindProposal, epoch + 1}, {duty.KindAttestation, epoch + 1},
 	} {
 		if roots[list] = view.DependentRoot(list.kind, list.epoch); roots[list] != c.roots[list] {
+			if _, had := c.roots[list]; had && list.kind == duty.KindAttestation {
+				c.listener.Duties(list.kind, list.epoch, nil) // withdrawn before the head opens the slot's attestations
+			}
 			c.report(list, c.dutiesOn(list))
 		}
 	}
 	c.roots = roots
+	if head := view.Head(); head != c.head {
+		c.head = head
+		c.listener.Head(head.Slot, head.Block)
+	}
 	for e := max(epoch, c.syncFrom); e <= epoch+1 && p.plan.SyncCommittee > 0; e++ {
 		c.syncFrom = e + 1
 		c.report(dutyList{duty.KindSyncMessage, e}, p.syncDuties(e))

@@ -61,7 +61,7 @@ func (m *machine) begin(f *fault) {
 	if f.ambush == inDiskOperation {
 		m.counts.Faults.add(string(f.Do)+" in a write or fsync", 1)
 	}
-	m.happened = append(m.happened, f.Fault)
+	m.happened = append(m.happened, m.asJudged(f.Fault))
 	m.active = append(m.active, f)
 	m.at(milliseconds(f.ToMS), func() { m.end(f) })
 
@@ -78,6 +78,14 @@ func (m *machine) begin(f *fault) {
 	case f.Do == scenario.Twin && m.twin == nil:
 		m.twin = m.launch(m.volume.fork())
 	}
+}
+
+// asJudged lengthens a bait that can spoil a plan to the end of its epoch. The audit excuses a reshuffle for as long, and for the same reason.
+func (s *script) asJudged(f scenario.Fault) scenario.Fault {
+	if f.With == baitRedraw || f.With == baitLagging {
+		f.ToMS += (s.epochMS() - f.ToMS%s.epochMS()) % s.epochMS()
+	}
+	return f
 }
 
 func (m *machine) end(f *fault) {

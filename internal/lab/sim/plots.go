@@ -13,7 +13,7 @@ import (
 // plotAmnesia has f honest members miss a vote, and then some that cast it forget it. With the Byzantine members these
 // are a threshold that remembers nothing, and the beacon nodes ask them for a vote that conflicts.
 func (a *scriptWriter) plotAmnesia(set []uint32) {
-	slot, epoch := a.plan.SlotMS, a.plan.SlotMS*int64(a.plan.SlotsPerEpoch)
+	slot, epoch := a.plan.SlotMS, a.epochMS()
 	start := a.Int64N(int64(a.plan.Slots/a.plan.SlotsPerEpoch-1)) * epoch
 	start += slot * pick(a.Rand, 0, a.Int64N(int64(a.plan.SlotsPerEpoch)))
 	signers := a.leaveOut(set, start)
@@ -71,7 +71,7 @@ func (a *scriptWriter) plotBlackout(set []uint32) {
 	kill := a.during(scenario.Kill, a.moment(), a.Int64N(a.plan.SlotMS))
 	kill.Disk, kill.ambush = scenario.DiskPowerLoss, pick(a.Rand, inDiskOperation, afterRelease)
 	a.add(kill, set...)
-	bait := a.during(scenario.Bait, kill.FromMS, a.plan.SlotMS*int64(a.plan.SlotsPerEpoch))
+	bait := a.during(scenario.Bait, kill.FromMS, a.epochMS())
 	bait.With = scenario.BaitDouble
 	a.add(bait, set...)
 }

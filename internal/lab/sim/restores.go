@@ -35,7 +35,7 @@ func (a *scriptWriter) writeRestores(set []uint32) {
 	}
 }
 
-func (a *scriptWriter) epochMS() int64 { return a.plan.SlotMS * int64(a.plan.SlotsPerEpoch) }
+func (s *script) epochMS() int64 { return s.plan.SlotMS * int64(s.plan.SlotsPerEpoch) }
 
 // edge draws the start of an epoch that has another before it, and another after it.
 func (a *scriptWriter) edge() int64 {

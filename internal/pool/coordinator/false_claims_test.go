@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-func TestALiarPutsNoCertificateInTheRegistry(t *testing.T) {
+func TestAByzantineMemberPutsNoCertificateInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	first := w.create(four, four)[0]
@@ -36,14 +36,14 @@ func TestALiarPutsNoCertificateInTheRegistry(t *testing.T) {
 	}
 }
 
-func TestALiarPutsNoSuccessorInTheRegistry(t *testing.T) {
+func TestAByzantineMemberPutsNoPendingReshareInTheRegistry(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 10)
 	c := w.create(four)[0]
 	reshare := &manifest.PendingReshare{Sharing: c.Sharing, Receipts: c.Receipts}
 	reshare.Sharing.Generation, reshare.Sharing.Former = 1, c.Members
 	w.claim(c.PublicKey, keyapi.Holding{PendingReshare: reshare}, 4)
-	w.done(w.pool.Refresh(t.Context(), nil)) // an heir can only go forward, and nobody would release to this one
+	w.done(w.pool.Refresh(t.Context(), nil)) // a pending reshare is never dropped, and nobody would hand over to this one
 }
 
 func TestDiscardKeepsWhatMayStillSign(t *testing.T) {
@@ -57,7 +57,7 @@ func TestDiscardKeepsWhatMayStillSign(t *testing.T) {
 	w.claim(funded.PublicKey, keyapi.Holding{}, four...)
 	w.claim(w.pool.Validators()[1].PublicKey, keyapi.Holding{}, 4)
 	if count := must(w.pool.Discard(t.Context())); count > 0 {
-		t.Errorf("it gave up %d: one is funded, and only a liar denies the other", count)
+		t.Errorf("it gave up %d: one is funded, and only a Byzantine operator denies the other", count)
 	}
 }
 
@@ -71,14 +71,14 @@ func TestMembersKeepAFewFailedResharings(t *testing.T) {
 		must(w.pool.Refresh(t.Context(), nil))
 		w.hooks(nil, nil)
 	}
-	w.failRelease()
-	withSuccessor := w.registry()
+	w.failHandover()
+	withPendingReshare := w.registry()
 	w.reopen(old)
 	failTwice()
-	w.reopen(withSuccessor)
+	w.reopen(withPendingReshare)
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	if got := w.signers(w.pool.Validators()[0]); len(got) != 4 {
-		t.Errorf("only %v kept their share of the heir that the first book had", got)
+		t.Errorf("only %v kept their share of the pending reshare that the first registry had", got)
 	}
 
 	w.epoch.Add(1)
@@ -97,7 +97,7 @@ func TestMembersKeepTheRecordOfOneThatMissedItsReplacement(t *testing.T) {
 	w.nodes[4].kill()
 	w.done(w.pool.Replace(t.Context(), 4, 5))
 	for _, m := range []id{1, 2, 3} {
-		w.ok(ask(w.visit(m, w.pool.Definition().Key, nil), keyapi.Discard, manifest.Digest{})) // any later change sorts out the cards
+		w.ok(ask(w.connect(m, w.pool.Definition().Key, nil), keyapi.Discard, manifest.Digest{})) // any later change drops the records that are unused
 		if _, kept := w.nodes[m].stored().Peers[4]; !kept {
 			t.Errorf("operator %d would not link to 4, and so never tell it to erase its share", m)
 		}
