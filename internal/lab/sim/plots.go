@@ -106,8 +106,10 @@ func (a *scriptWriter) leaveOut(set []uint32, start int64) []uint32 {
 }
 
 // enlist has a committee's Byzantine members lie for the whole run, unless an earlier plot has them.
-func (a *scriptWriter) enlist(set []uint32, how string) {
-	lie := a.during(scenario.Lie, 0, a.plan.EndMS())
+func (a *scriptWriter) enlist(set []uint32, how string) { a.enlistFrom(0, set, how) }
+
+func (a *scriptWriter) enlistFrom(fromMS int64, set []uint32, how string) {
+	lie := a.during(scenario.Lie, fromMS, a.plan.EndMS())
 	lie.How = how
 	for _, id := range a.byzantine {
 		if slices.Contains(set, id) && !a.isByzantine(id) {

@@ -14,7 +14,7 @@ const firstRestoreSeed = 4_000_000_000
 const (
 	// baitRedraw shows another draw of attesters, for past slots too, as a node on another branch does.
 	baitRedraw = "redraw"
-	// baitLagging names the last epoch's source, and lists only the even validators. So one epoch's plans can differ in source.
+	// baitLagging lists only the even validators, and names the last epoch's source in an epoch's first slot. So one epoch's plans can differ in source.
 	baitLagging = "lagging"
 )
 
@@ -98,12 +98,14 @@ func (a *scriptWriter) plotLowerSource(set []uint32) {
 	honest, f := shuffled(a.Rand, a.honest(set)), len(set)/3
 	forgetAt := edge + epoch - 1600 - a.Int64N(pick(a.Rand, slot/2, epoch/2))
 	forgetful := honest[f : f+1+a.IntN(len(honest)-f)]
+	liesFromMS := pick(a.Rand, 0, edge+epoch)
 	switch a.IntN(4) {
 	case 0:
 		forgetful = a.some(set)
 	case 1:
 		a.add(a.bait(baitLagging, edge-slot/2, slot/2+epoch), slices.DeleteFunc(slices.Clone(set), func(id uint32) bool { return slices.Contains(honest[f:], id) })...)
-		a.add(a.bait(baitLagging, edge-slot/2, slot/2+a.plan.DeadlineMS*3/4), honest[f:]...)
+		a.add(a.bait(baitLagging, edge-slot/2, slot/2+slot+a.plan.DeadlineMS*3/4), honest[f:]...)
+		forgetful, liesFromMS = forgetful[:1], edge+epoch // until then the Byzantine members confirm their true plans
 	case 2:
 		askAt := edge - epoch + slot + a.Int64N(slot/2)
 		a.add(a.restore(askAt, 0), forgetful[0])
@@ -116,9 +118,7 @@ func (a *scriptWriter) plotLowerSource(set []uint32) {
 	}
 	a.add(a.restore(forgetAt, pick(a.Rand, edge-1, edge-1, a.Int64N(edge), 0)), forgetful...)
 	a.add(a.bait(scenario.BaitSurround, edge+epoch, epoch*(1+a.Int64N(2))), set...)
-	if a.oneIn(2) {
-		a.enlist(set, "false_history")
-	}
+	a.enlistFrom(liesFromMS, set, "false_history")
 }
 
 // plotSnapshots takes snapshots of members' machines, lets other processes plan and sign, and then resumes the snapshots.
