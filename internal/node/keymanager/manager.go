@@ -50,6 +50,7 @@ type Manager struct {
 	self     manifest.OperatorRecord
 	identity ed25519.PrivateKey
 
+	poolKeys  poolKeys
 	inbox     inbox
 	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
@@ -74,8 +75,6 @@ func New(cfg Config) *Manager {
 // definition returns the definition of the pool with this key, and whether we serve that pool.
 func (m *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
 	for _, path := range manifest.Files(m.Pools) {
-		// Any caller from the network gets this far, so the signatures are checked last, and only for the definition
-		// with the caller's key.
 		if c, err := manifest.PeekPoolDefinition(path); err == nil && c.Key == key && c.Network == m.self.Network && c.Verify() == nil {
 			return *c, true
 		}
@@ -85,6 +84,9 @@ func (m *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
 
 // Admits implements p2p.ClientHandler.
 func (m *Manager) Admits(key ed25519.PublicKey) bool {
+	if !m.poolKeys.has(m.Pools, manifest.Key(key)) {
+		return false
+	}
 	_, served := m.definition(manifest.Key(key))
 	return served
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/logbuffer"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -53,6 +54,7 @@ type operator struct {
 	peerList   peerList
 	seams      Seams
 	log        *slog.Logger
+	logDropped func() uint64
 	node       *beacon.Client
 	store      *slashing.Store
 	links      p2p.Links
@@ -62,7 +64,7 @@ type operator struct {
 }
 
 // Run runs the operator whose folder is dir, until ctx ends.
-func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slog.Logger, seams Seams) (err error) {
+func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *logbuffer.Log, seams Seams) (err error) {
 	seams.fillDefaults()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
@@ -74,7 +76,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 			err = errors.Join(err, closer.Close())
 		}
 	}()
-	o := &operator{dir: dir, config: config, seams: seams, log: log, upkeep: make(chan struct{}, 1)}
+	o := &operator{dir: dir, config: config, seams: seams, log: log.Logger, logDropped: log.Dropped, upkeep: make(chan struct{}, 1)}
 
 	if o.node, err = beacon.New(config.Beacon...); err != nil {
 		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
@@ -95,7 +97,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *slo
 	o.node.Require(o.record.Network)
 	o.platform = newPlatform(ctx, seams.Now)
 	o.driver = driver.New(driver.Config{
-		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: log, Seams: driver.Seams{Machine: seams.Machine},
+		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: o.log, Seams: driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
 		ChainTimeout: config.pace(), OnChain: o.onChain,
 	})
