@@ -103,8 +103,9 @@ func (a *scriptWriter) plotLowerSource(set []uint32) {
 	case 0:
 		forgetful = a.some(set)
 	case 1:
-		a.add(a.bait(baitLagging, edge-slot/2, slot/2+epoch), slices.DeleteFunc(slices.Clone(set), func(id uint32) bool { return slices.Contains(honest[f:], id) })...)
-		a.add(a.bait(baitLagging, edge-slot/2, slot/2+slot+a.plan.DeadlineMS*3/4), honest[f:]...)
+		from := edge - epoch - 100 // before the epoch's attesters are first listed
+		a.add(a.bait(baitLagging, from, edge+epoch-from), slices.DeleteFunc(slices.Clone(set), func(id uint32) bool { return slices.Contains(honest[f:], id) })...)
+		a.add(a.bait(baitLagging, from, edge+slot+a.plan.DeadlineMS*3/4-from), honest[f:]...)
 		forgetful, liesFromMS = forgetful[:1], edge+epoch // until then the Byzantine members confirm their true plans
 	case 2:
 		askAt := edge - epoch + slot + a.Int64N(slot/2)
