@@ -26,6 +26,7 @@ type client struct {
 	p          *process
 	validators []duty.ValidatorIndex
 	clocks     []beacon.ClockReading // the latest of each node
+	askedAt    time.Duration         // when they were last asked for
 	listener   beacon.Listener       // nil until Follow
 	heard
 }
@@ -79,7 +80,7 @@ func (c *client) Chain(context.Context) (*duty.Chain, error) {
 // ReadClocks, like the real one, returns the latest reading of each node that has ever given one.
 func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, err error) {
 	asked, dates := c.p.mono(), map[int]time.Time{}
-	if err = errNoAnswer; c.reach() {
+	if c.askedAt, err = asked, errNoAnswer; c.reach() {
 		for i, n := range c.p.ownNodes() {
 			if c.p.answers(n) {
 				dates[i] = c.p.date(n)

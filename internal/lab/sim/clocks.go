@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// The seeds from firstClockSeed on give the beacon nodes wrong clocks, the operator's own clock, no Date header, or silence.
+// The seeds from firstClockSeed on give the beacon nodes wrong clocks, the operator's own clock, a stale Date header or none, or silence.
 // They also resume snapshots whose wall clock has stood still. Each operator always has one witness whose clock is right.
 const firstClockSeed = 3_000_000_000
 
@@ -43,6 +43,9 @@ func (a *scriptWriter) spoilNodes(id uint32, ownClockIsRight, troubled bool) {
 			continue
 		}
 		n.local, n.undated = !a.oneIn(4), a.oneIn(6)
+		if a.oneIn(4) {
+			n.cachedAt = milliseconds(a.Int64N(1000))
+		}
 		if !troubled {
 			continue
 		}

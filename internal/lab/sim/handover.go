@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -125,28 +126,49 @@ func (m *machine) call(after time.Duration, do func(*process)) {
 	})
 }
 
-// release is what a key manager does when its pool asks for signing limits. A Byzantine member promises to have signed nothing, and carries on.
+// release is what a key manager does when its pool asks for signing limits. The pool calls again if it hears nothing.
 func (p *process) release() {
-	var open, certified []*succession
-	limits := map[*succession]duty.Watermark{}
-	for _, index := range p.handover.Validators {
-		c := p.successions[duty.ValidatorIndex(index)]
-		if c.watermark != nil {
-			continue
+	limits, promised := map[*succession]duty.Watermark{}, false
+	p.after(3*callPause, func() {
+		if !promised {
+			p.call(0, (*process).release)
 		}
-		if open = append(open, c); p.lies {
-			continue
-		}
-		limit, err := p.driver.SetSigningLimit(c.sharing.PublicKey, 0, p.asked)
-		if errors.Is(err, recovery.ErrUnplaced) {
-			p.call(callPause, (*process).release)
+	})
+	var askNext func()
+	askNext = func() {
+		open := p.uncertified()
+		i := slices.IndexFunc(open, func(c *succession) bool { _, set := limits[c]; return !set })
+		if i < 0 || p.lies {
+			promised = true
+			p.promise(limits)
 			return
 		}
-		limits[c] = must(limit, err)
+		p.driver.SetSigningLimit(open[i].sharing.PublicKey, 0, p.asked, func(set engine.SigningLimitSet) {
+			if !errors.Is(set.Err, recovery.ErrUnplaced) {
+				limits[open[i]] = must(set.Limit, set.Err)
+				askNext()
+			}
+		})
 	}
+	askNext()
+}
+
+// uncertified returns the handovers that still lack a certificate.
+func (s *simulation) uncertified() (open []*succession) {
+	for _, index := range s.handover.Validators {
+		if c := s.successions[duty.ValidatorIndex(index)]; c.watermark == nil {
+			open = append(open, c)
+		}
+	}
+	return open
+}
+
+// promise saves the signing limits, and tells the pool. A Byzantine member promises to have signed nothing, and carries on.
+func (p *process) promise(limits map[*succession]duty.Watermark) {
+	var certified []*succession
 	p.promised = true
 	p.update(func(vault *sharedb.Contents) {
-		for _, c := range open {
+		for _, c := range p.uncertified() {
 			if c.releases[p.id] = limits[c]; !p.lies {
 				vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(limits[c]) })
 			}

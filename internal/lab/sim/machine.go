@@ -56,6 +56,11 @@ func (m *machine) begin(f *fault) {
 	f.FromMS, f.ToMS = m.now.Milliseconds(), m.now.Milliseconds()+f.ToMS-f.FromMS
 	// A snapshot needs a process to take, and must stand still for longer than a healthy clock may be off.
 	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
+	// A reading of the nodes' clocks counts for a signing limit for a second. A snapshot of that second whose
+	// wall clock stands still cannot be told from the process itself, and docs/safety.md does not promise against it.
+	if f.snapshot && m.handover != nil && m.main.mono()-m.main.client.askedAt <= time.Second {
+		f.oldTimeMS = 0
+	}
 	m.log("operator %d: %s until %.3f %+v", m.id, f.name(), milliseconds(f.ToMS).Seconds(), f.Details)
 	m.counts.Faults.add(f.name(), 1)
 	if f.ambush == inDiskOperation {

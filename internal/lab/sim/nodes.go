@@ -11,9 +11,10 @@ import (
 // node is one of an operator's beacon nodes. All of an operator's nodes show the same chain, so a bait,
 // a fork or a beacon_down strikes them all. Each has its own clock, and can fall silent alone.
 type node struct {
-	local   bool            // it runs on the operator's machine, and so shares that clock
-	undated bool            // a proxy takes its Date header away
-	faults  scenario.Faults // its own: Clock and BeaconDown
+	local    bool            // it runs on the operator's machine, and so shares that clock
+	undated  bool            // a proxy takes its Date header away
+	cachedAt time.Duration   // unless zero, it makes a new Date header only this far into each second
+	faults   scenario.Faults // its own: Clock and BeaconDown
 }
 
 // drawNodes gives each operator one to three healthy nodes. It has a stream of its own, so that it shifts no other draw.
@@ -45,6 +46,9 @@ func (m *machine) date(n node) time.Time {
 	}
 	for _, f := range n.faults.Doing(scenario.Clock).At(m.now.Milliseconds()) {
 		shown = shown.Add(milliseconds(f.OffsetMS))
+	}
+	if n.cachedAt != 0 {
+		shown = shown.Add(-n.cachedAt)
 	}
 	return shown.Truncate(time.Second)
 }

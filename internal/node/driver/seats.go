@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -12,6 +13,12 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// The engine gives a signing limit only on a fresh reading of the beacon nodes' clocks, which the first question orders.
+const (
+	limitPatience = time.Second
+	limitPause    = 20 * time.Millisecond
 )
 
 // Reseat hands a change of the share database to the beacon nodes, the signer and the engine, in that order.
@@ -50,18 +57,28 @@ func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 // InService returns the seats that were last handed to the engine, or nil until then. It may be called anywhere.
 func (d *Driver) InService() *cluster.Cluster { return d.inService.Load() }
 
-// SetSigningLimit ends a generation, for a handover, and returns a limit that is no lower than the one asked for.
-// The question is an event like any other, so the engine first looks whether the process has stood still.
-func (d *Driver) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
+// SetSigningLimit ends a generation, for a handover. The loop calls answer within about a second, with a limit that is no lower
+// than the one asked for. The question is an event like any other, so the engine first looks whether the process has stood still.
+func (d *Driver) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark, answer func(engine.SigningLimitSet)) {
 	if !d.Running() {
-		return duty.Watermark{}, recovery.ErrUnplaced
+		answer(engine.SigningLimitSet{Err: recovery.ErrUnplaced})
+		return
 	}
 	v := d.folder.ShareDB.Contents().Validators[key]
 	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
 	if i < 0 {
-		return duty.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
+		answer(engine.SigningLimitSet{Err: fmt.Errorf("we hold no share of generation %d of %v", generation, key)})
+		return
 	}
 	validator := v.Generations[i].ValidatorWithLimit(v.Index)
-	d.step(engine.SetSigningLimit{Validator: &validator, Asked: asked})
-	return d.limit.Limit, d.limit.Err
+	d.askForLimit(engine.SetSigningLimit{Validator: &validator, Asked: asked}, d.platform.Now().Mono+limitPatience, answer)
+}
+
+// askForLimit repeats the question until the engine grants it, or the monotonic clock passes giveUp.
+func (d *Driver) askForLimit(question engine.SetSigningLimit, giveUp time.Duration, answer func(engine.SigningLimitSet)) {
+	if d.step(question); d.limit.Err == nil || d.platform.Now().Mono > giveUp {
+		answer(d.limit)
+		return
+	}
+	d.platform.After(limitPause, func() { d.askForLimit(question, giveUp, answer) })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -44,11 +45,17 @@ func (o *operator) Chain() *duty.Chain { return o.driver.Chain() }
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
-func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (limit duty.Watermark, err error) {
-	if !o.platform.await(func() { limit, err = o.driver.SetSigningLimit(key, generation, asked) }) {
+func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
+	answer := make(chan engine.SigningLimitSet, 1)
+	o.platform.Post(func() {
+		o.driver.SetSigningLimit(key, generation, asked, func(set engine.SigningLimitSet) { answer <- set })
+	})
+	select {
+	case set := <-answer:
+		return set.Limit, set.Err
+	case <-o.platform.ctx.Done():
 		return duty.Watermark{}, errors.New("this operator is stopping")
 	}
-	return limit, err
 }
 
 // PeerStats implements keymanager.Host.

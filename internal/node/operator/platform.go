@@ -62,25 +62,11 @@ func (p *platform) Now() engine.Instant {
 func (p *platform) Wall() time.Time { return p.wall() }
 
 // Post returns once the loop has taken do, or the operator is stopping.
-func (p *platform) Post(do func()) { p.offer(do) }
-
-func (p *platform) offer(do func()) (taken bool) {
+func (p *platform) Post(do func()) {
 	select {
 	case p.inbox <- do:
-		return true
 	case <-p.ctx.Done():
-		return false
 	}
-}
-
-// await is Post, but it returns only after do has. It reports false if the operator is stopping.
-func (p *platform) await(do func()) (done bool) {
-	finished := make(chan struct{})
-	if !p.offer(func() { do(); close(finished) }) {
-		return false
-	}
-	<-finished
-	return true
 }
 
 func (p *platform) After(d time.Duration, do func()) { time.AfterFunc(d, func() { p.Post(do) }) }
