@@ -7,17 +7,18 @@ import (
 )
 
 // The seeds from firstClockSeed on give the beacon nodes wrong clocks, the operator's own clock, a stale Date header or none, or silence.
-// They also resume snapshots whose wall clock has stood still. Each operator always has one witness whose clock is right.
+// They also resume snapshots whose wall clock has stood still. Each operator always has one right witness:
+// its own clock, a node's, or in one plot a block.
 const firstClockSeed = 3_000_000_000
 
 func (a *scriptWriter) writeClocks(set []uint32) {
-	if a.oneIn(8) {
-		a.plotSilentWitness(set)
+	if a.oneIn(6) {
+		pick(a.Rand, a.plotSilentWitness, a.plotBlockAsWitness)(set)
 		a.scatterLies()
 		return
 	}
 	for range pick(a.Rand, 0, 1, 1, 1, 2) {
-		pick(a.Rand, a.plotRestartAtTheEdge, a.plotRestartAtTheEdge, a.plotSnapshots, a.plotClocksAhead)(set)
+		pick(a.Rand, a.plotRestartAtTheEdge, a.plotRestartAtTheEdge, a.plotSnapshots, a.plotClocksAhead, a.plotClocksCreep)(set)
 	}
 	a.scatterLies()
 	if a.oneIn(3) {
@@ -117,4 +118,37 @@ func (a *scriptWriter) plotSilentWitness(set []uint32) {
 		a.nodes[id] = shuffled(a.Rand, []node{{local: true}, {faults: scenario.Faults{silence.Fault}}})
 	}
 	a.add(a.restore(ahead.ToMS+1+a.Int64N(slot), ahead.FromMS), set...)
+}
+
+// plotBlockAsWitness resumes snapshots with their old time, on machines whose nodes send no Date header. Only a block from the future
+// shows that time has passed. Their clocks then catch up too slowly to be noticed. No other fault may hold that block back.
+func (a *scriptWriter) plotBlockAsWitness(set []uint32) {
+	edge := a.edge()
+	snapshot := a.snapshot(edge-2000-a.Int64N(2000), edge+a.plan.DeadlineMS/2+100+a.Int64N(a.plan.SlotMS))
+	snapshot.oldTimeMS, snapshot.slewed = 100, true
+	for _, id := range a.honest(set) {
+		a.nodes[id] = []node{{undated: true}}
+		a.add(snapshot, id)
+	}
+	a.add(a.bait(baitRedraw, snapshot.ToMS, a.epochMS()), set...)
+}
+
+// plotClocksCreep moves members' clocks ahead in steps too small to notice, so that a proposal's slot would come early.
+// They are restored, with right clocks, before that slot truly begins.
+func (a *scriptWriter) plotClocksCreep(set []uint32) {
+	const steps, stepMS = 6, 400
+	proposals := slices.DeleteFunc(a.proposalStarts(set), func(start int64) bool { return start <= steps*a.plan.SlotMS })
+	if len(proposals) == 0 {
+		return
+	}
+	start, who := pick(a.Rand, proposals...), a.some(set)
+	restartAt := start - 1100 - a.Int64N(800)
+	for step := range int64(steps) {
+		from := start - (step+1)*a.plan.SlotMS
+		ahead := a.during(scenario.Clock, from, restartAt-from)
+		ahead.OffsetMS = stepMS
+		a.add(ahead, who...)
+	}
+	a.add(a.restore(restartAt, start-a.plan.SlotMS), who...)
+	a.add(a.bait(scenario.BaitProposal, restartAt, a.plan.SlotMS), set...)
 }

@@ -29,7 +29,7 @@ type handover struct {
 	Validators         []int
 	At                 time.Duration
 	Careless           bool          // the pool asks for no signing limit at all, so each member's own must do
-	CallsSnapshots     bool          // the pool's call waits for a suspended snapshot, which finds it on waking
+	CallsSnapshots     bool          // the pool's call waits for a suspended snapshot, which finds it first of all on waking
 	Lag                time.Duration // how late a member may hear of the certificate
 	Rollbacks          float64       // share of the lost disks that bring back the vault from before the handover
 }
@@ -95,7 +95,7 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
 		for _, id := range s.handover.Former {
 			if m := s.machineOf(cluster.OperatorID(id)); s.handover.CallsSnapshots && m.suspended.serving() {
-				m.suspended.Post(m.suspended.release)
+				m.suspended.called = true
 			} else {
 				m.call(s.upTo(callPause), (*process).release)
 			}

@@ -25,6 +25,7 @@ const (
 	OutsideWindow Check = "outside-window"  // a partial was made or released early or late, by the operator's own clock
 	SecondPlan    Check = "second-plan"     // two images of an honest operator wrote different plans for one validator and epoch
 	BeforeItsSlot Check = "before-its-slot" // a partial left more than a skew before its slot truly began
+	EarlyStart    Check = "early-start"     // a process placed its start before the slot that held its true launch plus a skew
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
 	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
 	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
@@ -32,7 +33,7 @@ const (
 )
 
 // Checks lists them all.
-var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, WrongTarget, Disagreement, Missed, Crash}
+var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart, WrongTarget, Disagreement, Missed, Crash}
 
 // Violation is a failed check.
 type Violation struct {

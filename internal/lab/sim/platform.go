@@ -114,7 +114,13 @@ func (p *process) thaw() {
 
 // A snapshot's monotonic clock stands still with it.
 func (p *process) suspend() { p.suspendedAt = p.now }
-func (p *process) resume()  { p.born += p.now - p.suspendedAt }
+
+func (p *process) resume() {
+	if p.born += p.now - p.suspendedAt; p.called {
+		p.called = false
+		p.After(0, p.release)
+	}
+}
 
 // kill lets unfinished work run out on a disk that nobody will read, since a coroutine cannot be killed.
 func (p *process) kill() {

@@ -32,8 +32,10 @@ type process struct {
 	honest *engine.Engine // nil until the engine runs
 	lies   bool
 
+	launched    time.Duration
 	born        time.Duration // on the monotonic clock
 	suspendedAt time.Duration
+	called      bool // by the pool, while it was suspended
 	killed      bool
 	backlog     []func() // what came due while it stood still
 	alarm       time.Duration
@@ -44,7 +46,7 @@ type process struct {
 }
 
 func (m *machine) launch(v *volume) *process {
-	p := &process{machine: m, volume: v, born: m.now - time.Hour, lies: m.isByzantine(uint32(m.id))}
+	p := &process{machine: m, volume: v, launched: m.now, born: m.now - time.Hour, lies: m.isByzantine(uint32(m.id))}
 	p.client = newClient(p)
 	p.After(0, p.run)
 	return p
@@ -111,6 +113,7 @@ func (w watchedMachine) Step(now engine.Instant, event engine.Event) []engine.Ac
 		p.After(0, func() { p.dictate(answer.Query, answer.Value) })
 	}
 	actions := w.Machine.Step(now, event)
+	p.witnessStart()
 	for _, action := range actions {
 		switch a := action.(type) {
 		case engine.Sign:

@@ -166,7 +166,8 @@ func (a *scriptWriter) plotForgetfulHandover(set []uint32) {
 	at := a.edge() + a.plan.DeadlineMS + a.Int64N(a.epochMS())
 	a.handover.At, a.handover.Careless = milliseconds(at), !a.oneIn(4)
 	if a.oneIn(2) {
-		a.add(a.snapshot(at-a.epochMS()-a.Int64N(a.epochMS()), at+1), a.some(set)...)
+		taken := (at-a.epochMS())/a.plan.SlotMS*a.plan.SlotMS + a.Int64N(pick(a.Rand, 1000, a.plan.SlotMS)) // often just after a reading of the clocks
+		a.add(a.snapshot(taken, at+1), a.some(set)...)
 		a.handover.CallsSnapshots = true
 		return
 	}

@@ -78,6 +78,14 @@ func (p *process) witnessDecision(requests []slashing.SignRequest) {
 	}
 }
 
+// witnessStart wants a start slot that covers all that an earlier process can have taken for begun.
+func (p *process) witnessStart() {
+	state := p.honest.State()
+	if state.Placed && p.world.Start(state.StartSlot+1) <= p.launched+maxSkew && !p.byzantine[uint32(p.id)] {
+		p.violate(EarlyStart, "operator %d was launched at %v, and placed its start in slot %d", p.id, p.launched, state.StartSlot)
+	}
+}
+
 // planKey names what an operator may write one plan for.
 type planKey struct {
 	generation cluster.GenerationID
