@@ -6,14 +6,30 @@ import (
 	"testing"
 )
 
+// runSeeds runs count seeds, each a stride after the last, and fails the test for each violation.
+func runSeeds(t *testing.T, first, count, stride uint64) (total Counts) {
+	t.Helper()
+	for seed := first; seed < first+count*stride; seed += stride {
+		result := Run(seed, nil)
+		total.Add(result.Counts)
+		reportViolations(t, result)
+	}
+	return total
+}
+
+func reportViolations(t *testing.T, result Result) {
+	t.Helper()
+	for _, v := range result.Violations {
+		t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", result.Seed, v)
+	}
+}
+
 func TestPromisesHold(t *testing.T) {
 	const seeds = 36
 	var total Counts
 	for result := range Soak(t.Context(), 1, seeds, min(runtime.GOMAXPROCS(0), 4)) {
 		total.Add(result.Counts)
-		for _, v := range result.Violations {
-			t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", result.Seed, v)
-		}
+		reportViolations(t, result)
 	}
 	t.Logf("\n%v", total)
 	if total.Seeds != seeds || total.ConsensusOff == 0 || total.Required == 0 || total.Baits == 0 ||
@@ -24,14 +40,7 @@ func TestPromisesHold(t *testing.T) {
 
 func TestPromisesHoldWithEveryDuty(t *testing.T) {
 	t.Parallel()
-	var total Counts
-	for seed := uint64(firstBusySeed); seed < firstBusySeed+8; seed += 2 {
-		result := Run(seed, nil)
-		total.Add(result.Counts)
-		for _, v := range result.Violations {
-			t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", seed, v)
-		}
-	}
+	total := runSeeds(t, firstBusySeed, 4, 2)
 	for _, kind := range []string{"sync message", "aggregate", "contribution", "registration"} {
 		if total.Extras[kind+" required"] == 0 {
 			t.Errorf("no %s had to land:\n%v", kind, total)
@@ -41,22 +50,35 @@ func TestPromisesHoldWithEveryDuty(t *testing.T) {
 
 func TestPromisesHoldThroughHandovers(t *testing.T) {
 	t.Parallel()
-	var total Counts
-	for seed := uint64(firstHandoverSeed + 1); seed < firstHandoverSeed+64; seed += 4 {
-		result := Run(seed, nil)
-		total.Add(result.Counts)
-		for _, v := range result.Violations {
-			t.Errorf("seed %d: %v\nreplay: bin/devnet soak --from %[1]d --trace", seed, v)
-		}
-	}
+	total := runSeeds(t, firstHandoverSeed+1, 16, 4)
 	if total.RequiredOfSuccessors == 0 || total.Faults["old vault"] == 0 || len(total.Lies) == 0 {
 		t.Errorf("these seeds test too little:\n%v", total)
 	}
 }
 
+func TestPromisesHoldUnderWrongClocks(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstClockSeed, 16, 1)
+	for _, fault := range []string{"one node's clock", "one node's beacon_down", "clock", "resumed snapshot with its old time"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+}
+
+func TestPromisesHoldWhateverIsRestored(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstRestoreSeed, 16, 1)
+	for _, fault := range []string{"kill stale", "resumed snapshot", "bait redraw", "bait surround", "reshuffle", "no_finality"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1} {
+	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)
