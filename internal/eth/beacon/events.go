@@ -48,12 +48,7 @@ func (f *follower) stream(ctx context.Context, n *node) {
 			return
 		}
 		n.distrust(err)
-		f.onLoop(ctx, func() {
-			if f.newestFrom == n {
-				f.newestFrom = nil
-			}
-			f.listener.Trouble(err)
-		})
+		f.onLoop(ctx, func() { f.onLoss(n, err) })
 		wait.Sleep(ctx, pause)
 	}
 }

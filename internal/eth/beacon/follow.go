@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,10 +35,10 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		listener:   l,
 		// Together under a slot, so that a node that hung is asked again within a slot of its return.
 		timeout:      chain.SlotLength * 3 / 4,
-		pause:        chain.SlotLength / 16,
+		pause:        retryPause(chain),
 		inbox:        make(chan func()),
 		prepareAgain: make(chan struct{}, 1),
-		lists:        map[listID]*listState{},
+		lists:        NewLists(chain, l),
 		began:        time.Now(),
 	}
 	defer f.workers.Wait()
@@ -60,7 +61,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 				continue
 			}
 			f.validatorSet = set
-			clear(f.lists) // the listener keeps its lists until the new ones come
+			f.lists.Forget()
 			wait.Signal(f.prepareAgain)
 		case <-alarm.C:
 		}
@@ -79,20 +80,8 @@ type follower struct {
 	workers      sync.WaitGroup
 	inbox        chan func()
 	prepareAgain chan struct{} // has the fee recipients sent again
-	lists        map[listID]*listState
-	newest       duty.Slot // the slot of the newest head so far
-	newestFrom   *node     // the first node that announced that head
-	began        time.Time
-	offset       time.Duration // of now from the monotonic clock; a change shows a jump
-}
-
-// listState is what we know about one list of duties.
-type listState struct {
-	current       bool      // the listener has the list, and nothing has cast doubt on it
-	dependentRoot duty.Root // of that list
-	fetching      bool
-	headMeanwhile *head // the latest head that came while fetching
-	retryAt       time.Time
+	lists        *Lists
+	began        time.Time // the zero of the lists' monotonic clock
 }
 
 // onLoop has Follow's loop run handle, and so is how a worker touches the follower's state.
@@ -111,7 +100,7 @@ func (f *follower) trouble(ctx context.Context, err error) {
 
 // onConnect makes up for the events that were missed while there was no stream, and for what a restarted node has forgotten.
 func (f *follower) onConnect(ctx context.Context, n *node) {
-	clear(f.lists)
+	f.lists.Forget()
 	wait.Signal(f.prepareAgain)
 	f.workers.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, f.timeout)
@@ -125,105 +114,38 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 }
 
 func (f *follower) onHead(n *node, h head) {
-	if f.newestFrom != nil && n != f.newestFrom && h.Slot <= f.newest {
-		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
-	}
-	f.newestFrom, f.newest = n, h.Slot
-	defer f.listener.Head(h.Slot, h.Block) // which opens the slot's attestations, so stale duties must be gone first
-	for id, state := range f.lists {
-		if state.fetching {
-			state.headMeanwhile = &h
-		} else if state.current && f.outdates(h, id, state.dependentRoot) {
-			state.current = false
-			f.withdraw(id)
-		}
-	}
-	// No event names the root of next epoch's proposers, but since Fulu they are drawn with its attesters.
-	next := f.chain.EpochOf(h.Slot) + 1
-	if state := f.lists[listID{duty.KindAttestation, next}]; state != nil && state.dependentRoot != h.CurrentRoot {
-		delete(f.lists, listID{duty.KindProposal, next})
-	}
+	f.lists.HearHead(slices.Index(f.client.nodes, n), h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
 }
 
-// withdraw takes back a list that a reorg has replaced. An attestation for a duty that no longer
-// stands would use up the validator's one vote of the epoch. A block costs nothing to try.
-func (f *follower) withdraw(id listID) {
-	if id.kind == duty.KindAttestation {
-		f.listener.Duties(id.kind, id.epoch, nil)
-	}
-}
-
-// outdates reports whether a head shows that a list with this dependent root is of another branch.
-func (f *follower) outdates(h head, id listID, root duty.Root) bool {
-	switch epoch := f.chain.EpochOf(h.Slot); id {
-	case listID{duty.KindAttestation, epoch}:
-		return root != h.PreviousRoot
-	case listID{duty.KindProposal, epoch}, listID{duty.KindAttestation, epoch + 1}:
-		return root != h.CurrentRoot
-	}
-	return false
+func (f *follower) onLoss(n *node, err error) {
+	f.lists.Lose(slices.Index(f.client.nodes, n))
+	f.listener.Trouble(err)
 }
 
 // refresh starts the fetches that are due, and returns how long until more may be.
 func (f *follower) refresh(ctx context.Context) time.Duration {
-	now := f.now().Round(0)
-	offset := now.Sub(f.began) - time.Since(f.began)
-	if (offset - f.offset).Abs() > f.chain.SlotLength {
-		clear(f.lists) // the clock jumped, and the listener may have dropped what it took for past
+	wall, mono := f.now().Round(0), time.Since(f.began)
+	if f.lists.Look(wall, mono) {
 		wait.Signal(f.prepareAgain)
 	}
-	f.offset = offset
-
-	slot, _ := f.chain.SlotAt(now)
-	epoch := f.chain.EpochOf(slot)
-	for id := range f.lists {
-		if id.epoch != epoch && id.epoch != epoch+1 {
-			delete(f.lists, id)
-		}
+	if len(f.validators) == 0 {
+		return f.chain.SlotLength
 	}
-	idle := min(f.chain.Start(slot+1).Sub(now), f.chain.SlotLength)
-	for _, id := range f.wanted(epoch) {
-		if f.lists[id] == nil {
-			f.lists[id] = &listState{}
-		}
-		state := f.lists[id]
-		if state.current || state.fetching || len(f.validators) == 0 {
-			continue
-		}
-		delay := time.Until(state.retryAt)
-		if urgent := f.chain.FirstSlot(id.epoch) <= slot+1; !urgent {
-			delay = max(delay, f.chain.Due(slot).Sub(now)) // leave the processor to this slot's duties
-		}
-		if delay > 0 {
-			idle = min(idle, delay)
-		} else {
-			f.beginFetch(ctx, id, state)
-		}
+	requests, idle := f.lists.Due(wall, mono)
+	for _, r := range requests {
+		f.beginFetch(ctx, r)
 	}
 	return idle
 }
 
-// wanted returns the lists to have in an epoch.
-func (f *follower) wanted(epoch duty.Epoch) []listID {
-	ids := []listID{{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindAttestation, epoch + 1}}
-	if f.chain.ForkAt(epoch).Name != duty.Electra { // before Fulu, proposers are drawn as their epoch begins
-		ids = append(ids, listID{duty.KindProposal, epoch + 1})
-	}
-	if f.chain.SyncCommitteeSize > 0 {
-		ids = append(ids, listID{duty.KindSyncMessage, epoch}, listID{duty.KindSyncMessage, epoch + 1})
-	}
-	return ids
-}
-
-func (f *follower) beginFetch(ctx context.Context, id listID, state *listState) {
-	state.fetching, state.headMeanwhile = true, nil
+func (f *follower) beginFetch(ctx context.Context, r ListRequest) {
 	source := f.dutySource
 	f.workers.Go(func() {
-		list, err := source.fetch(ctx, id, f.timeout)
+		list, err := source.fetch(ctx, listID{r.Kind, r.Epoch}, f.timeout)
 		if ctx.Err() != nil {
 			return
 		}
-		f.onLoop(ctx, func() { f.onFetched(id, state, list, err) })
+		f.onLoop(ctx, func() { f.onFetched(r, list, err) })
 		bounded, cancel := context.WithTimeout(ctx, f.timeout)
 		defer cancel()
 		slot, _ := f.chain.SlotAt(f.now())
@@ -233,20 +155,13 @@ func (f *follower) beginFetch(ctx context.Context, id listID, state *listState) 
 	})
 }
 
-func (f *follower) onFetched(id listID, state *listState, list dutyList, err error) {
-	if f.lists[id] != state {
-		return // a later fetch has taken this one's place
-	}
-	state.fetching = false
+func (f *follower) onFetched(r ListRequest, list dutyList, err error) {
 	if err != nil {
-		state.retryAt = time.Now().Add(f.pause)
-		f.listener.Trouble(err)
+		f.lists.Failed(r, err, time.Since(f.began))
 		return
 	}
-	if len(list.misnamed) > 0 {
+	if len(list.misnamed) > 0 && f.lists.Awaits(r) {
 		f.listener.Misnamed(list.misnamed)
 	}
-	state.dependentRoot = list.dependentRoot
-	state.current = state.headMeanwhile == nil || !f.outdates(*state.headMeanwhile, id, list.dependentRoot)
-	f.listener.Duties(id.kind, id.epoch, list.duties)
+	f.lists.Fetched(r, list.dependentRoot, list.duties)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/chain"
 )
 
 const (
@@ -21,31 +20,21 @@ const (
 
 var errNoAnswer = errors.New("no answer")
 
-// client is a process's driver.Beacon. It stands in for package beacon, whose goroutines and sockets no seed can replay.
+// client is a process's driver.Beacon. It stands in for beacon.Client, whose goroutines and sockets no seed can replay.
 type client struct {
 	p          *process
 	validators []duty.ValidatorIndex
 	clocks     []beacon.ClockReading // the latest of each node
 	askedAt    time.Duration         // when they were last asked for
 	listener   beacon.Listener       // nil until Follow
-	heard
-}
-
-// heard is what the listener has been told.
-type heard struct {
-	head     chain.HeadEvent
-	roots    map[dutyList]duty.Root
-	syncFrom duty.Epoch    // the first whose sync duties it has not been told
-	offset   time.Duration // of the wall clock from the monotonic one
-}
-
-type dutyList struct {
-	kind  duty.Kind
-	epoch duty.Epoch
+	lists      *beacon.Lists
+	streams    []stream      // by node
+	refreshAt  time.Duration // on the monotonic clock
 }
 
 func newClient(p *process) *client {
-	return &client{p: p, clocks: make([]beacon.ClockReading, len(p.ownNodes()))}
+	nodes := len(p.ownNodes())
+	return &client{p: p, clocks: make([]beacon.ClockReading, nodes), streams: make([]stream, nodes)}
 }
 
 func (c *client) hedgeDelay() time.Duration { return c.p.chain.SlotLength / 48 }
@@ -143,87 +132,6 @@ func (c *client) Submit(_ context.Context, done []duty.Signed) error {
 }
 
 func (c *client) Subscribe(context.Context, []duty.Duty) error { return c.answer() }
-
-func (c *client) SetValidators(followed []beacon.FollowedValidator) {
-	var validators []duty.ValidatorIndex
-	for _, v := range followed {
-		validators = append(validators, v.Index)
-	}
-	if slices.Sort(validators); !slices.Equal(validators, c.validators) {
-		c.validators, c.roots = validators, nil
-		if c.listener != nil {
-			c.p.After(0, c.listen)
-		}
-	}
-}
-
-// Follow returns at once, and leaves its work to the process's timers.
-func (c *client) Follow(_ context.Context, _ *duty.Chain, _ func() time.Time, l beacon.Listener) {
-	c.listener = l
-	c.p.After(0, c.follow)
-}
-
-// follow reports the nodes' head, and the duties of this epoch and the next, whenever they change.
-func (c *client) follow() {
-	p, view := c.p, c.p.view()
-	p.After(min(view.NextChange()-p.now, p.chain.Start(p.ownSlot()+1).Sub(p.wall())), c.follow)
-	if c.listen(); !view.Down() {
-		p.erase()
-	}
-}
-
-// listen passes on what has changed at the nodes. It starts afresh if they were down, or our clock jumped.
-func (c *client) listen() {
-	p, view := c.p, c.p.view()
-	offset := p.wall().Sub(origin) - p.mono()
-	if view.Down() || (offset-c.offset).Abs() > p.chain.SlotLength {
-		c.heard = heard{}
-	}
-	if c.offset = offset; view.Down() {
-		return
-	}
-	roots, epoch := map[dutyList]duty.Root{}, p.chain.EpochOf(p.ownSlot())
-	for _, list := range []dutyList{
-		{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindProposal, epoch + 1}, {duty.KindAttestation, epoch + 1},
-	} {
-		if roots[list] = view.DependentRoot(list.kind, list.epoch); roots[list] != c.roots[list] {
-			if _, had := c.roots[list]; had && list.kind == duty.KindAttestation {
-				c.listener.Duties(list.kind, list.epoch, nil) // withdrawn before the head opens the slot's attestations
-			}
-			c.report(list, c.dutiesOn(list))
-		}
-	}
-	c.roots = roots
-	if head := view.Head(); head != c.head {
-		c.head = head
-		c.listener.Head(head.Slot, head.Block)
-	}
-	for e := max(epoch, c.syncFrom); e <= epoch+1 && p.plan.SyncCommittee > 0; e++ {
-		c.syncFrom = e + 1
-		c.report(dutyList{duty.KindSyncMessage, e}, p.syncDuties(e))
-	}
-}
-
-func (c *client) report(list dutyList, duties []duty.Duty) {
-	c.p.After(beaconDelay, func() { c.listener.Duties(list.kind, list.epoch, duties) })
-}
-
-func (c *client) dutiesOn(list dutyList) []duty.Duty {
-	if list.kind == duty.KindProposal {
-		duties, _ := c.p.view().ProposerDuties(list.epoch)
-		return slices.DeleteFunc(duties, func(d duty.Duty) bool { return !slices.Contains(c.validators, d.Validator) })
-	}
-	duties, _ := c.p.view().AttesterDuties(list.epoch, c.validators)
-	if c.p.baitWith(baitLagging) != nil {
-		duties = slices.DeleteFunc(duties, func(d duty.Duty) bool { return d.Validator%2 == 1 })
-	}
-	if redraw := c.p.baitWith(baitRedraw); redraw != nil {
-		for i, d := range duties {
-			duties[i].Slot = c.p.chain.FirstSlot(list.epoch) + (d.Slot+duty.Slot(redraw.shift))%duty.Slot(c.p.chain.SlotsPerEpoch)
-		}
-	}
-	return duties
-}
 
 // committeeOf returns the committee in which the engine does a duty, or nil.
 func (p *process) committeeOf(d duty.Duty) *cluster.Committee {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -33,6 +34,21 @@ func (m *machine) ownNodes() []node { return m.nodes[uint32(m.id)] }
 
 func (m *machine) answers(n node) bool {
 	return !m.view().Down() && len(n.faults.Doing(scenario.BeaconDown).At(m.now.Milliseconds())) == 0
+}
+
+// nextNodeFault returns the next moment at which a fault of a single node begins or ends.
+func (m *machine) nextNodeFault() time.Duration {
+	next := time.Duration(math.MaxInt64)
+	for _, n := range m.ownNodes() {
+		for _, f := range n.faults {
+			for _, edge := range []time.Duration{milliseconds(f.FromMS), milliseconds(f.ToMS)} {
+				if edge > m.now {
+					next = min(next, edge)
+				}
+			}
+		}
+	}
+	return next
 }
 
 // date returns the Date header of a node's answer.

@@ -1,0 +1,177 @@
+package beacon
+
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// noNode stands where no node has announced a head.
+const noNode = -1
+
+// Lists decides which lists of duties to fetch and when, and which head to pass on. It tells a Listener of both.
+// It has no goroutine, clock or socket, so the simulation runs it as Follow does. It serves one goroutine.
+type Lists struct {
+	chain    *duty.Chain
+	listener Listener
+
+	states     map[listID]*listState
+	newest     duty.Slot // the slot of the newest head so far
+	newestFrom int       // the first node that announced that head
+	looked     bool
+	offset     time.Duration // of the wall clock from the monotonic one; a change shows a jump
+}
+
+// listState is what we know about one list of duties.
+type listState struct {
+	current       bool      // the listener has the list, and nothing has cast doubt on it
+	dependentRoot duty.Root // of that list
+	fetching      bool
+	headMeanwhile *head         // the latest head that came while fetching
+	retryAt       time.Duration // on the monotonic clock
+}
+
+// ListRequest asks for a list of duties. Its answer goes to Fetched.
+type ListRequest struct {
+	Kind  duty.Kind
+	Epoch duty.Epoch
+	state *listState
+}
+
+// NewLists returns Lists that hold nothing yet.
+func NewLists(chain *duty.Chain, l Listener) *Lists {
+	return &Lists{chain: chain, listener: l, states: map[listID]*listState{}, newestFrom: noNode}
+}
+
+// Forget has every list fetched again. The listener keeps its lists until the new ones come.
+func (l *Lists) Forget() { clear(l.states) }
+
+// Lose says that a node's event stream has ended.
+func (l *Lists) Lose(node int) {
+	if l.newestFrom == node {
+		l.newestFrom = noNode
+	}
+}
+
+// HearHead takes a node's head event, with its previous and its current dependent root.
+func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty.Root) {
+	if l.newestFrom != noNode && node != l.newestFrom && slot <= l.newest {
+		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
+	}
+	l.newestFrom, l.newest = node, slot
+	h, epoch := head{Slot: slot, PreviousRoot: previous, CurrentRoot: current}, l.chain.EpochOf(slot)
+	for _, state := range l.states {
+		if state.fetching {
+			state.headMeanwhile = &h
+		}
+	}
+	for _, id := range []listID{{duty.KindAttestation, epoch}, {duty.KindProposal, epoch}, {duty.KindAttestation, epoch + 1}} {
+		if state := l.states[id]; state != nil && state.current && l.outdates(h, id, state.dependentRoot) {
+			state.current = false
+			l.withdraw(id)
+		}
+	}
+	// No event names the root of next epoch's proposers, but since Fulu they are drawn with its attesters.
+	if state := l.states[listID{duty.KindAttestation, epoch + 1}]; state != nil && state.dependentRoot != current {
+		delete(l.states, listID{duty.KindProposal, epoch + 1})
+	}
+	l.listener.Head(slot, block) // which opens the slot's attestations, so stale duties must be gone first
+}
+
+// withdraw takes back a list that a reorg has replaced. An attestation for a duty that no longer
+// stands would use up the validator's one vote of the epoch. A block costs nothing to try.
+func (l *Lists) withdraw(id listID) {
+	if id.kind == duty.KindAttestation {
+		l.listener.Duties(id.kind, id.epoch, nil)
+	}
+}
+
+// outdates reports whether a head shows that a list with this dependent root is of another branch.
+func (l *Lists) outdates(h head, id listID, root duty.Root) bool {
+	switch epoch := l.chain.EpochOf(h.Slot); id {
+	case listID{duty.KindAttestation, epoch}:
+		return root != h.PreviousRoot
+	case listID{duty.KindProposal, epoch}, listID{duty.KindAttestation, epoch + 1}:
+		return root != h.CurrentRoot
+	}
+	return false
+}
+
+// Look takes a reading of both clocks, and reports whether the wall clock has jumped since the last one.
+// The listener may then have dropped what it took for past, so every list is fetched again.
+func (l *Lists) Look(wall time.Time, mono time.Duration) (jumped bool) {
+	offset := wall.Sub(l.chain.Genesis) - mono
+	jumped = l.looked && (offset-l.offset).Abs() > l.chain.SlotLength
+	l.looked, l.offset = true, offset
+	if jumped {
+		l.Forget()
+	}
+	return jumped
+}
+
+// Due returns the lists to fetch now, and how long it is until more may be due.
+func (l *Lists) Due(wall time.Time, mono time.Duration) (requests []ListRequest, idle time.Duration) {
+	slot, _ := l.chain.SlotAt(wall)
+	epoch := l.chain.EpochOf(slot)
+	for id := range l.states {
+		if id.epoch != epoch && id.epoch != epoch+1 {
+			delete(l.states, id)
+		}
+	}
+	idle = min(l.chain.Start(slot+1).Sub(wall), l.chain.SlotLength)
+	for _, id := range l.wanted(epoch) {
+		if l.states[id] == nil {
+			l.states[id] = &listState{}
+		}
+		state := l.states[id]
+		if state.current || state.fetching {
+			continue
+		}
+		delay := state.retryAt - mono
+		if urgent := l.chain.FirstSlot(id.epoch) <= slot+1; !urgent {
+			delay = max(delay, l.chain.Due(slot).Sub(wall)) // leave the processor to this slot's duties
+		}
+		if delay > 0 {
+			idle = min(idle, delay)
+		} else {
+			state.fetching, state.headMeanwhile = true, nil
+			requests = append(requests, ListRequest{id.kind, id.epoch, state})
+		}
+	}
+	return requests, idle
+}
+
+// wanted returns the lists to have in an epoch.
+func (l *Lists) wanted(epoch duty.Epoch) []listID {
+	ids := []listID{{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindAttestation, epoch + 1}}
+	if l.chain.ForkAt(epoch).Name != duty.Electra { // before Fulu, proposers are drawn as their epoch begins
+		ids = append(ids, listID{duty.KindProposal, epoch + 1})
+	}
+	if l.chain.SyncCommitteeSize > 0 {
+		ids = append(ids, listID{duty.KindSyncMessage, epoch}, listID{duty.KindSyncMessage, epoch + 1})
+	}
+	return ids
+}
+
+// Awaits reports whether a request still counts. It does not once a later one has taken its place.
+func (l *Lists) Awaits(r ListRequest) bool { return l.states[listID{r.Kind, r.Epoch}] == r.state }
+
+// Fetched takes the answer to a request.
+func (l *Lists) Fetched(r ListRequest, dependentRoot duty.Root, duties []duty.Duty) {
+	if state := r.state; l.Awaits(r) {
+		state.fetching, state.dependentRoot = false, dependentRoot
+		state.current = state.headMeanwhile == nil || !l.outdates(*state.headMeanwhile, listID{r.Kind, r.Epoch}, dependentRoot)
+		l.listener.Duties(r.Kind, r.Epoch, duties)
+	}
+}
+
+// Failed says that a request has failed, at a moment of the monotonic clock. The list is due again after a pause.
+func (l *Lists) Failed(r ListRequest, err error, mono time.Duration) {
+	if l.Awaits(r) {
+		r.state.fetching, r.state.retryAt = false, mono+retryPause(l.chain)
+		l.listener.Trouble(err)
+	}
+}
+
+// retryPause is how long a failed request waits for its next try.
+func retryPause(c *duty.Chain) time.Duration { return c.SlotLength / 16 }
