@@ -20,8 +20,12 @@ func plain(t *testing.T, keys string) *run {
 }
 
 func committee(t *testing.T, keys string, flags ...string) *run {
+	return play(t, "operators: 4\ncommittee_sizes: {4: 1}\nslot_ms: 2000\nslots_per_epoch: 4\ndeadline_ms: 1500\n"+keys, flags...)
+}
+
+// play starts a scenario that is given as text.
+func play(t *testing.T, text string, flags ...string) *run {
 	path := filepath.Join(t.TempDir(), "plain.yaml")
-	text := "operators: 4\ncommittee_sizes: {4: 1}\nslot_ms: 2000\nslots_per_epoch: 4\ndeadline_ms: 1500\n" + keys
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -33,8 +37,10 @@ func TestOperatorsCommands(t *testing.T) {
 	r := plain(t, "validators: 4\nslots: 1000\n")
 	dir := record.OperatorDir(r.dir, 1)
 	r.await("cluster.json")
-	for !strings.Contains(r.log(1), "fenced") {
-		time.Sleep(50 * time.Millisecond)
+	for limit := time.Now().Add(time.Minute); !strings.Contains(r.log(1), "started in slot"); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatalf("the operator never placed its start:\n%s", r.log(1))
+		}
 	}
 	expect := func(input, command string, wantCode int, want string) {
 		t.Helper()

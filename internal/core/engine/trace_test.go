@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -139,7 +140,12 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 			r.runTo(firstSlot+1, time.Second)
 			return r.third, "clock_wrong"
 		},
-		"a fresh start": func(r roles) (*member, string) { return r.start(r.third.Self, memdisk.New()), "fenced" },
+		"a fresh start": func(r roles) (*member, string) { return r.start(r.third.Self, memdisk.New()), "starting" },
+		"another source than planned": func(r roles) (*member, string) {
+			r.third.answer = func(data duty.Attestation) duty.Attestation { data.Source.Epoch--; return data }
+			r.third.Guard.WritePlan(r.third.Cluster.Validator(0), slashing.Plan{Slot: firstSlot, Source: chain.EpochOf(firstSlot) - 1})
+			return r.third, "off_plan"
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 4)
@@ -158,9 +164,16 @@ func TestAPauseLosesNoTraceAndSpoilsNoneThatWasDone(t *testing.T) {
 	m.paused = true
 	n.runTo(firstSlot+2, 5*time.Second)
 	m.paused = false
-	n.expectEnd(m, firstSlot+2, "fenced")
-	n.expectEnd(m, firstSlot+1, "fenced")
+	n.expectEnd(m, firstSlot+2, "starting")
+	n.expectEnd(m, firstSlot+1, "starting")
 	n.expectEnd(m, firstSlot, "submitted")
+}
+
+func TestADutyWithNoPlanEndsAsFenced(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.kill(4)
+	n.runTo(firstSlot, time.Second)
+	n.expectEnd(n.start(3, memdisk.New()), firstSlot+1, "fenced, with a detail")
 }
 
 func TestALieInARandaoRevealCountsAgainstItsSender(t *testing.T) {

@@ -30,7 +30,7 @@ type Machine struct {
 	attesters map[duty.Epoch]*attesters
 	since     sinceStart
 	time      timeKeeping
-	written   uint64 // how many batches of plans were written,
+	written   uint64 // how many plans were written,
 	saved     uint64 // and how many of those are known to be synced
 	orders    Orders
 }
@@ -137,12 +137,8 @@ func (m *Machine) place() {
 
 // enter makes an epoch the latest that we have been in.
 func (m *Machine) enter(epoch duty.Epoch) {
-	m.since.epoch, m.since.catchUp = epoch, catchUp{}
-	for e := range m.attesters {
-		if e < epoch {
-			delete(m.attesters, e)
-		}
-	}
+	// The fenced validators stay fenced until a review says otherwise, which may have to wait for the beacon node.
+	m.since.epoch, m.since.catchUp = epoch, catchUp{fenced: m.since.catchUp.fenced}
 	m.orders.Unblocked = true
 	m.review()
 }
@@ -164,6 +160,7 @@ func (m *Machine) Vouch() {
 type State struct {
 	Placed    bool      `json:"placed"` // false while it waits, after a start, for a beacon node's clock to agree with its own
 	StartSlot duty.Slot `json:"start_slot"`
+	Vouched   bool      `json:"vouched"` // since the start
 	// ClockWrong says that our clock and a beacon node's disagree. Nothing is signed meanwhile.
 	ClockWrong bool `json:"clock_wrong"`
 	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
@@ -174,7 +171,7 @@ type State struct {
 // State returns how the recovery stands.
 func (m *Machine) State() State {
 	s := &m.since
-	return State{Placed: s.placed, StartSlot: s.startSlot, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
+	return State{Placed: s.placed, StartSlot: s.startSlot, Vouched: s.vouched, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
 }
 
 func (m *Machine) notice(level slog.Level, format string, args ...any) {

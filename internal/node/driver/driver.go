@@ -140,8 +140,12 @@ func (d *Driver) Receive(from cluster.OperatorID, frame []byte) {
 	d.post(engine.Received{From: from, Frame: frame})
 }
 
-// Vouch tells a running engine that a person vouches for the disk. It is called from outside the loop.
-func (d *Driver) Vouch() { d.post(engine.Vouch{}) }
+// Vouch tells the engine that a person vouches for the disk, and reports whether the engine took that word. It is called from outside the loop.
+func (d *Driver) Vouch() bool {
+	d.post(engine.Vouch{})
+	d.post(engine.Tick{}) // which is taken only once the state shows what came of the vouching
+	return d.State().Vouched
+}
 
 // Running reports whether the engine has started. It may be called anywhere.
 func (d *Driver) Running() bool { return d.running.Load() }

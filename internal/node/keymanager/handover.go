@@ -2,6 +2,8 @@ package keymanager
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -28,6 +30,10 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		}
 		return manifest.Handover{From: pc.self.ID}, h.Verify()
 	})
+	if slices.Contains(refusals, nil) {
+		pc.awaitPlacing()
+	}
+	var unable error // the host may take a second to fail, so the first failure answers for the rest
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		next, limit := &requests[i].Sharing, requests[i].SigningLimit
 		validator, err := pc.validator(c, next.PublicKey)
@@ -44,8 +50,11 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 			return errDoppelgangerCheck
 		}
 		if limit = limit.Max(held.LowWatermark); held.Share != nil {
-			if limit, err = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit); err != nil {
-				return err
+			if unable == nil {
+				limit, unable = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit)
+			}
+			if unable != nil {
+				return unable
 			}
 		}
 		c.Change(next.PublicKey, func(validator *sharedb.ValidatorShares) {
@@ -67,3 +76,12 @@ var (
 	errDoppelgangerCheck = errors.New("the key is still under its doppelganger check, or has failed it")
 	errReshared          = errors.New("it has been reshared since")
 )
+
+// awaitPlacing gives an operator that has just started the second or so that it needs to read its beacon nodes' clocks.
+// The wait comes before the share database is locked, and once for a whole request.
+func (pc *poolConnection) awaitPlacing() {
+	const longest, pause = 3 * time.Second, 20 * time.Millisecond
+	for end := time.Now().Add(longest); !pc.Host.Placed() && time.Now().Before(end); {
+		time.Sleep(pause)
+	}
+}

@@ -44,6 +44,9 @@ func (o *operator) Chain() *duty.Chain { return o.driver.Chain() }
 // Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
+// Placed implements keymanager.Host.
+func (o *operator) Placed() bool { return o.driver.State().Placed }
+
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
 func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
 	answer := make(chan engine.SigningLimitSet, 1)

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"io"
 	"path/filepath"
 
@@ -19,7 +18,7 @@ func (o *operator) Observe() monitor.Snapshot {
 	s.Status = monitor.Status{
 		Operator:  o.record.ID,
 		Count:     o.shareDB.Contents().Count(),
-		Ready:     s.Chain != nil,
+		Running:   s.Chain != nil,
 		Links:     o.links.Stats(),
 		Beacons:   o.node.Health(),
 		SetAside:  o.store.SetAside(),
@@ -27,7 +26,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		FileLimit: monitor.FileLimit(),
 	}
 	s.LogLinesDropped = o.logDropped()
-	if s.Ready {
+	if s.Running {
 		s.Cluster = o.driver.InService()
 	}
 	o.peerList.mu.Lock()
@@ -39,9 +38,8 @@ func (o *operator) Observe() monitor.Snapshot {
 
 // Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {
-	if !o.driver.Running() {
-		return errors.New("it has not reached its beacon node yet, so it has no fence to drop")
+	if !o.driver.Vouch() {
+		return monitor.ErrUnplaced
 	}
-	o.driver.Vouch()
 	return nil
 }
