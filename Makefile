@@ -81,7 +81,7 @@ soak: build ## the deterministic simulation, on new seeds, for SOAK
 model: ## check the round rules and the recovery rules exhaustively; needs Spin
 	model/check.sh
 
-mutants: ## plant bugs one at a time, and see each one caught
+mutants: ## plant bugs, and see each one caught
 	mutants/run.sh
 
 fuzz: ## every fuzz target, on FUZZ inputs each

@@ -48,6 +48,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
 | **The lab** | |
 | [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
+| [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
 | [ten-minutes](decisions/ten-minutes.md) | fitting the tests onto two cores |
 | **The code** | |

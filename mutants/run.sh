@@ -4,7 +4,8 @@
 #   mutants/run.sh [NAME...]     all of mutants/*.mutant, or those named
 #
 # A mutant says which text (old) of which file to replace (new), or gives a list of each. It names the check that must then fail,
-# and the first seed to try (from). One that names a scenario must also get a validator slashed in it.
+# and the first seed to try (from), which is the one that last caught it.
+# One that names a scenario must also get a validator slashed in it.
 # Where a second line of defence hides a bug from the simulation, the mutant names a package and a property test instead.
 # The source tree is never changed: the mutated file reaches the compiler through `go build -overlay`.
 # SEEDS is how many seeds a mutant may survive, and CORES how many cores to use.
