@@ -13,7 +13,7 @@ const firstClockSeed = 3_000_000_000
 
 func (a *scriptWriter) writeClocks(set []uint32) {
 	if a.oneIn(6) {
-		pick(a.Rand, a.plotSilentWitness, a.plotBlockAsWitness)(set)
+		pick(a.Rand, a.plotSilentWitness, a.plotOneSignOfTime)(set)
 		a.scatterLies()
 		return
 	}
@@ -120,15 +120,21 @@ func (a *scriptWriter) plotSilentWitness(set []uint32) {
 	a.add(a.restore(ahead.ToMS+1+a.Int64N(slot), ahead.FromMS), set...)
 }
 
-// plotBlockAsWitness resumes snapshots with their old time, on machines whose nodes send no Date header. Only a block from the future
-// shows that time has passed. Their clocks then catch up too slowly to be noticed. No other fault may hold that block back.
-func (a *scriptWriter) plotBlockAsWitness(set []uint32) {
-	edge := a.edge()
-	snapshot := a.snapshot(edge-2000-a.Int64N(2000), edge+a.plan.DeadlineMS/2+100+a.Int64N(a.plan.SlotMS))
-	snapshot.oldTimeMS, snapshot.slewed = 100, true
+// plotOneSignOfTime resumes snapshots with their old time, and leaves one sign that time has passed. Either the nodes send no Date header,
+// and a block from the future shows it, or blocks are late, and the header does. The clocks then catch up too slowly to be noticed.
+// No other fault may take that one sign away.
+func (a *scriptWriter) plotOneSignOfTime(set []uint32) {
+	edge, byBlock := a.edge(), a.oneIn(2)
+	snapshot := a.snapshot(edge-2000-a.Int64N(1000), edge+a.plan.DeadlineMS/2+100+a.Int64N(pick(a.Rand, 500, a.plan.SlotMS)))
+	snapshot.oldTimeMS, snapshot.slewed = pick[int64](a.Rand, 100, 4000), true
+	late := a.during(scenario.LateBlock, snapshot.FromMS, a.epochMS())
+	late.LagMS = a.epochMS()
 	for _, id := range a.honest(set) {
-		a.nodes[id] = []node{{undated: true}}
-		a.add(snapshot, id)
+		if a.add(snapshot, id); byBlock {
+			a.nodes[id] = []node{{undated: true}}
+		} else {
+			a.add(late, id)
+		}
 	}
 	a.add(a.bait(baitRedraw, snapshot.ToMS, a.epochMS()), set...)
 }
