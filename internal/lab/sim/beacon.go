@@ -1,135 +1,137 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/chain"
 )
 
-// beaconDelay is how long a beacon node takes to answer, at most.
-const beaconDelay = 10 * time.Millisecond
+const (
+	// beaconDelay is how long a beacon node takes to answer, at most.
+	beaconDelay = 10 * time.Millisecond
+	// hangPause is how often a request that hangs looks whether its node is back.
+	hangPause = 100 * time.Millisecond
+)
 
 var errNoAnswer = errors.New("no answer")
 
-// beaconState is what a process has heard from its beacon node, as package beacon keeps it.
-type beaconState struct {
-	head     chain.HeadEvent
-	roots    map[dutyList]duty.Root
-	syncFrom duty.Epoch    // the first whose sync duties it has not been told
-	offset   time.Duration // of the wall clock from the monotonic one
+// client is a process's driver.Beacon. It stands in for beacon.Client, whose goroutines and sockets no seed can replay.
+type client struct {
+	p          *process
+	validators []duty.ValidatorIndex
+	clocks     []beacon.ClockReading // the latest of each node
+	askedAt    time.Duration         // when they were last asked for
+	listener   beacon.Listener       // nil until Follow
+	lists      *beacon.Lists
+	streams    []stream      // by node
+	refreshAt  time.Duration // on the monotonic clock
 }
 
-type dutyList struct {
-	kind  duty.Kind
-	epoch duty.Epoch
+func newClient(p *process) *client {
+	nodes := len(p.ownNodes())
+	return &client{p: p, clocks: make([]beacon.ClockReading, nodes), streams: make([]stream, nodes)}
 }
 
-func (m *machine) node() chain.View { return m.world.View(uint32(m.id), m.now) }
+func (c *client) hedgeDelay() time.Duration { return c.p.chain.SlotLength / 48 }
 
-// follow reports the node's head, and the duties of this epoch and the next, whenever they change.
-func (p *process) follow() {
-	node := p.node()
-	p.later(min(node.NextChange()-p.now, p.chain.Start(p.ownSlot()+1).Sub(p.wall())), p.follow)
-	if p.listen(); !node.Down() {
-		p.erase()
-	}
-}
-
-// listen passes on what has changed at the node. It starts afresh if the node was down, or our clock jumped.
-func (p *process) listen() {
-	node, now, slot := p.node(), p.instant(), p.ownSlot()
-	offset := now.Wall.Sub(origin) - now.Mono
-	if node.Down() || (offset-p.offset).Abs() > p.chain.SlotLength {
-		p.beaconState = beaconState{}
-	}
-	if p.offset = offset; node.Down() {
-		return
-	}
-	if head := node.Head(); head != p.head {
-		p.head = head
-		p.step(engine.Head{Slot: head.Slot, Root: head.Block})
-	}
-	roots, epoch := map[dutyList]duty.Root{}, p.chain.EpochOf(slot)
-	for _, list := range []dutyList{
-		{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindProposal, epoch + 1}, {duty.KindAttestation, epoch + 1},
-	} {
-		if roots[list] = node.DependentRoot(list.kind, list.epoch); roots[list] != p.roots[list] {
-			update := engine.Duties{Kind: list.kind, Epoch: list.epoch, Duties: p.dutiesOn(list)}
-			p.later(beaconDelay, func() { p.step(update) })
+// reach waits until a request has come to a node that answers. Each silent node before that one costs a moment.
+func (c *client) reach() bool {
+	for {
+		if i := slices.IndexFunc(c.p.ownNodes(), c.p.answers); i >= 0 {
+			return c.p.sleep(time.Duration(min(i, 1))*c.hedgeDelay() + c.p.upTo(beaconDelay/2))
+		}
+		if !c.p.sleep(hangPause) {
+			return false
 		}
 	}
-	p.roots = roots
-	for e := max(epoch, p.syncFrom); e <= epoch+1 && p.plan.SyncCommittee > 0; e++ {
-		p.syncFrom = e + 1
-		p.later(beaconDelay, func() { p.step(engine.Duties{Kind: duty.KindSyncMessage, Epoch: e, Duties: p.syncDuties(e)}) })
-	}
 }
 
-func (p *process) dutiesOn(list dutyList) []duty.Duty {
-	if list.kind == duty.KindProposal {
-		duties, _ := p.node().ProposerDuties(list.epoch)
-		return slices.DeleteFunc(duties, func(d duty.Duty) bool { return p.cluster.Validator(d.Validator) == nil })
+// answer waits for an answer to come back.
+func (c *client) answer() error {
+	if !c.p.sleep(c.p.upTo(beaconDelay / 2)) {
+		return errNoAnswer
 	}
-	var validators []duty.ValidatorIndex
-	for _, v := range p.cluster.Validators() {
-		validators = append(validators, v.Index)
-	}
-	duties, _ := p.node().AttesterDuties(list.epoch, slices.Compact(validators))
-	return duties
+	return nil
 }
 
-func (p *process) fetch(q duty.Query) {
-	node, answer := p.node(), engine.Fetched{Query: q}
+func (c *client) Chain(context.Context) (*duty.Chain, error) {
+	if !c.reach() {
+		return nil, errNoAnswer
+	}
+	return c.p.chain, c.answer()
+}
+
+// ReadClocks, like the real one, returns the latest reading of each node that has ever given one.
+func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, err error) {
+	asked, dates := c.p.mono(), map[int]time.Time{}
+	if c.askedAt, err = asked, errNoAnswer; c.reach() {
+		for i, n := range c.p.ownNodes() {
+			if c.p.answers(n) {
+				dates[i] = c.p.date(n)
+			}
+		}
+		err = c.answer()
+	}
+	for i := range c.clocks {
+		if date, answered := dates[i]; answered && err == nil {
+			c.clocks[i] = beacon.ClockReading{Node: i, Date: date, Asked: asked, Answered: c.p.mono()}
+		}
+		if c.clocks[i].Answered != 0 {
+			readings = append(readings, c.clocks[i])
+		}
+	}
+	return readings, err
+}
+
+func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err error) {
+	if !c.reach() {
+		return nil, errNoAnswer
+	}
 	var bait bool
-	switch {
-	case node.Down() && p.wall().Before(p.dueAt(q.Kind, q.Slot)):
-		p.later(100*time.Millisecond, func() { p.fetch(q) }) // the request hangs
-		return
-	case node.Down():
-		answer.Err = errNoAnswer
-	case q.Kind == duty.KindProposal:
-		answer.Value, bait, answer.Err = node.Block(q)
-	case q.Kind == duty.KindSyncMessage:
-		answer.Value = duty.SyncMessage{Slot: q.Slot, Head: node.Head().Block}
-	case q.Kind != duty.KindAttestation:
-		answer.Value, answer.Err = p.fetchSum(q)
+	switch view := c.p.view(); q.Kind {
+	case duty.KindProposal:
+		value, bait, err = view.Block(q)
+	case duty.KindAttestation:
+		value, bait = c.attestation(q.Slot)
+	case duty.KindSyncMessage:
+		value = duty.SyncMessage{Slot: q.Slot, Head: view.Head().Block}
 	default:
-		answer.Value, bait = node.Attestation(q.Slot)
+		value, err = c.p.fetchSum(q)
 	}
 	if bait {
-		p.counts.Baits++
+		c.p.counts.Baits++
 	}
-	p.later(p.upTo(beaconDelay), func() {
-		p.step(answer)
-		if p.consensusOff && answer.Err == nil {
-			p.dictate(q, answer.Value)
-		}
-	})
+	return value, errors.Join(err, c.answer())
 }
 
-func (p *process) readClocks() {
-	asked, down := p.instant().Mono, p.node().Down()
-	date := origin.Add(p.now).Truncate(time.Second)
-	p.later(p.upTo(beaconDelay), func() {
-		answer := engine.ClocksRead{InSync: !down}
-		if !down {
-			answer.Readings = []recovery.Reading{{Date: date, Asked: asked, Answered: p.instant().Mono}}
-		}
-		p.step(answer)
-	})
+func (c *client) attestation(s duty.Slot) (data duty.Attestation, bait bool) {
+	p := c.p
+	if data, bait = p.view().Attestation(s); !bait && p.baitWith(baitLagging) != nil && s == p.chain.FirstSlot(data.Target.Epoch) {
+		source := p.world.Source(data.Target.Epoch - 1)
+		data.Source, bait = duty.Checkpoint{Epoch: source, Root: p.world.Head(p.chain.FirstSlot(source))}, true
+	}
+	return data, bait || p.baitWith(baitRedraw) != nil
 }
 
-func (p *process) submit(done duty.Signed) {
-	if !p.node().Down() {
-		p.after(p.upTo(beaconDelay), func() { p.witnessSubmission(done) })
+// Submit fails at once while no node answers, so that the driver has to try again.
+func (c *client) Submit(_ context.Context, done []duty.Signed) error {
+	if !slices.ContainsFunc(c.p.ownNodes(), c.p.answers) {
+		return errNoAnswer
 	}
+	c.p.after(c.p.upTo(beaconDelay), func() {
+		for _, s := range done {
+			c.p.witnessSubmission(s)
+		}
+	})
+	return c.answer()
 }
+
+func (c *client) Subscribe(context.Context, []duty.Duty) error { return c.answer() }
 
 // committeeOf returns the committee in which the engine does a duty, or nil.
 func (p *process) committeeOf(d duty.Duty) *cluster.Committee {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -8,13 +9,14 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// From firstHandoverSeed on, two seeds in four have a handover.
+// From firstHandoverSeed on, two seeds in four have a handover, apart from the aimed ones, which draw their own.
 const firstHandoverSeed = 2_000_000_000
 
 // callPause is how long a pool or a peer waits before it tries an operator again.
@@ -27,6 +29,7 @@ type handover struct {
 	Validators         []int
 	At                 time.Duration
 	Careless           bool          // the pool asks for no signing limit at all, so each member's own must do
+	CallsSnapshots     bool          // the pool's call waits for a suspended snapshot, which finds it first of all on waking
 	Lag                time.Duration // how late a member may hear of the certificate
 	Rollbacks          float64       // share of the lost disks that bring back the vault from before the handover
 }
@@ -91,45 +94,84 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 		}
 		s.log("pool: asks %v to release under %+v", s.handover.Former, s.asked)
 		for _, id := range s.handover.Former {
-			s.machineOf(cluster.OperatorID(id)).call(s.upTo(callPause), (*process).release)
+			if m := s.machineOf(cluster.OperatorID(id)); s.handover.CallsSnapshots && m.suspended.serving() {
+				m.suspended.called = true
+			} else {
+				m.call(s.upTo(callPause), (*process).release)
+			}
 		}
 	})
 }
 
-// call has a key manager do something, as soon as its operator can be reached.
+// call has a key manager do something, as soon as its operator can be reached. A call to a paused process waits in its socket.
 func (m *machine) call(after time.Duration, do func(*process)) {
 	m.after(after, func() {
-		if p := m.main; p != nil && p.engine != nil && !p.frozen() && !m.under(scenario.Isolate) {
-			do(p)
-		} else {
-			m.call(callPause, do)
+		p, answered := m.main, false
+		if p.serving() && !m.under(scenario.Isolate) {
+			p.Post(func() {
+				if !answered {
+					answered = true
+					do(p)
+				}
+			})
+		}
+		if !answered {
+			m.after(callPause, func() {
+				if !answered {
+					answered = true
+					m.call(0, do)
+				}
+			})
 		}
 	})
 }
 
-// release is what an operator's SetSigningLimit and its key manager do. A Byzantine member promises to have signed nothing, and carries on.
+// release is what a key manager does when its pool asks for signing limits. The pool calls again if it hears nothing.
 func (p *process) release() {
-	p.step(engine.Tick{})
-	if state := p.honest.State(); !state.Placed || state.ClockWrong {
-		p.call(callPause, (*process).release)
-		return
+	limits, promised := map[*succession]duty.Watermark{}, false
+	p.after(3*callPause, func() {
+		if !promised {
+			p.call(0, (*process).release)
+		}
+	})
+	var askNext func()
+	askNext = func() {
+		open := p.uncertified()
+		i := slices.IndexFunc(open, func(c *succession) bool { _, set := limits[c]; return !set })
+		if i < 0 || p.lies {
+			promised = true
+			p.promise(limits)
+			return
+		}
+		p.driver.SetSigningLimit(open[i].sharing.PublicKey, 0, p.asked, func(set engine.SigningLimitSet) {
+			if !errors.Is(set.Err, recovery.ErrUnplaced) {
+				limits[open[i]] = must(set.Limit, set.Err)
+				askNext()
+			}
+		})
 	}
+	askNext()
+}
+
+// uncertified returns the handovers that still lack a certificate.
+func (s *simulation) uncertified() (open []*succession) {
+	for _, index := range s.handover.Validators {
+		if c := s.successions[duty.ValidatorIndex(index)]; c.watermark == nil {
+			open = append(open, c)
+		}
+	}
+	return open
+}
+
+// promise saves the signing limits, and tells the pool. A Byzantine member promises to have signed nothing, and carries on.
+func (p *process) promise(limits map[*succession]duty.Watermark) {
 	var certified []*succession
 	p.promised = true
 	p.update(func(vault *sharedb.Contents) {
-		for _, index := range p.handover.Validators {
-			c := p.successions[duty.ValidatorIndex(index)]
-			if c.watermark != nil {
-				continue
+		for _, c := range p.uncertified() {
+			if c.releases[p.id] = limits[c]; !p.lies {
+				vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(limits[c]) })
 			}
-			c.releases[p.id] = duty.Watermark{}
-			vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) {
-				if generation := v.Newest().ValidatorWithLimit(v.Index); !p.lies {
-					p.step(engine.SetSigningLimit{Validator: &generation, Asked: p.asked})
-					c.releases[p.id] = must(p.limitSet.Limit, p.limitSet.Err)
-					v.Newest().LowerSigningLimit(c.releases[p.id])
-				}
-			})
 			if len(c.releases) == c.generations[0].Committee().Threshold() {
 				certified = append(certified, c)
 			}
@@ -183,16 +225,22 @@ func (p *process) erase() {
 	}
 }
 
-// update changes a copy of the vault, and has the running operator follow.
-func (p *process) update(change func(*sharedb.Contents)) {
+// Contents implements driver.ShareDB.
+func (p *process) Contents() *sharedb.Contents { return p.volume.vault }
+
+// Update implements driver.ShareDB. It changes a copy of the vault, and has the running operator follow.
+func (p *process) Update(change func(*sharedb.Contents) bool) error {
 	vault := *p.volume.vault
 	vault.Validators, vault.Pending = maps.Clone(vault.Validators), maps.Clone(vault.Pending)
-	change(&vault)
-	p.volume.vault = &vault
-	p.signer.Reseat(p.takeSeats())
-	p.step(engine.Reseat{Cluster: p.cluster})
-	p.roots = nil
-	p.listen()
+	if change(&vault) {
+		p.volume.vault = &vault
+		p.After(0, p.driver.Reseat)
+	}
+	return nil
+}
+
+func (p *process) update(change func(*sharedb.Contents)) {
+	_ = p.Update(func(vault *sharedb.Contents) bool { change(vault); return true }) // a simulated vault never fails
 }
 
 // vaultAfterLoss returns the vault that an operator has when it is back with an old or empty disk.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -16,7 +17,8 @@ type machine struct {
 	*simulation
 	id         cluster.OperatorID
 	firstVault *sharedb.Contents
-	promised   bool // it has signed a handover of its shares
+	plans      map[planKey]slashing.Plan // that any image of it has written
+	promised   bool                      // it has signed a handover of its shares
 
 	volume     *volume
 	backups    []backup // one from before each write
@@ -54,12 +56,15 @@ func (m *machine) begin(f *fault) {
 	f.FromMS, f.ToMS = m.now.Milliseconds(), m.now.Milliseconds()+f.ToMS-f.FromMS
 	// A snapshot needs a process to take, and must stand still for longer than a healthy clock may be off.
 	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
+	if f.snapshot && m.cannotNoticeOldTime(f) {
+		f.oldTimeMS = 0
+	}
 	m.log("operator %d: %s until %.3f %+v", m.id, f.name(), milliseconds(f.ToMS).Seconds(), f.Details)
 	m.counts.Faults.add(f.name(), 1)
 	if f.ambush == inDiskOperation {
 		m.counts.Faults.add(string(f.Do)+" in a write or fsync", 1)
 	}
-	m.happened = append(m.happened, f.Fault)
+	m.happened = append(m.happened, m.asJudged(f.Fault))
 	m.active = append(m.active, f)
 	m.at(milliseconds(f.ToMS), func() { m.end(f) })
 
@@ -71,10 +76,19 @@ func (m *machine) begin(f *fault) {
 	case f.Do == scenario.Kill:
 		m.main.kill()
 		m.main = nil
+		m.backUp(m.volume)
 		m.damageDisk(f.Details)
 	case f.Do == scenario.Twin && m.twin == nil:
 		m.twin = m.launch(m.volume.fork())
 	}
+}
+
+// asJudged lengthens a bait that can spoil a plan to the end of its epoch. The audit excuses a reshuffle for as long, and for the same reason.
+func (s *script) asJudged(f scenario.Fault) scenario.Fault {
+	if f.With == baitRedraw || f.With == baitLagging {
+		f.ToMS += (s.epochMS() - f.ToMS%s.epochMS()) % s.epochMS()
+	}
+	return f
 }
 
 func (m *machine) end(f *fault) {
@@ -85,6 +99,7 @@ func (m *machine) end(f *fault) {
 		m.main.kill()
 		m.main, m.volume, m.suspended = m.suspended, m.suspended.volume, nil
 		m.rollBack()
+		m.keepOldTime(f, m.now-m.main.suspendedAt)
 		if m.main.resume(); m.dead() {
 			m.main.kill()
 			m.main = nil
@@ -99,8 +114,31 @@ func (m *machine) end(f *fault) {
 	m.twin.thaw()
 }
 
+// cannotNoticeOldTime reports whether docs/safety.md makes no promise for a snapshot, should its wall clock stand still.
+// A Date header is too coarse to show a short absence. And a reading of the nodes' clocks counts for a signing limit for a second.
+func (m *machine) cannotNoticeOldTime(snapshot *fault) bool {
+	const shortestAbsence = 3 * time.Second
+	return milliseconds(snapshot.ToMS-snapshot.FromMS) < shortestAbsence || m.handover != nil && m.main.mono()-m.main.client.askedAt <= time.Second
+}
+
+// keepOldTime leaves a resumed snapshot's wall clock behind by the time for which it stood still, if its fault says so.
+func (m *machine) keepOldTime(f *fault, away time.Duration) {
+	const slewStepMS, slewPauseMS = 400, 100
+	lengthMS := f.oldTimeMS
+	for leftMS := away.Milliseconds(); leftMS > 0 && f.oldTimeMS > 0; lengthMS += slewPauseMS {
+		stepMS := leftMS
+		if f.slewed {
+			stepMS = min(leftMS, slewStepMS)
+		}
+		m.begin(&fault{Fault: scenario.Fault{Operator: f.Operator, Do: scenario.Clock, ToMS: lengthMS, Details: scenario.Details{OffsetMS: -stepMS}}})
+		leftMS -= stepMS
+	}
+}
+
 func (f *fault) name() string {
 	switch {
+	case f.snapshot && f.oldTimeMS > 0:
+		return "resumed snapshot with its old time"
 	case f.snapshot:
 		return "resumed snapshot"
 	case f.Disk+f.With != "":
@@ -148,6 +186,16 @@ func (m *machine) dead() bool {
 
 func (m *machine) under(do scenario.Action) bool {
 	return slices.ContainsFunc(m.active, func(f *fault) bool { return f.Do == do })
+}
+
+// baitWith returns the latest active bait of one kind, or nil.
+func (m *machine) baitWith(with string) *fault {
+	for _, f := range slices.Backward(m.active) {
+		if f.Do == scenario.Bait && f.With == with {
+			return f
+		}
+	}
+	return nil
 }
 
 // delayBy adds up the delays, or the clock offsets, of the active faults of one kind.

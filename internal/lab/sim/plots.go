@@ -13,7 +13,7 @@ import (
 // plotAmnesia has f honest members miss a vote, and then some that cast it forget it. With the Byzantine members these
 // are a threshold that remembers nothing, and the beacon nodes ask them for a vote that conflicts.
 func (a *scriptWriter) plotAmnesia(set []uint32) {
-	slot, epoch := a.plan.SlotMS, a.plan.SlotMS*int64(a.plan.SlotsPerEpoch)
+	slot, epoch := a.plan.SlotMS, a.epochMS()
 	start := a.Int64N(int64(a.plan.Slots/a.plan.SlotsPerEpoch-1)) * epoch
 	start += slot * pick(a.Rand, 0, a.Int64N(int64(a.plan.SlotsPerEpoch)))
 	signers := a.leaveOut(set, start)
@@ -38,15 +38,7 @@ func (a *scriptWriter) plotAmnesia(set []uint32) {
 
 // plotSecondBlock restarts a member that has just signed a block, without its disk and in time to sign another.
 func (a *scriptWriter) plotSecondBlock(set []uint32) {
-	world := chain.NewWorld(a.plan)
-	var starts []int64
-	for i := range duty.Slot(a.plan.Slots) {
-		for _, d := range world.Owed(world.FirstSlot() + i) {
-			if d.Kind == duty.KindProposal && slices.Equal(a.plan.Committees[d.Validator], set) {
-				starts = append(starts, world.Start(d.Slot).Milliseconds())
-			}
-		}
-	}
+	starts := a.proposalStarts(set)
 	if len(starts) == 0 {
 		return
 	}
@@ -61,12 +53,25 @@ func (a *scriptWriter) plotSecondBlock(set []uint32) {
 	a.enlist(set, pick(a.Rand, "equivocate", "withhold"))
 }
 
+// proposalStarts returns when the slots begin in which a committee proposes.
+func (a *scriptWriter) proposalStarts(set []uint32) (starts []int64) {
+	world := chain.NewWorld(a.plan)
+	for i := range duty.Slot(a.plan.Slots) {
+		for _, d := range world.Owed(world.FirstSlot() + i) {
+			if d.Kind == duty.KindProposal && slices.Equal(a.plan.Committees[d.Validator], set) {
+				starts = append(starts, world.Start(d.Slot).Milliseconds())
+			}
+		}
+	}
+	return starts
+}
+
 // plotBlackout cuts the power of a whole committee as it signs, and asks it to sign again.
 func (a *scriptWriter) plotBlackout(set []uint32) {
 	kill := a.during(scenario.Kill, a.moment(), a.Int64N(a.plan.SlotMS))
 	kill.Disk, kill.ambush = scenario.DiskPowerLoss, pick(a.Rand, inDiskOperation, afterRelease)
 	a.add(kill, set...)
-	bait := a.during(scenario.Bait, kill.FromMS, a.plan.SlotMS*int64(a.plan.SlotsPerEpoch))
+	bait := a.during(scenario.Bait, kill.FromMS, a.epochMS())
 	bait.With = scenario.BaitDouble
 	a.add(bait, set...)
 }
@@ -101,8 +106,10 @@ func (a *scriptWriter) leaveOut(set []uint32, start int64) []uint32 {
 }
 
 // enlist has a committee's Byzantine members lie for the whole run, unless an earlier plot has them.
-func (a *scriptWriter) enlist(set []uint32, how string) {
-	lie := a.during(scenario.Lie, 0, a.plan.EndMS())
+func (a *scriptWriter) enlist(set []uint32, how string) { a.enlistFrom(0, set, how) }
+
+func (a *scriptWriter) enlistFrom(fromMS int64, set []uint32, how string) {
+	lie := a.during(scenario.Lie, fromMS, a.plan.EndMS())
 	lie.How = how
 	for _, id := range a.byzantine {
 		if slices.Contains(set, id) && !a.isByzantine(id) {

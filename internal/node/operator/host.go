@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,11 +9,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // Send implements keymanager.Host.
@@ -42,49 +39,32 @@ func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
 }
 
 // Chain implements keymanager.Host.
-func (o *operator) Chain() *duty.Chain {
-	if d := o.driver.Load(); d != nil {
-		return d.chain
-	}
-	return nil
-}
+func (o *operator) Chain() *duty.Chain { return o.driver.Chain() }
 
 // Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
 // Placed implements keymanager.Host.
-func (o *operator) Placed() bool { return o.state().Placed }
+func (o *operator) Placed() bool { return o.driver.State().Placed }
 
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
 func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
-	if !o.running() {
-		return duty.Watermark{}, recovery.ErrUnplaced
-	}
-	v := o.shareDB.Contents().Validators[key]
-	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
-	if i < 0 {
-		return duty.Watermark{}, fmt.Errorf("we hold no share of generation %d of %v", generation, key)
-	}
-	validator := v.Generations[i].ValidatorWithLimit(v.Index)
-	o.limitsMu.Lock()
-	defer o.limitsMu.Unlock()
-	for end := time.Now().Add(time.Second); ; time.Sleep(20 * time.Millisecond) { // for the reading that the first try orders
-		o.post(engine.SetSigningLimit{Validator: &validator, Asked: asked})
-		select {
-		case set := <-o.limits:
-			if set.Err == nil || time.Now().After(end) {
-				return set.Limit, set.Err
-			}
-		case <-o.done:
-			return duty.Watermark{}, errors.New("this operator is stopping")
-		}
+	answer := make(chan engine.SigningLimitSet, 1)
+	o.platform.Post(func() {
+		o.driver.SetSigningLimit(key, generation, asked, func(set engine.SigningLimitSet) { answer <- set })
+	})
+	select {
+	case set := <-answer:
+		return set.Limit, set.Err
+	case <-o.platform.ctx.Done():
+		return duty.Watermark{}, errors.New("this operator is stopping")
 	}
 }
 
 // PeerStats implements keymanager.Host.
 func (o *operator) PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
-	for id, s := range o.outcomes().Peers((*[32]byte)(&pool)) {
+	for id, s := range o.driver.Outcomes().Peers((*[32]byte)(&pool)) {
 		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Faults: uint32(s.Lies)}
 	}
 	return seen

@@ -1,0 +1,84 @@
+package driver
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// The engine gives a signing limit only on a fresh reading of the beacon nodes' clocks, which the first question orders.
+const (
+	limitPatience = time.Second
+	limitPause    = 20 * time.Millisecond
+)
+
+// Reseat hands a change of the share database to the beacon nodes, the signer and the engine, in that order.
+// An engine that starts later reads the database for itself.
+func (d *Driver) Reseat() {
+	if d.Running() {
+		d.reseats.push(struct{}{})
+	}
+}
+
+func (d *Driver) reseat([]struct{}) (done func()) {
+	inService, shares := d.takeSeats()
+	d.signer.Reseat(inService, shares)
+	return func() { d.step(engine.Reseat{Cluster: inService}) }
+}
+
+// takeSeats returns the validators and shares that the share database lets us sign with now.
+// It also has the beacon client follow every validator whose duties may become ours.
+func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
+	contents := d.folder.ShareDB.Contents()
+	var followed []beacon.FollowedValidator
+	for key, v := range contents.Validators {
+		if v.Indexed && v.Held() {
+			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, FeeRecipient: v.Newest().FeeRecipient})
+		}
+	}
+	d.cfg.Beacon.SetValidators(followed)
+	inService, shares, err := contents.InService()
+	if err != nil {
+		d.cfg.Log.Error("some validators are left out; tell their pool", "error", err)
+	}
+	d.inService.Store(inService)
+	return inService, shares
+}
+
+// InService returns the seats that were last handed to the engine, or nil until then. It may be called anywhere.
+func (d *Driver) InService() *cluster.Cluster { return d.inService.Load() }
+
+// SetSigningLimit ends a generation, for a handover. The loop calls answer within about a second, with a limit that is no lower
+// than the one asked for. The question is an event like any other, so the engine first looks whether the process has stood still.
+func (d *Driver) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark, answer func(engine.SigningLimitSet)) {
+	if !d.Running() {
+		answer(engine.SigningLimitSet{Err: recovery.ErrUnplaced})
+		return
+	}
+	v := d.folder.ShareDB.Contents().Validators[key]
+	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
+	if i < 0 {
+		answer(engine.SigningLimitSet{Err: fmt.Errorf("we hold no share of generation %d of %v", generation, key)})
+		return
+	}
+	validator := v.Generations[i].ValidatorWithLimit(v.Index)
+	d.askForLimit(engine.SetSigningLimit{Validator: &validator, Asked: asked}, d.platform.Now().Mono+limitPatience, answer)
+}
+
+// askForLimit repeats the question until the engine grants it, or the monotonic clock passes giveUp.
+func (d *Driver) askForLimit(question engine.SetSigningLimit, giveUp time.Duration, answer func(engine.SigningLimitSet)) {
+	if d.step(question); d.limit.Err == nil || d.platform.Now().Mono > giveUp {
+		answer(d.limit)
+		return
+	}
+	d.platform.After(limitPause, func() { d.askForLimit(question, giveUp, answer) })
+}
