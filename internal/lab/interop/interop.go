@@ -2,7 +2,7 @@
 // the run by what a beacon node reports. It finds those programs on PATH, and neither downloads nor builds them.
 //
 // A beacon node checks little of what its own API is given, and all that comes to it by gossip.
-// So the operators have one node, and the results are read from others.
+// So the operators have one node, and the results are read from others. Most operators reach theirs through a proxy that answers as Teku does.
 package interop
 
 import (
@@ -23,6 +23,7 @@ import (
 const (
 	validators    = 128
 	ourValidators = 56 // those below this index: 44% of the stake, and validator 0, who proposes all of epochs 0 and 1
+	absentees     = 8  // the last ones, which nobody runs, so that some slots have no block
 	slotsPerEpoch = 32
 	graceSlots    = 4 // after the last epoch, for its attestations to be included
 )

@@ -83,7 +83,7 @@ func (s score) String() string {
 }
 
 func (e *evidence) judge(exits []index) []finding {
-	return []finding{e.finality(), e.attestations(), e.proposals(), e.payloads(), e.syncBits(), e.aggregates(), e.gossip(), e.exits(exits), e.slashed()}
+	return []finding{e.finality(), e.attestations(), e.emptySlots(), e.proposals(), e.payloads(), e.syncBits(), e.aggregates(), e.gossip(), e.exits(exits), e.slashed()}
 }
 
 // finality asks for the most that there can be: all but the last two epochs, and none before epoch 2.
@@ -96,6 +96,23 @@ func (e *evidence) finality() finding {
 }
 
 func (e *evidence) attestations() finding {
+	s := e.scoreAttestations(func(duty.Slot) bool { return true })
+	return find("attestations", s.reaches(promised), "%v of ours are in blocks", s)
+}
+
+// emptySlots looks at the slots with no block, where no head event tells an operator that the slot has begun.
+func (e *evidence) emptySlots() finding {
+	s := e.scoreAttestations(func(slot duty.Slot) bool {
+		_, filled := e.blocks[slot]
+		return slot > 0 && !filled
+	})
+	if s.due == 0 {
+		return finding{unseen, "empty slots", "none had an attestation of ours"}
+	}
+	return find("empty slots", s.reaches(promised), "%v of our attestations of slots with no block are in blocks", s)
+}
+
+func (e *evidence) scoreAttestations(counts func(duty.Slot) bool) score {
 	bits := map[duty.Slot][]record.Hex{}
 	for _, b := range e.blocks {
 		for _, a := range b.Body.Attestations {
@@ -105,12 +122,12 @@ func (e *evidence) attestations() finding {
 	var s score
 	for _, c := range e.committees {
 		for position, v := range c.Validators {
-			if v.ours() {
+			if v.ours() && counts(c.Slot) {
 				s.add(c.Slot, slices.ContainsFunc(bits[c.Slot], func(b record.Hex) bool { return hasBit(b, position) }))
 			}
 		}
 	}
-	return find("attestations", s.reaches(promised), "%v of ours are in blocks", s)
+	return s
 }
 
 func (e *evidence) proposals() finding {

@@ -15,10 +15,11 @@ import (
 
 const (
 	theirs     = index(ourValidators)
+	emptySlot  = 100
 	aggregates = `p2p_pubsub_deliver_total{topic="/eth2/0/beacon_aggregate_and_proof/ssz_snappy"} 128` + "\n"
 )
 
-// flawless is four epochs in which validator 0 and one of Prysm's do everything, and validator 0 exits.
+// flawless is four epochs in which validator 0 and one of Prysm's do everything but one block, and validator 0 exits.
 func flawless() *evidence {
 	e := &evidence{
 		slots: 4 * slotsPerEpoch, finalised: 2, validators: make([]validator, validators), syncCommittee: []index{theirs, 0},
@@ -38,6 +39,10 @@ func flawless() *evidence {
 		}
 		e.blocks[slot+1] = b
 	}
+	next := e.blocks[emptySlot+1]
+	next.Body.Attestations = append(next.Body.Attestations, e.blocks[emptySlot].Body.Attestations...)
+	e.blocks[emptySlot+1], e.proposers[emptySlot-1].Index = next, theirs
+	delete(e.blocks, emptySlot)
 	return e
 }
 
@@ -57,23 +62,24 @@ func TestEachFlawFailsItsOwnFinding(t *testing.T) {
 		flaw func(*evidence)
 		want string
 	}{
-		"none":                    {func(*evidence) {}, ""},
-		"one vote in 128 is lost": {inBlocks(1, func(b *block) { b.Body.Attestations = nil }), ""},
-		"only Prysm's votes":      {inBlocks(2, func(b *block) { b.Body.Attestations[0].Bits = record.Hex{0b101} }), "attestations"},
-		"finality is late":        {func(e *evidence) { e.finalised = 1 }, "finality"},
-		"blocks are missing":      {func(e *evidence) { e.proposers = append(e.proposers, proposer{200, 0}, proposer{201, 0}) }, "blocks"},
-		"no blob":                 {inBlocks(1, func(b *block) { b.Body.Blobs = nil }), "payloads"},
-		"only Prysm's has a blob": {inBlocks(1, func(b *block) { b.Proposer = theirs }), "payloads"},
-		"fees go astray":          {inBlocks(1, func(b *block) { b.Body.Payload.FeeRecipient = otherFeeRecipient }), "payloads"},
-		"only Prysm's sync bits":  {inBlocks(7, func(b *block) { b.Body.Sync.Bits = record.Hex{0b01} }), "sync bits"},
-		"no contribution":         {func(e *evidence) { e.contributions = 0 }, "sync bits"},
-		"no aggregate":            {func(e *evidence) { clear(e.aggregated) }, "aggregates"},
-		"only relayed aggregates": {func(e *evidence) { e.home = aggregates }, "aggregates"},
-		"an invalid message":      {func(e *evidence) { e.witnessed += rejectedMetric + `{topic="t"} 1` }, "gossip"},
-		"no exit":                 {inBlocks(1, func(b *block) { b.Body.Exits = nil }), "exit"},
-		"someone is slashed":      {func(e *evidence) { e.validators[3].Validator.Slashed = true }, "slashing"},
-		"a slashing waits":        {func(e *evidence) { e.slashings = 1 }, "slashing"},
-		"the slasher is idle":     {func(e *evidence) { e.judged = "" }, "slashing"},
+		"none":                      {func(*evidence) {}, ""},
+		"one vote in 128 is lost":   {inBlocks(1, func(b *block) { b.Body.Attestations = nil }), ""},
+		"only Prysm's votes":        {inBlocks(2, func(b *block) { b.Body.Attestations[0].Bits = record.Hex{0b101} }), "attestations"},
+		"an empty slot has no vote": {func(e *evidence) { e.blocks[emptySlot+1].Body.Attestations[0].Bits[0] = 0b101 }, "empty slots"},
+		"finality is late":          {func(e *evidence) { e.finalised = 1 }, "finality"},
+		"blocks are missing":        {func(e *evidence) { e.proposers = append(e.proposers, proposer{200, 0}, proposer{201, 0}) }, "blocks"},
+		"no blob":                   {inBlocks(1, func(b *block) { b.Body.Blobs = nil }), "payloads"},
+		"only Prysm's has a blob":   {inBlocks(1, func(b *block) { b.Proposer = theirs }), "payloads"},
+		"fees go astray":            {inBlocks(1, func(b *block) { b.Body.Payload.FeeRecipient = otherFeeRecipient }), "payloads"},
+		"only Prysm's sync bits":    {inBlocks(7, func(b *block) { b.Body.Sync.Bits = record.Hex{0b01} }), "sync bits"},
+		"no contribution":           {func(e *evidence) { e.contributions = 0 }, "sync bits"},
+		"no aggregate":              {func(e *evidence) { clear(e.aggregated) }, "aggregates"},
+		"only relayed aggregates":   {func(e *evidence) { e.home = aggregates }, "aggregates"},
+		"an invalid message":        {func(e *evidence) { e.witnessed += rejectedMetric + `{topic="t"} 1` }, "gossip"},
+		"no exit":                   {inBlocks(1, func(b *block) { b.Body.Exits = nil }), "exit"},
+		"someone is slashed":        {func(e *evidence) { e.validators[3].Validator.Slashed = true }, "slashing"},
+		"a slashing waits":          {func(e *evidence) { e.slashings = 1 }, "slashing"},
+		"the slasher is idle":       {func(e *evidence) { e.judged = "" }, "slashing"},
 	} {
 		e := flawless()
 		c.flaw(e)

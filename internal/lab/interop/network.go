@@ -58,7 +58,7 @@ DEPOSIT_CONTRACT_ADDRESS: 0x4242424242424242424242424242424242424242
 // gethConfig keeps geth off the network, which no flag does.
 const gethConfig = "[Node.P2P]\nListenAddr = \"\"\nNoDiscovery = true\nMaxPeers = 0\n"
 
-// A network is the private chain, with Prysm's client running all validators but ours.
+// A network is the private chain, with Prysm's client running all validators but ours and the absentees.
 type network struct {
 	site    *site
 	genesis time.Time
@@ -88,7 +88,7 @@ func startNetwork(ctx context.Context, s *site, slot time.Duration) (n *network,
 	if n.witness, err = n.startNode(ctx, "witness", fmt.Sprintf(peer, n.home.gossip)); err != nil {
 		return nil, err
 	}
-	if n.client, err = n.startClient(clientName, n.judge, ourValidators, validators, otherFeeRecipient); err != nil {
+	if n.client, err = n.startClient(clientName, n.judge, ourValidators, validators-absentees, otherFeeRecipient); err != nil {
 		return nil, err
 	}
 	s.say("Three nodes of Prysm and geth are up; their logs are in %s", s.path("logs"))

@@ -21,13 +21,16 @@ const (
 	password      = "nothing here is secret"
 	poolDir       = "pool"
 	leaver        = index(ourValidators - 1)
+
+	crashed, restored = 0, 1 // the operators that are harmed
 )
 
 // operators runs our validators with the product's own commands, and nothing else.
 type operators struct {
 	*network
-	program string
-	running [operatorCount]*service
+	program  string
+	dialects dialects
+	running  [operatorCount]*service
 }
 
 func operatorDir(i int) string { return "operator-" + strconv.Itoa(i+1) }
@@ -41,12 +44,14 @@ func (o *operators) command(ctx context.Context, dir string, args ...string) err
 	return o.site.run(ctx, dir, o.program, onFolder(dir, args...)...)
 }
 
-func (o *operators) start(ctx context.Context) error {
-	beacon := "--beacon=" + o.home.api.url()
+func (o *operators) start(ctx context.Context) (err error) {
+	if o.dialects, err = startProxies(ctx, o.network); err != nil {
+		return err
+	}
 	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
 		return err
 	}
-	err := o.command(ctx, poolDir, "pool", "init", "--name=interop", beacon, "--withdrawal-address="+ourFeeRecipient,
+	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", o.dialects.flags(hostedTeku)[0], "--withdrawal-address="+ourFeeRecipient,
 		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
 	if err != nil {
 		return err
@@ -57,7 +62,8 @@ func (o *operators) start(ctx context.Context) error {
 		dir, address := operatorDir(i), o.site.nextPort().address()
 		add = append(add, filepath.Join(dir, operator.RecordFile))
 		group.Go(func() error {
-			if err := o.command(ctx, dir, "init", "--name="+dir, "--address="+address, beacon, "--capacity="+strconv.Itoa(validators)); err != nil {
+			create := []string{"init", "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
+			if err := o.command(ctx, dir, append(create, o.dialects.flags(operatorDialects[i]...)...)...); err != nil {
 				return err
 			}
 			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "charter.json")); err != nil {
@@ -124,7 +130,6 @@ func (o *operators) report(ctx context.Context, i int) (r monitor.Status, err er
 }
 
 func (o *operators) plan(slots duty.Slot) ([]step, []index) {
-	const crashed, restored = 0, 1
 	sixteenth := slots / 16
 	folders := []string{".", operator.PoolsDir, operator.DataDir} // the first holds the others
 	copies := make([]faults.Folder, len(folders))
@@ -165,10 +170,11 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 }
 
 func (o *operators) finish(ctx context.Context, slots duty.Slot) []finding {
-	back := o.allSign(ctx)
+	back, spoken := o.allSign(ctx), o.judgeDialects(ctx)
 	o.site.say("Exchanging signing histories with Prysm's client")
 	return []finding{
 		outcome("operators", back, "all sign at the end, and none has a validator behind its fence"),
+		spoken,
 		outcome("EIP-3076", o.exchangeHistories(ctx, slots), "we imported Prysm's history and it imported ours; each one's export then covers the other's"),
 	}
 }
@@ -183,7 +189,8 @@ func (o *operators) allSign(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", operatorDir(i), err)
 		}
-		o.site.say("%s, since its last start: %d duties done, %d missed, %d beacon errors", operatorDir(i), r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
+		o.site.say("%s, on %s, since its last start: %d duties done, %d missed, %d beacon errors",
+			operatorDir(i), operatorDialects[i], r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
 	}
 	return nil
 }

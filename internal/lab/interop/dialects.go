@@ -1,0 +1,91 @@
+package interop
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tekuproxy"
+)
+
+// A dialect is one way to the home node.
+type dialect string
+
+const (
+	prysm      dialect = "Prysm"
+	teku       dialect = "Teku"        // with its default settings
+	hostedTeku dialect = "hosted Teku" // tracks liveness, and wants a token
+)
+
+// operatorDialects gives each operator its beacon nodes. No committee of 7 has a quorum without a Teku, and both harmed operators have only Teku.
+var operatorDialects = [operatorCount][]dialect{{teku}, {teku}, {teku}, {hostedTeku}, {teku, prysm}, {prysm, teku}, {prysm}}
+
+// dialects are the ways to the home node.
+type dialects struct {
+	addresses map[dialect]string
+	proxies   []*tekuproxy.Proxy
+}
+
+// startProxies puts a proxy before the home node for each dialect but its own, until ctx ends.
+func startProxies(ctx context.Context, n *network) (dialects, error) {
+	d := dialects{addresses: map[dialect]string{prysm: n.home.api.url()}}
+	for name, options := range map[dialect]tekuproxy.Options{teku: {}, hostedTeku: {Liveness: true}} {
+		at := n.site.nextPort()
+		listener, err := net.Listen("tcp", at.address())
+		if err != nil {
+			return d, err
+		}
+		options.Node = &url.URL{Scheme: "http", Host: n.home.api.address()}
+		options.Slot = func() duty.Slot { return duty.Slot(max(time.Since(n.genesis), 0) / n.slot) }
+		proxy := tekuproxy.New(options)
+		server := &http.Server{Handler: proxy}
+		go func() { _ = server.Serve(listener) }()
+		context.AfterFunc(ctx, func() { _ = server.Close() })
+		d.addresses[name], d.proxies = at.url(), append(d.proxies, proxy)
+	}
+	return d, nil
+}
+
+// flags returns the flags that name some nodes to splitkey.
+func (d dialects) flags(nodes ...dialect) (flags []string) {
+	for _, name := range nodes {
+		flags = append(flags, "--beacon="+d.addresses[name])
+	}
+	return flags
+}
+
+// streams counts the event streams that the proxies have opened.
+func (d dialects) streams() (opened int) {
+	for _, proxy := range d.proxies {
+		opened += proxy.Streams()
+	}
+	return opened
+}
+
+// judgeDialects holds each operator that was left alone to the third promise. The chain cannot: a committee does without one member.
+// An operator has one stream for each node and start. A busy machine may cost each a second stream, but empty slots must not.
+func (o *operators) judgeDialects(ctx context.Context) finding {
+	worst, needed := 100.0, 2 // the harmed operators start twice
+	for i, nodes := range operatorDialects {
+		for _, name := range nodes {
+			if name != prysm {
+				needed++
+			}
+		}
+		if i == crashed || i == restored {
+			continue
+		}
+		r, err := o.report(ctx, i)
+		if err != nil {
+			return outcome("dialects", fmt.Errorf("%s: %w", operatorDir(i), err), "")
+		}
+		worst = min(worst, 100*float64(r.Total.Done())/float64(max(r.Total.Done()+r.Total.Missed, 1)))
+	}
+	opened := o.dialects.streams()
+	return find("dialects", worst >= promised && opened <= 2*needed,
+		"each unharmed operator did %.1f%% of its duties or more; %d event streams were opened through Teku, where %d are needed", worst, opened, needed)
+}
