@@ -28,6 +28,7 @@ type Client struct {
 }
 
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
+// A URL that ends in #headers=/path/to/file has that file's headers sent to its node.
 func New(addresses ...string) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no beacon node is named")

@@ -8,6 +8,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -26,22 +28,21 @@ type head struct {
 
 // stream keeps a node's event stream open, which is also its health check.
 func (f *follower) stream(ctx context.Context, n *node) {
-	silence := f.chain.SlotLength * 7 / 4 // heads come a slot apart, give or take how late their blocks are
 	var lastOpened time.Time
 	for {
 		pause := f.pause
-		opened := func() {
+		opened := sync.OnceFunc(func() {
 			if time.Since(lastOpened) < f.chain.SlotLength {
 				pause = f.timeout // each opening restarts all fetches, so a flapping stream must leave them time
 			}
 			lastOpened = time.Now()
 			f.onLoop(ctx, func() { f.onConnect(ctx, n) })
-		}
+		})
 		bounded, cancel := context.WithTimeout(ctx, f.timeout)
 		err := f.client.admit(bounded, n)
 		cancel()
 		if err == nil {
-			err = n.streamHeads(ctx, f.timeout, silence, opened, func(h head) { f.hear(ctx, n, h) })
+			err = f.listen(ctx, n, opened)
 		}
 		if ctx.Err() != nil {
 			return
@@ -54,6 +55,64 @@ func (f *follower) stream(ctx context.Context, n *node) {
 			f.listener.Trouble(err)
 		})
 		wait.Sleep(ctx, pause)
+	}
+}
+
+// listen follows one event stream until the stream fails or watchQuiet gives it up, and returns why.
+func (f *follower) listen(ctx context.Context, n *node, opened func()) error {
+	streaming, end := context.WithCancelCause(ctx)
+	heard := make(chan duty.Slot, 1) // the latest head that watchQuiet has not seen
+	var watcher sync.WaitGroup
+	watcher.Go(func() { end(f.watchQuiet(streaming, n, heard, opened)) })
+	err := n.streamHeads(streaming, opened, func(h head) {
+		select {
+		case <-heard:
+		default:
+		}
+		heard <- h.Slot
+		f.hear(ctx, n, h)
+	})
+	err = cmp.Or(context.Cause(streaming), err)
+	end(nil)
+	watcher.Wait()
+	return err
+}
+
+// watchQuiet returns when a quiet stream is a broken one.
+//
+// Quiet alone proves nothing: a slot may have no block, and most clients send keep-alives seldom or never.
+// So watchQuiet asks the node for its head. The stream is broken if the node fails, or has a block that the stream did not announce.
+// A good answer also counts as the stream's opening, since a node may hold even the stream's headers back until its first event.
+func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Slot, opened func()) error {
+	var (
+		known    = duty.Slot(maxSlot) // the head that we know of. Before the first, none counts as missed
+		missed   bool
+		patience = f.timeout
+	)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case known = <-heard:
+			missed, patience = false, f.chain.SlotLength*7/4 // heads come a slot apart, give or take how late their blocks are
+			continue
+		case <-time.After(patience):
+		}
+		if missed {
+			return fmt.Errorf("beacon node %s: its event stream did not announce the block of slot %d", n.name, known)
+		}
+		bounded, cancel := context.WithTimeout(ctx, f.timeout)
+		err := n.checkSync(bounded)
+		cancel()
+		if err != nil {
+			return err
+		}
+		opened()
+		current := n.snapshot().head
+		missed, known, patience = current > known, current, f.timeout
+		if missed {
+			patience = f.pause // the event may be on its way
+		}
 	}
 }
 
@@ -73,16 +132,14 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 	f.onLoop(ctx, func() { f.onHead(n, h) })
 }
 
-// streamHeads reports head events until the stream fails, and returns why it did.
-// The stream must open within timeout, and after that must never be quiet for longer than silence.
-func (n *node) streamHeads(ctx context.Context, timeout, silence time.Duration, opened func(), report func(head)) error {
-	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", timeout: timeout}
+// streamHeads reports head events until the stream fails, and returns why it did. Only ctx bounds the stream's silence.
+func (n *node) streamHeads(ctx context.Context, opened func(), report func(head)) error {
+	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", timeout: math.MaxInt64}
 	stream, err := n.open(ctx, r)
 	if err != nil {
 		return err
 	}
 	defer stream.close()
-	stream.timeout = silence
 	opened()
 	return n.failed(r, readHeads(stream, report))
 }

@@ -121,6 +121,7 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 		} else {
 			f.onLoop(ctx, func() { f.listener.Head(n.snapshot().head) })
 		}
+		f.probeLiveness(ctx, n)
 	})
 }
 

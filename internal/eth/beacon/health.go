@@ -28,6 +28,8 @@ type health struct {
 
 	admitted bool   // it is known to be on our network
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
+
+	liveness livenessSupport
 }
 
 // clockReading is what a node's clock showed, between two moments.
@@ -112,6 +114,8 @@ type Health struct {
 	Address string    `json:"address"`
 	Head    duty.Slot `json:"head"`
 	Problem string    `json:"problem,omitempty"`
+
+	NoLiveness bool `json:"no_liveness,omitempty"` // the node refuses liveness requests
 }
 
 // Health describes each node.
@@ -119,7 +123,7 @@ func (c *Client) Health() []Health {
 	all := make([]Health, len(c.nodes))
 	for i, n := range c.nodes {
 		h := n.snapshot()
-		all[i] = Health{Address: n.name, Head: h.head}
+		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.liveness == livenessRefused}
 		if h.problem != nil {
 			all[i].Problem = h.problem.Error()
 		}

@@ -22,8 +22,8 @@ const (
 	versionHeader = "Eth-Consensus-Version"
 
 	maxAnswer      = 1 << 20
-	maxErrorAnswer = 1 << 10
-	requestTimeout = 30 * time.Second // a backstop: callers with a deadline bring their own
+	maxErrorAnswer = 2 * maxHeaderFile // so that a secret in the part that we show is read whole, and masked
+	requestTimeout = 30 * time.Second  // a backstop: callers with a deadline bring their own
 )
 
 var (
@@ -33,22 +33,20 @@ var (
 
 // node is one beacon node, and what we have seen of it.
 type node struct {
-	name string // for errors; it leaves out the parts of the URL that may hold a secret
-	base string
+	address
 	http *http.Client
 
 	mu sync.Mutex
 	health
 }
 
-func newNode(address string) (*node, error) {
-	u, err := url.Parse(address)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
-		return nil, errors.New("a beacon node's address must be a URL such as http://localhost:5052")
+func newNode(text string) (*node, error) {
+	at, err := parseAddress(text)
+	if err != nil {
+		return nil, err
 	}
 	return &node{
-		name: u.Host,
-		base: strings.TrimRight(address, "/"),
+		address: at,
 		http: &http.Client{
 			Transport: &http.Transport{
 				MaxIdleConnsPerHost:    4,
@@ -84,7 +82,16 @@ type refusal struct {
 	text   []byte
 }
 
-func (r *refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.status, r.text) }
+func (r *refusal) Error() string {
+	text := fmt.Sprintf("status %d: %.200q", r.status, r.text)
+	switch {
+	case bytes.Contains(r.text, []byte("Host not authorized")):
+		text += "; add the host name in the node's URL to Teku's --rest-api-host-allowlist"
+	case r.status == http.StatusUnauthorized || r.status == http.StatusForbidden:
+		text += "; check the node's credentials. To send it headers, end its URL with " + headersMark + "/path/to/file"
+	}
+	return text
+}
 
 func refusedWith(err error, status int) bool {
 	r, ok := errors.AsType[*refusal](err)
@@ -124,6 +131,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 
 	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))
 	if err == nil {
+		out.Header, out.Host = n.headers.Clone(), cmp.Or(n.headers.Get("Host"), out.Host)
 		out.Header.Set("Accept", cmp.Or(r.accept, contentJSON))
 		if r.body != nil {
 			out.Header.Set("Content-Type", cmp.Or(r.contentType, contentJSON))
@@ -142,7 +150,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 	}
 	if err == nil && a.StatusCode != http.StatusOK && a.StatusCode != http.StatusAccepted {
 		text, _ := io.ReadAll(io.LimitReader(a.Body, maxErrorAnswer))
-		err = &refusal{a.StatusCode, text}
+		err = &refusal{a.StatusCode, n.mask(text)}
 	}
 	if err != nil {
 		a.close()

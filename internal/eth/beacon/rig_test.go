@@ -1,6 +1,8 @@
 package beacon
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +58,9 @@ type fakeNode struct {
 	status              ValidatorStatus
 	branch              uint64
 	ahead, blockDelay   time.Duration
+	empty               map[uint64]bool // the slots that have no block
+	lateHeaders         bool            // a stream's headers come with its first event
+	liveness            *refusal        // the answer to such requests, if they are refused
 	syncing, optimistic bool
 	hung                func(path string) bool // such requests are never answered, and such streams never speak again
 	dead, failing       bool
@@ -151,7 +156,11 @@ func (r *rig) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 func (n *fakeNode) dependentRoot(e uint64) duty.Root { return duty.Root{1, byte(e), byte(n.branch)} }
 
 func (n *fakeNode) latestBlock() uint64 {
-	return uint64(max(time.Since(n.rig.genesis)-n.blockDelay, 0) / testSlot)
+	slot := uint64(max(time.Since(n.rig.genesis)-n.blockDelay, 0) / testSlot)
+	for n.empty[slot] {
+		slot--
+	}
+	return slot
 }
 
 func (n *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -161,8 +170,15 @@ func (n *fakeNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	n.rig.locked(func() {
 		if body, err = n.answer(request); n.refusals > 0 {
 			status, n.refusals = http.StatusServiceUnavailable, n.refusals-1
+		} else if body != nil && n.liveness != nil && strings.Contains(request.URL.Path, "liveness") {
+			status, body = n.liveness.status, io.NopCloser(bytes.NewReader(n.liveness.text))
 		}
 	})
+	if n.lateHeaders && body != nil && onlyEvents(request.URL.Path) {
+		stream := bufio.NewReader(body)
+		_, err = stream.Peek(1)
+		body = io.NopCloser(stream)
+	}
 	if body == nil && err == nil {
 		<-request.Context().Done()
 		err = request.Context().Err()
@@ -193,6 +209,9 @@ func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
 }
 
 func (n *fakeNode) data(request *http.Request) any {
+	if strings.Contains(request.URL.Path, "liveness") {
+		return []object{{"index": "0", "is_live": false}, {"index": "1", "is_live": true}}
+	}
 	switch path.Base(request.URL.Path) {
 	case "genesis":
 		return genesis{Time: uint32(n.rig.genesis.Unix()), ValidatorsRoot: n.network}
@@ -234,6 +253,9 @@ func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uin
 		case <-ctx.Done():
 			return
 		case <-time.After(time.Until(n.rig.genesis.Add(time.Duration(slot)*testSlot + delay))):
+		}
+		if n.empty[slot] {
+			continue
 		}
 		var event []byte
 		n.rig.locked(func() {

@@ -3,7 +3,6 @@ package beacon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -63,45 +62,6 @@ func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter objec
 		}
 	}
 	return known, nil
-}
-
-// Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
-// The doppelganger check rests on this answer, so only a node that is in sync is believed.
-func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
-	return ask(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
-		if err := n.checkSync(ctx); err != nil {
-			return nil, err
-		}
-		live := make(map[duty.ValidatorIndex]bool, len(indices))
-		for chunk := range slices.Chunk(indices, idsAtOnce) {
-			if err := n.liveness(ctx, epoch, chunk, live); err != nil {
-				return nil, err
-			}
-		}
-		return live, nil
-	})
-}
-
-func (n *node) liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool) error {
-	r := request{path: fmt.Sprintf("/eth/v1/validator/liveness/%d", epoch), body: encode(numbers(indices))}
-	entries, err := callForData[[]struct {
-		Index duty.ValidatorIndex `json:"index,string"`
-		Live  *bool               `json:"is_live"`
-	}](ctx, n, r)
-	if err != nil {
-		return err
-	}
-	for _, e := range entries {
-		if e.Live != nil && slices.Contains(indices, e.Index) {
-			live[e.Index] = live[e.Index] || *e.Live
-		}
-	}
-	for _, index := range indices {
-		if _, told := live[index]; !told { // silence must not pass for absence
-			return n.failed(r, fmt.Errorf("the answer says nothing of validator %d", index))
-		}
-	}
-	return nil
 }
 
 // Justified returns the epoch of the head state's current justified checkpoint.

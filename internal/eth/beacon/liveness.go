@@ -1,0 +1,108 @@
+package beacon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// LivenessAdvice says how to make a node answer liveness requests.
+const LivenessAdvice = "start Teku with --beacon-liveness-tracking-enabled=true or Grandine with --track-liveness, or add a beacon node that answers them"
+
+// ErrNoLiveness means that a node is set up to refuse liveness requests, so that asking again will not help.
+var ErrNoLiveness = errors.New("it refuses liveness requests, without which an imported key never signs: " + LivenessAdvice)
+
+// livenessSupport is what a node's last clear answer to a liveness request showed.
+type livenessSupport int
+
+const (
+	livenessUnknown livenessSupport = iota
+	livenessAnswered
+	livenessRefused
+)
+
+// Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
+// The doppelganger check rests on this answer, so only a node that is in sync is believed.
+func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
+	return ask(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
+		if err := n.checkSync(ctx); err != nil {
+			return nil, err
+		}
+		live := make(map[duty.ValidatorIndex]bool, len(indices))
+		for chunk := range slices.Chunk(indices, idsAtOnce) {
+			if err := n.readLiveness(ctx, epoch, chunk, live); err != nil {
+				return nil, err
+			}
+		}
+		return live, nil
+	})
+}
+
+func (n *node) readLiveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool) error {
+	r := request{path: fmt.Sprintf("/eth/v1/validator/liveness/%d", epoch), body: encode(numbers(indices))}
+	entries, err := callForData[[]struct {
+		Index duty.ValidatorIndex `json:"index,string"`
+		Live  *bool               `json:"is_live"`
+	}](ctx, n, r)
+	if refusesLiveness(err) {
+		n.update(func(h *health) { h.liveness = livenessRefused })
+		return fmt.Errorf("beacon node %s: %w", n.name, ErrNoLiveness)
+	} else if err != nil {
+		return err
+	}
+	n.update(func(h *health) { h.liveness = livenessAnswered })
+	for _, e := range entries {
+		if e.Live != nil && slices.Contains(indices, e.Index) {
+			live[e.Index] = live[e.Index] || *e.Live
+		}
+	}
+	for _, index := range indices {
+		if _, told := live[index]; !told { // silence must not pass for absence
+			return n.failed(r, fmt.Errorf("the answer says nothing of validator %d", index))
+		}
+	}
+	return nil
+}
+
+// refusesLiveness tells a node's setting from a passing failure. Teku refuses with status 400 and Grandine with 500, so their words count.
+// A provider refuses an endpoint that it does not sell.
+func refusesLiveness(err error) bool {
+	r, refused := errors.AsType[*refusal](err)
+	notOffered := []int{http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+	return refused && (slices.Contains(notOffered, r.status) || bytes.Contains(r.text, []byte("liveness tracking")))
+}
+
+// anyValidator is one that every chain has.
+var anyValidator = []duty.ValidatorIndex{0}
+
+// ProbeLiveness sends a liveness request of no consequence for the current epoch, to learn whether any node answers.
+func (c *Client) ProbeLiveness(ctx context.Context, epoch duty.Epoch) error {
+	_, err := c.Liveness(ctx, epoch, anyValidator)
+	return err
+}
+
+// probeLiveness learns whether a node answers liveness requests, so that a refusal is known before a key is imported.
+func (f *follower) probeLiveness(ctx context.Context, n *node) {
+	bounded, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	slot, _ := f.chain.SlotAt(f.now())
+	before := n.snapshot().liveness
+	err := n.readLiveness(bounded, f.chain.EpochOf(slot), anyValidator, map[duty.ValidatorIndex]bool{})
+	if errors.Is(err, ErrNoLiveness) && before != livenessRefused {
+		f.notice(ctx, slog.LevelWarn, "%v", err)
+	}
+}
+
+// NoLiveness reports whether a node refuses liveness requests, and no other is known to answer them.
+func (c *Client) NoLiveness() bool {
+	some := func(support livenessSupport) bool {
+		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.snapshot().liveness == support })
+	}
+	return some(livenessRefused) && !some(livenessAnswered)
+}

@@ -1,0 +1,68 @@
+package beacon
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+var tekusRefusal = &refusal{http.StatusBadRequest, []byte("Validator liveness tracking is not enabled on this beacon node, cannot service request")}
+
+func TestRefusedLivenessNamesTheFlag(t *testing.T) {
+	for name, test := range map[string]struct {
+		answer  *refusal
+		refused bool
+	}{
+		"Teku":             {tekusRefusal, true},
+		"Grandine":         {&refusal{http.StatusInternalServerError, []byte("liveness tracking not enabled")}, true},
+		"a provider":       {&refusal{http.StatusNotFound, nil}, true},
+		"another epoch":    {&refusal{http.StatusBadRequest, []byte("cannot check liveness for a future epoch")}, false},
+		"a node that woke": {&refusal{http.StatusServiceUnavailable, nil}, false},
+	} {
+		several(t, 1, func(r *rig) {
+			r.liveness = test.answer
+			_, err := r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{1})
+			if err == nil || errors.Is(err, ErrNoLiveness) != test.refused || r.client.Health()[0].NoLiveness != test.refused ||
+				strings.Contains(err.Error(), "--beacon-liveness-tracking-enabled") != test.refused {
+				t.Errorf("%s: %v, %+v", name, err, r.client.Health())
+			}
+		})
+	}
+}
+
+func TestSpareAnswersLiveness(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.liveness = tekusRefusal
+		r.follow()
+		r.at(1.2, func() {})
+		if live, err := r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{1}); err != nil || !live[1] || r.client.NoLiveness() {
+			t.Errorf("got %v, %v", live, err)
+		}
+		r.expectAttester(1.3, 0, 0) // the refusal does not cost the first node its place
+	})
+}
+
+func TestRefusedLivenessIsKnownBeforeAnyImport(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		r.liveness = tekusRefusal
+		r.follow()
+		r.at(0.5, func() {})
+		if !r.client.NoLiveness() {
+			t.Error("the refusal is not known")
+		}
+		r.at(reviewSlots+2, func() {
+			if r.liveness = nil; strings.Count(r.notices, "--beacon-liveness-tracking-enabled") != 1 || r.troubles != 0 {
+				t.Errorf("%d troubles, and the notices %q", r.troubles, r.notices)
+			}
+			r.dead = true // it is restarted with the flag
+		})
+		r.at(reviewSlots+4, func() { r.dead = false })
+		r.at(reviewSlots+5, func() {})
+		if r.client.NoLiveness() {
+			t.Error("the refusal is not forgotten")
+		}
+	})
+}
