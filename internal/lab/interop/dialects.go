@@ -21,6 +21,9 @@ const (
 	hostedTeku dialect = "hosted Teku" // tracks liveness, and wants a token
 )
 
+// The hosted node's credentials.
+const token, headerFile = "customer1234", "hosted.headers"
+
 // operatorDialects gives each operator its beacon nodes. No committee of 7 has a quorum without a Teku, and both harmed operators have only Teku.
 var operatorDialects = [operatorCount][]dialect{{teku}, {teku}, {teku}, {hostedTeku}, {teku, prysm}, {prysm, teku}, {prysm}}
 
@@ -33,7 +36,7 @@ type dialects struct {
 // startProxies puts a proxy before the home node for each dialect but its own, until ctx ends.
 func startProxies(ctx context.Context, n *network) (dialects, error) {
 	d := dialects{addresses: map[dialect]string{prysm: n.home.api.url()}}
-	for name, options := range map[dialect]tekuproxy.Options{teku: {}, hostedTeku: {Liveness: true}} {
+	for name, options := range map[dialect]tekuproxy.Options{teku: {}, hostedTeku: {Liveness: true, Token: token}} {
 		at := n.site.nextPort()
 		listener, err := net.Listen("tcp", at.address())
 		if err != nil {
@@ -47,7 +50,8 @@ func startProxies(ctx context.Context, n *network) (dialects, error) {
 		context.AfterFunc(ctx, func() { _ = server.Close() })
 		d.addresses[name], d.proxies = at.url(), append(d.proxies, proxy)
 	}
-	return d, nil
+	d.addresses[hostedTeku] += "#headers=" + n.site.path(headerFile)
+	return d, n.site.write(headerFile, []byte("Authorization: Bearer "+token+"\n"))
 }
 
 // flags returns the flags that name some nodes to splitkey.
