@@ -10,10 +10,14 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
+
+const aboutBlockedChecks = "The check needs liveness requests, which their beacon nodes refuse. " +
+	"An imported key signs only once f+1 of its members have run the check.\nAsk those operators to " + beacon.LivenessAdvice + ". No new import is needed."
 
 func importCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
@@ -54,6 +58,9 @@ If they have refused, stop the other client and import the key again.`,
 				say(cmd, "Imported %s, to sign from epoch %d unless seen live elsewhere; `splitkey pool status` tells.", validators, outcome.Epoch)
 				p.sayMembers(keys)
 				say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
+				if blocked := p.BlockedMembers(ctx, keys); len(blocked) > 0 {
+					say(cmd, "WARNING: These members cannot run the doppelganger check: %s. %s", p.names().list(blocked), aboutBlockedChecks)
+				}
 			}, "")
 		})
 	}

@@ -69,6 +69,7 @@ func (p openPool) printStatus(cmd *cobra.Command, status coordinator.Summary) {
 			"%s does not answer":                                 v.Silent,
 			"%s has no share, which a refresh would give it":     v.Shareless,
 			"%s is still watching the chain":                     v.DoppelgangerChecking,
+			"%s cannot run the doppelganger check":               v.DoppelgangerBlocked,
 			"%s SAW THE KEY LIVE ELSEWHERE, and refuses to sign": v.DoppelgangerDetected,
 			"%s has not confirmed that its old share is erased":  v.Unerased,
 		} {
@@ -89,6 +90,9 @@ func (p openPool) printStatus(cmd *cobra.Command, status coordinator.Summary) {
 	say(cmd, "%d of %s can sign, and %d more are planned.", ready, counted(len(status.Validators), "validator"), status.Planned)
 	for _, note := range slices.Sorted(maps.Keys(notes)) {
 		say(cmd, "%s: %s", counted(notes[note], "validator"), note)
+	}
+	if slices.ContainsFunc(status.Validators, func(v coordinator.ValidatorSummary) bool { return len(v.DoppelgangerBlocked) > 0 }) {
+		say(cmd, "%s", aboutBlockedChecks)
 	}
 	if len(notes) == 0 && len(status.Validators) > 0 {
 		say(cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
-// runOperators makes operators that serve the pool p, beside it in a folder, and runs them until the test ends.
+// runOperators makes operators that serve the pool p, beside it in a folder, and runs them until the test ends. Each logs to NAME.log there.
 func (s *shell) runOperators(folder string, names ...string) {
 	ports, err := machine.ReservePorts(len(names))
 	s.must(err)
@@ -27,8 +26,10 @@ func (s *shell) runOperators(folder string, names ...string) {
 		s.ok("pool add --dir "+pool+" "+dir+"/card.json", "")
 		cmd := newCommand()
 		cmd.SetArgs([]string{"run", "--dir", dir})
-		cmd.SetErr(io.Discard)
-		running.Go(func() { _ = cmd.ExecuteContext(ctx) })
+		log, err := os.Create(dir + ".log")
+		s.must(err)
+		cmd.SetErr(log)
+		running.Go(func() { _ = cmd.ExecuteContext(ctx); _ = log.Close() })
 	}
 	for _, address := range ports.Addresses {
 		conn, err := net.Dial("tcp", address)

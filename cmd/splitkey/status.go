@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -67,6 +68,9 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
 	for _, node := range v.Beacons {
 		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Problem), "in sync")))
+		if node.NoLiveness {
+			rows = append(rows, "\t"+beacon.ErrNoLiveness.Error())
+		}
 	}
 	rows = append(rows, fmt.Sprintf("Peers\t%d of %d linked", v.Links.Linked, v.Links.Peers))
 	for _, p := range v.Peers[:min(len(v.Peers), mostShown)] {

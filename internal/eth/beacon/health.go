@@ -30,7 +30,7 @@ type health struct {
 	admitted bool   // it is known to be on our network
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
 
-	liveness livenessSupport
+	noLiveness bool // its last clear answer to a liveness request was a refusal
 }
 
 func (n *node) snapshot() health {
@@ -124,7 +124,7 @@ func (c *Client) Health() []Health {
 	all := make([]Health, len(c.nodes))
 	for i, n := range c.nodes {
 		h := n.snapshot()
-		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.liveness == livenessRefused}
+		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness}
 		if h.problem != nil {
 			all[i].Problem = h.problem.Error()
 		}

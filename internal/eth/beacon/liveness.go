@@ -16,16 +16,7 @@ import (
 const LivenessAdvice = "start Teku with --beacon-liveness-tracking-enabled=true or Grandine with --track-liveness, or add a beacon node that answers them"
 
 // ErrNoLiveness means that a node is set up to refuse liveness requests, so that asking again will not help.
-var ErrNoLiveness = errors.New("it refuses liveness requests, without which an imported key never signs: " + LivenessAdvice)
-
-// livenessSupport is what a node's last clear answer to a liveness request showed.
-type livenessSupport int
-
-const (
-	livenessUnknown livenessSupport = iota
-	livenessAnswered
-	livenessRefused
-)
+var ErrNoLiveness = errors.New("the node refuses liveness requests, which the doppelganger check of an imported key needs: " + LivenessAdvice)
 
 // Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
 // The doppelganger check rests on this answer, so only a node that is in sync is believed.
@@ -51,12 +42,12 @@ func (n *node) readLiveness(ctx context.Context, epoch duty.Epoch, indices []dut
 		Live  *bool               `json:"is_live"`
 	}](ctx, n, r)
 	if refusesLiveness(err) {
-		n.update(func(h *health) { h.liveness = livenessRefused })
+		n.update(func(h *health) { h.noLiveness = true })
 		return fmt.Errorf("beacon node %s: %w", n.name, ErrNoLiveness)
 	} else if err != nil {
 		return err
 	}
-	n.update(func(h *health) { h.liveness = livenessAnswered })
+	n.update(func(h *health) { h.noLiveness = false })
 	for _, e := range entries {
 		if e.Live != nil && slices.Contains(indices, e.Index) {
 			live[e.Index] = live[e.Index] || *e.Live
@@ -92,17 +83,21 @@ func (f *follower) probeLiveness(ctx context.Context, n *node) {
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	slot, _ := f.chain.SlotAt(f.now())
-	before := n.snapshot().liveness
+	known := n.snapshot().noLiveness
 	err := n.readLiveness(bounded, f.chain.EpochOf(slot), anyValidator, map[duty.ValidatorIndex]bool{})
-	if errors.Is(err, ErrNoLiveness) && before != livenessRefused {
+	if errors.Is(err, ErrNoLiveness) && !known {
 		f.notice(ctx, slog.LevelWarn, "%v", err)
 	}
 }
 
-// NoLiveness reports whether a node refuses liveness requests, and no other is known to answer them.
-func (c *Client) NoLiveness() bool {
-	some := func(support livenessSupport) bool {
-		return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.snapshot().liveness == support })
+// NoLiveness reports whether a node refuses liveness requests, and every other node refuses them too or is failing.
+func (c *Client) NoLiveness() (refused bool) {
+	for _, n := range c.nodes {
+		h := n.snapshot()
+		if !h.noLiveness && h.problem == nil {
+			return false
+		}
+		refused = refused || h.noLiveness
 	}
-	return some(livenessRefused) && !some(livenessAnswered)
+	return refused
 }

@@ -67,8 +67,7 @@ func (r *reviewer) review(ctx context.Context) error {
 	if r.begun { // at first, each node is examined as it is admitted
 		nodes := r.client.nodes
 		fanout.Over(len(nodes), len(nodes), func(i int) {
-			// Its stream reports a node that fails. A node that answers liveness requests goes on doing so until it restarts.
-			if r.client.examine(ctx, nodes[i]) == nil && nodes[i].snapshot().liveness != livenessAnswered {
+			if r.client.examine(ctx, nodes[i]) == nil { // its stream reports a node that fails
 				r.probeLiveness(ctx, nodes[i])
 			}
 		})

@@ -141,7 +141,7 @@ func (r *rig) now() (t time.Time) {
 	return t
 }
 
-func (r *rig) Head(s duty.Slot) { r.locked(func() { r.head = s }) }
+func (r *rig) Head(s duty.Slot, _ duty.Root) { r.locked(func() { r.head = s }) }
 
 func (r *rig) Trouble(error) { r.locked(func() { r.troubles++ }) }
 
@@ -262,7 +262,7 @@ func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uin
 			if n.dead {
 				_ = stream.Close()
 			} else if !n.hung("events") {
-				event = encode(head{duty.Slot(slot), n.dependentRoot(slot / 8), n.dependentRoot(slot/8 + 1), n.optimistic})
+				event = encode(head{duty.Slot(slot), duty.Root{}, n.dependentRoot(slot / 8), n.dependentRoot(slot/8 + 1), n.optimistic})
 			}
 		})
 		if event == nil {

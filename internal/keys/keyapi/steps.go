@@ -126,7 +126,9 @@ type Holding struct {
 	// What the pool may have forgotten.
 	Newer          *manifest.Certificate    `codec:"5,newer_certificate"`
 	PendingReshare *manifest.PendingReshare `codec:"6,pending_reshare"`
-	Unknown        codec.Unknown
+
+	DoppelgangerBlocked bool `codec:"100,doppelganger_check_blocked"` // the check is due, but its beacon nodes refuse liveness requests
+	Unknown             codec.Unknown
 }
 
 // PeerStats is how another member has done of late, in this pool's attestations. Nothing proves it.

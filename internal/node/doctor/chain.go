@@ -19,6 +19,7 @@ type reading struct {
 	date            time.Time // its Date header; zero if it sent none
 	asked, answered time.Time
 	err             error
+	noLiveness      bool // it refuses liveness requests
 }
 
 // readNode asks one beacon node alone, so that a spare node cannot hide that node's fault.
@@ -39,6 +40,7 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	if r.answered, r.err = time.Now(), err; err == nil {
 		r.date = clocks[0].Date
 		r.slot, _ = r.chain.SlotAt(r.answered)
+		r.noLiveness = errors.Is(node.ProbeLiveness(ctx, r.chain.EpochOf(r.slot)), beacon.ErrNoLiveness)
 	}
 	return r
 }
@@ -63,7 +65,25 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 			e.judgeNode(r)
 		}
 	}
+	e.liveness(healthy)
 	return healthy
+}
+
+// liveness names the nodes that cannot serve a doppelganger check. That is a failure only while a key waits for one.
+func (e *exam) liveness(healthy []reading) {
+	const fix, found = "To run that check, " + beacon.LivenessAdvice + ".", "%s refuses liveness requests, which the doppelganger check of an imported key needs"
+	answered := slices.ContainsFunc(healthy, func(r reading) bool { return !r.noLiveness })
+	for _, r := range healthy {
+		switch {
+		case !r.noLiveness:
+		case answered:
+			e.note(Healthy, "", "%s refuses liveness requests. Another node answers them", r.name)
+		case e.live != nil && e.live.DoppelgangerChecking > 0:
+			e.note(Failure, fix, found+"; keys that wait for it: %d", r.name, e.live.DoppelgangerChecking)
+		default:
+			e.note(Warning, fix, found, r.name)
+		}
+	}
 }
 
 func (e *exam) judgeNode(r reading) {

@@ -19,10 +19,14 @@ func TestEachFaultIsFoundAndHasAFix(t *testing.T) {
 		return []reading{{name: "node", chain: chain, slot: s, asked: chain.Start(9), answered: chain.Start(9)}}
 	}
 	for want, examine := range map[string]func(e *exam){
-		"ok it shows the same slot":       func(e *exam) { e.clock(nodeIn(8)) }, // within the skew
-		"fail node is in slot 7":          func(e *exam) { e.clock(nodeIn(7)) },
-		"fail node is in slot 10":         func(e *exam) { e.clock(nodeIn(10)) },
-		"fail it is more than 500ms":      func(e *exam) { e.live.ClockWrong = true; e.clock(nodeIn(9)) },
+		"ok it shows the same slot":  func(e *exam) { e.clock(nodeIn(8)) }, // within the skew
+		"fail node is in slot 7":     func(e *exam) { e.clock(nodeIn(7)) },
+		"fail node is in slot 10":    func(e *exam) { e.clock(nodeIn(10)) },
+		"fail it is more than 500ms": func(e *exam) { e.live.ClockWrong = true; e.clock(nodeIn(9)) },
+		"fail teku refuses liveness": func(e *exam) {
+			e.live.DoppelgangerChecking = 1
+			e.liveness([]reading{{name: "teku", noLiveness: true}})
+		},
 		"ok an fsync takes 2ms":           func(e *exam) { e.judgeSyncs([]time.Duration{1e6, 2e6, 9e6}) },
 		"warn an fsync takes 2ms":         func(e *exam) { e.judgeSyncs([]time.Duration{1e6, 2e6, 9e8}) },
 		"fail an fsync takes 3s":          func(e *exam) { e.judgeSyncs([]time.Duration{3e9}) },

@@ -32,6 +32,8 @@ type Host interface {
 	// Chain is nil until the beacon node has named it.
 	Chain() *duty.Chain
 	Now() time.Time
+	// NoLiveness reports whether the beacon nodes refuse the requests that a doppelganger check needs.
+	NoLiveness() bool
 	// SetSigningLimit forbids a share to sign above a ceiling, which it returns: the one asked for, unless the share may have signed higher.
 	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)
 	// PeerStats says how the other members have done in one pool's duties.

@@ -155,6 +155,7 @@ func (v *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, [
 	return inTurn(func(q keyapi.Inquiry) (keyapi.Holding, error) {
 		validator, unknown := v.validator(c, q.PublicKey)
 		h := keyapi.Holding{Pending: pending[q.PublicKey], DoppelgangerChecking: validator.Doppelganger.State == sharedb.DoppelgangerChecking, DoppelgangerDetected: validator.Doppelganger.State == sharedb.DoppelgangerDetected}
+		h.DoppelgangerBlocked = h.DoppelgangerChecking && v.Host.NoLiveness()
 		for _, held := range validator.Generations {
 			if held.Share != nil {
 				h.Generations = append(h.Generations, held.Generation)

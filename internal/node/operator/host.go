@@ -49,6 +49,9 @@ func (o *operator) Chain() *duty.Chain {
 	return nil
 }
 
+// NoLiveness implements keymanager.Host.
+func (o *operator) NoLiveness() bool { return o.node.NoLiveness() }
+
 // Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 

@@ -35,7 +35,7 @@ func (f Form) Several() bool { return f == URLList || f == Pairs }
 // Settings has every field of Config but password_file, whose flag and variable all commands share.
 var Settings = []Setting{
 	{"listen", Address, "where peers and pools reach this operator"},
-	{"beacon", URLList, "its beacon node; give several to have spares"},
+	{"beacon", URLList, "its beacon node; give several to have spares. End a URL with #headers=/path/to/file to send that node headers"},
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
 	{"log_level", Text, "debug, info, warn or error (default: info)"},
 	{"log_format", Text, "text or json (default: text)"},

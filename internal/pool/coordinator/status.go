@@ -30,7 +30,8 @@ type ValidatorSummary struct {
 	Silent               []cluster.OperatorID `json:"silent,omitempty"`
 	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // a refresh gives them one
 	DoppelgangerChecking []cluster.OperatorID `json:"watching,omitempty"`
-	DoppelgangerDetected []cluster.OperatorID `json:"seen_live,omitempty"` // they saw the key sign elsewhere, and refuse it
+	DoppelgangerBlocked  []cluster.OperatorID `json:"doppelganger_blocked,omitempty"` // their beacon nodes refuse liveness requests
+	DoppelgangerDetected []cluster.OperatorID `json:"seen_live,omitempty"`            // they saw the key sign elsewhere, and refuse it
 	// Unerased have not confirmed that their older shares are gone. A threshold of one generation's could still sign.
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
 }
@@ -44,6 +45,23 @@ func (p *Pool) Summary(ctx context.Context) (Summary, error) {
 		e.Unerased = status.Validators[i].Unerased
 	}
 	return status, p.save()
+}
+
+// BlockedMembers asks the members of some imported keys, and returns those that cannot run a doppelganger check which is due.
+func (p *Pool) BlockedMembers(ctx context.Context, keys []WholeKey) (blocked []cluster.OperatorID) {
+	byKey := p.entriesByKey()
+	var entries []*entry
+	for _, key := range keys {
+		if e := byKey[key.Secret.PublicKey()]; e != nil {
+			entries = append(entries, e)
+		}
+	}
+	t := p.newTalk(ctx)
+	defer t.end()
+	for _, s := range t.survey(entries) {
+		blocked = cluster.Union(blocked, s.DoppelgangerBlocked)
+	}
+	return blocked
 }
 
 // survey asks about validators. If the book is a backup, that brings it up to date.
@@ -103,6 +121,8 @@ func (s *ValidatorSummary) note(member cluster.OperatorID, h keyapi.Holding, err
 		s.Shareless = append(s.Shareless, member)
 	case h.DoppelgangerDetected:
 		s.DoppelgangerDetected = append(s.DoppelgangerDetected, member)
+	case h.DoppelgangerBlocked:
+		s.DoppelgangerBlocked = append(s.DoppelgangerBlocked, member)
 	case h.DoppelgangerChecking:
 		s.DoppelgangerChecking = append(s.DoppelgangerChecking, member)
 	default:

@@ -315,6 +315,8 @@ func (n *node) Meet([]manifest.OperatorRecord) func() { return func() {} }
 func (n *node) Chain() *duty.Chain                    { return n.w.chain() }
 func (n *node) Now() time.Time                        { return time.Now() }
 
+func (n *node) NoLiveness() bool { return false }
+
 func (n *node) PeerStats(manifest.Key) map[id]keyapi.PeerStats { return nil }
 
 func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked duty.Watermark) (duty.Watermark, error) {
