@@ -1,6 +1,9 @@
 package beacon
 
 import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -101,5 +104,30 @@ func TestRefusalsAtTheDoorSayWhatToDo(t *testing.T) {
 		if !strings.Contains(answer.Error(), want) {
 			t.Errorf("%v does not name %s", answer, want)
 		}
+	}
+}
+
+// With HTTP/2, every retry would share the connection that has fallen silent.
+func TestSilentConnectionToAHostedNodeIsNotUsedAgain(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	callers := make(chan string, 2)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if callers <- r.RemoteAddr; len(callers) == 1 {
+			giveUp()
+			<-r.Context().Done()
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+	c, roots := ok(New(server.URL)), x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	transport := c.nodes[0].http.Transport.(*http.Transport)
+	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = &tls.Config{RootCAs: roots}, true // else a TLS setting alone turns HTTP/2 off
+	_, _ = c.Chain(ctx)
+	_, err := c.Chain(t.Context())
+	if len(callers) != 2 || <-callers == <-callers {
+		t.Errorf("the second request did not come on a new connection: %v", err)
 	}
 }

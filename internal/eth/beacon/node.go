@@ -45,10 +45,14 @@ func newNode(text string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	return &node{
 		address: at,
 		http: &http.Client{
 			Transport: &http.Transport{
+				Protocols:              &protocols,
 				MaxIdleConnsPerHost:    4,
 				IdleConnTimeout:        time.Minute,
 				MaxResponseHeaderBytes: 64 << 10,
