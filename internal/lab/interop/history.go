@@ -23,7 +23,7 @@ type history struct {
 
 // exchangeHistories moves a validator from Prysm's client to us, as a staker would, and then all of ours to that client.
 func (o *operators) exchangeHistories(ctx context.Context, slots duty.Slot) error {
-	const mover, member = index(validators - 1), 2
+	const mover, member = index(validators - absentees - 1), 2
 	o.client.stop(syscall.SIGTERM)
 	theirs, err := o.prysmExport(ctx, "prysm-before")
 	if err != nil {
