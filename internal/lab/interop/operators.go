@@ -66,7 +66,7 @@ func (o *operators) start(ctx context.Context) (err error) {
 			if err := o.command(ctx, dir, append(create, o.dialects.flags(operatorDialects[i]...)...)...); err != nil {
 				return err
 			}
-			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "charter.json")); err != nil {
+			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "definition.json")); err != nil {
 				return err
 			}
 			if err := o.launch(i); err != nil {
