@@ -25,14 +25,38 @@ against Prysm's captured exchanges. We keep the library's block types and SSZ.
 ## Following the chain
 
 - Timeouts are fractions of a slot, since a devnet's slots can last a second. A request that is silent for 3/4 of a slot
-  is dropped and asked again 1/16 later, so a node that hung is current within a slot of its return. The event stream is
-  reopened after 7/4 of a slot of silence, and each reopening refetches all duties and asks for the head.
+  is dropped and asked again 1/16 later, so a node that hung is current within a slot of its return. Each reopening of the
+  event stream refetches all duties and asks for the head.
 - A chain with no reorg costs two requests an epoch for duties ([failover.md](failover.md) has the rest). The next epoch's duties are fetched after a slot's deadline, unless that
   epoch starts with the next slot.
 - A head event gives the next epoch's proposers no lasting dependent root: the API says to compare with the head block,
   which would mean a request every slot. Since Fulu the proposers are drawn with that epoch's attesters, so we refetch the two lists together.
 - A validator may appear twice in one epoch's duties, and the client passes both duties on. After a reorg the validator really is asked twice,
   and whether to sign is the signer's question.
+
+## Clients other than Prysm
+
+Our client had met only Prysm, and had taken three of its habits for the API. We read the other five clients' sources; [beacon-nodes.md](../../docs/beacon-nodes.md#how-the-clients-differ) has the table.
+
+**A quiet stream.** We dropped the event stream after 7/4 of a slot of silence, which worked only because Prysm sends a keep-alive in each slot.
+In a test of 8 slots, 4 of them empty and with no keep-alives, that rule opened 4 streams and made 16 requests for duties. The new rule opens 1 and makes 4.
+
+| Option | Verdict |
+|---|---|
+| A longer limit, over Teku's 30 s | Nimbus and Lodestar send no keep-alive at all, and a dead stream would cost several slots' heads. Not built |
+| TCP keep-alives | They show that the kernel lives, and not the node or a proxy's way to it. Not built |
+| Subscribe to a busier topic as well | Thousands of events a slot, to learn one bit. Not built |
+| **Chosen:** when the stream is quiet, ask the node for its head | One small request each 3/4 of a slot, and only while no block comes. It also finds a stream that sends keep-alives and no heads |
+
+We had assumed that a stream's headers come at once. Lodestar holds them until its first event, so a good answer to that request also counts as the opening.
+
+**Liveness.** A default Teku refuses it with status 400 and a default Grandine with 500, which both also use for passing failures. So we go by their words.
+The pool's node is not its operators', so each member tells the pool, in an optional field of its answer to a survey.
+Our first rule called a member blocked unless one node was known to answer. That blamed a member whose spare had only failed for the moment, so now each working node must have refused.
+
+**Headers.** A setting that maps nodes to headers would have needed a flag, a variable and a key in two files, and `init` runs before there is a folder.
+So the URL's fragment, which is never sent, names a private file. Every place that takes a URL then takes headers, and none holds the secret.
+Go speaks HTTP/2 to an `https` node, and a test showed the retry of an abandoned request going down the same connection. The client now speaks HTTP/1 only.
 
 ## The simulated chain verifies after the deadline
 

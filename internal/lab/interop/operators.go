@@ -28,9 +28,9 @@ const (
 // operators runs our validators with the product's own commands, and nothing else.
 type operators struct {
 	*network
-	program  string
-	dialects dialects
-	running  [operatorCount]*service
+	program string
+	routes  routes
+	running [operatorCount]*service
 }
 
 func operatorDir(i int) string { return "operator-" + strconv.Itoa(i+1) }
@@ -45,13 +45,13 @@ func (o *operators) command(ctx context.Context, dir string, args ...string) err
 }
 
 func (o *operators) start(ctx context.Context) (err error) {
-	if o.dialects, err = startProxies(ctx, o.network); err != nil {
+	if o.routes, err = startProxies(ctx, o.network); err != nil {
 		return err
 	}
 	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
 		return err
 	}
-	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", o.dialects.flags(hostedTeku)[0], "--withdrawal-address="+ourFeeRecipient,
+	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", o.routes.flags(hostedTeku)[0], "--withdrawal-address="+ourFeeRecipient,
 		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func (o *operators) start(ctx context.Context) (err error) {
 		add = append(add, filepath.Join(dir, operator.RecordFile))
 		group.Go(func() error {
 			create := []string{"init", "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
-			if err := o.command(ctx, dir, append(create, o.dialects.flags(operatorDialects[i]...)...)...); err != nil {
+			if err := o.command(ctx, dir, append(create, o.routes.flags(operatorRoutes[i]...)...)...); err != nil {
 				return err
 			}
 			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "definition.json")); err != nil {
@@ -190,7 +190,7 @@ func (o *operators) allSign(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", operatorDir(i), err)
 		}
 		o.site.say("%s, on %s, since its last start: %d duties done, %d missed, %d beacon errors",
-			operatorDir(i), operatorDialects[i], r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
+			operatorDir(i), operatorRoutes[i], r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
 	}
 	return nil
 }

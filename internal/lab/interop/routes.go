@@ -12,35 +12,35 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/tekuproxy"
 )
 
-// A dialect is one way to the home node.
-type dialect string
+// A route is one way to the home node.
+type route string
 
 const (
-	prysm      dialect = "Prysm"
-	teku       dialect = "Teku"        // with its default settings
-	hostedTeku dialect = "hosted Teku" // tracks liveness, and wants a token
+	prysm      route = "Prysm"
+	teku       route = "Teku"        // with its default settings
+	hostedTeku route = "hosted Teku" // tracks liveness, and wants a token
 )
 
 // The hosted node's credentials.
 const token, headerFile = "customer1234", "hosted.headers"
 
-// operatorDialects gives each operator its beacon nodes. No committee of 7 has a quorum without a Teku, and both harmed operators have only Teku.
-var operatorDialects = [operatorCount][]dialect{{teku}, {teku}, {teku}, {hostedTeku}, {teku, prysm}, {prysm, teku}, {prysm}}
+// operatorRoutes gives each operator its beacon nodes. No committee of 7 has a quorum without a Teku, and both harmed operators have only Teku.
+var operatorRoutes = [operatorCount][]route{{teku}, {teku}, {teku}, {hostedTeku}, {teku, prysm}, {prysm, teku}, {prysm}}
 
-// dialects are the ways to the home node.
-type dialects struct {
-	addresses map[dialect]string
+// routes holds the address of each route, and the proxies behind them.
+type routes struct {
+	addresses map[route]string
 	proxies   []*tekuproxy.Proxy
 }
 
-// startProxies puts a proxy before the home node for each dialect but its own, until ctx ends.
-func startProxies(ctx context.Context, n *network) (dialects, error) {
-	d := dialects{addresses: map[dialect]string{prysm: n.home.api.url()}}
-	for name, options := range map[dialect]tekuproxy.Options{teku: {}, hostedTeku: {Liveness: true, Token: token}} {
+// startProxies puts a proxy before the home node for each route but the direct one, until ctx ends.
+func startProxies(ctx context.Context, n *network) (routes, error) {
+	r := routes{addresses: map[route]string{prysm: n.home.api.url()}}
+	for name, options := range map[route]tekuproxy.Options{teku: {}, hostedTeku: {Liveness: true, Token: token}} {
 		at := n.site.nextPort()
 		listener, err := net.Listen("tcp", at.address())
 		if err != nil {
-			return d, err
+			return r, err
 		}
 		options.Node = &url.URL{Scheme: "http", Host: n.home.api.address()}
 		options.Slot = func() duty.Slot { return duty.Slot(max(time.Since(n.genesis), 0) / n.slot) }
@@ -48,23 +48,23 @@ func startProxies(ctx context.Context, n *network) (dialects, error) {
 		server := &http.Server{Handler: proxy}
 		go func() { _ = server.Serve(listener) }()
 		context.AfterFunc(ctx, func() { _ = server.Close() })
-		d.addresses[name], d.proxies = at.url(), append(d.proxies, proxy)
+		r.addresses[name], r.proxies = at.url(), append(r.proxies, proxy)
 	}
-	d.addresses[hostedTeku] += "#headers=" + n.site.path(headerFile)
-	return d, n.site.write(headerFile, []byte("Authorization: Bearer "+token+"\n"))
+	r.addresses[hostedTeku] += "#headers=" + n.site.path(headerFile)
+	return r, n.site.write(headerFile, []byte("Authorization: Bearer "+token+"\n"))
 }
 
 // flags returns the flags that name some nodes to splitkey.
-func (d dialects) flags(nodes ...dialect) (flags []string) {
+func (r routes) flags(nodes ...route) (flags []string) {
 	for _, name := range nodes {
-		flags = append(flags, "--beacon="+d.addresses[name])
+		flags = append(flags, "--beacon="+r.addresses[name])
 	}
 	return flags
 }
 
 // streams counts the event streams that the proxies have opened.
-func (d dialects) streams() (opened int) {
-	for _, proxy := range d.proxies {
+func (r routes) streams() (opened int) {
+	for _, proxy := range r.proxies {
 		opened += proxy.Streams()
 	}
 	return opened
@@ -74,7 +74,7 @@ func (d dialects) streams() (opened int) {
 // An operator has one stream for each node and start. A busy machine may cost each a second stream, but empty slots must not.
 func (o *operators) judgeDialects(ctx context.Context) finding {
 	worst, needed := 100.0, 2 // the harmed operators start twice
-	for i, nodes := range operatorDialects {
+	for i, nodes := range operatorRoutes {
 		for _, name := range nodes {
 			if name != prysm {
 				needed++
@@ -89,7 +89,7 @@ func (o *operators) judgeDialects(ctx context.Context) finding {
 		}
 		worst = min(worst, 100*float64(r.Total.Done())/float64(max(r.Total.Done()+r.Total.Missed, 1)))
 	}
-	opened := o.dialects.streams()
+	opened := o.routes.streams()
 	return find("dialects", worst >= promised && opened <= 2*needed,
 		"each unharmed operator did %.1f%% of its duties or more; %d event streams were opened through Teku, where %d are needed", worst, opened, needed)
 }
