@@ -127,7 +127,10 @@ func TestSilentConnectionToAHostedNodeIsNotUsedAgain(t *testing.T) {
 	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = &tls.Config{RootCAs: roots}, true // else a TLS setting alone turns HTTP/2 off
 	_, _ = c.Chain(ctx)
 	_, err := c.Chain(t.Context())
-	if len(callers) != 2 || <-callers == <-callers {
-		t.Errorf("the second request did not come on a new connection: %v", err)
+	if len(callers) != 2 {
+		t.Fatalf("the second request did not come: %v", err)
+	}
+	if first := <-callers; first == <-callers {
+		t.Error("the second request came on the same connection")
 	}
 }
