@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,7 +139,7 @@ func TestACachedDateHeaderIsNoStart(t *testing.T) {
 			}
 		}
 		expect(t, "starts", o.starts, 0)
-		o.expectSaid("signing has stopped", 0)
+		expect(t, "notices", strings.Contains(o.notices, "signing has stopped"), false)
 	}
 }
 

@@ -31,6 +31,8 @@ type Host interface {
 	Now() time.Time
 	// NoLiveness reports whether the beacon nodes refuse the requests that a doppelganger check needs.
 	NoLiveness() bool
+	// Placed reports whether the operator knows when it last started. Until it does, SetSigningLimit fails.
+	Placed() bool
 	// SetSigningLimit forbids one generation's share to sign over a limit, and returns that limit. The limit is the one
 	// asked for, unless the share may already have signed over it.
 	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)

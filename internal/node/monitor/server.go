@@ -20,6 +20,9 @@ type Operator interface {
 	Vouch(context.Context) error
 }
 
+// ErrUnplaced says that a vouching came too soon to count.
+var ErrUnplaced = errors.New("nothing was changed, since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, and vouch once that is mended")
+
 // Serve listens on address until it is closed, and writes how to reach it to contactFile.
 // It answers requests for an IP address, for localhost, for the name in address, and for the names in hosts.
 func Serve(address string, hosts []string, contactFile string, op Operator) (io.Closer, error) {
