@@ -41,11 +41,12 @@ const (
 const (
 	ForkAhead  ConcernName = "fork_ahead"
 	PeerClocks ConcernName = "peer_clocks"
+	NoLiveness ConcernName = "no_liveness"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -103,6 +104,11 @@ func (s Snapshot) warnings() []Concern {
 		warnings = append(warnings, Concern{Name: PeerClocks, Text: fmt.Sprintf("most peers' clocks are %v ahead of its own", ahead), Fix: fix})
 	case ahead < 0:
 		warnings = append(warnings, Concern{Name: PeerClocks, Text: fmt.Sprintf("most peers' clocks are %v behind its own, or their frames take that long", -ahead), Fix: fix})
+	}
+	mayAnswer := func(h beacon.Health) bool { return !h.NoLiveness }
+	if s.DoppelgangerChecking > 0 && !slices.ContainsFunc(s.Beacons, mayAnswer) {
+		text := fmt.Sprintf("%d of its validators wait for a doppelganger check, but every beacon node refuses liveness requests", s.DoppelgangerChecking)
+		warnings = append(warnings, Concern{Name: NoLiveness, Text: text, Fix: "To run that check, " + beacon.LivenessAdvice + "."})
 	}
 	return warnings
 }

@@ -54,6 +54,7 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 		{Fenced, 2, func(f *fixed) { f.Fenced, f.Waiting = 2, []duty.ValidatorIndex{1, 5} }},
 		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = 1500 }},
 		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = -1500 }},
+		{NoLiveness, 0, func(f *fixed) { f.DoppelgangerChecking, f.Beacons = 1, []beacon.Health{{NoLiveness: true}} }},
 	} {
 		f := seated(t, 8)
 		f.Validators, f.StartSlot, tested[c.name] = 8, 69, true

@@ -39,8 +39,6 @@ export function judge(o) {
     ...o.warnings.map(warning => `${sentence(warning.text)}. ${warning.fix}`),
     unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
     o.validators_doppelganger_detected && `${plural(o.validators_doppelganger_detected, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign (doppelganger detected).`,
-    o.validators_doppelganger_checking && o.beacon_nodes.every(node => node.no_liveness)
-      && "Imported keys wait for a doppelganger check, but every beacon node refuses liveness requests. Start Teku with --beacon-liveness-tracking-enabled=true, or Grandine with --track-liveness.",
     o.links.self_twin_reporters?.length && "Peers see this operator run twice. Stop the other copy.",
     o.links.twins?.length && `Running twice: ${o.links.twins.map(o.nameOf).join(", ")}.`,
     o.store_set_aside && `The slashing store was damaged, and is set aside as ${o.store_set_aside}.`,
