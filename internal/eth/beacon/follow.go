@@ -110,6 +110,7 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 		} else {
 			f.onLoop(ctx, func() { f.listener.Head(n.snapshot().head, duty.Root{}) })
 		}
+		f.probeLiveness(ctx, n)
 	})
 }
 

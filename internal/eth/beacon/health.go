@@ -31,6 +31,8 @@ type health struct {
 
 	admitted bool   // it is known to be on our network
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
+
+	noLiveness bool // its last clear answer to a liveness request was a refusal
 }
 
 func (n *node) snapshot() health {
@@ -118,6 +120,8 @@ type Health struct {
 	Address string    `json:"address"`
 	Head    duty.Slot `json:"head"`
 	Problem string    `json:"problem,omitempty"`
+
+	NoLiveness bool `json:"no_liveness,omitempty"` // the node refuses liveness requests
 }
 
 // Health describes each node.
@@ -125,7 +129,7 @@ func (c *Client) Health() []Health {
 	all := make([]Health, len(c.nodes))
 	for i, n := range c.nodes {
 		h := n.snapshot()
-		all[i] = Health{Address: n.name, Head: h.head}
+		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness}
 		switch {
 		case h.problem != nil:
 			all[i].Problem = h.problem.Error()

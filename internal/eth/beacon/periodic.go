@@ -66,7 +66,11 @@ func (r *reviewer) review(ctx context.Context) error {
 	err := r.reviewValidators(ctx)
 	if r.begun { // at first, each node is examined as it is admitted
 		nodes := r.client.nodes
-		fanout.Over(len(nodes), len(nodes), func(i int) { _ = r.client.examine(ctx, nodes[i]) }) // its stream reports a node that fails
+		fanout.Over(len(nodes), len(nodes), func(i int) {
+			if r.client.examine(ctx, nodes[i]) == nil { // its stream reports a node that fails
+				r.probeLiveness(ctx, nodes[i])
+			}
+		})
 	}
 	r.begun = true
 	r.reviewForks(ctx)

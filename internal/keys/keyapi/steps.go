@@ -128,7 +128,9 @@ type Holding struct {
 	// What the pool's registry may have lost: a newer certificate, and the pending reshare that the operator has handed over to.
 	Newer          *manifest.Certificate    `codec:"5,newer_certificate"`
 	PendingReshare *manifest.PendingReshare `codec:"6,pending_reshare"`
-	Unknown        codec.Unknown
+
+	DoppelgangerBlocked bool `codec:"100,doppelganger_check_blocked"` // the check is due, but its beacon nodes refuse liveness requests
+	Unknown             codec.Unknown
 }
 
 // PeerStats is an operator's account of how another member has done in this pool's recent attestations. It comes with no proof.

@@ -42,6 +42,10 @@ func TestEachFaultIsFoundAndHasAFix(t *testing.T) {
 		"fail none of 3":                  func(e *exam) { e.live.Links.Peers = 3; e.peers() },
 		"fail 2 validators":               func(e *exam) { e.live.Risk.Stopped = 2; e.peers() },
 		"warn operators [4] say":          func(e *exam) { e.live.Links.SelfTwinReporters = []p2p.ID{4}; e.peers() },
+		"fail teku refuses liveness": func(e *exam) {
+			e.live.DoppelgangerChecking = 1
+			e.liveness([]reading{{name: "teku", noLiveness: true}})
+		},
 		"warn bob (2, at b:1): lying": func(e *exam) {
 			e.live.Peers = []monitor.Peer{{ID: 2, Name: "bob", Address: "b:1", Linked: true, Conduct: tracker.Lying}}
 			e.peers()

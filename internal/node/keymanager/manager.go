@@ -29,6 +29,8 @@ type Host interface {
 	// Chain is nil until the operator has reached its beacon node.
 	Chain() *duty.Chain
 	Now() time.Time
+	// NoLiveness reports whether the beacon nodes refuse the requests that a doppelganger check needs.
+	NoLiveness() bool
 	// Placed reports whether the operator knows when it last started. Until it does, SetSigningLimit fails.
 	Placed() bool
 	// SetSigningLimit forbids one generation's share to sign over a limit, and returns that limit. The limit is the one

@@ -48,6 +48,7 @@ func (pc *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, 
 	return inTurn(func(q keyapi.Inquiry) (keyapi.Holding, error) {
 		validator, unknown := pc.validator(c, q.PublicKey)
 		h := keyapi.Holding{Pending: pending[q.PublicKey], DoppelgangerChecking: validator.Doppelganger.State == sharedb.DoppelgangerChecking, DoppelgangerDetected: validator.Doppelganger.State == sharedb.DoppelgangerDetected}
+		h.DoppelgangerBlocked = h.DoppelgangerChecking && pc.Host.NoLiveness()
 		for _, held := range validator.Generations {
 			if held.Share != nil {
 				h.Generations = append(h.Generations, held.Generation)

@@ -41,6 +41,9 @@ func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
 // Chain implements keymanager.Host.
 func (o *operator) Chain() *duty.Chain { return o.driver.Chain() }
 
+// NoLiveness implements keymanager.Host.
+func (o *operator) NoLiveness() bool { return o.node.NoLiveness() }
+
 // Now implements keymanager.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 

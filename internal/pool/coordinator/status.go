@@ -30,6 +30,7 @@ type ValidatorSummary struct {
 	Silent               []cluster.OperatorID `json:"silent,omitempty"`
 	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
 	DoppelgangerChecking []cluster.OperatorID `json:"doppelganger_checking,omitempty"`
+	DoppelgangerBlocked  []cluster.OperatorID `json:"doppelganger_blocked,omitempty"`  // members whose beacon nodes refuse liveness requests
 	DoppelgangerDetected []cluster.OperatorID `json:"doppelganger_detected,omitempty"` // members that saw the key sign elsewhere, and refuse to use it
 	// Unerased lists the operators that have not confirmed the erasure of their older shares. A threshold of one
 	// generation's shares could still sign.
@@ -45,6 +46,23 @@ func (p *Pool) Summary(ctx context.Context) (Summary, error) {
 		e.Unerased = status.Validators[i].Unerased
 	}
 	return status, p.save()
+}
+
+// BlockedMembers asks the members of some imported keys, and returns those that cannot run a doppelganger check which is due.
+func (p *Pool) BlockedMembers(ctx context.Context, keys []WholeKey) (blocked []cluster.OperatorID) {
+	byKey := p.entriesByKey()
+	var entries []*entry
+	for _, key := range keys {
+		if e := byKey[key.Secret.PublicKey()]; e != nil {
+			entries = append(entries, e)
+		}
+	}
+	conns := p.newConnections(ctx)
+	defer conns.closeAll()
+	for _, s := range conns.survey(entries) {
+		blocked = cluster.Union(blocked, s.DoppelgangerBlocked)
+	}
+	return blocked
 }
 
 // survey asks the members what they hold of these validators. If a member shows a newer certificate, the entry is
@@ -106,6 +124,8 @@ func (s *ValidatorSummary) note(member cluster.OperatorID, h keyapi.Holding, err
 		s.Shareless = append(s.Shareless, member)
 	case h.DoppelgangerDetected:
 		s.DoppelgangerDetected = append(s.DoppelgangerDetected, member)
+	case h.DoppelgangerBlocked:
+		s.DoppelgangerBlocked = append(s.DoppelgangerBlocked, member)
 	case h.DoppelgangerChecking:
 		s.DoppelgangerChecking = append(s.DoppelgangerChecking, member)
 	default:
