@@ -1,13 +1,60 @@
 # Running on a real chain
 
-**2027-01-04 · commit 30c8510 · holds**
+**2027-01-04 · commit d5e9bae · holds**
 
-**Result:** Seven real operators ran 56 validators on a private chain of Prysm and geth for 6 epochs, through kills and an old disk. All 336 attestations and 113 blocks were in the chain, and nobody was slashed.
+**Result:** Seven real operators ran 56 validators on a private chain of Prysm and geth for 6 epochs, through kills and an old disk, six of them behind a proxy that answers as Teku does. All 336 attestations and 120 blocks were in the chain, and nobody was slashed. Before the clock was read from the `Date` header, that proxy stopped the chain at genesis.
 
 The simulated chain is our own reading of the specification, so it would share our mistakes. `make interop` puts real operators on a
 private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm was built without its optional `hashtree` library and its web page.
 
-## The main run
+## Through a proxy that answers as Teku does
+
+`lab/tekuproxy` gives `sync_distance` 0 in sync, refuses liveness requests and attestation data of a future slot, checks `Host`, and strips keep-alives from the event stream.
+Its "hosted" form answers liveness requests, and wants a bearer token. Eight validators are now run by nobody, so that some slots are empty.
+Two findings are new, and their limits were set before the first run: 99% of our attestations in empty slots; and 99% of its duties by each unharmed operator, with at most twice the event streams that are needed.
+
+`make interop` at `d5e9bae` exited 0, on a shared machine. Its first part passed too. The faults were those of the next section.
+
+    operator-1, on [Teku], since its last start: 8190 duties done, 0 missed, 0 beacon errors
+    operator-2, on [Teku], since its last start: 3088 duties done, 0 missed, 0 beacon errors
+    operator-3, on [Teku], since its last start: 11852 duties done, 0 missed, 0 beacon errors
+    operator-4, on [hosted Teku], since its last start: 11870 duties done, 0 missed, 0 beacon errors
+    operator-5, on [Teku Prysm], since its last start: 11902 duties done, 0 missed, 0 beacon errors
+    operator-6, on [Prysm Teku], since its last start: 11956 duties done, 0 missed, 0 beacon errors
+    operator-7, on [Prysm], since its last start: 12041 duties done, 0 missed, 0 beacon errors
+
+    ok      finality       epoch 4 is final, of 4 at best
+    ok      attestations   336 of 336 (100.0%) of ours are in blocks
+    ok      empty slots    9 of 9 (100.0%) of our attestations of slots with no block are in blocks
+    ok      blocks         120 of 120 (100.0%) of ours are canonical
+    ok      payloads       24 of our blocks have transfers and blobs, with 48 blobs in all; 0 pay someone else
+    ok      sync bits      39432 of 39432 (100.0%) of ours are in blocks; 3203 of our contributions passed the judge's checks
+    ok      aggregates     ours came in 174 of 174 (100.0%) of our slots; 336 passed the witness's checks
+    ok      gossip         the other nodes accepted 43083 messages from ours, and found 0 invalid
+    ok      exit           asked of validators [55]; block 85 has that of 55, who is active_exiting
+    ok      slashing       0 validators slashed, 0 slashings waiting; the slasher examined 318 attestations and 120 blocks
+    ok      operators      all sign at the end, and none has a validator behind its fence
+    ok      dialects       each unharmed operator did 100.0% of its duties or more; 8 event streams were opened through Teku, where 8 are needed
+    ok      EIP-3076       we imported Prysm's history and it imported ours; each one's export then covers the other's
+
+These were all the other runs with the proxy, in order:
+
+| Commit | Run | Result |
+|---|---|---|
+| `496cfb8`, with the old clock and no token | 4 epochs | **failed**: no block by slot 4, where the harness gave up, since geth takes no blob on a chain with no block |
+| the same, with that error ignored | 4 epochs | **failed**: no block by slot 52. In slot 56, `pool exit` said "the beacon node is in slot 0, but our clock says 56", which ended the run |
+| `31eda9a` | 6 epochs | **failed** the exchange of histories; all duties 100%. The harness moved a key that was now among the absent eight, and so had no history. It now moves the last key that Prysm's client runs |
+| `ea37148`, with a stale `Date` | 2 epochs | **failed**: 106 of 112 attestations and 61 of 63 blocks, and the same fault of the harness |
+| `7c4b6dc` | `make interop` | passed: 336 of 336 attestations, 28 of them in empty slots, and 113 of 113 blocks |
+| `d44d0f8`, with a stale `Date` | 2 epochs | passed: 112 of 112 attestations, 63 of 63 blocks, and no false start |
+| `d44d0f8` | `make interop` | passed: 336 of 336 attestations, 14 of them in empty slots, and 125 of 125 blocks |
+
+**The stale `Date`.** Lighthouse 5.3's HTTP library keeps that header for a second after making it, on each thread. For two runs the proxy did the same, with 8 caches; that change was not kept.
+At `ea37148`, all six operators behind it took a fresh header for a leap of the node's clock, seven times in all, and went on as after a restart. Four did so in slot 1, which lost its block and two attestations.
+`6921a7e` allows for a cached header. In slot 2 of that run, Prysm refused its own payload's timestamp.
+Four attestations of slot 4 were in no block, though no operator reported a miss of them, and the node had none to aggregate. We did not find the cause, and no other run lost an attestation so.
+
+## The first runs, on Prysm alone
 
 `make interop` at `f22ca08`, on 32 cores that were shared with other tests (load average at times over 100). It exited 0. Most lines of progress are left out,
 and so is its first part, which passed and which [judging-every-duty.md](../decisions/judging-every-duty.md) describes.
@@ -109,6 +156,6 @@ imported. The check now reads the export of the disk alone.
 
 ## What it does not show
 
-- Any client but Prysm, or a chain of more than 128 validators. In committees of 4 everyone aggregates, so only sync contributions test the selection.
+- Any client but Prysm: the proxy has only the differences that we read in Teku's source. Nor a doppelganger check through the proxy, or a chain of more than 128 validators. In committees of 4 everyone aggregates, so only sync contributions test the selection.
 - Operators with a beacon node each: all seven share one, so they never disagree about the head.
 - Keys from a DKG, which need a deposit; builders; Byzantine members; more than two blobs a transaction.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
