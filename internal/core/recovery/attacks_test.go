@@ -83,3 +83,21 @@ func TestAHeadWhoseTimeOverflowsPlacesNoStart(t *testing.T) {
 		t.Errorf("got %+v", state)
 	}
 }
+
+// The first node was frozen with the snapshot. The second is right, gives the snapshot away, and then falls silent.
+func TestTheReadingThatGivesASnapshotAwayKeepsItsVeto(t *testing.T) {
+	o := newOperator(t, 45, midSlot)
+	o.nodes = []*node{{}, {}}
+	o.start(o.disk)
+	o.runTo(59, midSlot)
+	o.resume(time.Hour)
+	o.nodes[0].ahead, o.roundTrip = -time.Hour, ms
+	for o.starts == 0 {
+		o.run(ms)
+	}
+	o.nodes[1].down = true
+	o.run(2 * o.chain.SlotLength)
+	if o.begun(61) && o.Guard.Open(61) {
+		t.Errorf("the snapshot may sign in slot 61, an hour ago: %+v", o.State())
+	}
+}
