@@ -150,6 +150,7 @@ func (c *Clock) hear(r Reading) (cause string) {
 	case !known.caching && gap > 0 && gap <= dateAge:
 		heard = c.intervalOf(r, true)
 	case leap > c.maxSkew:
+		c.nodes[i] = heard // its earliest time outlasts the start
 		c.Restart()
 		return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
 	case known.caching && fall > -dateAge && known.earliest.Sub(c.now.Wall) > 2*c.maxSkew:

@@ -17,8 +17,8 @@ import (
 
 // The engine gives a signing limit only on a fresh reading of the beacon nodes' clocks, which the first question orders.
 const (
-	limitPatience = time.Second
-	limitPause    = 20 * time.Millisecond
+	limitTimeout = time.Second
+	limitPause   = 20 * time.Millisecond
 )
 
 // Reseat hands a change of the share database to the beacon nodes, the signer and the engine, in that order.
@@ -71,7 +71,7 @@ func (d *Driver) SetSigningLimit(key tbls.PublicKey, generation uint32, asked du
 		return
 	}
 	validator := v.Generations[i].ValidatorWithLimit(v.Index)
-	d.askForLimit(engine.SetSigningLimit{Validator: &validator, Asked: asked}, d.platform.Now().Mono+limitPatience, answer)
+	d.askForLimit(engine.SetSigningLimit{Validator: &validator, Asked: asked}, d.platform.Now().Mono+limitTimeout, answer)
 }
 
 // askForLimit repeats the question until the engine grants it, or the monotonic clock passes giveUp.
