@@ -1,0 +1,59 @@
+# The review of the epoch plan and the clocks
+
+**2027-01-04 · commit 83ffb9d · holds**
+
+**Result:** No run got a validator slashed, and the proof holds. Three findings let an operator sign with a wrong clock although one of its nodes was right; two are fixed, and the promise was narrowed for the third. One loss of eligible duties remains.
+
+A reviewer who had written none of it read `core/recovery`, `core/slashing`, the engine's part in recovery, the reading of the nodes' clocks, the operator's start, the handover,
+`slashing export`, `vouch`, [safety.md](../../docs/safety.md), and `recovery.pml` and `clock.pml`. The reviewer then attacked the fixes. The tests are in `internal/core/recovery/attacks_test.go`.
+
+## What was run
+
+The scenarios were drawn at random, with committees of 4 and 7, slots of 1 to 4 s, 1 to 8 slots in an epoch, and both dialects. The machine was shared, and at times overloaded.
+
+| Runs | Build | What they mixed | Slashable | Exit 1 |
+|---|---|---|---|---|
+| 130 | e43191f | kills, lost disks, pauses and clocks at the edges of epochs; no finality, bait, forks, own blocks | 0 | 12, each because no duty was eligible |
+| 81 | e43191f | every clock off by 0.26 s to two epochs, either way, while every disk is lost; f liars, and bait for all | 0 | 0 |
+| 92 | 5aee802 | finality that stops and resumes, short restarts, and nodes with an old source | 0 | 6 because no duty was eligible, and 5 for finding 14 |
+
+One run had Ethereum's 12 s slots, no finality, a dead member, clocks at +490 and -490 ms, and three short absences of everybody. All its 204 duties landed.
+`model/check.sh` ended every search as it should. The deep searches were not run again. Hosted nodes, cached headers, snapshots and 20,000 seats were tried only on the unit tests' rig.
+
+## Findings
+
+| | Finding | What was done |
+|---|---|---|
+| 1 | A node that named an old source for an epoch's first moment fixed the member's plan. With one other member dead, 87 of 135 eligible duties landed (`wrong-plan-then-one-dead.yaml`). The lab's usual bait lies under the last plan's source, and so had hidden this | A doubtful source must be named in two slots, and is not planned while f + 1 members confirm a later one. All 135 land. The status still does not count a plan that the node contradicts |
+| 2 | A start forgot every node's clock. When our clock and a local node's went back together, a right node that had just fallen silent lost its veto | A node's earliest time outlives a start. The assumption now says that the right node answers promptly |
+| 3 | A snapshot could sign in later slots than safety.md said: if it held its own node, or was under 2 s old | The promise was narrowed, and the code left as it was |
+| 4 | With its node down, a member held the share database for a second for each validator of a handover. Found by reading | The first failure refuses the whole batch |
+| 5 | An owner that adopted a plan never wrote it. Without finality, its next restart could lock the validator out | It writes the plan |
+| 6 | Each frame that ended a poll scanned every lacking validator. With 20,000 seats, a liar's first 8,854 frames took 20 s of the engine | All 20,000 frames take 45 ms |
+| 7 | After one step of a node's clock by 300 ms, every slot began 602 ms late, still an hour later | Fixed |
+| 8 | `vouch` reported success before the start was placed, when it did nothing. Found by reading | It fails |
+| 9 | A head of slot 2^30 overflowed, and placed the start there | Slots are compared, not times |
+| 10 | Lists of attesters piled up while the clock was wrong. Found by reading | They are pruned |
+| 11 | The proof left out vouching and new generations, and its induction was circular for a member that adopts and then writes. The runbook had the old rule. The models' README did not say that cached headers are left out | Mended |
+| 12 | Three replaced tests are looser than they need be: see below | Open |
+| 13 | The reading that gave a snapshot away was dropped by the start that it caused. If that node then fell silent, the snapshot signed on | The reading is kept |
+| 14 | What remains of 1: see below | Open, and listed among the costs in safety.md |
+
+**Finding 14.** A node names an old source through two slots, and fewer than f + 1 members contradict it in time. With f other members faulty, the rest of that epoch is lost, although the format calls it eligible.
+One such node is enough in the first epoch without finality, because the healthy members then put off their own plans too. With 36 validators on 7 operators, 2 s slots and 6 slots in an epoch, 59 of 77 eligible duties landed:
+
+    - {at: 0.5, for: 6, do: no_finality}
+    - {at: 0.3, who: {ids: [1, 2]}, do: kill}
+    - {at: 0, for: 6.1, who: {ids: [7]}, do: beacon_down}
+    - {at: 6.05, for: 1.85, who: {ids: [7]}, do: bait, with: surround}
+
+## The tests that were replaced
+
+The unit tests for the new rule are as strict as the old ones, or looser only where the rule itself changed: two skews in place of one, peers' clocks that only warn, and a `Date` header that is cut to the second.
+The bounds that rose from 1 ms to 5 ms are the rig's round trip of 4 ms and its step. Three tests lost more than they had to:
+
+- `TestFalseHistoryGoesBothWaysAndDoesNotWait` no longer checks that every answer is a lie.
+- `TestAnotherPoolsMembersDoNotOutvoteOurClock` cannot fail now that peers' clocks stop nothing.
+- The wrong clock in `trace_test.go` went from 1 s to 2 s, where 1.2 s is what its neighbour uses.
+
+The eavesdropper in `e2e/stage_test.go` is sound: under the new handshake it counts 18 turns in a creation and 20 in a move, as before. The new line in `TestAPaddedRequestTakesLittleMemory` only adds a case.
