@@ -37,5 +37,6 @@ It gets a warning. It can sign with nobody while it is in another slot, but with
 | one reading in four slots is enough | a snapshot resumed with both of its clocks frozen agreed with its own old readings, and planned an epoch twice. 18 of the first 600 simulated seeds with such snapshots broke safety | a slot begins only after a reading that was asked in it, and a signing limit needs one under a second old. That is one more request in each slot |
 | the first answers place the start | a local node with the same wrong clock always answers first | a node that answers later can cause a new start |
 | a block from the future need only cause a start | the same slow clock then placed that start before the block | the start slot is at least the head's |
+| a step of the clock can wait for the next timer | the next timer was the next epoch's first slot, so the start fell in that epoch and cost all of it (5 of 79,000 seeds) | the clock is looked at every 50 ms through each epoch's last 3 s |
 
-The first was found by reading the clients' sources, the second by the simulation, the third while writing the model, and the fourth by a unit test. None was found by a scenario.
+The first was found by reading the clients' sources, the second and the last by the simulation, the third while writing the model, and the fourth by a unit test. None was found by a scenario.

@@ -61,7 +61,6 @@ type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
-	wasSet  time.Duration // when the wall clock was last seen to be set; 0 if never
 
 	nodes      []nodeClock   // those that have answered since the start
 	lastAsked  time.Duration // when the latest of their readings was asked for
@@ -93,7 +92,7 @@ func (c *Clock) Look(now Instant, expected time.Duration) (cause string) {
 	c.now = now
 	switch {
 	case moved.Abs() > c.maxSkew:
-		cause, c.wasSet = fmt.Sprintf("the clock was moved by %v", moved.Round(time.Millisecond)), now.Mono
+		cause = fmt.Sprintf("the clock was moved by %v", moved.Round(time.Millisecond))
 	case elapsed-expected > stallLimit:
 		cause = fmt.Sprintf("this process stood still for %v or more", (elapsed - expected).Round(time.Millisecond))
 	default:
@@ -210,6 +209,8 @@ func (c *Clock) widest() (widest nodeClock) {
 	}
 	return widest
 }
+
+func (c *Clock) burstPause() time.Duration { return max(c.maxSkew/4, 25*time.Millisecond) }
 
 // narrowing reports whether a burst of readings is under way, and still has something to gain.
 func (c *Clock) narrowing() bool {

@@ -357,14 +357,14 @@ func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			o := owner(t, 50)
 			test.arrange(o)
-			const slots, burst = 200, 11
+			const slots, burst, atEdges = 200, 11, 20 * 60
 			o.looks, o.readings = 0, 0
 			for range slots {
 				if o.run(o.chain.SlotLength); o.sleep > o.chain.SlotLength {
 					t.Fatalf("it would sleep for %v", o.sleep)
 				}
 			}
-			if o.looks > slots*test.looks || o.readings > slots*test.readings+burst {
+			if o.looks > slots*test.looks+atEdges || o.readings > slots*test.readings+burst {
 				t.Errorf("%d looks and %d readings in %d slots", o.looks, o.readings, slots)
 			}
 		})

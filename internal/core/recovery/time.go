@@ -12,8 +12,10 @@ import (
 const (
 	// silentSlots is for how long a beacon node that has fallen silent still counts as a witness.
 	silentSlots = 32
-	// unsteadyPause is how often a wall clock that was lately set is looked at. A start is placed where it is noticed, so this keeps the next one early.
-	unsteadyPause = 50 * time.Millisecond
+	// A start is placed where it is noticed, and one that is noticed too late costs the next epoch.
+	// So through the last edgeLength of each epoch, and while the witnesses disagree, the wall clock is looked at every edgePause.
+	edgeLength = 3 * time.Second
+	edgePause  = 50 * time.Millisecond
 	// earlyBlock is how long before its slot a beacon node may accept a block: the specification's MAXIMUM_GOSSIP_CLOCK_DISPARITY.
 	earlyBlock = 500 * time.Millisecond
 )
@@ -21,6 +23,7 @@ const (
 // timeKeeping is when the beacon nodes' clocks are read, and what has come of it.
 type timeKeeping struct {
 	reading     bool          // a ReadClocks is under way
+	heardAt     time.Duration // when the last one was answered
 	readAt      time.Duration // when one is next due, on the monotonic clock, besides the one with which each slot begins
 	askedBefore duty.Slot     // each slot before this one has had its first
 	askedAt     time.Duration // when the last of those had it
@@ -32,7 +35,7 @@ type timeKeeping struct {
 
 // HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.
 func (m *Machine) HearClocks(readings []Reading) {
-	m.time.reading = false
+	m.time.reading, m.time.heardAt = false, m.Clock.now.Mono
 	if cause := m.hear(readings); cause != "" {
 		m.start(cause)
 		m.keepTime()
@@ -100,6 +103,10 @@ func (m *Machine) Until(s duty.Slot) (wait time.Duration, ok bool) {
 // keepTime does all that the passing of time calls for, apart from the catch-up.
 func (m *Machine) keepTime() {
 	m.since.headAhead = m.since.headAhead || m.headIsAhead()
+	if m.time.wrong && m.untilEdge() <= 0 {
+		// A node's clock that is put right counts as a start, which should not wait for the next epoch.
+		m.time.readAt = min(m.time.readAt, m.time.heardAt+m.Clock.burstPause()*3/2) // no divisor of a second, so the phase varies
+	}
 	slot, begun := m.Chain.SlotAt(m.Clock.now.Wall)
 	if begun && slot >= m.time.askedBefore {
 		m.time.askedBefore, m.time.askedAt = slot+1, m.Clock.now.Mono
@@ -156,7 +163,7 @@ func (m *Machine) untilNextReading() time.Duration {
 	c, n := m.Clock, m.Clock.widest()
 	switch {
 	case c.narrowing():
-		return max(c.maxSkew/4, 25*time.Millisecond)
+		return c.burstPause()
 	case len(c.nodes) == 0 || m.time.readBefore < m.time.askedBefore && c.now.Wall.Before(m.Chain.Due(m.time.askedBefore-1)):
 		return m.Chain.SlotLength / 16
 	case n.width() <= c.maxSkew/2 || c.reached().Equal(c.now.Wall):
@@ -178,8 +185,14 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	if untilEpoch, ok := m.Until(m.Chain.FirstSlot(m.since.epoch + 1)); ok {
 		wait = min(wait, untilEpoch)
 	}
-	if m.time.wrong || c.wasSet != 0 && c.now.Mono-c.wasSet < silentSlots*m.Chain.SlotLength {
-		wait = min(wait, unsteadyPause)
+	if m.time.wrong {
+		return min(wait, edgePause)
 	}
-	return wait
+	return min(wait, max(m.untilEdge(), edgePause))
+}
+
+// untilEdge returns how long it is until the last moments of the epoch that our wall clock is in: zero or less within them.
+func (m *Machine) untilEdge() time.Duration {
+	slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
+	return m.Chain.Start(m.Chain.FirstSlot(m.Chain.EpochOf(slot)+1)).Sub(m.Clock.now.Wall) - edgeLength
 }

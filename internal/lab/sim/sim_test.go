@@ -91,3 +91,14 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 		last = first.Bytes()
 	}
 }
+
+// Each of these seeds once lost an eligible duty: to a clock that stepped back over a slot's start, to a step that was
+// noticed only in the next epoch, or to a list of attesters that no head had checked.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{83, firstClockSeed + 6275, firstClockSeed + 9441, firstRestoreSeed + 4542, firstRestoreSeed + 32502} {
+		for _, v := range Run(seed, nil).Violations {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
