@@ -53,6 +53,18 @@ Restarts happen daily. On Ethereum, attesters are drawn again only by a reorg of
   There the others have written theirs, and the slot's peak is over.
 - **A validator that a reorg drops from the list keeps its slot**, and still gets a plan. The plan is also what carries its lowest source through a restart.
 
+## What it costs elsewhere
+
+calm.yaml cut to 8 slots, seed 9157, alternated three times with `59370f2` on a 32-core machine that ran nothing else. The new commit, `c2124f6`, also has the new formats, handshake and driver. Every duty landed.
+
+| | `59370f2` | `c2124f6` |
+|---|---|---|
+| CPU a duty, ms | 6.9, 6.8, 6.4 | 7.7, 6.2, 6.5 |
+| p99, ms | 322, 352, 310 | 512, 308, 348 |
+| CPU of the whole run with its set-up, s | 788, 692, 645 | 903, 897, 887 |
+
+The duties cost the same, within the noise. The set-up costs more. We did not profile that; [the new handshake](strangers.md) is known to cost a fifth more.
+
 ## What failed
 
 - We dropped the question "has this slot begun?" to the beacon node, and with it, unnoticed, the check that the node was in sync. An operator with an optimistic node then signed a block that the others had decided.
