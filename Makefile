@@ -75,7 +75,7 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
 
-soak: build ## the deterministic simulation, on new seeds, for SOAK
+soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)
 
 model: ## check the round rules and the recovery rules exhaustively; needs Spin

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -36,7 +37,7 @@ func soakCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	flags := cmd.Flags()
-	flags.Uint64Var(&s.from, "from", 1, "the first seed; with --for, a new one each time unless this is given")
+	flags.Uint64Var(&s.from, "from", 1, "the first seed; with --for, new seeds of every range unless this is given")
 	flags.Uint64Var(&s.seeds, "seeds", 1000, "how many seeds to run; with --for, no limit unless this is given")
 	flags.DurationVar(&s.length, "for", 0, "begin no more seeds after this long, such as 10m")
 	flags.IntVar(&s.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
@@ -55,10 +56,13 @@ func soakCommand() *cobra.Command {
 		if s.length > 0 && !flags.Changed("seeds") {
 			s.seeds = math.MaxUint64
 		}
+		seed, which := sim.From(s.from), fmt.Sprint("from seed ", s.from)
 		if s.length > 0 && !flags.Changed("from") {
-			s.from = uint64(time.Now().UnixMilli()) * 1000
+			seed = sim.EveryRange(uint64(rand.Uint32()))
+			which = fmt.Sprintf("seeds %d, %d and so on through every range,", seed(0), seed(1))
 		}
-		return s.run(cmd.Context(), cmd.OutOrStdout())
+		fmt.Fprintf(cmd.OutOrStdout(), "Simulating %s on %d cores.\n", which, s.cores)
+		return s.run(cmd.Context(), seed, cmd.OutOrStdout())
 	}
 	return cmd
 }
@@ -69,7 +73,7 @@ func (s soak) replay(out io.Writer) error {
 	return verdict(!failed, buffered.Flush())
 }
 
-func (s soak) run(ctx context.Context, out io.Writer) error {
+func (s soak) run(ctx context.Context, seed func(uint64) uint64, out io.Writer) error {
 	if s.length > 0 {
 		var stop context.CancelFunc
 		ctx, stop = context.WithTimeout(ctx, s.length)
@@ -77,11 +81,10 @@ func (s soak) run(ctx context.Context, out io.Writer) error {
 	}
 	runtime.GOMAXPROCS(s.cores)
 	debug.SetGCPercent(800) // a seed keeps little and throws much away
-	fmt.Fprintf(out, "Simulating from seed %d on %d cores.\n", s.from, s.cores)
 
 	var total sim.Counts
 	failed, began, shown := 0, time.Now(), time.Now()
-	for result := range sim.Soak(ctx, s.from, s.seeds, s.cores) {
+	for result := range sim.Soak(ctx, seed, s.seeds, s.cores) {
 		total.Add(result.Counts)
 		if s.report(out, result) {
 			if failed++; failed == s.failures {

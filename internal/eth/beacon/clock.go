@@ -16,7 +16,23 @@ import (
 type ClockReading struct {
 	Node            int       // its place among the client's nodes
 	Date            time.Time // cut to the second; zero if the node sent none
+	Reached         duty.Slot // the node has reached this slot at least, and may be any number of slots further
 	Asked, Answered time.Duration
+}
+
+// SyncStatus is a node's answer to /eth/v1/node/syncing.
+type SyncStatus struct {
+	Head       duty.Slot `json:"head_slot,string"`
+	Distance   duty.Slot `json:"sync_distance,string"`
+	Syncing    bool      `json:"is_syncing"`
+	Optimistic bool      `json:"is_optimistic"`
+	Date       time.Time `json:"-"` // from the header; zero if there is none
+}
+
+// Reading returns what the answer says about the node's clock.
+func (s SyncStatus) Reading(asked, answered time.Duration) ClockReading {
+	// Prysm's distance wraps around when a block comes a moment early, and the sum undoes that.
+	return ClockReading{Date: s.Date, Reached: s.Head + s.Distance, Asked: asked, Answered: answered}
 }
 
 // ReadClocks asks every node for the time, and returns the latest reading of each that has ever given one.

@@ -73,19 +73,14 @@ func (n *node) checkSync(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	date, _ := http.ParseTime(header.Get("Date")) // zero if there is none
-	reading := ClockReading{Date: date, Asked: asked, Answered: monotonic.Now()}
-	s, err := parseData[struct {
-		Head       duty.Slot `json:"head_slot,string"`
-		Distance   duty.Slot `json:"sync_distance,string"`
-		Syncing    bool      `json:"is_syncing"`
-		Optimistic bool      `json:"is_optimistic"`
-	}](body)
+	answered := monotonic.Now()
+	s, err := parseData[SyncStatus](body)
 	if err != nil {
 		return n.failed(r, err)
 	}
-	// The node has reached this slot at least: some clients give a distance of 0 whenever they are in sync.
-	slot := s.Head + s.Distance // Prysm's distance wraps around when a block comes a moment early
+	s.Date, _ = http.ParseTime(header.Get("Date")) // zero if there is none
+	reading := s.Reading(asked, answered)
+	slot := reading.Reached
 	switch {
 	case s.Head > maxSlot || slot > maxSlot:
 		return n.failed(r, errors.New("the slot is out of range"))

@@ -29,6 +29,7 @@ type client struct {
 	listener   beacon.Listener       // nil until Follow
 	lists      *beacon.Lists
 	streams    []stream      // by node
+	listenAt   time.Duration // when the streams next change, unless one of our blocks lands
 	refreshAt  time.Duration // on the monotonic clock
 }
 
@@ -68,18 +69,21 @@ func (c *client) Chain(context.Context) (*duty.Chain, error) {
 
 // ReadClocks, like the real one, returns the latest reading of each node that has ever given one.
 func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, err error) {
-	asked, dates := c.p.mono(), map[int]time.Time{}
+	asked, answers := c.p.mono(), map[int]beacon.SyncStatus{}
 	if c.askedAt, err = asked, errNoAnswer; c.reach() {
+		view := c.p.view()
+		head, distance := view.Head().Slot, view.SyncDistance()
 		for i, n := range c.p.ownNodes() {
 			if c.p.answers(n) {
-				dates[i] = c.p.date(n)
+				answers[i] = beacon.SyncStatus{Head: head, Distance: distance, Date: c.p.date(n)}
 			}
 		}
 		err = c.answer()
 	}
 	for i := range c.clocks {
-		if date, answered := dates[i]; answered && err == nil {
-			c.clocks[i] = beacon.ClockReading{Node: i, Date: date, Asked: asked, Answered: c.p.mono()}
+		if status, answered := answers[i]; answered && err == nil {
+			c.clocks[i] = status.Reading(asked, c.p.mono())
+			c.clocks[i].Node = i
 		}
 		if c.clocks[i].Answered != 0 {
 			readings = append(readings, c.clocks[i])
@@ -95,7 +99,9 @@ func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err e
 	var bait bool
 	switch view := c.p.view(); q.Kind {
 	case duty.KindProposal:
-		value, bait, err = view.Block(q)
+		if value, bait, err = view.Block(q); !c.build() {
+			return nil, errNoAnswer
+		}
 	case duty.KindAttestation:
 		value, bait = c.attestation(q.Slot)
 	case duty.KindSyncMessage:
@@ -107,6 +113,11 @@ func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err e
 		c.p.counts.Baits++
 	}
 	return value, errors.Join(err, c.answer())
+}
+
+// build waits for as long as a node takes to build a block. A node that hangs meanwhile answers once it is back.
+func (c *client) build() bool {
+	return c.p.plan.BuildMS == 0 || c.p.sleep(milliseconds(c.p.plan.BuildMS)) && (!c.p.view().Down() || c.reach())
 }
 
 func (c *client) attestation(s duty.Slot) (data duty.Attestation, bait bool) {

@@ -37,10 +37,35 @@ func (c *client) Follow(_ context.Context, chain *duty.Chain, _ func() time.Time
 	c.p.After(0, c.listen)
 }
 
+// importBlock makes one of our blocks the head, if the scenario has own_blocks. Every operator's nodes then announce the block.
+func (s *simulation) importBlock(block duty.Header) {
+	before := s.world.BlockAt(block.Slot)
+	if !slices.Contains(s.orphaned, s.world.Start(block.Slot)) {
+		s.world.Land(block, func() time.Duration { return s.now })
+	}
+	if s.world.BlockAt(block.Slot) == before {
+		return
+	}
+	s.log("chain: %v is the head", described{block})
+	for _, m := range s.machines {
+		for _, p := range []*process{m.main, m.twin, m.suspended} {
+			if p != nil && p.client.listener != nil {
+				p.After(0, p.client.listen)
+			}
+		}
+	}
+}
+
 // listen passes on what has changed at the nodes, now and at each later change.
 func (c *client) listen() {
 	p, view := c.p, c.p.view()
-	p.After(min(view.NextChange(), p.nextNodeFault())-p.now, c.listen)
+	next := min(view.NextChange(), p.nextNodeFault())
+	c.listenAt = next
+	p.After(next-p.now, func() {
+		if c.listenAt == next {
+			c.listen()
+		}
+	})
 	head := view.Head()
 	for i, n := range p.ownNodes() {
 		last, now := c.streams[i], stream{p.answers(n), head}

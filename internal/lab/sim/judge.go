@@ -154,6 +154,7 @@ func (s *simulation) judgeTargets() {
 func (s *simulation) judgeDuties() {
 	timeline := must(audit.NewTimeline(s.asRecord(s.plan.DeadlineMS)))
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
+		s.countBlock(slot)
 		for _, d := range s.world.Owed(slot) {
 			kind, _ := record.KindOf(d.Kind)
 			class := timeline.Classify(record.Duty{Kind: kind, Validator: d.Validator, Slot: slot}, s.membersFor(d))
@@ -172,6 +173,17 @@ func (s *simulation) judgeDuties() {
 				}
 			}
 		}
+	}
+}
+
+// countBlock counts a slot that stayed empty.
+func (s *simulation) countBlock(slot duty.Slot) {
+	switch {
+	case s.world.BlockAt(slot) < s.world.Start(slot+1):
+	case slot == s.chain.FirstSlot(s.chain.EpochOf(slot)):
+		s.counts.Faults.add("empty first slot", 1)
+	default:
+		s.counts.Faults.add("empty slot", 1)
 	}
 }
 

@@ -16,9 +16,10 @@ type script struct {
 	faults       []fault
 	nodes        map[uint32][]node // by operator
 	weather      weather
-	handover     *handover // nil if there is none
-	consensusOff bool      // members sign whatever they are shown
-	diskFailures float64   // share of the operations that fail on a full disk
+	handover     *handover       // nil if there is none
+	consensusOff bool            // members sign whatever they are shown
+	orphaned     []time.Duration // the starts of the slots in which our own block never becomes the head
+	diskFailures float64         // share of the operations that fail on a full disk
 }
 
 // fault is a scenario's fault, with the tricks that only a simulation can play.
@@ -42,8 +43,12 @@ const (
 )
 
 func (s *script) String() string {
-	return fmt.Sprintf("%d validators on %v, %d slots, %d an epoch, consensus off: %v, network: %+v, handover: %+v",
+	text := fmt.Sprintf("%d validators on %v, %d slots, %d an epoch, consensus off: %v, network: %+v, handover: %+v",
 		len(s.plan.Committees), operatorSets(s.plan), s.plan.Slots, s.plan.SlotsPerEpoch, s.consensusOff, s.weather, s.handover)
+	if inRange(s.plan.Seed, firstTargetSeed) {
+		text += fmt.Sprintf(", dialects: %v, building takes %d ms, own blocks: %v, orphaned at %v", s.plan.Dialects, s.plan.BuildMS, s.plan.OwnBlocks, s.orphaned)
+	}
+	return text
 }
 
 // scriptWriter draws a script.
@@ -82,6 +87,8 @@ func drawScript(seed uint64) *script {
 		a.writeClocks(target)
 	case inRange(seed, firstRestoreSeed):
 		a.writeRestores(target)
+	case inRange(seed, firstTargetSeed):
+		a.writeTargets(target)
 	default:
 		a.writeMixture(target)
 	}
@@ -93,8 +100,14 @@ func drawScript(seed uint64) *script {
 	return a.script
 }
 
-// inRange reports whether a seed is among the billion from first on.
-func inRange(seed, first uint64) bool { return seed >= first && seed < first+1_000_000_000 }
+// The seeds come in ranges of one length, and each range draws its own kinds of trouble.
+const (
+	rangeLength = 1_000_000_000
+	ranges      = firstTargetSeed/rangeLength + 1
+)
+
+// inRange reports whether a seed is in the range that begins at first.
+func inRange(seed, first uint64) bool { return seed >= first && seed < first+rangeLength }
 
 // aimed reports whether a seed is in a range that attacks the recovery, with small committees and no extra duties.
 func aimed(seed uint64) bool { return inRange(seed, firstClockSeed) || inRange(seed, firstRestoreSeed) }
@@ -136,7 +149,9 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		length := float64(s.SlotsPerEpoch * (1 + a.IntN(3)))
 		s.Events = append(s.Events, scenario.Event{At: float64(a.IntN(s.Slots)), For: &length, Do: scenario.NoFinality})
 	}
-	if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {
+	if inRange(seed, firstTargetSeed) {
+		addOwnBlocks(s)
+	} else if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {
 		addExtras(s)
 	}
 	return s

@@ -27,7 +27,7 @@ func reportViolations(t *testing.T, result Result) {
 func TestPromisesHold(t *testing.T) {
 	const seeds = 36
 	var total Counts
-	for result := range Soak(t.Context(), 1, seeds, min(runtime.GOMAXPROCS(0), 4)) {
+	for result := range Soak(t.Context(), From(1), seeds, min(runtime.GOMAXPROCS(0), 4)) {
 		total.Add(result.Counts)
 		reportViolations(t, result)
 	}

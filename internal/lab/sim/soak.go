@@ -10,9 +10,17 @@ import (
 	"sync"
 )
 
-// Soak runs seeds from one on, side by side, until it has begun count of them or ctx ends. It yields
-// the results in the order of their seeds, so the first failure is the same on any machine.
-func Soak(ctx context.Context, from, count uint64, workers int) iter.Seq[Result] {
+// From numbers the seeds from first on.
+func From(first uint64) func(i uint64) uint64 { return func(i uint64) uint64 { return first + i } }
+
+// EveryRange numbers seeds so that the ranges take turns. Each range begins at the offset, and wraps around.
+func EveryRange(offset uint64) func(i uint64) uint64 {
+	return func(i uint64) uint64 { return i%ranges*rangeLength + (offset+i/ranges)%rangeLength }
+}
+
+// Soak runs seed(0), seed(1) and so on, side by side, until it has begun count of them or ctx ends. It yields
+// the results in that order, so the first failure is the same on any machine.
+func Soak(ctx context.Context, seed func(i uint64) uint64, count uint64, workers int) iter.Seq[Result] {
 	return func(yield func(Result) bool) {
 		ctx, stop := context.WithCancel(ctx)
 		var running sync.WaitGroup
@@ -31,7 +39,7 @@ func Soak(ctx context.Context, from, count uint64, workers int) iter.Seq[Result]
 				}
 				busy <- struct{}{}
 				running.Go(func() {
-					result <- Run(from+i, nil)
+					result <- Run(seed(i), nil)
 					<-busy
 				})
 			}

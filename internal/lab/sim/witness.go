@@ -212,6 +212,9 @@ func (s *simulation) witnessSubmission(done duty.Signed) {
 			s.pool.Add(ethspec.SlotOf(m), v.Index, m, done.Signature)
 		}
 	}
+	if block, proposes := m.(duty.Header); proposes {
+		s.importBlock(block)
+	}
 }
 
 // described prints a message, and costs nothing until then.

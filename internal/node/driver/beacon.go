@@ -56,7 +56,7 @@ func (d *Driver) readClocks() {
 		d.complain(ctx, err)
 		answer.InSync = err == nil
 		for _, r := range readings {
-			answer.Readings = append(answer.Readings, recovery.Reading(r))
+			answer.Readings = append(answer.Readings, recovery.Reading{Node: r.Node, Date: r.Date, Asked: r.Asked, Answered: r.Answered})
 		}
 	}, func() { d.step(answer) })
 }
