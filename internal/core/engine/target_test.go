@@ -50,6 +50,25 @@ func TestOneNodeOnAForkDoesNotGetItsTargetSigned(t *testing.T) {
 	})
 }
 
+// Two members first see the fork's value while their nodes have no block of this epoch. That block comes before any leader proposes.
+func TestATargetIsJudgedAgainOnceTheEpochsBlockHasCome(t *testing.T) {
+	const s = firstSlot + 1
+	forEachOddMember(t, s, func(n *network, odd *member, others []*member) duty.Root {
+		odd.see(s, duty.Root{0xf1}, forkedTarget)
+		others[0].see(s, blockOf(s), blockOf(firstSlot))
+		for _, late := range others[1:] {
+			late.see(s, blockOf(firstSlot-1), blockOf(firstSlot-1))
+			n.post(late.Self, engine.Head{Slot: firstSlot - 1, Root: blockOf(firstSlot - 1)})
+		}
+		n.runTo(s, n.members[1].AttestationWait/2)
+		for _, late := range others[1:] {
+			late.see(s, blockOf(firstSlot), blockOf(firstSlot))
+			n.post(late.Self, engine.Head{Slot: firstSlot, Root: blockOf(firstSlot)})
+		}
+		return blockOf(firstSlot)
+	})
+}
+
 func TestNodesOnTwoForksSignNeitherTarget(t *testing.T) {
 	for _, s := range []duty.Slot{firstSlot, firstSlot + 2} {
 		forEachOddMember(t, s, func(_ *network, odd *member, others []*member) duty.Root {
