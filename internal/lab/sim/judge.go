@@ -27,13 +27,14 @@ const (
 	BeforeItsSlot Check = "before-its-slot" // a partial left more than a skew before its slot truly began
 	EarlyStart    Check = "early-start"     // a process placed its start before the slot that held its true launch plus a skew
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
+	BlindVote     Check = "blind-vote"      // a wrong target or a miss that came of votes cast with no block of the epoch
 	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
 	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
 	Crash         Check = "crash"           // a panic, or a store that would not open
 )
 
 // Checks lists them all.
-var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart, WrongTarget, Disagreement, Missed, Crash}
+var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart, WrongTarget, BlindVote, Disagreement, Missed, Crash}
 
 // Violation is a failed check.
 type Violation struct {
@@ -145,7 +146,7 @@ func (s *simulation) judgeTargets() {
 			members = s.handover.Successors
 		}
 		if timeline.WrongTarget(vote, members) {
-			s.violate(WrongTarget, "operators %v signed validator %d's %v, whose target root is %.10s", members, b.validator, described{vote}, vote.Target.Root)
+			s.violate(s.checkOfWrongTarget(vote, members), "operators %v signed validator %d's %v, whose target root is %.10s", members, b.validator, described{vote}, vote.Target.Root)
 		}
 	}
 }
@@ -200,7 +201,7 @@ func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.
 	members := s.owed(d)
 	required := members != nil && able(members, d.Slot)
 	if required && !s.landed[taskOf(d)] {
-		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
+		s.violate(s.checkOfMiss(d, members), "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
 	}
 	return required
 }

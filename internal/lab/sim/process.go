@@ -161,6 +161,8 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	frame, _, _ := wire.Decode(encoded) // the adversary's frames need not decode
 	if partials, ok := frame.(*wire.Partials); ok && !p.lies {
 		p.witnessRelease(partials)
+	} else if vote, ok := frame.(*wire.Consensus); ok && !p.lies {
+		p.witnessVote(vote)
 	}
 	p.send(engine.Send{To: to, Frame: encoded}, frame)
 }

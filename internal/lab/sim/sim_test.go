@@ -76,9 +76,31 @@ func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstTargetSeed, 6, 1)
+	for _, fault := range []string{"fork", "late_block", "clock", "empty first slot"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+	if total.Required == 0 || total.Lies["wrong_target"] == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
+func TestTheRangesTakeTurns(t *testing.T) {
+	seed := EveryRange(rangeLength - 1)
+	for i, first := range []uint64{0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed} {
+		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
+			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
+		}
+	}
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1} {
+	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1, firstTargetSeed + 1} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)

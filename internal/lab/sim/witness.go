@@ -25,7 +25,8 @@ type evidence struct {
 	ballots   []*ballot
 	ballotFor map[statement]*ballot
 	partials  map[tbls.Point]signerState
-	landed    map[duty.Duty]bool // by taskOf
+	landed    map[duty.Duty]bool                 // by taskOf
+	blind     map[duty.Slot][]cluster.OperatorID // who voted while its node had no block of the epoch
 }
 
 // decision is what one member took to its signer.
@@ -57,7 +58,10 @@ type signerState struct {
 }
 
 func newEvidence() evidence {
-	return evidence{ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{}, landed: map[duty.Duty]bool{}}
+	return evidence{
+		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
+		landed: map[duty.Duty]bool{}, blind: map[duty.Slot][]cluster.OperatorID{},
+	}
 }
 
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
