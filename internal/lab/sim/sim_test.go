@@ -78,7 +78,7 @@ func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 
 func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
 	t.Parallel()
-	total := runSeeds(t, firstTargetSeed, 6, 1)
+	total := runSeeds(t, firstTargetSeed+10, 8, 1)
 	for _, fault := range []string{"fork", "late_block", "clock", "empty first slot"} {
 		if total.Faults[fault] == 0 {
 			t.Errorf("these seeds have no %s:\n%v", fault, total)
