@@ -20,15 +20,13 @@ type task struct {
 	before *task  // the task whose signature this task needed, such as a proposal's RANDAO reveal
 	heard  uint16 // bit i: the member in place i has sent something for this task, and so is alive
 
-	view        duty.View                 // what we judge a value by
-	valid       func(encoded []byte) bool // judges a value by the view as it is now
-	joinedBlind bool                      // we joined an attestation's consensus while our node had no block of this epoch
-	voters      qbft.Committee
-	consensus   *qbft.Instance // nil until we join
-	offered     bool           // consensus has our own value
-	timed       qbft.Phase     // the phase that the round timer runs for
-	timedFrom   time.Time      // when the round timer was started
-	roundFrom   time.Time      // when the round timer was last started for any reason but a proposal
+	view      duty.View // what we judge a value by
+	voters    qbft.Committee
+	consensus *qbft.Instance // nil until we join
+	offered   bool           // consensus has our own value
+	timed     qbft.Phase     // the phase that the round timer runs for
+	timedFrom time.Time      // when the round timer was started
+	roundFrom time.Time      // when the round timer was last started for any reason but a proposal
 
 	parsing []blockMessage // those whose blocks the driver was asked to parse
 	blocks  []parsedBlock
@@ -39,6 +37,8 @@ type task struct {
 	early       []slashing.SignRequest // to be made again once our clock is back in the slot
 	collecting  bool
 	waiting     []*partialSet // the sets that have a threshold of partials, and wait for the rest
+
+	joinedBlind bool // when we joined consensus, our view knew no target
 
 	trace  *TaskTrace
 	misfit error // why another member's value was last found invalid
@@ -142,7 +142,7 @@ func (e *Engine) maySignAny(t *task) bool {
 
 func (e *Engine) join(t *task) {
 	d := t.duties[0]
-	t.valid = func(encoded []byte) bool {
+	valid := func(encoded []byte) bool {
 		v, err := t.valueOf(encoded)
 		if err == nil {
 			err = e.checkValue(v, t.view, d)
@@ -152,9 +152,9 @@ func (e *Engine) join(t *task) {
 		}
 		return err == nil
 	}
-	t.joinedBlind = t.id.Kind == duty.KindAttestation && !t.view.KnowsTarget
+	t.joinedBlind = !t.view.KnowsTarget
 	t.voters = Voters(e.Cluster, t.id)
-	t.consensus = qbft.New(t.voters, qbft.Member(t.committee.Position(e.Self)), e.Identity, t.digestOf, t.valid)
+	t.consensus = qbft.New(t.voters, qbft.Member(t.committee.Position(e.Self)), e.Identity, t.digestOf, valid)
 }
 
 // Voters returns the QBFT committee of an instance. The first leader changes with every slot.
@@ -176,11 +176,27 @@ func firstPlace(id wire.Instance, members int) int {
 	return int((uint64(id.Slot) + uint64(id.Committee[0]) + id.Part) % uint64(members))
 }
 
+// newlyContradicted reports whether a value would pass while our node had no block of this epoch, and names another target than our node now does.
+// Consensus judges a value only once, and may have seen this one before the block came.
+func (t *task) newlyContradicted(encoded []byte) bool {
+	if !t.joinedBlind || !t.view.KnowsTarget {
+		return false
+	}
+	blind := t.view
+	blind.KnowsTarget = false
+	v, err := t.valueOf(encoded)
+	if err != nil || v.Fits(blind) != nil {
+		return false
+	}
+	if err = v.Fits(t.view); err != nil {
+		t.misfit = err
+	}
+	return err != nil
+}
+
 func (e *Engine) onConsensus(t *task, from *peer, m qbft.Message) {
-	// Consensus judges a value only once, and may have let this one pass before our node had a block of this epoch.
-	// To drop a proposal is as safe as to lose it.
-	if m.Type == qbft.Propose && t.joinedBlind && t.view.KnowsTarget && !t.valid(m.Value) {
-		return
+	if m.Type == qbft.Propose && t.newlyContradicted(m.Value) {
+		return // to drop a proposal is as safe as to lose it
 	}
 	out, err := t.consensus.Receive(qbft.Member(t.committee.Position(from.id)), m)
 	if err != nil {
