@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"maps"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -58,8 +59,11 @@ func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty
 	if l.newestFrom != noNode && node != l.newestFrom && slot <= l.newest {
 		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
 	}
-	l.newestFrom, l.newest = node, slot
 	h, epoch := head{Slot: slot, PreviousRoot: previous, CurrentRoot: current}, l.chain.EpochOf(slot)
+	if slot <= l.newest { // a reorg. After an empty epoch, lists depend on the head itself, and no root of the event shows that
+		maps.DeleteFunc(l.states, func(id listID, _ *listState) bool { return id.epoch > epoch+1 })
+	}
+	l.newestFrom, l.newest = node, slot
 	for _, state := range l.states {
 		if state.fetching {
 			state.headMeanwhile = &h
