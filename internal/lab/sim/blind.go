@@ -15,11 +15,11 @@ import (
 // rules on targets and on eligible duties can ask opposite things of it (docs/devnet.md). Such a failure still fails its seed.
 // It has a check of its own, so that it hides no other.
 
-// witnessVote notes an honest member's blind vote for an attestation after an epoch's first slot.
+// witnessVote notes an honest member's blind vote for an attestation.
 func (p *process) witnessVote(vote *wire.Consensus) {
 	slot := vote.Instance.Slot
 	first := p.chain.FirstSlot(p.chain.EpochOf(slot))
-	if vote.Type == qbft.Prepare && vote.Instance.Kind == duty.KindAttestation && slot > first &&
+	if vote.Type == qbft.Prepare && vote.Instance.Kind == duty.KindAttestation &&
 		!slices.Contains(p.blind[slot], p.id) && p.view().Head().Slot < first {
 		p.blind[slot] = append(p.blind[slot], p.id)
 	}
