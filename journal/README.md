@@ -19,6 +19,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
 | [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
+| [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | **Keys** | |
 | [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied |

@@ -1,0 +1,37 @@
+# Votes with no block of the epoch
+
+**2027-01-04 · commit 4e185b2 · holds with an exception**
+
+**Result:** A member whose node has no block of the epoch still accepts any target. With an epoch's first slots empty, a fork or a liar can therefore get its target signed. No rule avoids that without missing duties that the format calls eligible.
+
+**Problem.** The simulation's seeds from 5,000,000,000 put forks and liars beside late blocks and empty slots. Of the first 4,000, 175 signed a wrong target and 8 missed an eligible duty, each through *blind* votes: those of members whose nodes had no block of the epoch.
+All 175 had `own_blocks`, the only source of empty slots. In 131, more than f members were liars, on a fork or baited. In 19 of the other 44 the network was timely.
+
+The format's rules conflict. Take four members in an epoch's second slot. A and B have no block of the epoch, and C and D name a target.
+
+- If A and B are late by over a slot, all four are healthy. The duty is eligible, and only the target of C and D is allowed.
+- If the slots are empty, and C and D are on a fork, that target is forbidden, since only two members have an excuse.
+
+A and B see the same in both cases. With D dead, the same holds for a lone fork at C.
+The misses mirror this (seed 5000000802). Two blind members and a liar decide a target, the fourth member knows better and does not sign, and the liar's partial does not make up for it.
+
+## Options
+
+Each ran on the same 2,000 seeds from 5,000,000,000, before the two fixes below.
+
+| A blind member, after an epoch's first slot | Seeds with a wrong target | Seeds with a miss | Possible duties landed, on a timely network |
+|---|---|---|---|
+| accepts any target (kept) | 82 | 5 | 63,093 of 64,890 |
+| refuses another target once a quorum's first votes have named its own | 75 | 3 | 63,098 of 64,880 |
+| refuses every other target | 0 | 77 | 62,561 of 64,869 |
+
+The second rule gains little, and a liar that joins that quorum and then falls silent could turn it into a miss. The third is one line in `engine.onFetched`, and keeps the rule on targets.
+Its price is the attestations of a committee that needs a member whose node lags behind the epoch's first block. We kept the first, which is the rule that was asked for.
+The seeds still fail, by the check `blind-vote`.
+
+## What else these seeds led to
+
+- **A target was judged only once.** Consensus keeps its verdict on a value. A member that first saw a fork's value blind still voted for it after the block had come. The engine now drops such a proposal.
+  We found this while reading a trace, and `TestATargetIsJudgedAgainOnceTheEpochsBlockHasCome` shows it.
+- **A reorg before a whole empty epoch went unnoticed** (seed 5000003089). The head event then names no root of the current lists of duties. Those lists are now fetched again.
+- **The dialects can fail a check.** A build that takes head plus distance for a node's clock missed duties in 23 of 63 seeds with a node of the zero dialect, and in none of 37 without.
