@@ -37,7 +37,7 @@ func (e *Engine) fetchFor(t *task) *fetch {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
 	opened := e.opened(t)
-	wanted := opened && !f.fresh
+	wanted := opened && (!f.fresh || e.blockCameSince(t, f))
 	if !opened && f.value == nil && len(e.held[t.id]) > 0 {
 		wanted = true
 		if f.notBefore.IsZero() {
@@ -48,6 +48,13 @@ func (e *Engine) fetchFor(t *task) *fetch {
 		e.request(t.view.Query, f, opened)
 	}
 	return f
+}
+
+// blockCameSince reports whether attestation data knows no target, though the node has since announced a block of this epoch.
+// In an epoch's first slot, a vote may name the block before, so the data is not worth another request.
+func (e *Engine) blockCameSince(t *task, f *fetch) bool {
+	first := e.Chain.FirstSlot(e.Chain.EpochOf(t.id.Slot))
+	return t.id.Kind == duty.KindAttestation && !f.knowsTarget && t.id.Slot > first && e.head.Slot >= first
 }
 
 // fetchSource asks for attestation data when the plans need its source, whether or not any of our validators attests in this slot.

@@ -89,6 +89,12 @@ func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
 	}
 }
 
+// In this seed the epoch's first block comes just after two members have stopped waiting for it. A liar then leads.
+func TestABlockThatComesAfterTheWaitStillCounts(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstTargetSeed+5785, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed} {
