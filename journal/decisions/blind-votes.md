@@ -1,6 +1,6 @@
 # Votes with no block of the epoch
 
-**2027-01-04 · commit 4e185b2 · holds with an exception**
+**2027-01-04 · commit 48e6957 · holds with an exception**
 
 **Result:** A member whose node has no block of the epoch still accepts any target. With an epoch's first slots empty, a fork or a liar can therefore get its target signed. No rule avoids that without missing duties that the format calls eligible.
 
@@ -17,7 +17,7 @@ The misses mirror this (seed 5000000802). Two blind members and a liar decide a 
 
 ## Options
 
-Each ran on the same 2,000 seeds from 5,000,000,000, before the two fixes below.
+Each ran on the same 2,000 seeds from 5,000,000,000, before the fixes below.
 
 | A blind member, after an epoch's first slot | Seeds with a wrong target | Seeds with a miss | Possible duties landed, on a timely network |
 |---|---|---|---|
@@ -33,5 +33,7 @@ The seeds still fail, by the check `blind-vote`.
 
 - **A target was judged only once.** Consensus keeps its verdict on a value. A member that first saw a fork's value blind still voted for it after the block had come. The engine now drops such a proposal.
   We found this while reading a trace, and `TestATargetIsJudgedAgainOnceTheEpochsBlockHasCome` shows it.
+  That fix has a price. In seed 5000004434, three members are late by over a slot and prepare the old target. One of them then gets the block and refuses that target, to which later leaders are bound. The seed fails the check `missed`.
+- **Blind data was kept for the whole slot** (seed 5000005785). A member that had stopped waiting did not ask its node again when the epoch's first block came. It now does, after the epoch's first slot.
 - **A reorg before a whole empty epoch went unnoticed** (seed 5000003089). The head event then names no root of the current lists of duties. Those lists are now fetched again.
 - **The dialects can fail a check.** A build that takes head plus distance for a node's clock missed duties in 23 of 63 seeds with a node of the zero dialect, and in none of 37 without.
