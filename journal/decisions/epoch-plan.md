@@ -71,7 +71,7 @@ The duties cost the same, within the noise. The set-up costs more. We did not pr
   all-duties-across-a-fork.yaml caught it in the first run.
 - Once small errors of a clock counted as healthy, the simulation found a duty that we had always lost: a clock steps back by 400 ms, over the slot's start, between the decision and the signature (seeds 83 and 7649).
   The signer refused, and nobody asked again. The engine now asks again.
-- A list of attesters that was fetched while the node's head was two epochs behind was never checked against a later head. Under the old rule that cost some slots; with a plan it cost the epoch (seed 4000004542). Each such head now has the list fetched again.
+- A list of attesters that was fetched while the node's head was two epochs behind was never checked against a later head. Under the old rule that cost some slots; with a plan it cost the epoch (seed 4000004542). A reorg of such a head now has the list fetched again. Our first fix did that at every such head, which a syncing spare would have turned into a flood of requests.
 
 **Wrong guess.** We took the plan's fsync to be what makes it safe. It is not: a process that loses an unsynced plan does not own the epoch after its restart, so it cannot write another.
 The fsync is what lets it go on after a power cut, and what makes `vouch` mean something.

@@ -38,5 +38,6 @@ It gets a warning. It can sign with nobody while it is in another slot, but with
 | the first answers place the start | a local node with the same wrong clock always answers first | a node that answers later can cause a new start |
 | a block from the future need only cause a start | the same slow clock then placed that start before the block | the start slot is at least the head's |
 | a step of the clock can wait for the next timer | the next timer was the next epoch's first slot, so the start fell in that epoch and cost all of it (5 of 79,000 seeds) | the clock is looked at every 50 ms through each epoch's last 3 s |
+| the wait for the slot's block can go by our own clock | healthy members that were 490 ms ahead gave up just before the block came, and 321 of 1,125 attestations named the old head | the wait is longer by as much as our clock may be ahead of a node's |
 
-The first was found by reading the clients' sources, the second and the last by the simulation, the third while writing the model, and the fourth by a unit test. None was found by a scenario.
+The first was found by reading the clients' sources, the second and the fifth by the simulation, the third while writing the model, the fourth by a unit test, and the last by [an independent check](../evidence/second-check.md).

@@ -54,9 +54,19 @@ func (e *Engine) keepTime() {
 	}
 	if s := e.slot; !e.now.Wall.Before(s.alarm) {
 		s.alarm = s.milestone
-		s.headSeen = s.headSeen || e.due(e.Chain.Start(s.number).Add(e.AttestationWait))
+		s.headSeen = s.headSeen || e.due(e.waitEnds())
 		e.advanceAll()
 	}
+}
+
+// waitEnds returns when we wait no longer for the slot's block. The wait goes by the beacon nodes' clocks:
+// a member whose own clock is a little ahead would otherwise offer the old head just before the block comes.
+func (e *Engine) waitEnds() time.Time {
+	lead := min(e.recovery.Clock.Lead(), (e.Chain.Deadline-e.AttestationWait)/2)
+	if lead <= e.grace() {
+		lead = 0 // a right clock shows that much, from the time that a node's answer takes
+	}
+	return e.Chain.Start(e.slot.number).Add(e.AttestationWait + lead)
 }
 
 // due reports whether a moment has come. If it has not, the slot's tasks are looked at again then.

@@ -245,6 +245,14 @@ func (c *Clock) startTime() (latest, earliest time.Time) {
 	return latest, earliest
 }
 
+// Lead returns how far our wall clock may be ahead of a node's, up to one skew.
+func (c *Clock) Lead() (lead time.Duration) {
+	for _, n := range c.nodes {
+		lead = max(lead, c.now.Wall.Sub(n.asOf(c.now.Mono).earliest))
+	}
+	return min(lead, c.maxSkew)
+}
+
 // reached returns the latest time that every witness has reached. There must be a node.
 func (c *Clock) reached() time.Time {
 	reached := c.now.Wall

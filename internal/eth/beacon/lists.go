@@ -1,9 +1,7 @@
 package beacon
 
 import (
-	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -71,9 +69,8 @@ func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty
 			state.headMeanwhile = &h
 		}
 	}
-	inOrder := func(a, b listID) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.kind, b.kind)) }
-	for _, id := range slices.SortedFunc(maps.Keys(l.states), inOrder) {
-		if state := l.states[id]; state.current && l.outdates(h, id, state.dependentRoot) {
+	for _, id := range []listID{{duty.KindAttestation, epoch}, {duty.KindProposal, epoch}, {duty.KindAttestation, epoch + 1}} {
+		if state := l.states[id]; state != nil && state.current && l.outdates(h, id, state.dependentRoot) {
 			state.current = false
 			l.withdraw(id)
 		}
@@ -95,15 +92,13 @@ func (l *Lists) withdraw(id listID) {
 
 // outdates reports whether a head shows that a list with this dependent root is of another branch.
 func (l *Lists) outdates(h head, id listID, root duty.Root) bool {
-	epoch := l.chain.EpochOf(h.Slot)
-	switch id {
+	switch epoch := l.chain.EpochOf(h.Slot); id {
 	case listID{duty.KindAttestation, epoch}:
 		return root != h.PreviousRoot
 	case listID{duty.KindProposal, epoch}, listID{duty.KindAttestation, epoch + 1}:
 		return root != h.CurrentRoot
 	}
-	// A head this far behind names no root to check the list by. A plan written from a stale list would cost the epoch.
-	return id.kind == duty.KindAttestation && id.epoch > epoch+1
+	return false
 }
 
 // Look takes a reading of both clocks, and reports whether the wall clock has jumped since the last one.
