@@ -338,6 +338,25 @@ func TestAnEpochIsEnteredOnTimeWithNoOtherInput(t *testing.T) {
 	}
 }
 
+// A start that is noticed only at the next slot's timer would fall in the next epoch, and cost all of that.
+func TestAStepInAnEpochsLastSlotIsNoticedInThatEpoch(t *testing.T) {
+	for name, test := range map[string]struct{ before, step func(*operator) }{
+		"our clock is set":            {func(*operator) {}, func(o *operator) { o.wallAhead = 600 * ms }},
+		"a node's clock is put right": {func(o *operator) { o.nodes[0].ahead = -time.Minute }, func(o *operator) { o.nodes[0].ahead = 0 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, into := range []time.Duration{midSlot + 1500*ms, 9500 * ms} {
+				o := owner(t, 56)
+				test.before(o)
+				o.runTo(59, into)
+				test.step(o)
+				o.runTo(60, midSlot)
+				o.expectStart(59)
+			}
+		})
+	}
+}
+
 // The rig fails any test in which the machine spins. This one also bounds how often it wakes and reads.
 func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -357,12 +376,16 @@ func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			o := owner(t, 50)
 			test.arrange(o)
-			const slots, burst, atEdges = 200, 11, 20 * 60
+			const slots, burst = 200, 11
 			o.looks, o.readings = 0, 0
 			for range slots {
 				if o.run(o.chain.SlotLength); o.sleep > o.chain.SlotLength {
 					t.Fatalf("it would sleep for %v", o.sleep)
 				}
+			}
+			atEdges := 20 * 60 // every 50 ms through the last 3 s of 20 epochs
+			if o.State().ClockWrong {
+				atEdges = 0 // it looks that often anyway
 			}
 			if o.looks > slots*test.looks+atEdges || o.readings > slots*test.readings+burst {
 				t.Errorf("%d looks and %d readings in %d slots", o.looks, o.readings, slots)
