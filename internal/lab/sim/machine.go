@@ -86,7 +86,8 @@ func (m *machine) begin(f *fault) {
 // asJudged lengthens a bait that can spoil a plan to the end of its epoch. The audit excuses a reshuffle for as long, and for the same reason.
 func (s *script) asJudged(f scenario.Fault) scenario.Fault {
 	if f.With == baitRedraw || f.With == baitLagging {
-		f.ToMS += (s.epochMS() - f.ToMS%s.epochMS()) % s.epochMS()
+		epochEndMS := f.ToMS + (s.epochMS()-f.ToMS%s.epochMS())%s.epochMS()
+		f.ToMS = max(f.ToMS, epochEndMS-s.plan.SlotMS) // a fault also counts for the slot after its end
 	}
 	return f
 }

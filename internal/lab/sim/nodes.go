@@ -71,17 +71,18 @@ func (m *machine) date(n node) time.Time {
 
 // nodeFaults returns the nodes' wrong clocks as the audit would count them, if it knew of several nodes.
 // An operator stops signing while any node's clock disagrees with its own, so that is a faulty clock of the operator's.
-// The fault lasts until the node's clock is next read. A silent node is no fault, since another one answers.
+// The fault lasts until the node's clock is next read, which each slot begins with. A silent node is no fault, since another one answers.
 func (s *script) nodeFaults() (faults scenario.Faults) {
-	const readWithinSlots = 5
 	for _, id := range s.plan.OperatorIDs() {
 		for _, n := range s.nodes[id] {
 			silences := n.faults.Doing(scenario.BeaconDown)
 			for _, f := range n.faults.Doing(scenario.Clock) {
 				for _, silence := range silences {
-					f.ToMS = max(f.ToMS, silence.ToMS)
+					if silence.Touches(f.ToMS, f.ToMS+s.plan.SlotMS) {
+						f.ToMS = silence.ToMS
+					}
 				}
-				f.Operator, f.OffsetMS, f.ToMS = id, s.plan.EndMS(), f.ToMS+readWithinSlots*s.plan.SlotMS
+				f.Operator, f.OffsetMS, f.ToMS = id, s.plan.EndMS(), f.ToMS+s.plan.SlotMS
 				faults = append(faults, f)
 			}
 		}
