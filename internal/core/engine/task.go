@@ -38,6 +38,8 @@ type task struct {
 	collecting  bool
 	waiting     []*partialSet // the sets that have a threshold of partials, and wait for the rest
 
+	joinedBlind bool // when we joined consensus, our view knew no target
+
 	trace  *TaskTrace
 	misfit error // why another member's value was last found invalid
 }
@@ -150,6 +152,7 @@ func (e *Engine) join(t *task) {
 		}
 		return err == nil
 	}
+	t.joinedBlind = !t.view.KnowsTarget
 	t.voters = Voters(e.Cluster, t.id)
 	t.consensus = qbft.New(t.voters, qbft.Member(t.committee.Position(e.Self)), e.Identity, t.digestOf, valid)
 }
@@ -173,7 +176,28 @@ func firstPlace(id wire.Instance, members int) int {
 	return int((uint64(id.Slot) + uint64(id.Committee[0]) + id.Part) % uint64(members))
 }
 
+// newlyContradicted reports whether a value would pass while our node had no block of this epoch, and names another target than our node now does.
+// Consensus judges a value only once, and may have seen this one before the block came.
+func (t *task) newlyContradicted(encoded []byte) bool {
+	if !t.joinedBlind || !t.view.KnowsTarget {
+		return false
+	}
+	blind := t.view
+	blind.KnowsTarget = false
+	v, err := t.valueOf(encoded)
+	if err != nil || v.Fits(blind) != nil {
+		return false
+	}
+	if err = v.Fits(t.view); err != nil {
+		t.misfit = err
+	}
+	return err != nil
+}
+
 func (e *Engine) onConsensus(t *task, from *peer, m qbft.Message) {
+	if m.Type == qbft.Propose && t.newlyContradicted(m.Value) {
+		return // to drop a proposal is as safe as to lose it
+	}
 	out, err := t.consensus.Receive(qbft.Member(t.committee.Position(from.id)), m)
 	if err != nil {
 		e.counters.BadVotes++

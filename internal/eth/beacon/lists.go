@@ -1,9 +1,7 @@
 package beacon
 
 import (
-	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -61,16 +59,18 @@ func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty
 	if l.newestFrom != noNode && node != l.newestFrom && slot <= l.newest {
 		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
 	}
-	l.newestFrom, l.newest = node, slot
 	h, epoch := head{Slot: slot, PreviousRoot: previous, CurrentRoot: current}, l.chain.EpochOf(slot)
+	if slot <= l.newest { // a reorg. After an empty epoch, lists depend on the head itself, and no root of the event shows that
+		maps.DeleteFunc(l.states, func(id listID, _ *listState) bool { return id.epoch > epoch+1 })
+	}
+	l.newestFrom, l.newest = node, slot
 	for _, state := range l.states {
 		if state.fetching {
 			state.headMeanwhile = &h
 		}
 	}
-	inOrder := func(a, b listID) int { return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.kind, b.kind)) }
-	for _, id := range slices.SortedFunc(maps.Keys(l.states), inOrder) {
-		if state := l.states[id]; state.current && l.outdates(h, id, state.dependentRoot) {
+	for _, id := range []listID{{duty.KindAttestation, epoch}, {duty.KindProposal, epoch}, {duty.KindAttestation, epoch + 1}} {
+		if state := l.states[id]; state != nil && state.current && l.outdates(h, id, state.dependentRoot) {
 			state.current = false
 			l.withdraw(id)
 		}
@@ -92,15 +92,13 @@ func (l *Lists) withdraw(id listID) {
 
 // outdates reports whether a head shows that a list with this dependent root is of another branch.
 func (l *Lists) outdates(h head, id listID, root duty.Root) bool {
-	epoch := l.chain.EpochOf(h.Slot)
-	switch id {
+	switch epoch := l.chain.EpochOf(h.Slot); id {
 	case listID{duty.KindAttestation, epoch}:
 		return root != h.PreviousRoot
 	case listID{duty.KindProposal, epoch}, listID{duty.KindAttestation, epoch + 1}:
 		return root != h.CurrentRoot
 	}
-	// A head this far behind names no root to check the list by. A plan written from a stale list would cost the epoch.
-	return id.kind == duty.KindAttestation && id.epoch > epoch+1
+	return false
 }
 
 // Look takes a reading of both clocks, and reports whether the wall clock has jumped since the last one.

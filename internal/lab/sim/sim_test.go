@@ -27,7 +27,7 @@ func reportViolations(t *testing.T, result Result) {
 func TestPromisesHold(t *testing.T) {
 	const seeds = 36
 	var total Counts
-	for result := range Soak(t.Context(), 1, seeds, min(runtime.GOMAXPROCS(0), 4)) {
+	for result := range Soak(t.Context(), From(1), seeds, min(runtime.GOMAXPROCS(0), 4)) {
 		total.Add(result.Counts)
 		reportViolations(t, result)
 	}
@@ -76,9 +76,37 @@ func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstTargetSeed+10, 8, 1)
+	for _, fault := range []string{"fork", "late_block", "clock", "empty first slot"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+	if total.Required == 0 || total.Lies["wrong_target"] == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
+// In this seed the epoch's first block comes just after two members have stopped waiting for it. A liar then leads.
+func TestABlockThatComesAfterTheWaitStillCounts(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstTargetSeed+5785, nil))
+}
+
+func TestTheRangesTakeTurns(t *testing.T) {
+	seed := EveryRange(rangeLength - 1)
+	for i, first := range []uint64{0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed} {
+		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
+			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
+		}
+	}
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1} {
+	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1, firstTargetSeed + 1} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)
