@@ -57,3 +57,23 @@ The bounds that rose from 1 ms to 5 ms are the rig's round trip of 4 ms and its 
 - The wrong clock in `trace_test.go` went from 1 s to 2 s, where 1.2 s is what its neighbour uses.
 
 The eavesdropper in `e2e/stage_test.go` is sound: under the new handshake it counts 18 turns in a creation and 20 in a move, as before. The new line in `TestAPaddedRequestTakesLittleMemory` only adds a case.
+
+## The other tests that changed
+
+A second reader, who had written none of it, compared the remaining tests at a4f038a and c2124f6.
+
+| Tests | Verdict |
+|---|---|
+| The simulation on the real driver | Every check is kept, and four are new. Seeds 1 to 100 draw the same scripts: both have 11,483 duties, 212 lies and 650 baits. 2,106 duties must land, where 2,177 did, under the format's second edition. Losing a disk under a wrong clock no longer excuses a member |
+| Its excuses for `redraw`, `lagging` and a node's wrong clock | They were too long: into the next epoch, and for five slots or to the end of any silence. They now end with the epoch, and with the next reading. 1,500 seeds of each of the two ranges still pass |
+| Its snapshots that keep their old time | **Two limits narrow the seeds and leave the system as it was.** With the first lowered from 3 s to 1 s, 2 of 1,482 seeds fail; in 3000000229, an absence of 1.5 s ends in a double vote. Without the second, which concerns signing limits, 6 of 1,482 end in an overlap. The old rule promised nothing for such snapshots. safety.md states the first limit, and the second only as "Byzantine until a node has answered" |
+| The mutants | Each removed one has an heir that is caught: `trusts-its-disk` and `store-alone`, `few-confirmations`, `limit-from-the-store`. `no-surround-check` fails its property test. No scenario slashed a build that trusts its disk any more; `old-disk-and-surround.yaml` now does, with 20 validators |
+| The adversary's build without a fence | Sound. The change touches only the half that must be slashed. The other half fails 17 cases when a start trusts the disk |
+| `lab/interop` (read, not run) | As strict. `Running` is the old `Ready` under a new name, and key 119 is the last that Prysm's client runs. A run with no empty slot says "not run", and does not fail |
+| `starting` for `fenced`; the monitor, the doctor and the operator's commands (read) | As strict, or stricter. `fenced` has new tests of its own |
+| Short absences | It judges what it claims, though `make test` plays only five absences. With the guard opened one slot late, it fails in two slots. The new count of processes is still exact |
+| The scenarios (read) | No older file changed, and each keeps its assertions. Those with over seven operators run once with mixed dialects, not once in each. Those with only a pause run in one dialect |
+| The links (read) | A stranger no longer reaches TLS, so its allowance has no subject. A pool that is served has lost its limit on handshakes in a second |
+| The bounds on waking | The 1,200 added looks are exactly 60 in each of 20 epochs. A wrong clock did not need them, and has its old bound again. The looks at an epoch's end now have a unit test |
+
+The same reader found that c2124f6 let a syncing spare withdraw the attesters: 200 of its heads caused 320 requests for them, where there had been 2. Lists that no head can check are now fetched again only at a reorg.
