@@ -107,6 +107,11 @@ func (b *browser) call(method, params string, result any) {
 }
 
 func (b *browser) open(url string) {
+	if b.home != "" {
+		// The last page polls until it is gone, and its requests are judged by its own address.
+		b.call("Page.navigate", `{"url":"about:blank"}`, nil)
+		b.eval("0")
+	}
 	b.home = url
 	b.call("Page.navigate", fmt.Sprintf(`{"url":%q}`, url), nil)
 }

@@ -115,6 +115,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case Reseat:
 		e.nextCluster = event.Cluster
 		e.reseat()
+	case ExpectHandovers:
+		e.recovery.ExpectHandovers()
 	case SetSigningLimit:
 		limit, err := e.recovery.SetSigningLimit(event.Validator, event.Asked)
 		e.do(SigningLimitSet{limit, err})

@@ -47,6 +47,9 @@ type (
 		SavePlans
 		Err error
 	}
+	// ExpectHandovers says that a pool has asked for handovers. It comes before that request's SetSigningLimit events.
+	ExpectHandovers struct{}
+
 	// SetSigningLimit ends a generation, for a handover. The engine answers with a SigningLimitSet.
 	SetSigningLimit struct {
 		Validator *cluster.Validator
@@ -77,6 +80,7 @@ func (Received) isEvent()        {}
 func (Head) isEvent()            {}
 func (ClocksRead) isEvent()      {}
 func (PlansSaved) isEvent()      {}
+func (ExpectHandovers) isEvent() {}
 func (SetSigningLimit) isEvent() {}
 func (Duties) isEvent()          {}
 func (Fetched) isEvent()         {}

@@ -60,10 +60,11 @@ func (e *Engine) keepTime() {
 }
 
 // waitEnds returns when we wait no longer for the slot's block. The wait goes by the beacon nodes' clocks:
-// a member whose own clock is a little ahead would otherwise offer the old head just before the block comes.
+// a member whose own clock is a little ahead would otherwise offer the old head just before the block comes,
+// and one that is a little behind would leave the others too little time before their deadline.
 func (e *Engine) waitEnds() time.Time {
 	lead := min(e.recovery.Clock.Lead(), (e.Chain.Deadline-e.AttestationWait)/2)
-	if lead <= e.grace() {
+	if lead.Abs() <= e.grace() {
 		lead = 0 // a right clock shows that much, from the time that a node's answer takes
 	}
 	return e.Chain.Start(e.slot.number).Add(e.AttestationWait + lead)

@@ -57,6 +57,7 @@ type Reading struct {
 // A snapshot may be resumed with both of our own clocks standing where they stood, and old readings would then agree with them.
 // So a slot has begun only once a node has answered a question that was asked in that slot.
 // That gives the snapshot away if the node that answers is right, and if the snapshot is at least three seconds old.
+// It mostly gives away one that is over a second old, unless that node's headers have looked cached.
 type Clock struct {
 	maxSkew time.Duration
 	now     Instant
@@ -65,6 +66,7 @@ type Clock struct {
 	nodes      []nodeClock   // those that have answered since the start
 	lastAsked  time.Duration // when the latest of their readings was asked for
 	burstUntil time.Duration
+	leapt      []int       // the nodes whose leap of under a second has counted as a start
 	former     []nodeClock // from before the start, of the nodes that have not answered since
 }
 
@@ -146,12 +148,14 @@ func (c *Clock) hear(r Reading) (cause string) {
 	case heard.undated || known.undated:
 		c.nodes[i] = heard
 		return ""
+	case !known.caching && leap > c.maxSkew && leap <= dateAge && !slices.Contains(c.leapt, r.Node):
+		// A cached header looks the same as a snapshot that was away for a second or two. The first time, we assume the snapshot.
+		c.leapt = append(c.leapt, r.Node)
+		return c.restartAtLeap(i, heard, leap)
 	case !known.caching && gap > 0 && gap <= dateAge:
 		heard = c.intervalOf(r, true)
 	case leap > c.maxSkew:
-		c.nodes[i] = heard // its earliest time outlasts the start
-		c.Restart()
-		return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
+		return c.restartAtLeap(i, heard, leap)
 	case known.caching && fall > -dateAge && known.earliest.Sub(c.now.Wall) > 2*c.maxSkew:
 		// This node stops all signing, so any sign that its clock was put back is taken up.
 	case gap <= 0:
@@ -160,6 +164,12 @@ func (c *Clock) hear(r Reading) (cause string) {
 	}
 	c.nodes[i], c.burstUntil = heard, c.now.Mono+burstLength
 	return ""
+}
+
+func (c *Clock) restartAtLeap(i int, heard nodeClock, leap time.Duration) (cause string) {
+	c.nodes[i] = heard // its earliest time outlasts the start
+	c.Restart()
+	return fmt.Sprintf("a beacon node's clock leapt ahead by %v", leap.Round(time.Millisecond))
 }
 
 // narrowedBy joins two intervals of the same moment. A small step back of a caching node's clock contradicts no reading.
@@ -245,8 +255,12 @@ func (c *Clock) startTime() (latest, earliest time.Time) {
 	return latest, earliest
 }
 
-// Lead returns how far our wall clock may be ahead of a node's, up to one skew.
-func (c *Clock) Lead() (lead time.Duration) {
+// Lead returns how far our wall clock may be ahead of a node's, up to one skew. It is negative if ours is surely behind them all.
+func (c *Clock) Lead() time.Duration {
+	if len(c.nodes) == 0 {
+		return 0
+	}
+	lead := -c.maxSkew
 	for _, n := range c.nodes {
 		lead = max(lead, c.now.Wall.Sub(n.asOf(c.now.Mono).earliest))
 	}

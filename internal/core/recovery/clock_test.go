@@ -128,6 +128,20 @@ func TestASigningLimitWaitsForAFreshReading(t *testing.T) {
 	expect(t, "after the reading that it ordered", err, nil)
 }
 
+func TestAReadingFromBeforeThePoolAskedGivesNoSigningLimit(t *testing.T) {
+	o := owner(t, 50)
+	o.runTo(60, 100*ms)
+	var err error
+	o.do(func() {
+		o.ExpectHandovers()
+		_, err = o.SetSigningLimit(o.validator(0), duty.Watermark{})
+	})
+	expect(t, "just after a slot's reading", err, recovery.ErrUnplaced)
+	o.run(0)
+	_, err = o.SetSigningLimit(o.validator(0), duty.Watermark{})
+	expect(t, "after the reading that it ordered", err, nil)
+}
+
 func TestACachedDateHeaderIsNoStart(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 70 * ms {
 		o := newOperator(t, 50, phase)

@@ -173,14 +173,19 @@ func (m *Machine) lowestSourceAtStart(v *cluster.Validator) duty.Epoch {
 // ErrUnplaced says that an operator cannot yet tell what it may have signed.
 var ErrUnplaced = errors.New("this operator's beacon node has not confirmed its clock, so it cannot say what it may have signed")
 
+// ExpectHandovers says that a pool has just asked for handovers. This may be a snapshot that was resumed a moment ago,
+// with its clocks standing where they stood. So no earlier reading of the nodes' clocks counts for a signing limit.
+func (m *Machine) ExpectHandovers() { m.time.handoverAt = m.Clock.now.Mono }
+
 // SetSigningLimit ends a generation for a handover, and returns a limit over all that any image of this operator has
 // planned or signed in it. The limit is the one asked for, if that is high enough. It never cuts the present epoch short.
-// It needs a reading of the nodes' clocks that is under a second old. If there is none, it orders one, and the caller should ask again.
+// It needs a reading of the nodes' clocks that is under a second old, and no older than the last ExpectHandovers.
+// If there is none, it orders one, and the caller should ask again.
 func (m *Machine) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) (duty.Watermark, error) {
 	if !m.since.placed || m.time.wrong {
 		return duty.Watermark{}, ErrUnplaced
 	}
-	if m.Clock.now.Mono-m.Clock.lastAsked > stallLimit {
+	if m.Clock.now.Mono-m.Clock.lastAsked > stallLimit || m.Clock.lastAsked < m.time.handoverAt {
 		if !m.time.reading {
 			m.readClocks()
 		}

@@ -28,6 +28,7 @@ type timeKeeping struct {
 	askedBefore duty.Slot     // each slot before this one has had its first
 	askedAt     time.Duration // when the last of those had it
 	readBefore  duty.Slot     // a node has answered one that was asked in the slot before this one
+	handoverAt  time.Duration // when a pool last asked for handovers
 	head        duty.Slot     // of the beacon node's latest head
 	wrong       bool          // the witnesses disagree
 	undated     bool          // a person has been told that a node sends no Date header

@@ -25,7 +25,6 @@ type client struct {
 	p          *process
 	validators []duty.ValidatorIndex
 	clocks     []beacon.ClockReading // the latest of each node
-	askedAt    time.Duration         // when they were last asked for
 	listener   beacon.Listener       // nil until Follow
 	lists      *beacon.Lists
 	streams    []stream      // by node
@@ -70,7 +69,7 @@ func (c *client) Chain(context.Context) (*duty.Chain, error) {
 // ReadClocks, like the real one, returns the latest reading of each node that has ever given one.
 func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, err error) {
 	asked, answers := c.p.mono(), map[int]beacon.SyncStatus{}
-	if c.askedAt, err = asked, errNoAnswer; c.reach() {
+	if err = errNoAnswer; c.reach() {
 		view := c.p.view()
 		head, distance := view.Head().Slot, view.SyncDistance()
 		for i, n := range c.p.ownNodes() {

@@ -150,6 +150,7 @@ func (p *process) release() {
 			}
 		})
 	}
+	p.driver.ExpectHandovers()
 	askNext()
 }
 

@@ -56,9 +56,6 @@ func (m *machine) begin(f *fault) {
 	f.FromMS, f.ToMS = m.now.Milliseconds(), m.now.Milliseconds()+f.ToMS-f.FromMS
 	// A snapshot needs a process to take, and must stand still for longer than a healthy clock may be off.
 	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
-	if f.snapshot && m.cannotNoticeOldTime(f) {
-		f.oldTimeMS = 0
-	}
 	m.log("operator %d: %s until %.3f %+v", m.id, f.name(), milliseconds(f.ToMS).Seconds(), f.Details)
 	m.counts.Faults.add(f.name(), 1)
 	if f.ambush == inDiskOperation {
@@ -113,13 +110,6 @@ func (m *machine) end(f *fault) {
 	}
 	m.main.thaw()
 	m.twin.thaw()
-}
-
-// cannotNoticeOldTime reports whether docs/safety.md makes no promise for a snapshot, should its wall clock stand still.
-// A Date header is too coarse to show a short absence. And a reading of the nodes' clocks counts for a signing limit for a second.
-func (m *machine) cannotNoticeOldTime(snapshot *fault) bool {
-	const shortestAbsence = 3 * time.Second
-	return milliseconds(snapshot.ToMS-snapshot.FromMS) < shortestAbsence || m.handover != nil && m.main.mono()-m.main.client.askedAt <= time.Second
 }
 
 // keepOldTime leaves a resumed snapshot's wall clock behind by the time for which it stood still, if its fault says so.

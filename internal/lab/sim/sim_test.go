@@ -130,3 +130,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		}
 	}
 }
+
+// In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
+// The other two are asked for a signing limit at once, and once gave one that was too low.
+func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{144, 229, 156, 345} {
+		runSeeds(t, firstClockSeed+seed, 1, 1)
+	}
+}

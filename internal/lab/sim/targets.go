@@ -8,7 +8,7 @@ import (
 )
 
 // The seeds from firstTargetSeed on have what healthy operators meet on a real chain: both dialects, slow builders, clocks that are a little off,
-// late blocks and empty slots. Meanwhile forks and liars offer another target.
+// late blocks and empty slots. Meanwhile forks and Byzantine members offer another target.
 const firstTargetSeed = 5_000_000_000
 
 // addOwnBlocks draws the nodes' dialects, how long the nodes take to build a block, and whether our blocks are the chain's.

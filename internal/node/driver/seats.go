@@ -57,6 +57,13 @@ func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 // InService returns the seats that were last handed to the engine, or nil until then. It may be called anywhere.
 func (d *Driver) InService() *cluster.Cluster { return d.inService.Load() }
 
+// ExpectHandovers has the next signing limit wait for a fresh reading of the beacon nodes' clocks.
+func (d *Driver) ExpectHandovers() {
+	if d.Running() {
+		d.step(engine.ExpectHandovers{})
+	}
+}
+
 // SetSigningLimit ends a generation, for a handover. The loop calls answer within about a second, with a limit that is no lower
 // than the one asked for. The question is an event like any other, so the engine first looks whether the process has stood still.
 func (d *Driver) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark, answer func(engine.SigningLimitSet)) {

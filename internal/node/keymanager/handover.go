@@ -33,6 +33,7 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 	if slices.Contains(refusals, nil) {
 		pc.awaitPlacing()
 	}
+	pc.Host.ExpectHandovers()
 	var unable error // the host may take a second to fail, so the first failure answers for the rest
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		next, limit := &requests[i].Sharing, requests[i].SigningLimit

@@ -33,6 +33,8 @@ type Host interface {
 	NoLiveness() bool
 	// Placed reports whether the operator knows when it last started. Until it does, SetSigningLimit fails.
 	Placed() bool
+	// ExpectHandovers comes before each request's calls of SetSigningLimit, so that the operator checks its clock anew.
+	ExpectHandovers()
 	// SetSigningLimit forbids one generation's share to sign over a limit, and returns that limit. The limit is the one
 	// asked for, unless the share may already have signed over it.
 	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)

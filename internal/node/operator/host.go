@@ -50,6 +50,9 @@ func (o *operator) Now() time.Time { return o.seams.Now() }
 // Placed implements keymanager.Host.
 func (o *operator) Placed() bool { return o.driver.State().Placed }
 
+// ExpectHandovers implements keymanager.Host.
+func (o *operator) ExpectHandovers() { o.platform.Post(o.driver.ExpectHandovers) }
+
 // SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
 func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
 	answer := make(chan engine.SigningLimitSet, 1)

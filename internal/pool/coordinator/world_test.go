@@ -324,6 +324,8 @@ func (n *node) PeerStats(manifest.Key) map[id]keyapi.PeerStats { return nil }
 
 func (n *node) Placed() bool { return n.unplacedFor.Add(-1) < 0 }
 
+func (n *node) ExpectHandovers() {}
+
 func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked duty.Watermark) (duty.Watermark, error) {
 	if n.limitsAsked.Add(1); n.unplacedFor.Load() > 0 {
 		return duty.Watermark{}, errors.New("this operator has just started")
