@@ -39,7 +39,7 @@ It gets a warning. It can sign with nobody while it is in another slot, but with
 | a block from the future need only cause a start | the same slow clock then placed that start before the block | the start slot is at least the head's |
 | a step of the clock can wait for the next timer | the next timer was the next epoch's first slot, so the start fell in that epoch and cost all of it (5 of 79,000 seeds) | the clock is looked at every 50 ms through each epoch's last 3 s |
 | the wait for the slot's block can go by our own clock | healthy members that were 490 ms ahead gave up just before the block came, and 321 of 1,125 attestations named the old head | the wait is longer by as much as our clock may be ahead of a node's |
-| only a clock that is ahead needs that | with one member ahead, two behind and one dead, those behind waited until the first had too little time left: 1,909 of 1,944 eligible duties landed | a clock that is behind waits less, and the same seed lands all |
+| only a clock that is ahead needs that | with one member ahead, two behind and one dead, those behind waited until the first had too little time left: 1,909 of 1,944 eligible duties landed | a clock that is behind waits less. clocks-apart-empty-slots-and-dead.yaml lands all with the same seed, 2153 |
 | a leap of under a second is a cached header | a snapshot that was away for 1.5 s with frozen clocks looked the same, and seed 3000000229 ended in a double vote | a node's first such leap of over one skew is a start. Only the next marks the node |
 | a reading under a second old will do for a signing limit | a snapshot taken within that second gave a limit that was too low, in 5 of 1,500 seeds | the reading must also be asked for after the pool's request came |
 
