@@ -72,6 +72,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [short-absences](evidence/short-absences.md) | whole committees of real processes, stopped and restarted by signal, under the old rule and the new |
 | [last-check](evidence/last-check.md) | each promise, checked against records of `21a2ca4` |
 | [second-check](evidence/second-check.md) | each promise again under the epoch plan: a second judge, storm, real power cuts, and two findings about healthy clocks |
+| [recovery-runs](evidence/recovery-runs.md) | churn, storm and the simulation on the finished epoch plan, and what still fails |
 | **Keys** | |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |

@@ -67,3 +67,5 @@ The packages moved into six folders, and private words gave way to [the field's 
 **8. Every duty that was possible.** The lab had been kinder than the world. A second judge, which excuses no short absence, showed that the fence lost two thirds of the possible duties on an ordinary bad day.
 [The epoch plan](decisions/epoch-plan.md) replaced it, and [time](decisions/time.md) now comes from the Date header, since the old rule relied on one client's dialect.
 [Strangers](decisions/strangers.md) and [a Byzantine member's largest blocks](decisions/liars-blocks.md) can no longer hold up the votes.
+The simulation now runs [the operator's own driver](decisions/one-driver.md), and real committees were [stopped and restarted by signal](evidence/short-absences.md).
+[A review](evidence/recovery-review.md) and [a second check](evidence/second-check.md) found more to mend, and [the last runs](evidence/recovery-runs.md) have the figures. [Blind votes](decisions/blind-votes.md) remain open.
