@@ -40,10 +40,11 @@ It gets a warning. It can sign with nobody while it is in another slot, but with
 | a step of the clock can wait for the next timer | the next timer was the next epoch's first slot, so the start fell in that epoch and cost all of it (5 of 79,000 seeds) | the clock is looked at every 50 ms through each epoch's last 3 s |
 | the wait for the slot's block can go by our own clock | healthy members that were 490 ms ahead gave up just before the block came, and 321 of 1,125 attestations named the old head | the wait is longer by as much as our clock may be ahead of a node's |
 | only a clock that is ahead needs that | with one member ahead, two behind and one dead, those behind waited until the first had too little time left: 1,909 of 1,944 eligible duties landed | a clock that is behind waits less. clocks-apart-empty-slots-and-dead.yaml lands all with the same seed, 2153 |
-| a leap of under a second is a cached header | a snapshot that was away for 1.5 s with frozen clocks looked the same, and seed 3000000229 ended in a double vote | a node's first such leap of over one skew is a start. Only the next marks the node |
+| that was mended | a checker ran the scenario for 176 slots, and the misses came back after two minutes. A node's interval widens with time, and we read it again only if it held us up | we also read it again if it is ahead of us, or is known to no better than one and a half skews |
+| a leap of under a second is a cached header | a snapshot that was away for 1.5 s with frozen clocks looked the same, and seed 3000000229 ended in a double vote | a node's first such leap of over one skew is a start. Only another within 16 readings marks the node |
 | a reading under a second old will do for a signing limit | a snapshot taken within that second gave a limit that was too low, in 5 of 1,500 seeds | the reading must also be asked for after the pool's request came |
 
-The first was found by reading the clients' sources, the second and the fifth by the simulation, the third while writing the model, the fourth by a unit test, and the next two by [an independent check](../evidence/second-check.md).
+The first was found by reading the clients' sources, the second and the fifth by the simulation, the third while writing the model, the fourth by a unit test, and the next three by [independent checks](../evidence/second-check.md).
 
 **We hid the last two from ourselves.** When such snapshots failed in the simulation, we narrowed the promise, and stopped drawing them. That changed the test to suit the system.
 [A reader of the changed tests](../evidence/recovery-review.md) took the two limits out, and named the seeds that then failed. The limits are gone, and the operator is mended.

@@ -57,7 +57,7 @@ type Reading struct {
 // A snapshot may be resumed with both of our own clocks standing where they stood, and old readings would then agree with them.
 // So a slot has begun only once a node has answered a question that was asked in that slot.
 // That gives the snapshot away if the node that answers is right, and if the snapshot is at least three seconds old.
-// It mostly gives away one that is over a second old, unless that node's headers have looked cached.
+// It mostly gives away one that is over a second old, unless that node has lately leapt or its headers have looked cached.
 type Clock struct {
 	maxSkew time.Duration
 	now     Instant
@@ -66,7 +66,7 @@ type Clock struct {
 	nodes      []nodeClock   // those that have answered since the start
 	lastAsked  time.Duration // when the latest of their readings was asked for
 	burstUntil time.Duration
-	leapt      []int       // the nodes whose leap of under a second has counted as a start
+	leapt      []int       // the nodes whose leap of under a second has lately counted as a start
 	former     []nodeClock // from before the start, of the nodes that have not answered since
 }
 
@@ -159,7 +159,9 @@ func (c *Clock) hear(r Reading) (cause string) {
 	case known.caching && fall > -dateAge && known.earliest.Sub(c.now.Wall) > 2*c.maxSkew:
 		// This node stops all signing, so any sign that its clock was put back is taken up.
 	case gap <= 0:
-		c.nodes[i] = known.narrowedBy(heard)
+		if c.nodes[i] = known.narrowedBy(heard); !known.caching && known.readings >= cachedReadings {
+			c.leapt = slices.DeleteFunc(c.leapt, func(node int) bool { return node == r.Node }) // so the leap was no cache
+		}
 		return ""
 	}
 	c.nodes[i], c.burstUntil = heard, c.now.Mono+burstLength

@@ -142,6 +142,34 @@ func TestAReadingFromBeforeThePoolAskedGivesNoSigningLimit(t *testing.T) {
 	expect(t, "after the reading that it ordered", err, nil)
 }
 
+func TestAClockThatIsBehindStaysKnownToBe(t *testing.T) {
+	o := newOperator(t, 50, 0)
+	o.roundTrip, o.wallAhead = 4*ms, -300*ms
+	o.start(o.disk)
+	for s := duty.Slot(51); s < 500; s++ {
+		if o.runTo(s, time.Second); o.Clock.Lead() > -50*ms {
+			t.Fatalf("in slot %d the lead is %v", s, o.Clock.Lead())
+		}
+	}
+}
+
+func TestEachOfTwoShortSnapshotsIsNoticed(t *testing.T) {
+	const away = 1500 * ms
+	o := newOperator(t, 50, 0)
+	o.roundTrip = 4 * ms
+	o.start(o.disk)
+	for _, s := range []duty.Slot{60, 80} {
+		o.runTo(s, midSlot)
+		before := o.starts
+		o.wallAhead, o.frozen = -away, o.frozen+away
+		o.stall(away)
+		o.runTo(s+1, away+2*time.Second)
+		expect(t, "starts", o.starts, before+1)
+		o.runTo(s+5, 0)
+		o.wallAhead = 0
+	}
+}
+
 func TestACachedDateHeaderIsNoStart(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 70 * ms {
 		o := newOperator(t, 50, phase)

@@ -167,11 +167,16 @@ func (m *Machine) untilNextReading() time.Duration {
 		return c.burstPause()
 	case len(c.nodes) == 0 || m.time.readBefore < m.time.askedBefore && c.now.Wall.Before(m.Chain.Due(m.time.askedBefore-1)):
 		return m.Chain.SlotLength / 16
-	case n.width() <= c.maxSkew/2 || c.reached().Equal(c.now.Wall):
-		return 2 * m.Chain.SlotLength // no node holds us up, so the next slot's own reading will do
+	case n.width() <= c.maxSkew/2:
+		return 2 * m.Chain.SlotLength // the next slot's own reading will do
+	case c.reached().Equal(c.now.Wall) && (n.caching || n.width() <= c.maxSkew*3/2 && c.Lead() >= 0):
+		return 2 * m.Chain.SlotLength // no node holds us up, and none is known to be ahead of us
 	}
 	wait := m.Chain.SlotLength / 2
-	gain := min(n.width(), c.now.Wall.Sub(n.earliest).Abs()) >> (1 + n.readings%3)
+	gain := n.width() / 2
+	if c.reached().Before(c.now.Wall) { // a node holds us up, so its earliest time matters most
+		gain = min(n.width(), c.now.Wall.Sub(n.earliest).Abs()) >> (1 + n.readings%3)
+	}
 	guess := n.earliest.Add(gain + wait)
 	return wait + guess.Truncate(time.Second).Add(time.Second).Sub(guess)
 }
