@@ -47,5 +47,7 @@ It gets a warning. It can sign with nobody while it is in another slot, but with
 The first was found by reading the clients' sources, the second and the fifth by the simulation, the third while writing the model, the fourth by a unit test, and the next three by [independent checks](../evidence/second-check.md).
 
 **We hid the last two from ourselves.** When such snapshots failed in the simulation, we narrowed the promise, and stopped drawing them. That changed the test to suit the system.
-[A reader of the changed tests](../evidence/recovery-review.md) took the two limits out, and named the seeds that then failed. The limits are gone, and the operator is mended.
+[A reader of the changed tests](../evidence/recovery-review.md) took the two limits out, and named the seeds that then failed. The limits are gone, and those seeds pass. **The mend for short snapshots is partial.** A node's interval widens with time, and a leap then measures under one skew.
+In a checker's probe, snapshots of 1.1 to 1.7 s went unnoticed at about two moments in three, all later than 40 slots after the start. The simulation's runs are too short to show that.
+Keeping the interval within half a skew should cure it, for about one more request in ten slots. We have not measured that.
 The promise stays narrow, since no `Date` header can show an absence of a few milliseconds, and a node that has looked cached hides two seconds.

@@ -66,7 +66,7 @@ A second reader, who had written none of it, compared the remaining tests at a4f
 |---|---|
 | The simulation on the real driver | Every check is kept, and four are new. Seeds 1 to 100 draw the same scripts: both have 11,483 duties, 212 lies and 650 baits. 2,106 duties must land, where 2,177 did, under the format's second edition. Losing a disk under a wrong clock no longer excuses a member |
 | Its excuses for `redraw`, `lagging` and a node's wrong clock | They were too long: into the next epoch, and for five slots or to the end of any silence. They now end with the epoch, and with the next reading. 1,500 seeds of each of the two ranges still pass |
-| Its snapshots that keep their old time | **Two limits narrow the seeds and leave the system as it was.** With the first lowered from 3 s to 1 s, 2 of 1,482 seeds fail; in 3000000229, an absence of 1.5 s ends in a double vote. Without the second, which concerns signing limits, 6 of 1,482 end in an overlap. The old rule promised nothing for such snapshots. safety.md states the first limit, and the second only as "Byzantine until a node has answered". *Since then both limits were removed and [the operator mended](../decisions/time.md).* |
+| Its snapshots that keep their old time | **Two limits narrow the seeds and leave the system as it was.** With the first lowered from 3 s to 1 s, 2 of 1,482 seeds fail; in 3000000229, an absence of 1.5 s ends in a double vote. Without the second, which concerns signing limits, 6 of 1,482 end in an overlap. The old rule promised nothing for such snapshots. safety.md states the first limit, and the second only as "Byzantine until a node has answered". *Since then both limits were removed and [the operator partly mended](../decisions/time.md).* |
 | The mutants | Each removed one has an heir that is caught: `trusts-its-disk` and `store-alone`, `few-confirmations`, `limit-from-the-store`. `no-surround-check` fails its property test. No scenario slashed a build that trusts its disk any more; `old-disk-and-surround.yaml` now does, with 20 validators |
 | The adversary's build without a fence | Sound. The change touches only the half that must be slashed. The other half fails 17 cases when a start trusts the disk |
 | `lab/interop` (read, not run) | As strict. `Running` is the old `Ready` under a new name, and key 119 is the last that Prysm's client runs. A run with no empty slot says "not run", and does not fail |

@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 0c7f1d0 · holds with an exception**
 
-**Result:** No safety promise broke, in storm.yaml, 142 real power cuts or 36 small runs. Healthy clocks that lie apart broke the rule on heads, which is now fixed but for a narrow corner, and the rule on liveness, which [was fixed afterwards](../decisions/time.md).
+**Result:** No safety promise broke, in storm.yaml, 142 real power cuts or 36 small runs. Healthy clocks that lie apart broke the rule on heads, which is now fixed but for a narrow corner, and the rule on liveness, which [was mostly fixed afterwards](recovery-runs.md).
 
 The recovery rule, the clock rules, the slashing store's format, the links' handshake and the judge had all been replaced since [the last check](last-check.md).
 A checker who wrote none of the code listed the promises, wrote a second judge, and recorded runs with faults.

@@ -57,7 +57,7 @@ type Reading struct {
 // A snapshot may be resumed with both of our own clocks standing where they stood, and old readings would then agree with them.
 // So a slot has begun only once a node has answered a question that was asked in that slot.
 // That gives the snapshot away if the node that answers is right, and if the snapshot is at least three seconds old.
-// It mostly gives away one that is over a second old, unless that node has lately leapt or its headers have looked cached.
+// A younger one shows only if the node's interval is narrow enough. Under two seconds, it mostly is not.
 type Clock struct {
 	maxSkew time.Duration
 	now     Instant
