@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"runtime"
 	"time"
 
@@ -23,8 +22,8 @@ const (
 func (n *network) accept() {
 	for {
 		conn, err := n.listener.Accept()
-		if tcp, ok := conn.(*net.TCPConn); ok {
-			s := &socket{TCPConn: tcp}
+		if err == nil {
+			s := &socket{Conn: conn}
 			n.strangers.enter(s)
 			go n.serve(s)
 			// On one thread, a flood would otherwise push callers out before their knocks are read, and queue ahead of the links.

@@ -11,6 +11,8 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // ID names an operator.
@@ -40,10 +42,11 @@ type Config struct {
 	Identity ed25519.PrivateKey
 	Network  [32]byte
 	Listen   string
-	Peers    []Peer        // an entry for Self is ignored
-	Clients  ClientHandler // nil admits none
-	Timeout  time.Duration // the time scale of waits and retries: a quarter of a slot
-	Log      *slog.Logger  // nil discards
+	Sockets  sockets.Network // nil is TCP
+	Peers    []Peer          // an entry for Self is ignored
+	Clients  ClientHandler   // nil admits none
+	Timeout  time.Duration   // the time scale of waits and retries: a quarter of a slot
+	Log      *slog.Logger    // nil discards
 }
 
 // Handler receives what the links bring. It is called from many goroutines,

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // ClientHandler receives callers that are no operators, such as a pool, on the port of the links.
@@ -28,7 +30,7 @@ var (
 const (
 	// maxClients bounds the clients that are served at once, and also those that are in their handshake.
 	maxClients = 64
-	// clientKeepAlive finds a client or an operator that has vanished in a long call.
+	// clientKeepAlive finds a client that has vanished in a long call. It is also the default of Go's dialler.
 	clientKeepAlive = 15 * time.Second
 )
 
@@ -52,8 +54,8 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	defer n.servedClients.leave(s)
 	s.trusted = true
 	// Unlike a peer, a client may take its time over reading.
-	err := errors.Join(s.SetDeadline(time.Time{}), setUserTimeout(s.TCPConn, 0),
-		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: clientKeepAlive, Interval: clientKeepAlive}))
+	err := errors.Join(s.SetDeadline(time.Time{}), s.setUserTimeout(0),
+		s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: clientKeepAlive, Interval: clientKeepAlive}))
 	if err != nil {
 		return err
 	}
@@ -62,7 +64,10 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 }
 
 // Call connects, as a client with the key own, to the operator that holds identity. ctx bounds the connecting only.
-func Call(ctx context.Context, address string, identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey) (*tls.Conn, error) {
+func Call(
+	ctx context.Context, over sockets.Network, address string,
+	identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey,
+) (*tls.Conn, error) {
 	if len(own) != ed25519.PrivateKeySize || len(identity) != ed25519.PublicKeySize {
 		return nil, errors.New("a call needs an Ed25519 key on each side")
 	}
@@ -72,7 +77,7 @@ func Call(ctx context.Context, address string, identity ed25519.PublicKey, netwo
 	}
 	limited, cancel := context.WithTimeout(ctx, 3*handshakeTime)
 	defer cancel()
-	raw, err := (&net.Dialer{KeepAlive: clientKeepAlive}).DialContext(limited, "tcp", address)
+	raw, err := over.Dial(limited, address)
 	if err != nil {
 		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, err)
 	}

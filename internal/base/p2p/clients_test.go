@@ -8,6 +8,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // parrot serves one client.
@@ -23,7 +25,7 @@ func hostOfSeven(t *testing.T) *node {
 }
 
 func (n *node) callAs(client ID) (*tls.Conn, error) {
-	return Call(n.t.Context(), n.address(), n.entry().Identity, n.cfg.Network, key(client))
+	return Call(n.t.Context(), sockets.TCP, n.address(), n.entry().Identity, n.cfg.Network, key(client))
 }
 
 func TestClientIsServedUntilTheLinksClose(t *testing.T) {
@@ -47,14 +49,14 @@ func TestCallSaysWhyItFailed(t *testing.T) {
 	for _, c := range []struct{ got, want error }{
 		{failure(n.callAs(8)), errNotAdmitted},
 		{failure(unwilling.callAs(7)), errNotAdmitted},
-		{failure(Call(t.Context(), nowhere, identity, n.cfg.Network, key(7))), errUnreachable},
-		{failure(Call(t.Context(), n.address(), listed(2, "").Identity, n.cfg.Network, key(7))), errOtherIdentity},
+		{failure(Call(t.Context(), sockets.TCP, nowhere, identity, n.cfg.Network, key(7))), errUnreachable},
+		{failure(Call(t.Context(), sockets.TCP, n.address(), listed(2, "").Identity, n.cfg.Network, key(7))), errOtherIdentity},
 	} {
 		if !errors.Is(c.got, c.want) {
 			t.Errorf("got %v, want %v", c.got, c.want)
 		}
 	}
-	if _, err := Call(t.Context(), n.address(), identity, [32]byte{1}, key(7)); err == nil || !strings.Contains(err.Error(), "we are on 0x01") {
+	if _, err := Call(t.Context(), sockets.TCP, n.address(), identity, [32]byte{1}, key(7)); err == nil || !strings.Contains(err.Error(), "we are on 0x01") {
 		t.Errorf("on another network: %v", err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"syscall"
 	"time"
@@ -121,13 +120,13 @@ func (p *peer) connect(address string) error {
 		return nil
 	}
 	deadline := time.Now().Add(max(p.network.timeout, time.Second))
-	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
-	conn, err := dialer.DialContext(p.network.ctx, "tcp", address)
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
+	ctx, cancel := context.WithDeadline(p.network.ctx, deadline)
+	defer cancel()
+	conn, err := p.network.sockets.Dial(ctx, address)
+	if err != nil {
 		return err
 	}
-	s := &socket{TCPConn: tcp}
+	s := &socket{Conn: conn}
 	defer context.AfterFunc(p.network.ctx, s.hangUp)()
 	if err = p.call(s, deadline); err != nil {
 		s.hangUp()

@@ -64,9 +64,9 @@ var errOtherCertificate = fmt.Errorf("%w: the other side's certificate has anoth
 func (n *network) prepareHandshake(s *socket) error {
 	return errors.Join(
 		s.SetDeadline(time.Now().Add(handshakeTime)),
-		setUserTimeout(s.TCPConn, max(2*n.timeout, 2*time.Second)),
+		s.setUserTimeout(max(2*n.timeout, 2*time.Second)),
 		// Until the link is up, brisk keep-alives end a handshake that a partition has cut.
-		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
+		s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
 	)
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 const (
@@ -59,7 +61,7 @@ type node struct {
 
 // newNode listens at once, so that its address is known, but is idle until run.
 func newNode(t testing.TB, id ID) *node {
-	n := &node{t: t, door: must(listen("127.0.0.1:0"))}
+	n := &node{t: t, door: must(sockets.TCP.Listen("127.0.0.1:0"))}
 	n.cfg = Config{Self: id, Identity: key(id), Timeout: testTimeout, Log: slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))}
 	t.Cleanup(func() { _ = n.door.Close() })
 	return n
@@ -161,7 +163,7 @@ type proxy struct {
 }
 
 func newProxy(t *testing.T, target string) *proxy {
-	p := &proxy{Listener: must(listen("127.0.0.1:0"))}
+	p := &proxy{Listener: must(sockets.TCP.Listen("127.0.0.1:0"))}
 	t.Cleanup(func() { _ = p.Close() })
 	go func() {
 		for {

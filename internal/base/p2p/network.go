@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 type network struct {
@@ -24,6 +26,7 @@ type network struct {
 	clients  ClientHandler
 	log      *slog.Logger
 	tls      *tls.Config
+	sockets  sockets.Network
 	listener net.Listener
 
 	listMu sync.Mutex                   // held while the list is replaced
@@ -48,7 +51,7 @@ func Open(cfg Config, handler Handler) (Links, error) {
 	if err := cfg.check(); err != nil {
 		return nil, fmt.Errorf("p2p: %w", err)
 	}
-	listener, err := listen(cfg.Listen)
+	listener, err := cmp.Or(cfg.Sockets, sockets.TCP).Listen(cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("p2p: cannot listen for peers: %w", err)
 	}
@@ -57,12 +60,6 @@ func Open(cfg Config, handler Handler) (Links, error) {
 		return nil, errors.Join(fmt.Errorf("p2p: %w", err), listener.Close())
 	}
 	return n, nil
-}
-
-func listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1} // set for each connection as it goes
-	config.SetMultipathTCP(false)             // our timeouts are options of plain TCP
-	return config.Listen(context.Background(), "tcp", address)
 }
 
 func (cfg Config) check() error {
@@ -105,6 +102,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		handler:        handler,
 		log:            cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		tls:            tlsConfig,
+		sockets:        cmp.Or(cfg.Sockets, sockets.TCP),
 		listener:       listener,
 		dialPermits:    make(chan struct{}, concurrentDials),
 		clients:        cfg.Clients,

@@ -99,7 +99,7 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 				sent++
 			}
 			if len(a.linksTo(ids[1])) == 1 && len(b.linksTo(ids[0])) == 1 {
-				s := &socket{TCPConn: must(net.Dial("tcp", b.address())).(*net.TCPConn)}
+				s := &socket{Conn: must(net.Dial("tcp", b.address()))}
 				exchange := &proofs{conn: s, identity: a.identity, own: a.self}
 				claimed := must(exchange.knock(b.entry().Identity))
 				p, conn := a.peers()[ids[1]], tls.Client(s, a.tls)

@@ -7,21 +7,21 @@ import (
 	"time"
 )
 
-// socket is the TCP connection under a link.
+// socket is the connection under a link. It is TCP everywhere but in the lab.
 type socket struct {
-	*net.TCPConn
+	net.Conn
 	trusted       bool
 	readUntrusted int // bytes read before it was trusted
 }
 
 func (s *socket) Read(b []byte) (int, error) {
 	if s.trusted {
-		return s.TCPConn.Read(b)
+		return s.Conn.Read(b)
 	}
 	if s.readUntrusted == handshakeBytes {
 		return 0, errors.New("the handshake is too long")
 	}
-	n, err := s.TCPConn.Read(b[:min(len(b), handshakeBytes-s.readUntrusted)])
+	n, err := s.Conn.Read(b[:min(len(b), handshakeBytes-s.readUntrusted)])
 	s.readUntrusted += n
 	return n, err
 }
@@ -34,11 +34,29 @@ func (s *socket) remote() netip.Addr {
 	return address.AddrPort().Addr().Unmap()
 }
 
+// setKeepAlive has the kernel probe the connection while it is idle.
+func (s *socket) setKeepAlive(config net.KeepAliveConfig) error {
+	tcp, isTCP := s.Conn.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
+	return tcp.SetKeepAliveConfig(config)
+}
+
+// setUserTimeout has the kernel end the connection once sent data has waited for d.
+func (s *socket) setUserTimeout(d time.Duration) error {
+	tcp, isTCP := s.Conn.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
+	return setUserTimeout(tcp, d)
+}
+
 // trust lifts the limits of the handshake.
 func (s *socket) trust() error {
 	s.trusted = true
 	return errors.Join(
 		s.SetDeadline(time.Time{}),
-		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 2}),
+		s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 2}),
 	)
 }

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // junkRSA is the costliest key that TLS takes, with signatures that are noise.
@@ -148,7 +150,7 @@ func TestNoOtherKeyIsUsedToVerify(t *testing.T) {
 		}
 	}()
 	newNode(t, 1).run(callee.entry()).awaitLog(refusal)
-	if _, err := Call(t.Context(), callee.address(), callee.entry().Identity, [32]byte{}, key(7)); !errors.Is(err, errOtherCertificate) {
+	if _, err := Call(t.Context(), sockets.TCP, callee.address(), callee.entry().Identity, [32]byte{}, key(7)); !errors.Is(err, errOtherCertificate) {
 		t.Errorf("a client's call: %v", err)
 	}
 }

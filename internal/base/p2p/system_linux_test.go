@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // TestMain lets the test binary play an operator in a process of its own.
@@ -117,7 +119,7 @@ func deafen(socket syscall.Conn) (err error) {
 
 // needPartitions skips where the kernel keeps socket filters from ordinary users. Root never skips.
 func needPartitions(t testing.TB) {
-	probe := must(listen("127.0.0.1:0"))
+	probe := must(sockets.TCP.Listen("127.0.0.1:0"))
 	defer func() { _ = probe.Close() }()
 	if err := deafen(probe.(syscall.Conn)); errors.Is(err, unix.EPERM) && os.Geteuid() != 0 {
 		t.Skip("on this kernel only root may filter a TCP socket, which is how we make a partition")
@@ -132,12 +134,16 @@ func undeafen(socket syscall.Conn) {
 
 // partition drops all packets between two joined nodes until it is healed.
 func partition(a, b *node) (heal func()) {
-	sockets := []syscall.Conn{a.linksTo(b.cfg.Self)[0].socket, b.linksTo(a.cfg.Self)[0].socket, b.door.(syscall.Conn)}
-	for _, s := range sockets {
+	ends := []syscall.Conn{
+		a.linksTo(b.cfg.Self)[0].socket.Conn.(syscall.Conn),
+		b.linksTo(a.cfg.Self)[0].socket.Conn.(syscall.Conn),
+		b.door.(syscall.Conn),
+	}
+	for _, s := range ends {
 		must(0, deafen(s))
 	}
 	return func() {
-		for _, s := range sockets {
+		for _, s := range ends {
 			undeafen(s)
 		}
 	}

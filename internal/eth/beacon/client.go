@@ -12,11 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/monotonic"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // Client talks to one or more beacon nodes of one network. It is safe for concurrent use.
 type Client struct {
+	seams      Seams
 	nodes      []*node // in the order of preference
 	validators atomic.Pointer[validatorSet]
 	changed    chan struct{} // tells Follow of new validators
@@ -30,12 +33,23 @@ type Client struct {
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
 // A URL that ends in #headers=/path/to/file has that file's headers sent to its node.
 func New(addresses ...string) (*Client, error) {
+	return NewWith(Seams{Sockets: sockets.TCP, Monotonic: monotonic.Now}, addresses...)
+}
+
+// Seams are where the lab can replace a client's network and its clock. Both must be set.
+type Seams struct {
+	Sockets   sockets.Network
+	Monotonic func() time.Duration
+}
+
+// NewWith is New on another network and clock.
+func NewWith(seams Seams, addresses ...string) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no beacon node is named")
 	}
-	c := &Client{changed: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
+	c := &Client{seams: seams, changed: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
 	for _, address := range addresses {
-		n, err := newNode(address)
+		n, err := newNode(address, seams)
 		if err != nil {
 			return nil, err
 		}

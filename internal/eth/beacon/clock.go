@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -54,7 +53,7 @@ type Slots struct{ Earliest, Latest duty.Slot }
 
 // CurrentSlot reads every node's clock, and fails unless one of them is in sync. Chain must have succeeded.
 func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
-	began := monotonic.Now()
+	began := c.seams.Monotonic()
 	readings, err := c.ReadClocks(ctx)
 	if err != nil {
 		return Slots{}, err
@@ -64,7 +63,7 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 		if began-r.Answered > time.Duration(chain.SlotsPerEpoch)*chain.SlotLength {
 			continue // a node that falls silent still counts for an epoch
 		}
-		shown := r.Date.Add(monotonic.Now() - r.Answered)
+		shown := r.Date.Add(c.seams.Monotonic() - r.Answered)
 		if r.Date.IsZero() {
 			shown = time.Now()
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -68,12 +67,12 @@ func (h *health) note(reached, head duty.Slot, problem error) {
 // checkSync reads a node's clock and head, and returns an error unless it is in sync.
 // It ignores el_offline, which Prysm shows while all is well.
 func (n *node) checkSync(ctx context.Context) error {
-	r, asked := request{path: "/eth/v1/node/syncing"}, monotonic.Now()
+	r, asked := request{path: "/eth/v1/node/syncing"}, n.monotonic()
 	body, header, err := n.call(ctx, r)
 	if err != nil {
 		return err
 	}
-	answered := monotonic.Now()
+	answered := n.monotonic()
 	s, err := parseData[SyncStatus](body)
 	if err != nil {
 		return n.failed(r, err)

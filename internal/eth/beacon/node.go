@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 const (
@@ -34,13 +36,14 @@ var (
 // node is one beacon node, and what we have seen of it.
 type node struct {
 	address
-	http *http.Client
+	http      *http.Client
+	monotonic func() time.Duration
 
 	mu sync.Mutex
 	health
 }
 
-func newNode(text string) (*node, error) {
+func newNode(text string, seams Seams) (*node, error) {
 	at, err := parseAddress(text)
 	if err != nil {
 		return nil, err
@@ -49,9 +52,11 @@ func newNode(text string) (*node, error) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &node{
-		address: at,
+		address:   at,
+		monotonic: seams.Monotonic,
 		http: &http.Client{
 			Transport: &http.Transport{
+				DialContext:            sockets.Transport(seams.Sockets).DialContext,
 				Protocols:              &protocols,
 				MaxIdleConnsPerHost:    4,
 				IdleConnTimeout:        time.Minute,

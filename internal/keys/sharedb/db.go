@@ -8,7 +8,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"maps"
-	"sync"
 	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -30,7 +29,8 @@ type DB struct {
 	contents atomic.Pointer[Contents]
 	changed  chan struct{}
 
-	updating sync.Mutex
+	// updating is a lock. A handover holds it while it waits on timers, and virtual time stands still for a sync.Mutex.
+	updating chan struct{}
 	file     *vault.Vault
 }
 
@@ -74,7 +74,7 @@ func Open(fs disk.FS, password vault.Password) (*DB, error) {
 }
 
 func newDB(file *vault.Vault, c *Contents) *DB {
-	db := &DB{file: file, changed: make(chan struct{}, 1)}
+	db := &DB{file: file, changed: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
 	db.contents.Store(c)
 	return db
 }
@@ -88,8 +88,8 @@ func (db *DB) Changed() <-chan struct{} { return db.changed }
 // Update calls change on a copy of the contents. If change returns true, the copy is saved, and only then becomes the
 // state that Contents returns.
 func (db *DB) Update(change func(*Contents) bool) error {
-	db.updating.Lock()
-	defer db.updating.Unlock()
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
 	c := *db.Contents()
 	c.Peers, c.Validators, c.Pending = maps.Clone(c.Peers), maps.Clone(c.Validators), maps.Clone(c.Pending)
 	if !change(&c) {

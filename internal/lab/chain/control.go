@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -46,10 +47,18 @@ type startTime struct {
 }
 
 // Client drives a running chain through its /lab/ endpoints.
-type Client struct{ url string }
+type Client struct {
+	url  string
+	http *http.Client
+}
 
 // NewClient returns a client of the chain that listens on address (host:port).
-func NewClient(address string) *Client { return &Client{"http://" + address} }
+func NewClient(address string) *Client { return &Client{"http://" + address, http.DefaultClient} }
+
+// Over returns a client of the same chain that dials over another network.
+func (c *Client) Over(network sockets.Network) *Client {
+	return &Client{c.url, &http.Client{Transport: sockets.Transport(network)}}
+}
 
 // BeaconURL returns the address of one operator's beacon node.
 func (c *Client) BeaconURL(operator uint32) string {
@@ -100,7 +109,7 @@ func (c *Client) call(ctx context.Context, method, endpoint string, in, out any)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return fmt.Errorf("simulated chain: %w", err)
 	}

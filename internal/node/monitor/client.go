@@ -10,15 +10,22 @@ import (
 	"net/url"
 	"os"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // Client speaks to one running operator.
-type Client struct{ contact contact }
+type Client struct {
+	contact contact
+	http    *http.Client
+}
 
 // Find returns a client of the operator that wrote contactFile.
-func Find(contactFile string) (*Client, error) {
-	c := new(Client)
+func Find(contactFile string) (*Client, error) { return FindOver(sockets.TCP, contactFile) }
+
+// FindOver is Find on another network.
+func FindOver(network sockets.Network, contactFile string) (*Client, error) {
+	c := &Client{http: &http.Client{Transport: sockets.Transport(network)}}
 	data, err := os.ReadFile(contactFile)
 	if err == nil {
 		err = json.Unmarshal(data, &c.contact)
@@ -68,7 +75,7 @@ func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) 
 	}
 	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+c.contact.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, notRunning(err)
 	}

@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 func TestOnlyAddressesAndListedNamesAreAnswered(t *testing.T) {
 	contactFile := filepath.Join(t.TempDir(), "status.json")
-	server, err := Serve("127.0.0.1:0", []string{"Splitkey.example.org"}, contactFile, seated(t, 1))
+	server, err := Serve(sockets.TCP, "127.0.0.1:0", []string{"Splitkey.example.org"}, contactFile, seated(t, 1))
 	client, missing := Find(contactFile)
 	if err := errors.Join(err, missing); err != nil {
 		t.Fatal(err)

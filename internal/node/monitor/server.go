@@ -8,10 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // Operator is what the service speaks for.
@@ -25,8 +26,8 @@ var ErrUnplaced = errors.New("nothing was changed, since no beacon node has conf
 
 // Serve listens on address until it is closed, and writes how to reach it to contactFile.
 // It answers requests for an IP address, for localhost, for the name in address, and for the names in hosts.
-func Serve(address string, hosts []string, contactFile string, op Operator) (io.Closer, error) {
-	listener, err := net.Listen("tcp", address)
+func Serve(over sockets.Network, address string, hosts []string, contactFile string, op Operator) (io.Closer, error) {
+	listener, err := over.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve the status: %w; choose another status_listen", err)
 	}

@@ -22,6 +22,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Identity: contents.Identity,
 		Network:  o.record.Network.GenesisValidatorsRoot,
 		Listen:   o.config.Listen,
+		Sockets:  o.seams.Sockets,
 		Peers:    o.peers(),
 		Clients:  o.keyManager,
 		Timeout:  o.config.pace() / 2,

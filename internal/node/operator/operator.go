@@ -14,7 +14,9 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/logbuffer"
+	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -24,17 +26,26 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
-// Seams are where the lab can replace the clock, the disk, the links or the engine. A nil field means the real one.
+// Seams are where the lab can replace the clocks, the network, the disk, the links or the engine.
+// A nil field means the real one.
 type Seams struct {
-	Now     func() time.Time // the wall clock
-	FS      func(dir string) (disk.FS, error)
-	Links   func(p2p.Config, p2p.Handler) (p2p.Links, error)
-	Machine func(honest *engine.Engine, cfg engine.Config) engine.Machine
+	Now       func() time.Time // the wall clock
+	Monotonic func() time.Duration
+	Sockets   sockets.Network
+	FS        func(dir string) (disk.FS, error)
+	Links     func(p2p.Config, p2p.Handler) (p2p.Links, error)
+	Machine   func(honest *engine.Engine, cfg engine.Config) engine.Machine
 }
 
 func (s *Seams) fillDefaults() {
 	if s.Now == nil {
 		s.Now = time.Now
+	}
+	if s.Monotonic == nil {
+		s.Monotonic = monotonic.Now
+	}
+	if s.Sockets == nil {
+		s.Sockets = sockets.TCP
 	}
 	if s.FS == nil {
 		s.FS = disk.OS
@@ -78,7 +89,8 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 	}()
 	o := &operator{dir: dir, config: config, seams: seams, log: log.Logger, logDropped: log.Dropped, upkeep: make(chan struct{}, 1)}
 
-	if o.node, err = beacon.New(config.Beacon...); err != nil {
+	o.node, err = beacon.NewWith(beacon.Seams{Sockets: seams.Sockets, Monotonic: seams.Monotonic}, config.Beacon...)
+	if err != nil {
 		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
 	}
 	lock, err := Lock(dir)
@@ -95,7 +107,7 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 		return err
 	}
 	o.node.Require(o.record.Network)
-	o.platform = newPlatform(ctx, seams.Now)
+	o.platform = newPlatform(ctx, seams)
 	o.driver = driver.New(driver.Config{
 		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: o.log, Seams: driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,

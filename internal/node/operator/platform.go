@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/node/driver"
 )
@@ -16,6 +15,7 @@ type platform struct {
 	ctx     context.Context //nolint:containedctx // the platform's lifetime
 	stop    context.CancelFunc
 	wall    func() time.Time
+	mono    func() time.Duration
 	inbox   chan func() // not buffered: each link then has one frame waiting at most, and they take turns
 	workers sync.WaitGroup
 
@@ -24,8 +24,8 @@ type platform struct {
 	failure error
 }
 
-func newPlatform(ctx context.Context, wall func() time.Time) *platform {
-	p := &platform{wall: wall, inbox: make(chan func()), alarm: time.NewTimer(driver.Forever)}
+func newPlatform(ctx context.Context, seams Seams) *platform {
+	p := &platform{wall: seams.Now, mono: seams.Monotonic, inbox: make(chan func()), alarm: time.NewTimer(driver.Forever)}
 	p.ctx, p.stop = context.WithCancel(ctx)
 	return p
 }
@@ -51,8 +51,8 @@ func (p *platform) run(first func()) error {
 // Now reads again if the process lost the processor between the two clocks, since that gap would look like a jump of the wall clock.
 func (p *platform) Now() engine.Instant {
 	for {
-		before := monotonic.Now()
-		now := engine.Instant{Wall: p.wall().Round(0), Mono: monotonic.Now()}
+		before := p.mono()
+		now := engine.Instant{Wall: p.wall().Round(0), Mono: p.mono()}
 		if now.Mono-before < time.Millisecond {
 			return now
 		}

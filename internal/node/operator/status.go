@@ -9,7 +9,8 @@ import (
 )
 
 func (o *operator) serveStatus() (io.Closer, error) {
-	return monitor.Serve(o.config.StatusListen, o.config.StatusHosts, filepath.Join(o.dir, StatusFile), o)
+	contactFile := filepath.Join(o.dir, StatusFile)
+	return monitor.Serve(o.seams.Sockets, o.config.StatusListen, o.config.StatusHosts, contactFile, o)
 }
 
 // Observe implements monitor.Operator.

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -56,6 +57,8 @@ type Pool struct {
 	Without []cluster.OperatorID
 	// FirstTime is the staker's word that no copy of this pool has ever begun to import the keys that are given to Import.
 	FirstTime bool
+	// Sockets is the network over which Dial reaches operators.
+	Sockets sockets.Network
 	// Dial connects to an operator. Tests replace it.
 	Dial func(context.Context, manifest.OperatorRecord) (*keyapi.Conn, error)
 
@@ -169,7 +172,7 @@ func Open(dir string, password vault.Password) (_ *Pool, err error) {
 	if err := CheckOldNames(dir); err != nil {
 		return nil, err
 	}
-	p := &Pool{dir: dir, Timeout: DefaultTimeout, Progress: func(string, int, int) {}}
+	p := &Pool{dir: dir, Sockets: sockets.TCP, Timeout: DefaultTimeout, Progress: func(string, int, int) {}}
 	p.Dial = p.dial
 	if p.definition, err = manifest.LoadPoolDefinition(p.path(DefinitionFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no pool: name its folder, or make one with `splitkey pool init`", dir)
@@ -213,7 +216,8 @@ func (p *Pool) UnlockGuardian(path string, password vault.Password) error {
 func (p *Pool) path(name ...string) string { return filepath.Join(p.dir, filepath.Join(name...)) }
 
 func (p *Pool) dial(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, error) {
-	conn, err := p2p.Call(ctx, record.Address, record.Identity[:], p.definition.Network.GenesisValidatorsRoot, p.key)
+	network := p.definition.Network.GenesisValidatorsRoot
+	conn, err := p2p.Call(ctx, p.Sockets, record.Address, record.Identity[:], network, p.key)
 	if err != nil {
 		return nil, err
 	}
