@@ -123,7 +123,7 @@ func TestSilentConnectionToAHostedNodeIsNotUsedAgain(t *testing.T) {
 	defer server.Close()
 	c, roots := ok(New(server.URL)), x509.NewCertPool()
 	roots.AddCert(server.Certificate())
-	transport := c.nodes[0].http.Transport.(*http.Transport)
+	transport := c.nodes()[0].http.Transport.(*http.Transport)
 	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = &tls.Config{RootCAs: roots}, true // else a TLS setting alone turns HTTP/2 off
 	_, _ = c.Chain(ctx)
 	_, err := c.Chain(t.Context())

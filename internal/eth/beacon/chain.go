@@ -64,7 +64,7 @@ func (c *Client) Require(network duty.Network) {
 func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
 	chain, err := ask(ctx, c, func(context.Context, *node) (*duty.Chain, error) { return c.chain.Load(), nil })
 	mayBeOurs := func(n *node) bool { return !errors.Is(n.snapshot().problem, errOtherChain) }
-	if err != nil && !slices.ContainsFunc(c.nodes, mayBeOurs) {
+	if err != nil && !slices.ContainsFunc(c.nodes(), mayBeOurs) {
 		return nil, fmt.Errorf("%w: %w", ErrWrongNetwork, err)
 	}
 	return chain, err
@@ -136,7 +136,7 @@ func (c *Client) adopt(n *node, theirs *duty.Chain) error {
 	}
 	c.required, c.schedules[n] = &network, theirs.Forks()
 	var all []duty.Fork
-	for _, other := range c.nodes {
+	for _, other := range c.nodes() {
 		for _, f := range c.schedules[other] {
 			if i := slices.IndexFunc(all, func(seen duty.Fork) bool { return seen.Version == f.Version }); i >= 0 {
 				all[i].Epoch, all[i].Name = min(all[i].Epoch, f.Epoch), cmp.Or(all[i].Name, f.Name)

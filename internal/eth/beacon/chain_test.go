@@ -40,7 +40,7 @@ func TestForkSchedules(t *testing.T) {
 			c := ok(New("http://a", "http://b"))
 			s := spec{SlotSeconds: 12, SlotsPerEpoch: 32, Deneb: &deneb, Electra: &electraVersion, Fulu: &fuluVersion}
 			for i, forks := range test.nodes {
-				if err := c.adopt(c.nodes[i], ok(newChain(genesis{Time: 1}, s, forks))); err != nil {
+				if err := c.adopt(c.nodes()[i], ok(newChain(genesis{Time: 1}, s, forks))); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -17,36 +17,30 @@ import (
 
 // Client talks to one or more beacon nodes of one network. It is safe for concurrent use.
 type Client struct {
-	nodes      []*node // in the order of preference
+	nodeList     atomic.Pointer[[]*node] // see nodes
+	nodesChanged chan struct{}           // tells Follow of a new list
+
 	validators atomic.Pointer[validatorSet]
 	changed    chan struct{} // tells Follow of new validators
 
-	chain     atomic.Pointer[duty.Chain]
-	mu        sync.Mutex
-	required  *duty.Network
-	schedules map[*node][]duty.Fork // the forks, as each node last gave them
+	chain      atomic.Pointer[duty.Chain]
+	mu         sync.Mutex
+	nextNodeID int
+	required   *duty.Network
+	schedules  map[*node][]duty.Fork // the forks, as each node last gave them
 }
 
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
 // A URL that ends in #headers=/path/to/file has that file's headers sent to its node.
 func New(addresses ...string) (*Client, error) {
-	if len(addresses) == 0 {
-		return nil, errors.New("no beacon node is named")
-	}
-	c := &Client{changed: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
-	for _, address := range addresses {
-		n, err := newNode(address)
-		if err != nil {
-			return nil, err
-		}
-		c.nodes = append(c.nodes, n)
+	c := &Client{changed: make(chan struct{}, 1), nodesChanged: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
+	c.nodeList.Store(new([]*node))
+	if err := c.listNodes(addresses); err != nil {
+		return nil, err
 	}
 	c.validators.Store(newValidatorSet(nil))
 	return c, nil
 }
-
-// several reports whether there is more than one node. The word of one of them then does not show that a slot has begun.
-func (c *Client) several() bool { return len(c.nodes) > 1 }
 
 // hedgeDelay is how long one node's silence may hold us up: 250 ms on Ethereum.
 func (c *Client) hedgeDelay() time.Duration {
@@ -58,10 +52,10 @@ func (c *Client) hedgeDelay() time.Duration {
 
 // ranked returns the nodes that answer before those that do not, and then by their heads:
 // one node's head opens a slot's duties, and another may not have that block yet.
-func (c *Client) ranked() []*node {
-	seen := make(map[*node]health, len(c.nodes))
+func ranked(nodes []*node) []*node {
+	seen := make(map[*node]health, len(nodes))
 	var answering, failing []*node
-	for _, n := range c.nodes {
+	for _, n := range nodes {
 		seen[n] = n.snapshot()
 		if seen[n].problem == nil {
 			answering = append(answering, n)
@@ -82,10 +76,11 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, *
 		}
 		return question(ctx, n)
 	}
-	if !c.several() {
-		return put(ctx, c.nodes[0])
+	nodes := c.nodes()
+	if len(nodes) == 1 {
+		return put(ctx, nodes[0])
 	}
-	return hedged(ctx, c.ranked(), c.hedgeDelay(), put)
+	return hedged(ctx, ranked(nodes), c.hedgeDelay(), put)
 }
 
 // hedged asks the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
@@ -148,15 +143,16 @@ func (c *Client) tell(ctx context.Context, send func(context.Context, *node) err
 // each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
 // Once every healthy node has failed, those that had a problem before get only a moment more.
 func (c *Client) each(ctx context.Context, put func(context.Context, *node) error) error {
-	if !c.several() {
-		return put(ctx, c.nodes[0])
+	nodes := c.nodes()
+	if len(nodes) == 1 {
+		return put(ctx, nodes[0])
 	}
 	type reply struct {
 		err     error
 		awaited bool
 	}
-	replies, awaited := make(chan reply, len(c.nodes)), 0
-	for _, n := range c.nodes {
+	replies, awaited := make(chan reply, len(nodes)), 0
+	for _, n := range nodes {
 		healthy := n.snapshot().problem == nil
 		if healthy {
 			awaited++
@@ -169,7 +165,7 @@ func (c *Client) each(ctx context.Context, put func(context.Context, *node) erro
 	}
 	var errs []error
 	var impatient <-chan time.Time
-	for range c.nodes {
+	for range nodes {
 		select {
 		case r := <-replies:
 			if r.err == nil {

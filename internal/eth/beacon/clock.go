@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // The Beacon API has no clock. On some clients head_slot + sync_distance is one, but on others sync_distance is 0 whenever
 // the node is in sync. So the time comes from HTTP's Date header.
 type ClockReading struct {
-	Node            int       // its place among the client's nodes
+	Node            int       // the node's id, which no other node of the client ever has
 	Date            time.Time // cut to the second; zero if the node sent none
 	Reached         duty.Slot // the node has reached this slot at least, and may be any number of slots further
 	Asked, Answered time.Duration
@@ -36,12 +37,13 @@ func (s SyncStatus) Reading(asked, answered time.Duration) ClockReading {
 }
 
 // ReadClocks asks every node for the time, and returns the latest reading of each that has ever given one.
+// So a node whose reading was there before, and is missing now, has been removed or refused.
 // The error says that no node is in sync now. A node that is not in sync still knows the time.
 func (c *Client) ReadClocks(ctx context.Context) (readings []ClockReading, err error) {
 	err = c.readClocks(ctx)
-	for i, n := range c.nodes {
+	for _, n := range c.nodes() {
 		if r := n.snapshot().clock; r.Answered != 0 {
-			r.Node = i
+			r.Node = n.id
 			readings = append(readings, r)
 		}
 	}
@@ -55,13 +57,14 @@ type Slots struct{ Earliest, Latest duty.Slot }
 // CurrentSlot reads every node's clock, and fails unless one of them is in sync. Chain must have succeeded.
 func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 	began := monotonic.Now()
-	readings, err := c.ReadClocks(ctx)
-	if err != nil {
+	if err := c.readClocks(ctx); err != nil {
 		return Slots{}, err
 	}
 	chain, slots := c.chain.Load(), Slots{Earliest: math.MaxUint64}
-	for _, r := range readings {
-		if began-r.Answered > time.Duration(chain.SlotsPerEpoch)*chain.SlotLength {
+	for _, n := range c.nodes() {
+		seen := n.snapshot()
+		r := seen.clock
+		if r.Answered == 0 || began-r.Answered > time.Duration(chain.SlotsPerEpoch)*chain.SlotLength {
 			continue // a node that falls silent still counts for an epoch
 		}
 		shown := r.Date.Add(monotonic.Now() - r.Answered)
@@ -69,8 +72,11 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 			shown = time.Now()
 		}
 		slot, _ := chain.SlotAt(shown)
-		slot = max(slot, c.nodes[r.Node].snapshot().head) // a block proves that its slot has begun
+		slot = max(slot, seen.head) // a block proves that its slot has begun
 		slots = Slots{min(slots.Earliest, slot), max(slots.Latest, slot)}
+	}
+	if slots.Earliest > slots.Latest {
+		return Slots{}, errors.New("the beacon nodes were replaced while their clocks were read")
 	}
 	return slots, nil
 }
@@ -83,8 +89,8 @@ func (c *Client) readClocks(ctx context.Context) error {
 		done    chan struct{}
 		moments time.Duration // how many hedge delays it gets
 	}
-	awaited := make(map[*node]call, len(c.nodes))
-	for _, n := range c.nodes {
+	awaited := map[*node]call{}
+	for _, n := range c.nodes() {
 		switch h := n.snapshot(); {
 		case h.clockOverdue: // it is asked, but not waited for
 		case h.admitted:

@@ -26,7 +26,7 @@ func TestTheRightNodeCountsAtAStart(t *testing.T) {
 	several(t, 2, func(r *rig) {
 		r.nodes[0].ahead = -testSlot / 2 // the local node shares our slow clock
 		r.nodes[0].blockDelay = testSlot / 2
-		r.client.nodes[1].http.Transport = distant{r.nodes[1], testHedge * 2 / 5}
+		r.client.nodes()[1].http.Transport = distant{r.nodes[1], testHedge * 2 / 5}
 		r.at(10.1, func() {})
 		ok(r.client.Chain(r.t.Context()))
 		if got := ok(r.client.CurrentSlot(r.t.Context())); got.Latest != 10 {
@@ -40,13 +40,13 @@ func TestTheRightNodeCountsAtAStart(t *testing.T) {
 func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 	several(t, 2, func(r *rig) {
 		r.nodes[0].ahead = testSlot / 2 // the local node shares our fast clock
-		r.client.nodes[1].http.Transport = distant{r.nodes[1], testHedge / 10}
+		r.client.nodes()[1].http.Transport = distant{r.nodes[1], testHedge / 10}
 		r.at(10.1, func() {})
 		ok(r.client.Chain(r.t.Context()))
 		ok(r.client.CurrentSlot(r.t.Context()))
-		r.client.nodes[1].markOvertaken()
+		r.client.nodes()[1].markOvertaken()
 		r.at(10.6, func() {})
-		r.client.nodes[1].update(func(h *health) { h.clock.Date = h.clock.Date.Add(time.Second) }) // so that the old reading is no veto
+		r.client.nodes()[1].update(func(h *health) { h.clock.Date = h.clock.Date.Add(time.Second) }) // so that the old reading is no veto
 		if got := ok(r.client.CurrentSlot(r.t.Context())); got.Earliest != 10 {
 			t.Errorf("it is slot 10, and the spare says so within a tenth of the hedge, but slot %d counts as begun", got.Earliest)
 		}

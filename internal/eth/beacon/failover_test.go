@@ -164,7 +164,7 @@ func TestEveryClockHasAVeto(t *testing.T) {
 			r.expectSlots(11.5, Slots{6, 11})
 			r.at(11.6, func() { odd.hung = everything })
 			// The monotonic clock is not synctest's, so the last reading is aged by hand.
-			age := func(by time.Duration) { r.client.nodes[rank].update(func(h *health) { h.clock.Answered -= by }) }
+			age := func(by time.Duration) { r.client.nodes()[rank].update(func(h *health) { h.clock.Answered -= by }) }
 			age(testSlot * 11 / 10)
 			r.expectSlots(12.6, Slots{7, 12})
 			age(8 * testSlot)

@@ -40,11 +40,10 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		prepareAgain: make(chan struct{}, 1),
 		lists:        NewLists(chain, l),
 		began:        time.Now(),
+		streams:      map[*node]context.CancelFunc{},
 	}
 	defer f.workers.Wait()
-	for _, n := range c.nodes {
-		f.workers.Go(func() { f.stream(ctx, n) })
-	}
+	f.matchStreams(ctx)
 	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.prepareAgain, f.prepare) })
 	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
 	alarm := time.NewTimer(f.timeout)
@@ -55,6 +54,8 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			return
 		case handle := <-f.inbox:
 			handle()
+		case <-c.nodesChanged:
+			f.matchStreams(ctx)
 		case <-c.changed:
 			set := c.validators.Load()
 			if set == f.validatorSet {
@@ -81,7 +82,28 @@ type follower struct {
 	inbox        chan func()
 	prepareAgain chan struct{} // has the fee recipients sent again
 	lists        *Lists
-	began        time.Time // the zero of the lists' monotonic clock
+	began        time.Time                    // the zero of the lists' monotonic clock
+	streams      map[*node]context.CancelFunc // each ends a node's event stream
+}
+
+// matchStreams opens an event stream to each node that has none, and ends the streams of removed nodes.
+func (f *follower) matchStreams(ctx context.Context) {
+	nodes := f.client.nodes()
+	for n, end := range f.streams {
+		if !slices.Contains(nodes, n) {
+			end()
+			delete(f.streams, n)
+			f.lists.Lose(n.id)
+			f.lists.Forget() // the lists may be of that node's branch
+		}
+	}
+	for _, n := range nodes {
+		if f.streams[n] == nil {
+			streaming, end := context.WithCancel(ctx)
+			f.streams[n] = end
+			f.workers.Go(func() { f.stream(streaming, n) })
+		}
+	}
 }
 
 // onLoop has Follow's loop run handle, and so is how a worker touches the follower's state.
@@ -115,11 +137,14 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 }
 
 func (f *follower) onHead(n *node, h head) {
-	f.lists.HearHead(slices.Index(f.client.nodes, n), h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
+	if f.streams[n] == nil {
+		return // the node was removed while its event was on the way
+	}
+	f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
 }
 
 func (f *follower) onLoss(n *node, err error) {
-	f.lists.Lose(slices.Index(f.client.nodes, n))
+	f.lists.Lose(n.id)
 	f.listener.Trouble(err)
 }
 

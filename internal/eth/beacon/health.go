@@ -121,8 +121,9 @@ type Health struct {
 
 // Health describes each node.
 func (c *Client) Health() []Health {
-	all := make([]Health, len(c.nodes))
-	for i, n := range c.nodes {
+	nodes := c.nodes()
+	all := make([]Health, len(nodes))
+	for i, n := range nodes {
 		h := n.snapshot()
 		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness}
 		switch {

@@ -92,7 +92,7 @@ func (f *follower) probeLiveness(ctx context.Context, n *node) {
 
 // NoLiveness reports whether a node refuses liveness requests, and every other node refuses them too or is failing.
 func (c *Client) NoLiveness() (refused bool) {
-	for _, n := range c.nodes {
+	for _, n := range c.nodes() {
 		h := n.snapshot()
 		if !h.noLiveness && h.problem == nil {
 			return false

@@ -34,22 +34,20 @@ var (
 // node is one beacon node, and what we have seen of it.
 type node struct {
 	address
+	id   int // counts from 0 in the order in which the client got its nodes, and is never reused
 	http *http.Client
 
 	mu sync.Mutex
 	health
 }
 
-func newNode(text string) (*node, error) {
-	at, err := parseAddress(text)
-	if err != nil {
-		return nil, err
-	}
+func newNode(id int, at address) *node {
 	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &node{
 		address: at,
+		id:      id,
 		http: &http.Client{
 			Transport: &http.Transport{
 				Protocols:              &protocols,
@@ -60,7 +58,7 @@ func newNode(text string) (*node, error) {
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-	}, nil
+	}
 }
 
 // request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.

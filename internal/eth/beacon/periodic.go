@@ -65,7 +65,7 @@ type reviewer struct {
 func (r *reviewer) review(ctx context.Context) error {
 	err := r.reviewValidators(ctx)
 	if r.begun { // at first, each node is examined as it is admitted
-		nodes := r.client.nodes
+		nodes := r.client.nodes()
 		fanout.Over(len(nodes), len(nodes), func(i int) {
 			if r.client.examine(ctx, nodes[i]) == nil { // its stream reports a node that fails
 				r.probeLiveness(ctx, nodes[i])

@@ -80,18 +80,24 @@ func nothing(string) bool { return false }
 func several(t *testing.T, nodes int, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, genesis: time.Now(), held: map[listID][]duty.Duty{}, client: ok(New(strings.Fields(strings.Repeat("http://node ", nodes))...))}
-		for rank, n := range r.client.nodes {
-			r.fakeNode = &fakeNode{
-				rig: r, rank: byte(rank), network: testNetwork.GenesisValidatorsRoot, forks: []fork{{fuluVersion, 0}},
-				status: ongoing, blockDelay: testSlot / 10, hung: nothing, calls: map[string]int{},
-			}
-			r.nodes, n.http.Transport = append(r.nodes, r.fakeNode), r.fakeNode
+		for _, n := range r.client.nodes() {
+			n.http.Transport = r.addNode()
 		}
 		r.fakeNode = r.nodes[0]
 		r.client.Require(testNetwork)
 		r.client.SetValidators(testValidators)
 		test(r)
 	})
+}
+
+// addNode returns a healthy node of the next rank.
+func (r *rig) addNode() *fakeNode {
+	n := &fakeNode{
+		rig: r, rank: byte(len(r.nodes)), network: testNetwork.GenesisValidatorsRoot, forks: []fork{{fuluVersion, 0}},
+		status: ongoing, blockDelay: testSlot / 10, hung: nothing, calls: map[string]int{},
+	}
+	r.nodes = append(r.nodes, n)
+	return n
 }
 
 // follow starts Follow, and ends it with all its requests when the test does.
