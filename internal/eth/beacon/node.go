@@ -36,6 +36,7 @@ var (
 // node is one beacon node, and what we have seen of it.
 type node struct {
 	address
+	id        int // counts from 0 in the order in which the client got its nodes, and is never reused
 	http      *http.Client
 	monotonic func() time.Duration
 
@@ -43,16 +44,13 @@ type node struct {
 	health
 }
 
-func newNode(text string, seams Seams) (*node, error) {
-	at, err := parseAddress(text)
-	if err != nil {
-		return nil, err
-	}
+func newNode(id int, at address, seams Seams) *node {
 	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &node{
 		address:   at,
+		id:        id,
 		monotonic: seams.Monotonic,
 		http: &http.Client{
 			Transport: &http.Transport{
@@ -65,7 +63,7 @@ func newNode(text string, seams Seams) (*node, error) {
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-	}, nil
+	}
 }
 
 // request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.
