@@ -91,8 +91,6 @@ func (s *server) syncDuties(c *call) error {
 	return sendJSON(c, object{"execution_optimistic": c.view.optimistic(), "data": data})
 }
 
-func headRoot(c *call) error { return c.sendState(object{"root": c.view.Head().Block}) }
-
 var errNoVotes = &apiError{http.StatusNotFound, "the node has no such votes"}
 
 // aggregateQuery reads the request for an aggregate or a contribution.

@@ -56,7 +56,8 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v2/validator/aggregate_and_proofs":            s.submitExtras(ethspec.Aggregate),
 		"POST /eth/v1/validator/duties/sync/{epoch}":             s.syncDuties,
 		"POST /eth/v1/validator/sync_committee_subscriptions":    s.subscribeSyncMembers,
-		"GET /eth/v1/beacon/blocks/head/root":                    headRoot,
+		"GET /eth/v1/beacon/blocks/{block}/root":                 blockRoot,
+		"GET /eth/v1/beacon/headers/{block}":                     blockHeader,
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
 		"GET /eth/v1/validator/sync_committee_contribution":      s.contribution,
 		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
@@ -248,7 +249,7 @@ func (s *server) attestationData(c *call) error {
 	if err != nil {
 		return err
 	}
-	data, bait := c.view.Attestation(duty.Slot(slot))
+	data, bait := c.view.AnswerAttestation(duty.Slot(slot))
 	s.countBait(bait)
 	return c.sendData(data)
 }

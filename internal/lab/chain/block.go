@@ -29,7 +29,7 @@ const (
 // Under the proposal bait all build the same, and another one at each announcement.
 func (v View) Block(q duty.Query) (block *duty.Block, bait bool, err error) {
 	w := v.world
-	parent := w.rootOn(v.branch(), min(max(q.Slot, 1)-1, v.headSlot()))
+	parent := w.rootOn(v.branch(), v.ancestor(max(q.Slot, 1)-1))
 	seed := w.root("block", uint64(q.Slot), uint64(v.operator))
 	if bait = v.baits(scenario.BaitProposal); bait {
 		offer := min((v.at-w.Start(v.slot))/w.offerInterval(), offersPerDeadline-1)

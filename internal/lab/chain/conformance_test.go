@@ -75,7 +75,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	for _, path := range []string{
 		"beacon/genesis", "config/spec", "config/fork_schedule", "node/syncing", "node/health", "node/version", "beacon/blocks/head/root",
 		"beacon/states/head/finality_checkpoints", "beacon/states/head/validators?id=1,2&status=active", "beacon/states/head/validators/1",
-		"validator/duties/proposer/1000",
+		"validator/duties/proposer/1000", "beacon/blocks/1999/root", "beacon/headers/head", "beacon/headers/1999",
 	} {
 		try(200, nil, "GET /eth/v1/%s", path)
 	}
@@ -98,6 +98,8 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(400, object{"message": object{"epoch": "1", "validator_index": "1"}, "signature": reveal}, "POST /eth/v1/beacon/pool/voluntary_exits")
 	try(400, nil, "GET /eth/v1/validator/attestation_data?slot=x")
 	try(404, nil, "GET /eth/v1/beacon/states/head/validators/99")
+	try(404, nil, "GET /eth/v1/beacon/headers/99999")
+	try(400, nil, "GET /eth/v1/beacon/blocks/tail/root")
 	try(404, nil, "GET /eth/v2/validator/aggregate_attestation?slot=%d&committee_index=9&attestation_data_root=%v", attesters[0].Slot, data.Root())
 	for _, c := range captures(t) {
 		if c.Method == http.MethodPost && c.Resp == "" {

@@ -19,18 +19,30 @@ func (s *server) genesis(c *call) error {
 	})
 }
 
+// Mainnet's thirds of a slot, in basis points.
+const (
+	ethereumWaitBPS     = 3333
+	ethereumDeadlineBPS = 6667
+)
+
 // spec is also how operators learn a scenario's timing, and which duties it leaves out.
 func (s *server) spec(c *call) error {
 	basisPoints := func(ms int64) int64 { return (ms*10_000 + s.Plan.SlotMS/2) / s.Plan.SlotMS }
+	wait := basisPoints(s.Plan.WaitMS())
+	deadline := basisPoints(s.Plan.DeadlineMS)
+	if s.Plan.EthereumTimes {
+		wait = ethereumWaitBPS
+		deadline = ethereumDeadlineBPS
+	}
 	spec := map[string]string{"CONFIG_NAME": "splitkey-devnet", "PRESET_BASE": "mainnet"}
 	for name, number := range map[string]int64{
 		"SLOT_DURATION_MS":                         s.Plan.SlotMS,
 		"SECONDS_PER_SLOT":                         max(s.Plan.SlotMS/1000, 1),
 		"SLOTS_PER_EPOCH":                          int64(s.Plan.SlotsPerEpoch),
-		"ATTESTATION_DUE_BPS":                      basisPoints(s.Plan.DeadlineMS / 2),
-		"SYNC_MESSAGE_DUE_BPS":                     basisPoints(s.Plan.DeadlineMS / 2),
-		"AGGREGATE_DUE_BPS":                        basisPoints(s.Plan.DeadlineMS),
-		"CONTRIBUTION_DUE_BPS":                     basisPoints(s.Plan.DeadlineMS),
+		"ATTESTATION_DUE_BPS":                      wait,
+		"SYNC_MESSAGE_DUE_BPS":                     wait,
+		"AGGREGATE_DUE_BPS":                        deadline,
+		"CONTRIBUTION_DUE_BPS":                     deadline,
 		"TARGET_AGGREGATORS_PER_COMMITTEE":         int64(s.chain.AggregatorsPerCommittee),
 		"TARGET_AGGREGATORS_PER_SYNC_SUBCOMMITTEE": int64(s.chain.AggregatorsPerSyncSubnet),
 		"SYNC_COMMITTEE_SUBNET_COUNT":              ethspec.SyncSubnets,

@@ -1,42 +1,28 @@
 package chain
 
 import (
-	"math"
 	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
-	"github.com/splitkey/splitkey/internal/lab/record"
 )
-
-// never is the arrival of a block that has not come.
-const never time.Duration = math.MaxInt64
 
 // ownBlocks holds our validators' blocks that have landed, in a scenario with own_blocks.
 type ownBlocks struct {
 	mu     sync.RWMutex
-	landed map[duty.Slot]landing
+	landed map[duty.Slot]block
 	next   chan struct{} // closed when the next block lands
 }
 
-type landing struct {
-	root duty.Root
-	at   time.Duration
-}
-
-// blockOf returns a slot's canonical block. Where the block is ours and has not landed, its arrival is never.
-func (w *World) blockOf(s duty.Slot) landing {
-	if _, ours := w.ownProposer(s); !ours {
-		earliest, latest := w.plan.BlockMS[0], w.plan.BlockMS[1]
-		return landing{w.root(canonical, uint64(s)), w.Start(s) + milliseconds(earliest+w.random("block time", uint64(s)).Int64N(latest-earliest+1))}
+// get returns our block of a slot. If none has landed, the block's arrival is never.
+func (o *ownBlocks) get(s duty.Slot) block {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	if own, landed := o.landed[s]; landed {
+		return own
 	}
-	w.own.mu.RLock()
-	defer w.own.mu.RUnlock()
-	if block, landed := w.own.landed[s]; landed {
-		return block
-	}
-	return landing{at: never}
+	return block{slot: s, came: never}
 }
 
 // ownProposer returns the validator whose block is the only one that a slot can have, if there is such a validator.
@@ -50,13 +36,15 @@ func (w *World) ownProposer(s duty.Slot) (duty.ValidatorIndex, bool) {
 
 // Land takes in a whole and validly signed block. Under own_blocks, the first one that is owed and in time becomes the head.
 // Land returns the block's arrival. It reads the clock under its lock, so that no View of a later moment can miss the block.
-func (w *World) Land(block duty.Header, now func() time.Duration) time.Duration {
-	proposer, ours := w.ownProposer(block.Slot)
+func (w *World) Land(header duty.Header, now func() time.Duration) time.Duration {
+	proposer, ours := w.ownProposer(header.Slot)
+	start := w.Start(header.Slot)
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
-	at, start := now().Truncate(time.Millisecond), w.Start(block.Slot) // the record has whole milliseconds
-	if _, taken := w.own.landed[block.Slot]; ours && proposer == block.Proposer && !taken && at <= start+w.deadline {
-		w.own.landed[block.Slot] = landing{block.Root(), max(at, start)}
+	at := now().Truncate(time.Millisecond) // the record has whole milliseconds
+	_, taken := w.own.landed[header.Slot]
+	if ours && proposer == header.Proposer && !taken && at <= start+w.proposalDeadline {
+		w.own.landed[header.Slot] = block{slot: header.Slot, root: header.Root(), came: max(at, start)}
 		close(w.own.next)
 		w.own.next = make(chan struct{})
 	}
@@ -70,22 +58,9 @@ func (w *World) nextLanding() <-chan struct{} {
 	return w.own.next
 }
 
-// opensAt returns the moment at which a slot's attestations open: when its block arrives, and at half the deadline at the latest.
-func (w *World) opensAt(s duty.Slot) time.Duration { return min(w.BlockAt(s), w.Start(s)+w.deadline/2) }
-
-// Record returns what the run record says of a slot whose deadline has passed. Measured slot 0 began at zeroMS on the record's clock.
-func (w *World) Record(s duty.Slot, zeroMS int64) record.Slot {
-	epoch, opens := w.epochOf(s), w.opensAt(s)
-	line := record.Slot{Slot: s, BlockAtMS: zeroMS + opens.Milliseconds(), Target: w.Head(w.firstSlotOf(epoch)), SourceEpoch: w.Source(epoch)}
-	if block := w.blockOf(s); block.at <= opens {
-		line.Head = &block.root
-	}
-	return line
-}
-
-// importBlock verifies a block at once, and not with the rest of its slot, because under own_blocks the nodes' head depends on it.
+// landBlock verifies a block at once, and not with the rest of its slot, because under own_blocks the nodes' head depends on it.
 // It returns the moment at which the chain had the block.
-func (s *server) importBlock(block submission) time.Duration {
+func (s *server) landBlock(block submission) time.Duration {
 	header, isBlock := block.message.(duty.Header)
 	claim := ethspec.Claim{Key: s.registry.key(block.duty.Validator), Root: s.network.Slashable(block.message), Signature: block.signature}
 	if !isBlock || block.block.Flaw != "" || !claim.True() {

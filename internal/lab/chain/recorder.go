@@ -52,6 +52,7 @@ type recorder struct {
 	closed      []SlotStats
 	scores      []Score // by validator
 	slots       *record.Appender[record.Slot]
+	imports     *record.Appender[record.Import]
 	duties      *record.Appender[record.Duty]
 	submissions *record.Appender[record.Submission]
 	committees  *record.Appender[record.Committee]
@@ -69,6 +70,7 @@ func (s *server) openRecorder(chain *duty.Chain) (*recorder, error) {
 	return rec, errors.Join(
 		create(record.Slots, s.Dir, &rec.slots), create(record.Duties, s.Dir, &rec.duties), create(record.Submissions, s.Dir, &rec.submissions),
 		create(record.Committees, s.Dir, &rec.committees), create(record.Extras, s.Dir, &rec.extras), create(record.Blocks, s.Dir, &rec.blocks),
+		create(record.Imports, s.Dir, &rec.imports),
 	)
 }
 
@@ -114,7 +116,19 @@ func (rec *recorder) complete() error {
 	in, _ := rec.collect()
 	current, _ := rec.chain.SlotAt(time.Now())
 	rec.judgeAndClose(in, current)
-	return errors.Join(rec.failure, rec.slots.Close(), rec.duties.Close(), rec.submissions.Close(), rec.committees.Close(), rec.extras.Close(), rec.blocks.Close())
+	return errors.Join(
+		rec.failure, rec.recordImports(), rec.imports.Close(), rec.slots.Close(), rec.duties.Close(),
+		rec.submissions.Close(), rec.committees.Close(), rec.extras.Close(), rec.blocks.Close(),
+	)
+}
+
+// recordImports writes the imports of the slots that are closed. A chain that belongs to no run has no nodes to list.
+func (rec *recorder) recordImports() error {
+	if rec.world.active.founders == 0 {
+		return nil
+	}
+	zeroMS := rec.chain.Start(rec.world.first).UnixMilli()
+	return rec.imports.Append(rec.world.Imports(rec.nextToClose(), zeroMS)...)
 }
 
 func (rec *recorder) judgeAndClose(in inbox, last duty.Slot) {
@@ -168,7 +182,7 @@ func (rec *recorder) nextToClose() duty.Slot { return rec.world.first + duty.Slo
 
 // land counts a validly signed submission towards its duty, and returns the verdict. Any head or target root will do.
 func (rec *recorder) land(s submission) string {
-	if s.at.UnixMilli() > rec.chain.Due(s.duty.Slot).UnixMilli() || s.duty.Slot < rec.nextToClose() {
+	if s.at.UnixMilli() > rec.chain.DueAt(s.duty).UnixMilli() || s.duty.Slot < rec.nextToClose() {
 		return "late"
 	}
 	roster := rec.roster(s.duty.Slot)

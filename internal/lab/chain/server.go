@@ -192,6 +192,7 @@ func (s *server) clusterFile() record.Cluster {
 		SlotMS:                cfg.Plan.SlotMS,
 		SlotsPerEpoch:         cfg.Plan.SlotsPerEpoch,
 		DeadlineMS:            cfg.Plan.DeadlineMS,
+		EthereumTimes:         cfg.Plan.EthereumTimes,
 		MaxRTTMS:              cfg.Plan.Network.MaxRTTMS(),
 		ForkVersion:           ethspec.FuluVersion,
 		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,

@@ -109,7 +109,7 @@ func (s *server) take(c *call, submissions ...submission) error {
 		}
 		submissions[i].at = s.start.Add(c.view.at)
 		if s.Plan.OwnBlocks && submissions[i].block != nil {
-			submissions[i].at = s.start.Add(s.importBlock(submissions[i]))
+			submissions[i].at = s.start.Add(s.landBlock(submissions[i]))
 		}
 	}
 	return s.recorder.receive(func(q *inbox) { q.submissions = append(q.submissions, submissions...) })

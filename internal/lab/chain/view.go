@@ -19,7 +19,7 @@ const (
 // faultlessNode is the beacon node of no operator, which no fault touches.
 const faultlessNode = 0
 
-// offersPerDeadline is how often within a slot's deadline a proposal bait announces its duties and changes its block.
+// offersPerDeadline is how often before a proposal's deadline a proposal bait announces its duties and changes its block.
 const offersPerDeadline = 4
 
 // View is what one operator's beacon node shows at one moment. Like a careless real node, it answers for any
@@ -54,11 +54,12 @@ func (v View) optimistic() bool { return v.under(scenario.Optimistic) }
 
 // Head returns the node's head, and the roots that its duties depend on.
 func (v View) Head() HeadEvent {
-	slot := v.headSlot()
+	head := v.head()
+	slot := head.slot
 	epoch := v.world.epochOf(slot)
 	return HeadEvent{
 		Slot:            slot,
-		Block:           v.world.rootOn(v.branch(), slot),
+		Block:           v.world.rootOn(v.branch(), head),
 		State:           v.world.root("state", uint64(slot)),
 		EpochTransition: slot == v.world.firstSlotOf(epoch),
 		PreviousRoot:    v.DependentRoot(duty.KindAttestation, epoch),
@@ -71,7 +72,7 @@ func (v View) Head() HeadEvent {
 // it gives 0 however old its head is, and while it is syncing it counts up to the latest block that its peers have.
 func (v View) SyncDistance() duty.Slot {
 	switch {
-	case v.world.plan.Dialect(v.operator) == scenario.DialectDistance:
+	case v.world.plan.Dialect(v.operator) != scenario.DialectZero:
 		return v.slot - v.headSlot()
 	case v.under(scenario.Syncing):
 		return v.world.View(faultlessNode, v.at).headSlot() - v.headSlot()
@@ -88,7 +89,7 @@ func (v View) NextChange() time.Duration {
 		}
 	}
 	for s := v.headSlot() + 1; s <= v.slot+1; s++ {
-		consider(v.sees(s))
+		consider(v.world.readyAt(v.operator, v.world.blockOf(s)))
 	}
 	for _, f := range v.world.faults[v.operator] {
 		consider(f.from)
@@ -135,7 +136,7 @@ func (v View) eachReorg(yield func(time.Duration)) {
 	}
 }
 
-func (w *World) offerInterval() time.Duration { return w.deadline / offersPerDeadline }
+func (w *World) offerInterval() time.Duration { return w.proposalDeadline / offersPerDeadline }
 
 // AttesterDuties returns some validators' duties in an epoch, past ones included. After a reshuffle a validator
 // may have none or several. The double bait asks all whose turn has passed to attest again in the current slot.
@@ -185,23 +186,31 @@ func (v View) ProposerDuties(e duty.Epoch) (duties []duty.Duty, bait bool) {
 	return duties, v.baits(scenario.BaitProposal) && len(duties) > 0 && duties[0].Slot <= v.slot
 }
 
-// Attestation returns the data to vote for in a slot.
+// Attestation returns the data to vote for in a slot, by what the node knows now. See also AnswerAttestation.
 func (v View) Attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 	w := v.world
 	epoch := w.epochOf(s)
-	branch, head, source := v.branch(), min(s, v.headSlot()), w.Source(epoch)
+	first := w.firstSlotOf(epoch)
+	head := w.rootOn(v.branch(), v.ancestor(s))
+	target := w.rootOn(v.branch(), v.ancestor(first))
+	source := w.Source(epoch)
 	// A bait overrides lateness and forks, so that all baited nodes offer the same.
 	if v.baits(scenario.BaitSurround) {
-		branch, head, source, bait = canonical, s, w.surroundingSource(epoch), true
+		bait = true
+		head = w.Head(s)
+		target = w.Head(first)
+		source = w.surroundingSource(epoch)
 	}
 	if v.baits(scenario.BaitDouble) {
-		branch, head, bait = baited, s, true
+		bait = true
+		head = w.root(baited, uint64(s))
+		target = w.root(baited, uint64(first))
 	}
 	return duty.Attestation{
 		Slot:   s,
-		Head:   w.rootOn(branch, head),
+		Head:   head,
 		Source: duty.Checkpoint{Epoch: source, Root: w.Head(w.firstSlotOf(source))},
-		Target: duty.Checkpoint{Epoch: epoch, Root: w.rootOn(branch, min(head, w.firstSlotOf(epoch)))},
+		Target: duty.Checkpoint{Epoch: epoch, Root: target},
 	}, bait
 }
 
@@ -237,33 +246,10 @@ func (v View) branch() string {
 	return canonical
 }
 
-// rootOn returns the root of the block that is the head of a branch in a slot.
-func (w *World) rootOn(branch string, s duty.Slot) duty.Root {
+// rootOn returns the root that a block has on a branch. Every branch has its blocks in the same slots.
+func (w *World) rootOn(branch string, b block) duty.Root {
 	if branch == canonical {
-		return w.Head(s)
+		return b.root
 	}
-	return w.root(branch, uint64(s))
-}
-
-// sees returns the moment at which the node learns of a slot's block.
-func (v View) sees(s duty.Slot) time.Duration {
-	arrival := v.world.BlockAt(s)
-	seen := arrival
-	for _, f := range v.world.faults[v.operator] {
-		if f.do == scenario.LateBlock && f.holds(arrival) {
-			seen += f.lag
-		}
-		if f.do == scenario.Syncing && f.holds(arrival) {
-			seen = max(seen, f.to)
-		}
-	}
-	return seen
-}
-
-func (v View) headSlot() duty.Slot {
-	s := v.slot
-	for s > 0 && v.sees(s) > v.at {
-		s--
-	}
-	return s
+	return w.root(branch, uint64(b.slot))
 }

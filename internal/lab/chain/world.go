@@ -20,13 +20,18 @@ import (
 const firstEpoch duty.Epoch = 1000
 
 // World is the chain that a plan describes. It is safe for concurrent use, and changes only when validators
-// join or leave, or one of our own blocks lands. Its times count from the start of measured slot 0, and are negative before that.
+// join or leave, one of our own blocks lands, or a caching node answers.
+// Its times count from the start of measured slot 0, and are negative before that.
 type World struct {
 	plan     *scenario.Plan
 	first    duty.Slot
 	slot     time.Duration
-	deadline time.Duration
 	perEpoch duty.Slot
+
+	// These count from a slot's start.
+	wait             time.Duration // for the block
+	deadline         time.Duration // of attestations
+	proposalDeadline time.Duration
 
 	reshuffles []time.Duration
 	noFinality []span             // no_finality
@@ -35,6 +40,8 @@ type World struct {
 	draws      map[shuffle]draw   // of the founders
 	active     *activeSet
 	own        ownBlocks
+	empty      map[duty.Slot]bool // the slots in which another's block never comes
+	answers    answerCache
 }
 
 // span is the time from one moment up to, but not including, another.
@@ -69,19 +76,23 @@ type draw struct {
 // NewWorld returns the world of a plan, which must not be changed afterwards.
 func NewWorld(plan *scenario.Plan) *World {
 	w := &World{
-		plan:     plan,
-		first:    duty.Slot(firstEpoch) * duty.Slot(plan.SlotsPerEpoch),
-		slot:     milliseconds(plan.SlotMS),
-		deadline: milliseconds(plan.DeadlineMS),
-		perEpoch: duty.Slot(plan.SlotsPerEpoch),
-		faults:   map[uint32][]fault{},
-		draws:    map[shuffle]draw{},
-		active:   &activeSet{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
-		own:      ownBlocks{landed: map[duty.Slot]landing{}, next: make(chan struct{})},
+		plan:             plan,
+		first:            duty.Slot(firstEpoch) * duty.Slot(plan.SlotsPerEpoch),
+		slot:             milliseconds(plan.SlotMS),
+		deadline:         milliseconds(plan.DeadlineMS),
+		wait:             milliseconds(plan.WaitMS()),
+		proposalDeadline: milliseconds(plan.ProposalDeadlineMS()),
+		answers:          answerCache{first: map[nodeSlot]cachedAnswer{}},
+		perEpoch:         duty.Slot(plan.SlotsPerEpoch),
+		faults:           map[uint32][]fault{},
+		draws:            map[shuffle]draw{},
+		active:           &activeSet{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
+		own:              ownBlocks{landed: map[duty.Slot]block{}, next: make(chan struct{})},
 	}
 	for _, f := range plan.Faults {
 		w.add(f)
 	}
+	w.empty = w.drawEmptySlots()
 	for s := w.first; w.measured(s) && w.active.founders > 0; s++ {
 		for _, known := range append([]time.Duration{math.MinInt64}, w.reshuffles...) {
 			sh := w.shuffleOf(s, known)
@@ -120,6 +131,9 @@ func (w *World) Chain(start time.Time, network duty.Network) *duty.Chain {
 		CapellaVersion:        ethspec.CapellaVersion,
 		GenesisValidatorsRoot: network.GenesisValidatorsRoot,
 	}
+	if w.plan.EthereumTimes {
+		chain.ProposalDeadline = w.proposalDeadline
+	}
 	if w.plan.Aggregation {
 		chain.AggregatorsPerCommittee = ethspec.TargetAggregators
 	}
@@ -155,18 +169,6 @@ func (w *World) fulu() duty.Epoch {
 // Start returns the moment at which a slot begins.
 func (w *World) Start(s duty.Slot) time.Duration {
 	return (time.Duration(s) - time.Duration(w.first)) * w.slot
-}
-
-// BlockAt returns the moment at which a slot's block reaches the beacon nodes that are not late.
-// For a block of ours that has not landed, that is the largest Duration.
-func (w *World) BlockAt(s duty.Slot) time.Duration { return w.blockOf(s).at }
-
-// Head returns the root of a slot's canonical block. For an empty slot, it returns that of the latest block before.
-func (w *World) Head(s duty.Slot) duty.Root {
-	for w.BlockAt(s) == never {
-		s--
-	}
-	return w.blockOf(s).root
 }
 
 // Source returns the epoch of the source checkpoint for votes in an epoch.

@@ -16,8 +16,8 @@ import (
 
 // chainFiles are the chain's part of the record.
 var chainFiles = []string{
-	string(record.ClusterFile), string(record.Slots), string(record.Duties), string(record.Submissions),
-	string(record.Committees), string(record.Extras), string(record.Blocks),
+	string(record.ClusterFile), string(record.Slots), string(record.Imports), string(record.Duties),
+	string(record.Submissions), string(record.Committees), string(record.Extras), string(record.Blocks),
 }
 
 // gathering is a record being put together.

@@ -107,7 +107,8 @@ func readHistory(recordDir string) (*history, error) {
 				kills[f.Operator] = append(kills[f.Operator], f)
 			}
 		case e.Ended != nil && h.planned[e.Ended.Planned] != nil:
-			h.planned[e.Ended.Planned].ToMS = e.Ended.AtMS
+			f := h.planned[e.Ended.Planned]
+			f.ToMS = max(e.Ended.AtMS, f.FromMS) // a pin of no length is stamped at its end first
 		case e.Started != nil:
 			for _, f := range kills[e.Started.Operator] {
 				f.ToMS = e.Started.AtMS

@@ -91,6 +91,9 @@ func (m *member) kill(f planned) (then func()) {
 		if f.resumed {
 			return nil
 		}
+		if f.Graceful { // the process may sign until it exits
+			at = time.Now()
+		}
 		return errors.Join(m.host.noteBegan(f, at), m.unpublish(), m.damage(f))
 	})
 }

@@ -134,15 +134,16 @@ func wipe(dir string) error {
 }
 
 func (s *setup) writeOperator(dir string, id uint32, contents *sharedb.Contents) error {
-	deadline := millis(s.Plan.DeadlineMS)
 	config := operator.Config{
-		Listen:          operator.ListenFor(contents.Record.Address),
-		Beacon:          operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
-		PasswordFile:    passwordFile,
-		StatusListen:    anyLoopbackPort,
-		Deadline:        deadline,
-		AttestationWait: deadline / 2,
-		MaxClockSkew:    maxClockSkew(s.Plan),
+		Listen:       operator.ListenFor(contents.Record.Address),
+		Beacon:       operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
+		PasswordFile: passwordFile,
+		StatusListen: anyLoopbackPort,
+		MaxClockSkew: maxClockSkew(s.Plan),
+	}
+	if !s.Plan.EthereumTimes { // with them, the operator takes its times from the chain, as it does by default
+		config.Deadline = millis(s.Plan.DeadlineMS)
+		config.AttestationWait = config.Deadline / 2
 	}
 	config.Builder = s.Plan.BuilderShare > 0
 	if s.Plan.Graffiti != "" {

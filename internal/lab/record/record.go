@@ -28,6 +28,7 @@ const (
 	ReportFile  Document[Report]  = "report.json"
 
 	Slots       Lines[Slot]           = "slots.jsonl"
+	Imports     Lines[Import]         = "imports.jsonl"
 	Duties      Lines[Duty]           = "duties.jsonl"
 	Submissions Lines[Submission]     = "submissions.jsonl"
 	Faults      Lines[scenario.Fault] = "faults.jsonl" // as they really happened, in Unix time
@@ -47,7 +48,8 @@ type Cluster struct {
 	Slots                 int          `json:"slots"`
 	SlotMS                int64        `json:"slot_ms"`
 	SlotsPerEpoch         int          `json:"slots_per_epoch"`
-	DeadlineMS            int64        `json:"deadline_ms"`
+	DeadlineMS            int64        `json:"deadline_ms"`    // of attestations
+	EthereumTimes         bool         `json:"ethereum_times"` // proposals are due at half of that
 	MaxRTTMS              int64        `json:"max_rtt_ms"`
 	ForkVersion           duty.Version `json:"fork_version"`
 	GenesisValidatorsRoot duty.Root    `json:"genesis_validators_root"`
@@ -112,8 +114,19 @@ func (c *Cluster) Network() ethspec.Network {
 // StartMS returns the moment at which a slot begins.
 func (c *Cluster) StartMS(s duty.Slot) int64 { return c.GenesisMS + int64(s)*c.SlotMS }
 
-// DueMS returns a slot's deadline.
+// DueMS returns the deadline of a slot's attestations.
 func (c *Cluster) DueMS(s duty.Slot) int64 { return c.StartMS(s) + c.DeadlineMS }
+
+// WaitEndMS returns the moment at which attesters stop waiting for a slot's block.
+func (c *Cluster) WaitEndMS(s duty.Slot) int64 { return c.StartMS(s) + c.DeadlineMS/2 }
+
+// DutyDueMS returns the deadline of a slot's duties of one kind.
+func (c *Cluster) DutyDueMS(k Kind, s duty.Slot) int64 {
+	if k == Proposal && c.EthereumTimes {
+		return c.WaitEndMS(s)
+	}
+	return c.DueMS(s)
+}
 
 // Validator is one validator's keys. The share of Operators[k] is the polynomial's value at x = k + 1.
 type Validator struct {
@@ -136,10 +149,23 @@ type Slot struct {
 	Slot        duty.Slot  `json:"slot"`
 	BlockAtMS   int64      `json:"block_at_ms"` // when attestations opened
 	Head        *duty.Root `json:"head"`        // nil if the slot's block was ours, and had not landed by then
+	Block       *duty.Root `json:"block"`       // the slot's own block, orphaned or not; nil if none came
+	CameMS      *int64     `json:"came_ms"`     // when that block came or landed
+	Parent      duty.Root  `json:"parent"`      // the canonical block before this slot
 	Target      duty.Root  `json:"target"`
 	SourceEpoch duty.Epoch `json:"source_epoch"`
 	// Latecomer says that the proposer joined during the run. The record leaves out the duties of such validators.
 	Latecomer bool `json:"latecomer,omitempty"`
+}
+
+// Orphaned reports whether the slot had a block, which the canonical chain left out.
+func (s Slot) Orphaned() bool { return s.Block != nil && s.Head != nil && *s.Head != *s.Block }
+
+// Import is the moment at which an operator's beacon node imported the block of a measured slot.
+type Import struct {
+	Slot     duty.Slot `json:"slot"`
+	Operator uint32    `json:"operator"`
+	AtMS     int64     `json:"at_ms"`
 }
 
 // Duty is one that the canonical chain issued, and did not withdraw before its slot.

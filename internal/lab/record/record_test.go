@@ -29,14 +29,17 @@ func must(t testing.TB, err error) {
 func TestKeysAreTheFormats(t *testing.T) {
 	zero := `"0x` + strings.Repeat("00", 32) + `"`
 	for want, line := range map[string]any{
-		`{"slot":1,"block_at_ms":2,"head":null,"target":` + zero + `,"source_epoch":3}`:             Slot{1, 2, nil, duty.Root{}, 3, false},
+		`{"slot":1,"block_at_ms":2,"head":null,"block":null,"came_ms":null,"parent":` + zero + `,"target":` + zero +
+			`,"source_epoch":3}`: Slot{Slot: 1, BlockAtMS: 2, SourceEpoch: 3},
+		`{"slot":1,"operator":2,"at_ms":3}`:                                                         Import{1, 2, 3},
 		`{"kind":"proposal","validator":1,"slot":2}`:                                                Duty{Proposal, 1, 2},
 		`{"at_ms":3,"from":3,"kind":"proposal","validator":4,"message":null,"signature":"0x07"}`:    partials[2],
 		`{"at_ms":1,"kind":"proposal","validator":2,"message":null,"signature":"0x","verdict":"a"}`: Submission{1, Proposal, 2, nil, nil, "a"},
 		`{"operator":1,"do":"kill","from_ms":2,"to_ms":3,"disk":"empty"}`: scenario.Fault{
 			Operator: 1, Do: scenario.Kill, FromMS: 2, ToMS: 3, Details: scenario.Details{Disk: scenario.DiskEmpty},
 		},
-		`{"genesis_ms":0,"first_slot":0,"slots":0,"slot_ms":0,"slots_per_epoch":0,"deadline_ms":0,"max_rtt_ms":0,` +
+		`{"genesis_ms":0,"first_slot":0,"slots":0,"slot_ms":0,"slots_per_epoch":0,"deadline_ms":0,` +
+			`"ethereum_times":false,"max_rtt_ms":0,` +
 			`"fork_version":"0x00000000","genesis_validators_root":` + zero + `,"block_kb":0,` +
 			`"forks":[{"name":"","version":"0x00000000","epoch":0,"deadline_ms":0}],"validators":[{"index":0,"pubkey":"0x` +
 			strings.Repeat("00", 48) + `","operators":null,"shares":null}]}`: Cluster{Forks: []Fork{{}}, Validators: []Validator{{}}},

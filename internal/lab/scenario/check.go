@@ -33,9 +33,11 @@ func (s *Scenario) check() error {
 		within("slots", s.Slots, 1, maxSlots),
 		within("slot_ms", s.SlotMS, 1, maxSlotMS),
 		within("slots_per_epoch", s.SlotsPerEpoch, 1, maxSlots),
-		within("deadline_ms (at most slot_ms)", s.DeadlineMS, 1, s.SlotMS),
-		within("the end of block_ms (at most deadline_ms / 2)", s.BlockMS[1], 0, s.DeadlineMS/2),
-		within("the start of block_ms", s.BlockMS[0], 0, s.BlockMS[1]),
+		s.checkDeadline(),
+		s.checkBlockRange("block_ms", &s.BlockMS),
+		s.checkBlockRange("first_block_ms", s.FirstBlockMS),
+		within("import_spread_ms (at most an eighth of slot_ms)", s.ImportSpreadMS, 0, s.SlotMS/8),
+		within("empty_share", s.EmptyShare, 0, 1),
 		within("proposal_share", s.ProposalShare, 0, 1),
 		within("block_kb", s.BlockKB, 0, maxBlockKB),
 		within("build_ms", s.BuildMS, 0, maxSlotMS),
@@ -52,6 +54,29 @@ func (s *Scenario) check() error {
 		}
 	}
 	return nil
+}
+
+func (s *Scenario) checkDeadline() error {
+	if s.EthereumTimes && s.SlotMS%1000 != 0 {
+		return fmt.Errorf("slot_ms is %d: with ethereum_times, make it whole seconds, such as 12000", s.SlotMS)
+	}
+	return within("deadline_ms (at most slot_ms)", s.DeadlineMS, 1, s.SlotMS)
+}
+
+// checkBlockRange checks the earliest and the latest moment at which blocks come, if they are given.
+func (s *Scenario) checkBlockRange(key string, moments *[2]int64) error {
+	if moments == nil {
+		return nil
+	}
+	limit, limitName := s.WaitMS(), "deadline_ms / 2"
+	if s.EthereumTimes {
+		limit = s.SlotMS / 2
+		limitName = "half of slot_ms"
+	}
+	return cmp.Or(
+		within(fmt.Sprintf("the end of %s (at most %s)", key, limitName), moments[1], 0, limit),
+		within("the start of "+key, moments[0], 0, moments[1]),
+	)
 }
 
 func (s *Scenario) checkCommitteeSizes() error {
@@ -80,7 +105,7 @@ func (s *Scenario) checkDialects() error {
 		return errors.New("dialects is empty: give at least one, such as [distance, zero]")
 	}
 	for _, dialect := range s.Dialects {
-		if err := oneOf("an entry of dialects", dialect, []string{DialectDistance, DialectZero}); err != nil {
+		if err := oneOf("an entry of dialects", dialect, dialects); err != nil {
 			return err
 		}
 	}

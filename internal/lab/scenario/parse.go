@@ -50,7 +50,13 @@ func Parse(text []byte) (*Scenario, error) {
 }
 
 // Marshal returns the scenario as YAML, with the seed and every default spelt out.
-func (s *Scenario) Marshal() ([]byte, error) { return yaml.Marshal(s) }
+func (s *Scenario) Marshal() ([]byte, error) {
+	written := *s
+	if s.EthereumTimes {
+		written.DeadlineMS = 0 // leaves the key out, since it may not be given
+	}
+	return yaml.Marshal(&written)
+}
 
 // MarshalYAML writes `all` and `tolerated` as the bare words that they are.
 func (w Who) MarshalYAML() (any, error) {
@@ -74,13 +80,22 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"committee_sizes": &sizes, "operator_skew": &s.OperatorSkew,
 		"committees": &s.OperatorSets, "committee_skew": &s.CommitteeSkew,
 		"slots": &s.Slots, "slot_ms": &s.SlotMS, "slots_per_epoch": &s.SlotsPerEpoch,
-		"deadline_ms": &s.DeadlineMS, "block_ms": &s.BlockMS,
+		"deadline_ms": &s.DeadlineMS, "ethereum_times": &s.EthereumTimes,
+		"block_ms": &s.BlockMS, "first_block_ms": &s.FirstBlockMS,
+		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
 		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "gloas_epoch": &gloasEpoch,
 	}
 	maps.Copy(keys, s.fields())
-	if _, err := keys.read(node); err != nil {
+	given, err := keys.read(node)
+	if err != nil {
 		return err
+	}
+	if s.EthereumTimes {
+		if slices.Contains(given, "deadline_ms") {
+			return errors.New("ethereum_times sets the deadlines: remove deadline_ms")
+		}
+		s.UseEthereumTimes()
 	}
 	if gloasEpoch != nil {
 		return notBuilt("gloas_epoch", "the Gloas fork")
@@ -206,7 +221,7 @@ func losesFraction(node *yaml.Node, target any) bool {
 	switch target.(type) {
 	case *int, **int, *int64, *uint64:
 		err = node.Decode(&numbers[0])
-	case *[2]int64, *[]uint32:
+	case *[2]int64, **[2]int64, *[]uint32:
 		err = node.Decode(&numbers)
 	case *map[int]float64:
 		var weights map[float64]float64

@@ -64,6 +64,15 @@ func TestDefaults(t *testing.T) {
 	}
 }
 
+func TestEthereumTimesAreRoundedDown(t *testing.T) {
+	for slot, want := range map[string][3]int64{"12000": {4000, 4000, 8000}, "2000": {666, 666, 1333}} {
+		s := parse(t, "ethereum_times: true\nslot_ms: "+slot)
+		if got := [3]int64{s.WaitMS(), s.ProposalDeadlineMS(), s.DeadlineMS}; got != want {
+			t.Errorf("slots of %s ms have the times %v, want %v", slot, got, want)
+		}
+	}
+}
+
 func TestNetwork(t *testing.T) {
 	n := parse(t, everything).Network
 	if n.OneWay(2, 3) != 45*time.Millisecond || n.OneWay(1, 3) != 250*time.Microsecond || n.MaxRTTMS() != 95 {
@@ -102,6 +111,10 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"block_ms: [0, 2001]":             "block_ms",
 		"block_ms: [9, 8]":                "block_ms",
 		"block_ms: [9]":                   "block_ms",
+		"first_block_ms: [0, 2001]":       "first_block_ms",
+		"first_block_ms: [0, 1.5]":        "whole numbers",
+		"import_spread_ms: 1501":          "import_spread_ms",
+		"empty_share: 1.1":                "empty_share",
 		"proposal_share: 1.1":             "proposal_share",
 		"network: {rtt_ms: [[1, 2]]}":     "rtt_ms",
 		"network: {rtt_ms: [[-1]]}":       "rtt_ms",
@@ -116,6 +129,10 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"events: [{do: pause}]":           "who must be",
 		"events: [{do: pause, who: any}]": "who must be",
 
+		"{ethereum_times: true, deadline_ms: 8000}":              "remove deadline_ms",
+		"{ethereum_times: true, slot_ms: 2500}":                  "whole seconds",
+		"{ethereum_times: true, block_ms: [0, 6001]}":            "half of slot_ms",
+		"{ethereum_times: true, first_block_ms: [0, 6001]}":      "half of slot_ms",
 		"events: [{do: pause, who: all, until: 3}]":              `unknown key "until"`,
 		"events: [{do: pause, who: all, delay_ms: 0}]":           `"delay_ms" does not go with`,
 		"events: [{do: reshuffle, who: all}]":                    `remove the key "who"`,
@@ -146,6 +163,7 @@ func TestErrorsNameTheMistake(t *testing.T) {
 // FuzzParse also holds Marshal to giving back the scenario that was read.
 func FuzzParse(f *testing.F) {
 	f.Add(everything)
+	f.Add("{ethereum_times: true, first_block_ms: [1, 6000], import_spread_ms: 9, empty_share: 1, dialects: [caching]}")
 	f.Add("seed: 18446744073709551615\nname: '12'")
 	f.Fuzz(func(t *testing.T, text string) {
 		s, err := Parse([]byte(text))

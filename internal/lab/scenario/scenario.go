@@ -23,8 +23,12 @@ type Scenario struct {
 	Slots          int             `yaml:"slots"`
 	SlotMS         int64           `yaml:"slot_ms"`
 	SlotsPerEpoch  int             `yaml:"slots_per_epoch"`
-	DeadlineMS     int64           `yaml:"deadline_ms"`
-	BlockMS        [2]int64        `yaml:"block_ms,flow"` // earliest and latest
+	DeadlineMS     int64           `yaml:"deadline_ms,omitempty"` // of attestations
+	EthereumTimes  bool            `yaml:"ethereum_times"`        // see UseEthereumTimes
+	BlockMS        [2]int64        `yaml:"block_ms,flow"`         // earliest and latest
+	FirstBlockMS   *[2]int64       `yaml:"first_block_ms,flow"`   // in an epoch's first slot; nil: BlockMS
+	ImportSpreadMS int64           `yaml:"import_spread_ms"`      // the longest that a node takes to import a block
+	EmptyShare     float64         `yaml:"empty_share"`           // of the others' blocks, which never come
 	ProposalShare  float64         `yaml:"proposal_share"`
 	BlockKB        int             `yaml:"block_kb"`
 	BuildMS        int64           `yaml:"build_ms"`                   // how long a beacon node takes to answer a request for a block
@@ -83,6 +87,31 @@ func Default() *Scenario {
 	}
 }
 
+// UseEthereumTimes makes attestations due at two thirds of the slot, and proposals at one third. SlotMS must be set.
+func (s *Scenario) UseEthereumTimes() {
+	s.EthereumTimes = true
+	s.DeadlineMS = s.SlotMS * 2 / 3
+}
+
+// WaitMS returns how far into a slot attesters wait for its block.
+func (s *Scenario) WaitMS() int64 { return s.DeadlineMS / 2 }
+
+// ProposalDeadlineMS returns how far into a slot its proposal is due.
+func (s *Scenario) ProposalDeadlineMS() int64 {
+	if s.EthereumTimes {
+		return s.WaitMS()
+	}
+	return s.DeadlineMS
+}
+
+// BlockRangeMS returns how far into a slot another's block comes, at the earliest and at the latest.
+func (s *Scenario) BlockRangeMS(firstOfEpoch bool) (earliest, latest int64) {
+	if firstOfEpoch && s.FirstBlockMS != nil {
+		return s.FirstBlockMS[0], s.FirstBlockMS[1]
+	}
+	return s.BlockMS[0], s.BlockMS[1]
+}
+
 // OperatorIDs returns the id of every operator, rising, in a new slice.
 func (s *Scenario) OperatorIDs() []uint32 {
 	ids := make([]uint32, s.Operators)
@@ -92,11 +121,16 @@ func (s *Scenario) OperatorIDs() []uint32 {
 	return ids
 }
 
-// The dialects of the Beacon API: what a beacon node that is in sync gives as its sync_distance.
+// The dialects of the Beacon API. The first two differ in what a beacon node that is in sync gives as its sync_distance.
 const (
 	DialectDistance = "distance" // its clock's slot less its head's, as Prysm, Lighthouse and Nimbus do
 	DialectZero     = "zero"     // 0, as Teku, Lodestar and Grandine do
+
+	// DialectCaching is DialectDistance, but the node keeps its first attestation data of each slot, as Prysm does.
+	DialectCaching = "caching"
 )
+
+var dialects = []string{DialectDistance, DialectZero, DialectCaching}
 
 // Dialect returns the dialect that an operator's beacon node speaks.
 func (s *Scenario) Dialect(operator uint32) string {

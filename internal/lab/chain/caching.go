@@ -1,0 +1,42 @@
+package chain
+
+import (
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// answerCache holds the first attestation data that each node of the caching dialect gave for each slot.
+type answerCache struct {
+	mu    sync.Mutex
+	first map[nodeSlot]cachedAnswer
+}
+
+type nodeSlot struct {
+	operator uint32
+	slot     duty.Slot
+}
+
+type cachedAnswer struct {
+	data duty.Attestation
+	bait bool
+}
+
+// AnswerAttestation answers a request for a slot's attestation data.
+// A node of the caching dialect answers as it did the first time, whatever has happened since.
+func (v View) AnswerAttestation(s duty.Slot) (data duty.Attestation, bait bool) {
+	if v.world.plan.Dialect(v.operator) != scenario.DialectCaching {
+		return v.Attestation(s)
+	}
+	cache := &v.world.answers
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	key := nodeSlot{v.operator, s}
+	answer, cached := cache.first[key]
+	if !cached {
+		answer.data, answer.bait = v.Attestation(s)
+		cache.first[key] = answer
+	}
+	return answer.data, answer.bait
+}
