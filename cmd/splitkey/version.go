@@ -17,7 +17,8 @@ func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the build, and the versions of the formats that it speaks and stores",
-		Long: `Print the build, and the versions of the formats that it speaks and stores. A build refuses any other version of a format.
+		Long: `Print the build, and the versions of the formats that it speaks and stores.
+A build refuses any version that it does not list.
 Two builds that print the same formats can run side by side, and take over each other's folders.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
@@ -27,6 +28,9 @@ Two builds that print the same formats can run side by side, and take over each 
 			say(cmd, "records:")
 			for _, format := range codec.Schemas() {
 				say(cmd, "  %s %d", format.Kind, format.Version)
+				for _, earlier := range format.EarlierVersions() {
+					say(cmd, "  %s %d (read only)", format.Kind, earlier)
+				}
 			}
 		},
 	}

@@ -8,6 +8,9 @@
 // A field numbered under FirstOptional is required. The field is always written, a nil pointer as null. A reader
 // refuses a record that lacks the field, and also a record with a required field that the reader does not know.
 // A field numbered from FirstOptional is left out when zero. A reader that does not know it keeps it: see Unknown.
+//
+// Any other change raises the format's version. Earlier keeps an old version readable, and Original keeps the
+// signatures on it valid.
 package codec
 
 import (
@@ -17,8 +20,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
 // FirstOptional is the lowest number of an optional field.
@@ -41,6 +42,7 @@ type Schema struct {
 	Kind    string
 	Version uint64
 	Type    reflect.Type
+	earlier []earlierVersion
 }
 
 // Format is a kind of record that holds a T. Each record starts with the kind and the version, which so are its signing domain.
@@ -48,13 +50,25 @@ type Format[T any] struct{ Schema }
 
 var schemas []Schema
 
-// Define declares a format, in a package's variable. It panics if the kind is taken, or if T has a field with no number.
-func Define[T any](kind string, version uint64) Format[T] {
+// Define declares a format, in a package's variable. This build writes the given version, and also reads the earlier
+// ones. Define panics if the kind is taken, or if the struct T has a field with no number.
+func Define[T any](kind string, version uint64, earlier ...EarlierVersion[T]) Format[T] {
 	if slices.ContainsFunc(schemas, func(s Schema) bool { return s.Kind == kind }) {
 		panic(fmt.Sprintf("codec: two formats are called %q", kind))
 	}
-	s := Schema{kind, version, reflect.TypeFor[T]()}
-	checkType(s.Type)
+	s := Schema{Kind: kind, Version: version, Type: reflect.TypeFor[T]()}
+	for _, e := range earlier {
+		if _, twice := s.earlierVersion(e.number); twice || e.number >= version {
+			panic(fmt.Sprintf("codec: %q has version %d twice, or not before version %d", kind, e.number, version))
+		}
+		s.earlier = append(s.earlier, e.earlierVersion)
+	}
+	if l := LayoutOf(s.Type); l.Lasting() {
+		if l.Record != nil {
+			panic(fmt.Sprintf("codec: %v is a lasting record, and so can have only one kind", s.Type))
+		}
+		l.Record = &s
+	}
 	schemas = append(schemas, s)
 	return Format[T]{s}
 }
@@ -72,13 +86,16 @@ func (f Format[T]) Encode(value *T) []byte { return f.Append(make([]byte, 0, 512
 
 // Append adds a record to b.
 func (f Format[T]) Append(b []byte, value *T) []byte {
-	b = appendHead(appendText(append(b, headerStart), f.Kind), majorUnsigned, f.Version)
-	return appendValue(b, reflect.ValueOf(value).Elem())
+	h, v := f.asWritten(reflect.ValueOf(value).Elem())
+	return appendRecord(b, h, v)
 }
 
 // Decode reads exactly one record from untrusted bytes. The value shares no memory with them.
 func (f Format[T]) Decode(data []byte) (*T, error) {
-	value, rest, err := f.decodeFirst(wary, data)
+	if _, err := wary.UnmarshalFirst(data, new(view)); err != nil && len(data) > 0 && data[0] == headerStart {
+		return nil, f.damaged(err)
+	}
+	value, rest, err := f.DecodeFirst(data)
 	if err == nil && len(rest) > 0 {
 		return nil, f.damaged(errors.New("more bytes follow its end"))
 	}
@@ -88,34 +105,25 @@ func (f Format[T]) Decode(data []byte) (*T, error) {
 // DecodeFirst reads the first of a sequence of records, and returns the bytes that follow.
 // It is for our own files, and so takes lists of any length: whatever was saved must open again.
 func (f Format[T]) DecodeFirst(data []byte) (_ *T, rest []byte, _ error) {
-	return f.decodeFirst(reader, data)
-}
-
-func (f Format[T]) decodeFirst(outer cbor.DecMode, data []byte) (_ *T, rest []byte, _ error) {
 	if len(data) == 0 {
 		return nil, nil, f.damaged(errMissing)
 	}
 	if data[0] != headerStart {
 		return nil, nil, f.headerless()
 	}
-	var header struct {
-		_       struct{} `cbor:",toarray"`
-		Kind    string
-		Version uint64
-		Value   view
-	}
-	rest, err := outer.UnmarshalFirst(data, &header)
+	h, encoded, rest, err := splitRecord(data)
 	if err != nil {
 		return nil, nil, f.damaged(err)
 	}
-	if err := f.checkHeader(header.Kind, header.Version); err != nil {
-		return nil, nil, err
-	}
-	value, record := new(T), data[:len(data)-len(rest)]
-	if err := readValue(header.Value, reflect.ValueOf(value).Elem()); err != nil {
-		return nil, nil, f.damaged(err)
-	}
-	if err := checkCanonical(record, f.Append(make([]byte, 0, len(record)), value)); err != nil {
+	record := data[:len(data)-len(rest)]
+	value := new(T)
+	err = f.read(h, reflect.ValueOf(value).Elem(), func(v reflect.Value) error {
+		if err := readStruct(encoded, v); err != nil {
+			return err
+		}
+		return checkCanonical(record, appendRecord(make([]byte, 0, len(record)), h, v))
+	})
+	if err != nil {
 		return nil, nil, f.damaged(err)
 	}
 	return value, rest, nil
@@ -151,24 +159,16 @@ func checkCanonical(read, encodedAgain []byte) error {
 	return nil
 }
 
-func (s Schema) checkHeader(kind string, version uint64) error {
-	switch {
-	case kind != s.Kind:
-		return fmt.Errorf("its kind is %.40q, and %q is needed here", kind, s.Kind)
-	case version > s.Version:
-		return fmt.Errorf("this %s has version %d, and this build reads only version %d: upgrade Splitkey", s.Kind, version, s.Version)
-	case version < s.Version:
-		return fmt.Errorf("this %s has version %d, and this build reads only version %d: %s", s.Kind, version, s.Version, olderAdvice)
-	}
-	return nil
-}
-
 const olderAdvice = "run the build that wrote it, or make a new one with this build"
 
 func (s Schema) headerless() error {
 	return fmt.Errorf("this is no %s, or it was written by an older build, whose format this build cannot read: %s", s.Kind, olderAdvice)
 }
 
+// damaged explains an error in reading a record. A record of another kind or version is not called damaged.
 func (s Schema) damaged(why error) error {
+	if errors.As(why, new(headerError)) {
+		return why
+	}
 	return fmt.Errorf("this %s is damaged, so get a new copy: %w", s.Kind, why)
 }

@@ -200,9 +200,15 @@ func FuzzDecode(f *testing.F) {
 	for _, seed := range [][]byte{everythingFormat.Encode(&full), everythingFormat.EncodeText(&full), newerFormat.Encode(&later), newerFormat.EncodeText(&later)} {
 		f.Add(seed)
 	}
+	for _, nested := range []string{redValue, redNoteV2} {
+		f.Add([]byte(folderHeader + nested))
+		f.Add(folderFormat.EncodeText(must(folderFormat.Decode([]byte(folderHeader + nested)))))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkBothForms(t, everythingFormat, data)
 		checkBothForms(t, newerFormat, data)
+		checkBothForms(t, noteFormat, data)
+		checkBothForms(t, Format[folder]{Schema{Kind: "folder", Version: 2}}, data) // version 1 would be converted
 	})
 }
 

@@ -55,6 +55,8 @@ func readValue(data view, v reflect.Value) error {
 	case t == rawType:
 		v.SetBytes(slices.Clone(data))
 		return nil
+	case v.Kind() == reflect.Struct && LayoutOf(t).Lasting():
+		return LayoutOf(t).Record.readNested(data, v)
 	case v.Kind() == reflect.Struct:
 		return readStruct(data, v)
 	case v.Kind() == reflect.Map:
@@ -65,6 +67,30 @@ func readValue(data view, v reflect.Value) error {
 		return nil
 	}
 	return reader.Unmarshal(data, v.Addr().Interface())
+}
+
+// splitRecord returns the parts of the first record in data, and the bytes that follow the record.
+func splitRecord(data []byte) (_ header, value view, rest []byte, _ error) {
+	var record struct {
+		_       struct{} `cbor:",toarray"`
+		Kind    string
+		Version uint64
+		Value   view
+	}
+	rest, err := reader.UnmarshalFirst(data, &record)
+	return header{record.Kind, record.Version}, record.Value, rest, err
+}
+
+// readNested reads a lasting record inside another record. Without a header, it is of the first version.
+func (s Schema) readNested(data view, v reflect.Value) (err error) {
+	h := header{s.Kind, firstVersion}
+	if len(data) > 0 && data[0] == headerStart {
+		h, data, _, err = splitRecord(data)
+		if err != nil {
+			return err
+		}
+	}
+	return s.read(h, v, func(v reflect.Value) error { return readStruct(data, v) })
 }
 
 func readList(data view, v reflect.Value) error {

@@ -12,9 +12,10 @@ import (
 
 // Field is one numbered field of a struct.
 type Field struct {
-	Number uint64
-	Name   string
-	Index  int // in the Go struct
+	Number   uint64
+	Name     string
+	Index    int  // in the Go struct
+	Unsigned bool // the field is zero in what is signed; a signature is such a field
 }
 
 // Optional reports whether a record may lack the field.
@@ -26,6 +27,8 @@ func (f Field) blame(err error) error { return fmt.Errorf("field %d (%s): %w", f
 // Layout is the schema of one struct.
 type Layout struct {
 	Fields   []Field // by number
+	Record   *Schema // the format of a lasting record
+	original int     // the index of the Original field, or -1
 	required int     // how many of the fields, which come first
 	unknown  int     // the index of the Unknown field, or -1
 	binary   bool    // the struct encodes itself, as a byte string
@@ -34,6 +37,9 @@ type Layout struct {
 // Open reports whether the struct can gain optional fields.
 func (l *Layout) Open() bool { return l.unknown >= 0 }
 
+// Lasting reports whether the struct is a record whose signatures outlive its version: see Original.
+func (l *Layout) Lasting() bool { return l.original >= 0 }
+
 // binaryValue is a struct with hidden contents, such as a secret key.
 type binaryValue interface {
 	encoding.BinaryAppender
@@ -41,10 +47,11 @@ type binaryValue interface {
 }
 
 var (
-	layouts     sync.Map // reflect.Type to *Layout
-	tagPattern  = regexp.MustCompile(`^([1-9][0-9]{0,3}),([a-z][a-z0-9_]*)$`)
-	unknownType = reflect.TypeFor[Unknown]()
-	rawType     = reflect.TypeFor[Raw]()
+	layouts      sync.Map // reflect.Type to *Layout
+	tagPattern   = regexp.MustCompile(`^([1-9][0-9]{0,3}),([a-z][a-z0-9_]*)(,unsigned)?$`)
+	unknownType  = reflect.TypeFor[Unknown]()
+	originalType = reflect.TypeFor[Original]()
+	rawType      = reflect.TypeFor[Raw]()
 )
 
 // LayoutOf returns a struct's schema. It panics unless every field has a number of its own or, if unexported, the tag "-".
@@ -52,13 +59,15 @@ func LayoutOf(t reflect.Type) *Layout {
 	if known, ok := layouts.Load(t); ok {
 		return known.(*Layout)
 	}
-	l := &Layout{unknown: -1, binary: reflect.PointerTo(t).Implements(reflect.TypeFor[binaryValue]())}
+	l := &Layout{unknown: -1, original: -1, binary: reflect.PointerTo(t).Implements(reflect.TypeFor[binaryValue]())}
 	for i := 0; i < t.NumField() && !l.binary; i++ {
 		field := t.Field(i)
 		tag := field.Tag.Get("codec")
 		switch parts := tagPattern.FindStringSubmatch(tag); {
 		case field.Type == unknownType:
 			l.unknown = i
+		case field.Type == originalType:
+			l.original = i
 		case tag == "-" && !field.IsExported():
 		case parts == nil || !field.IsExported():
 			panic(fmt.Sprintf(`codec: %v.%s must be exported, with a tag such as codec:"1,name"`, t, field.Name))
@@ -68,7 +77,7 @@ func LayoutOf(t reflect.Type) *Layout {
 				panic(fmt.Sprintf("codec: %v.%s has the number or the name of another field", t, field.Name))
 			}
 			checkType(field.Type)
-			l.Fields = append(l.Fields, Field{number, parts[2], i})
+			l.Fields = append(l.Fields, Field{Number: number, Name: parts[2], Index: i, Unsigned: parts[3] != ""})
 			if number < FirstOptional {
 				l.required++
 			}

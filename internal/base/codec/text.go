@@ -22,13 +22,7 @@ const kindKey, versionKey = "splitkey_format", "version"
 // EncodeText returns a record's text form. T is a struct that holds no secret.
 func (f Format[T]) EncodeText(value *T) []byte {
 	w := textWriter{}
-	w.open('{')
-	w.key(kindKey)
-	w.scalar(f.Kind)
-	w.key(versionKey)
-	w.scalar(f.Version)
-	w.fields(reflect.ValueOf(value).Elem())
-	w.close('}')
+	w.record(f.asWritten(reflect.ValueOf(value).Elem()))
 	return append(w.text, '\n')
 }
 
@@ -102,13 +96,34 @@ func (w *textWriter) value(v reflect.Value) {
 			w.value(addressable(v.MapIndex(key)))
 		}
 		w.close('}')
+	case v.Kind() == reflect.Struct && LayoutOf(v.Type()).Lasting():
+		h, written := LayoutOf(v.Type()).Record.asWritten(v)
+		if h.Version == firstVersion {
+			w.object(written)
+		} else {
+			w.record(h, written)
+		}
 	case v.Kind() == reflect.Struct:
-		w.open('{')
-		w.fields(v)
-		w.close('}')
+		w.object(v)
 	default:
 		w.scalar(v.Interface())
 	}
+}
+
+func (w *textWriter) record(h header, v reflect.Value) {
+	w.open('{')
+	w.key(kindKey)
+	w.scalar(h.Kind)
+	w.key(versionKey)
+	w.scalar(h.Version)
+	w.fields(v)
+	w.close('}')
+}
+
+func (w *textWriter) object(v reflect.Value) {
+	w.open('{')
+	w.fields(v)
+	w.close('}')
 }
 
 func (w *textWriter) fields(v reflect.Value) {
@@ -130,32 +145,35 @@ func (w *textWriter) fields(v reflect.Value) {
 // DecodeText reads a record's text form from untrusted bytes. White space and the order of keys are free.
 func (f Format[T]) DecodeText(text []byte) (*T, error) {
 	// The header comes first: another kind or version has other keys.
-	var header struct {
-		Kind    string `json:"splitkey_format"`
-		Version uint64 `json:"version"`
-	}
+	var h header
 	var syntax *json.SyntaxError
-	if err := json.Unmarshal(text, &header); errors.As(err, &syntax) {
+	if err := json.Unmarshal(text, &h); errors.As(err, &syntax) {
 		return nil, f.damaged(err)
-	} else if err != nil || header.Kind == "" {
+	} else if err != nil || h.Kind == "" {
 		return nil, f.headerless()
 	}
-	if err := f.checkHeader(header.Kind, header.Version); err != nil {
-		return nil, err
-	}
-	value, r := new(T), textReader{json.NewDecoder(bytes.NewReader(text))}
-	r.UseNumber()
-	_, _ = r.Token() // the opening brace, as the header has shown
-	if err := r.fields(reflect.ValueOf(value).Elem(), kindKey, versionKey); err != nil {
+	value := new(T)
+	if err := f.readText(h, text, reflect.ValueOf(value).Elem(), kindKey, versionKey); err != nil {
 		return nil, f.damaged(err)
 	}
 	return value, nil
+}
+
+// readText reads a JSON object that holds a record with this header. It passes over the header's keys.
+func (s Schema) readText(h header, object []byte, v reflect.Value, headerKeys ...string) error {
+	r := textReader{json.NewDecoder(bytes.NewReader(object))}
+	r.UseNumber()
+	_, _ = r.Token() // the opening brace
+	return s.read(h, v, func(v reflect.Value) error { return r.fields(v, headerKeys...) })
 }
 
 // textReader reads token by token, because encoding/json by itself accepts a key that is missing, doubled or in another case.
 type textReader struct{ *json.Decoder }
 
 func (r textReader) value(v reflect.Value) error {
+	if record := lastingRecord(v.Type()); record != nil {
+		return r.nested(record, v)
+	}
 	token, err := r.Token()
 	if err != nil || token == nil && v.Kind() == reflect.Pointer {
 		return err
@@ -179,6 +197,45 @@ func (r textReader) value(v reflect.Value) error {
 		return err
 	}
 	return setScalar(v, token)
+}
+
+// lastingRecord returns the format of the lasting record that a type is, or points to. For other types it returns nil.
+func lastingRecord(t reflect.Type) *Schema {
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if t.Kind() != reflect.Struct {
+		return nil
+	}
+	return LayoutOf(t).Record
+}
+
+// nested reads a lasting record inside another record. The header's keys may stand anywhere, so it looks ahead.
+func (r textReader) nested(s *Schema, v reflect.Value) error {
+	var object json.RawMessage
+	if err := r.Decode(&object); err != nil {
+		return err
+	}
+	if v.Kind() == reflect.Pointer {
+		if string(object) == "null" {
+			return nil
+		}
+		v.Set(reflect.New(v.Type().Elem()))
+		v = v.Elem()
+	}
+	if object[0] != '{' {
+		return fmt.Errorf("it cannot be %.40q", object)
+	}
+	var h header
+	if bytes.Contains(object, []byte(kindKey)) { // most objects have no header, and are parsed only once
+		if err := json.Unmarshal(object, &h); err != nil {
+			return err
+		}
+	}
+	if h.Kind == "" {
+		return s.readText(header{s.Kind, firstVersion}, object, v)
+	}
+	return s.readText(h, object, v, kindKey, versionKey)
 }
 
 func setScalar(v reflect.Value, token json.Token) error {

@@ -82,7 +82,20 @@ func appendValue(b []byte, v reflect.Value) []byte {
 			b = appendValue(appendValue(b, key), addressable(v.MapIndex(key)))
 		}
 		return b
+	case LayoutOf(t).Lasting():
+		h, written := LayoutOf(t).Record.asWritten(v)
+		if h.Version == firstVersion {
+			return appendStruct(b, written)
+		}
+		return appendRecord(b, h, written)
 	}
+	return appendStruct(b, v)
+}
+
+func appendRecord(b []byte, h header, v reflect.Value) []byte {
+	b = append(b, headerStart)
+	b = appendText(b, h.Kind)
+	b = appendHead(b, majorUnsigned, h.Version)
 	return appendStruct(b, v)
 }
 

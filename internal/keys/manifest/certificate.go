@@ -17,10 +17,15 @@ import (
 
 // The statements that are signed about a validator.
 var (
-	sharingFormat         = codec.Define[Sharing]("sharing", 1)
-	pendingReshareFormat  = codec.Define[PendingReshare]("pending reshare", 1)
+	sharingFormat        = codec.Define[Sharing]("sharing", 1)
+	pendingReshareFormat = codec.Define[PendingReshare]("pending reshare", 1)
+	promiseFormat        = codec.Define[Handover]("handover promise", 1)
+	certificateFormat    = codec.Define[Certificate]("certificate", 1)
+)
+
+// These statements are never stored. Each is built again from a certificate to check it, so its version can never rise.
+var (
 	handoverFormat        = codec.Define[handoverStatement]("handover", 1)
-	certificateFormat     = codec.Define[Certificate]("certificate", 1)
 	importWatermarkFormat = codec.Define[importWatermark]("import low watermark", 1)
 )
 
@@ -95,6 +100,7 @@ type Sharing struct {
 	Former              Committee        `codec:"7,former_members"` // the members of the generation before
 	Transcript          Digest           `codec:"8,transcript"`     // the digest of the dealings that made the shares
 	Unknown             codec.Unknown
+	Original            codec.Original
 }
 
 // Digest is what a member's receipt signs.
@@ -135,9 +141,10 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 // in force until a threshold of the former members has handed over to it.
 type PendingReshare struct {
 	Sharing   Sharing     `codec:"1,sharing"`
-	Receipts  []Signature `codec:"2,receipts"`
-	Signature Signature   `codec:"3,guardian_signature"`
+	Receipts  []Signature `codec:"2,receipts,unsigned"` // each is a signature itself
+	Signature Signature   `codec:"3,guardian_signature,unsigned"`
 	Unknown   codec.Unknown
+	Original  codec.Original
 }
 
 // NewPendingReshare signs a sharing with the guardian's key.
@@ -147,11 +154,8 @@ func NewPendingReshare(s Sharing, receipts []Signature, guardian ed25519.Private
 	return p
 }
 
-// digest is what the guardian signs. The receipts are left out: each is a signature itself.
-func (p PendingReshare) digest() Digest {
-	p.Receipts, p.Signature = nil, Signature{}
-	return Hash(pendingReshareFormat, p)
-}
+// digest is what the guardian signs.
+func (p PendingReshare) digest() Digest { return SignedDigest(pendingReshareFormat, p) }
 
 // Verify checks the signatures against the keys that the sharing itself names.
 func (p *PendingReshare) Verify() error {
@@ -171,14 +175,14 @@ func (s *Sharing) Follows(c *Certificate) bool {
 type Handover struct {
 	From         cluster.OperatorID `codec:"1,from"`
 	SigningLimit duty.Watermark     `codec:"2,signing_limit"`
-	Signature    Signature          `codec:"3,signature"`
+	Signature    Signature          `codec:"3,signature,unsigned"`
 	Unknown      codec.Unknown
+	Original     codec.Original
 }
 
 // Digest is what the former member signs to hand over to the sharing with this digest.
 func (h Handover) Digest(sharing Digest) Digest {
-	h.Signature = Signature{}
-	return Hash(handoverFormat, handoverStatement{sharing, h})
+	return Hash(handoverFormat, handoverStatement{sharing, promiseFormat.Unsigned(h)})
 }
 
 // Certificate is the pool's signed statement that a sharing is in force. After a resharing, it includes the former
@@ -189,12 +193,13 @@ type Certificate struct {
 	Handovers []Handover  `codec:"3,handovers"`
 	// LowWatermark lies above all that the key signed before. Its Target is the first epoch of these members.
 	LowWatermark      duty.Watermark `codec:"4,low_watermark"`
-	Signature         Signature      `codec:"5,signature"`
-	GuardianSignature Signature      `codec:"6,guardian_signature"` // for a resharing
+	Signature         Signature      `codec:"5,signature,unsigned"`
+	GuardianSignature Signature      `codec:"6,guardian_signature,unsigned"` // for a resharing
 	// Owner proves, for an import, that the holder of the whole key chose LowWatermark. Without that proof, a thief of
 	// the pool key could lower the watermark, or raise it out of reach.
-	Owner   tbls.Proof `codec:"7,owner_proof"`
-	Unknown codec.Unknown
+	Owner    tbls.Proof `codec:"7,owner_proof,unsigned"`
+	Unknown  codec.Unknown
+	Original codec.Original
 }
 
 // FullyHeld reports whether every member has signed a receipt.
@@ -222,13 +227,11 @@ func (c *Certificate) Validator(index duty.ValidatorIndex) cluster.Validator {
 	}
 }
 
-func (c Certificate) signedDigest() Digest {
-	c.Signature, c.GuardianSignature, c.Owner = Signature{}, Signature{}, tbls.Proof{}
-	return Hash(certificateFormat, c)
-}
+func (c Certificate) signedDigest() Digest { return SignedDigest(certificateFormat, c) }
 
 // Sign adds the pool's signature. A resharing also gets the guardian's.
 func (c *Certificate) Sign(key, guardian ed25519.PrivateKey) {
+	c.Original = "" // a new signature is on this build's version
 	c.Signature = Sign(key, c.signedDigest())
 	if c.Generation > 0 {
 		c.GuardianSignature = Sign(guardian, c.signedDigest())

@@ -19,17 +19,18 @@ type ClusterFile struct {
 	Definition PoolDefinition   `codec:"1,pool_definition"`
 	Operators  []OperatorRecord `codec:"2,operators"`
 	Validators []*Certificate   `codec:"3,validators"`
-	Signature  Signature        `codec:"4,signature"`
+	Signature  Signature        `codec:"4,signature,unsigned"`
 	Unknown    codec.Unknown
+	Original   codec.Original
 }
 
 // Sign gives the file the pool's signature.
-func (c *ClusterFile) Sign(key ed25519.PrivateKey) { c.Signature = Sign(key, c.digest()) }
-
-func (c ClusterFile) digest() Digest {
-	c.Signature = Signature{}
-	return Hash(clusterFormat, c)
+func (c *ClusterFile) Sign(key ed25519.PrivateKey) {
+	c.Original = "" // a new signature is on this build's version
+	c.Signature = Sign(key, c.digest())
 }
+
+func (c ClusterFile) digest() Digest { return SignedDigest(clusterFormat, c) }
 
 // Signed reports whether the file is as the pool that it names has signed it.
 func (c *ClusterFile) Signed() bool { return c.Definition.Key.Signed(c.digest(), c.Signature) }

@@ -27,22 +27,23 @@ type PoolDefinition struct {
 	FeeRecipient duty.Address `codec:"6,fee_recipient"`
 	Graffiti     string       `codec:"7,graffiti"`
 
-	Signature         Signature `codec:"8,signature"`
-	GuardianSignature Signature `codec:"9,guardian_signature"`
+	Signature         Signature `codec:"8,signature,unsigned"`
+	GuardianSignature Signature `codec:"9,guardian_signature,unsigned"`
 	Unknown           codec.Unknown
+	Original          codec.Original
 }
 
 // Sign returns the definition with its keys and signatures.
 func (d PoolDefinition) Sign(key, guardian ed25519.PrivateKey) (PoolDefinition, error) {
-	d.Key, d.Guardian = KeyOf(key), KeyOf(guardian)
-	d.Signature, d.GuardianSignature = Sign(key, d.digest()), Sign(guardian, d.digest())
+	d.Original = "" // a new signature is on this build's version
+	d.Key = KeyOf(key)
+	d.Guardian = KeyOf(guardian)
+	d.Signature = Sign(key, d.digest())
+	d.GuardianSignature = Sign(guardian, d.digest())
 	return d, d.Verify()
 }
 
-func (d PoolDefinition) digest() Digest {
-	d.Signature, d.GuardianSignature = Signature{}, Signature{}
-	return Hash(poolDefinitionFormat, d)
-}
+func (d PoolDefinition) digest() Digest { return SignedDigest(poolDefinitionFormat, d) }
 
 // Verify returns why a definition is malformed, or not as its pool signed it.
 func (d PoolDefinition) Verify() error {

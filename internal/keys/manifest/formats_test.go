@@ -78,6 +78,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 			t.Errorf("sample %d: %v", i, err)
 		}
 	}
+	samples.CheckFilled(t, promiseFormat)
 	samples.CheckFilled(t, handoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)
 }
@@ -122,5 +123,35 @@ func TestSignaturesOverUnknownFieldsSurviveThisBuild(t *testing.T) {
 			t.Errorf("statement %d holds without its unknown field", i)
 		}
 		*statement.unknown = samples.LaterField
+	}
+}
+
+// Samples are never replaced, so this test holds every later build to what the earlier ones signed.
+func TestEveryStoredStatementStillVerifies(t *testing.T) {
+	verifyEach(t, operatorRecordFormat, (*OperatorRecord).Verify)
+	verifyEach(t, poolDefinitionFormat, (*PoolDefinition).Verify)
+	verifyEach(t, certificateFormat, (*Certificate).Verify)
+	verifyEach(t, pendingReshareFormat, (*PendingReshare).Verify)
+	verifyEach(t, clusterFormat, func(file *ClusterFile) error { return file.Verify(func() {}) })
+}
+
+// verifyEach verifies each sample of a kind, after this build has passed it on in both forms.
+func verifyEach[T any](t *testing.T, format codec.Format[T], verify func(*T) error) {
+	t.Helper()
+	for name, stored := range samples.Every(t, format.Schema) {
+		read, err := format.Decode(stored)
+		if err == nil {
+			read, err = format.DecodeText(format.EncodeText(read))
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+			continue
+		}
+		if !bytes.Equal(format.Encode(read), stored) {
+			t.Errorf("%s is written again as other bytes", name)
+		}
+		if err := verify(read); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -31,6 +31,12 @@ func Hash[T any](format codec.Format[T], statement T) Digest {
 	return sha256.Sum256(format.Encode(&statement))
 }
 
+// SignedDigest returns what the signatures inside a lasting record are on. A record that was read in an earlier version
+// is hashed in that version: see codec.Original.
+func SignedDigest[T any](format codec.Format[T], statement T) Digest {
+	return Hash(format, format.Unsigned(statement))
+}
+
 // Sign signs a digest.
 func Sign(private ed25519.PrivateKey, d Digest) Signature {
 	return Signature(ed25519.Sign(private, d[:]))

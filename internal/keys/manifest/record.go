@@ -40,12 +40,14 @@ type OperatorRecord struct {
 	Capacity  int                `codec:"6,capacity"` // the most validators that it will serve, for all pools together
 	Labels    map[string]string  `codec:"7,labels"`
 	Sequence  int                `codec:"8,sequence_number"` // a higher one replaces a lower
-	Signature Signature          `codec:"9,signature"`
+	Signature Signature          `codec:"9,signature,unsigned"`
 	Unknown   codec.Unknown
+	Original  codec.Original
 }
 
 // Sign returns the record with its identity and signature filled in. A record with no id gets one that is derived from the identity.
 func (r OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error) {
+	r.Original = "" // a new signature is on this build's version
 	r.Identity = KeyOf(identity)
 	if r.ID == 0 {
 		r.ID = cluster.OperatorID(max(1, binary.BigEndian.Uint32(r.Identity[:])))
@@ -54,10 +56,7 @@ func (r OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error
 	return r, r.Verify()
 }
 
-func (r OperatorRecord) digest() Digest {
-	r.Signature = Signature{}
-	return Hash(operatorRecordFormat, r)
-}
+func (r OperatorRecord) digest() Digest { return SignedDigest(operatorRecordFormat, r) }
 
 // Verify returns why a record is malformed, or not as its operator signed it.
 func (r OperatorRecord) Verify() error {

@@ -26,10 +26,50 @@ import (
 // LaterField is a field that a later build might add: number 150, with the text "later".
 const LaterField codec.Unknown = "\x18\x96\x65later"
 
-// Name returns the file name of a format's sample, less its extension.
+// Name returns the file name of a format's sample, less its extension. A lasting record inside the format can rise
+// by itself, so the name also gives each such version after the first: certificate.v1+sharing.v2.
 func Name(s codec.Schema) string {
-	return fmt.Sprintf("%s.v%d", strings.ToLower(strings.ReplaceAll(s.Kind, " ", "-")), s.Version)
+	inside := map[string]bool{}
+	for _, field := range codec.LayoutOf(s.Type).Fields {
+		addRaisedRecords(inside, s.Type.Field(field.Index).Type)
+	}
+	names := append([]string{versionName(s)}, slices.Sorted(maps.Keys(inside))...)
+	return strings.Join(names, "+")
 }
+
+func addRaisedRecords(names map[string]bool, t reflect.Type) {
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Map:
+		addRaisedRecords(names, t.Elem())
+	case reflect.Struct:
+		layout := codec.LayoutOf(t)
+		if layout.Lasting() && layout.Record.Version > 1 {
+			names[versionName(*layout.Record)] = true
+		}
+		for _, field := range layout.Fields {
+			addRaisedRecords(names, t.Field(field.Index).Type)
+		}
+	}
+}
+
+func versionName(s codec.Schema) string { return fmt.Sprintf("%s.v%d", kindName(s), s.Version) }
+
+// Every returns the samples of a format's kind in all its versions, by file name.
+func Every(t *testing.T, s codec.Schema) map[string][]byte {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join("testdata", kindName(s)+".v*.cbor"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata has no sample of a %s (error: %v)", s.Kind, err)
+	}
+	every := map[string][]byte{}
+	for _, path := range paths {
+		name := filepath.Base(path)
+		every[name] = Stored(t, name, nil)
+	}
+	return every
+}
+
+func kindName(s codec.Schema) string { return strings.ToLower(strings.ReplaceAll(s.Kind, " ", "-")) }
 
 // Stored returns a sample. Only if there is none, and new samples are asked for, it first stores fresh.
 func Stored(t *testing.T, name string, fresh []byte) []byte {
@@ -108,6 +148,10 @@ func eachStruct(node any, t reflect.Type, path string, visit func(string, map[an
 	}
 	switch node := node.(type) {
 	case []any:
+		if t.Kind() == reflect.Struct { // a lasting record, with its header
+			eachStruct(node[2], t, path, visit)
+			return
+		}
 		for _, item := range node {
 			eachStruct(item, t.Elem(), path, visit)
 		}

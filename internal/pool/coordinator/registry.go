@@ -25,8 +25,9 @@ type registry struct {
 	Retired        map[cluster.OperatorID]bool                    `codec:"3,retired"` // operators that were replaced, and get no new seat
 	Validators     []*entry                                       `codec:"4,validators"`
 	DepositBatches int                                            `codec:"5,deposit_batches"` // how many deposit batches were written
-	Signature      manifest.Signature                             `codec:"6,signature"`
+	Signature      manifest.Signature                             `codec:"6,signature,unsigned"`
 	Unknown        codec.Unknown
+	Original       codec.Original
 }
 
 // entry is one validator, from its plan onwards.
@@ -113,12 +114,10 @@ func (p *Pool) loadRegistry() (err error) {
 	return nil
 }
 
-func (r registry) digest() manifest.Digest {
-	r.Signature = manifest.Signature{}
-	return manifest.Hash(registryFormat, r)
-}
+func (r registry) digest() manifest.Digest { return manifest.SignedDigest(registryFormat, r) }
 
 func (p *Pool) save() error {
+	p.registry.Original = "" // a new signature is on this build's version
 	p.registry.Signature = manifest.Sign(p.key, p.registry.digest())
 	return disk.Save(p.path(RegistryFile), registryFormat.EncodeText(p.registry))
 }

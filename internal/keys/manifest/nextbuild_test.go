@@ -1,0 +1,57 @@
+package manifest
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// nextBuildEdits turn certificate.go into that of a build which writes version 2 of the sharing and of the handover
+// promise. Each gains a required field. testdata/nextbuild holds the rest of that build, and its test.
+var nextBuildEdits = map[string]string{
+	`Define[Sharing]("sharing", 1)`:           `Define("sharing", 2, codec.Earlier(1, sharingFromV1))`,
+	`Define[Handover]("handover promise", 1)`: `Define("handover promise", 2, codec.Earlier(1, handoverFromV1))`,
+	"type Sharing struct {":                   "type Sharing struct {\nMandate Digest `codec:\"9,mandate\"`",
+	"type Handover struct {":                  "type Handover struct {\nEntry Digest `codec:\"4,entry\"`",
+}
+
+// The next build is a real one: the compiler makes it from this package, with the edits laid over it.
+func TestCertificatesOfThisBuildVerifyInTheNextBuild(t *testing.T) {
+	source := string(must(os.ReadFile("certificate.go")))
+	for old, edited := range nextBuildEdits {
+		if !strings.Contains(source, old) {
+			t.Fatalf("certificate.go no longer has %q: bring nextBuildEdits and testdata/nextbuild up to date", old)
+		}
+		source = strings.Replace(source, old, edited, 1)
+	}
+	edited := filepath.Join(t.TempDir(), "certificate.go")
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	replaced := map[string]string{
+		"certificate.go":    edited,
+		"earlier_next.go":   "testdata/nextbuild/earlier.go.txt",
+		"nextbuild_test.go": "testdata/nextbuild/next_test.go.txt",
+	}
+	for path, contents := range map[string][]byte{
+		edited:  []byte(source),
+		overlay: must(json.Marshal(map[string]any{"Replace": replaced})),
+	} {
+		if err := os.WriteFile(path, contents, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	const tests = "TestNextBuild|TestEveryStoredStatementStillVerifies"
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-v", "-run", tests, ".")
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("the next build fails: %v\n%s", err, output)
+	}
+	for name := range strings.SplitSeq(tests, "|") {
+		if !strings.Contains(string(output), "--- PASS: "+name) {
+			t.Errorf("the next build did not run %s:\n%s", name, output)
+		}
+	}
+}
