@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 const (
@@ -34,24 +36,25 @@ var (
 // node is one beacon node, and what we have seen of it.
 type node struct {
 	address
-	http *http.Client
+	id        int // counts from 0 in the order in which the client got its nodes, and is never reused
+	http      *http.Client
+	monotonic func() time.Duration
 
 	mu sync.Mutex
 	health
 }
 
-func newNode(text string) (*node, error) {
-	at, err := parseAddress(text)
-	if err != nil {
-		return nil, err
-	}
+func newNode(id int, at address, seams Seams) *node {
 	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &node{
-		address: at,
+		address:   at,
+		id:        id,
+		monotonic: seams.Monotonic,
 		http: &http.Client{
 			Transport: &http.Transport{
+				DialContext:            sockets.Transport(seams.Sockets).DialContext,
 				Protocols:              &protocols,
 				MaxIdleConnsPerHost:    4,
 				IdleConnTimeout:        time.Minute,
@@ -60,7 +63,7 @@ func newNode(text string) (*node, error) {
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-	}, nil
+	}
 }
 
 // request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.
