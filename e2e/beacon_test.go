@@ -116,7 +116,7 @@ func TestForksAndNetworks(t *testing.T) {
 		}
 	}
 
-	prysm := vectors.Dir(t, "beacon-capture")
+	prysm := vectors.Recording()
 	foreign := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFile(w, r, filepath.Join(prysm, path.Base(r.URL.Path)+".json"))
 	}))

@@ -43,7 +43,7 @@ func decode[T any](text []byte) (v T) {
 }
 
 func captured(t *testing.T, name string) []byte {
-	return ok(os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), name)))
+	return ok(os.ReadFile(filepath.Join(vectors.Recording(), name)))
 }
 
 func capturedExchange(t *testing.T, name string) exchange {

@@ -24,7 +24,7 @@ func noError(t testing.TB, err error) {
 
 func captured(t *testing.T, name string) []byte {
 	t.Helper()
-	data, err := os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), name))
+	data, err := os.ReadFile(filepath.Join(vectors.Recording(), name))
 	noError(t, err)
 	return data
 }

@@ -88,7 +88,7 @@ func TestInterchangeVectors(t *testing.T) {
 }
 
 func TestPrysmsExportComesBackTheSame(t *testing.T) {
-	data, _ := os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), "prysm_slashing_export.json"))
+	data, _ := os.ReadFile(filepath.Join(vectors.Recording(), "prysm_slashing_export.json"))
 	var f interchangeFile
 	must(t, json.Unmarshal(data, &f))
 	watermarks, err := ParseInterchange(data, *f.Metadata.Network)

@@ -117,7 +117,7 @@ type capture struct {
 }
 
 func captures(t *testing.T) (all []capture) {
-	for _, file := range ok(filepath.Glob(filepath.Join(vectors.Dir(t, "beacon-capture"), "exchanges", "*.json"))) {
+	for _, file := range ok(filepath.Glob(filepath.Join(vectors.Recording(), "exchanges", "*.json"))) {
 		var c capture
 		if err := json.Unmarshal(ok(os.ReadFile(file)), &c); err != nil {
 			t.Fatal(err)

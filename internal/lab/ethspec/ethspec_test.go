@@ -12,7 +12,7 @@ import (
 )
 
 func load[T any](t testing.TB, name string) (value T) {
-	text, err := os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-capture"), name))
+	text, err := os.ReadFile(filepath.Join(vectors.Recording(), name))
 	if err == nil {
 		err = json.Unmarshal(text, &value)
 	}

@@ -40,6 +40,17 @@ func run(files []string, stdin io.Reader, stdout io.Writer) error {
 		}
 	}
 	t.print(stdout)
+	return t.checkVectorSkips(vectors.Present())
+}
+
+// checkVectorSkips refuses a skip for want of vectors that are there. Go's cache of test results can replay such a skip,
+// because the cache does not watch files outside the repository.
+func (t *tally) checkVectorSkips(present bool) error {
+	for reason, names := range t.skipped {
+		if present && strings.HasPrefix(reason, vectors.SkipReason) {
+			return fmt.Errorf("%s was skipped, but the vectors are there: run `go clean -testcache`", names[0])
+		}
+	}
 	return nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
 const events = `
@@ -46,4 +48,14 @@ func TestSummaryCountsAndGivesReasons(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect(t, []string{file}, "Skipped 1, such as good TestB: install strace\n", "Failed: bad TestD\n", "Failed: broken\n", "ethereum/beacon-APIs", "\n1 passed, 3 failed, 1 skipped\n")
+}
+
+func TestASkipForWantOfVectorsThatAreThereFails(t *testing.T) {
+	skips := tally{skipped: map[string][]string{vectors.SkipReason + "/bls to run this test": {"tbls TestSign"}}}
+	if err := skips.checkVectorSkips(false); err != nil {
+		t.Errorf("without the vectors: %v", err)
+	}
+	if skips.checkVectorSkips(true) == nil {
+		t.Error("the skip passed, although the vectors are there")
+	}
 }

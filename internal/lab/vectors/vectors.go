@@ -1,4 +1,5 @@
-// Package vectors finds the third-party test data that lies beside the repository.
+// Package vectors finds the test data that several packages share: other people's vectors, which lie beside the
+// repository, and our own recording of a real beacon node.
 package vectors
 
 import (
@@ -13,7 +14,6 @@ import (
 // sets lists each folder of vectors, and where its files were published.
 var sets = []struct{ folder, origin string }{
 	{"beacon-APIs", "github.com/ethereum/beacon-APIs at 7a58b5a"},
-	{"beacon-capture", "not published: requests and answers recorded on a private chain of Prysm v7.1.6"},
 	{"bls", "github.com/ethereum/bls12-381-tests; bls/sign is from the npm package @chainsafe/eth2-spec-tests 0.12.3"},
 	{"consensus-config", "github.com/ethereum/consensus-specs at a08d8a6: configurations and presets"},
 	{"deposit-data", "github.com/sigp/lighthouse at 2e0eb6d"},
@@ -31,13 +31,45 @@ func Origins() string {
 	return strings.Join(lines, "\n")
 }
 
-// Dir returns the folder of one set of vectors, and skips the test where it is absent.
+// SkipReason opens the message of each test that skips for want of the vectors.
+const SkipReason = "put the test vectors in ../shared/vectors"
+
+// Present reports whether the vectors lie beside the repository. If they do, no test may skip for want of them.
+func Present() bool {
+	_, err := os.Stat(root())
+	return err == nil
+}
+
+// Dir returns the folder of one set of vectors. With no vectors beside the repository, it skips the test.
+// With them, the test fails if this set is missing, or if the test skips later.
 func Dir(t testing.TB, set string) string {
 	t.Helper()
-	_, self, _, _ := runtime.Caller(0)
-	dir := filepath.Join(filepath.Dir(self), "../../../../shared/vectors", set)
-	if _, err := os.Stat(dir); err != nil {
-		t.Skipf("skipped: put the test vectors in ../shared/vectors/%s to run this test", set)
+	return dirIn(t, root(), set)
+}
+
+func dirIn(t testing.TB, root, set string) string {
+	t.Helper()
+	if _, err := os.Stat(root); err != nil {
+		t.Skipf("skipped: %s/%s to run this test", SkipReason, set)
 	}
+	dir := filepath.Join(root, set)
+	if files, _ := os.ReadDir(dir); len(files) == 0 {
+		t.Fatalf("../shared/vectors has no files in %s: add them, or move the whole folder away\n%s", set, Origins())
+	}
+	t.Cleanup(func() {
+		if t.Skipped() {
+			t.Error("the vectors are there, so this test may not skip")
+		}
+	})
 	return dir
+}
+
+// Recording returns the folder of what we recorded on a private chain of Prysm and geth. Its README lists the files.
+func Recording() string { return filepath.Join(packageDir(), "testdata", "beacon-capture") }
+
+func root() string { return filepath.Join(packageDir(), "../../../../shared/vectors") }
+
+func packageDir() string {
+	_, self, _, _ := runtime.Caller(0)
+	return filepath.Dir(self)
 }
