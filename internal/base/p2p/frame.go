@@ -22,9 +22,9 @@ const (
 type header uint32
 
 const (
-	signalPing header = (0x80 + iota) << 24 // the argument is to be echoed
-	signalPong
-	signalTwin // argument 1: "two processes hold your identity"; 0: "no longer"
+	signalPing header = 0x80 << 24 // the argument is to be echoed
+	signalPong header = 0x81 << 24
+	signalTwin header = 0x82 << 24 // argument 1: "two processes hold your identity"; 0: "no longer"
 
 	argumentMask header = 1<<24 - 1
 )

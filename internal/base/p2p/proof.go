@@ -22,9 +22,9 @@ import (
 type step byte
 
 const (
-	stepKnock step = iota + 1
-	stepAnswer
-	stepConfirmation
+	stepKnock        step = 1
+	stepAnswer       step = 2
+	stepConfirmation step = 3
 )
 
 // The verdict tells a caller whether its knock is admitted.

@@ -28,11 +28,11 @@ const MaxRound Round = 16
 
 // The paper's four messages, and the answer to a member that lags.
 const (
-	Propose Type = iota + 1
-	Prepare
-	Commit
-	RoundChange
-	Decided
+	Propose     Type = 1
+	Prepare     Type = 2
+	Commit      Type = 3
+	RoundChange Type = 4
+	Decided     Type = 5
 )
 
 // DigestOf returns the digest of a value.

@@ -91,10 +91,10 @@ func PlanOf(v *cluster.Validator, p slashing.Plan) ValidatorPlan {
 }
 
 const (
-	tagConsensus byte = iota + 1
-	tagPartials
-	tagPlanRequest
-	tagPlans
+	tagConsensus   byte = 1
+	tagPartials    byte = 2
+	tagPlanRequest byte = 3
+	tagPlans       byte = 4
 )
 
 func (*Consensus) tag() byte   { return tagConsensus }

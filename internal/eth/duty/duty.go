@@ -9,18 +9,18 @@ import (
 // Kind is a kind of duty. Its numbers are part of the wire format.
 type Kind uint8
 
-// The kinds of duty.
+// The kinds of duty. A new kind takes a number that was never used: frames and signed names hold these.
 const (
-	KindAttestation Kind = iota + 1
-	KindRandaoReveal
-	KindProposal
-	KindEarlySelection
-	KindSelection
-	KindAggregate
-	KindSyncMessage
-	KindSyncSelection
-	KindContribution
-	KindRegistration
+	KindAttestation    Kind = 1
+	KindRandaoReveal   Kind = 2
+	KindProposal       Kind = 3
+	KindEarlySelection Kind = 4
+	KindSelection      Kind = 5
+	KindAggregate      Kind = 6
+	KindSyncMessage    Kind = 7
+	KindSyncSelection  Kind = 8
+	KindContribution   Kind = 9
+	KindRegistration   Kind = 10
 )
 
 // traits is all that the pipeline needs to know about a kind.

@@ -13,6 +13,8 @@ import (
 
 // Contents is one state of the share database. Only an Update may change it, and only by setting or deleting a map's
 // entry: the slices inside are shared with earlier states.
+//
+// Every field is stored. A new one needs a place in a record of encoding.go, and the build fails until it has one.
 type Contents struct {
 	Identity   ed25519.PrivateKey
 	Record     manifest.OperatorRecord
@@ -78,12 +80,12 @@ type DoppelgangerState uint8
 const (
 	// DoppelgangerCleared may sign. Either the key was not imported, or was imported before genesis, or two whole epochs
 	// in a row were quiet, or f+1 members say that they were.
-	DoppelgangerCleared DoppelgangerState = iota
+	DoppelgangerCleared DoppelgangerState = 0
 	// DoppelgangerChecking waits for two quiet epochs.
-	DoppelgangerChecking
+	DoppelgangerChecking DoppelgangerState = 1
 	// DoppelgangerDetected may not sign until the pool imports the key again. There is one exception. A vote in or after
 	// the committee's first epoch may be our own committee's, so f+1 members can still clear the key.
-	DoppelgangerDetected
+	DoppelgangerDetected DoppelgangerState = 2
 )
 
 // Change replaces a validator by what change makes of a copy of it.

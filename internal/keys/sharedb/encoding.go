@@ -75,8 +75,15 @@ func decode(data []byte) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := NewContents(h.Identity, h.Self)
-	c.Unknown = h.Unknown
+	// The fields have no names here, so a new field of Contents stops the build until it is read, and so stored.
+	c := &Contents{
+		h.Identity,
+		h.Self,
+		map[cluster.OperatorID]manifest.OperatorRecord{},
+		map[tbls.PublicKey]ValidatorShares{},
+		map[manifest.Digest]PendingShare{},
+		h.Unknown,
+	}
 	maps.Copy(c.Peers, h.Peers)
 	for i := range h.Validators {
 		var e *entry

@@ -138,3 +138,20 @@ func TestFieldsOfALaterBuildSurviveASave(t *testing.T) {
 		t.Errorf("got %+v, want %+v", db.Contents(), c)
 	}
 }
+
+func TestEveryFieldOfTheContentsIsStored(t *testing.T) {
+	want := sampleContents(t)
+	want.Unknown = samples.LaterField
+	got, err := decode(encoded(t, want))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for field, value := range reflect.ValueOf(*want).Fields() {
+		if value.IsZero() {
+			t.Errorf("sampleContents leaves %s zero, so nothing shows that it is stored", field.Name)
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
