@@ -29,6 +29,9 @@ type Config struct {
 	Dir     string           // the record's folder, which must exist
 	Ready   http.Handler     // if set, hears what hosts send with Client.Ready, and answers in JSON
 
+	// OnListen, if set, is given the handler of all routes just before Serve accepts its first caller.
+	OnListen func(http.Handler)
+
 	ActivationEpochs int                               // how long a new validator is pending: Lookahead at least
 	OnSlot           func(slot SlotStats, slashed int) // if set, hears of each slot shortly after its deadline
 }
@@ -70,6 +73,9 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.routeControl(mux)
 	s.routeLaunchpad(mux)
 	s.routeBeaconAPI(mux)
+	if s.OnListen != nil {
+		s.OnListen(mux)
+	}
 	web := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -70,18 +70,27 @@ func (m *member) damage(f planned) error {
 
 // recordStore records what the store holds while the operator is down: the fence would hide a missing fsync.
 func (m *member) recordStore() error {
-	folder, err := disk.OS(m.data())
+	look, err := lookAtStore(m.dir(), m.id)
 	if err != nil {
 		return err
+	}
+	return m.host.journal.write(entry{Store: &look})
+}
+
+// lookAtStore reads the slashing store in an operator's folder.
+func lookAtStore(dir string, id uint32) (record.Store, error) {
+	folder, err := disk.OS(filepath.Join(dir, operator.DataDir))
+	if err != nil {
+		return record.Store{}, err
 	}
 	watermarks, err := slashing.Read(folder)
 	if err != nil && !errors.Is(err, slashing.ErrCorrupt) { // a corrupt one holds nothing, and the audit will say what it lacks
-		return err
+		return record.Store{}, err
 	}
-	look := record.Store{AtMS: time.Now().UnixMilli(), Operator: m.id, Watermarks: []record.StoredWatermark{}}
-	keys, err := readVault(m.dir())
+	look := record.Store{AtMS: time.Now().UnixMilli(), Operator: id, Watermarks: []record.StoredWatermark{}}
+	keys, err := readVault(dir)
 	if err != nil {
-		return err
+		return record.Store{}, err
 	}
 	for key, v := range keys.Validators {
 		if watermark, held := watermarks[key]; held {
@@ -89,7 +98,7 @@ func (m *member) recordStore() error {
 		}
 	}
 	slices.SortFunc(look.Watermarks, func(a, b record.StoredWatermark) int { return cmp.Compare(a.Validator, b.Validator) })
-	return m.host.journal.write(entry{Store: &look})
+	return look, nil
 }
 
 // awaitFolder waits for the operator of a host that was killed, since it dies a moment after its host.
@@ -108,10 +117,12 @@ func (m *member) awaitFolder(ctx context.Context) error {
 	}
 }
 
-// copyForTwin copies the operator's folder, and moves the copy to ports of its own.
-func (m *member) copyForTwin(dir string) error {
-	if err := errors.Join(copyFolder(m.dir(), dir), copyFolder(m.data(), filepath.Join(dir, operator.DataDir))); err != nil {
-		return err
+// CopyForTwin copies an operator's folder to dir, and moves the copy to ports of its own.
+func CopyForTwin(original, dir string) error {
+	for _, folder := range []string{".", operator.DataDir} {
+		if err := copyFolder(filepath.Join(original, folder), filepath.Join(dir, folder)); err != nil {
+			return err
+		}
 	}
 	path := filepath.Join(dir, operator.ConfigFile)
 	config, err := operator.LoadConfig(path)

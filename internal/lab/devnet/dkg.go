@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -70,7 +71,7 @@ func createPool(ctx context.Context, job Job, network duty.Network) (_ *coordina
 }
 
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
-func createKeys(ctx context.Context, job Job, network duty.Network) (err error) {
+func createKeys(ctx context.Context, job Job, network duty.Network, over sockets.Network) (err error) {
 	began := time.Now()
 	p, err := createPool(ctx, job, network)
 	if err != nil {
@@ -78,7 +79,9 @@ func createKeys(ctx context.Context, job Job, network duty.Network) (err error) 
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
 	say(job.Out, "The operators are making %d validators together", job.Plan.Validators)
-	p.Timeout, p.Progress = poolTimeout, showProgress(job.Out)
+	p.Sockets = over
+	p.Timeout = poolTimeout
+	p.Progress = showProgress(job.Out)
 	outcome, err := p.Create(ctx)
 	switch {
 	case ctx.Err() != nil:

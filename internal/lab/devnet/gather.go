@@ -54,8 +54,17 @@ func Gather(dir string, folders []string, outside string) error {
 	if err := coverOnce(s.Plan, g.hosts); err != nil {
 		return fmt.Errorf("give each host's record folder once: %w", err)
 	}
-	if s.Plan.HasExtras() {
-		if err := writeSelections(dir, everyone(s.Plan)); err != nil {
+	g.run.BaitsServed = uint64(g.chain.Stats.BaitsServed)
+	g.run.ChainCPUS = g.chain.CPUS
+	g.run.UnitMS /= float64(len(g.hosts))
+	g.run.SetupS = millis(g.chain.ReadyMS - s.BeganMS).Seconds()
+	return errors.Join(g.save(outside), writeSuccessors(dir, s.Plan.Validators))
+}
+
+// save writes the selection proofs, the faults, the looks at stores and the run's figures.
+func (g *gathering) save(outside string) error {
+	if g.setup.Plan.HasExtras() {
+		if err := writeSelections(g.dir, everyone(g.setup.Plan)); err != nil {
 			return fmt.Errorf("making the selection proofs: %w", err)
 		}
 	}
@@ -69,11 +78,11 @@ func Gather(dir string, folders []string, outside string) error {
 	}
 	slices.SortStableFunc(g.faults, func(a, b scenario.Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
 	slices.SortStableFunc(g.stores, func(a, b record.Store) int { return cmp.Compare(a.AtMS, b.AtMS) })
-	g.run.BaitsServed = uint64(g.chain.Stats.BaitsServed)
-	g.run.ChainCPUS = g.chain.CPUS
-	g.run.UnitMS /= float64(len(g.hosts))
-	g.run.SetupS = millis(g.chain.ReadyMS - s.BeganMS).Seconds()
-	return errors.Join(record.Faults.Save(dir, g.faults), record.Stores.Save(dir, g.stores), record.RunFile.Save(dir, g.run), writeSuccessors(dir, s.Plan.Validators))
+	return errors.Join(
+		record.Faults.Save(g.dir, g.faults),
+		record.Stores.Save(g.dir, g.stores),
+		record.RunFile.Save(g.dir, g.run),
+	)
 }
 
 // add takes in a folder, which may be the chain's, a host's, or both.

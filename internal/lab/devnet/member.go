@@ -180,7 +180,7 @@ func (m *member) resume(f planned) (then func()) {
 
 func (m *member) startTwin(f planned) error {
 	dir := m.scratch("twin", f.place)
-	if err := m.copyForTwin(dir); err != nil {
+	if err := CopyForTwin(m.dir(), dir); err != nil {
 		return err
 	}
 	at := time.Now()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"time"
@@ -72,34 +73,46 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	} else if len(b.Timetable.Faults) > 0 {
 		go b.learnStart(ctx)
 	}
-	links := b.Timetable.Links(p2p.Open)
-	if b.Record != "" {
-		partials, err := record.CreatePartials(b.Record, b.Timetable.Operator) // unbuffered, so it needs no closing
-		if err != nil {
-			return err
-		}
-		links = faults.Tap(links, func(received ...record.Partial) {
-			if err := partials.Append(received...); err != nil {
-				fail(fmt.Errorf("recording partials: %w", err))
-			}
-		})
-	}
-	seams := operator.Seams{
-		Now:   b.Timetable.Now,
-		FS:    func(dir string) (disk.FS, error) { return b.Timetable.FS(dir, b.SyncedCopy) },
-		Links: links,
-	}
 	logger := config.OpenLog(log)
 	defer logger.Close()
-	if b.Adversary != nil {
-		if err := b.Adversary.wrap(&seams, b.Timetable, logger.Logger); err != nil {
-			return err
-		}
+	seams, err := b.seams(operator.Seams{FS: disk.OS}, logger.Logger, fail)
+	if err != nil {
+		return err
 	}
 	if err := operator.Run(ctx, dir, config, readPassword, logger, seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+// seams returns base with the briefing's faults, its adversary and its record of partials. base.FS must be set.
+func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)) (operator.Seams, error) {
+	seams := base
+	seams.Now = b.Timetable.Now
+	seams.FS = func(dir string) (disk.FS, error) {
+		folder, err := base.FS(dir)
+		if err != nil {
+			return nil, err
+		}
+		return b.Timetable.FS(folder, dir, b.SyncedCopy)
+	}
+	seams.Links = b.Timetable.Links(p2p.Open)
+	if b.Record != "" {
+		partials, err := record.CreatePartials(b.Record, b.Timetable.Operator) // unbuffered, so it needs no closing
+		if err != nil {
+			return seams, err
+		}
+		seams.Links = faults.Tap(seams.Links, func(received ...record.Partial) {
+			if err := partials.Append(received...); err != nil {
+				fail(fmt.Errorf("recording partials: %w", err))
+			}
+		})
+	}
+	if b.Adversary == nil {
+		return seams, nil
+	}
+	err := b.Adversary.wrap(&seams, b.Timetable, log)
+	return seams, err
 }
 
 // learnStart asks the chain until it knows when slot 0 begins, and starts the timetable.

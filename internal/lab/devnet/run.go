@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -76,7 +77,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
 	if job.DKG {
 		cfg.whenAllUp = func(ctx context.Context) error {
-			if err := createKeys(ctx, job, s.network()); err != nil {
+			if err := createKeys(ctx, job, s.network(), sockets.TCP); err != nil {
 				return err
 			}
 			debug.FreeOSMemory()

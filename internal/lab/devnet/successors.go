@@ -13,11 +13,19 @@ import (
 
 // writeSuccessors records the newest shares of each of the scenario's validators that the run's pool has reshared.
 func writeSuccessors(dir string, founders int) error {
-	public, err := manifest.LoadClusterFile(filepath.Join(dir, poolDir, coordinator.ClusterFile))
+	successors, err := successorsIn(dir, founders)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // a dealer made the keys
 	} else if err != nil {
 		return err
+	}
+	return record.Successors.Save(dir, successors)
+}
+
+func successorsIn(dir string, founders int) ([]record.Successor, error) {
+	public, err := manifest.LoadClusterFile(filepath.Join(dir, poolDir, coordinator.ClusterFile))
+	if err != nil {
+		return nil, err
 	}
 	var successors []record.Successor
 	for i, c := range public.Validators {
@@ -29,5 +37,5 @@ func writeSuccessors(dir string, founders int) error {
 			successors = append(successors, successor)
 		}
 	}
-	return record.Successors.Save(dir, successors)
+	return successors, nil
 }

@@ -9,12 +9,11 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// FS opens the operator's data folder. The synced copy, if one is given, is kept up only when a power cut is planned.
-// With no disk fault at all, FS returns the real file system.
-func (t *Timetable) FS(dir string, syncedCopy SyncedCopy) (disk.FS, error) {
-	folder, err := disk.OS(dir)
+// FS adds the operator's disk faults to its data folder, whose path is dir. With no such fault, FS returns the folder.
+// The synced copy, if one is given, is kept up only when a power cut is planned.
+func (t *Timetable) FS(folder disk.FS, dir string, syncedCopy SyncedCopy) (_ disk.FS, err error) {
 	cut := slices.ContainsFunc(t.Faults, func(f scenario.Fault) bool { return f.Disk == scenario.DiskPowerLoss })
-	if err == nil && cut && syncedCopy != "" {
+	if cut && syncedCopy != "" {
 		folder, err = syncedCopy.track(folder, dir)
 	}
 	if err == nil && t.has(scenario.SlowDisk, scenario.FullDisk) {

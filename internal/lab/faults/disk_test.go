@@ -76,7 +76,7 @@ func TestPowerCutLeavesOnlyWhatWasSynced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dir, syncedCopy := filepath.Join(t.TempDir(), "data"), SyncedCopy(filepath.Join(t.TempDir(), "synced"))
 			must(t, old.Write(dir))
-			fs := ok(during(scenario.Fault{Do: scenario.Kill, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}).FS(dir, syncedCopy))
+			fs := ok(during(scenario.Fault{Do: scenario.Kill, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}).FS(ok(disk.OS(dir)), dir, syncedCopy))
 			must(t, c.do(fs), syncedCopy.CutPower(dir), syncedCopy.CutPower(dir))
 			if left := ok(ReadFolder(dir)); !reflect.DeepEqual(left, c.left) {
 				t.Errorf("left %q, want %q", left, c.left)
@@ -87,7 +87,7 @@ func TestPowerCutLeavesOnlyWhatWasSynced(t *testing.T) {
 
 func TestNoDiskFaultMeansTheRealFileSystem(t *testing.T) {
 	dir := t.TempDir()
-	if fs := ok(during(scenario.Fault{Do: scenario.Slow}).FS(dir, "unused")); !reflect.DeepEqual(fs, ok(disk.OS(dir))) {
+	if fs := ok(during(scenario.Fault{Do: scenario.Slow}).FS(ok(disk.OS(dir)), dir, "unused")); !reflect.DeepEqual(fs, ok(disk.OS(dir))) {
 		t.Errorf("got a %T", fs)
 	}
 }
@@ -96,7 +96,7 @@ func TestFullDiskFailsWritesWhileItLasts(t *testing.T) {
 	timetable := during(scenario.Fault{Do: scenario.FullDisk})
 	dir := t.TempDir()
 	must(t, Folder{"a": nil}.Write(dir))
-	fs := ok(timetable.FS(dir, ""))
+	fs := ok(timetable.FS(ok(disk.OS(dir)), dir, ""))
 	_, errWrite := ok(fs.Append("a")).Write([]byte("text"))
 	_, errCreate := fs.Create("b")
 	if !errors.Is(errWrite, syscall.ENOSPC) || !errors.Is(errCreate, syscall.ENOSPC) {
@@ -108,7 +108,8 @@ func TestFullDiskFailsWritesWhileItLasts(t *testing.T) {
 
 func TestOverlappingSlowDisksAddUp(t *testing.T) {
 	slow := scenario.Fault{Do: scenario.SlowDisk, Details: scenario.Details{DelayMS: 30}}
-	fs := ok(during(slow, slow).FS(t.TempDir(), ""))
+	dir := t.TempDir()
+	fs := ok(during(slow, slow).FS(ok(disk.OS(dir)), dir, ""))
 	began := time.Now()
 	must(t, ok(fs.Create("a")).Sync(), fs.SyncDir())
 	if took := time.Since(began); took < 120*time.Millisecond {

@@ -1,0 +1,109 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/faults"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Stage is a prepared folder whose chain, pool and operators the caller runs in its own process. Package virtual does
+// that. So a run in virtual time has the same folders, keys, seams and record as a run of real processes.
+type Stage struct {
+	job  Job
+	host *host // has no members and no journal
+}
+
+// OpenStage opens the folder that Prepare wrote for a job. Measured slot 0 is to begin at zero.
+func OpenStage(job Job, zero time.Time) (*Stage, error) {
+	s, err := loadSetup(job.Dir)
+	if err != nil {
+		return nil, err
+	}
+	h := &host{HostConfig: HostConfig{Dir: job.Dir, Data: job.Dir, Record: job.Dir}, setup: s, zero: zero}
+	return &Stage{job, h}, os.MkdirAll(h.path(hostDir), 0o755)
+}
+
+// Network returns the network that the stage's keys are for.
+func (s *Stage) Network() duty.Network { return s.host.setup.network() }
+
+// Seams returns the seams of one process of an operator: base, with the scenario's faults and the record of partials.
+// The seams call fail if they cannot write that record.
+func (s *Stage) Seams(
+	id uint32, syncedCopy faults.SyncedCopy, base operator.Seams, log *slog.Logger, fail func(error),
+) (operator.Seams, error) {
+	b := s.host.briefing(id, syncedCopy)
+	b.Timetable.Start(b.Zero)
+	return b.seams(base, log, fail)
+}
+
+// CreateKeys makes the pool, and has the running operators make the scenario's validators.
+func (s *Stage) CreateKeys(ctx context.Context, over sockets.Network) error {
+	return createKeys(ctx, s.job, s.Network(), over)
+}
+
+// ChainConfig describes the chain of the validators that CreateKeys made.
+func (s *Stage) ChainConfig() (chain.Config, error) {
+	public, err := dealer.LoadCluster(s.host.path(clusterFile))
+	return chain.Config{Plan: s.job.Plan, Cluster: public, Dir: s.job.Dir}, err
+}
+
+// PoolDir returns the pool's folder.
+func (s *Stage) PoolDir() string { return s.host.path(poolDir) }
+
+// OpenPool unlocks the pool and its guardian's key.
+func (s *Stage) OpenPool() (*coordinator.Pool, error) {
+	password, err := readPassword(filepath.Join(s.PoolDir(), passwordFile))
+	if err != nil {
+		return nil, err
+	}
+	p, err := coordinator.Open(s.PoolDir(), password)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.UnlockGuardian(filepath.Join(s.PoolDir(), guardianFile), password); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Successors returns the newest shares of each of the scenario's validators that the pool has reshared.
+func (s *Stage) Successors() ([]record.Successor, error) {
+	return successorsIn(s.job.Dir, s.job.Plan.Validators)
+}
+
+// Shares returns what an operator's vault holds now.
+func (s *Stage) Shares(id uint32) (*sharedb.Contents, error) {
+	return readVault(record.OperatorDir(s.job.Dir, id))
+}
+
+// LookAtStore returns what the slashing store of an operator holds. The operator must be down.
+func (s *Stage) LookAtStore(id uint32) (record.Store, error) {
+	return lookAtStore(record.OperatorDir(s.job.Dir, id), id)
+}
+
+// Complete finishes the record once the chain and the operators have stopped. The caller gives the faults that it
+// carried out itself, in Unix time. Complete adds those that keep the plan's time by themselves.
+func (s *Stage) Complete(carriedOut scenario.Faults, stores []record.Store, run record.Run) error {
+	lies, err := faults.ReadTally(s.host.path(liesFile))
+	if err != nil {
+		return err
+	}
+	run.LiesTold = lies
+	g := &gathering{dir: s.job.Dir, setup: s.host.setup, faults: carriedOut, stores: stores, run: run}
+	g.chain = &chainResult{ZeroMS: s.host.zero.UnixMilli()}
+	return g.save("")
+}

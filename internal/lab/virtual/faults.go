@@ -1,0 +1,231 @@
+package virtual
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/faults"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// fault is one that this package carried out. Its times are Unix milliseconds, and ToMS is 0 while it lasts.
+type fault struct {
+	scenario.Fault
+	scripted bool // the test's script made it, and the scenario has no event for it
+}
+
+func (n *Network) begin(f scenario.Fault, scripted bool) *fault {
+	f.FromMS = time.Now().UnixMilli()
+	f.ToMS = 0
+	begun := &fault{f, scripted}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.faults = append(n.faults, begun)
+	return begun
+}
+
+func (n *Network) beginScripted(id uint32, do scenario.Action, details scenario.Details) *fault {
+	return n.begin(scenario.Fault{Operator: id, Do: do, Details: details}, true)
+}
+
+// end ends the fault in a variable, if there is one, and clears the variable.
+func (n *Network) end(variable **fault) {
+	if f := *variable; f != nil {
+		f.ToMS = max(time.Now().UnixMilli(), f.FromMS+1)
+	}
+	*variable = nil
+}
+
+func (n *Network) carriedOut() (all scenario.Faults) {
+	for _, f := range n.faults {
+		all = append(all, f.Fault)
+	}
+	return all
+}
+
+// saveScenario gives the record's scenario an event for each of the script's faults, so that the two agree.
+func (n *Network) saveScenario() error {
+	inSlots := func(ms int64) float64 { return float64(ms) / float64(n.Plan.SlotMS) }
+	s := n.Plan.Scenario
+	s.Events = slices.Clone(s.Events)
+	for _, f := range n.faults {
+		if !f.scripted {
+			continue
+		}
+		fromMS := max(f.FromMS, zero.UnixMilli()) // a scenario has no time before slot 0
+		event := scenario.Event{Who: &scenario.Who{IDs: []uint32{f.Operator}}, Do: f.Do, Details: f.Details}
+		event.At = inSlots(fromMS - zero.UnixMilli())
+		if f.ToMS != 0 {
+			event.For = new(inSlots(max(f.ToMS-fromMS, 0)))
+		}
+		s.Events = append(s.Events, event)
+	}
+	text, err := s.Marshal()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(n.Dir, record.ScenarioFile), text, 0o644)
+}
+
+// timetable carries out the scenario's kills, pauses and twins for one operator.
+// The scenario's other faults keep their own time, in the chain or in the operator's seams.
+type timetable struct {
+	*Operator
+	steps  []step
+	kills  []*fault // those that have begun since the operator last ran
+	downs  int      // kills in force
+	pauses int      // in force
+}
+
+// step is something to do at a time of the plan.
+type step struct {
+	atMS int64
+	rank int // 1 for an end. Where one fault ends as the next begins, there is then no gap
+	do   func() error
+}
+
+// followPlan returns after the operator's last step, or when the run ends.
+func (o *Operator) followPlan() {
+	n := o.network
+	t := &timetable{Operator: o}
+	for place, f := range n.Plan.Faults {
+		if f.Operator != o.ID {
+			continue
+		}
+		switch f.Do {
+		case scenario.Kill:
+			t.addKill(f, place)
+		case scenario.Pause:
+			t.addPause(f)
+		case scenario.Twin:
+			t.addTwin(f, place)
+		}
+	}
+	slices.SortStableFunc(t.steps, func(a, b step) int {
+		return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(a.rank, b.rank))
+	})
+	for _, s := range t.steps {
+		if !wait.Sleep(n.ctx, time.Until(momentOf(s.atMS))) {
+			return
+		}
+		if err := s.do(); err != nil {
+			n.T.Errorf("an event of operator %d: %v", o.ID, err)
+			return
+		}
+	}
+}
+
+func (t *timetable) add(f scenario.Fault, begin, end func() error) {
+	t.steps = append(t.steps, step{atMS: f.FromMS, do: begin})
+	if f.ToMS < t.network.Plan.EndMS() {
+		t.steps = append(t.steps, step{atMS: f.ToMS, rank: 1, do: end})
+	}
+}
+
+func (t *timetable) addKill(f scenario.Fault, place int) {
+	var backup faults.Folder
+	if f.Disk == scenario.DiskStale {
+		t.steps = append(t.steps, step{atMS: f.FromMS - t.network.Plan.MS(f.StaleSlots), do: func() (err error) {
+			backup, err = faults.ReadFolder(t.dataDir())
+			return err
+		}})
+	}
+	begin := func() error {
+		t.halt(f.Graceful && t.pauses == 0) // a paused process cannot shut down
+		t.downs++
+		t.kills = append(t.kills, t.network.begin(f, false))
+		return t.damage(f, place, backup)
+	}
+	t.add(f, begin, t.endKill)
+}
+
+// damage does to the slashing store what a kill says. It records what is left, unless the operator has lost its disk.
+func (t *timetable) damage(f scenario.Fault, place int, backup faults.Folder) error {
+	switch f.Disk {
+	case scenario.DiskStale:
+		return t.writeStore(backup)
+	case scenario.DiskEmpty:
+		return t.writeStore(nil)
+	case scenario.DiskCorrupt:
+		store, err := faults.ReadFolder(t.dataDir())
+		if err != nil {
+			return err
+		}
+		store.Corrupt(rand.New(rand.NewPCG(t.network.Plan.Seed, uint64(place))))
+		return t.writeStore(store)
+	case scenario.DiskPowerLoss:
+		if err := t.syncedCopy().CutPower(t.dataDir()); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(t.kills, (*fault).LosesDisk) {
+		return nil
+	}
+	return t.recordStore()
+}
+
+// endKill starts the operator, if no other kill is in force.
+func (t *timetable) endKill() error {
+	t.downs--
+	if t.downs > 0 {
+		return nil
+	}
+	t.start()
+	t.applyPauses()
+	for i := range t.kills {
+		t.network.end(&t.kills[i])
+	}
+	t.kills = nil
+	return nil
+}
+
+func (t *timetable) addPause(f scenario.Fault) {
+	var begun *fault
+	t.add(f, func() error {
+		t.pauses++
+		t.applyPauses()
+		begun = t.network.begin(f, false)
+		return nil
+	}, func() error {
+		t.pauses--
+		t.applyPauses()
+		t.network.end(&begun)
+		return nil
+	})
+}
+
+func (t *timetable) applyPauses() {
+	switch p := t.process(); {
+	case p == nil:
+	case t.pauses > 0:
+		p.host.Freeze()
+	default:
+		p.host.Thaw()
+	}
+}
+
+func (t *timetable) addTwin(f scenario.Fault, place int) {
+	var begun *fault
+	var twin *process
+	t.add(f, func() error {
+		dir := t.scratch(fmt.Sprint("twin-", place))
+		if err := devnet.CopyForTwin(t.Dir, dir); err != nil {
+			return err
+		}
+		twin = t.spawn(dir, fmt.Sprint(t.ID, "-twin"), "")
+		begun = t.network.begin(f, false)
+		return nil
+	}, func() error {
+		twin.kill()
+		t.network.end(&begun)
+		return nil
+	})
+}

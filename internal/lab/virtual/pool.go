@@ -1,0 +1,86 @@
+package virtual
+
+import (
+	"context"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Pool is the pool that made the run's validators.
+type Pool struct {
+	Dir  string
+	Node *Node // no fault of the scenario touches it
+
+	network    *Network
+	host       *memnet.Host
+	successors []record.Successor // every generation after the first, for the audit
+}
+
+// Command is what one `splitkey pool` command does with the open pool.
+type Command func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error)
+
+func newPool(n *Network) *Pool {
+	return &Pool{
+		Dir:     n.stage.PoolDir(),
+		Node:    n.newNode(machineOf(0, 1), 0),
+		network: n,
+		host:    n.wires.Host(machineOf(0, 0)),
+	}
+}
+
+// Try opens the pool with its guardian's key and its beacon node, runs a command, and closes the pool.
+// Time passes meanwhile. The error is the command's own, and Outcome.Err tells of validators that failed.
+func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
+	n := pool.network
+	n.T.Helper()
+	p, err := n.stage.OpenPool()
+	n.must(err)
+	defer func() { n.must(p.Close()) }()
+	p.Sockets = pool.host
+	p.Beacon, err = beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.Node.URL)
+	n.must(err)
+	defer pool.noteSuccessors()
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	return command(ctx, p)
+}
+
+// Do is Try for a command that must succeed for every validator.
+func (pool *Pool) Do(command Command) {
+	t := pool.network.T
+	t.Helper()
+	outcome, err := pool.Try(command)
+	if err != nil {
+		t.Fatalf("the pool's command: %v", err)
+	}
+	if outcome != nil && outcome.Err() != nil {
+		t.Fatalf("the pool's command: %v\n%v", outcome.Err(), outcome)
+	}
+}
+
+// Keys returns the public keys of the scenario's validators, by index.
+func (pool *Pool) Keys() (keys []tbls.PublicKey) {
+	public, err := record.ClusterFile.Load(pool.network.Dir)
+	pool.network.must(err)
+	for _, v := range public.Validators {
+		keys = append(keys, v.PublicKey)
+	}
+	return keys
+}
+
+// noteSuccessors keeps each new generation, since the pool's own files list only the newest.
+func (pool *Pool) noteSuccessors() {
+	newest, err := pool.network.stage.Successors()
+	pool.network.must(err)
+	for _, successor := range newest {
+		same := func(known record.Successor) bool { return slices.Equal(known.Shares, successor.Shares) }
+		if !slices.ContainsFunc(pool.successors, same) {
+			pool.successors = append(pool.successors, successor)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package virtual
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/lab/faults"
+	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+// monotonic is the monotonic clock of every machine. They all booted a day before slot 0.
+func monotonic() time.Duration { return time.Since(zero) + 24*time.Hour }
+
+// process is one call of operator.Run, with a host of its own on the network.
+type process struct {
+	host   *memnet.Host
+	cancel context.CancelFunc
+
+	killed    atomic.Bool
+	endedByUs atomic.Bool // so its exit is no crash
+
+	exited chan struct{}
+	err    error // of operator.Run; set before exited is closed
+}
+
+// spawn starts a process of the operator from dir. name is that of its log.
+func (o *Operator) spawn(dir, name string, syncedCopy faults.SyncedCopy) *process {
+	n := o.network
+	ctx, cancel := context.WithCancel(n.ctx)
+	p := &process{host: n.wires.Host(machineOf(o.ID, 0)), cancel: cancel, exited: make(chan struct{})}
+	o.mu.Lock()
+	o.processes = append(o.processes, p)
+	o.mu.Unlock()
+	go func() {
+		defer close(p.exited)
+		defer p.host.Close()
+		p.err = o.run(ctx, p, dir, name, syncedCopy)
+		if p.endedByUs.Load() || n.ctx.Err() != nil {
+			return
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.crashes = append(n.crashes, fmt.Sprintf("operator %s stopped by itself: %v", name, p.err))
+	}()
+	return p
+}
+
+// run does what `splitkey run` does.
+func (o *Operator) run(ctx context.Context, p *process, dir, name string, syncedCopy faults.SyncedCopy) (err error) {
+	n := o.network
+	config, err := operator.LoadConfig(filepath.Join(dir, operator.ConfigFile))
+	if err != nil {
+		return err
+	}
+	logFile, err := os.OpenFile(n.logPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, logFile.Close()) }()
+	log := config.OpenLog(logFile)
+	defer log.Close()
+
+	base := operator.Seams{Sockets: p.host, Monotonic: p.monotonic, FS: p.openFolder}
+	seams, err := n.stage.Seams(o.ID, syncedCopy, base, log.Logger, func(err error) { n.T.Error(err) })
+	if err != nil {
+		return err
+	}
+	planned := seams.Now
+	seams.Now = func() time.Time { return planned().Add(time.Duration(o.clockOffset.Load())) }
+	if o.Seams != nil {
+		o.Seams(&seams)
+	}
+	unlock := func(path string) (vault.Password, error) { return vault.ReadPassword(path, "operator's password") }
+	return operator.Run(ctx, dir, config, unlock, log, seams)
+}
+
+func (n *Network) logPath(name string) string { return filepath.Join(n.Dir, logsDir, name+".log") }
+
+// monotonic also holds a paused process's loop, which reads this clock before each step.
+func (p *process) monotonic() time.Duration {
+	p.host.AwaitThaw()
+	return monotonic()
+}
+
+// kill cuts the process off from the network and from its slashing store, and then ends it.
+// So nothing that operator.Run does on its way out has any effect, as after SIGKILL.
+func (p *process) kill() {
+	p.endedByUs.Store(true)
+	p.killed.Store(true)
+	p.host.Close()
+	p.cancel()
+	<-p.exited
+}
+
+// stop asks the process to end, as SIGTERM does, and waits until it has.
+func (p *process) stop() {
+	p.endedByUs.Store(true)
+	p.cancel()
+	<-p.exited
+}
+
+var errKilled = errors.New("the process was killed")
+
+func (p *process) openFolder(dir string) (disk.FS, error) {
+	folder, err := disk.OS(dir)
+	return dataFolder{folder, p}, err
+}
+
+// unlessKilled makes a change to the disk.
+func (p *process) unlessKilled(change func() error) error {
+	if p.killed.Load() {
+		return errKilled
+	}
+	return change()
+}
+
+// dataFolder is a real folder that a killed process cannot change. It leaves out the real fsync, which would cost
+// real time. A scenario's power cut does not need that: faults.SyncedCopy keeps its own account of what was synced.
+type dataFolder struct {
+	disk.FS
+	process *process
+}
+
+func (d dataFolder) Create(name string) (disk.File, error) { return d.open(d.FS.Create, name) }
+func (d dataFolder) Append(name string) (disk.File, error) { return d.open(d.FS.Append, name) }
+
+func (d dataFolder) open(open func(string) (disk.File, error), name string) (disk.File, error) {
+	if d.process.killed.Load() {
+		return nil, errKilled
+	}
+	file, err := open(name)
+	if err != nil {
+		return nil, err
+	}
+	return dataFile{file, d.process}, nil
+}
+
+func (d dataFolder) Rename(from, to string) error {
+	return d.process.unlessKilled(func() error { return d.FS.Rename(from, to) })
+}
+
+func (d dataFolder) Remove(name string) error {
+	return d.process.unlessKilled(func() error { return d.FS.Remove(name) })
+}
+
+func (d dataFolder) SyncDir() error { return d.process.unlessKilled(func() error { return nil }) }
+
+type dataFile struct {
+	disk.File
+	process *process
+}
+
+func (f dataFile) Write(b []byte) (int, error) {
+	if f.process.killed.Load() {
+		return 0, errKilled
+	}
+	return f.File.Write(b)
+}
+
+func (f dataFile) Sync() error { return f.process.unlessKilled(func() error { return nil }) }

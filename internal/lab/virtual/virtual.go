@@ -1,0 +1,136 @@
+// Package virtual runs whole operators, a pool and the simulated chain inside one test, in virtual time.
+//
+// Everything is the real code: operator.Run, TLS links, the key manager, the beacon client and the pool's coordinator.
+// Only the network is in memory, and time is that of a testing/synctest bubble. So an epoch of Ethereum's slots passes
+// in a fraction of a second, and a busy machine cannot make a duty late. A run leaves the same record as a run of
+// `devnet`, and the same audit judges it. example_test.go shows each kind of test.
+//
+// Computing takes no virtual time, so a run says nothing about speed. Goroutines interleave differently in each run,
+// so a seed does not replay one: package sim is for that.
+//
+// Virtual time passes only while every goroutine waits on a channel, a timer or a WaitGroup. If a test hangs, look for
+// a goroutine that waits for a sync.Mutex whose holder waits on a timer.
+//
+// To keep a run's record and logs, give `go test` the flags `-artifacts -outputdir DIR`.
+package virtual
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// defaults is the scenario of a test that gives none: one committee of four, for two of Ethereum's epochs.
+const defaults = `
+name: virtual
+validators: 8
+operators: 4
+committee_sizes: {4: 1}
+slots: 64
+proposal_share: 0.125
+block_kb: 1
+`
+
+// logLinesShown is how much of each operator's log a failed test prints.
+const logLinesShown = 15
+
+// Options describe a run. The zero value is four operators with eight validators, for two epochs.
+type Options struct {
+	// Scenario is the text of a scenario file. Its keys replace those of the defaults, and its events are carried out.
+	Scenario string
+	// Committee, if set, holds every validator, and the other operators are spares. Its ids must rise.
+	Committee []uint32
+	// Nodes is how many beacon nodes each operator has. Zero means one.
+	Nodes int
+	// Before is called before any operator starts.
+	Before func(*Network)
+	// Allow lists the rules of the audit that the run may break. Any other finding fails the test.
+	Allow []audit.Rule
+}
+
+// Run starts a network, has its operators make the keys, and calls script shortly before slot 0. When script returns,
+// the network runs on to the scenario's last slot. Run then audits the record, and returns the result.
+//
+// The script runs in the bubble, where time.Sleep lets virtual time pass. It must use Network.T, and not t.
+func Run(t *testing.T, options Options, script func(*Network)) *audit.Result {
+	t.Helper()
+	plan, err := options.plan()
+	if err != nil {
+		t.Fatalf("the scenario: %v", err)
+	}
+	n := &Network{Dir: t.ArtifactDir() + "/record", Plan: plan}
+	t.Cleanup(func() {
+		if t.Failed() {
+			n.showLogs(t)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		n.T = t
+		defer n.shutDown()
+		n.prepare(cmp.Or(options.Nodes, 1))
+		if options.Before != nil {
+			options.Before(n)
+		}
+		n.start()
+		if script != nil {
+			script(n)
+		}
+		n.finish()
+	})
+	result, err := audit.Judge(n.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	forbidden := func(f audit.Finding) bool { return !slices.Contains(options.Allow, f.Rule) }
+	if slices.ContainsFunc(result.Findings, forbidden) {
+		t.Errorf("the audit failed:\n%s", result.Summary())
+	}
+	return result
+}
+
+func (o Options) plan() (*scenario.Plan, error) {
+	var keys, given map[string]any
+	if err := yaml.Unmarshal([]byte(defaults), &keys); err != nil {
+		return nil, err
+	}
+	if err := yaml.Unmarshal([]byte(o.Scenario), &given); err != nil {
+		return nil, err
+	}
+	maps.Copy(keys, given)
+	text, err := yaml.Marshal(keys)
+	if err != nil {
+		return nil, err
+	}
+	s, err := scenario.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.Plan()
+	if err != nil {
+		return nil, err
+	}
+	if len(plan.Faults.Doing(scenario.Pin)) > 0 {
+		return nil, fmt.Errorf("`do: %s` needs real processes: run this scenario with devnet", scenario.Pin)
+	}
+	if o.Committee != nil {
+		plan.Committees = slices.Repeat([][]uint32{o.Committee}, plan.Validators)
+	}
+	return plan, nil
+}
+
+func (n *Network) showLogs(t *testing.T) {
+	for _, o := range n.operators {
+		lines := strings.Split(strings.TrimSpace(o.Log()), "\n")
+		lines = lines[max(0, len(lines)-logLinesShown):]
+		t.Logf("the end of operator %d's log (slot 0 began at %v):\n%s", o.ID, zero, strings.Join(lines, "\n"))
+	}
+}
