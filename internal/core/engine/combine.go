@@ -46,7 +46,8 @@ func (c *Combiner) Run(jobs []Combine) (results []Combined) {
 		for same < len(jobs) && jobs[same].Root == c.root {
 			same++
 		}
-		results, jobs = append(results, c.runBatch(jobs[:same])...), jobs[same:]
+		results = append(results, c.runBatch(jobs[:same])...)
+		jobs = jobs[same:]
 	}
 	return results
 }
@@ -57,35 +58,42 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	var claims []tbls.Claim
 	for i, job := range jobs {
 		results[i].Duty = job.Duty
-		if c.handBack(job, &results[i]) {
+		if c.shouldHandBack(job) {
+			results[i].HandedBack = true
 			continue
 		}
 		claim, bad, enough := job.Validator.PublicShares().Propose(c.digest, job.Trusted, job.Suspect)
 		c.noteBad(job, &results[i], bad)
 		if enough {
-			hopeful, claims = append(hopeful, i), append(claims, claim)
+			hopeful = append(hopeful, i)
+			claims = append(claims, claim)
 		}
 	}
 	for k, valid := range tbls.VerifyBatch(c.digest, claims) {
-		switch job, result := jobs[hopeful[k]], &results[hopeful[k]]; {
+		job := jobs[hopeful[k]]
+		result := &results[hopeful[k]]
+		switch {
 		case valid:
 			result.Signature = &claims[k].Signature
-		case !c.handBack(job, result):
-			var bad []int
-			result.Signature, bad = job.Validator.PublicShares().Recover(c.digest, nil, slices.Concat(job.Trusted, job.Suspect))
+		case c.shouldHandBack(job):
+			result.HandedBack = true
+		default:
+			partials := slices.Concat(job.Trusted, job.Suspect)
+			signature, bad := job.Validator.PublicShares().Recover(c.digest, nil, partials)
+			result.Signature = signature
 			c.noteBad(job, result, bad)
 		}
 	}
 	return results
 }
 
-// handBack returns a job unchecked if one of its trusted members has since been caught with a bad partial.
+// shouldHandBack reports whether one of a job's trusted members has since been caught with a bad partial.
+// Such a job goes back unchecked.
 // Otherwise each job in the queue would take five pairings to find the same Byzantine member again.
-func (c *Combiner) handBack(job Combine, result *Combined) bool {
-	result.HandedBack = !job.Again && slices.ContainsFunc(job.Trusted, func(p tbls.Partial) bool {
+func (c *Combiner) shouldHandBack(job Combine) bool {
+	return !job.Again && slices.ContainsFunc(job.Trusted, func(p tbls.Partial) bool {
 		return slices.Contains(c.caught, job.Validator.Operators[p.X-1])
 	})
-	return result.HandedBack
 }
 
 // noteBad reports the bad partials of a job, and remembers their senders.

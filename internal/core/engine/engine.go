@@ -1,12 +1,17 @@
 // Package engine is one operator's logic, as a state machine: events in, actions out.
 // It has no goroutine, clock, socket or file, and what it does never depends on a map's
 // order, so a simulation can run whole committees from one seed.
+//
+// The [Engine] follows the slots, and makes a task for each committee and kind of duty. The work is in its parts:
+//
+//   - an agreement runs one task's consensus, and its roundTimer gives up on a leader;
+//   - a collector turns one task's partials into signatures;
+//   - the inbox holds the frames that come before their task is ready;
+//   - permission.go answers the question "may we act now?" for all of them.
 package engine
 
 import (
 	"crypto/ed25519"
-	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -33,27 +38,24 @@ type Config struct {
 // Engine is the honest Machine.
 type Engine struct {
 	Config
+	stepper
+	wake time.Time // what Wake returns
+
 	nextCluster *cluster.Cluster // takes the place of Cluster once there is no task
 	peers       []*peer
 	peerByID    map[cluster.OperatorID]*peer
 
-	now     Instant
-	wake    time.Time
-	actions []Action // of the present Step
-
-	duties       map[duty.Slot][]duty.Duty
-	listed       map[dutyList]bool       // for State alone
-	proofs       map[turn]tbls.Signature // from early selections
-	head         Head
-	epochParent  duty.Root // the last head before the head's epoch
-	slot         *slot     // nil before genesis
-	held         map[wire.Instance][]heldFrame
-	blockSenders []cluster.OperatorID // of the last ExpectBlocks
+	duties      map[duty.Slot][]duty.Duty
+	listed      map[dutyList]bool       // for State alone
+	proofs      map[turn]tbls.Signature // from early selections
+	head        Head
+	epochParent duty.Root // the last head before the head's epoch
+	slot        *slot     // nil before genesis
+	inbox       inbox
 
 	recovery     *recovery.Machine
 	peersAhead   time.Duration // how far most peers' clocks seem ahead of ours, or 0 if that is not far
 	storeFailing bool
-	counters     Counters
 	settled      time.Time // every duty that was due by then has had its trace reported
 }
 
@@ -62,27 +64,30 @@ type peer struct {
 	id     cluster.OperatorID
 	shared []*cluster.Validator // the validators that we both serve, once for each generation
 
-	blockRoom    int       // the size of the largest frame that the peer sent before we were ready
-	heldBytes    int       // of its frames in Engine.held
+	account      account   // of the peer's frames in the inbox
 	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
-	answered     answered
+	planAnswers  planAnswers
 }
 
 // New returns an engine, which signs nothing until the beacon nodes' clocks have placed its start.
 // The clock must have been looked at, at intervals, since the process began.
 func New(cfg Config, clock *recovery.Clock) *Engine {
 	e := &Engine{
-		Config: cfg,
-		now:    clock.Now(),
-		wake:   clock.Now().Wall,
-		duties: map[duty.Slot][]duty.Duty{},
-		listed: map[dutyList]bool{},
-		proofs: map[turn]tbls.Signature{},
-		held:   map[wire.Instance][]heldFrame{},
+		Config:  cfg,
+		stepper: stepper{self: cfg.Self, chain: cfg.Chain, now: clock.Now()},
+		wake:    clock.Now().Wall,
+		duties:  map[duty.Slot][]duty.Duty{},
+		listed:  map[dutyList]bool{},
+		proofs:  map[turn]tbls.Signature{},
+		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
 	e.recovery = recovery.New(recovery.Config{
-		Self: cfg.Self, Chain: cfg.Chain, Guard: cfg.Guard, Clock: clock, AskAfter: (cfg.AttestationWait + cfg.Chain.Deadline) / 2,
+		Self:     cfg.Self,
+		Chain:    cfg.Chain,
+		Guard:    cfg.Guard,
+		Clock:    clock,
+		AskAfter: (cfg.AttestationWait + cfg.Chain.Deadline) / 2, // halfway from the wait's end to the deadline
 	}, cfg.Cluster)
 	e.meetPeers()
 	return e
@@ -133,6 +138,17 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 // Wake implements Machine.
 func (e *Engine) Wake() time.Time { return e.wake }
 
+func (e *Engine) nextWake() time.Time {
+	wake := e.Chain.Genesis
+	if e.slot != nil {
+		wake = e.alarm
+	}
+	if forRecovery := e.recovery.Wake(); forRecovery.Before(wake) {
+		return forRecovery
+	}
+	return wake
+}
+
 func (e *Engine) onFrame(r Received) {
 	from := e.peerByID[r.From]
 	frame, sent, err := wire.Decode(r.Frame)
@@ -147,9 +163,9 @@ func (e *Engine) onFrame(r Received) {
 	from.clock.note(sent.Sub(e.now.Wall))
 	switch frame := frame.(type) {
 	case *wire.Consensus:
-		e.route(frame.Instance, heldFrame{from, frame, len(r.Frame)})
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
-		e.route(frame.Instance, heldFrame{from, frame, len(r.Frame)})
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.PlanRequest:
 		e.onPlanRequest(from, frame.Epoch)
 	case *wire.Plans:
@@ -164,15 +180,19 @@ func (e *Engine) onHead(h Head) {
 	e.head = h
 	e.recovery.HearHead(h.Slot)
 	e.obeyRecovery()
-	if e.slot != nil {
-		e.slot.headSeen = e.slot.headSeen || h.Slot >= e.slot.number
-		e.advanceAll()
+	if e.slot == nil {
+		return
 	}
+	if h.Slot >= e.slot.number {
+		e.slot.waitOver = true
+	}
+	e.advanceAll()
 }
 
 func (e *Engine) onDuties(update Duties) {
 	e.noteList(update)
-	first, end := e.Chain.FirstSlot(update.Epoch), e.Chain.FirstSlot(update.Epoch+1)
+	first := e.Chain.FirstSlot(update.Epoch)
+	end := e.Chain.FirstSlot(update.Epoch + 1)
 	for s := first; s < end; s++ {
 		e.duties[s] = slices.DeleteFunc(e.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
 	}
@@ -187,23 +207,4 @@ func (e *Engine) onDuties(update Duties) {
 	if e.slot != nil {
 		e.schedule()
 	}
-}
-
-func (e *Engine) do(a Action) { e.actions = append(e.actions, a) }
-
-func (e *Engine) send(to cluster.OperatorID, f wire.Frame) {
-	e.do(Send{to, wire.Encode(e.now.Wall, f)})
-}
-
-func (e *Engine) broadcast(to []cluster.OperatorID, f wire.Frame) {
-	frame := wire.Encode(e.now.Wall, f)
-	for _, id := range to {
-		if id != e.Self {
-			e.do(Send{id, frame})
-		}
-	}
-}
-
-func (e *Engine) notice(level slog.Level, format string, args ...any) {
-	e.do(Notice{level, fmt.Sprintf(format, args...)})
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -22,30 +21,26 @@ type fetch struct {
 	knowsTarget   bool // of attestation data: the node had a block of the target epoch
 }
 
-// grace is how long it is worth waiting for something that would save work: 50 ms of a 4 s deadline.
-func (e *Engine) grace() time.Duration { return e.Chain.Deadline / 80 }
-
-// retryPause spaces the requests to a beacon node that fails.
-func (e *Engine) retryPause() time.Duration { return e.Chain.Deadline / 20 }
-
 // fetchFor returns the beacon node's answer for a task, and sends a new request if that answer is not enough.
 // Before the slot's block arrives, we ask only if a peer has begun the task.
 // A value's validity does not depend on the head, so a member whose block is late can still vote on the others' values.
 func (e *Engine) fetchFor(t *task) *fetch {
-	f := e.fetchOf(t.view.Query, t.duties[0])
-	if _, sums := t.id.Kind.SumsUp(); sums && t.view.About == (duty.Root{}) {
+	f := e.fetchOf(t.query, t.duties[0])
+	if _, sums := t.id.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
 	opened := e.opened(t)
 	wanted := opened && (!f.fresh || e.blockCameSince(t, f))
-	if !opened && f.value == nil && len(e.held[t.id]) > 0 {
+	if !opened && f.value == nil && e.inbox.has(t.id) {
 		wanted = true
 		if f.notBefore.IsZero() {
-			f.notBefore = e.now.Wall.Add(e.grace()) // mostly the block is a moment away, and one request will do
+			f.notBefore = e.now.Wall.Add(e.Chain.Span(duty.Grace)) // mostly the block is a moment away, and one request will do
 		}
 	}
-	if wanted && (opened || e.due(f.notBefore)) {
-		e.request(t.view.Query, f, opened)
+	if wanted && !opened && !e.reached(f.notBefore) {
+		e.wakeAt(f.notBefore)
+	} else if wanted {
+		e.request(t.query, f, opened)
 	}
 	return f
 }
@@ -59,7 +54,7 @@ func (e *Engine) blockCameSince(t *task, f *fetch) bool {
 
 // fetchSource asks for attestation data when the plans need its source, whether or not any of our validators attests in this slot.
 func (e *Engine) fetchSource() {
-	if !e.recovery.WantsSource() || !e.slot.headSeen || e.slot.over {
+	if !e.recovery.WantsSource() || !e.slot.waitOver || e.slot.over {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
@@ -78,14 +73,21 @@ func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
 
 // request sends a query, unless one is under way or has only just failed.
 func (e *Engine) request(q duty.Query, f *fetch, opened bool) {
-	if !f.pending && e.due(f.retryAt) {
-		f.pending, f.opened, f.headWhenAsked = true, opened, e.head.Slot
-		e.do(Fetch{q})
+	if f.pending {
+		return
 	}
+	if !e.reached(f.retryAt) {
+		e.wakeAt(f.retryAt)
+		return
+	}
+	f.pending = true
+	f.opened = opened
+	f.headWhenAsked = e.head.Slot
+	e.do(Fetch{q})
 }
 
 // opened reports whether a task waits no longer for the slot's block.
-func (e *Engine) opened(t *task) bool { return e.slot.headSeen || !t.id.Kind.WaitsForHead() }
+func (e *Engine) opened(t *task) bool { return e.slot.waitOver || !t.id.Kind.WaitsForHead() }
 
 func (e *Engine) onFetched(answer Fetched) {
 	if e.slot == nil {
@@ -98,21 +100,19 @@ func (e *Engine) onFetched(answer Fetched) {
 	f.pending = false
 	err := answer.Err
 	if err == nil {
-		err = e.checkValue(answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
+		err = checkValue(e.Chain, answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
 	}
-	if f.err = err; err != nil {
+	f.err = err
+	if err != nil {
 		e.counters.BeaconErrors++
-		f.retryAt = e.now.Wall.Add(e.retryPause())
+		f.retryAt = e.afterFetchPause()
 	} else {
-		f.value, f.fresh = answer.Value, f.opened
+		f.value = answer.Value
+		f.fresh = f.opened
 		if data, attests := answer.Value.(duty.Attestation); attests {
 			f.knowsTarget = data.Head != data.Target.Root || e.Chain.EpochOf(f.headWhenAsked) >= data.Target.Epoch
 			e.recovery.HearSource(data)
 		}
 	}
 	e.advanceAll()
-}
-
-func (e *Engine) checkValue(v duty.Value, view duty.View, d duty.Duty) error {
-	return cmp.Or(v.Message().Check(e.Chain, d), v.Fits(view))
 }

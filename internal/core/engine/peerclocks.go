@@ -41,7 +41,9 @@ func (e *Engine) compareClocks() {
 	case ahead > 0:
 		e.notice(slog.LevelWarn, "most peers' clocks are %v ahead of ours."+advice, ahead.Round(time.Millisecond))
 	default:
-		e.notice(slog.LevelWarn, "most peers' clocks are %v behind ours, or their frames take that long."+advice, -ahead.Round(time.Millisecond))
+		behind := -ahead.Round(time.Millisecond)
+		e.notice(slog.LevelWarn,
+			"most peers' clocks are %v behind ours, or their frames take that long."+advice, behind)
 	}
 	e.peersAhead = ahead
 }

@@ -10,11 +10,11 @@ import (
 
 // This file carries out the orders of package recovery, and carries its plans to and from the peers.
 
-// mostAnswers is how many of a peer's requests for plans are answered in one slot.
-const mostAnswers = 3
+// maxPlanAnswersPerSlot is how many of a peer's requests for plans are answered in one slot.
+const maxPlanAnswersPerSlot = 3
 
-// answered counts the answers that a peer has had in one slot.
-type answered struct {
+// planAnswers counts a peer's requests for plans in one slot.
+type planAnswers struct {
 	slot  duty.Slot
 	count int
 }
@@ -47,26 +47,6 @@ func (e *Engine) obeyRecovery() {
 	}
 }
 
-// hasBegun reports whether every clock says that a slot has begun. If one is only a moment short, the tasks are looked at again then.
-func (e *Engine) hasBegun(s duty.Slot) bool {
-	wait, known := e.recovery.Until(s)
-	return known && e.due(e.now.Wall.Add(wait))
-}
-
-// nodeInSync reports whether a beacon node has shown in this slot that it is in sync, and asks if none has.
-// Without that, we would sign blocks and aggregates on the word of the other members alone.
-func (e *Engine) nodeInSync() bool {
-	if e.slot.inSync || e.head.Slot >= e.slot.number {
-		return true
-	}
-	if e.due(e.slot.askSyncAt) {
-		e.slot.askSyncAt = e.now.Wall.Add(e.retryPause())
-		e.due(e.slot.askSyncAt)
-		e.do(ReadClocks{})
-	}
-	return false
-}
-
 func (e *Engine) onClocksRead(answer ClocksRead) {
 	if e.slot != nil && answer.InSync {
 		e.slot.inSync = true
@@ -75,16 +55,18 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {
-	if e.noteStore(saved.Err); saved.Err == nil {
+	e.noteStore(saved.Err)
+	if saved.Err == nil {
 		e.recovery.Saved(saved.Number)
 	}
 }
 
 func (e *Engine) onPlanRequest(from *peer, epoch duty.Epoch) {
-	if slot, _ := e.Chain.SlotAt(e.now.Wall); slot != from.answered.slot {
-		from.answered = answered{slot: slot}
+	if slot, _ := e.Chain.SlotAt(e.now.Wall); slot != from.planAnswers.slot {
+		from.planAnswers = planAnswers{slot: slot}
 	}
-	if from.answered.count++; from.answered.count > mostAnswers {
+	from.planAnswers.count++
+	if from.planAnswers.count > maxPlanAnswersPerSlot {
 		e.counters.Crowded++
 		return
 	}

@@ -1,52 +1,56 @@
 package engine
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// runRoundTimer runs QBFT's timeout. It is the leader's round timer in that it limits the leader's time; every member runs it.
+// roundTimer is QBFT's timeout. It limits the leader's time, and every member runs it.
 // When the timer expires, the leader has had its chance, and consensus asks for the next round and its leader.
 // The timer starts afresh for each new phase: when a round gets underway, and when its leader has proposed.
-// RoundEnd gives the length of a round.
-func (e *Engine) runRoundTimer(t *task) {
-	if t.timed == t.consensus.Phase() {
-		if !e.due(e.roundTimeout(t)) {
-			return
-		}
-		e.counters.Timeouts++
-		e.relay(t, t.consensus.Timeout())
-	}
-	phase := t.consensus.Phase()
-	if !phase.Proposed || t.timed != (qbft.Phase{Round: phase.Round, Underway: true}) {
-		t.roundFrom = e.now.Wall
-	}
-	t.timed, t.timedFrom = phase, e.now.Wall
-	e.due(e.roundTimeout(t)) // only to be woken then
+type roundTimer struct {
+	*instance
+	before *instance // of the task whose signature this one needed, or nil
+	voters *qbft.Committee
+
+	phase      qbft.Phase // the phase that the timer runs for
+	phaseStart time.Time
+	roundStart time.Time // when the timer was last started for any reason but a proposal
 }
 
-// roundTimeout returns when the round timer expires for the present phase.
+// start starts the timer afresh, for a phase.
+func (r *roundTimer) start(phase qbft.Phase) {
+	onlyProposed := phase.Proposed && r.phase == qbft.Phase{Round: phase.Round, Underway: true}
+	if !onlyProposed {
+		r.roundStart = r.now.Wall
+	}
+	r.phase = phase
+	r.phaseStart = r.now.Wall
+}
+
+// expiry returns when the timer expires.
 // A round is halved if its leader has given no sign of life in this duty.
 // That shortens only our own wait, and never changes who leads.
-func (e *Engine) roundTimeout(t *task) time.Time {
-	end := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.timedFrom)
-	if t.timed.Proposed {
-		return e.votesEnd(t, end)
+func (r *roundTimer) expiry() time.Time {
+	round := r.phase.Round
+	end := r.pace.roundEnd(r.voters, round, r.phaseStart)
+	if r.phase.Proposed {
+		return r.votesEnd(end)
 	}
-	heard := t.heard | 1<<t.committee.Position(e.Self)
-	if !t.voters.Led(t.timed.Round) && bits.OnesCount16(heard) < t.voters.Quorum() {
-		// The healthy members make a quorum, and we have not heard one. So the links are slow, and a later round would fare no better.
-		return end.Add(paceOf(e.Config, t.id).shortestRound(&t.voters))
+	alive := r.heard.with(r.committee.Position(r.self))
+	if !r.voters.Led(round) && alive.size() < r.voters.Quorum() {
+		// The healthy members make a quorum, and we have not heard one.
+		// So the links are slow, and a later round would fare no better.
+		return end.Add(r.pace.shortestRound(r.voters))
 	}
-	if t.before != nil {
-		heard |= t.before.heard // a member that sent its RANDAO reveal or its selection is alive too
+	if r.before != nil {
+		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
 	}
-	expected := t.timed.Round > 1 || t.before != nil && !t.voters.Leaderless // a healthy leader has spoken by now
-	if t.timed.Underway && expected && heard&(1<<t.voters.Leader(t.timed.Round)) == 0 {
-		return t.timedFrom.Add(end.Sub(t.timedFrom) / 2)
+	healthyLeaderHasSpoken := round > 1 || r.before != nil && !r.voters.Leaderless
+	if r.phase.Underway && healthyLeaderHasSpoken && !alive.has(int(r.voters.Leader(round))) {
+		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)
 	}
 	return end
 }
@@ -54,24 +58,21 @@ func (e *Engine) roundTimeout(t *task) time.Time {
 // votesEnd returns when the wait for votes ends, after a leader has proposed.
 // The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
 // Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
-func (e *Engine) votesEnd(t *task, wanted time.Time) time.Time {
-	leadersLeft := t.voters.F() + 1 - int(t.timed.Round)
-	if t.voters.Leaderless {
+func (r *roundTimer) votesEnd(wanted time.Time) time.Time {
+	leadersLeft := r.voters.F() + 1 - int(r.phase.Round)
+	if r.voters.Leaderless {
 		leadersLeft++
 	}
-	p := paceOf(e.Config, t.id)
-	spare := p.due.Add(-time.Duration(leadersLeft) * p.shortestRound(&t.voters))
-	plain := RoundEnd(e.Config, t.id, &t.voters, t.timed.Round, t.roundFrom)
+	spareUntil := r.pace.due.Add(-time.Duration(leadersLeft) * r.pace.shortestRound(r.voters))
+	plainEnd := r.pace.roundEnd(r.voters, r.phase.Round, r.roundStart)
 	switch {
-	case wanted.Before(spare):
+	case wanted.Before(spareUntil):
 		return wanted
-	case plain.Before(spare):
-		return spare
+	case plainEnd.Before(spareUntil):
+		return spareUntil
 	}
-	return plain
+	return plainEnd
 }
-
-func (e *Engine) timeLeft(t *task) time.Duration { return paceOf(e.Config, t.id).due.Sub(e.now.Wall) }
 
 // pace is the time that an instance has.
 type pace struct {
@@ -96,18 +97,25 @@ func (p pace) shortestRound(c *qbft.Committee) time.Duration {
 	return p.due.Sub(p.ready) / time.Duration(c.F()+2)
 }
 
-// RoundEnd returns when the round timer expires for a round that gets underway at from.
-// The timer leaves room for f faulty leaders, an honest one and the partials, even if the duty opened as late as it may.
-func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
-	p := paceOf(cfg, id)
+// roundEnd returns when the round timer expires for a round that gets underway at from.
+// The timer leaves room for f faulty leaders, an honest one and the partials,
+// even if the duty opened as late as it may.
+func (p pace) roundEnd(c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
 	shortest := p.shortestRound(c)
 	if !c.Led(r) {
-		// A round with no leader cannot have failed before the last healthy member has voted. A split vote ends the round sooner.
+		// A round with no leader cannot have failed before the last healthy member has voted.
+		// A split vote ends the round sooner.
 		if from.Before(p.ready) {
 			from = p.ready
 		}
 		return from.Add(shortest * 2 / 3)
 	}
 	portion := p.due.Sub(from) / time.Duration(c.F()+2)
-	return from.Add(min(max(portion, shortest), p.due.Sub(p.opens)/4))
+	longest := p.due.Sub(p.opens) / 4
+	return from.Add(min(max(portion, shortest), longest))
+}
+
+// RoundEnd returns when an honest member's round timer expires, for a round that gets underway at from.
+func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
+	return paceOf(cfg, id).roundEnd(c, r, from)
 }

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"slices"
-
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -12,18 +10,18 @@ func (e *Engine) validatorOf(d duty.Duty) *cluster.Validator {
 	return e.Cluster.During(d.Validator, e.Chain.EpochOf(d.Slot))
 }
 
-// reseat switches to the next cluster, if there is one. The switch waits until there is no task, at the latest until the slot ends.
+// reseat switches to the next cluster, if there is one.
+// The switch waits until there is no task, at the latest until the slot ends.
 // So no task ever sees its committee change. What we know of a peer that stays is kept.
 func (e *Engine) reseat() {
 	if e.nextCluster == nil || e.working() {
 		return
 	}
-	e.Cluster, e.nextCluster = e.nextCluster, nil
+	e.Cluster = e.nextCluster
+	e.nextCluster = nil
 	e.meetPeers()
 	e.recovery.SetCluster(e.Cluster)
-	for id, frames := range e.held {
-		e.held[id] = slices.DeleteFunc(frames, func(h heldFrame) bool { return e.peerByID[h.from.id] != h.from })
-	}
+	e.inbox.dropSenders(func(p *peer) bool { return e.peerByID[p.id] != p })
 	if e.slot != nil {
 		e.schedule()
 	}
@@ -32,7 +30,8 @@ func (e *Engine) reseat() {
 // meetPeers brings the peers into line with the cluster.
 func (e *Engine) meetPeers() {
 	known := e.peerByID
-	e.peers, e.peerByID = nil, map[cluster.OperatorID]*peer{}
+	e.peers = nil
+	e.peerByID = map[cluster.OperatorID]*peer{}
 	for _, v := range e.Cluster.Validators() {
 		for _, id := range v.Operators {
 			if id == e.Self {
@@ -40,11 +39,13 @@ func (e *Engine) meetPeers() {
 			}
 			p := e.peerByID[id]
 			if p == nil {
-				if p = known[id]; p == nil {
+				p = known[id]
+				if p == nil {
 					p = &peer{id: id}
 				}
 				p.shared = nil
-				e.peers, e.peerByID[id] = append(e.peers, p), p
+				e.peers = append(e.peers, p)
+				e.peerByID[id] = p
 			}
 			p.shared = append(p.shared, v)
 		}

@@ -13,21 +13,20 @@ import (
 // slot is the work of the current slot. There is no other work: at each deadline, all that was due is dropped whole.
 type slot struct {
 	number   duty.Slot
-	over     bool      // the deadline of all that is slashable has passed
-	headSeen bool      // the block is here, or we wait for it no longer
-	alarm    time.Time // when the tasks are next looked at
+	waitOver bool // the block is here, or we wait for it no longer
+	over     bool // the deadline of all that is slashable has passed
 
 	inSync    bool      // a beacon node has said in this slot that it is in sync
-	askSyncAt time.Time // when it may be asked that again
+	askSyncAt time.Time // when the nodes may be asked that again
 
-	reached    time.Time // when the last milestone was dealt with; unlike the clock, it never goes back
-	milestone  time.Time // when a duty next opens or is due
-	syncDuties int       // each widens the allowance for held frames
+	// A milestone is a moment at which a duty opens or is due.
+	lastMilestone time.Time // when the last one was dealt with. Unlike the clock, this never goes back
+	nextMilestone time.Time
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task
 	fetches  map[duty.Query]*fetch
-	voted    map[wire.Instance]duty.Message // what each dropped task voted for; the tasks that aggregate those votes need it
+	voted    map[wire.Instance]duty.Message // what each dropped task voted for. The aggregate's query names that vote
 }
 
 // working reports whether there is a task that can still be done.
@@ -36,7 +35,7 @@ func (e *Engine) working() bool { return e.slot != nil && len(e.slot.tasks) > 0 
 // past reports whether the work on a kind of duty has been dropped.
 func (e *Engine) past(k duty.Kind, s duty.Slot) bool {
 	_, due := e.Chain.Window(k, s)
-	return !due.After(e.slot.reached)
+	return !due.After(e.slot.lastMilestone)
 }
 
 // keepTime does all that the passing of time calls for.
@@ -45,78 +44,79 @@ func (e *Engine) keepTime() {
 	if !started {
 		return
 	}
-	if e.slot != nil && !e.now.Wall.Before(e.slot.milestone) {
+	if e.slot != nil && e.reached(e.slot.nextMilestone) {
 		e.passMilestone()
 	}
 	e.reseat()
 	if e.slot == nil || number > e.slot.number {
 		e.beginSlot(number)
 	}
-	if s := e.slot; !e.now.Wall.Before(s.alarm) {
-		s.alarm = s.milestone
-		s.headSeen = s.headSeen || e.due(e.waitEnds())
-		e.advanceAll()
+	if !e.reached(e.alarm) {
+		return
+	}
+	// Whatever still waits for a moment sets the alarm again.
+	e.alarm = e.slot.nextMilestone
+	e.waitForBlock()
+	e.advanceAll()
+}
+
+// waitForBlock ends the wait for the slot's block, if the time for that has come.
+func (e *Engine) waitForBlock() {
+	if e.slot.waitOver {
+		return
+	}
+	if end := e.waitEnds(); e.reached(end) {
+		e.slot.waitOver = true
+	} else {
+		e.wakeAt(end)
 	}
 }
 
-// waitEnds returns when we wait no longer for the slot's block. The wait goes by the beacon nodes' clocks:
-// a member whose own clock is a little ahead would otherwise offer the old head just before the block comes,
-// and one that is a little behind would leave the others too little time before their deadline.
+// waitEnds returns when we wait no longer for the slot's block. The wait goes by the beacon nodes' clocks.
+// A member whose own clock is a little ahead would otherwise offer the old head just before the block comes.
+// A member whose clock is a little behind would leave the others too little time before their deadline.
 func (e *Engine) waitEnds() time.Time {
 	lead := min(e.recovery.Clock.Lead(), (e.Chain.Deadline-e.AttestationWait)/2)
-	if lead.Abs() <= e.grace() {
+	if lead.Abs() <= e.Chain.Span(duty.Grace) {
 		lead = 0 // a right clock shows that much, from the time that a node's answer takes
 	}
 	return e.Chain.Start(e.slot.number).Add(e.AttestationWait + lead)
 }
 
-// due reports whether a moment has come. If it has not, the slot's tasks are looked at again then.
-func (e *Engine) due(t time.Time) bool {
-	if !e.now.Wall.Before(t) {
-		return true
-	}
-	if t.Before(e.slot.alarm) {
-		e.slot.alarm = t
-	}
-	return false
-}
-
-func (e *Engine) nextWake() time.Time {
-	wake := e.Chain.Genesis
-	if e.slot != nil {
-		wake = e.slot.alarm
-	}
-	if forRecovery := e.recovery.Wake(); forRecovery.Before(wake) {
-		return forRecovery
-	}
-	return wake
-}
-
 func (e *Engine) beginSlot(number duty.Slot) {
+	start := e.Chain.Start(number)
 	e.slot = &slot{
-		number:    number,
-		headSeen:  e.head.Slot >= number,
-		reached:   e.Chain.Start(number),
-		askSyncAt: e.now.Wall.Add(e.retryPause()), // each slot begins with a ReadClocks
-		taskByID:  map[wire.Instance]*task{},
-		fetches:   map[duty.Query]*fetch{},
-		voted:     map[wire.Instance]duty.Message{},
+		number:        number,
+		waitOver:      e.head.Slot >= number,
+		askSyncAt:     e.afterFetchPause(), // each slot begins with a ReadClocks
+		lastMilestone: start,
+		taskByID:      map[wire.Instance]*task{},
+		fetches:       map[duty.Query]*fetch{},
+		voted:         map[wire.Instance]duty.Message{},
 	}
-	if e.settled.IsZero() || e.settled.After(e.Chain.Start(number+1)) { // the clock went back
-		e.settled = e.slot.reached
+	e.wakeAt(e.now.Wall)
+	clockWentBack := e.settled.After(e.Chain.Start(number + 1))
+	if e.settled.IsZero() || clockWentBack {
+		e.settled = start
 	}
-	e.dropHeld(func(id wire.Instance) bool { return id.Slot != number })
+	e.inbox.dropInstances(func(id wire.Instance) bool { return id.Slot != number })
 	e.passMilestone()
 }
 
 // passMilestone drops what is due and undone, and takes up what has opened.
 func (e *Engine) passMilestone() {
 	s := e.slot
-	s.reached = e.now.Wall
-	e.settle(s.reached)
-	s.tasks = slices.DeleteFunc(s.tasks, e.dropIfPast)
+	s.lastMilestone = e.now.Wall
+	e.settle(s.lastMilestone)
+	isPast := func(t *task) bool { return e.past(t.id.Kind, t.id.Slot) }
+	for _, t := range s.tasks {
+		if isPast(t) {
+			e.retire(t)
+		}
+	}
+	s.tasks = slices.DeleteFunc(s.tasks, isPast)
 	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool { return e.past(q.Kind, q.Slot) })
-	e.dropHeld(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
+	e.inbox.dropInstances(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
 	closing := !s.over && e.past(duty.KindAttestation, s.number)
 	if closing {
 		s.over = true
@@ -127,33 +127,33 @@ func (e *Engine) passMilestone() {
 	}
 }
 
-// dropIfPast drops a task whose deadline has passed, and reports whether it did.
+// retire forgets a task whose deadline has passed.
 // The task's vote is kept, decided or not, because the aggregate's query names that vote.
-func (e *Engine) dropIfPast(t *task) bool {
-	if !e.past(t.id.Kind, t.id.Slot) {
-		return false
-	}
+func (e *Engine) retire(t *task) {
 	delete(e.slot.taskByID, t.id)
-	if t.id.Kind == duty.KindAttestation && t.consensus != nil && t.consensus.Phase().Round > 1 {
+	if t.id.Kind == duty.KindAttestation && t.agreement != nil && t.agreement.round() > 1 {
 		e.counters.RoundChanges++
 	}
 	switch {
 	case !t.id.Kind.WaitsForHead():
 	case t.message != nil:
 		e.slot.voted[t.id] = t.message
-	case t.view.Own != nil:
-		e.slot.voted[t.id] = t.view.Own.Message()
+	case t.own != nil:
+		e.slot.voted[t.id] = t.own.Message()
 	}
-	return true
 }
 
-// doPeriodicJobs does what waits until nothing slashable can be signed in the slot. It does not wait for the aggregates.
+// doPeriodicJobs does what waits until nothing slashable can be signed in the slot.
+// It does not wait for the aggregates.
 func (e *Engine) doPeriodicJobs() {
 	number := e.slot.number
-	// Our clock alone does not make a duty past: it may be ahead, and come back.
+	// Our clock alone does not make a duty past: the clock may be ahead, and come back.
 	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head.Slot })
-	maps.DeleteFunc(e.listed, func(l dutyList, _ bool) bool { return l.epoch < e.Chain.EpochOf(min(number, e.head.Slot)) })
-	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool { return t.slot < number || t.slot > number+duty.SelectionLead })
+	sureEpoch := e.Chain.EpochOf(min(number, e.head.Slot))
+	maps.DeleteFunc(e.listed, func(l dutyList, _ bool) bool { return l.epoch < sureEpoch })
+	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool {
+		return t.slot < number || t.slot > number+duty.SelectionLead
+	})
 	e.compareClocks()
 }
 

@@ -11,11 +11,14 @@ import (
 type State struct {
 	Slot duty.Slot `json:"slot"`
 	recovery.State
-	// PeersAheadMS is how far most peers' clocks seem ahead of ours, or behind if it is negative. It is 0 while they seem to agree.
+	// PeersAheadMS is how far most peers' clocks seem ahead of ours, or behind if it is negative.
+	// It is 0 while they seem to agree.
 	PeersAheadMS int64 `json:"peers_ahead_ms"`
-	// NodesSilent says that no beacon node has told the time in this slot or the last. Nothing is signed in a slot until one has.
+	// NodesSilent says that no beacon node has told the time in this slot or the last.
+	// Nothing is signed in a slot until one has.
 	NodesSilent bool `json:"nodes_silent"`
-	// DutiesUnknown says that no beacon node has named this epoch's attesters, its proposers or, after its first slot, its source.
+	// DutiesUnknown says that no beacon node has named this epoch's attesters,
+	// its proposers or, after its first slot, its source.
 	DutiesUnknown bool     `json:"duties_unknown"`
 	StoreFailing  bool     `json:"store_failing"`
 	Counters      Counters `json:"counters"`
@@ -41,7 +44,12 @@ type Counters struct {
 
 // State returns how the engine is doing. Like Step, it is for the driver's one goroutine.
 func (e *Engine) State() State {
-	s := State{State: e.recovery.State(), PeersAheadMS: e.peersAhead.Milliseconds(), StoreFailing: e.storeFailing, Counters: e.counters}
+	s := State{
+		State:        e.recovery.State(),
+		PeersAheadMS: e.peersAhead.Milliseconds(),
+		StoreFailing: e.storeFailing,
+		Counters:     e.counters,
+	}
 	if e.slot != nil {
 		s.Slot = e.slot.number
 		_, told := e.recovery.Until(max(s.Slot, 1) - 1)
@@ -65,8 +73,9 @@ type dutyList struct {
 func (e *Engine) noteList(update Duties) {
 	withdrawn := false
 	if update.Kind == duty.KindAttestation && len(update.Duties) == 0 {
+		attests := func(d duty.Duty) bool { return d.Kind == update.Kind }
 		for s := e.Chain.FirstSlot(update.Epoch); s < e.Chain.FirstSlot(update.Epoch+1); s++ {
-			withdrawn = withdrawn || slices.ContainsFunc(e.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
+			withdrawn = withdrawn || slices.ContainsFunc(e.duties[s], attests)
 		}
 	}
 	e.listed[dutyList{update.Kind, update.Epoch}] = !withdrawn

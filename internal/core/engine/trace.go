@@ -2,10 +2,8 @@ package engine
 
 import (
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -54,30 +52,31 @@ type Failure struct {
 }
 
 // mark sets one of a trace's times to now, unless that time is set already.
-func (e *Engine) mark(at *time.Duration) {
+func (in *instance) mark(at *time.Duration) {
 	if *at == 0 {
-		*at = max(1, e.now.Wall.Sub(e.Chain.Start(e.slot.number)))
+		*at = max(1, in.now.Wall.Sub(in.chain.Start(in.id.Slot)))
 	}
 }
 
 func newTrace(t *task) *TaskTrace {
-	trace := &TaskTrace{Members: make([]MemberTrace, len(t.committee.Members)), Collecting: t.collecting}
+	trace := &TaskTrace{Members: make([]MemberTrace, len(t.committee.Members)), Collecting: t.collector != nil}
 	for i, id := range t.committee.Members {
 		trace.Members[i].ID = id
 	}
 	return trace
 }
 
-func (t *task) memberTrace(id cluster.OperatorID) *MemberTrace {
-	return &t.trace.Members[t.committee.Position(id)]
+func (in *instance) memberTrace(id cluster.OperatorID) *MemberTrace {
+	return &in.trace.Members[in.committee.Position(id)]
 }
 
 // catch notes that a member provably lied, and tells the driver at once.
-// The duty trace would not do: a RANDAO reveal or a selection has no trace, and a suspect's later partials go unchecked.
-func (e *Engine) catch(t *task, culprit cluster.OperatorID, v *cluster.Validator) {
-	if trace := t.memberTrace(culprit); !trace.Lied && culprit != e.Self {
+// The duty trace would not do: a RANDAO reveal or a selection has no trace,
+// and a suspect's later partials go unchecked.
+func (in *instance) catch(culprit cluster.OperatorID, v *cluster.Validator) {
+	if trace := in.memberTrace(culprit); !trace.Lied && culprit != in.self {
 		trace.Lied = true
-		e.do(Caught{culprit, v.Pool, t.id.Slot})
+		in.do(Caught{culprit, v.Pool, in.id.Slot})
 	}
 }
 
@@ -127,38 +126,45 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 		return trace
 	}
 	trace.Trace = t.trace
-	if t.consensus != nil {
-		t.trace.Round = uint8(t.consensus.Phase().Round)
+	if t.agreement != nil {
+		t.trace.Round = uint8(t.agreement.round())
 	}
 	if set := t.partialSets[d.Validator]; set != nil {
-		trace.Released, trace.Combined = set.releasedAt, set.combinedAt
+		trace.Released = set.releasedAt
+		trace.Combined = set.combinedAt
 	}
 	return trace
 }
 
 func (e *Engine) failure(t *task, d duty.Duty) *Failure {
-	wait, known := e.recovery.Until(d.Slot)
-	inSync := e.slot.inSync || e.head.Slot >= d.Slot || d.Kind.WaitsForHead() // the request for a vote makes its own check
-	f := &Failure{ClockWrong: e.recovery.State().ClockWrong, Closed: !e.Guard.Open(d.Slot), NotBegun: !known || wait > 0 || !inSync}
+	begin := toBeginUnanswered
+	if d.Kind.WaitsForHead() {
+		begin = toBegin
+	}
+	f := &Failure{
+		ClockWrong: e.unmet(toWork, d.Slot) != 0,
+		Closed:     e.unmet(toOpenTask, d.Slot) != 0,
+		NotBegun:   e.unmet(begin, d.Slot) != 0,
+	}
 	if t == nil {
 		return f
 	}
-	f.Misfit = t.misfit
-	if answer := e.slot.fetches[t.view.Query]; answer != nil {
+	if t.agreement != nil {
+		f.Misfit = t.agreement.misfit
+	}
+	if answer := e.slot.fetches[t.query]; answer != nil {
 		f.Beacon = answer.err
 	}
 	set := t.partialSets[d.Validator]
 	if set == nil {
-		if t.view.Own != nil {
-			f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.view.Own.Message())
+		if t.own != nil {
+			f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.own.Message())
 		}
 		return f
 	}
 	f.Refusal = set.err
-	for i, id := range set.validator.Operators {
-		if t.collecting && !slices.ContainsFunc(set.partials, func(p tbls.Partial) bool { return p.X == i+1 }) {
-			f.Lacking = append(f.Lacking, id)
-		}
+	if t.collector != nil {
+		f.Lacking = set.lacking()
 	}
 	return f
 }

@@ -166,13 +166,13 @@ func (m *Machine) untilNextReading() time.Duration {
 	case c.narrowing():
 		return c.burstPause()
 	case len(c.nodes) == 0 || m.time.readBefore < m.time.askedBefore && c.now.Wall.Before(m.Chain.Due(m.time.askedBefore-1)):
-		return m.Chain.SlotLength / 16
+		return m.Chain.Span(duty.RetryPause)
 	case n.width() <= c.maxSkew/2:
 		return 2 * m.Chain.SlotLength // the next slot's own reading will do
 	case c.reached().Equal(c.now.Wall) && (n.caching || n.width() <= c.maxSkew*3/2 && c.Lead() >= 0):
 		return 2 * m.Chain.SlotLength // no node holds us up, and none is known to be ahead of us
 	}
-	wait := m.Chain.SlotLength / 2
+	wait := m.Chain.Span(duty.ReadingPause)
 	gain := n.width() / 2
 	if c.reached().Before(c.now.Wall) { // a node holds us up, so its earliest time matters most
 		gain = min(n.width(), c.now.Wall.Sub(n.earliest).Abs()) >> (1 + n.readings%3)

@@ -60,7 +60,7 @@ func NewWith(seams Seams, addresses ...string) (*Client, error) {
 // hedgeDelay is how long one node's silence may hold us up: 250 ms on Ethereum.
 func (c *Client) hedgeDelay() time.Duration {
 	if chain := c.chain.Load(); chain != nil {
-		return max(chain.SlotLength/48, 50*time.Millisecond)
+		return max(chain.Span(duty.HedgeDelay), 50*time.Millisecond)
 	}
 	return 250 * time.Millisecond
 }

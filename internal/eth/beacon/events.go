@@ -90,7 +90,8 @@ func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Sl
 		case <-ctx.Done():
 			return nil
 		case known = <-heard:
-			missed, patience = false, f.chain.SlotLength*7/4 // heads come a slot apart, give or take how late their blocks are
+			missed = false
+			patience = f.chain.Span(duty.QuietStream)
 			continue
 		case <-time.After(patience):
 		}

@@ -30,12 +30,11 @@ type Listener interface {
 // It also keeps the nodes told of fee recipients and subnets. chain is what Chain returned.
 func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.Time, l Listener) {
 	f := &follower{
-		dutySource: dutySource{c, chain, c.validators.Load()},
-		now:        now,
-		listener:   l,
-		// Together under a slot, so that a node that hung is asked again within a slot of its return.
-		timeout:      chain.SlotLength * 3 / 4,
-		pause:        retryPause(chain),
+		dutySource:   dutySource{c, chain, c.validators.Load()},
+		now:          now,
+		listener:     l,
+		timeout:      chain.Span(duty.RequestTimeout),
+		pause:        chain.Span(duty.RetryPause),
 		inbox:        make(chan func()),
 		prepareAgain: make(chan struct{}, 1),
 		lists:        NewLists(chain, l),

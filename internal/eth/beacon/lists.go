@@ -172,10 +172,7 @@ func (l *Lists) Fetched(r ListRequest, dependentRoot duty.Root, duties []duty.Du
 // Failed says that a request has failed, at a moment of the monotonic clock. The list is due again after a pause.
 func (l *Lists) Failed(r ListRequest, err error, mono time.Duration) {
 	if l.Awaits(r) {
-		r.state.fetching, r.state.retryAt = false, mono+retryPause(l.chain)
+		r.state.fetching, r.state.retryAt = false, mono+l.chain.Span(duty.RetryPause)
 		l.listener.Trouble(err)
 	}
 }
-
-// retryPause is how long a failed request waits for its next try.
-func retryPause(c *duty.Chain) time.Duration { return c.SlotLength / 16 }

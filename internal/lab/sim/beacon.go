@@ -37,7 +37,7 @@ func newClient(p *process) *client {
 	return &client{p: p, clocks: make([]beacon.ClockReading, nodes), streams: make([]stream, nodes)}
 }
 
-func (c *client) hedgeDelay() time.Duration { return c.p.chain.SlotLength / 48 }
+func (c *client) hedgeDelay() time.Duration { return c.p.chain.Span(duty.HedgeDelay) }
 
 // reach waits until a request has come to a node that answers. Each silent node before that one costs a moment.
 func (c *client) reach() bool {

@@ -107,7 +107,7 @@ func (c *client) fetchList(r beacon.ListRequest) {
 	var root duty.Root
 	var duties []duty.Duty
 	err := errNoAnswer
-	c.p.Go(c.p.chain.SlotLength*3/4, func(context.Context) {
+	c.p.Go(c.p.chain.Span(duty.RequestTimeout), func(context.Context) {
 		if c.reach() {
 			root, duties = c.p.view().DependentRoot(r.Kind, r.Epoch), c.dutiesOn(r)
 			err = c.answer()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // wholeQueue is the size of a batch that takes all there is.
@@ -108,7 +110,7 @@ func (o *outbox[T]) flush() {
 	})
 	batch := o.items
 	o.items, o.holding = nil, true
-	o.driver.platform.After(o.driver.chain.Deadline/40, release)
+	o.driver.platform.After(o.driver.chain.Span(duty.BatchWait), release)
 	o.try(batch, release)
 }
 
@@ -120,7 +122,8 @@ func (o *outbox[T]) try(batch []T, tried func()) {
 		d.complain(ctx, err)
 	}, func() {
 		tried()
-		if pause := d.chain.Deadline / 10; err != nil && d.platform.Wall().Add(pause).Before(o.due(batch)) {
+		pause := d.chain.Span(duty.SubmitPause)
+		if err != nil && d.platform.Wall().Add(pause).Before(o.due(batch)) {
 			d.platform.After(pause, func() { o.try(batch, tried) })
 		}
 	})

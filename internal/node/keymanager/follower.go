@@ -44,7 +44,7 @@ func (f *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 			return
 		case err != nil:
 			f.Trouble(err)
-			again = time.After(f.Chain.SlotLength / 4)
+			again = time.After(f.Chain.Span(duty.PollPause))
 		case waiting:
 			again = time.After(f.untilAttestationsDue())
 		}

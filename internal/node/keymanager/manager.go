@@ -182,6 +182,6 @@ func (m *Manager) waitForAttestations() {
 		return
 	}
 	if slot, begun := chain.SlotAt(now); begun {
-		time.Sleep(chain.Start(slot).Add(min(chain.Deadline, chain.SlotLength/2)).Sub(now))
+		time.Sleep(chain.Start(slot).Add(min(chain.Deadline, chain.Span(duty.KeyWorkDelay))).Sub(now))
 	}
 }

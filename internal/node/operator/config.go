@@ -110,7 +110,7 @@ func LoadConfig(path string, overrides ...Override) (Config, error) {
 // Complete fills in the defaults, and checks the result.
 func (c Config) Complete() (Config, error) {
 	c.StatusListen = cmp.Or(c.StatusListen, "127.0.0.1:0")
-	c.AttestationWait = cmp.Or(c.AttestationWait, c.Deadline/2)
+	c.AttestationWait = cmp.Or(c.AttestationWait, (&duty.Chain{Deadline: c.Deadline}).Span(duty.BlockWait))
 	c.MaxClockSkew = cmp.Or(c.MaxClockSkew, 500*time.Millisecond)
 	return c, c.check()
 }

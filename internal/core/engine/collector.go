@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Collectors returns the members that combine the partials of an instance.
+// As a rule there are f+1: at least one of them is healthy, and one is enough to submit the signature.
+// For a kind that needs no agreement, such as a RANDAO reveal, every member collects.
+// Each member needs that signature for a further duty, or for its own beacon node.
+func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
+	if !id.Kind.Agreed() {
+		return c.Members
+	}
+	return inTurn(c, id, c.F()+1)
+}
+
+// inTurn returns so many members, from the instance's first place on.
+func inTurn(c *cluster.Committee, id wire.Instance, count int) []cluster.OperatorID {
+	first := firstPlace(id, len(c.Members))
+	chosen := make([]cluster.OperatorID, count)
+	for i := range chosen {
+		chosen[i] = c.Members[(first+i)%len(c.Members)]
+	}
+	return chosen
+}
+
+// collector turns one task's partials into a signature for each of its validators.
+// With every member's partial, a signature needs no pairing check and costs a twentieth as much.
+// So the collector waits a moment for the last partials, and only then asks the driver for a Combine.
+type collector struct {
+	*instance
+	suspects func(cluster.OperatorID) bool // reports whether a member has lately sent a bad partial
+	waiting  []*partialSet                 // the sets that have a threshold of partials, and wait for the rest
+}
+
+// partialSet is one validator's partials on the task's message.
+type partialSet struct {
+	duty      duty.Duty
+	validator *cluster.Validator
+	message   duty.Message
+	released  bool  // we have released our own partial
+	err       error // why we could not sign, or the signature could not be made
+
+	// These are the collector's.
+	senders   placeSet // only a member's first partial counts
+	partials  []tbls.Partial
+	waitUntil time.Time // how long to wait for the last partials, once a threshold has come
+	combining bool
+	tried     bool // a Combine has come back
+	signature *tbls.Signature
+
+	// These are for the duty trace.
+	releasedAt time.Duration
+	combinedAt time.Duration
+}
+
+// add takes a member's partial, and reports whether that has completed the signature.
+func (c *collector) add(set *partialSet, from cluster.OperatorID, partial tbls.Point) (completed bool) {
+	x := set.validator.X(from)
+	if set.senders.has(x-1) || set.signature != nil {
+		return false
+	}
+	set.senders = set.senders.with(x - 1)
+	set.partials = append(set.partials, tbls.Partial{X: x, Point: partial})
+	if len(set.partials) == len(c.committee.Members) {
+		if signature, ok := tbls.Reconcile(set.partials, c.committee.Threshold()); ok {
+			c.complete(set, signature)
+			return true
+		}
+	}
+	c.combine(set)
+	return false
+}
+
+// combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
+func (c *collector) combine(set *partialSet) {
+	if set.signature != nil || set.combining || len(set.partials) < c.committee.Threshold() {
+		return
+	}
+	job := Combine{Duty: set.duty, Validator: set.validator, Again: set.tried}
+	for _, partial := range set.partials {
+		if c.suspects(set.validator.Operators[partial.X-1]) {
+			job.Suspect = append(job.Suspect, partial)
+		} else {
+			job.Trusted = append(job.Trusted, partial)
+		}
+	}
+	if wait := c.worthWaiting(set, len(job.Trusted)); wait > 0 {
+		if set.waitUntil.IsZero() {
+			set.waitUntil = c.now.Wall.Add(wait)
+			c.waiting = append(c.waiting, set)
+		}
+		if !c.reached(set.waitUntil) {
+			c.wakeAt(set.waitUntil)
+			return
+		}
+	}
+	set.combining = true
+	job.Root = c.chain.SigningRoot(set.message)
+	c.do(job)
+}
+
+// worthWaiting returns how long a set that has a threshold of partials should wait for more.
+func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
+	members := len(c.committee.Members)
+	everyoneVoted := c.heard.size() == members-1
+	isSelection := c.id.Kind == duty.KindSelection || c.id.Kind == duty.KindSyncSelection
+	switch {
+	case set.senders.size() == members:
+		return 0
+	case trusted < c.committee.Threshold():
+		// A suspect's partial needs a pairing check of its own, which will most likely fail.
+		return min(c.chain.Span(duty.SuspectWait), c.timeLeft()/2)
+	case slices.ContainsFunc(c.committee.Members, c.suspects):
+		return 0
+	case c.id.Kind.Unhurried():
+		return c.timeLeft() / 2
+	case everyoneVoted, isSelection:
+		return c.chain.Span(duty.Grace)
+	}
+	return 0
+}
+
+// stopWaiting combines the partial sets that have waited long enough.
+func (c *collector) stopWaiting() {
+	c.waiting = slices.DeleteFunc(c.waiting, func(set *partialSet) bool {
+		return set.signature != nil || set.combining || set.waitUntil.IsZero()
+	})
+	for _, set := range c.waiting {
+		if c.reached(set.waitUntil) {
+			c.combine(set)
+		} else {
+			c.wakeAt(set.waitUntil)
+		}
+	}
+}
+
+// onCombined takes the answer to a Combine, and reports whether that has completed the signature.
+func (c *collector) onCombined(set *partialSet, answer Combined) (completed bool) {
+	set.combining = false
+	set.tried = true
+	set.waitUntil = time.Time{}
+	isBad := func(p tbls.Partial) bool { return slices.Contains(answer.Bad, p.X) }
+	set.partials = slices.DeleteFunc(set.partials, isBad)
+	switch {
+	case set.signature != nil:
+		// The last partial came while the job ran.
+	case answer.Signature != nil:
+		c.complete(set, *answer.Signature)
+		return true
+	case len(answer.Bad) > 0 || answer.HandedBack:
+		c.combine(set)
+	default:
+		set.combining = true // for good: no other partial can help
+		set.err = ErrBadShares
+	}
+	return false
+}
+
+func (c *collector) complete(set *partialSet, signature tbls.Signature) {
+	set.signature = &signature
+	set.partials = nil
+	c.mark(&set.combinedAt)
+}
+
+// lacking returns the members from which a set has no good partial.
+func (set *partialSet) lacking() (members []cluster.OperatorID) {
+	for place, id := range set.validator.Operators {
+		if !slices.ContainsFunc(set.partials, func(p tbls.Partial) bool { return p.X == place+1 }) {
+			members = append(members, id)
+		}
+	}
+	return members
+}

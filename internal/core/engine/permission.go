@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file alone answers the question "may we act now?". The guard has the last word on what is signed.
+
+// conditions is a set of facts about the present slot.
+type conditions uint8
+
+const (
+	// clocksAgree: our clock and the beacon nodes' clocks are close enough to each other.
+	clocksAgree conditions = 1 << iota
+	// slotOpen: our start is placed, and the slot comes after the start slot.
+	slotOpen
+	// nodeInSync: a beacon node has shown in this slot that it is in sync.
+	nodeInSync
+	// slotBegun: every clock says that the slot has begun.
+	slotBegun
+	// ownClockInSlot: our own clock has reached the slot.
+	// A step of the clock that is too small to count as a start can put the slot ahead again.
+	ownClockInSlot
+)
+
+// What each act needs. A task comes to the acts in this order.
+const (
+	// toOpenTask is for making a task of a duty.
+	toOpenTask = slotOpen
+	// toWork is for all that a task does.
+	toWork = clocksAgree
+	// toBegin is for joining consensus with an answer from our own beacon node.
+	// The request has checked the node's sync.
+	toBegin = slotBegun
+	// toBeginUnanswered is for joining consensus, or for signing a duty's only message, with no such answer.
+	// Without nodeInSync, we would sign on the word of the other members alone.
+	toBeginUnanswered = nodeInSync | slotBegun
+	// toSign is for asking the signer for partials, and for releasing them.
+	toSign = ownClockInSlot
+)
+
+// may reports whether the conditions of an act hold in the present slot.
+// If they do not, may sees to it that the tasks are advanced again once they can hold.
+func (e *Engine) may(act conditions) bool {
+	unmet := e.unmet(act, e.slot.number)
+	switch {
+	case unmet&nodeInSync != 0:
+		e.askWhetherInSync()
+	case unmet&slotBegun != 0:
+		// If the wait is not known, recovery says when to try again.
+		if wait, known := e.recovery.Until(e.slot.number); known {
+			e.wakeAt(e.now.Wall.Add(wait))
+		}
+	case unmet&ownClockInSlot != 0:
+		e.wakeAt(e.Chain.Start(e.slot.number))
+	}
+	return unmet == 0
+}
+
+// unmet returns those of some conditions that do not hold for a slot. It changes nothing.
+func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
+	if wanted&clocksAgree != 0 && e.recovery.State().ClockWrong {
+		unmet |= clocksAgree
+	}
+	if wanted&slotOpen != 0 && !e.Guard.Open(s) {
+		unmet |= slotOpen
+	}
+	if wanted&nodeInSync != 0 && !e.slot.inSync && e.head.Slot < s {
+		unmet |= nodeInSync
+	}
+	if wanted&slotBegun != 0 {
+		if wait, known := e.recovery.Until(s); !known || wait > 0 {
+			unmet |= slotBegun
+		}
+	}
+	if wanted&ownClockInSlot != 0 && !e.reached(e.Chain.Start(s)) {
+		unmet |= ownClockInSlot
+	}
+	return unmet
+}
+
+// askWhetherInSync asks the beacon nodes again, unless they were asked a moment ago.
+func (e *Engine) askWhetherInSync() {
+	if e.reached(e.slot.askSyncAt) {
+		e.slot.askSyncAt = e.afterFetchPause()
+		e.do(ReadClocks{})
+	}
+	e.wakeAt(e.slot.askSyncAt)
+}
+
+func (e *Engine) afterFetchPause() time.Time { return e.now.Wall.Add(e.Chain.Span(duty.FetchPause)) }

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// route passes a frame to its task or to the inbox, once the cheapest checks have passed.
+func (e *Engine) route(id wire.Instance, f taskFrame) {
+	committee := e.Cluster.Committee(id.Committee)
+	fromMember := committee != nil && committee.Position(f.from.id) >= 0
+	tooLarge := f.size > wire.SmallFrame && !carriesBlock(f.frame)
+	if !fromMember || !id.Kind.Known() || tooLarge {
+		e.counters.Malformed++
+		return
+	}
+	if !e.timely(id) {
+		e.counters.Untimely++
+		return
+	}
+	t := e.slot.taskByID[id]
+	if t == nil {
+		e.hold(id, f)
+		return
+	}
+	taken := e.deliver(t, f)
+	if !taken {
+		e.hold(id, f)
+	}
+	e.advance(t)
+}
+
+// timely reports whether an instance belongs to the next slot, or to this slot and is not yet past.
+func (e *Engine) timely(id wire.Instance) bool {
+	if e.slot == nil {
+		return false
+	}
+	return id.Slot == e.slot.number+1 || id.Slot == e.slot.number && !e.past(id.Kind, id.Slot)
+}
+
+func (e *Engine) hold(id wire.Instance, f taskFrame) {
+	held := e.inbox.hold(id, f)
+	if !held {
+		e.counters.Crowded++
+	}
+}
+
+// deliver gives a frame to its task, if the task is ready for it.
+func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
+	t.hear(f.from.id)
+	switch frame := f.frame.(type) {
+	case *wire.Consensus:
+		if t.agreement == nil || !e.may(toWork) {
+			return false
+		}
+		t.agreement.receive(f, frame.Message)
+		t.takeDecision()
+	case *wire.Partials:
+		if t.message == nil || len(t.partialSets) == 0 {
+			return false
+		}
+		e.onPartials(t, f.from, frame)
+	}
+	return true
+}
+
+// releaseHeld delivers the frames that a task has become ready for.
+func (e *Engine) releaseHeld(t *task) {
+	e.inbox.release(t.id, func(f taskFrame) bool { return e.deliver(t, f) })
+}
+
+// expectBlocks tells the inbox and the driver which peers share a proposal with us in this slot or the next.
+func (e *Engine) expectBlocks() {
+	var from []cluster.OperatorID
+	for _, s := range []duty.Slot{e.slot.number, e.slot.number + 1} {
+		for _, d := range e.duties[s] {
+			if d.Kind == duty.KindProposal && !e.past(d.Kind, s) && e.validatorOf(d) != nil {
+				from = append(from, e.validatorOf(d).Operators...)
+			}
+		}
+	}
+	if !slices.Equal(from, e.inbox.blockSenders) {
+		e.inbox.blockSenders = from
+		e.do(ExpectBlocks{from})
+	}
+}

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// stepper is what all parts of the engine share: the present moment, the alarm, and the actions of the present Step.
+type stepper struct {
+	self  cluster.OperatorID
+	chain *duty.Chain
+
+	now      Instant
+	alarm    time.Time // when the slot's tasks are next advanced
+	actions  []Action
+	counters Counters
+}
+
+// reached reports whether a moment has come. It changes nothing.
+func (s *stepper) reached(moment time.Time) bool { return !s.now.Wall.Before(moment) }
+
+// wakeAt has the slot's tasks advanced again at a moment, or sooner.
+func (s *stepper) wakeAt(moment time.Time) {
+	if moment.Before(s.alarm) {
+		s.alarm = moment
+	}
+}
+
+func (s *stepper) do(a Action) { s.actions = append(s.actions, a) }
+
+func (s *stepper) send(to cluster.OperatorID, f wire.Frame) {
+	s.do(Send{to, wire.Encode(s.now.Wall, f)})
+}
+
+// broadcast sends a frame to each of some operators, except ourselves.
+func (s *stepper) broadcast(to []cluster.OperatorID, f wire.Frame) {
+	frame := wire.Encode(s.now.Wall, f)
+	for _, id := range to {
+		if id != s.self {
+			s.do(Send{id, frame})
+		}
+	}
+}
+
+func (s *stepper) notice(level slog.Level, format string, args ...any) {
+	s.do(Notice{level, fmt.Sprintf(format, args...)})
+}
