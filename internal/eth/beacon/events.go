@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -25,6 +26,10 @@ type head struct {
 	PreviousRoot duty.Root `json:"previous_duty_dependent_root"`
 	CurrentRoot  duty.Root `json:"current_duty_dependent_root"`
 	Optimistic   bool      `json:"execution_optimistic"`
+
+	// A head that was found by polling has no dependent roots, but names its parent.
+	polled bool
+	parent duty.Root
 }
 
 // stream keeps a node's event stream open, which is also its health check.
@@ -48,30 +53,63 @@ func (f *follower) stream(ctx context.Context, n *node) {
 		if ctx.Err() != nil {
 			return
 		}
+		if errors.Is(err, errRenewal) {
+			continue
+		}
 		n.distrust(err)
 		f.onLoop(ctx, func() { f.onLoss(n, err) })
 		wait.Sleep(ctx, pause)
 	}
 }
 
-// listen follows one event stream until the stream fails or watchQuiet gives it up, and returns why.
+// listen follows one event stream until the stream fails or watch gives it up, and returns why.
 func (f *follower) listen(ctx context.Context, n *node, opened func()) error {
 	streaming, end := context.WithCancelCause(ctx)
-	heard := make(chan duty.Slot, 1) // the latest head that watchQuiet has not seen
+	heard := make(chan duty.Slot, 1) // the latest head that watch has not seen
 	var watcher sync.WaitGroup
-	watcher.Go(func() { end(f.watchQuiet(streaming, n, heard, opened)) })
+	watcher.Go(func() { end(f.watch(streaming, n, heard, opened)) })
 	err := n.streamHeads(streaming, opened, func(h head) {
-		select {
-		case <-heard:
-		default:
+		replace(heard, h.Slot)
+		if f.noteEvent(n, h) {
+			f.hear(ctx, n, h)
 		}
-		heard <- h.Slot
-		f.hear(ctx, n, h)
 	})
 	err = cmp.Or(context.Cause(streaming), err)
 	end(nil)
 	watcher.Wait()
 	return err
+}
+
+// replace puts a slot into a channel that has room for one, in place of the last. The channel has one writer.
+func replace(latest chan duty.Slot, slot duty.Slot) {
+	select {
+	case <-latest:
+	default:
+	}
+	latest <- slot
+}
+
+// noteEvent notes what an event shows of its stream, and reports whether the event is news.
+// An event is no news if polling has found a later head.
+func (f *follower) noteEvent(n *node, h head) (news bool) {
+	slot, _ := f.chain.SlotAt(f.now())
+	n.update(func(seen *health) {
+		news = !seen.polled || h.Slot >= seen.head
+		if !seen.polled && h.Slot >= slot {
+			seen.events = EventsPrompt
+		}
+	})
+	return news
+}
+
+// watch returns why a stream should be given up. If the last stream missed a block, watch polls until this one is prompt.
+func (f *follower) watch(ctx context.Context, n *node, heard <-chan duty.Slot, opened func()) error {
+	if n.snapshot().polled {
+		if err := f.poll(ctx, n, heard, opened); err != nil {
+			return err
+		}
+	}
+	return f.watchQuiet(ctx, n, heard, opened)
 }
 
 // watchQuiet returns when a quiet stream is a broken one.
@@ -91,20 +129,27 @@ func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Sl
 			return nil
 		case known = <-heard:
 			missed, patience = false, f.chain.SlotLength*7/4 // heads come a slot apart, give or take how late their blocks are
+			slot, _ := f.chain.SlotAt(f.now())
+			if known+1 == slot {
+				patience = f.pause // a proxy may hold each event back until the next one comes
+			}
 			continue
 		case <-time.After(patience):
 		}
 		if missed {
+			n.update(func(h *health) {
+				h.polled = true
+				if h.events == EventsPrompt {
+					h.events = EventsUnknown
+				}
+			})
 			return fmt.Errorf("beacon node %s: its event stream did not announce the block of slot %d", n.name, known)
 		}
-		bounded, cancel := context.WithTimeout(ctx, f.timeout)
-		err := n.checkSync(bounded)
-		cancel()
+		current, err := f.askHeadSlot(ctx, n)
 		if err != nil {
 			return err
 		}
 		opened()
-		current := n.snapshot().head
 		missed, known, patience = current > known, current, f.timeout
 		if missed {
 			patience = f.pause // the event may be on its way
@@ -130,7 +175,7 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 
 // streamHeads reports head events until the stream fails, and returns why it did. Only ctx bounds the stream's silence.
 func (n *node) streamHeads(ctx context.Context, opened func(), report func(head)) error {
-	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", timeout: math.MaxInt64}
+	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", limit: math.MaxInt64, timeout: math.MaxInt64}
 	stream, err := n.open(ctx, r)
 	if err != nil {
 		return err

@@ -140,7 +140,12 @@ func (f *follower) onHead(n *node, h head) {
 	if f.streams[n] == nil {
 		return // the node was removed while its event was on the way
 	}
-	f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
+	if !h.polled {
+		f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
+		return
+	}
+	slot, _ := f.chain.SlotAt(f.now())
+	f.lists.hearPolledHead(n.id, h, f.chain.EpochOf(slot))
 }
 
 func (f *follower) onLoss(n *node, err error) {

@@ -32,6 +32,9 @@ type health struct {
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
+
+	events Events
+	polled bool // its stream has missed a block, so we ask the node for its head until the stream is prompt again
 }
 
 func (n *node) snapshot() health {
@@ -115,7 +118,8 @@ type Health struct {
 	Head    duty.Slot `json:"head"`
 	Problem string    `json:"problem,omitempty"`
 
-	NoLiveness bool `json:"no_liveness,omitempty"` // the node refuses liveness requests
+	NoLiveness bool   `json:"no_liveness,omitempty"` // the node refuses liveness requests
+	Events     Events `json:"events,omitempty"`
 }
 
 // Health describes each node.
@@ -124,7 +128,7 @@ func (c *Client) Health() []Health {
 	all := make([]Health, len(nodes))
 	for i, n := range nodes {
 		h := n.snapshot()
-		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness}
+		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness, Events: h.events}
 		switch {
 		case h.problem != nil:
 			all[i].Problem = h.problem.Error()

@@ -18,7 +18,8 @@ type Lists struct {
 
 	states     map[listID]*listState
 	newest     duty.Slot // the slot of the newest head so far
-	newestFrom int       // the first node that announced that head
+	newestRoot duty.Root
+	newestFrom int // the first node that announced that head
 	looked     bool
 	offset     time.Duration // of the wall clock from the monotonic one; a change shows a jump
 }
@@ -56,14 +57,14 @@ func (l *Lists) Lose(node int) {
 
 // HearHead takes a node's head event, with its previous and its current dependent root.
 func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty.Root) {
-	if l.newestFrom != noNode && node != l.newestFrom && slot <= l.newest {
-		return // a node that trails, or is on another branch, must not undo the lists of the one that we will ask
+	if l.trails(node, slot) {
+		return
 	}
 	h, epoch := head{Slot: slot, PreviousRoot: previous, CurrentRoot: current}, l.chain.EpochOf(slot)
 	if slot <= l.newest { // a reorg. After an empty epoch, lists depend on the head itself, and no root of the event shows that
 		maps.DeleteFunc(l.states, func(id listID, _ *listState) bool { return id.epoch > epoch+1 })
 	}
-	l.newestFrom, l.newest = node, slot
+	l.noteNewest(node, slot, block)
 	for _, state := range l.states {
 		if state.fetching {
 			state.headMeanwhile = &h
@@ -80,6 +81,32 @@ func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty
 		delete(l.states, listID{duty.KindProposal, epoch + 1})
 	}
 	l.listener.Head(slot, block) // which opens the slot's attestations, so stale duties must be gone first
+}
+
+// hearPolledHead takes a head that polling has found, in an epoch by our clock. Such a head names no dependent roots.
+// So every list is fetched again, unless the head is a block of this epoch that builds on the last head.
+func (l *Lists) hearPolledHead(node int, h head, now duty.Epoch) {
+	named := h.Block != duty.Root{}
+	if l.trails(node, h.Slot) || named && h.Block == l.newestRoot {
+		return
+	}
+	if !named || h.parent != l.newestRoot || l.chain.EpochOf(h.Slot) < now {
+		l.Forget()
+	}
+	l.noteNewest(node, h.Slot, h.Block)
+	l.listener.Head(h.Slot, h.Block)
+}
+
+// trails reports whether another node has announced a head as new as this one.
+// A node that trails, or is on another branch, must not undo the lists of the one that we will ask.
+func (l *Lists) trails(node int, slot duty.Slot) bool {
+	return l.newestFrom != noNode && node != l.newestFrom && slot <= l.newest
+}
+
+func (l *Lists) noteNewest(node int, slot duty.Slot, block duty.Root) {
+	l.newestFrom = node
+	l.newest = slot
+	l.newestRoot = block
 }
 
 // withdraw takes back a list that a reorg has replaced. An attestation for a duty that no longer

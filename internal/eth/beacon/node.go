@@ -140,6 +140,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 	if err == nil {
 		out.Header, out.Host = n.headers.Clone(), cmp.Or(n.headers.Get("Host"), out.Host)
 		out.Header.Set("Accept", cmp.Or(r.accept, contentJSON))
+		out.Header.Set("Accept-Encoding", "identity") // without this header, a server may choose any encoding
 		if r.body != nil {
 			out.Header.Set("Content-Type", cmp.Or(r.contentType, contentJSON))
 			out.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a kept connection that has died
@@ -154,6 +155,9 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 		if !errors.Is(context.Cause(ctx), context.Canceled) {
 			n.distrust(n.failed(r, err))
 		}
+	}
+	if err == nil {
+		err = decodeBody(a.Response, cmp.Or(r.limit, maxAnswer))
 	}
 	if err == nil && a.StatusCode != http.StatusOK && a.StatusCode != http.StatusAccepted {
 		text, _ := io.ReadAll(io.LimitReader(a.Body, maxErrorAnswer))
@@ -178,7 +182,7 @@ func (n *node) call(ctx context.Context, r request) ([]byte, http.Header, error)
 	limit := cmp.Or(r.limit, maxAnswer)
 	body, err := io.ReadAll(io.LimitReader(a, limit+1))
 	if int64(len(body)) > limit {
-		err = fmt.Errorf("the answer is longer than %d bytes", limit)
+		err = errTooLong(limit)
 	}
 	if err != nil {
 		return nil, nil, n.failed(r, err)

@@ -38,12 +38,14 @@ type rig struct {
 	genesis time.Time
 	chain   *duty.Chain
 
-	mu       sync.Mutex
-	skew     time.Duration
-	head     duty.Slot
-	held     map[listID][]duty.Duty
-	troubles int
-	notices  string
+	mu        sync.Mutex
+	skew      time.Duration
+	head      duty.Slot
+	root      duty.Root
+	headFalls int
+	held      map[listID][]duty.Duty
+	troubles  int
+	notices   string
 }
 
 // fakeNode has each slot's block 100 ms into the slot. Each list of duties has one,
@@ -60,6 +62,7 @@ type fakeNode struct {
 	ahead, blockDelay   time.Duration
 	empty               map[uint64]bool // the slots that have no block
 	lateHeaders         bool            // a stream's headers come with its first event
+	buffer              int             // a proxy passes a stream on only in pieces of so many bytes
 	liveness            *refusal        // the answer to such requests, if they are refused
 	syncing, optimistic bool
 	hung                func(path string) bool // such requests are never answered, and such streams never speak again
@@ -149,7 +152,15 @@ func (r *rig) now() (t time.Time) {
 	return t
 }
 
-func (r *rig) Head(s duty.Slot, _ duty.Root) { r.locked(func() { r.head = s }) }
+func (r *rig) Head(s duty.Slot, root duty.Root) {
+	r.locked(func() {
+		if s < r.head {
+			r.headFalls++
+		}
+		r.head = s
+		r.root = root
+	})
+}
 
 func (r *rig) Trouble(error) { r.locked(func() { r.troubles++ }) }
 
@@ -163,8 +174,14 @@ func (r *rig) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 
 func (n *fakeNode) dependentRoot(e uint64) duty.Root { return duty.Root{1, byte(e), byte(n.branch)} }
 
+func blockRoot(slot uint64) duty.Root { return duty.Root{byte(slot), 31: 1} }
+
 func (n *fakeNode) latestBlock() uint64 {
-	slot := uint64(max(time.Since(n.rig.genesis)-n.blockDelay, 0) / testSlot)
+	return n.blockBy(uint64(max(time.Since(n.rig.genesis)-n.blockDelay, 0) / testSlot))
+}
+
+// blockBy returns the slot of the last block up to a slot.
+func (n *fakeNode) blockBy(slot uint64) uint64 {
 	for n.empty[slot] {
 		slot--
 	}
@@ -211,7 +228,7 @@ func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
 	case path.Base(endpoint) == "events":
 		reader, writer := io.Pipe()
 		context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-		go n.announce(ctx, writer, n.latestBlock()+1)
+		go n.announce(ctx, writer, n.latestBlock()+1, n.buffer)
 		return reader, nil
 	case strings.Contains(endpoint, "duties"):
 		return io.NopCloser(strings.NewReader(n.duties(endpoint))), nil
@@ -222,6 +239,9 @@ func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
 func (n *fakeNode) data(request *http.Request) any {
 	if strings.Contains(request.URL.Path, "liveness") {
 		return []object{{"index": "0", "is_live": false}, {"index": "1", "is_live": true}}
+	}
+	if strings.Contains(request.URL.Path, "headers") {
+		return n.header(path.Base(request.URL.Path))
 	}
 	switch path.Base(request.URL.Path) {
 	case "genesis":
@@ -246,6 +266,17 @@ func (n *fakeNode) data(request *http.Request) any {
 	return nil
 }
 
+// header returns the header of the head, or of the block with a root. Validator s proposes in slot s.
+func (n *fakeNode) header(id string) object {
+	slot := n.latestBlock()
+	var root duty.Root
+	if root.UnmarshalText([]byte(id)) == nil {
+		slot = uint64(root[0])
+	}
+	message := object{"slot": number(slot), "proposer_index": number(slot), "parent_root": blockRoot(n.blockBy(max(slot, 1) - 1))}
+	return object{"root": blockRoot(slot), "header": object{"message": message}}
+}
+
 // duties puts the validator in the sync committee of every second period.
 func (n *fakeNode) duties(endpoint string) string {
 	n.requests = append(n.requests, time.Since(n.rig.genesis))
@@ -260,7 +291,8 @@ func (n *fakeNode) duties(endpoint string) string {
 	return fmt.Sprintf(`{"dependent_root":"%v","data":[%s]}`, root, list)
 }
 
-func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uint64) {
+func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uint64, buffer int) {
+	var held bytes.Buffer
 	for ; ; slot++ {
 		var delay time.Duration
 		n.rig.locked(func() { delay = n.blockDelay })
@@ -277,12 +309,20 @@ func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uin
 			if n.dead {
 				_ = stream.Close()
 			} else if !n.hung("events") {
-				event = encode(head{duty.Slot(slot), duty.Root{byte(slot)}, n.dependentRoot(slot / 8), n.dependentRoot(slot/8 + 1), n.optimistic})
+				event = encode(head{
+					Slot: duty.Slot(slot), Block: blockRoot(slot), Optimistic: n.optimistic,
+					PreviousRoot: n.dependentRoot(slot / 8), CurrentRoot: n.dependentRoot(slot/8 + 1),
+				})
 			}
 		})
 		if event == nil {
 			return
 		}
-		_, _ = fmt.Fprintf(stream, "event: head\ndata: %s\n\n", event)
+		fmt.Fprintf(&held, "event: head\ndata: %s\n\n", event)
+		if buffer == 0 {
+			_, _ = held.WriteTo(stream)
+		} else if held.Len() >= buffer {
+			_, _ = stream.Write(held.Next(held.Len() / buffer * buffer))
+		}
 	}
 }
