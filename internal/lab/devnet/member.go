@@ -91,6 +91,9 @@ func (m *member) kill(f planned) (then func()) {
 		if f.resumed {
 			return nil
 		}
+		if f.Graceful { // the process may sign until it exits
+			at = time.Now()
+		}
 		return errors.Join(m.host.noteBegan(f, at), m.unpublish(), m.damage(f))
 	})
 }
@@ -180,7 +183,7 @@ func (m *member) resume(f planned) (then func()) {
 
 func (m *member) startTwin(f planned) error {
 	dir := m.scratch("twin", f.place)
-	if err := m.copyForTwin(dir); err != nil {
+	if err := CopyForTwin(m.dir(), dir); err != nil {
 		return err
 	}
 	at := time.Now()
