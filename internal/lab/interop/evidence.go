@@ -1,16 +1,11 @@
 package interop
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -94,40 +89,26 @@ type exit struct {
 // listen notes aggregates and contributions, which no block names the maker of, until ctx ends.
 func (e *evidence) listen(ctx context.Context, at node) error {
 	e.aggregated = map[duty.Slot]bool{}
-	stream, err := open(ctx, http.MethodGet, at.api.url()+"/eth/v1/events?topics=attestation&topics=contribution_and_proof", nil)
-	if err == nil {
-		defer func() { _ = stream.Close() }()
-		err = e.hear(stream)
-	}
-	if ctx.Err() != nil {
-		return nil
-	}
-	return fmt.Errorf("the judge's events: %w", err)
+	return at.events(ctx, e.hear, "attestation", "contribution_and_proof")
 }
 
-func (e *evidence) hear(stream io.Reader) error {
-	lines := bufio.NewScanner(stream)
-	for lines.Scan() {
-		data, ok := strings.CutPrefix(lines.Text(), "data:")
-		if !ok {
-			continue
-		}
-		var event struct {
-			attestation
-			Message *struct {
-				Aggregator index `json:"aggregator_index"`
-			}
-		}
-		switch err := json.Unmarshal([]byte(data), &event); {
-		case err != nil:
-			return err
-		case event.Message == nil:
-			e.aggregated[event.Data.Slot] = true
-		case event.Message.Aggregator.ours():
-			e.contributions++
+func (e *evidence) hear(data []byte) error {
+	var event struct {
+		attestation
+		Message *struct {
+			Aggregator index `json:"aggregator_index"`
 		}
 	}
-	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+	if err := json.Unmarshal(data, &event); err != nil {
+		return err
+	}
+	switch {
+	case event.Message == nil:
+		e.aggregated[event.Data.Slot] = true
+	case event.Message.Aggregator.ours():
+		e.contributions++
+	}
+	return nil
 }
 
 // gather reads the chain at the end of a run.
@@ -147,7 +128,11 @@ func (e *evidence) gather(ctx context.Context, net *network) (err error) {
 		return err
 	}
 	e.syncCommittee, e.slashings = sync.Validators, len(doubleVotes)+len(doubleBlocks)
+	return e.gatherDuties(ctx, at)
+}
 
+// gatherDuties reads who had to propose and attest in each slot, and the blocks that came of it.
+func (e *evidence) gatherDuties(ctx context.Context, at node) error {
 	for epoch := range e.slots / slotsPerEpoch {
 		var proposers []proposer
 		var committees []committee

@@ -3,6 +3,8 @@
 //
 // A beacon node checks little of what its own API is given, and all that comes to it by gossip.
 // So the operators have one node, and the results are read from others. Most operators reach theirs through a proxy that answers as Teku does.
+//
+// A second kind of run gives each operator a node of its own, and compares rewards: see runBesidePlainClients.
 package interop
 
 import (
@@ -28,6 +30,8 @@ const (
 	graceSlots    = 4 // after the last epoch, for its attestations to be included
 )
 
+var errNotReady = errors.New("the validators were not ready by genesis: is the machine very busy?")
+
 // Options say what to run.
 type Options struct {
 	Dir      string // must not exist yet
@@ -38,7 +42,12 @@ type Options struct {
 	Control bool
 	// Simulated runs Prysm's client against the simulated chain, and nothing else.
 	Simulated bool
-	Out       io.Writer
+	// Lags gives each of four operators a beacon node of its own, which hears the chain so much late.
+	// The run then harms nobody, and compares our rewards with those of Prysm's client.
+	Lags []time.Duration
+	// Jitter is the most that is added to a lag. It is drawn for each node and slot.
+	Jitter time.Duration
+	Out    io.Writer
 }
 
 // A holder is whatever runs our validators.
@@ -63,6 +72,9 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 	if o.Epochs < 1 || o.Slot < 2*time.Second || o.Slot%time.Second != 0 {
 		return false, errors.New("run one epoch or more, with slots of whole seconds and 2s at least")
 	}
+	if len(o.Lags) > 0 && (len(o.Lags) != committeeSize || o.Epochs < 3) {
+		return false, fmt.Errorf("give %d lags, one for each member, and run three epochs or more", committeeSize)
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s, err := newSite(o, fail)
@@ -72,8 +84,11 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 	defer s.close()
 
 	test := run
-	if o.Simulated {
+	switch {
+	case o.Simulated:
 		test = runSimulated
+	case len(o.Lags) > 0:
+		test = runBesidePlainClients
 	}
 	findings, err := test(ctx, o, s)
 	if err != nil {
@@ -99,7 +114,7 @@ func run(ctx context.Context, o Options, s *site) ([]finding, error) {
 		return nil, err
 	}
 	if time.Now().After(net.genesis) {
-		return nil, errors.New("the validators were not ready by genesis: is the machine very busy?")
+		return nil, errNotReady
 	}
 	s.say("Ready %v before genesis: %d epochs of %v slots, with %d of %d validators ours",
 		time.Until(net.genesis).Round(time.Second), o.Epochs, o.Slot, ourValidators, validators)
@@ -122,7 +137,6 @@ func play(ctx context.Context, net *network, steps []step, e *evidence) error {
 	listening, stopListening := context.WithCancel(ctx)
 	defer stopListening()
 	group.Go(func() error { return e.listen(listening, net.judge) })
-	go machine.WatchForStalls(listening, func(what string, _, _ time.Time) { net.site.say("This machine %s, which may cost duties", what) })
 	group.Go(func() error { return sendTraffic(ctx, net, e.slots) })
 	group.Go(func() error {
 		for _, step := range steps {
@@ -138,19 +152,29 @@ func play(ctx context.Context, net *network, steps []step, e *evidence) error {
 	})
 	group.Go(func() error {
 		defer stopListening()
-		for slot := end % 8; slot <= end; slot += 8 {
-			if err := net.reach(ctx, slot); err != nil {
-				return err
-			}
-			head, finalised, err := net.judge.progress(ctx)
-			if err != nil {
-				return err
-			}
-			net.site.say("slot %3d: head %d, finalised epoch %d", slot, head, finalised)
-		}
-		return nil
+		return net.follow(ctx, net.judge, end)
 	})
 	return group.Wait()
+}
+
+// follow prints a node's progress until the middle of the last slot, and says when this machine stalls.
+func (n *network) follow(ctx context.Context, at node, last duty.Slot) error {
+	ctx, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go machine.WatchForStalls(ctx, func(what string, _, _ time.Time) {
+		n.site.say("This machine %s, which may cost duties", what)
+	})
+	for slot := last % 8; slot <= last; slot += 8 {
+		if err := n.reach(ctx, slot); err != nil {
+			return err
+		}
+		head, finalised, err := at.progress(ctx)
+		if err != nil {
+			return err
+		}
+		n.site.say("slot %3d: head %d, finalised epoch %d", slot, head, finalised)
+	}
+	return nil
 }
 
 // control is Prysm's client with our keys, on the operators' node.

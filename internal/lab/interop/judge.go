@@ -83,7 +83,7 @@ func (s score) String() string {
 }
 
 func (e *evidence) judge(exits []index) []finding {
-	return []finding{e.finality(), e.attestations(), e.emptySlots(), e.proposals(), e.payloads(), e.syncBits(), e.aggregates(), e.gossip(), e.exits(exits), e.slashed()}
+	return []finding{e.finality(), e.attestations(), e.emptySlots(), e.proposals(index.ours, promised), e.payloads(), e.syncBits(), e.aggregates(), e.gossip(), e.exits(exits), e.slashed()}
 }
 
 // finality asks for the most that there can be: all but the last two epochs, and none before epoch 2.
@@ -130,14 +130,14 @@ func (e *evidence) scoreAttestations(counts func(duty.Slot) bool) score {
 	return s
 }
 
-func (e *evidence) proposals() finding {
+func (e *evidence) proposals(ours func(index) bool, percent int) finding {
 	var s score
 	for _, p := range e.proposers {
-		if b, canonical := e.blocks[p.Slot]; p.Index.ours() {
+		if b, canonical := e.blocks[p.Slot]; ours(p.Index) {
 			s.add(p.Slot, canonical && b.Proposer == p.Index)
 		}
 	}
-	return find("blocks", s.reaches(promised), "%v of ours are canonical", s)
+	return find("blocks", s.reaches(percent), "%v of ours are canonical", s)
 }
 
 func (e *evidence) payloads() finding {

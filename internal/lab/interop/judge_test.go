@@ -92,7 +92,7 @@ func TestEachFlawFailsItsOwnFinding(t *testing.T) {
 
 func TestOnlyOurContributionsCount(t *testing.T) {
 	e := evidence{aggregated: map[duty.Slot]bool{}}
-	err := e.hear(strings.NewReader(`event: attestation
+	err := readEvents(strings.NewReader(`event: attestation
 data: {"aggregation_bits":"0x1f","data":{"slot":"7"}}
 
 event: contribution_and_proof
@@ -100,7 +100,7 @@ data: {"message":{"aggregator_index":"55"}}
 
 event: contribution_and_proof
 data: {"message":{"aggregator_index":"56"}}
-`))
+`), e.hear)
 	if !errors.Is(err, io.ErrUnexpectedEOF) || e.contributions != 1 || len(e.aggregated) != 1 || !e.aggregated[7] {
 		t.Errorf("got %d contributions, aggregates of %v, and %v", e.contributions, e.aggregated, err)
 	}

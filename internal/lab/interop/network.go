@@ -16,7 +16,7 @@ import (
 
 const (
 	chainID      = 1337
-	genesisDelay = 60 * time.Second // for the nodes to start, and the keys to be imported
+	genesisDelay = 75 * time.Second // for the nodes to start, and the keys to be imported
 
 	clientName = "client" // of the folder and the log of Prysm's client
 
@@ -73,19 +73,34 @@ type network struct {
 // A node is a beacon node and its geth.
 type node struct{ api, grpc, metrics, gossip, execution port }
 
-func startNetwork(ctx context.Context, s *site, slot time.Duration) (n *network, err error) {
+// hearAll is the flag that has a node take every attestation from its peers.
+const hearAll = "--subscribe-all-subnets"
+
+// homeAt returns the flag that has a node call the home node on a port.
+func homeAt(gossip port) string {
+	return fmt.Sprintf("--peer=/ip4/%s/tcp/%s/p2p/%s", loopback, gossip, homePeerID)
+}
+
+// startHome makes a chain of so many validators, and starts its first node.
+func startHome(ctx context.Context, s *site, slot time.Duration, validators int) (n *network, err error) {
 	n = &network{site: s, genesis: time.Now().Add(genesisDelay).Truncate(time.Second), slot: slot}
-	if err := n.writeGenesis(ctx); err != nil {
+	if err := n.writeGenesis(ctx, validators); err != nil {
 		return nil, err
 	}
-	const hearAll, peer = "--subscribe-all-subnets", "--peer=/ip4/" + loopback + "/tcp/%s/p2p/" + homePeerID
-	if n.home, err = n.startNode(ctx, "home", hearAll, "--p2p-priv-key=home.key"); err != nil {
+	n.home, err = n.startNode(ctx, "home", hearAll, "--p2p-priv-key=home.key")
+	return n, err
+}
+
+func startNetwork(ctx context.Context, s *site, slot time.Duration) (*network, error) {
+	n, err := startHome(ctx, s, slot, validators)
+	if err != nil {
 		return nil, err
 	}
-	if n.judge, err = n.startNode(ctx, "judge", hearAll, fmt.Sprintf(peer, n.home.gossip), "--slasher", "--slasher-datadir=judge/slasher"); err != nil {
+	n.judge, err = n.startNode(ctx, "judge", hearAll, homeAt(n.home.gossip), "--slasher", "--slasher-datadir=judge/slasher")
+	if err != nil {
 		return nil, err
 	}
-	if n.witness, err = n.startNode(ctx, "witness", fmt.Sprintf(peer, n.home.gossip)); err != nil {
+	if n.witness, err = n.startNode(ctx, "witness", homeAt(n.home.gossip)); err != nil {
 		return nil, err
 	}
 	if n.client, err = n.startClient(clientName, n.judge, ourValidators, validators-absentees, otherFeeRecipient); err != nil {
@@ -96,7 +111,7 @@ func startNetwork(ctx context.Context, s *site, slot time.Duration) (n *network,
 }
 
 // writeGenesis runs prysmctl twice: for geth's genesis, and for the beacon chain's once our accounts are in that.
-func (n *network) writeGenesis(ctx context.Context) error {
+func (n *network) writeGenesis(ctx context.Context, validators int) error {
 	s := n.site
 	err := errors.Join(s.write("config.yml", fmt.Appendf(nil, chainConfig, n.slot/time.Second, chainID)),
 		s.write("geth.toml", []byte(gethConfig)), s.write("jwt.hex", []byte(strings.Repeat("5a", 32))), s.write("home.key", []byte(homePeerKey)))

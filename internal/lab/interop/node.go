@@ -1,7 +1,9 @@
 package interop
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,7 +50,11 @@ func fetch(ctx context.Context, method, url string, body []byte) ([]byte, error)
 
 // get reads the data of an answer of the Beacon API.
 func (n node) get(ctx context.Context, path string, data any) error {
-	answer, err := fetch(ctx, http.MethodGet, n.api.url()+path, nil)
+	return n.ask(ctx, http.MethodGet, path, nil, data)
+}
+
+func (n node) ask(ctx context.Context, method, path string, body []byte, data any) error {
+	answer, err := fetch(ctx, method, n.api.url()+path, body)
 	if err != nil {
 		return err
 	}
@@ -56,6 +62,33 @@ func (n node) get(ctx context.Context, path string, data any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// events hands the data of each event on some topics to hear, until ctx ends.
+func (n node) events(ctx context.Context, hear func(data []byte) error, topics ...string) error {
+	stream, err := open(ctx, http.MethodGet, n.api.url()+"/eth/v1/events?topics="+strings.Join(topics, "&topics="), nil)
+	if err == nil {
+		defer func() { _ = stream.Close() }()
+		err = readEvents(stream, hear)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("the events of %s: %w", n.api.url(), err)
+}
+
+func readEvents(stream io.Reader, hear func(data []byte) error) error {
+	lines := bufio.NewScanner(stream)
+	for lines.Scan() {
+		data, isData := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
+		if !isData {
+			continue
+		}
+		if err := hear(data); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
 // call makes a JSON-RPC call to geth.

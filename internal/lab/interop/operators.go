@@ -30,7 +30,7 @@ type operators struct {
 	*network
 	program string
 	routes  routes
-	running [operatorCount]*service
+	running []*service
 }
 
 func operatorDir(i int) string { return "operator-" + strconv.Itoa(i+1) }
@@ -48,10 +48,31 @@ func (o *operators) start(ctx context.Context) (err error) {
 	if o.routes, err = startProxies(ctx, o.network); err != nil {
 		return err
 	}
+	var nodeFlags [][]string
+	for i, nodes := range operatorRoutes {
+		o.site.say("%s is on %s", operatorDir(i), nodes)
+		nodeFlags = append(nodeFlags, o.routes.flags(nodes...))
+	}
+	if err := o.formPool(ctx, o.routes.flags(hostedTeku)[0], nodeFlags); err != nil {
+		return err
+	}
+	if err := o.importKeys(ctx, 0, ourValidators/2, "--size=7", "--no-history"); err != nil {
+		return err
+	}
+	if err := o.importKeys(ctx, ourValidators/2, ourValidators, "--size=4", "--no-history"); err != nil {
+		return err
+	}
+	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on committees of 4", operatorCount, ourValidators/2)
+	return nil
+}
+
+// formPool makes a pool and starts its operators, one for each list of flags that name beacon nodes.
+func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlags [][]string) error {
+	o.running = make([]*service, len(nodeFlags))
 	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
 		return err
 	}
-	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", o.routes.flags(hostedTeku)[0], "--withdrawal-address="+ourFeeRecipient,
+	err := o.command(ctx, poolDir, "pool", "init", "--name=interop", poolsNodeFlag, "--withdrawal-address="+ourFeeRecipient,
 		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
 	if err != nil {
 		return err
@@ -63,7 +84,7 @@ func (o *operators) start(ctx context.Context) (err error) {
 		add = append(add, filepath.Join(dir, operator.RecordFile))
 		group.Go(func() error {
 			create := []string{"init", "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
-			if err := o.command(ctx, dir, append(create, o.routes.flags(operatorRoutes[i]...)...)...); err != nil {
+			if err := o.command(ctx, dir, append(create, nodeFlags[i]...)...); err != nil {
 				return err
 			}
 			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "definition.json")); err != nil {
@@ -78,17 +99,7 @@ func (o *operators) start(ctx context.Context) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := o.command(ctx, poolDir, add...); err != nil {
-		return err
-	}
-	if err := o.importKeys(ctx, 0, ourValidators/2, "--size=7", "--no-history"); err != nil {
-		return err
-	}
-	if err := o.importKeys(ctx, ourValidators/2, ourValidators, "--size=4", "--no-history"); err != nil {
-		return err
-	}
-	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on committees of 4", operatorCount, ourValidators/2)
-	return nil
+	return o.command(ctx, poolDir, add...)
 }
 
 // importKeys moves the genesis validators from first up to end onto committees.
@@ -189,8 +200,8 @@ func (o *operators) allSign(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", operatorDir(i), err)
 		}
-		o.site.say("%s, on %s, since its last start: %d duties done, %d missed, %d beacon errors",
-			operatorDir(i), operatorRoutes[i], r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
+		o.site.say("%s, since its last start: %d duties done, %d missed, %d beacon errors",
+			operatorDir(i), r.Total.Done(), r.Total.Missed, r.Counters.BeaconErrors)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func newSite(o Options, fail func(error)) (*site, error) {
 	if err := os.MkdirAll(s.path("logs"), 0o700); err != nil {
 		return nil, err
 	}
-	if s.ports, err = machine.ReservePorts(30); err != nil {
+	if s.ports, err = machine.ReservePorts(60); err != nil {
 		return nil, err
 	}
 	if s.group, err = machine.NewGroup(); err != nil {

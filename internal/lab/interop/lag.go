@@ -1,0 +1,79 @@
+package interop
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+)
+
+// A lag says how late a node hears the chain.
+type lag struct {
+	least  time.Duration
+	jitter time.Duration // the most that is added, by a draw for each slot
+	seed   uint64        // two lags with one seed have the same draws
+}
+
+func (l lag) in(slot uint64) time.Duration {
+	draw := rand.New(rand.NewPCG(l.seed, slot)).Float64()
+	return l.least + time.Duration(draw*float64(l.jitter))
+}
+
+// startLaggingNode starts a node whose only peer is the home node. All that it hears comes late, and what it says does not.
+func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (node, error) {
+	door := n.site.nextPort()
+	listener, err := net.Listen("tcp", door.address())
+	if err != nil {
+		return node{}, err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	lagNow := func() time.Duration { return l.in(uint64(max(time.Since(n.genesis), 0) / n.slot)) }
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go relay(ctx, caller, n.home.gossip.address(), lagNow)
+		}
+	}()
+	return n.startNode(ctx, name, hearAll, homeAt(door))
+}
+
+// relay connects a caller to an address, and holds back each answer for the lag at which it came. The order is kept.
+func relay(ctx context.Context, caller net.Conn, address string, lagNow func() time.Duration) {
+	defer func() { _ = caller.Close() }()
+	called, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	go func() {
+		_, _ = io.Copy(called, caller)
+		_ = called.Close()
+	}()
+
+	type chunk struct {
+		bytes []byte
+		due   time.Time
+	}
+	underWay := make(chan chunk, 1<<14)
+	go func() {
+		defer close(underWay)
+		buffer := make([]byte, 1<<16)
+		for {
+			size, err := called.Read(buffer)
+			if err != nil {
+				return
+			}
+			underWay <- chunk{bytes: append([]byte(nil), buffer[:size]...), due: time.Now().Add(lagNow())}
+		}
+	}()
+	// After an error the loop still drains the channel, until the reader above sees the closed connection.
+	for next := range underWay {
+		_ = machine.SleepUntil(ctx, next.due)
+		_, _ = caller.Write(next.bytes)
+	}
+}
