@@ -11,7 +11,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test test-scenarios test-clockless test-others race endurance absences lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -22,33 +22,29 @@ help: ## this list
 demo: build ## a small network with a crash and a Byzantine operator
 	bin/devnet run scenarios/demo.yaml --out runs/demo
 
-# The scenarios keep real time and mostly sleep. What reads no clock runs in their pauses, and the rest after them.
-CLOCKLESS := base/tbls base/vault core/engine core/qbft keys/dkg keys/migrate lab/adversary lab/audit lab/sim
-IN_PAUSES  = $(shell chrt -i 0 true 2>/dev/null && echo chrt -i 0 || echo nice -n 19)
-clockless  = $(addprefix github.com/splitkey/splitkey/internal/,$(CLOCKLESS))
-# The longest goes first.
-others     = $(filter-out $(clockless),$(shell go list ./internal/pool/coordinator ./cmd/... ./internal/...))
-# Each group of tests keeps its events for the summary, and shows its results as they come.
-TEST_LOGS := runs/test
-logged     = | tee $(TEST_LOGS)/$@.json | $(TEST_LOGS)/testsummary
+# The tests of e2e/ keep real time, so nothing else runs beside them. `make test` runs only these, which have time to spare.
+FIRST_SCENARIOS := tiny|kill-stale|kill-power-loss|one-of-four-equivocates|twin|full-disk
+FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn
 
-test: ## unit tests, the simulation, and the small scenarios as real processes
-	@rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/testsummary
+# go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
+TEST_LOGS   = runs/$@
+start-logs  = rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/testsummary
+go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/testsummary
+summarise   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json
+
+test: ## unit tests, the simulation, whole operators in virtual time, and a few scenarios as real processes
+	@$(start-logs)
 	@status=0; \
-	$(MAKE) --no-print-directory -k -j2 test-scenarios test-clockless || status=1; \
-	$(MAKE) --no-print-directory test-others || status=1; \
-	$(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
+	$(call go-test,packages,-timeout 30m -parallel 8 ./cmd/... ./internal/...) || status=1; \
+	echo "A few scenarios follow, in real time: about a minute."; \
+	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)') || status=1; \
+	$(summarise) && exit $$status
 
-test-scenarios:
-	@echo "The scenarios keep real time, and print nothing for some minutes."
-	@go test -json -count=1 -timeout 20m ./e2e/ $(logged)
-
-test-clockless:
-	@$(IN_PAUSES) go test -json -timeout 20m $(clockless) $(logged)
-	@$(IN_PAUSES) go list -export -test $(others) >/dev/null # compiles the other tests
-
-test-others:
-	@go test -json -parallel 8 $(others) $(logged)
+scenarios: ## every test with real processes, as many at once as the cores can carry: 25 minutes on two cores
+	@$(start-logs)
+	@status=0; \
+	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \
+	$(summarise) && exit $$status
 
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
@@ -65,10 +61,11 @@ lint: ## golangci-lint
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
 	bench/all.sh
 
-interop: build ## Prysm's client on our chain, then our operators on Prysm's, for 13 minutes; needs Prysm's programs and geth on PATH
-	rm -rf runs/interop runs/interop-simulated
+interop: build ## Prysm's client on our chain, then our operators on Prysm's, then beside its client: 25 minutes; needs Prysm's programs and geth on PATH
+	rm -rf runs/interop runs/interop-simulated runs/interop-rewards
 	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
+	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
 
 key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim

@@ -33,6 +33,7 @@ func newBrowser(t *testing.T) *browser {
 	if found < 0 {
 		t.Skipf("the pages are not tested: none of %v is on PATH", names)
 	}
+	takeTurn(t, browserWork)
 	// It gives way to the operators of the other tests, which keep real time.
 	cmd := exec.Command("nice", names[found], "--headless", "--remote-debugging-pipe", "--user-data-dir="+t.TempDir(), "--disable-gpu", "--disable-quic",
 		"--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-extensions")

@@ -31,7 +31,8 @@ func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
 		t.Fatalf("operator 1 is %q, not the production program", program)
 	}
 	tracePath := filepath.Join(t.TempDir(), "trace")
-	output, err := exec.Command("strace", "-f", "-ttt", "-yy", "-s", "5", "-o", tracePath, "-p", pid,
+	// With -yy, strace would hold the operator for seconds while it looked through the host's sockets.
+	output, err := exec.Command("strace", "-f", "-ttt", "-y", "-s", "5", "-o", tracePath, "-p", pid,
 		"-e", "trace=write,writev,fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=200000").CombinedOutput()
 	if strings.Contains(string(output), "not permitted") {
 		t.Skip("skipped: this user may not trace processes")
@@ -61,7 +62,7 @@ func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
 			if syncing[thread] = strings.Contains(rest, "unfinished"); strings.Contains(rest, "= 0") {
 				syncedIn = wroteIn
 			}
-		case strings.HasPrefix(file, "TCP") && strings.Contains(rest, `"\27\3\3`) && writeSize(rest) > 1600:
+		case strings.HasPrefix(file, "socket:") && strings.Contains(rest, `"\27\3\3`) && writeSize(rest) > 1600:
 			slotsWithPartials[slot] = true
 			if syncedIn != slot {
 				t.Errorf("this went out before the slot's record was synced: %s", line)

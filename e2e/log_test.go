@@ -29,7 +29,12 @@ func (s *stage) runIntoPipe() (*os.File, *monitor.Client) {
 	s.running["1"] = must(s.group.Start(cmd, machine.Nobody))
 	s.ok(stderr.Close())
 	s.revive()
-	return pipe, must(monitor.Find(s.path("1", operator.StatusFile)))
+	client := must(monitor.Find(s.path("1", operator.StatusFile)))
+	s.eventually("operator 1 has placed its start, before which it refuses a vouch", func() bool {
+		status, err := client.Status(s.Context())
+		return err == nil && status.Placed
+	})
+	return pipe, client
 }
 
 // makeEngineWarn has the engine log a warning so many times. A vouch is answered only once the engine has taken it.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,8 @@ func TestMain(m *testing.M) {
 	if target := os.Getenv(relayVariable); target != "" {
 		check(relay(target))
 	}
-	check(flag.Set("test.parallel", "16")) // scenarios mostly wait; takeTurn keeps them from crowding the processors
+	// Scenarios mostly wait, and takeTurn keeps them from crowding the cores.
+	check(flag.Set("test.parallel", fmt.Sprint(max(16, runtime.GOMAXPROCS(0)))))
 	var err error
 	bin, err = os.MkdirTemp("", "splitkey-e2e")
 	check(err)
@@ -56,7 +58,7 @@ func start(t *testing.T, scenario string, flags ...string) *run {
 }
 
 func startIn(t *testing.T, dir, scenario string, flags ...string) *run {
-	takeTurn(t, scenario)
+	takeTurn(t, workOf(t, scenario))
 	r := &run{T: t, dir: dir}
 	r.cmd = exec.CommandContext(t.Context(), filepath.Join(bin, "devnet"), append([]string{"run", scenario, "--out", r.dir, "--keys", "dealer"}, flags...)...)
 	r.cmd.Stdout, r.cmd.Stderr = &r.output, &r.output

@@ -62,6 +62,7 @@ func (s *stage) ok(err error) {
 func (s *stage) path(names ...string) string { return filepath.Join(s.dir, filepath.Join(names...)) }
 
 func newStage(t *testing.T, watched string) *stage {
+	takeTurn(t, stageWork)
 	s := &stage{T: t, dir: t.TempDir(), group: must(machine.NewGroup()), running: map[string]*machine.Process{}}
 	ports := must(machine.ReservePorts(6))
 	t.Cleanup(ports.Close)

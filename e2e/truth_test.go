@@ -69,6 +69,7 @@ func (r *run) admits(id uint32, problem, words string) {
 
 func TestAnOperatorThatCannotSignSaysSoEverywhere(t *testing.T) {
 	t.Parallel()
+	takeTurn(t, browserWork)
 	r := play(t, sevenLastingFaults, "--no-partials")
 	defer r.interrupt()
 

@@ -30,6 +30,7 @@ func TestPoolsWalkThrough(t *testing.T) { walkThrough(t, "pool.md") }
 // walkThrough runs a document's commands in one shell, with nothing changed but the ports.
 func walkThrough(t *testing.T, document string) {
 	t.Parallel()
+	takeTurn(t, walkThroughWork)
 	text, err := os.ReadFile(filepath.Join("../docs", document))
 	check(err)
 	steps := stepPattern.FindAllStringSubmatch(withFreePorts(t, string(text)), -1)

@@ -50,6 +50,9 @@ func (t test) String() string {
 	return strings.TrimSpace(t.Package[strings.LastIndex(t.Package, "/")+1:] + " " + t.Test)
 }
 
+// The tests with real processes are one package, which can take half an hour. So they show progress.
+const progressEvery = 10
+
 // tally counts tests and subtests alike.
 type tally struct {
 	output  map[test][]string // of the tests that have not ended
@@ -99,6 +102,9 @@ func (t *tally) end(ended test, result string, live io.Writer) {
 	case ended.Test == "": // a package with no tests
 	case result == "pass":
 		t.passed++
+		if t.passed%progressEvery == 0 && strings.HasSuffix(ended.Package, "/e2e") {
+			fmt.Fprintf(live, "%d tests with real processes have passed so far\n", t.passed)
+		}
 	default:
 		reason := skipReason(output)
 		t.skipped[reason] = append(t.skipped[reason], ended.String())
