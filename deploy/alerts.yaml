@@ -70,6 +70,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Most peers' clocks seem far from ours. Check the time service here and on the beacon node's machine."}
+      - alert: SplitkeyLateEvents
+        expr: splitkey_warning{warning="late_events"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A beacon node's events come late, as behind a proxy that buffers. splitkey status has the cure."}
       - alert: SplitkeyOneFailureFromStopping
         expr: splitkey_validators_brink > 0
         for: 30m

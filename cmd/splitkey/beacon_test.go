@@ -54,14 +54,14 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "d"} {
 		s.awaitLog(name, tekusFlag)
 	}
-	s.ok("doctor --dir a", tekusFlag)
+	s.ok("doctor --quick --dir a", tekusFlag)
 	s.ok("status --dir a", tekusFlag)
 
 	s.write("keystore-password", "testpassword🔑")
 	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password "+keystore, "These members cannot run the doppelganger check: a, b. ")
 	s.ok("pool status --dir p", "1 validator: a cannot run the doppelganger check")
 	s.ok("pool status --dir p", tekusFlag)
-	s.ok("doctor --dir c", "Another node answers them")
+	s.ok("doctor --quick --dir c", "Another node answers them")
 }
 
 // The shell fails any command that prints the secret.
@@ -78,13 +78,13 @@ func TestEveryCommandReachesAHostedNode(t *testing.T) {
 	wrong := hosted + s.withToken(secret+"-expired")
 	s.beacon += " --beacon " + wrong
 	s.runOperators(".", "d")
-	s.ok("doctor --dir a", "is in sync")
+	s.ok("doctor --quick --dir a", "is in sync")
 	s.ok("pool plan --dir p --validators 1", "")
 	s.ok("pool create --dir p", "Made 1 validator")
 	s.fails("pool exit --dir p --all --yes", "1 of 1 validators are not done") // the chain has answered that it does not know the key
 
 	s.awaitLog("d", "status 401")
-	s.ok("doctor --dir d", "status 401")
+	s.ok("doctor --quick --dir d", "status 401")
 	s.ok("status --dir d --json", "status 401")
 	s.fails("pool exit --dir p --all --yes --beacon "+wrong, "status 401")
 	for _, path := range []string{"d.log", "d/config.yaml", "p/pool.yaml"} {

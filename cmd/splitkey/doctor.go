@@ -18,10 +18,15 @@ func doctorCommand(o *options) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
+	quick := cmd.Flags().Bool("quick", false, "do not wait for a block, which the check of the event streams needs")
 	settingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := o.config(cmd)
 		patient := doctor.Patient{Dir: o.dir, Config: config, ConfigError: err, PasswordFile: o.namedPasswordFile()}
+		patient.Quick = *quick
+		if !*asJSON {
+			patient.Progress = func(text string) { cmd.PrintErrln(text) }
+		}
 		findings, failures := patient.Examine(cmd.Context()), 0
 		for _, f := range findings {
 			if f.Verdict == doctor.Failure {

@@ -2,13 +2,18 @@ package main
 
 import (
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"testing"
+	"time"
 )
 
 func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
 	s := newShell(t)
-	const doctor = "doctor --dir a --listen 127.0.0.1:0"
+	const doctor = "doctor --quick --dir a --listen 127.0.0.1:0"
 	s.fails(doctor, "--dir must name an operator's folder")
 	s.fails(doctor, "make one with `splitkey init`")
 	s.ok(initOperator("a"), "Made operator a")
@@ -34,4 +39,24 @@ func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
 	if after, _ := os.ReadDir("a"); len(after) != len(before) {
 		t.Errorf("the folder held %v, and now %v", before, after)
 	}
+}
+
+func TestDoctorWaitsForABlockAndNamesAProxyThatBuffers(t *testing.T) {
+	s := newShellWithSlots(t, time.Second)
+	node, err := url.Parse(s.beacon)
+	s.must(err)
+	direct := httputil.NewSingleHostReverseProxy(node)
+	buffering := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/eth/v1/events" {
+			<-r.Context().Done() // a few events fill no buffer
+			return
+		}
+		direct.ServeHTTP(w, r)
+	}))
+	defer buffering.Close()
+
+	s.ok(initOperator("a"), "")
+	const doctor = "doctor --dir a --listen 127.0.0.1:0"
+	s.ok(doctor, "announces its blocks promptly")
+	s.ok(doctor+" --beacon "+buffering.URL, "proxy_buffering off")
 }

@@ -27,7 +27,9 @@ type shell struct {
 	beacon string
 }
 
-func newShell(t *testing.T) *shell {
+func newShell(t *testing.T) *shell { return newShellWithSlots(t, 10*time.Second) }
+
+func newShellWithSlots(t *testing.T, slot time.Duration) *shell {
 	t.Chdir(t.TempDir())
 	t.Setenv(passwordVariable, "password")
 	strong := vault.Strong
@@ -40,7 +42,7 @@ func newShell(t *testing.T) *shell {
 	said, out := io.Pipe()
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
-		_, err := devnet.OpenChain{Listen: "127.0.0.1:0", Slot: 10 * time.Second, SlotsPerEpoch: 2, ActivationEpochs: 2, Out: out}.Serve(ctx)
+		_, err := devnet.OpenChain{Listen: "127.0.0.1:0", Slot: slot, SlotsPerEpoch: 2, ActivationEpochs: 2, Out: out}.Serve(ctx)
 		out.CloseWithError(err)
 	}()
 	t.Cleanup(func() {

@@ -14,6 +14,7 @@ import (
 // reading is what one beacon node said.
 type reading struct {
 	name            string
+	client          *beacon.Client
 	chain           *duty.Chain
 	slot            duty.Slot
 	date            time.Time // its Date header; zero if it sent none
@@ -31,6 +32,7 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node.Require(e.record.Network)
+	r.client = node
 	r.name = node.Health()[0].Address
 	if r.chain, r.err = node.Chain(ctx); r.err != nil {
 		return r

@@ -46,6 +46,11 @@ type Patient struct {
 	Config       operator.Config
 	ConfigError  error  // why there is no Config
 	PasswordFile string // in place of the configured one
+
+	// Quick leaves out the check of the event streams, which has to wait for a block.
+	Quick bool
+	// Progress, unless it is nil, is told before a check that takes long.
+	Progress func(text string)
 }
 
 // exam is one run of the checks.
@@ -81,6 +86,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.configuration(ctx)
 	e.check = "beacon node"
 	readings := e.beaconNodes(ctx)
+	e.check = "events"
+	e.events(ctx, readings)
 	e.check = "clock"
 	e.clock(readings)
 	e.check = "disk"
@@ -185,6 +192,8 @@ func (e *exam) signing() {
 		}
 	}
 	for _, c := range e.live.Warnings {
-		e.note(Warning, c.Fix, "%s", c.Text)
+		if c.Name != monitor.LateEvents { // the check of the events has said so
+			e.note(Warning, c.Fix, "%s", c.Text)
+		}
 	}
 }

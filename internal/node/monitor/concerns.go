@@ -42,11 +42,12 @@ const (
 	ForkAhead  ConcernName = "fork_ahead"
 	PeerClocks ConcernName = "peer_clocks"
 	NoLiveness ConcernName = "no_liveness"
+	LateEvents ConcernName = "late_events"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -109,6 +110,12 @@ func (s Snapshot) warnings() []Concern {
 	if s.DoppelgangerChecking > 0 && !slices.ContainsFunc(s.Beacons, mayAnswer) {
 		text := fmt.Sprintf("%d of its validators wait for a doppelganger check, but every beacon node refuses liveness requests", s.DoppelgangerChecking)
 		warnings = append(warnings, Concern{Name: NoLiveness, Text: text, Fix: "To run that check, " + beacon.LivenessAdvice + "."})
+	}
+	for _, node := range s.Beacons {
+		if node.Events == beacon.EventsLate {
+			text := fmt.Sprintf("beacon node %s %s; we poll for its head meanwhile", node.Address, beacon.LateEventsCause)
+			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
+		}
 	}
 	return warnings
 }

@@ -53,6 +53,7 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 		{Starting, 8, func(f *fixed) { f.StartSlot = 70 }},
 		{DutiesUnknown, 8, func(f *fixed) { f.DutiesUnknown = true }},
 		{Fenced, 2, func(f *fixed) { f.Fenced, f.Waiting = 2, []duty.ValidatorIndex{1, 5} }},
+		{LateEvents, 0, func(f *fixed) { f.Beacons[0].Events = beacon.EventsLate }},
 		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = 1500 }},
 		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = -1500 }},
 		{NoLiveness, 0, func(f *fixed) { f.DoppelgangerChecking, f.Beacons = 1, []beacon.Health{{NoLiveness: true}} }},
