@@ -294,7 +294,7 @@ func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
 	for s := range duty.Slot(asks) {
 		n.runSlot(s)
 		before, _ := fromAdversary[*wire.Plans](n)
-		n.step(n.nodes[0], engine.Received{From: 2, Frame: wire.Encode(n.now, &wire.PlanRequest{Epoch: 100})}) // nobody has a plan for it
+		n.nodes[0].driver.Receive(2, wire.Encode(n.now, &wire.PlanRequest{Epoch: 100})) // nobody has a plan for it
 		answers, _ := fromAdversary[*wire.Plans](n)
 		if len(answers) != len(before)+1 {
 			t.Fatalf("slot %d: %d answers", s, len(answers)-len(before))
@@ -325,7 +325,7 @@ func FuzzFrame(f *testing.F) {
 		if frame != nil {
 			b = wire.Encode(n.now, frame)
 		}
-		n.step(n.nodes[0], engine.Received{From: 2, Frame: b})
+		n.nodes[0].driver.Receive(2, b)
 		n.runSlot(1)
 	})
 }

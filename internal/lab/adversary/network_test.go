@@ -3,6 +3,7 @@ package adversary_test
 import (
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -10,14 +11,12 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/recovery"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
-	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -26,19 +25,21 @@ const (
 	adversaryID = cluster.OperatorID(1)
 )
 
-// network is one committee of real engines and adversaries, on a clock of its own. It has validators 0 and 1.
+// network is one committee of real drivers, engines and adversaries, on a clock of its own.
+// It has validators 0 and 1.
 type network struct {
-	t      *testing.T
-	keys   *dealer.Keys
-	chain  *duty.Chain
-	blocks *chain.World
-	nodes  []*node // of operators 1, 2, ...
-	gang   map[cluster.OperatorID]adversary.Accomplice
-	how    []string
-	seed   uint64
+	t       *testing.T
+	keys    *dealer.Keys
+	records map[cluster.OperatorID]manifest.OperatorRecord
+	chain   *duty.Chain
+	blocks  *chain.World
+	nodes   []*node // of operators 1, 2, ...
+	gang    map[cluster.OperatorID]adversary.Accomplice
+	how     []string
+	seed    uint64
 
 	now         time.Time
-	pending     []delivery
+	timers      []timer // in order of time
 	sent        []sentFrame
 	told        map[string]int
 	judge       chain.Judge
@@ -47,20 +48,18 @@ type network struct {
 }
 
 type node struct {
+	*process // the latest
+
 	id       cluster.OperatorID
-	honest   *engine.Engine
-	machine  engine.Machine
-	signer   *slashing.Signer
 	down     bool
 	unfenced bool // it has no catch-up either, so it asks nobody for plans
 	duties   []duty.Duty
 	bait     func(*duty.Attestation)
 }
 
-type delivery struct {
-	at    time.Time
-	to    *node
-	event engine.Event
+type timer struct {
+	at time.Time
+	do func()
 }
 
 type sentFrame struct {
@@ -90,6 +89,8 @@ func newNetwork(t *testing.T, f int, how ...string) *network {
 		chain: &duty.Chain{Genesis: time.Unix(1e9, 0), SlotLength: 5 * time.Second, SlotsPerEpoch: 8, Deadline: 4 * time.Second},
 		gang:  map[cluster.OperatorID]adversary.Accomplice{}, told: map[string]int{}, landed: map[duty.Duty]bool{},
 	}
+	n.records, err = keys.Records(len(order.Committees))
+	check(t, err)
 	for _, id := range members[:f] {
 		n.gang[cluster.OperatorID(id)] = adversary.Accomplice(keys.Secrets[cluster.OperatorID(id)])
 	}
@@ -107,39 +108,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func (n *network) instant() engine.Instant {
-	return engine.Instant{Wall: n.now, Mono: time.Hour + n.now.Sub(n.chain.Genesis)}
-}
-
 func (n *network) lying(id cluster.OperatorID) bool { return n.gang[id].Identity != nil }
-
-// boot starts an operator from an empty disk, beside a beacon node that has named no duty yet.
-func (n *network) boot(o *node) {
-	store, err := slashing.Open(memdisk.New(), slashing.Owner{})
-	check(n.t, err)
-	secrets := n.keys.Secrets[o.id]
-	cfg := engine.Config{
-		Self: o.id, Identity: secrets.Identity, Cluster: n.keys.Cluster, Chain: n.chain,
-		Guard: slashing.NewGuard(store, n.chain), AttestationWait: 2 * time.Second,
-	}
-	o.honest = engine.New(cfg, recovery.NewClock(n.instant(), 500*time.Millisecond))
-	o.machine, o.down, o.duties = o.honest, false, nil
-	o.signer = slashing.NewSigner(cfg.Cluster, secrets.Shares, cfg.Guard, n.chain, func() time.Time { return n.now })
-	if n.lying(o.id) {
-		o.machine = adversary.New(o.honest, adversary.Config{
-			Engine: cfg, Gang: n.gang, Seed: n.seed, FloodPause: 500 * time.Millisecond,
-			How: func(time.Time) []string { return n.how },
-			Lie: func(how string) { n.told[how]++ },
-		})
-	}
-}
 
 // forget gives an operator an empty disk and no fence, as a build without one would have.
 func (n *network) forget(o *node) {
 	o.unfenced = true
 	n.boot(o)
 	n.runUntil(n.now.Add(3 * hop))
-	n.step(o, engine.Vouch{})
+	o.driver.Vouch()
 	o.honest.Guard.OpenFrom(0)
 }
 
@@ -154,7 +130,7 @@ func (n *network) issue(d duty.Duty, to ...*node) {
 		same := slices.DeleteFunc(slices.Clone(o.duties), func(other duty.Duty) bool {
 			return other.Kind != d.Kind || n.chain.EpochOf(other.Slot) != epoch
 		})
-		n.step(o, engine.Duties{Kind: d.Kind, Epoch: epoch, Duties: same})
+		o.listener.Duties(d.Kind, epoch, same)
 	}
 }
 
@@ -162,70 +138,31 @@ func (n *network) issue(d duty.Duty, to ...*node) {
 func (n *network) runSlot(s duty.Slot) {
 	n.runUntil(n.chain.Start(s))
 	for _, o := range n.nodes {
-		n.step(o, engine.Head{Slot: s})
+		o.listener.Head(s, duty.Root{})
 	}
 	n.runUntil(n.chain.Due(s).Add(100 * time.Millisecond))
 }
 
-func (n *network) runUntil(end time.Time) {
-	for {
-		next, place := delivery{at: end}, -1
-		for i, d := range n.pending {
-			if d.at.Before(next.at) {
-				next, place = d, i
-			}
-		}
-		for _, o := range n.nodes {
-			if wake := o.machine.Wake(); !o.down && wake.Before(next.at) {
-				next, place = delivery{wake, o, engine.Tick{}}, -1
-			}
-		}
-		if next.at.After(n.now) {
-			n.now = next.at
-		}
-		if next.to == nil {
-			return
-		}
-		if place >= 0 {
-			n.pending = slices.Delete(n.pending, place, place+1)
-		}
-		n.step(next.to, next.event)
-	}
+// after sets a timer. Timers of the same moment ring in the order in which they were set.
+func (n *network) after(d time.Duration, do func()) {
+	at := n.now.Add(max(d, 0))
+	place := sort.Search(len(n.timers), func(i int) bool { return n.timers[i].at.After(at) })
+	n.timers = slices.Insert(n.timers, place, timer{at, do})
 }
 
-func (n *network) step(o *node, event engine.Event) {
-	if o.down {
-		return
+func (n *network) runNext() {
+	next := n.timers[0]
+	n.timers = n.timers[1:]
+	n.now = next.at
+	next.do()
+}
+
+func (n *network) runUntil(end time.Time) {
+	for len(n.timers) > 0 && n.timers[0].at.Before(end) {
+		n.runNext()
 	}
-	later := func(to *node, e engine.Event) { n.pending = append(n.pending, delivery{n.now.Add(hop), to, e}) }
-	for _, action := range o.machine.Step(n.instant(), event) {
-		switch a := action.(type) {
-		case engine.Send:
-			frame, _, _ := wire.Decode(a.Frame)
-			if _, asks := frame.(*wire.PlanRequest); asks && o.unfenced {
-				continue
-			}
-			n.sent = append(n.sent, sentFrame{n.now, o.id, a.To, a.Frame, frame})
-			later(n.nodes[a.To-1], engine.Received{From: o.id, Frame: a.Frame})
-		case engine.ReadClocks:
-			now := n.instant().Mono
-			later(o, engine.ClocksRead{Readings: []recovery.Reading{{Date: n.now.Truncate(time.Second), Asked: now, Answered: now}}, InSync: true})
-		case engine.SavePlans:
-			later(o, engine.PlansSaved{SavePlans: a, Err: o.signer.Commit()})
-		case engine.Fetch:
-			later(o, engine.Fetched{Query: a.Query, Value: n.valueFor(o, a.Query)})
-		case engine.Sign:
-			if n.lying(o.id) && len(n.how) > 0 {
-				n.t.Error("the adversary used its slashing store")
-			}
-			later(o, engine.Signed{Results: o.signer.Sign(a.Requests)})
-		case engine.Combine:
-			later(o, new(engine.Combiner).Run([]engine.Combine{a})[0])
-		case engine.ParseBlock:
-			later(o, a.Run())
-		case engine.Submit:
-			n.submit(o, a.Signed)
-		}
+	if end.After(n.now) {
+		n.now = end
 	}
 }
 

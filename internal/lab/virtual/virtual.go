@@ -36,6 +36,7 @@ validators: 8
 operators: 4
 committee_sizes: {4: 1}
 slots: 64
+ethereum_times: true
 proposal_share: 0.125
 block_kb: 1
 `
