@@ -44,7 +44,9 @@ const (
 var errRenewal = errors.New("the event stream is due to be opened anew")
 
 // eventGrace is how long after a node shows a block its stream may take to announce that block.
-func eventGrace(c *duty.Chain) time.Duration { return max(c.Span(duty.RetryPause), 250*time.Millisecond) }
+func eventGrace(c *duty.Chain) time.Duration {
+	return max(c.Span(duty.RetryPause), 250*time.Millisecond)
+}
 
 // pollPause is the time between two polls while a block is awaited: 100 ms on Ethereum.
 func pollPause(c *duty.Chain) time.Duration { return max(c.SlotLength/120, 20*time.Millisecond) }
