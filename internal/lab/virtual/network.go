@@ -81,6 +81,12 @@ func (n *Network) Operators(ids ...uint32) []*Operator {
 // Now returns the true time, in slots.
 func (n *Network) Now() float64 { return float64(time.Since(zero)) / float64(n.Chain.SlotLength) }
 
+// Slot returns the chain's number for a measured slot.
+func (n *Network) Slot(measured int) duty.Slot {
+	first, _ := n.Chain.SlotAt(zero)
+	return first + duty.Slot(measured)
+}
+
 // Epoch returns the chain's number for the present epoch.
 func (n *Network) Epoch() duty.Epoch {
 	slot, _ := n.Chain.SlotAt(time.Now())

@@ -48,6 +48,8 @@ const logLinesShown = 15
 type Options struct {
 	// Scenario is the text of a scenario file. Its keys replace those of the defaults, and its events are carried out.
 	Scenario string
+	// File, if set, is the path of a scenario file to run as it is, in place of the defaults and of Scenario.
+	File string
 	// Committee, if set, holds every validator, and the other operators are spares. Its ids must rise.
 	Committee []uint32
 	// Nodes is how many beacon nodes each operator has. Zero means one.
@@ -98,7 +100,10 @@ func Run(t *testing.T, options Options, script func(*Network)) *audit.Result {
 	return result
 }
 
-func (o Options) plan() (*scenario.Plan, error) {
+func (o Options) scenario() (*scenario.Scenario, error) {
+	if o.File != "" {
+		return scenario.Load(o.File)
+	}
 	var keys, given map[string]any
 	if err := yaml.Unmarshal([]byte(defaults), &keys); err != nil {
 		return nil, err
@@ -111,7 +116,11 @@ func (o Options) plan() (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := scenario.Parse(text)
+	return scenario.Parse(text)
+}
+
+func (o Options) plan() (*scenario.Plan, error) {
+	s, err := o.scenario()
 	if err != nil {
 		return nil, err
 	}
