@@ -6,7 +6,7 @@
 # A mutant says which text (old) of which file to replace (new), or gives a list of each. It names the check that must then fail,
 # and the first seed to try (from), which is the one that last caught it.
 # One that names a scenario must also get a validator slashed in it.
-# Where a second line of defence hides a bug from the simulation, the mutant names a package and a property test instead.
+# Where the simulation cannot see a bug, the mutant names a package and a test instead.
 # The source tree is never changed: the mutated file reaches the compiler through `go build -overlay`.
 # SEEDS is how many seeds a mutant may survive, and CORES how many cores to use.
 set -euo pipefail
@@ -49,7 +49,7 @@ mutate() {
 }
 
 catch_in_test() {
-	expect 1 "$name survived $test" go test -vet=off -overlay "$work/overlay.json" -run "^$test\$" "$package" -rapid.nofailfile
+	expect 1 "$name survived $test" env RAPID_NOFAILFILE=1 go test -vet=off -overlay "$work/overlay.json" -run "^$test\$" "$package"
 	grep -q -- "^--- FAIL: $test " "$work/log" || fail "$name fails $package, but not by $test"
 	echo "  caught: $test fails"
 	expect 0 "the unmutated build fails $test" go test -run "^$test\$" "$package"
