@@ -31,6 +31,7 @@ rounds   agreement             -DF_CLAIMS
 rounds   leader_can_propose    -DVOTE_TWICE
 rounds   leader_can_propose    -DLAST_VOTE_ONLY
 rounds   validity              -DANY_VALUE
+rounds   first_hand            -DF_SUPPORTERS
 rounds   goal_unreached        -DGOAL
 recovery no_double_vote        -DLATE_STARTER -DEPOCHS=1 -DSTARTS=1
 recovery no_double_vote        -DPLAN_EARLY -DLAG=0

@@ -28,8 +28,15 @@
 #define CLAIMS 2
 #endif
 
+#ifdef F_SUPPORTERS
+#define SUPPORTERS 1
+#else
+#define SUPPORTERS 2
+#endif
+
 #define HONEST 3
 #define INVALID 4 /* a value is a bit: 1 and 2 are valid, and 0 is none */
+#define HEARSAY 8 /* valid too, but no honest member has it at first hand */
 
 typedef Round {
 	bool reported[HONEST]; /* it entered the round. Its report is its part of the earlier rounds, which no longer changes */
@@ -42,7 +49,7 @@ byte round[HONEST] = 1;
 byte decision[HONEST];
 
 /* The properties. Each has a name so that check.sh can tell which one failed. */
-bool agreement = true, validity = true, leader_can_propose = true, goal_unreached = true;
+bool agreement = true, validity = true, first_hand = true, leader_can_propose = true, goal_unreached = true;
 
 #define me _pid
 #define here log[round[me]]
@@ -53,6 +60,22 @@ bool agreement = true, validity = true, leader_can_propose = true, goal_unreache
 #else
 #define valid(v) (v != INVALID)
 #endif
+
+/*
+ * A member votes for a value that it lacks at first hand only once f+1 members have, in any round. It may learn that
+ * from their Prepares or from their reports. Every honest member has 1 and 2 at first hand here, which lets it do most.
+ */
+inline support(v) {
+	witnesses = 1;
+	for (m : 0 .. HONEST - 1) {
+		voted = false;
+		for (r : 1 .. ROUNDS) {
+			voted = voted || (log[r].prepare[m] & v) != 0
+		}
+		witnesses = witnesses + voted
+	}
+	justified = justified && (v != HEARSAY || witnesses >= SUPPORTERS)
+}
 
 #if defined(STALE_WITNESS)
 #define testifies(r, p) true
@@ -114,7 +137,9 @@ inline decide() {
 	agreement = (decision[0] | decision[1] | decision[2]) == value;
 	validity = value != INVALID;
 	assert(agreement);
+	first_hand = value != HEARSAY;
 	assert(validity);
+	assert(first_hand);
 #ifdef GOAL
 	/* The last round decides one value, though we had prepared the other in the first. */
 	goal_unreached = !(votes(log[ROUNDS].commit, 2) >= QUORUM && value == 2 && log[1].commit[me] == 1);
@@ -126,7 +151,7 @@ inline decide() {
 inline act() {
 	if
 	/* Any leader may lie. In round 1 that lets each member vote for any value, just as if there were no leader. */
-	:: here.prepare[me] == 0 -> justify(value, 1); here.prepare[me] = (justified -> value : 0)
+	:: here.prepare[me] == 0 -> justify(value, 1); support(value); here.prepare[me] = (justified -> value : 0)
 #ifdef VOTE_TWICE
 	:: round[me] == 1 && votes(here.prepare, value) >= 2 -> here.prepare[me] = here.prepare[me] | value
 #endif
@@ -161,6 +186,7 @@ end:	do
 			if
 			:: value = 1
 			:: value = 2
+			:: value = HEARSAY
 			:: valid(INVALID) -> value = INVALID
 			fi;
 			act()

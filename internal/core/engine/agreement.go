@@ -20,22 +20,23 @@ type agreement struct {
 	consensus *qbft.Instance
 	timer     roundTimer
 	blocks    blockCache
+	heads     *headLog
+	choice    choice
 
-	view        duty.View // what we judge a value by
-	joinedBlind bool      // when we joined consensus, our view knew no target
-	offered     bool      // consensus has our own value
-	misfit      error     // why another member's value was last found invalid
+	view    duty.View // what we judge a value by
+	offered bool      // consensus has our own value
+	misfit  error     // why another member's value was last found invalid
 }
 
-func newAgreement(cfg Config, t *task, view duty.View) *agreement {
+func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreement {
 	a := &agreement{
-		instance:    &t.instance,
-		duty:        t.duties[0],
-		voters:      Voters(cfg.Cluster, t.id),
-		view:        view,
-		joinedBlind: !view.KnowsTarget,
+		instance: &t.instance,
+		duty:     t.duties[0],
+		voters:   Voters(cfg.Cluster, t.id),
+		view:     view,
+		heads:    heads,
 	}
-	a.consensus = qbft.New(a.voters, a.memberOf(cfg.Self), cfg.Identity, a.blocks.digestOf, a.valid)
+	a.consensus = qbft.New(a.voters, a.memberOf(cfg.Self), cfg.Identity, a)
 	a.timer = roundTimer{instance: a.instance, voters: &a.voters}
 	if t.before != nil {
 		a.timer.before = &t.before.instance
@@ -63,6 +64,19 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 	return qbft.Member(a.committee.Position(id))
 }
 
+// see takes our present view. A verdict holds only until that view changes.
+//
+// Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
+// A block is judged by the query alone, and so only once.
+func (a *agreement) see(view duty.View) {
+	changed := a.id.Kind.WaitsForHead() && view != a.view
+	a.view = view
+	if changed {
+		a.misfit = nil
+		a.relay(a.consensus.Rejudge())
+	}
+}
+
 // offer gives consensus our own value. Only the first offer counts.
 func (a *agreement) offer(own duty.Value) {
 	if a.offered {
@@ -82,9 +96,6 @@ func (a *agreement) receive(f taskFrame, m qbft.Message) {
 			a.do(ParseBlock{f})
 		}
 		return
-	}
-	if m.Type == qbft.Propose && a.newlyContradicted(m.Value) {
-		return // to drop a proposal is as safe as to lose it
 	}
 	out, err := a.consensus.Receive(from, m)
 	if err != nil {
@@ -138,36 +149,23 @@ func (a *agreement) relay(out []qbft.Outgoing) {
 	}
 }
 
-// valid reports whether we may vote for a value.
-func (a *agreement) valid(encoded []byte) bool {
+// Digest implements qbft.Judge.
+func (a *agreement) Digest(encoded []byte) qbft.Digest { return a.blocks.digestOf(encoded) }
+
+// Verdict implements qbft.Judge.
+func (a *agreement) Verdict(encoded []byte) qbft.Verdict {
 	value, err := a.parse(encoded)
 	if err == nil {
 		err = checkValue(a.chain, value, a.view, a.duty)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		a.misfit = err
+		return qbft.Invalid
+	case a.view.FirstHand(value), HeadRule == "own":
+		return qbft.FirstHand
 	}
-	return err == nil
-}
-
-// newlyContradicted reports whether a value would pass while our node had no block of this epoch,
-// and names another target than our node now does.
-// Consensus judges a value only once, and may have seen this one before the block came.
-func (a *agreement) newlyContradicted(encoded []byte) bool {
-	if !a.joinedBlind || !a.view.KnowsTarget {
-		return false
-	}
-	blind := a.view
-	blind.KnowsTarget = false
-	value, err := a.parse(encoded)
-	if err != nil || value.Fits(blind) != nil {
-		return false
-	}
-	err = value.Fits(a.view)
-	if err != nil {
-		a.misfit = err
-	}
-	return err != nil
+	return qbft.Hearsay
 }
 
 // parse is duty.ParseValue, without the work for a block that is parsed already or is our own.

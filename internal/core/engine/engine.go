@@ -45,13 +45,14 @@ type Engine struct {
 	peers       []*peer
 	peerByID    map[cluster.OperatorID]*peer
 
-	duties      map[duty.Slot][]duty.Duty
-	listed      map[dutyList]bool       // for State alone
-	proofs      map[turn]tbls.Signature // from early selections
-	head        Head
-	epochParent duty.Root // the last head before the head's epoch
-	slot        *slot     // nil before genesis
-	inbox       inbox
+	duties   map[duty.Slot][]duty.Duty
+	listed   map[dutyList]bool       // for State alone
+	proofs   map[turn]tbls.Signature // from early selections
+	head     Head
+	heads    headLog
+	lastData duty.Attestation // the beacon node's latest attestation data
+	slot     *slot            // nil before genesis
+	inbox    inbox
 
 	recovery     *recovery.Machine
 	peersAhead   time.Duration // how far most peers' clocks seem ahead of ours, or 0 if that is not far
@@ -174,10 +175,8 @@ func (e *Engine) onFrame(r Received) {
 }
 
 func (e *Engine) onHead(h Head) {
-	if e.Chain.EpochOf(h.Slot) > e.Chain.EpochOf(e.head.Slot) {
-		e.epochParent = e.head.Root
-	}
 	e.head = h
+	e.heads.add(h)
 	e.recovery.HearHead(h.Slot)
 	e.obeyRecovery()
 	if e.slot == nil {
@@ -185,6 +184,8 @@ func (e *Engine) onHead(h Head) {
 	}
 	if h.Slot >= e.slot.number {
 		e.slot.waitOver = true
+	} else if head, _ := duty.HeadOf(e.slot.standingData); head != h.Root {
+		e.slot.standingData = nil
 	}
 	e.advanceAll()
 }

@@ -6,74 +6,55 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// fetch is the beacon node's answer to one query, which all the slot's attestations share.
-type fetch struct {
-	duty      duty.Duty // the first duty that needed this answer
-	value     duty.Value
-	fresh     bool  // the value was asked for after the duty opened, so we may propose it
-	err       error // from the last request
-	pending   bool
-	opened    bool // the duty was open when the pending request went out
-	retryAt   time.Time
-	notBefore time.Time // for a request before the duty is open
+// A node may keep its first attestation data for the whole slot, and give that to its other clients too.
+// So nothing that names a head is asked for before the slot's block has come, or the wait for it is over.
+// Until then, a member judges the others' votes by what its node said in the slot before.
 
-	headWhenAsked duty.Slot
-	knowsTarget   bool // of attestation data: the node had a block of the target epoch
+// fetch is the beacon node's answer to one query. All of a slot's attestations share one.
+type fetch struct {
+	duty     duty.Duty // the first duty that needed this answer
+	view     duty.View // its Own is the answer, or nil until there is one
+	hadBlock bool      // the node had announced the slot's block when we asked
+
+	pending bool
+	err     error // from the last request
+	retryAt time.Time
 }
 
-// fetchFor returns the beacon node's answer for a task, and sends a new request if that answer is not enough.
-// Before the slot's block arrives, we ask only if a peer has begun the task.
-// A value's validity does not depend on the head, so a member whose block is late can still vote on the others' values.
+// opened reports whether a task waits no longer for the slot's block.
+func (e *Engine) opened(t *task) bool { return e.slot.waitOver || !t.id.Kind.WaitsForHead() }
+
+// fetchFor returns the beacon node's answer for a task. It asks for the answer once the task has opened.
 func (e *Engine) fetchFor(t *task) *fetch {
 	f := e.fetchOf(t.query, t.duties[0])
 	if _, sums := t.id.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
-	opened := e.opened(t)
-	wanted := opened && (!f.fresh || e.blockCameSince(t, f))
-	if !opened && f.value == nil && e.inbox.has(t.id) {
-		wanted = true
-		if f.notBefore.IsZero() {
-			f.notBefore = e.now.Wall.Add(e.Chain.Span(duty.Grace)) // mostly the block is a moment away, and one request will do
-		}
-	}
-	if wanted && !opened && !e.reached(f.notBefore) {
-		e.wakeAt(f.notBefore)
-	} else if wanted {
-		e.request(t.query, f, opened)
+	if e.opened(t) {
+		e.request(f)
 	}
 	return f
 }
 
-// blockCameSince reports whether attestation data knows no target, though the node has since announced a block of this epoch.
-// In an epoch's first slot, a vote may name the block before, so the data is not worth another request.
-func (e *Engine) blockCameSince(t *task, f *fetch) bool {
-	first := e.Chain.FirstSlot(e.Chain.EpochOf(t.id.Slot))
-	return t.id.Kind == duty.KindAttestation && !f.knowsTarget && t.id.Slot > first && e.head.Slot >= first
-}
-
-// fetchSource asks for attestation data when the plans need its source, whether or not any of our validators attests in this slot.
+// fetchSource asks for attestation data when the plans need its source, even if no validator attests in this slot.
 func (e *Engine) fetchSource() {
 	if !e.recovery.WantsSource() || !e.slot.waitOver || e.slot.over {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
-	q := duty.Query{Kind: d.Kind, Slot: d.Slot}
-	if f := e.fetchOf(q, d); !f.fresh {
-		e.request(q, f, true)
-	}
+	e.request(e.fetchOf(duty.Query{Kind: d.Kind, Slot: d.Slot}, d))
 }
 
 func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
 	if e.slot.fetches[q] == nil {
-		e.slot.fetches[q] = &fetch{duty: d}
+		e.slot.fetches[q] = &fetch{duty: d, view: duty.View{Query: q}}
 	}
 	return e.slot.fetches[q]
 }
 
-// request sends a query, unless one is under way or has only just failed.
-func (e *Engine) request(q duty.Query, f *fetch, opened bool) {
-	if f.pending {
+// request sends a query, unless it is answered, is under way, or has only just failed.
+func (e *Engine) request(f *fetch) {
+	if f.view.Own != nil || f.pending {
 		return
 	}
 	if !e.reached(f.retryAt) {
@@ -81,13 +62,9 @@ func (e *Engine) request(q duty.Query, f *fetch, opened bool) {
 		return
 	}
 	f.pending = true
-	f.opened = opened
-	f.headWhenAsked = e.head.Slot
-	e.do(Fetch{q})
+	f.hadBlock = e.head.Slot >= f.view.Slot
+	e.do(Fetch{f.view.Query})
 }
-
-// opened reports whether a task waits no longer for the slot's block.
-func (e *Engine) opened(t *task) bool { return e.slot.waitOver || !t.id.Kind.WaitsForHead() }
 
 func (e *Engine) onFetched(answer Fetched) {
 	if e.slot == nil {
@@ -98,21 +75,50 @@ func (e *Engine) onFetched(answer Fetched) {
 		return
 	}
 	f.pending = false
-	err := answer.Err
-	if err == nil {
-		err = checkValue(e.Chain, answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
+	f.err = answer.Err
+	if f.err == nil {
+		f.err = checkValue(e.Chain, answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
 	}
-	f.err = err
-	if err != nil {
+	if f.err != nil {
 		e.counters.BeaconErrors++
 		f.retryAt = e.afterFetchPause()
 	} else {
-		f.value = answer.Value
-		f.fresh = f.opened
-		if data, attests := answer.Value.(duty.Attestation); attests {
-			f.knowsTarget = data.Head != data.Target.Root || e.Chain.EpochOf(f.headWhenAsked) >= data.Target.Epoch
-			e.recovery.HearSource(data)
-		}
+		e.takeAnswer(f, answer.Value)
 	}
 	e.advanceAll()
+}
+
+// takeAnswer makes a view of an answer that has been checked.
+func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
+	f.view.Own = value
+	data, attests := value.(duty.Attestation)
+	if !attests {
+		return
+	}
+	if data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
+		f.view.LacksFirstBlock = !f.hadBlock && data.Head == data.Target.Root
+		f.view.Parent = e.heads.before(data.Slot)
+	}
+	e.lastData = data
+	e.recovery.HearSource(data)
+}
+
+// carryOver returns the attestation data that our node would give as a slot begins, or nil if we cannot tell.
+// Within an epoch, a node whose head has not changed since the slot before gives the same source and target again.
+func (e *Engine) carryOver(s duty.Slot) duty.Value {
+	data := e.lastData
+	headKnown := e.head.Root != duty.Root{}
+	if data.Slot+1 != s || data.Target.Epoch != e.Chain.EpochOf(s) || !headKnown || data.Head != e.head.Root {
+		return nil
+	}
+	data.Slot = s
+	return data
+}
+
+// standingView returns the view by which we judge values until the node has answered a query.
+func (e *Engine) standingView(q duty.Query) duty.View {
+	if q.Kind == duty.KindAttestation {
+		return duty.View{Query: q, Own: e.slot.standingData}
+	}
+	return duty.View{Query: q}
 }

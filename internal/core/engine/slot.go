@@ -16,6 +16,9 @@ type slot struct {
 	waitOver bool // the block is here, or we wait for it no longer
 	over     bool // the deadline of all that is slashable has passed
 
+	// standingData is what our node would say if it were asked before the slot's block, or nil if we cannot tell.
+	standingData duty.Value
+
 	inSync    bool      // a beacon node has said in this slot that it is in sync
 	askSyncAt time.Time // when the nodes may be asked that again
 
@@ -90,6 +93,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 		waitOver:      e.head.Slot >= number,
 		askSyncAt:     e.afterFetchPause(), // each slot begins with a ReadClocks
 		lastMilestone: start,
+		standingData:  e.carryOver(number),
 		taskByID:      map[wire.Instance]*task{},
 		fetches:       map[duty.Query]*fetch{},
 		voted:         map[wire.Instance]duty.Message{},

@@ -138,33 +138,48 @@ func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 // It also keeps the round timer running.
 func (e *Engine) agree(t *task) {
 	f := e.fetchFor(t)
-	t.own = f.value
-	view := duty.View{Query: t.query, Own: f.value, KnowsTarget: f.knowsTarget}
-	if t.id.Slot == e.Chain.FirstSlot(e.Chain.EpochOf(t.id.Slot)) {
-		view.Parent = e.epochParent
+	t.own = f.view.Own
+	view := f.view
+	if t.own == nil {
+		view = e.standingView(t.query)
 	}
 	if e.opened(t) {
 		t.mark(&t.trace.Opened)
 	}
-	if f.fresh {
+	if t.own != nil {
 		t.mark(&t.trace.Fetched)
 	}
 	if t.agreement == nil {
 		if !e.mayJoin(t, view) {
 			return
 		}
-		t.agreement = newAgreement(e.Config, t, view)
+		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 	}
-	t.agreement.view = view
-	if f.fresh {
-		t.agreement.offer(f.value)
+	t.agreement.see(view)
+	if t.own != nil && !e.holdsVote(t, f) {
+		t.agreement.offer(t.own)
 	}
 	t.takeDecision()
 	e.releaseHeld(t)
+	if t.message == nil {
+		t.agreement.resumeChoice()
+	}
 	if t.message == nil && e.opened(t) {
 		t.agreement.keepTime()
-		t.takeDecision()
 	}
+	t.takeDecision()
+}
+
+func (e *Engine) holdsVote(t *task, f *fetch) bool {
+	if HeadRule != "hold" || !t.id.Kind.WaitsForHead() || f.hadBlock {
+		return false
+	}
+	until := e.waitEnds().Add(e.Chain.Span(duty.VoteHold))
+	if e.reached(until) {
+		return false
+	}
+	e.wakeAt(until)
+	return true
 }
 
 // mayJoin reports whether we may join a task's consensus with a view.
@@ -172,12 +187,23 @@ func (e *Engine) mayJoin(t *task, view duty.View) bool {
 	if !view.Complete() {
 		return false
 	}
+	if !e.opened(t) && !e.inbox.has(t.id) {
+		return false // we have nothing to offer yet, and nothing to judge
+	}
+	act := toBegin
+	if t.own == nil {
+		act = toBeginUnanswered
+	}
+	if !e.may(act) {
+		return false
+	}
 	if view.Own == nil {
-		return e.may(toBeginUnanswered) // a proposal, which an open slot always allows once, or an aggregate
+		return true // a proposal, which an open slot always allows once, or a kind that cannot be slashed
 	}
 	// If the guard would refuse all of the task's validators, our votes could only help others to an unsafe signature.
-	allowed := func(d duty.Duty) bool { return e.Guard.Allows(e.validatorOf(d), d.Slot, view.Own.Message()) == nil }
-	return e.may(toBegin) && slices.ContainsFunc(t.duties, allowed)
+	return slices.ContainsFunc(t.duties, func(d duty.Duty) bool {
+		return e.Guard.Allows(e.validatorOf(d), d.Slot, view.Own.Message()) == nil
+	})
 }
 
 // takeDecision makes the decided value the task's, if consensus has decided.

@@ -30,16 +30,16 @@ type Instance struct {
 	committee Committee
 	self      Member
 	key       ed25519.PrivateKey
-	digestOf  func(value []byte) Digest
-	valid     func(value []byte) bool
+	judge     Judge
 
 	input    []byte
 	round    Round
-	prepared Round             // the last round in which we saw a quorum of Prepares
-	rounds   []*roundLog       // by round, made on first use
-	reached  []Round           // each member's highest RoundChange
-	values   map[Digest][]byte // those that we have seen; nil for one that is not valid
-	claims   tally             // of Decided
+	prepared Round                  // the last round in which we saw a quorum of Prepares
+	rounds   []*roundLog            // by round, made on first use
+	reached  []Round                // each member's highest RoundChange
+	values   map[Digest]judgedValue // those that we have seen
+	seen     []Digest               // the keys of values, in the order of their arrival
+	claims   tally                  // of Decided
 	decision []byte
 
 	cheats   memberSet // sent something that no honest member would, and are not heard again
@@ -49,30 +49,49 @@ type Instance struct {
 
 // roundLog holds one round: the first message of each type from each member, and what we did.
 type roundLog struct {
-	proposal  Digest
-	prepares  tally
-	commits   tally
-	reporters memberSet
-	reports   []RoundChangeReport // only if we lead
+	proposal   Digest
+	justifiers memberSet // the members whose reports, in the proposal, show a vote for its value
+	prepares   tally
+	commits    tally
+	reporters  memberSet
+	reports    []RoundChangeReport // only if we lead
 
 	voted, committed Digest
 }
 
-// New returns an instance in round 1. It will vote for and decide only values that valid accepts.
-// digestOf must agree with DigestOf. It lets the caller hash a large value beforehand.
-func New(c Committee, self Member, key ed25519.PrivateKey, digestOf func(value []byte) Digest, valid func(value []byte) bool) *Instance {
+// New returns an instance in round 1.
+func New(c Committee, self Member, key ed25519.PrivateKey, judge Judge) *Instance {
 	return &Instance{
-		committee: c, self: self, key: key, digestOf: digestOf, valid: valid, round: 1,
-		reached: make([]Round, len(c.Keys)), answered: make([]Round, len(c.Keys)), values: map[Digest][]byte{},
+		committee: c,
+		self:      self,
+		key:       key,
+		judge:     judge,
+		round:     1,
+		reached:   make([]Round, len(c.Keys)),
+		answered:  make([]Round, len(c.Keys)),
+		values:    map[Digest]judgedValue{},
 	}
 }
 
-// Offer gives our own value, to vote for in a round with no leader and to propose where we are free to.
+// Offer gives our own value, to vote for in a round with no leader, and for the judge to choose where we lead.
 // Until then the instance takes part in everything else.
 func (i *Instance) Offer(value []byte) []Outgoing {
 	i.input = value
 	return i.settle()
 }
+
+// Rejudge has every value that we have seen judged again, because the judge has learnt something.
+// The votes that we have cast stand, and so does a decision.
+func (i *Instance) Rejudge() []Outgoing {
+	for _, digest := range i.seen {
+		value := i.values[digest].bytes
+		i.values[digest] = judgedValue{value, i.judge.Verdict(value)}
+	}
+	return i.settle()
+}
+
+// Resume asks the judge again for a choice that it has put off.
+func (i *Instance) Resume() []Outgoing { return i.settle() }
 
 // Receive takes a message from the member that the link authenticated. An error means that the member cheated.
 func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
@@ -85,7 +104,8 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 	err := i.committee.checkShape(from, i.self, m)
 	if err == nil && i.isNew(from, m) {
 		digest := i.valueDigest(m)
-		if err = i.committee.checkProofs(m, digest); err == nil {
+		err = i.committee.checkProofs(m, digest)
+		if err == nil {
 			i.store(from, m, digest)
 		}
 	}
@@ -127,7 +147,7 @@ func (i *Instance) valueDigest(m Message) Digest {
 	if len(m.Value) == 0 {
 		return Digest{}
 	}
-	return i.digestOf(m.Value)
+	return i.judge.Digest(m.Value)
 }
 
 // isNew reports whether a message is its sender's first of that type and round.
@@ -155,6 +175,7 @@ func (i *Instance) store(from Member, m Message, digest Digest) {
 	switch l := i.log(m.Round); m.Type {
 	case Propose:
 		l.proposal = digest
+		l.justifiers = reportedVoters(m.Reports, digest)
 	case Prepare:
 		l.prepares.add(from, m.Digest)
 	case Commit:
@@ -168,14 +189,20 @@ func (i *Instance) store(from Member, m Message, digest Digest) {
 	}
 }
 
-// learn judges a value, once.
+// learn keeps and judges a value, unless we have seen it before. So no member can have a value judged twice.
 func (i *Instance) learn(digest Digest, value []byte) {
 	if _, seen := i.values[digest]; !seen {
-		if !i.valid(value) {
-			value = nil
-		}
-		i.values[digest] = value
+		i.values[digest] = judgedValue{value, i.judge.Verdict(value)}
+		i.seen = append(i.seen, digest)
 	}
+}
+
+// valid returns the value with a digest, or nil unless we have seen it and hold it valid.
+func (i *Instance) valid(digest Digest) []byte {
+	if value := i.values[digest]; value.verdict != Invalid {
+		return value.bytes
+	}
+	return nil
 }
 
 func (i *Instance) log(r Round) *roundLog {

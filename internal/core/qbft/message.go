@@ -1,10 +1,11 @@
 // Package qbft runs one instance of QBFT over opaque values. It has no goroutine, clock
 // or socket: the caller delivers messages and timeouts, and sends what comes back.
 //
-// The rounds are those of Moniz, "The Istanbul BFT Consensus Algorithm" (2020), with two changes.
+// The rounds are those of Moniz, "The Istanbul BFT Consensus Algorithm" (2020), with three changes.
 // Votes are not signed: they count by the link that they came on. Only a round change needs proof,
 // and there each member signs what it did itself, much as in the view change of Castro and Liskov's
-// PBFT without signatures (2002). And the first round can do without a leader.
+// PBFT without signatures (2002). The first round can do without a leader.
+// And a member votes for a value that it knows only from others once f+1 of them have: see [Verdict].
 package qbft
 
 import (

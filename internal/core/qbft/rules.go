@@ -1,5 +1,7 @@
 package qbft
 
+import "slices"
+
 // settle applies the rules until none fires, and hands over what they sent.
 // Each rule looks at the stored messages only, so the order of arrival does not matter.
 func (i *Instance) settle() []Outgoing {
@@ -15,18 +17,19 @@ func (i *Instance) settle() []Outgoing {
 // propose: the leader proposes its input in round 1 (Algorithm 1, line 11). In a later round it waits for
 // reports that bind it to a value or leave it free (Algorithm 3, line 11). That can take more than a quorum of them.
 func (i *Instance) propose() bool {
-	c, l := &i.committee, i.log(i.round)
+	c := &i.committee
+	l := i.log(i.round)
 	if !c.Led(i.round) || c.Leader(i.round) != i.self || l.proposal != (Digest{}) {
 		return false
 	}
 	m := Message{Type: Propose, Round: i.round, Reports: l.reports}
-	if i.round == 1 || c.Free(l.reports) {
-		m.Value = i.input
-	}
 	for _, r := range l.reports {
-		if i.values[r.Digest] != nil && c.Bound(l.reports, r.Digest) {
-			m.Value = i.values[r.Digest]
+		if i.valid(r.Digest) != nil && c.Bound(l.reports, r.Digest) {
+			m.Value = i.valid(r.Digest)
 		}
+	}
+	if m.Value == nil && (i.round == 1 || c.Free(l.reports)) {
+		m.Value = i.judge.Choose(i.input, i.candidates(l))
 	}
 	if len(m.Value) == 0 {
 		return false
@@ -35,7 +38,38 @@ func (i *Instance) propose() bool {
 	return true
 }
 
-// prepare: vote once a round, for the leader's first justified proposal, if its value is valid (Algorithm 2, line 1).
+// candidates returns the valid values of the first round that have, or may yet get, f+1 reports of a vote.
+func (i *Instance) candidates(l *roundLog) (candidates []Candidate) {
+	firstVotes := &i.log(1).prepares
+	// A member whose first vote we lack counts for every value, unless a round timer has run out on that member.
+	var unheard memberSet
+	if i.round == 2 && i.split() {
+		everyone := memberSet(1)<<len(i.committee.Keys) - 1
+		unheard = everyone &^ firstVotes.voters
+	}
+	for _, c := range firstVotes.counts {
+		value := i.valid(c.digest)
+		reported := reportedVoters(l.reports, c.digest)
+		stillToReport := (c.voters | unheard) &^ l.reporters
+		if value != nil && (reported|stillToReport).size() > i.committee.F() {
+			candidates = append(candidates, Candidate{Value: value, Proven: reported.size() > i.committee.F(), Votes: c.votes()})
+		}
+	}
+	return candidates
+}
+
+// reportedVoters returns the members whose reports show a vote for a digest, in any round.
+func reportedVoters(reports []RoundChangeReport, d Digest) (voters memberSet) {
+	for _, r := range reports {
+		if slices.Contains(r.Voted, d) {
+			voters.add(r.Signer)
+		}
+	}
+	return voters
+}
+
+// prepare: vote once a round, for the leader's first justified proposal, if we may vote for its value
+// (Algorithm 2, line 1).
 func (i *Instance) prepare() bool {
 	l := i.log(i.round)
 	if l.voted != (Digest{}) {
@@ -44,9 +78,9 @@ func (i *Instance) prepare() bool {
 	m := Message{Type: Prepare, Round: i.round, Digest: l.proposal}
 	if !i.committee.Led(i.round) {
 		m.Digest = i.ownChoice(l)
-		m.Value = i.values[m.Digest]
+		m.Value = i.valid(m.Digest)
 	}
-	if i.values[m.Digest] == nil {
+	if !i.mayVoteFor(m.Digest) {
 		return false
 	}
 	l.voted = m.Digest
@@ -54,16 +88,32 @@ func (i *Instance) prepare() bool {
 	return true
 }
 
+// mayVoteFor reports whether we have a value at first hand, or it is valid and f+1 members have voted for it.
+// One of those members is honest. So the first honest member to vote for any value had it at first hand.
+func (i *Instance) mayVoteFor(d Digest) bool {
+	if verdict := i.values[d].verdict; verdict != Hearsay {
+		return verdict == FirstHand
+	}
+	var supporters memberSet
+	for _, l := range i.rounds {
+		supporters |= l.prepares.votersFor(d)
+		if l.proposal == d {
+			supporters |= l.justifiers
+		}
+	}
+	return supporters.size() > i.committee.F()
+}
+
 // ownChoice is our vote in a round with no leader. What f+1 others chose comes before our input:
 // an honest member stands behind it, and it is the likelier to win. Safety needs only that we vote once.
 func (i *Instance) ownChoice(l *roundLog) Digest {
-	if popular := l.prepares.leading(); popular.votes > i.committee.F() && i.values[popular.digest] != nil {
+	if popular := l.prepares.leading(); popular.votes() > i.committee.F() && i.valid(popular.digest) != nil {
 		return popular.digest
 	}
 	if len(i.input) == 0 {
 		return Digest{}
 	}
-	digest := i.digestOf(i.input)
+	digest := i.judge.Digest(i.input)
 	i.learn(digest, i.input)
 	return digest
 }
@@ -74,7 +124,8 @@ func (i *Instance) commit() bool {
 	if i.prepared == i.round || i.winner(&l.prepares, i.committee.Quorum()) == nil {
 		return false
 	}
-	i.prepared, l.committed = i.round, l.prepares.leading().digest
+	i.prepared = i.round
+	l.committed = l.prepares.leading().digest
 	i.send(Everyone, Message{Type: Commit, Round: i.round, Digest: l.committed})
 	return true
 }
@@ -96,23 +147,26 @@ func (i *Instance) decide() bool {
 
 // winner returns the valid value that has so many votes, if we know one.
 func (i *Instance) winner(t *tally, votes int) []byte {
-	if best := t.leading(); best.votes >= votes {
-		return i.values[best.digest]
+	if best := t.leading(); best.votes() >= votes {
+		return i.valid(best.digest)
 	}
 	return nil
 }
 
-// giveUpSplit: a round with no leader is left as soon as no value can win it. Byzantine members alone cannot bring that about.
+// giveUpSplit: a round with no leader is left as soon as it is split. Byzantine members alone cannot bring that about.
 func (i *Instance) giveUpSplit() bool {
-	if i.committee.Led(i.round) || i.decision != nil {
-		return false
-	}
-	votes := &i.log(i.round).prepares
-	if missing := len(i.committee.Keys) - votes.voters.size(); votes.leading().votes+missing >= i.committee.Quorum() {
+	if i.committee.Led(i.round) || i.decision != nil || !i.split() {
 		return false
 	}
 	i.enter(i.round + 1)
 	return true
+}
+
+// split reports whether no value can win the first round any more.
+func (i *Instance) split() bool {
+	votes := &i.log(1).prepares
+	missing := len(i.committee.Keys) - votes.voters.size()
+	return votes.leading().votes()+missing < i.committee.Quorum()
 }
 
 // skipAhead: follow f+1 members into a later round, since one of them is honest (Algorithm 3, line 5).
@@ -163,7 +217,8 @@ func (i *Instance) announceRound() {
 	for place := range i.committee.Keys {
 		to, m := Member(place), Message{Type: RoundChange, Round: i.round}
 		if to == i.committee.Leader(i.round) {
-			m.Reports, m.Value = []RoundChangeReport{i.committee.Sign(i.key, report)}, i.values[report.Digest]
+			m.Reports = []RoundChangeReport{i.committee.Sign(i.key, report)}
+			m.Value = i.values[report.Digest].bytes
 		}
 		i.send(to, m)
 	}

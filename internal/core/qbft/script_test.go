@@ -18,7 +18,27 @@ const (
 
 var vocabulary = []string{"a", "b", "c", invalid}
 
-func isValid(value []byte) bool { return string(value) != invalid }
+// judge has every valid value at first hand, unless a test has given another verdict. As a leader it chooses its input.
+type judge struct {
+	verdicts   map[string]qbft.Verdict
+	asked      int              // how many verdicts were asked for
+	candidates []qbft.Candidate // of the last choice
+}
+
+func (j *judge) Digest(value []byte) qbft.Digest { return qbft.DigestOf(value) }
+
+func (j *judge) Verdict(value []byte) qbft.Verdict {
+	j.asked++
+	if verdict, given := j.verdicts[string(value)]; given {
+		return verdict
+	}
+	return qbft.FirstHand
+}
+
+func (j *judge) Choose(input []byte, candidates []qbft.Candidate) []byte {
+	j.candidates = candidates
+	return input
+}
 
 // tester is what *testing.T and *rapid.T have in common.
 type tester interface {
@@ -136,13 +156,22 @@ func (c *cast) addressed(to qbft.Member, l letter) letter {
 // actor is a real instance, with what it has said since the script last listened.
 type actor struct {
 	*qbft.Instance
-	cast *cast
-	self qbft.Member
-	said []qbft.Outgoing
+	judge *judge
+	cast  *cast
+	self  qbft.Member
+	said  []qbft.Outgoing
 }
 
 func (c *cast) actor(self qbft.Member) *actor {
-	return &actor{Instance: qbft.New(c.Committee, self, c.secrets[self], qbft.DigestOf, isValid), cast: c, self: self}
+	j := &judge{verdicts: map[string]qbft.Verdict{invalid: qbft.Invalid}}
+	return &actor{Instance: qbft.New(c.Committee, self, c.secrets[self], j), judge: j, cast: c, self: self}
+}
+
+// judges changes the member's verdict on a value.
+func (a *actor) judges(value string, verdict qbft.Verdict) *actor {
+	a.judge.verdicts[value] = verdict
+	a.said = append(a.said, a.Rejudge()...)
+	return a
 }
 
 func (a *actor) offers(value string) *actor {

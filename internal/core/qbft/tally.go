@@ -17,24 +17,36 @@ type tally struct {
 
 type digestCount struct {
 	digest Digest
-	votes  int
+	voters memberSet
 }
+
+func (c digestCount) votes() int { return c.voters.size() }
 
 func (t *tally) add(m Member, d Digest) {
 	t.voters.add(m)
 	for i := range t.counts {
 		if t.counts[i].digest == d {
-			t.counts[i].votes++
+			t.counts[i].voters.add(m)
 			return
 		}
 	}
-	t.counts = append(t.counts, digestCount{d, 1})
+	t.counts = append(t.counts, digestCount{d, 1 << m})
 }
 
-// leading returns the digest with the most votes, and how many it has.
+// votersFor returns the members that voted for a digest.
+func (t *tally) votersFor(d Digest) memberSet {
+	for _, c := range t.counts {
+		if c.digest == d {
+			return c.voters
+		}
+	}
+	return 0
+}
+
+// leading returns the digest with the most votes, and its voters.
 func (t *tally) leading() (best digestCount) {
 	for _, c := range t.counts {
-		if c.votes > best.votes {
+		if c.votes() > best.votes() {
 			best = c
 		}
 	}

@@ -62,17 +62,20 @@ func (a Attestation) Check(c *Chain, d Duty) error {
 	)
 }
 
-// Fits implements Value. Honest nodes can differ on the head, so that is not compared.
+// Fits implements Value. Honest nodes can differ on the head, so that is left to View.FirstHand.
 //
-// A vote for another target than our node's would help to justify a chain that our node does not follow. Two cases are let through.
-// A node that has no block of this epoch yet contradicts nothing. And in the epoch's first slot, a vote may name the
-// block before it, as a member whose own node is late must.
+// A vote for another target than our node's would help to justify a chain that our node does not follow.
+// A node that rejects a bad chain shows only empty slots, so a node with no block of the epoch is no exception.
+//
+// In an epoch's first slot, the target is the head, and honest nodes can differ on it.
+// There a member that lacks the slot's block lets any target through, and every member lets the block before through.
 func (a Attestation) Fits(v View) error {
 	own, ok := v.Own.(Attestation)
 	if !ok {
 		return errors.New("no attestation data of our own to compare with")
 	}
-	if v.KnowsTarget && a.Target.Root != own.Target.Root && (v.Parent == Root{} || a.Target.Root != v.Parent) {
+	namesParent := v.Parent != Root{} && a.Target.Root == v.Parent
+	if a.Target.Root != own.Target.Root && !v.LacksFirstBlock && !namesParent {
 		return differs("target root", a.Target.Root, own.Target.Root)
 	}
 	return cmp.Or(

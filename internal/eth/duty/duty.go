@@ -181,18 +181,6 @@ func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, a
 	return q
 }
 
-// View is what a member knows by itself. The member checks other members' values against its View.
-type View struct {
-	Query
-	Own Value // its beacon node's answer, nil until there is one
-
-	KnowsTarget bool // Own is attestation data from a node that has a block of this epoch
-	Parent      Root // in an epoch's first slot, the node's last head of the epoch before; otherwise zero
-}
-
-// Complete reports whether the view is enough to judge a value by. Blocks and aggregates are judged by the query alone.
-func (v View) Complete() bool { return v.Own != nil || !v.Kind.WaitsForHead() }
-
 // Signed is a duty done.
 type Signed struct {
 	Duty      Duty

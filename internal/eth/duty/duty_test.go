@@ -94,25 +94,26 @@ func TestCheck(t *testing.T) {
 	}
 }
 
-func TestAnAttestationMustFitInAllButItsHeadAndTargetRoot(t *testing.T) {
+func TestAnAttestationMustFitInAllButItsHead(t *testing.T) {
 	view := View{Query: chain.NewQuery(Duty{Kind: KindAttestation, Slot: 100, Validator: 7, CommitteeIndex: 5}, ProposerConfig{FeeRecipient: Address{9}}, tbls.Signature{8}, Root{})}
 	if view.Complete() || vote.Fits(view) == nil || view.Query != (Query{Kind: KindAttestation, Slot: 100}) {
 		t.Errorf("%+v must be the same for all validators, and judge nothing yet", view)
 	}
 	view.Own = vote
 	for a, want := range map[Attestation]string{
-		voteWith(func(a *Attestation) { a.Head, a.Target.Root = Root{7}, Root{7} }): "",
-		voteWith(func(a *Attestation) { a.Slot++ }):                                 "slot",
-		voteWith(func(a *Attestation) { a.Index++ }):                                "index",
-		voteWith(func(a *Attestation) { a.Source.Epoch-- }):                         "source",
-		voteWith(func(a *Attestation) { a.Source.Root = Root{7} }):                  "source",
-		voteWith(func(a *Attestation) { a.Target.Epoch++ }):                         "target",
+		voteWith(func(a *Attestation) { a.Head = Root{7} }):        "",
+		voteWith(func(a *Attestation) { a.Target.Root = Root{7} }): "target root",
+		voteWith(func(a *Attestation) { a.Slot++ }):                "slot",
+		voteWith(func(a *Attestation) { a.Index++ }):               "index",
+		voteWith(func(a *Attestation) { a.Source.Epoch-- }):        "source",
+		voteWith(func(a *Attestation) { a.Source.Root = Root{7} }): "source",
+		voteWith(func(a *Attestation) { a.Target.Epoch++ }):        "target",
 	} {
 		checkVerdict(t, a, a.Fits(view), want)
 	}
 }
 
-func TestATargetMustBeOursIfOurNodeKnowsOne(t *testing.T) {
+func TestATargetMustBeOursButInAnEpochsFirstSlot(t *testing.T) {
 	ours, parent, foreign := Root{0xa}, Root{0xb}, Root{0xc}
 	naming := func(target Root) Attestation {
 		return voteWith(func(a *Attestation) { a.Head, a.Target.Root = Root{target[0], 1}, target })
@@ -122,13 +123,13 @@ func TestATargetMustBeOursIfOurNodeKnowsOne(t *testing.T) {
 		target Root
 		want   string
 	}{
-		{View{KnowsTarget: true}, ours, ""},
-		{View{KnowsTarget: true}, foreign, "target root"},
-		{View{KnowsTarget: true}, Root{}, "target root"}, // a view with no parent lets no zero root through
-		{View{}, foreign, ""},
-		{View{KnowsTarget: true, Parent: parent}, ours, ""},
-		{View{KnowsTarget: true, Parent: parent}, parent, ""},
-		{View{KnowsTarget: true, Parent: parent}, foreign, "target root"},
+		{View{}, ours, ""},
+		{View{}, foreign, "target root"},
+		{View{}, Root{}, "target root"}, // a view with no parent lets no zero root through
+		{View{LacksFirstBlock: true}, foreign, ""},
+		{View{Parent: parent}, ours, ""},
+		{View{Parent: parent}, parent, ""},
+		{View{Parent: parent}, foreign, "target root"},
 	} {
 		test.view.Query, test.view.Own = Query{Kind: KindAttestation, Slot: vote.Slot}, naming(ours)
 		checkVerdict(t, test, naming(test.target).Fits(test.view), test.want)

@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has the rule for split heads: the committee votes for the newest head that f+1 members had when the wait
+// for the block ended. One of those members is honest, so an honest member's node has validated that head.
+//
+// Mostly the first round settles it: a member that lacks the block follows f+1 members that have it.
+// If their votes come too late for that, the first round is split, and the next leader applies the rule.
+
+// HeadRule is "own", "majority", "hold" or "newest".
+var HeadRule = "newest"
+
+// keptHeads is how many of the beacon node's heads are remembered. Healthy nodes are a block or two apart.
+const keptHeads = 8
+
+// headLog holds the latest heads that our beacon node has named, the oldest first.
+type headLog []Head
+
+func (log *headLog) add(h Head) {
+	if h.Root == (duty.Root{}) || len(*log) > 0 && (*log)[len(*log)-1] == h {
+		return
+	}
+	*log = append(*log, h)
+	*log = slices.Delete(*log, 0, max(0, len(*log)-keptHeads))
+}
+
+// before returns the node's last head of a slot before s, or zero.
+func (log *headLog) before(s duty.Slot) duty.Root {
+	for _, h := range slices.Backward(*log) {
+		if h.Slot < s {
+			return h.Root
+		}
+	}
+	return duty.Root{}
+}
+
+// age orders the heads that a committee may name in slot s. The slot's own block has the age 0.
+// A head that our node has not named is most likely that block, so it comes next.
+func (log *headLog) age(head duty.Root, s duty.Slot) duty.Slot {
+	i := slices.IndexFunc(*log, func(h Head) bool { return h.Root == head })
+	switch {
+	case i < 0:
+		return 1
+	case (*log)[i].Slot >= s:
+		return 0
+	}
+	return 1 + s - (*log)[i].Slot
+}
+
+// choice is a leader's wait for the reports that could prove a newer head.
+type choice struct {
+	round   qbft.Round // the last round in which we have put the choice off
+	until   time.Time
+	pending bool
+}
+
+// Choose implements qbft.Judge. For a vote, it picks the newest head that the reports prove.
+//
+// The leader does not go by the first round's votes alone. A Byzantine member could vote towards the leader only,
+// and the other members would then refuse the proposal.
+func (a *agreement) Choose(own []byte, candidates []qbft.Candidate) []byte {
+	a.choice.pending = false
+	if !a.id.Kind.WaitsForHead() || HeadRule == "own" {
+		return own
+	}
+	best := a.newest(candidates)
+	if best != nil && !best.Proven && a.putChoiceOff() {
+		return nil
+	}
+	proven := slices.DeleteFunc(candidates, func(c qbft.Candidate) bool { return !c.Proven })
+	if best := a.newest(proven); best != nil {
+		return best.Value
+	}
+	if own == nil {
+		return nil
+	}
+	return a.view.CommonVote().Bytes()
+}
+
+// newest returns the candidate with the newest head, or nil. Of two that are as new, it prefers a proven one.
+func (a *agreement) newest(candidates []qbft.Candidate) (best *qbft.Candidate) {
+	var bestAge duty.Slot
+	for _, c := range candidates {
+		value, err := a.parse(c.Value)
+		if err != nil {
+			continue
+		}
+		head, _ := duty.HeadOf(value)
+		age := a.heads.age(head, a.id.Slot)
+		if HeadRule != "newest" {
+			age = duty.Slot(100 - c.Votes)
+		}
+		if best == nil || age < bestAge || age == bestAge && c.Proven {
+			best = &c
+			bestAge = age
+		}
+	}
+	return best
+}
+
+// putChoiceOff reports whether the leader can still wait for more reports. It has a third of a round for that.
+func (a *agreement) putChoiceOff() bool {
+	if round := a.round(); a.choice.round != round {
+		a.choice.round = round
+		a.choice.until = a.now.Wall.Add(a.pace.shortestRound(&a.voters) / 3)
+	}
+	a.choice.pending = !a.reached(a.choice.until)
+	if a.choice.pending {
+		a.wakeAt(a.choice.until)
+	}
+	return a.choice.pending
+}
+
+// resumeChoice has the leader propose once its wait for reports is over.
+func (a *agreement) resumeChoice() {
+	if !a.choice.pending {
+		return
+	}
+	if a.reached(a.choice.until) {
+		a.choice.pending = false
+		a.relay(a.consensus.Resume())
+	} else {
+		a.wakeAt(a.choice.until)
+	}
+}

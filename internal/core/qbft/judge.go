@@ -1,0 +1,40 @@
+package qbft
+
+// Judge is what an instance's caller knows about values.
+type Judge interface {
+	// Digest must agree with DigestOf. It lets the caller hash a large value beforehand.
+	Digest(value []byte) Digest
+	// Verdict is asked once for each value, and again after each Rejudge.
+	Verdict(value []byte) Verdict
+	// Choose returns what we propose as a leader that is free to propose anything. input is what was offered, or nil.
+	// If Choose returns nil, it is asked again after the next message or Resume.
+	Choose(input []byte, candidates []Candidate) []byte
+}
+
+// Verdict is what a member makes of a value.
+type Verdict uint8
+
+const (
+	// Invalid is a value that we neither vote for nor decide.
+	Invalid Verdict = iota
+	// Hearsay is a valid value with a part that we cannot check ourselves.
+	// We vote for it only once f+1 members have, so a decided value was FirstHand to an honest member.
+	Hearsay
+	// FirstHand is a valid value that we have checked in full.
+	FirstHand
+)
+
+// Candidate is a valid value that had votes in the first round, as a later round's leader sees it.
+type Candidate struct {
+	Value []byte
+	// Proven says that the leader's reports show f+1 votes for the value. The reports go with the proposal,
+	// so even a member that has the value only by Hearsay votes for it.
+	// A candidate that is not proven can still be, by the reports that have not come.
+	Proven bool
+	Votes  int
+}
+
+type judgedValue struct {
+	bytes   []byte
+	verdict Verdict
+}

@@ -1,0 +1,45 @@
+package duty
+
+// View is what a member knows by itself. The member checks other members' values against its View.
+type View struct {
+	Query
+	Own Value // what its beacon node says, or nil
+
+	// These are for attestations in an epoch's first slot, where the target is the head itself. Otherwise they are zero.
+	LacksFirstBlock bool // the node did not have the slot's block when it was asked
+	Parent          Root // the node's last head of an earlier epoch, if that is known
+}
+
+// Complete reports whether the view is enough to judge a value by. Only an attestation needs more than the query.
+func (v View) Complete() bool { return v.Own != nil || v.Kind != KindAttestation }
+
+// HeadOf returns the head that a value votes for. A block, an aggregate and a contribution vote for none.
+func HeadOf(value Value) (head Root, votes bool) {
+	switch vote := value.(type) {
+	case Attestation:
+		return vote.Head, true
+	case SyncMessage:
+		return vote.Head, true
+	}
+	return Root{}, false
+}
+
+// FirstHand reports whether our own node has validated the blocks that a value votes for.
+// The value must fit the view.
+func (v View) FirstHand(value Value) bool {
+	if _, votes := HeadOf(value); !votes {
+		return true
+	}
+	return value == v.Own || value == v.CommonVote()
+}
+
+// CommonVote returns a vote that needs no other member's word, for a committee whose nodes differ on the head.
+// For an attestation, that is our own with the target for its head: every member that shares the target has that block.
+// The attestation then still earns the rewards for its source and its target. Other kinds have nothing but our own value.
+func (v View) CommonVote() Value {
+	if vote, attests := v.Own.(Attestation); attests {
+		vote.Head = vote.Target.Root
+		return vote
+	}
+	return v.Own
+}
