@@ -143,18 +143,21 @@ func Unmarshal[T any](data Raw) (value T, err error) {
 	if len(data) == 0 {
 		data = Raw{null}
 	}
-	if err = readValue(view(data), reflect.ValueOf(&value).Elem()); err == nil {
-		err = checkCanonical(data, Marshal(value))
+	if err := reader.Wellformed(data); err != nil {
+		return value, err
 	}
-	return value, err
+	if err := readValue(view(data), reflect.ValueOf(&value).Elem()); err != nil {
+		return value, err
+	}
+	return value, checkCanonical(data, Marshal(value))
 }
 
 // checkCanonical compares what was read with its value's one encoding. The comparison refuses all that a lenient
-// reader would mend: keys out of order, a number in too many bytes, a null for a zero, a key of the wrong length.
+// reader would mend: keys out of order, a number in too many bytes, a map with a key twice.
 func checkCanonical(read, encodedAgain []byte) error {
 	defer clear(encodedAgain) // it may hold a share
 	if !bytes.Equal(read, encodedAgain) {
-		return errors.New("it is not in the canonical encoding")
+		return errNotCanonical
 	}
 	return nil
 }

@@ -5,41 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"reflect"
 	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 )
 
 var (
-	// reader parses all CBOR. It checks a claimed length against the input before it allocates.
-	reader = newReader(math.MaxInt32)
-	// wary refuses a long list or map. An element can take one byte of input, and many times that in memory.
-	wary = newReader(1 << 16)
+	errMissing        = errors.New("it is missing")
+	errNotCanonical   = errors.New("it is not in the canonical encoding")
+	errTooManyUnknown = fmt.Errorf("it has over %d bytes of fields that this build does not know", MaxUnknown)
 )
-
-func newReader(maxItems int) cbor.DecMode {
-	mode, err := cbor.DecOptions{
-		DupMapKey: cbor.DupMapKeyEnforcedAPF, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden,
-		MaxArrayElements: maxItems, MaxMapPairs: maxItems,
-	}.DecMode()
-	if err != nil {
-		panic(err)
-	}
-	return mode
-}
-
-// view is one well-formed value inside the input. It is not a copy.
-type view []byte
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (v *view) UnmarshalCBOR(data []byte) error {
-	*v = data
-	return nil
-}
-
-var errMissing = errors.New("it is missing")
 
 // readValue decodes into a zero value. An empty list, map or byte string stays nil.
 func readValue(data view, v reflect.Value) error {
@@ -63,6 +37,14 @@ func readValue(data view, v reflect.Value) error {
 		return readMap(data, v)
 	case v.Kind() == reflect.Slice && !isBytes(t):
 		return readList(data, v)
+	case v.Kind() == reflect.Array:
+		// The library would fill up a short string with zeros. So one byte of input could stand for a whole signature.
+		major, length, contents := readHead(data)
+		if major != majorBytes || length != uint64(v.Len()) {
+			return fmt.Errorf("%w, which is a string of %d bytes", errNotCanonical, v.Len())
+		}
+		copy(v.Bytes(), contents)
+		return nil
 	case v.Kind() == reflect.Slice && len(data) == 1 && data[0] == majorBytes:
 		return nil
 	}
@@ -93,14 +75,23 @@ func (s Schema) readNested(data view, v reflect.Value) (err error) {
 	return s.read(h, v, func(v reflect.Value) error { return readStruct(data, v) })
 }
 
+// reservePerByte is the most memory that one byte of a list's item reserves before the item is read.
+const reservePerByte = 24
+
 func readList(data view, v reflect.Value) error {
-	var items []view
-	if err := reader.Unmarshal(data, &items); err != nil {
+	items, err := itemsOf(data, majorArray)
+	if err != nil {
 		return err
 	}
-	v.Grow(min(len(items), 16)) // items of one byte each must not reserve many large structs
-	for _, item := range items {
-		if err := readValue(item, grow(v)); err != nil {
+	reserved := 0
+	for rest := items; len(rest) > 0; reserved++ {
+		if reservePerByte*len(rest.next()) < int(v.Type().Elem().Size()) {
+			break
+		}
+	}
+	v.Grow(reserved)
+	for len(items) > 0 {
+		if err := readValue(items.next(), grow(v)); err != nil {
 			return err
 		}
 	}
@@ -115,12 +106,16 @@ func grow(list reflect.Value) reflect.Value {
 }
 
 func readMap(data view, v reflect.Value) error {
-	entries := reflect.New(reflect.MapOf(v.Type().Key(), reflect.TypeFor[view]()))
-	if err := reader.Unmarshal(data, entries.Interface()); err != nil {
+	items, err := itemsOf(data, majorMap)
+	if err != nil {
 		return err
 	}
-	for key, entry := range entries.Elem().Seq2() {
-		if err := put(v, key, func(value reflect.Value) error { return readValue(entry.Bytes(), value) }); err != nil {
+	key := reflect.New(v.Type().Key()).Elem()
+	for len(items) > 0 {
+		if err := readValue(items.next(), key); err != nil {
+			return err
+		}
+		if err := put(v, key, func(value reflect.Value) error { return readValue(items.next(), value) }); err != nil {
 			return err
 		}
 	}
@@ -148,9 +143,23 @@ func readStruct(data view, v reflect.Value) error {
 		defer clear(contents)
 		return v.Addr().Interface().(binaryValue).UnmarshalBinary(contents)
 	}
-	fields := make(map[uint64]view, len(l.Fields))
-	if err := reader.Unmarshal(data, &fields); err != nil {
+	items, err := itemsOf(data, majorMap)
+	if err != nil {
 		return err
+	}
+	fields := map[uint64]view{}
+	for len(items) > 0 {
+		major, number, _ := readHead(items.next())
+		_, duplicate := fields[number]
+		switch {
+		case major != majorUnsigned:
+			return errors.New("a field has no number")
+		case duplicate:
+			return fmt.Errorf("field %d has a duplicate", number)
+		case len(fields) > len(l.Fields)+MaxUnknown:
+			return errTooManyUnknown
+		}
+		fields[number] = items.next()
 	}
 	return l.readFields(fields, v, func(Field) bool { return false })
 }
@@ -184,11 +193,10 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 		if number < FirstOptional || !l.Open() {
 			return fmt.Errorf("this build does not know field %d and may not ignore it; if a later build wrote it, upgrade Splitkey", number)
 		}
-		if unknown = append(appendHead(unknown, majorUnsigned, number), fields[number]...); len(unknown) > MaxUnknown {
-			return fmt.Errorf("it has over %d bytes of fields that this build does not know", MaxUnknown)
-		}
-		if err := reader.Wellformed(fields[number]); err != nil {
-			return fmt.Errorf("field %d: %w", number, err)
+		unknown = appendHead(unknown, majorUnsigned, number)
+		unknown = append(unknown, fields[number]...)
+		if len(unknown) > MaxUnknown {
+			return errTooManyUnknown
 		}
 	}
 	v.Field(l.unknown).SetString(string(unknown))
@@ -201,17 +209,9 @@ func (l *Layout) optionalFields(v reflect.Value) map[uint64]view {
 		return nil
 	}
 	fields := map[uint64]view{}
-	for rest := []byte(v.Field(l.unknown).String()); len(rest) > 0; {
-		var number uint64
-		var value view
-		var err error
-		if rest, err = reader.UnmarshalFirst(rest, &number); err == nil {
-			rest, err = reader.UnmarshalFirst(rest, &value)
-		}
-		if err != nil {
-			panic(err) // readFields wrote it
-		}
-		fields[number] = value
+	for items := sequence(v.Field(l.unknown).String()); len(items) > 0; {
+		_, number, _ := readHead(items.next())
+		fields[number] = items.next()
 	}
 	for _, f := range l.Fields[l.required:] {
 		if f.written(v) {

@@ -318,9 +318,14 @@ func (r textReader) fields(v reflect.Value, headerKeys ...string) error {
 		}
 		if number, isNumber := keyNumber(key); isNumber && number >= FirstOptional {
 			var encoded view
-			err := r.value(reflect.ValueOf(&encoded).Elem())
+			if err := r.value(reflect.ValueOf(&encoded).Elem()); err != nil {
+				return err
+			}
+			if err := reader.Wellformed(encoded); err != nil {
+				return fmt.Errorf("field %d: %w", number, err)
+			}
 			optional[number] = encoded
-			return err
+			return nil
 		}
 		i := slices.IndexFunc(l.Fields, func(f Field) bool { return f.Name == key && !f.Optional() })
 		if i < 0 {

@@ -101,12 +101,14 @@ func appendRecord(b []byte, h header, v reflect.Value) []byte {
 
 // sortedKeys returns a map's keys in the order of their encodings.
 func sortedKeys(m reflect.Value) []reflect.Value {
-	return slices.SortedFunc(slices.Values(m.MapKeys()), func(a, b reflect.Value) int {
+	keys := m.MapKeys()
+	slices.SortFunc(keys, func(a, b reflect.Value) int {
 		if a.CanUint() {
 			return cmp.Compare(a.Uint(), b.Uint())
 		}
 		return cmp.Or(a.Len()-b.Len(), strings.Compare(a.String(), b.String()))
 	})
+	return keys
 }
 
 func appendStruct(b []byte, v reflect.Value) []byte {

@@ -155,3 +155,25 @@ func TestEveryFieldOfTheContentsIsStored(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+// A Byzantine signer chooses the unknown fields. The vault stores them inside more records than they arrived in.
+func TestAVaultWithADeeplyNestedUnknownFieldOpens(t *testing.T) {
+	const field100, listOfOne, zero = "\x18\x64", "\x81", "\x00"
+	accepted := 0
+	for depth := 1; depth < codec.MaxUnknown; depth++ {
+		sent := manifest.Handover{Unknown: codec.Unknown(field100 + strings.Repeat(listOfOne, depth) + zero)}
+		received, err := codec.Unmarshal[manifest.Handover](codec.Marshal(sent))
+		if err != nil {
+			continue
+		}
+		accepted++
+		c := sampleContents(t)
+		c.Validators[tbls.PublicKey{1}].Generations[0].Handovers[0] = received
+		if _, err := decode(encoded(t, c)); err != nil {
+			t.Fatalf("a field %d lists deep was accepted and saved, and now: %v", depth, err)
+		}
+	}
+	if accepted == 0 {
+		t.Error("no nested field was accepted, so this test shows nothing")
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 // LaterField is a field that a later build might add: number 150, with the text "later".
@@ -103,6 +104,7 @@ func CheckFilled[T any](t *testing.T, format codec.Format[T]) {
 
 // Check holds a format to its sample, and returns what the sample decodes to. The sample must be canonical CBOR, and must be refused
 // without any one of its required fields, or with an unknown required field. An unknown optional field is never dropped.
+// No list in the format may let a short input take much memory.
 func Check[T any](t *testing.T, format codec.Format[T], want T) *T {
 	t.Helper()
 	name := Name(format.Schema) + ".cbor"
@@ -119,7 +121,8 @@ func Check[T any](t *testing.T, format codec.Format[T], want T) *T {
 	if err := cbor.Unmarshal(stored, &tree); err != nil || !bytes.Equal(encode(), stored) {
 		t.Fatalf("%s is not canonical CBOR (error: %v)", name, err)
 	}
-	eachStruct(tree[2], format.Type, name, func(path string, fields map[any]any, layout *codec.Layout) {
+	eachStruct(tree[2], format.Type, name, func(path string, fields map[any]any, of reflect.Type) {
+		layout := codec.LayoutOf(of)
 		for _, f := range layout.Fields {
 			value, present := fields[f.Number]
 			delete(fields, f.Number)
@@ -138,11 +141,12 @@ func Check[T any](t *testing.T, format codec.Format[T], want T) *T {
 			delete(fields, number)
 		}
 	})
+	checkDense(t, format, tree, encode)
 	return got
 }
 
 // eachStruct visits every struct inside a decoded CBOR value.
-func eachStruct(node any, t reflect.Type, path string, visit func(string, map[any]any, *codec.Layout)) {
+func eachStruct(node any, t reflect.Type, path string, visit func(string, map[any]any, reflect.Type)) {
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
@@ -160,7 +164,7 @@ func eachStruct(node any, t reflect.Type, path string, visit func(string, map[an
 		case reflect.Map:
 			eachStruct(slices.Collect(maps.Values(node)), t, path, visit)
 		case reflect.Struct:
-			visit(path, node, codec.LayoutOf(t))
+			visit(path, node, t)
 			for _, f := range codec.LayoutOf(t).Fields {
 				eachStruct(node[f.Number], t.Field(f.Index).Type, path+"/"+f.Name, visit)
 			}
@@ -185,6 +189,11 @@ func CheckText[T any](t *testing.T, format codec.Format[T], want T) *T {
 		if _, err := format.DecodeText(text); err == nil && !strings.ContainsAny(key[:1], "123456789") {
 			t.Errorf("%s was read without %s", name, key)
 		}
+	}
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, stored) // it was JSON a moment ago
+	for _, dense := range allocation.DenseJSON(compact.Bytes(), denseItems) {
+		allocation.Check(t, dense, func() { _, _ = format.DecodeText(dense) })
 	}
 	return expect(t, name, stored, format.DecodeText, &want)
 }
