@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -103,7 +104,8 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		}
 		var exits []coordinator.Exit
 		unsigned := func(e coordinator.Exit) bool { return e.Signature == tbls.Signature{} }
-		if json.Unmarshal(data, &exits) != nil || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
+		readable := sparsejson.Check(data, sparsejson.Objects) == nil && json.Unmarshal(data, &exits) == nil
+		if !readable || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
 			return fmt.Errorf("%s is damaged, or no list of exits", args[0])
 		}
 		node, err := o.node()

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 type limit struct {
@@ -213,6 +215,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func checkBothForms[T any](t *testing.T, format Format[T], data []byte) {
+	allocation.Check(t, data, func() { _, _ = format.Decode(data) })
+	allocation.Check(t, data, func() { _, _ = format.DecodeText(data) })
 	read, err := format.Decode(data)
 	if err == nil && !bytes.Equal(format.Encode(read), data) {
 		t.Fatalf("a second encoding of %+v was read", read)

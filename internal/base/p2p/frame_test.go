@@ -6,6 +6,8 @@ import (
 	"io"
 	"runtime"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 // transcriber writes down again what it is fed.
@@ -33,6 +35,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x01"))
 	f.Add(append(header(recordSize+1).appendTo(nil), make([]byte, recordSize+1)...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
+		allocation.Check(t, stream, func() { _ = readFrames(bytes.NewReader(stream), &transcriber{limit: 16 << 20}) })
 		r := &transcriber{limit: smallFrame + 10}
 		err := readFrames(bytes.NewReader(stream), r)
 		if r.longest > r.limit {
@@ -52,6 +55,7 @@ func FuzzReadHello(f *testing.F) {
 	f.Add([]byte(magic + "\x00\x02"))
 	f.Add([]byte("GET / HTTP/1.1\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
+		allocation.Check(t, stream, func() { _, _ = readHello(bytes.NewReader(stream), [32]byte{}) })
 		h, err := readHello(bytes.NewReader(stream), [32]byte{})
 		if err != nil {
 			return

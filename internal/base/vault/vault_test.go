@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -160,6 +161,7 @@ func FuzzVault(f *testing.F) {
 	f.Add(good[:len(good)-sha256.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		file := resum(slices.Concat(body, make([]byte, sha256.Size)))
+		allocation.Check(t, file, func() { _, _, _, _ = parse(file, "operator") })
 		header, d, encrypted, err := parse(file, "operator")
 		if err == nil && (!d.Cost.bearable() || !bytes.Equal(slices.Concat(header, encrypted), body)) {
 			t.Errorf("%q was read as %q, %v, %q", body, header, d, encrypted)

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -381,6 +382,7 @@ func FuzzOpen(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, log []byte) {
 		fs := diskWith(t, log)
+		allocation.Check(t, log, func() { _, _ = slashing.Read(fs) })
 		before, errRead := slashing.Read(fs)
 		s, err := slashing.Open(fs, storeOwner)
 		if err != nil {

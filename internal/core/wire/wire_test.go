@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 var (
@@ -162,6 +163,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(wire.Encode(stamp, frame))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
+		allocation.Check(t, b, func() { _, _, _ = wire.Decode(b) })
 		frame, sent, err := wire.Decode(b)
 		if err != nil {
 			checkMalformed(t, "refused", b)

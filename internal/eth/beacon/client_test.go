@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 func TestBadAddress(t *testing.T) {
@@ -93,13 +94,16 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{"data":{"SLOT_DURATION_MS":"1","SLOTS_PER_EPOCH":"1","FULU_FORK_VERSION":"0x00000000"}}`))
 	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4, SyncCommitteeSize: 512, SyncPeriod: 2}, newValidatorSet(testValidators)}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_ = readHeads(bytes.NewReader(body), func(head) {})
+		bounded := func(decode func()) { allocation.CheckWith(t, answerAllowance, body, decode) }
+		bounded(func() { _ = readHeads(bytes.NewReader(body), func(head) {}) })
+		bounded(func() { _, _ = source.parse(listID{duty.KindAttestation, 1}, 4, 7, body) })
 		for _, parse := range []parser{parseAttestation, parseHead, parseAggregate, parseContribution} {
-			_, _ = parse.run(queryAnswer{body: body})
+			bounded(func() { _, _ = parse.run(queryAnswer{body: body}) })
 		}
 		for _, content := range []string{contentJSON, contentSSZ} {
 			for _, blinded := range []string{"false", "true"} {
-				_, _ = parser(parseBlock).run(queryAnswer{body: body, header: http.Header{"Content-Type": {content}, blindedHeader: {blinded}}})
+				header := http.Header{"Content-Type": {content}, blindedHeader: {blinded}}
+				bounded(func() { _, _ = parser(parseBlock).run(queryAnswer{body: body, header: header}) })
 			}
 		}
 		s, _ := parseData[spec](body)

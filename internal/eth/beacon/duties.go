@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -87,6 +88,9 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 	var answer struct {
 		DependentRoot duty.Root `json:"dependent_root"`
 		Data          []assignment
+	}
+	if err := sparsejson.Check(body, sparsejson.Objects); err != nil {
+		return dutyList{}, err
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
 		return dutyList{}, err

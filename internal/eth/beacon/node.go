@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/sparsejson"
 )
 
 const (
@@ -202,6 +203,9 @@ func callForData[T any](ctx context.Context, n *node, r request) (data T, err er
 	if err != nil {
 		return data, err
 	}
+	if err := sparsejson.Check(body, sparsejson.Objects); err != nil {
+		return data, n.failed(r, err)
+	}
 	if data, err = parseData[T](body); err != nil {
 		return data, n.failed(r, err)
 	}
@@ -213,6 +217,10 @@ func parseData[T any](body []byte) (data T, err error) {
 	var envelope struct {
 		Data       *T
 		Optimistic bool `json:"execution_optimistic"`
+	}
+	// A block may hold a long list of validator indices.
+	if err := sparsejson.Check(body, sparsejson.Strings); err != nil {
+		return data, err
 	}
 	if err := json.Unmarshal(body, &envelope); err != nil {
 		return data, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -104,6 +105,7 @@ func FuzzData(f *testing.F) {
 	text, _ := json.Marshal(signed(Compounding, 64e9))
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, text []byte) {
+		allocation.Check(t, text, func() { _ = new(Data).UnmarshalJSON(text) })
 		var first, second Data
 		if first.UnmarshalJSON(text) != nil {
 			return

@@ -14,6 +14,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 var (
@@ -177,6 +178,7 @@ func FuzzParseMessage(f *testing.F) {
 	}
 	f.Add(uint8(0), []byte{})
 	f.Fuzz(func(t *testing.T, kind uint8, b []byte) {
+		allocation.Check(t, b, func() { _, _ = ParseMessage(Kind(kind), b) })
 		m, err := ParseMessage(Kind(kind), b)
 		if err != nil {
 			return

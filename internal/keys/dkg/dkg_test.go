@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 type id = cluster.OperatorID
@@ -286,7 +287,10 @@ func FuzzWhatOthersSay(f *testing.F) {
 	for _, seed := range []any{deal, report, report.Complaints[0], must(s.participants[1].Justify(report.Complaints[0]))} {
 		f.Add([]byte(codec.Marshal(seed)))
 	}
-	f.Fuzz(func(_ *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
+		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[Deal](data) })
+		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[DealReview](data) })
+		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[Justification](data) })
 		d, _ := codec.Unmarshal[Deal](data)
 		r, _ := codec.Unmarshal[DealReview](data)
 		complaint, _ := codec.Unmarshal[Complaint](data)

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 func must[T any](v T, err error) T {
@@ -106,7 +107,8 @@ func TestAForeignFileIsNamed(t *testing.T) {
 
 func FuzzCluster(f *testing.F) {
 	f.Add(sample("", nil).Text())
-	f.Fuzz(func(_ *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
+		allocation.Check(t, data, func() { _, _ = clusterFormat.DecodeText(data) })
 		if file, err := clusterFormat.DecodeText(data); err == nil {
 			file.Sign(poolKey)
 			_ = file.Verify(func() {})

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -64,6 +65,7 @@ func FuzzDecrypt(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"version":4,"crypto":{"kdf":{"function":"scrypt","params":{"dklen":32,"n":4,"r":1,"p":1}},
 		"checksum":{"function":"sha256","message":%q},"cipher":{"function":"aes-128-ctr","params":{"iv":%q},"message":%[1]q}}}`, zeros, zeros[32:]))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		allocation.Check(t, data, func() { _, _ = parseKeystore(data) })
 		if f, err := parseKeystore(data); err == nil && f.Crypto.KDF.Params.C+f.Crypto.KDF.Params.N*f.Crypto.KDF.Params.R*f.Crypto.KDF.Params.P > 1000 {
 			t.Skip("slow")
 		}

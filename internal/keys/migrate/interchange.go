@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -41,6 +42,9 @@ type (
 // ParseInterchange returns a low watermark for each validator in a file. The watermark forbids all that could conflict
 // with the validator's history.
 func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.PublicKey]duty.Watermark, error) {
+	if err := sparsejson.Check(data, sparsejson.Objects); err != nil {
+		return nil, fmt.Errorf("it is no EIP-3076 history: %w", err)
+	}
 	var f interchangeFile
 	if err := json.Unmarshal(data, &f); err != nil {
 		return nil, fmt.Errorf("it is damaged, or no EIP-3076 history: %w", err)

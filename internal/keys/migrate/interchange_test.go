@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
@@ -121,6 +122,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(good))
 	f.Add([]byte(strings.Replace(good, `"8"`, `"80"`, 1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		allocation.CheckWith(t, historyAllowance, data, func() { _, _ = ParseInterchange(data, duty.Root{}) })
 		watermarks, err := ParseInterchange(data, duty.Root{})
 		if err != nil {
 			return
@@ -133,4 +135,13 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+// historyAllowance is what the few values take that a text of any length may have.
+const historyAllowance = 256 << 10
+
+func TestADenseHistoryTakesLittleMemory(t *testing.T) {
+	for _, dense := range allocation.DenseJSON([]byte(good), 10_000) {
+		allocation.Check(t, dense, func() { _, _ = ParseInterchange(dense, duty.Root{}) })
+	}
 }
