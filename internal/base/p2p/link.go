@@ -230,7 +230,16 @@ func (l *link) spend(budget *bucket, n int) error {
 func (l *link) admit() error       { return l.spend(&l.peer.frames, 1) }
 func (l *link) maxFrame() int      { return l.peer.network.handler.MaxFrame(l.peer.ID) }
 func (l *link) frame(frame []byte) { l.peer.network.handler.Frame(l.peer.ID, frame) }
-func (l *link) skipped()           { l.peer.network.oversize.Add(1) }
+
+var errOversize = errors.New("it is too long, since we expect no block from that operator now")
+
+// skipped gives no warning, because an honest peer's block can come before we expect it.
+func (l *link) skipped() {
+	line, due := l.peer.network.oversize.Add(uint32(l.peer.ID), errOversize)
+	if due {
+		l.peer.network.log.Info(line)
+	}
+}
 
 func (l *link) signal(h header) {
 	l.peer.mu.Lock()

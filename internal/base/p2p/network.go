@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/badframes"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
@@ -40,7 +41,8 @@ type network struct {
 	callingClients room // between their knock and the end of their handshake
 	servedClients  room
 
-	dropped, oversize atomic.Uint64
+	dropped  atomic.Uint64
+	oversize badframes.Count
 
 	warnings sparing
 	refusals sparing // apart, so that strangers cannot drown a warning about a peer
@@ -165,7 +167,7 @@ func (n *network) Send(to ID, frame []byte) {
 }
 
 func (n *network) Stats() Stats {
-	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Load()}
+	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Total()}
 	for _, p := range n.peers() {
 		p.report(&s)
 	}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/badframes"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
@@ -52,6 +53,9 @@ type Engine struct {
 	epochParent duty.Root // the last head before the head's epoch
 	slot        *slot     // nil before genesis
 	inbox       inbox
+
+	malformedFrames badframes.Count // no honest peer sends these
+	strayFrames     badframes.Count // about a committee that we do not share with their sender
 
 	recovery     *recovery.Machine
 	peersAhead   time.Duration // how far most peers' clocks seem ahead of ours, or 0 if that is not far
@@ -154,7 +158,7 @@ func (e *Engine) onFrame(r Received) {
 	frame, sent, err := wire.Decode(r.Frame)
 	switch {
 	case err != nil:
-		e.counters.Malformed++
+		e.dropMalformed(r.From, err)
 		return
 	case from == nil:
 		e.counters.Untimely++ // the peer has taken up a seat sooner than we have, or left one later

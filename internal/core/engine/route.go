@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -8,13 +10,42 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+var (
+	errUnknownKind      = errors.New("it names no kind of duty that this build knows")
+	errLargeWithNoBlock = errors.New("it is as large as a block, and holds none")
+	errStray            = errors.New("it is about a committee that we do not share; a few are usual when seats change")
+)
+
+// dropMalformed counts a frame that no honest peer sends, and now and then names the sender in the log.
+func (e *Engine) dropMalformed(from cluster.OperatorID, why error) {
+	e.counters.Malformed++
+	line, due := e.malformedFrames.Add(uint32(from), why)
+	if due {
+		e.notice(slog.LevelWarn, "%s", line)
+	}
+}
+
+// dropStray is like dropMalformed, but gives no warning: the sender may only have taken up a seat before we have.
+func (e *Engine) dropStray(from cluster.OperatorID) {
+	e.counters.Malformed++
+	line, due := e.strayFrames.Add(uint32(from), errStray)
+	if due {
+		e.notice(slog.LevelInfo, "%s", line)
+	}
+}
+
 // route passes a frame to its task or to the inbox, once the cheapest checks have passed.
 func (e *Engine) route(id wire.Instance, f taskFrame) {
 	committee := e.Cluster.Committee(id.Committee)
-	fromMember := committee != nil && committee.Position(f.from.id) >= 0
-	tooLarge := f.size > wire.SmallFrame && !carriesBlock(f.frame)
-	if !fromMember || !id.Kind.Known() || tooLarge {
-		e.counters.Malformed++
+	switch {
+	case !id.Kind.Known():
+		e.dropMalformed(f.from.id, errUnknownKind)
+		return
+	case f.size > wire.SmallFrame && !carriesBlock(f.frame):
+		e.dropMalformed(f.from.id, errLargeWithNoBlock)
+		return
+	case committee == nil || committee.Position(f.from.id) < 0:
+		e.dropStray(f.from.id)
 		return
 	}
 	if !e.timely(id) {

@@ -2,6 +2,8 @@ package virtual
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -211,6 +214,19 @@ func (o *Operator) Status() monitor.Status {
 	status, err := o.Monitor().Status(o.network.ctx)
 	o.network.must(err)
 	return status
+}
+
+// Metrics returns what Prometheus would read from the operator.
+func (o *Operator) Metrics() string {
+	o.network.T.Helper()
+	client := http.Client{Transport: sockets.Transport(o.network.outside)}
+	defer client.CloseIdleConnections()
+	response, err := client.Get(o.Monitor().URL() + "/metrics")
+	o.network.must(err)
+	defer func() { _ = response.Body.Close() }()
+	text, err := io.ReadAll(response.Body)
+	o.network.must(err)
+	return string(text)
 }
 
 // Shares returns what the operator's vault holds now.

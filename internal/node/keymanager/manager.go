@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/badframes"
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -58,6 +59,8 @@ type Manager struct {
 
 	poolKeys  poolKeys
 	inbox     inbox
+	malformed badframes.Count                                // frames that no honest peer sends
+	crowded   badframes.Count                                // frames over their sender's allowance in the inbox
 	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
 	mu           sync.Mutex

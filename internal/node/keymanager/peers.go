@@ -1,6 +1,8 @@
 package keymanager
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -76,14 +78,19 @@ func newInbox() inbox {
 	return inbox{filled: make(chan struct{}, 1), bytes: map[cluster.OperatorID]int{}}
 }
 
-func (b *inbox) put(event peerEvent, allowance int) {
+// put reports whether the sender's allowance had room for the event.
+func (b *inbox) put(event peerEvent, allowance int) bool {
 	const overhead = 64
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if used := b.bytes[event.from] + len(event.frame) + overhead; used <= allowance {
-		b.events, b.bytes[event.from] = append(b.events, event), used
-		wait.Signal(b.filled)
+	used := b.bytes[event.from] + len(event.frame) + overhead
+	if used > allowance {
+		return false
 	}
+	b.events = append(b.events, event)
+	b.bytes[event.from] = used
+	wait.Signal(b.filled)
+	return true
 }
 
 func (b *inbox) drain() (events []peerEvent) {
@@ -97,7 +104,35 @@ func (b *inbox) drain() (events []peerEvent) {
 // Frame queues a frame that starts with Tag. It never blocks.
 func (m *Manager) Frame(from cluster.OperatorID, frame []byte) {
 	const allowance, forEachValidator = 512 << 10, 256 // bytes
-	m.inbox.put(peerEvent{from, frame}, allowance+forEachValidator*len(m.ShareDB.Contents().Validators))
+	queued := m.inbox.put(peerEvent{from, frame}, allowance+forEachValidator*len(m.ShareDB.Contents().Validators))
+	if queued {
+		return
+	}
+	line, due := m.crowded.Add(uint32(from), errCrowded)
+	if due {
+		m.Log.Info(line) // an honest peer can do this while our disk is slow
+	}
+}
+
+var errCrowded = errors.New("the key manager has too many of that operator's frames waiting")
+
+// DroppedFrames counts the peers' frames that a Manager has not used, since its start.
+type DroppedFrames struct {
+	Malformed uint64 `json:"frames_malformed"` // those with a forged certificate too
+	Crowded   uint64 `json:"frames_over_allowance"`
+}
+
+// DroppedFrames returns the counts so far.
+func (m *Manager) DroppedFrames() DroppedFrames {
+	return DroppedFrames{Malformed: m.malformed.Total(), Crowded: m.crowded.Total()}
+}
+
+// dropMalformed counts a frame that no honest peer sends, and now and then names the sender in the log.
+func (m *Manager) dropMalformed(from cluster.OperatorID, why error) {
+	line, due := m.malformed.Add(uint32(from), why)
+	if due {
+		m.Log.Warn(line)
+	}
 }
 
 // Linked is called for each new link. The peer may be back from an old backup, so Run sends it our generation counts.
@@ -111,12 +146,21 @@ func (m *Manager) handlePeerEvents(events []peerEvent) {
 	for _, event := range events {
 		if event.frame == nil {
 			linked[event.from] = true
-		} else if msg, err := MessageFormat.Decode(event.frame[1:]); err == nil {
-			m.exchangeDeals(event.from, msg)
-			m.compareGenerations(c, event.from, msg.GenerationCounts)
-			news = append(news, verifiedNews(c, msg.Certificates)...)
-			cleared = append(cleared, m.countCleared(c, event.from, msg.Cleared)...)
+			continue
 		}
+		msg, err := MessageFormat.Decode(event.frame[1:])
+		if err != nil {
+			m.dropMalformed(event.from, err)
+			continue
+		}
+		m.exchangeDeals(event.from, msg)
+		m.compareGenerations(c, event.from, msg.GenerationCounts)
+		verified, err := verifiedNews(c, msg.Certificates)
+		if err != nil {
+			m.dropMalformed(event.from, err)
+		}
+		news = append(news, verified...)
+		cleared = append(cleared, m.countCleared(c, event.from, msg.Cleared)...)
 	}
 	if len(linked) > 0 {
 		m.sendGenerationCounts(c, m.validatorsToSync(c, true), linked)
@@ -128,18 +172,23 @@ func (m *Manager) handlePeerEvents(events []peerEvent) {
 }
 
 // verifiedNews returns those of a frame's certificates that are new to us and correctly signed.
-func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (news []*manifest.Certificate) {
+// It stops with an error at the first one that is blank or forged.
+func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (news []*manifest.Certificate, _ error) {
 	for _, cert := range atMost(certificates, certificatesInFrame) {
 		if cert == nil {
-			break
+			return news, errors.New("it has a blank certificate")
+		}
+		if fresh, _ := c.IsNews(cert); !fresh {
+			continue
 		}
 		// Verify trusts the pool and guardian keys that the certificate names. IsNews has checked that we know the
 		// validator under those same keys.
-		if fresh, _ := c.IsNews(cert); fresh && cert.Verify() == nil {
-			news = append(news, cert)
+		if err := cert.Verify(); err != nil {
+			return news, fmt.Errorf("its certificate of validator %v is forged: %w", cert.PublicKey, err)
 		}
+		news = append(news, cert)
 	}
-	return news
+	return news, nil
 }
 
 // atMost returns the first n elements of a list that came from a peer.

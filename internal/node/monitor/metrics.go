@@ -180,6 +180,8 @@ func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
 	dropped(s.Counters.Malformed, "why", "malformed")
 	dropped(s.Counters.Untimely, "why", "untimely")
 	dropped(s.Counters.Crowded, "why", "over_allowance")
+	dropped(s.KeyManager.Malformed, "why", "key_manager_malformed")
+	dropped(s.KeyManager.Crowded, "why", "key_manager_over_allowance")
 }
 
 // process writes the customary metrics, under their customary names. It leaves out what the system does not tell.
