@@ -56,6 +56,22 @@ groups:
         for: 20m
         labels: {severity: page}
         annotations: {summary: "We miss {{ $value | humanizePercentage }} of our duties. splitkey status says why."}
+      - alert: SplitkeyProposalMissed
+        expr: increase(splitkey_proposals_total{outcome="missed"}[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "The chain has no block in a slot of one of our validators. The log names the slot."}
+      - alert: SplitkeyProposalMissedHere
+        expr: increase(splitkey_duties_total{kind="proposal",outcome="missed"}[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "We did not do our part in a proposal, though the others may have. splitkey status says why."}
+      - alert: SplitkeyWrongVotes
+        expr: >-
+          (increase(splitkey_votes_right_head_total[6h]) / increase(splitkey_votes_judged_total[6h]) < 0.9
+          or increase(splitkey_votes_right_target_total[6h]) / increase(splitkey_votes_judged_total[6h]) < 0.95)
+          and increase(splitkey_votes_judged_total[6h]) >= 50
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Many votes name the wrong head or target. The members' beacon nodes may get blocks late."}
       - alert: SplitkeyBeaconNodeDown
         expr: splitkey_beacon_node_healthy == 0
         for: 15m

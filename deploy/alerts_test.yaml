@@ -22,6 +22,12 @@ tests:
       - {series: splitkey_unknown_fork_in_seconds, values: +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf NaN +Inf}
       - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+50x10 0+50x49}
       - {series: 'splitkey_duties_total{kind="attestation",outcome="missed"}', values: 0x10 20x49}
+      - {series: 'splitkey_duties_total{kind="proposal",outcome="missed"}', values: 0x60}
+      - {series: 'splitkey_proposals_total{outcome="included"}', values: 0x30 1x29}
+      - {series: 'splitkey_proposals_total{outcome="missed"}', values: 0x60}
+      - {series: splitkey_votes_judged_total, values: 0+50x10 0+50x49}
+      - {series: splitkey_votes_right_head_total, values: 0+48x10 0+48x49}
+      - {series: splitkey_votes_right_target_total, values: 0+50x10 0+50x49}
       - {series: 'splitkey_peer_faults_total{conduct="absent"}', values: 0+5x60}
       - {series: 'splitkey_peer_faults_total{conduct="lying"}', values: 0x60}
       - {series: 'splitkey_phase_seconds_bucket{phase="sign",le="0.1"}', values: 0+50x60}
@@ -81,6 +87,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: We miss 2% of our duties. splitkey status says why.}
+
+  - name: one missed proposal among thousands of attestations pages at once
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+50x40}
+      - {series: 'splitkey_duties_total{kind="proposal",outcome="missed"}', values: 0x19 1x20}
+      - {series: 'splitkey_proposals_total{outcome="missed"}', values: 0x20 1x19}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 22m
+        exp_samples:
+          - {labels: '{alertname="SplitkeyProposalMissed",severity="page"}', value: 1}
+          - {labels: '{alertname="SplitkeyProposalMissedHere",severity="ticket"}', value: 1}
+
+  - name: wrong heads make a ticket, and so do wrong targets
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_votes_judged_total{instance="a"}', values: 0+50x40}
+      - {series: 'splitkey_votes_right_head_total{instance="a"}', values: 0+15x40}
+      - {series: 'splitkey_votes_right_target_total{instance="a"}', values: 0+50x40}
+      - {series: 'splitkey_votes_judged_total{instance="b"}', values: 0+50x40}
+      - {series: 'splitkey_votes_right_head_total{instance="b"}', values: 0+46x40}
+      - {series: 'splitkey_votes_right_target_total{instance="b"}', values: 0+46x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="SplitkeyWrongVotes"}', value: 2}]
 
   - name: what can wait until morning makes a ticket
     interval: 1m

@@ -67,6 +67,8 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 	}
 	rows = append(rows,
 		fmt.Sprintf("Duties\t%d submitted, %d signed for others to submit, %d missed", v.Total.Submitted, v.Total.Signed, v.Total.Missed),
+		"Votes\t"+votesOf(v.OnChain.Votes),
+		"Proposals\t"+proposalsOf(v.OnChain.Proposals),
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
 	for _, node := range v.Beacons {
 		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Problem), "in sync")))
@@ -93,6 +95,31 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			say(cmd, "    %s. %s", advice.Meaning, advice.Fix)
 		}
 	}
+}
+
+func votesOf(v tracker.Votes) string {
+	text := "none judged by the chain yet"
+	if v.Judged > 0 {
+		percent := func(right int) float64 { return 100 * float64(right) / float64(v.Judged) }
+		text = fmt.Sprintf("of %d, %d had the right head (%.1f%%) and %d the right target (%.1f%%)",
+			v.Judged, v.RightHead, percent(v.RightHead), v.RightTarget, percent(v.RightTarget))
+	}
+	return text + unjudged(v.Unjudged)
+}
+
+func proposalsOf(p tracker.Proposals) string {
+	text := "none judged by the chain yet"
+	if p.Included+p.Missed > 0 {
+		text = fmt.Sprintf("%d in the chain, %d missed", p.Included, p.Missed)
+	}
+	return text + unjudged(p.Unjudged)
+}
+
+func unjudged(n int) string {
+	if n == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d could not be judged", n)
 }
 
 // verdictOf says "ready" only if nothing at all is known to be wrong.

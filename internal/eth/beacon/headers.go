@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -44,4 +45,55 @@ func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 		return Header{}, n.failed(r, errors.New("the answer is the header of another block"))
 	}
 	return Header{Slot: block.Slot, Root: answer.Root, Parent: block.Parent, Proposer: block.Proposer}, nil
+}
+
+// longestHistory bounds a walk back from the head, in slots. A node may name a head as far ahead as it likes.
+const longestHistory = 256
+
+// History reads the latest blocks of the chain. It asks for each block's header once, and serves one goroutine.
+//
+// History follows the blocks' parents back from the head. To ask by slot would take as many requests,
+// and a 404 would not tell an empty slot from a node that trails, or a proxy that refuses.
+type History struct {
+	client *Client
+	known  map[duty.Root]Header // the blocks of the last answer
+}
+
+// History returns a History that has read nothing yet.
+func (c *Client) History() *History { return &History{client: c} }
+
+// Since returns the chain that ends in the head, newest first. The last block returned is the latest one that is
+// in the slot first, or before it. Only the best node is asked, since nobody waits for the answer.
+func (h *History) Since(ctx context.Context, first duty.Slot) ([]Header, error) {
+	n := ranked(h.client.nodes())[0]
+	if err := h.client.admit(ctx, n); err != nil {
+		return nil, err
+	}
+	block, err := n.readHeader(ctx, headID)
+	if err != nil {
+		return nil, err
+	}
+	if block.Slot > first+longestHistory {
+		return nil, fmt.Errorf("beacon node %s: its head, of slot %d, is far ahead of our clock", n.name, block.Slot)
+	}
+	blocks := []Header{block}
+	for block.Slot > first {
+		parent, known := h.known[block.Parent]
+		if !known {
+			parent, err = n.readHeader(ctx, block.Parent.String())
+			if err != nil {
+				return nil, err
+			}
+		}
+		if parent.Slot >= block.Slot {
+			return nil, fmt.Errorf("beacon node %s: its block of slot %d has a parent of slot %d", n.name, block.Slot, parent.Slot)
+		}
+		block = parent
+		blocks = append(blocks, block)
+	}
+	h.known = make(map[duty.Root]Header, len(blocks))
+	for _, b := range blocks {
+		h.known[b.Root] = b
+	}
+	return blocks, nil
 }

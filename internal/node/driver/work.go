@@ -54,7 +54,9 @@ func (d *Driver) write(writes []write) (done func()) {
 	}
 	var answers []engine.Event
 	if len(requests) > 0 {
-		answers = append(answers, engine.Signed{Results: d.signer.Sign(requests)})
+		results := d.signer.Sign(requests)
+		d.duties.Released(results)
+		answers = append(answers, engine.Signed{Results: results})
 	}
 	if save != nil {
 		answers = append(answers, engine.PlansSaved{SavePlans: *save, Err: d.signer.Commit()})

@@ -85,6 +85,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
 	e.family("splitkey_log_lines_dropped_total", "Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
 	e.duties(totals)
+	e.onChain(totals.OnChain)
 	e.phases(totals)
 	e.peers(s.Status, peers, totals)
 	e.beacons(s.Status)
@@ -137,6 +138,17 @@ func (e exposition) duties(totals tracker.Totals) {
 	for _, advice := range tracker.Catalogue {
 		missed(totals.Reasons[advice.Reason], "reason", string(advice.Reason))
 	}
+}
+
+func (e exposition) onChain(c tracker.OnChain) {
+	e.family("splitkey_votes_judged_total", "Our attestations that were held against the chain.")(c.Votes.Judged)
+	e.family("splitkey_votes_right_head_total", "Judged attestations that named the right head.")(c.Votes.RightHead)
+	e.family("splitkey_votes_right_target_total", "Judged attestations that named the right target.")(c.Votes.RightTarget)
+	e.family("splitkey_votes_unjudged_total", "Attestations whose part of the chain no node showed.")(c.Votes.Unjudged)
+	proposals := e.family("splitkey_proposals_total", "Proposals that our validators owed, by what the chain showed.")
+	proposals(c.Proposals.Included, "outcome", "included")
+	proposals(c.Proposals.Missed, "outcome", "missed")
+	proposals(c.Proposals.Unjudged, "outcome", "unjudged")
 }
 
 func (e exposition) phases(totals tracker.Totals) {

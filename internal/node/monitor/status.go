@@ -23,6 +23,7 @@ type Status struct {
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
+	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
 	engine.State
 }

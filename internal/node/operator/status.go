@@ -24,6 +24,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		Beacons:   o.node.Health(),
 		SetAside:  o.store.SetAside(),
 		Total:     s.Tracker.Totals().Tally,
+		OnChain:   s.Tracker.Totals().OnChain,
 		FileLimit: monitor.FileLimit(),
 	}
 	s.LogLinesDropped = o.logDropped()

@@ -32,6 +32,7 @@ type Totals struct {
 	Endings  map[Ending]int
 	Conducts map[Conduct]int        // of other members, in attestations, and their lies in any duty
 	Phases   [len(Phases)]Histogram // of attestations
+	OnChain  OnChain
 }
 
 // Done counts the duties in which we did our part.

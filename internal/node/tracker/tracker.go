@@ -30,11 +30,18 @@ type Tracker struct {
 	misses     []*entry
 	totals     Totals
 	peers      peerHistory
+	pending    pending
 }
 
 // New returns an empty Tracker.
 func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
-	return &Tracker{self: self, chain: chain, deliveries: map[duty.Duty]delivery{}, totals: Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}}}
+	return &Tracker{
+		self:       self,
+		chain:      chain,
+		deliveries: map[duty.Duty]delivery{},
+		totals:     Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}},
+		pending:    pending{votes: map[duty.Attestation]int{}},
+	}
 }
 
 // Delivered notes what the beacon node said to whole signatures.
@@ -72,7 +79,11 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		took := t.totals.add(e)
 		t.slot(latest).add(e, took)
 		t.peers.add(e, t.chain.EpochOf(latest))
+		if a.Duty.Kind == duty.KindProposal {
+			t.pending.proposals = append(t.pending.proposals, a.Duty)
+		}
 	}
+	t.giveUpBefore(latest - min(latest, keptSlots))
 	maps.DeleteFunc(t.deliveries, func(d duty.Duty, _ delivery) bool { return d.Slot < latest })
 	t.slots, t.misses, t.recent = keepLast(t.slots, keptSlots), keepLast(t.misses, keptMisses), keepLast(t.recent, keptDuties)
 	t.recent = slices.DeleteFunc(t.recent, func(e *entry) bool { return e.Duty.Slot < t.slots[0].Slot })

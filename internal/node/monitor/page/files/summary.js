@@ -67,13 +67,23 @@ export function showFigures(o) {
   const good = sum(o.slots, done), all = good + sum(o.slots, slot => slot.missed);
   const { stopped, stopped_here: here, brink } = o.risk;
   const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_doppelganger_checking, "in their doppelganger check"], [o.validators_handing_over, "being handed over"]];
+  const { votes, proposals } = o.on_chain;
+  const owed = proposals.included + proposals.missed;
+  const unjudged = "none judged by the chain yet";
+  const right = (name, n) => votes.judged
+    ? figure(name, fraction(n, votes.judged), `${count(n)} of ${plural(votes.judged, "vote")}, as the chain later showed`)
+    : figure(name, "–", unjudged);
   show("figures",
     figure("Validators", count(o.validators), waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each"),
     figure("Duties with our part done", all ? fraction(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
     stopped
       ? figure("Stopped", count(stopped), `${count(here)} perhaps only here, ${count(o.fenced_validators)}\u00a0fenced`, "bad")
       : figure("One failure from stopping", count(brink), o.ready && !o.warnings.length ? "none has stopped" : "", brink && "warn"),
-    figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"));
+    figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"),
+    right("Right heads", votes.right_head),
+    right("Right targets", votes.right_target),
+    figure("Blocks in the chain", owed ? `${count(proposals.included)} of ${count(owed)}` : "–", owed ? "since the start" : unjudged),
+    figure("Blocks missed", owed ? count(proposals.missed) : "–", owed ? "since the start" : unjudged, proposals.missed && "bad"));
 }
 
 // slotsShown returns a column for each of the last slots that fit, with or without a duty.

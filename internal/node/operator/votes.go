@@ -1,0 +1,43 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// judgeSlots is how many slots lie between two looks at the chain. A look costs one request for each new block.
+const judgeSlots = 4
+
+// judgeByChain tells the tracker, every few slots, what the chain has kept. No duty depends on it.
+func (o *operator) judgeByChain(ctx context.Context, chain *duty.Chain) {
+	history := o.node.History()
+	for {
+		slot, _ := chain.SlotAt(o.Now())
+		quiet, _ := chain.Window(duty.KindEarlySelection, slot+judgeSlots) // the slot's urgent duties are over by then
+		pause := min(quiet.Sub(o.Now()), (judgeSlots+1)*chain.SlotLength)
+		if !wait.Sleep(ctx, pause) {
+			return
+		}
+		slot, _ = chain.SlotAt(o.Now())
+		outcomes := o.driver.Outcomes()
+		first, wanted := outcomes.WantsChain(slot)
+		if !wanted {
+			continue
+		}
+		blocks, err := history.Since(ctx, first)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			o.driver.Trouble(err)
+			continue
+		}
+		for _, d := range outcomes.JudgeByChain(blocks) {
+			text := fmt.Sprintf("slot %d: the chain has no block from validator %d, which owed one", d.Slot, d.Validator)
+			o.log.Error(text, "fix", fmt.Sprintf("`splitkey status --slot %d` shows how far the proposal got here.", d.Slot))
+		}
+	}
+}
