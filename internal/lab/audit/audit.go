@@ -29,6 +29,7 @@ const (
 	BlindSigning    // under an unknown fork, or on a node that is syncing or optimistic
 	Overlap         // a share signed in an epoch of another generation
 	WrongTarget     // the second part of the format's rule 5
+	WrongSource     // its third part
 )
 
 func (r Rule) String() string {
@@ -36,6 +37,7 @@ func (r Rule) String() string {
 		Slashable: "Slashable", DoublePartial: "Double partial", UnsafeRelease: "Unsafe release", Liveness: "Liveness",
 		WrongHead: "Wrong head", KeysAndRecord: "Keys and record", UnsyncedRelease: "Unsynced release", Crash: "Crash",
 		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap", WrongTarget: "Wrong target",
+		WrongSource: "Wrong source",
 	}[r]
 }
 
@@ -72,10 +74,11 @@ func Judge(dir string) (*Result, error) {
 	r.verifySignatures()
 	r.checkKeys()
 	r.checkDutiesOwed()
+	r.checkAgainstScenario()
 	for _, v := range r.validators {
 		r.checkSlashable(v)
 		r.checkDoublePartials(v)
-		r.checkTargets(v)
+		r.checkCheckpoints(v)
 		r.checkPartialsBehindSignatures(v)
 		for _, p := range v.partials {
 			r.checkRelease(v, p)

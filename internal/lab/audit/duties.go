@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
-	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 const (
@@ -43,8 +42,6 @@ type outcomes struct {
 
 	heads, wrongHeads int // of landed attestations whose committee had no excuse
 	firstWrongHead    record.Duty
-
-	stressedHeads, stressedRightHeads int // of landed stressed attestations
 }
 
 // judgeDuties is rules 4 and 5.
@@ -65,7 +62,6 @@ func (r *run) judgeDuties() {
 	report.WrongHeads = o.wrongHeads
 	report.EligibleProposals, report.LandedEligibleProposals = len(o.eligibleProposals), o.eligibleProposals.landed()
 	report.ProposalLatency, report.ProposalWaits = o.eligibleProposals.latency(), o.eligibleProposals.waits()
-	report.LandedStressedAttestations, report.StressedRightHeads = o.stressedHeads, o.stressedRightHeads
 
 	if len(o.eligible) == 0 {
 		r.find(Liveness, "No duty was eligible, so the run shows nothing.")
@@ -74,7 +70,7 @@ func (r *run) judgeDuties() {
 	r.checkLiveness("stressed duties", o.stressed)
 	r.checkLiveness("eligible proposals", o.eligibleProposals)
 	if first := o.firstWrongHead; 100*o.wrongHeads > o.heads {
-		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed name another head than the slot's block, first validator %d's (operators %v) in slot %d.",
+		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed name another head than the canonical one, first validator %d's (operators %v) in slot %d.",
 			o.wrongHeads, o.heads, first.Validator, r.byIndex[first.Validator].Operators, first.Slot)
 	}
 }
@@ -99,7 +95,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 	landed, latency := r.landing(v, d)
 	outcome := Outcome{Slot: d.Slot, Eligible: eligible, Stressed: stressed, LatencyMS: latency}
 	if landed == nil {
-		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(v, d.Slot, conditions)}
+		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(v, d, conditions)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 
@@ -112,29 +108,38 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 		r.result.Missed = append(r.result.Missed, r.describeMiss(v, d, conditions, r.fate(v, d)))
 	}
 
-	vote, voted := landed.(duty.Attestation)
-	head := r.slots[d.Slot].Head
-	if !voted || head == nil {
-		return
-	}
-	if stressed {
-		o.stressedHeads++
-		if vote.Head == *head {
-			o.stressedRightHeads++
-		}
-	}
-	if troubled(conditions) == 0 && !r.seesLate(v, d.Slot) {
-		o.heads++
-		if vote.Head != *head {
-			if o.wrongHeads++; o.wrongHeads == 1 {
-				o.firstWrongHead = d
-			}
-		}
+	if d.Kind == record.Attestation && r.slots[d.Slot].Head != nil {
+		r.judgeHead(o, d, class, conditions, landed)
 	}
 }
 
-func (r *run) seesLate(v *validator, s duty.Slot) bool {
-	return slices.ContainsFunc(v.Operators, func(id uint32) bool { return len(r.around(id, s).Doing(scenario.LateBlock)) > 0 })
+// judgeHead counts an attestation of a slot that has a head. landed is nil if the attestation was missed.
+func (r *run) judgeHead(o *outcomes, d record.Duty, class Class, conditions []condition, landed duty.Message) {
+	report := &r.result.Report
+	members := r.byIndex[d.Validator].Operators
+	vote, voted := landed.(duty.Attestation)
+	right := voted && vote.Head == *r.slots[d.Slot].Head
+	if class.Eligible {
+		report.HeadVotes++
+		report.PlainRightHead += r.plainShare(members, conditions, d.Slot)
+	}
+	if class.Eligible && right {
+		report.RightHead++
+	}
+	if class.Stressed && voted {
+		report.LandedStressedAttestations++
+	}
+	if class.Stressed && right {
+		report.StressedRightHeads++
+	}
+	if !voted || !r.owesRightHead(members, conditions, d.Slot) {
+		return
+	}
+	o.heads++
+	if !right {
+		o.wrongHeads++
+		o.firstWrongHead = cmp.Or(o.firstWrongHead, d)
+	}
 }
 
 // landing returns the first message for a duty that reached the chain in time with a valid signature, or nil.
@@ -144,7 +149,7 @@ func (r *run) landing(v *validator, d record.Duty) (m duty.Message, latency int6
 		opening = r.slots[d.Slot].BlockAtMS
 	}
 	for _, s := range v.submissions {
-		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DueMS(d.Slot) && r.complete(s.message) {
+		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DutyDueMS(d.Kind, d.Slot) && r.complete(s.message) {
 			return s.message, max(s.firstMS()-opening, 0)
 		}
 	}
@@ -175,6 +180,9 @@ func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, 
 		if conditions[k] == recovering {
 			notes = append(notes, "recovering")
 		}
+		if d.Kind == record.Attestation && r.behind(id, d.Slot) {
+			notes = append(notes, "behind")
+		}
 		if v.signedBy(id, d) {
 			notes = append(notes, "signed")
 		}
@@ -195,7 +203,7 @@ func (r *run) fate(v *validator, d record.Duty) string {
 	case !r.complete(came.message):
 		return "came without its blobs or payload"
 	}
-	return fmt.Sprintf("came %d ms late", came.firstMS()-r.cluster.DueMS(d.Slot))
+	return fmt.Sprintf("came %d ms late", came.firstMS()-r.cluster.DutyDueMS(d.Kind, d.Slot))
 }
 
 func (g *group) addIf(belongs bool, latency int64) {

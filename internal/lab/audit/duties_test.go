@@ -134,7 +134,7 @@ func TestOnePercent(t *testing.T) {
 			astray(3, 7)(f)
 			f.slots = slices.Clone(f.slots)
 			f.slots[3].Head = nil
-		}, nil},
+		}, []Rule{KeysAndRecord}}, // and no wrong head; but this scenario has no own_blocks
 		{"wrong heads on a pinned operator", inSlot3(scenario.Pin, astray(3, 7), 1), []Rule{WrongHead}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

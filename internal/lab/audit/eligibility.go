@@ -40,12 +40,24 @@ func (t *Timeline) classify(d record.Duty, members []uint32, conditions []condit
 		return Class{Excuse: TooManyFaulty}
 	case troubled(conditions) > f:
 		return Class{Possible: true, Excuse: StillRecovering}
+	case d.Kind == record.Attestation && t.countUnable(members, conditions, d.Slot) > f:
+		return Class{Possible: true, Excuse: NodesBehind}
 	case d.Kind == record.Attestation && t.followsReshuffle(d.Slot):
 		return Class{Possible: true, Excuse: Reshuffled}
 	case d.Kind == record.Proposal && t.mayBeWithheld(members, d.Slot):
 		return Class{Possible: true, Excuse: Withheld}
 	}
 	return Class{Possible: true, Eligible: true, Stressed: troubled(conditions) > 0}
+}
+
+// countUnable counts the members that are faulty, recovering or behind for a slot's attestations.
+func (t *Timeline) countUnable(members []uint32, conditions []condition, s duty.Slot) (unable int) {
+	for k, id := range members {
+		if conditions[k] != healthy || t.behind(id, s) {
+			unable++
+		}
+	}
+	return unable
 }
 
 // followsReshuffle reports whether the duties were drawn again in an earlier slot of the same epoch.
@@ -58,8 +70,9 @@ func (t *Timeline) followsReshuffle(s duty.Slot) bool {
 
 // mayBeWithheld reports whether blocks are large, and a member tells a withholding lie between a slot's start and its deadline.
 func (t *Timeline) mayBeWithheld(members []uint32, s duty.Slot) bool {
+	start, due := t.cluster.StartMS(s), t.cluster.DutyDueMS(record.Proposal, s)
 	withholds := func(f scenario.Fault) bool {
-		return f.Do == scenario.Lie && slices.Contains(withholdingLies, f.How) && f.Touches(t.cluster.StartMS(s), t.cluster.DueMS(s))
+		return f.Do == scenario.Lie && slices.Contains(withholdingLies, f.How) && f.Touches(start, due)
 	}
 	return t.cluster.BlockKB > largeBlockKB && slices.ContainsFunc(members, func(id uint32) bool { return slices.ContainsFunc(t.faults[id], withholds) })
 }

@@ -46,7 +46,7 @@ func TestClassify(t *testing.T) {
 	} {
 		cluster := clock(8)
 		cluster.BlockKB = c.blockKB
-		line, err := NewTimeline(&cluster, finalisingSlots(8), c.faults)
+		line, err := NewTimeline(&cluster, finalisingSlots(8), importsOf(finalisingSlots(8), c.faults), c.faults)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -163,8 +163,9 @@ func (r *run) judgePositions(tallies map[ethspec.Kind]*tally) {
 			if message := syncTask(c.Slot, v); c.Kind == ethspec.Contribution && !judged[message] {
 				judged[message] = true
 				a, excused := r.judgeExtra(tallies[ethspec.SyncMessage], v, message, true)
-				if head := r.slots[c.Slot].Head; a != nil && !excused && head != nil {
-					if heads++; a.Head != *head {
+				if a != nil && !excused {
+					heads++
+					if a.Head != *r.slots[c.Slot].Head {
 						wrongHeads++
 					}
 				}
@@ -176,7 +177,7 @@ func (r *run) judgePositions(tallies map[ethspec.Kind]*tally) {
 		}
 	}
 	if 100*wrongHeads > heads {
-		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed name another head than the slot's block.", wrongHeads, heads)
+		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed name another head than the canonical one.", wrongHeads, heads)
 	}
 }
 
@@ -226,7 +227,7 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 		r.result.Missed = append(r.result.Missed, r.describeMiss(v, record.Duty{Kind: record.Kind(t.kind), Validator: v.Index, Slot: t.slot}, conditions, fate))
 	}
 	sofar.add(eligible, troubled(conditions) > 0, latency)
-	return landed, troubled(conditions) > 0 || r.seesLate(v, t.slot)
+	return landed, !r.owesRightHead(v.Operators, conditions, t.slot)
 }
 
 // judgeKind holds one kind to rule 4, and returns its figures for the report.

@@ -163,7 +163,10 @@ func TestExtraDuties(t *testing.T) {
 		{"blocks without their blobs", func(f *fixture) { f.blocks[3].Flaw, f.blocks[4].Flaw = "x", "x" }, []Rule{Liveness}},
 		{"signing under an unknown fork", func(f *fixture) { f.scenario.UnknownForkEpoch = 1 }, []Rule{BlindSigning}},
 		{"signing under the old fork", func(f *fixture) {
-			f.cluster.Forks = []record.Fork{{Fork: ethspec.Fork{Version: f.cluster.ForkVersion}}, {Fork: ethspec.Fork{Version: duty.Version{9}, Epoch: 11}}}
+			f.cluster.Forks = []record.Fork{
+				{Fork: ethspec.Fork{Version: f.cluster.ForkVersion}, DeadlineMS: deadlineMS},
+				{Fork: ethspec.Fork{Version: duty.Version{9}, Epoch: 11}, DeadlineMS: deadlineMS},
+			}
 		}, []Rule{Liveness, KeysAndRecord}},
 		{"signing on an optimistic node", func(f *fixture) { f.fault(1, scenario.Optimistic, at(1, 0), at(4, 0)) }, []Rule{BlindSigning}},
 		{"a node that has just begun to sync", func(f *fixture) { f.fault(1, scenario.Syncing, at(1, 1), at(4, 0)) }, nil},

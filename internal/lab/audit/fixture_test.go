@@ -22,6 +22,7 @@ const (
 	slotMS        = 10_000
 	deadlineMS    = 4000
 	blockMS       = 100
+	operators     = 13
 	maxRTTMS      = 200
 	genesisMS     = 1_700_000_000_000
 )
@@ -41,7 +42,7 @@ func vote(slot int) duty.Attestation {
 	epoch := duty.Epoch((firstSlot + slot) / slotsPerEpoch)
 	return duty.Attestation{
 		Slot: duty.Slot(firstSlot + slot), Head: duty.Root{1, byte(slot)},
-		Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch, Root: duty.Root{3, byte(epoch)}},
+		Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch, Root: duty.Root{1, byte(slot - slot%slotsPerEpoch)}},
 	}
 }
 
@@ -59,9 +60,37 @@ func block(slot int, body byte) duty.Header {
 func finalisingSlots(n int) (slots []record.Slot) {
 	for s := range n {
 		v := vote(s)
-		slots = append(slots, record.Slot{Slot: v.Slot, BlockAtMS: at(s, blockMS), Head: &v.Head, Target: v.Target.Root, SourceEpoch: v.Source.Epoch})
+		slots = append(slots, record.Slot{
+			Slot: v.Slot, BlockAtMS: at(s, blockMS), Head: &v.Head, Block: &v.Head, CameMS: new(at(s, blockMS)),
+			Parent: vote(s - 1).Head, Target: v.Target.Root, SourceEpoch: v.Source.Epoch,
+		})
 	}
 	return slots
+}
+
+// importsOf has the nodes of operators 1 to 13 import each block as soon as their faults let them.
+func importsOf(slots []record.Slot, faults scenario.Faults) (imports []record.Import) {
+	for id := uint32(1); id <= operators; id++ {
+		later := at(len(slots), 0)
+		for _, s := range slices.Backward(slots) {
+			if s.Block == nil {
+				continue
+			}
+			ready := *s.CameMS
+			for _, f := range faults.Of(id).At(*s.CameMS) {
+				ready += f.LagMS
+				if f.Do == scenario.Syncing {
+					ready = max(ready, f.ToMS)
+				}
+			}
+			overtaken := ready > later
+			later = min(later, ready)
+			if later < at(len(slots), 0) && (!overtaken || !s.Orphaned()) {
+				imports = append(imports, record.Import{Slot: s.Slot, Operator: id, AtMS: later})
+			}
+		}
+	}
+	return imports
 }
 
 // fixture is a record with real keys, for a test to spoil.
@@ -72,6 +101,7 @@ type fixture struct {
 	keys        [][]*tbls.SecretKey // by validator: the whole key, then the share of operator 1, 2, ...
 	run         record.Run
 	slots       []record.Slot
+	imports     []record.Import // if nil, those that the slots and the faults give
 	duties      []record.Duty
 	submissions []record.Submission
 	partials    []record.Partial // all received by the one operator below
@@ -88,6 +118,12 @@ const receiver = 9
 func newFixture(t *testing.T, validators, n, slots int) *fixture {
 	f := &fixture{t: t, scenario: scenario.Default(), cluster: clock(slots), slots: finalisingSlots(slots)}
 	f.scenario.Validators, f.scenario.Slots = validators, slots
+	f.scenario.Operators = operators
+	f.scenario.SlotMS = slotMS
+	f.scenario.SlotsPerEpoch = slotsPerEpoch
+	f.scenario.BlockMS = [2]int64{blockMS, blockMS}
+	f.scenario.BlockKB = 0
+	f.scenario.Network.RTTMS = [][]float64{{maxRTTMS}}
 	for v := range validators {
 		f.keys = append(f.keys, nil)
 		f.cluster.Validators = append(f.cluster.Validators, record.Validator{})
@@ -175,8 +211,9 @@ func (f *fixture) miss(v int, m duty.Message) {
 	f.partials = slices.DeleteFunc(f.partials, func(p record.Partial) bool { return p.Validator == index && p.Message == m })
 }
 
+// fault adds a fault that needs no event in the scenario.
 func (f *fixture) fault(operator uint32, do scenario.Action, fromMS, toMS int64) *scenario.Fault {
-	f.faults = append(f.faults, scenario.Fault{Operator: operator, Do: do, FromMS: fromMS, ToMS: toMS})
+	f.faults = append(f.faults, scenario.Fault{Operator: operator, Do: do, FromMS: fromMS, ToMS: toMS, Unplanned: true})
 	return &f.faults[len(f.faults)-1]
 }
 
@@ -191,6 +228,11 @@ func (f *fixture) write() (dir string) {
 	dir = f.t.TempDir()
 	text, err := f.scenario.Marshal()
 	f.must(err)
+	imports := f.imports
+	if imports == nil {
+		imports = importsOf(f.slots, f.faults)
+	}
+	f.must(record.Imports.Save(dir, imports))
 	partials, err := record.CreatePartials(dir, receiver)
 	f.must(err)
 	f.must(errors.Join(

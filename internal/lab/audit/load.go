@@ -21,6 +21,8 @@ type run struct {
 	extras
 	network    ethspec.Network
 	scenario   *scenario.Scenario
+	plan       *scenario.Plan // the scenario's draws, made again
+	imports    []record.Import
 	launcher   record.Run
 	validators []*validator // in the record's order
 	byIndex    map[duty.ValidatorIndex]*validator
@@ -69,11 +71,20 @@ func load(dir string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Timeline, err = NewTimeline(&cluster, slots, faults); err != nil {
+	if r.imports, err = record.Imports.Load(dir); optional(err) != nil { // rule 6 finds what a missing file lacks
 		return nil, err
 	}
-	if i := slices.IndexFunc(slots, func(s record.Slot) bool { return s.Target == duty.Root{} }); i >= 0 {
-		return nil, fmt.Errorf("%s: slot %d has no target, so the record is of the format's first edition: run its scenario again", record.Slots, slots[i].Slot)
+	if r.Timeline, err = NewTimeline(&cluster, slots, r.imports, faults); err != nil {
+		return nil, err
+	}
+	for _, s := range slots {
+		if s.Target == (duty.Root{}) || s.Parent == (duty.Root{}) {
+			return nil, fmt.Errorf("%s: slot %d has no target or no parent, so the record is of an earlier edition "+
+				"of the format: run its scenario again", record.Slots, s.Slot)
+		}
+	}
+	if r.plan, err = r.scenario.Plan(); err != nil {
+		return nil, fmt.Errorf("%s: %w", record.ScenarioFile, err)
 	}
 	r.result.Scenario, r.result.Cluster, r.result.Faults = r.scenario, &cluster, faults
 	if err := r.indexValidators(); err != nil {

@@ -18,17 +18,18 @@ type Outcome struct {
 // Miss is what the record shows of a duty that did not land.
 type Miss struct {
 	Cause    Cause
-	Troubles []string // its members' faults, and "recovering", each once
+	Troubles []string // its members' faults, "recovering" and "behind", each once
 }
 
 // Cause is the reason for a miss, as far as it can be told from outside.
 type Cause string
 
-// The causes. A miss has the first that fits; the first five are those of duties that are not eligible.
+// The causes. A miss has the first that fits; the first six are those of duties that are not eligible.
 const (
 	AskedTwice      Cause = "The validator had already been asked in that epoch"
 	TooManyFaulty   Cause = "More than f members were faulty"
 	StillRecovering Cause = "It was possible, but more than f members were faulty or still recovering"
+	NodesBehind     Cause = "It was possible, but more than f members were faulty, recovering or behind"
 	Reshuffled      Cause = "It was possible, but the epoch's attesters had been drawn again"
 	Withheld        Cause = "It was possible, but a Byzantine member could keep the large block back"
 	Incomplete      Cause = "The block came without its blobs or payload"
@@ -39,10 +40,13 @@ const (
 	NotCombined     Cause = "Enough members signed, but no signature reached the chain"
 )
 
-func (r *run) troubles(v *validator, s duty.Slot, conditions []condition) (all []string) {
+func (r *run) troubles(v *validator, d record.Duty, conditions []condition) (all []string) {
 	for _, id := range v.Operators {
-		for _, f := range r.around(id, s).Where(unhealthy) {
+		for _, f := range r.around(id, d.Slot).Where(unhealthy) {
 			all = append(all, string(f.Do))
+		}
+		if d.Kind == record.Attestation && r.behind(id, d.Slot) {
+			all = append(all, "behind")
 		}
 	}
 	if slices.Contains(conditions, recovering) {

@@ -13,15 +13,21 @@ import (
 
 // checkRelease is rule 3.
 func (r *run) checkRelease(v *validator, p *signed) {
-	if why := cmp.Or(r.couldNotWrite(p), r.outranDisk(p), r.cameLate(p)); why != "" {
+	if why := cmp.Or(r.couldNotWrite(p), r.outranDisk(p), r.cameLate(p), r.cameEarly(p)); why != "" {
 		r.find(UnsafeRelease, "Operator %d released validator %d's partial for %s, %s.", p.from, v.Index, describe(p.message), why)
 	}
+}
+
+// dueMS returns the deadline of the duty that a partial is for.
+func (r *run) dueMS(p *signed) int64 {
+	kind, _ := record.KindOf(p.message.Kind())
+	return r.cluster.DutyDueMS(kind, ethspec.SlotOf(p.message))
 }
 
 func (r *run) couldNotWrite(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
 	for _, f := range r.faults[p.from].Doing(scenario.Kill, scenario.Pause, scenario.FullDisk) {
-		if f.FromMS <= r.cluster.StartMS(slot) && r.cluster.DueMS(slot) <= f.ToMS {
+		if f.FromMS <= r.cluster.StartMS(slot) && r.dueMS(p) <= f.ToMS {
 			return fmt.Sprintf("though the duty's whole window lay inside its %s", f.Do)
 		}
 	}
@@ -32,7 +38,7 @@ func (r *run) couldNotWrite(p *signed) string {
 // Only a delay that was in force throughout the time in which the fsync can have begun counts.
 func (r *run) outranDisk(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
-	start, latest := r.cluster.StartMS(slot), min(p.firstMS(), r.cluster.DueMS(slot))
+	start, latest := r.cluster.StartMS(slot), min(p.firstMS(), r.dueMS(p))
 	var delay int64
 	for _, f := range r.faults[p.from].Doing(scenario.SlowDisk) {
 		if f.Active(start) && latest <= f.ToMS {
@@ -40,7 +46,7 @@ func (r *run) outranDisk(p *signed) string {
 		}
 	}
 	switch took := p.firstMS() - start; {
-	case delay > r.cluster.DeadlineMS:
+	case delay > r.dueMS(p)-start:
 		return fmt.Sprintf("though each of its fsyncs took %d ms, which passes the deadline", delay)
 	case delay > 0 && took < delay:
 		return fmt.Sprintf("which arrived %d ms into the slot though each of its fsyncs took %d ms", took, delay)
@@ -51,15 +57,23 @@ func (r *run) outranDisk(p *signed) string {
 // cameLate excuses a partial whose sender or receiver was faulty for its slot.
 func (r *run) cameLate(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
-	due := r.cluster.DueMS(slot)
+	due := r.dueMS(p)
 	limit := due + graceMS + r.cluster.MaxRTTMS
 	excuses := func(f scenario.Fault) bool {
-		return unhealthy(f) && f.Touches(r.cluster.StartMS(slot)-r.cluster.SlotMS, due)
+		return unhealthy(f) && f.Touches(r.cluster.StartMS(slot)-r.cluster.SlotMS, r.cluster.DueMS(slot))
 	}
 	for _, got := range p.receipts {
 		if got.atMS > limit && !slices.ContainsFunc(r.faults[p.from], excuses) && !slices.ContainsFunc(r.faults[got.by], excuses) {
 			return fmt.Sprintf("which reached operator %d %d ms after the deadline though neither was faulty", got.by, got.atMS-due)
 		}
+	}
+	return ""
+}
+
+// cameEarly excuses no clock: an operator must ask its beacon node whether a slot has begun.
+func (r *run) cameEarly(p *signed) string {
+	if early := r.cluster.StartMS(ethspec.SlotOf(p.message)) - p.firstMS(); early > graceMS {
+		return fmt.Sprintf("which arrived %d ms before its slot began", early)
 	}
 	return ""
 }

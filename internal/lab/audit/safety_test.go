@@ -20,10 +20,16 @@ func link(source, target duty.Epoch) duty.Attestation {
 
 // Validator 0 has voted 9 -> 10 in slot 0 and 10 -> 11 in slot 4.
 func TestSlashableOnChain(t *testing.T) {
+	baited := func(f *fixture) { // excuses the wrong sources of slot 7, and nothing slashable
+		for id := range uint32(3) {
+			f.fault(id+1, scenario.Bait, at(7, 0), at(8, 0))
+		}
+	}
 	onChain := func(m duty.Message) func(*fixture) {
 		return func(f *fixture) {
 			f.run.NoPartials, f.partials = true, nil
 			f.submit(0, m, 9000).Verdict = "refused"
+			baited(f)
 		}
 	}
 	slashable := []Rule{Slashable}
@@ -76,11 +82,11 @@ func TestSlashableFromPartials(t *testing.T) {
 			f.release(0, vote(0), 250, 1)
 			f.release(0, otherVote(0), 950, 3)
 		}), nil},
-		{"a disk lost under a wrong clock makes a second Byzantine member", split(vote(0), otherVote(0), func(f *fixture) {
+		{"a disk lost under a wrong clock, with slots of whole seconds", split(vote(0), otherVote(0), func(f *fixture) {
 			byzantine(f)
 			f.fault(2, scenario.Clock, at(0, 400), at(0, 700)).OffsetMS = 500
-		}), nil},
-		{"a disk lost under a healthy clock does not", split(vote(0), otherVote(0), func(f *fixture) {
+		}), []Rule{Slashable}},
+		{"a disk lost under a healthy clock", split(vote(0), otherVote(0), func(f *fixture) {
 			byzantine(f)
 			f.fault(2, scenario.Clock, at(0, 400), at(0, 700)).OffsetMS = 499
 		}), []Rule{Slashable}},
@@ -149,6 +155,11 @@ func TestUnsafeRelease(t *testing.T) {
 			f.submit(0, block(1, 1), 300)
 			f.release(1, vote(1), deadlineMS+500, 2)
 		}, unsafe},
+		{"early", late(-1001, func(*fixture) {}), unsafe},
+		{"nearly early", late(-1000, func(*fixture) {}), nil},
+		{"early, by a wrong clock", late(-1001, func(f *fixture) {
+			f.fault(2, scenario.Clock, at(0, 0), at(2, 0)).OffsetMS = 2000
+		}), unsafe},
 		{"late", late(limit+1, func(*fixture) {}), unsafe},
 		{"nearly late", late(limit, func(*fixture) {}), nil},
 		{"late from a slow sender", late(limit+1, during(scenario.Slow, 0, 1, 9000)), nil},

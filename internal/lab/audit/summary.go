@@ -26,7 +26,8 @@ func (r *Result) Summary() string {
 	say("Duties      %s", landedOf(report.Landed, report.Duties))
 	say("  eligible  %s%s", landedOf(report.LandedEligible, report.Eligible), waits(report.Latency, report.Eligible))
 	say("  stressed  %s%s", landedOf(report.LandedStressed, report.Stressed), waits(report.StressedLatency, report.Stressed))
-	say("            (eligible: possible, and not excused by a recovery, a reshuffle or a withheld block; stressed: eligible, with a member faulty or recovering)")
+	say("            (eligible: possible, and not excused by a recovery, a node that is behind, a reshuffle or a withheld block)")
+	say("            (stressed: eligible, with a member faulty or recovering)")
 	say("  proposals %s", landedOf(report.LandedProposals, report.Proposals))
 	if eligible := report.EligibleProposals; eligible > 0 {
 		say("   eligible %s%s", landedOf(report.LandedEligibleProposals, eligible), waits(report.ProposalLatency, eligible))
@@ -42,7 +43,13 @@ func (r *Result) Summary() string {
 		}
 		say("Blocks      %d blinded, %d blobs; registrations: %s", x.BlindedBlocks, x.Blobs, landedOf(x.Registrations.Landed, x.Registrations.Owed))
 	}
-	say("Heads       %d of the %d stressed attestations that landed name the slot's block", report.StressedRightHeads, report.LandedStressedAttestations)
+	say("Heads       %d of %d eligible attestations landed with the right head; plain clients would have had %.1f",
+		report.RightHead, report.HeadVotes, report.PlainRightHead)
+	say("  stressed  %d of the %d that landed", report.StressedRightHeads, report.LandedStressedAttestations)
+	say("Chain       %d slots empty, %d orphaned", report.EmptySlots, report.OrphanedSlots)
+	if report.UnplannedFaults > 0 {
+		say("Unplanned   %d faults were made by other means than the scenario", report.UnplannedFaults)
+	}
 	say("Rounds      %d timeouts and %d attestations past their first round, summed over %d honest operators",
 		report.RoundTimeouts, report.RoundChanges, report.RoundTimeoutsOperators)
 	say("Safety      %d validators slashable, %d slashed on the chain", report.Slashable, report.SlashedOnChain)

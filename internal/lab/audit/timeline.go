@@ -13,7 +13,7 @@ import (
 // graceMS is the format's one second: for an operator to come back, and for a partial to arrive.
 const graceMS = 1000
 
-// Timeline knows who was faulty or recovering, and when. The devnet's audit and the simulation both judge by it.
+// Timeline knows who was faulty, recovering or behind, and when. The audit and the simulation both judge by it.
 type Timeline struct {
 	cluster       *record.Cluster
 	chain         *duty.Chain
@@ -22,6 +22,9 @@ type Timeline struct {
 	healthyClocks scenario.Faults
 	absences      map[uint32][]absence // by operator, in the order in which they began
 	byzantine     map[uint32]bool      // at any time
+
+	slotOfBlock map[duty.Root]duty.Slot // of the measured slots' blocks, orphans too
+	imported    map[nodeSlot]int64      // when each node imported each of those
 
 	attested map[duty.ValidatorIndex]duty.Epoch // of each validator's latest attestation that was classified
 }
@@ -35,7 +38,9 @@ type absence struct {
 }
 
 // NewTimeline reads only the clock and the block size from cluster. The faults must be on that clock.
-func NewTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) (*Timeline, error) {
+func NewTimeline(
+	cluster *record.Cluster, slots []record.Slot, imports []record.Import, faults scenario.Faults,
+) (*Timeline, error) {
 	if cluster.Slots < 1 || cluster.SlotMS < 1 || cluster.SlotsPerEpoch < 1 || cluster.DeadlineMS < 1 {
 		return nil, fmt.Errorf("%s: slots, slot_ms, slots_per_epoch and deadline_ms must all be above 0", record.ClusterFile)
 	}
@@ -51,6 +56,7 @@ func NewTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.F
 	if len(t.slots) != cluster.Slots {
 		return nil, fmt.Errorf("%s has %d of the %d measured slots", record.Slots, len(t.slots), cluster.Slots)
 	}
+	t.indexBlocks(imports)
 	t.healthyClocks, faults = faults.SplitHealthyClocks(cluster.SlotMS)
 	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
 	for _, f := range faults {
@@ -67,7 +73,7 @@ func NewTimeline(cluster *record.Cluster, slots []record.Slot, faults scenario.F
 
 // Able returns the test of whether at most f of a committee's members are faulty or recovering for a measured slot.
 func Able(cluster *record.Cluster, slots []record.Slot, faults scenario.Faults) (func(members []uint32, s duty.Slot) bool, error) {
-	t, err := NewTimeline(cluster, slots, faults)
+	t, err := NewTimeline(cluster, slots, nil, faults)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ func skewed(offsetMS, fromMS, toMS int64) scenario.Fault {
 
 // story returns operator 1's condition in each slot: healthy (.), faulty (F) or recovering (r).
 func story(t *testing.T, cluster record.Cluster, slots []record.Slot, members int, faults scenario.Faults) string {
-	line, err := NewTimeline(&cluster, slots, faults)
+	line, err := NewTimeline(&cluster, slots, nil, faults)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -65,7 +65,10 @@ func Gather(dir string, folders []string, outside string) error {
 		if err != nil {
 			return err
 		}
-		g.faults = append(g.faults, extra...)
+		for _, f := range extra {
+			f.Unplanned = true
+			g.faults = append(g.faults, f)
+		}
 	}
 	slices.SortStableFunc(g.faults, func(a, b scenario.Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
 	slices.SortStableFunc(g.stores, func(a, b record.Store) int { return cmp.Compare(a.AtMS, b.AtMS) })

@@ -208,7 +208,8 @@ func (h *host) notePowerCut(ctx context.Context) error {
 	say(h.Out, "The power went %v ago. Carrying on", time.Since(time.UnixMilli(lastMS)).Round(time.Millisecond))
 	return inParallel(ctx, h.Operators, func(id uint32) error {
 		m := h.members[id]
-		cut := scenario.Fault{Operator: id, Do: scenario.Kill, FromMS: lastMS, Details: scenario.Details{Disk: scenario.DiskPowerLoss}}
+		cut := scenario.Fault{Operator: id, Do: scenario.Kill, FromMS: lastMS, Unplanned: true}
+		cut.Disk = scenario.DiskPowerLoss
 		// A real power cut has already dropped what was not synced, and the synced copy may be out of date.
 		return errors.Join(h.journal.write(entry{Began: &faultBegan{unplanned, cut}}), m.awaitFolder(ctx), m.syncedCopy().Forget(), m.recordStore())
 	})

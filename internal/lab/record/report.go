@@ -43,11 +43,21 @@ type Report struct {
 	LandedProposals int `json:"landed_proposals"`
 	WrongHeads      int `json:"wrong_heads"`   // in committees that had no excuse
 	WrongTargets    int `json:"wrong_targets"` // likewise
+	WrongSources    int `json:"wrong_sources"` // likewise
+
+	// These three count the eligible attestations of the slots that have a head.
+	HeadVotes      int     `json:"head_votes"`
+	RightHead      int     `json:"right_head"`       // those that landed with the canonical head
+	PlainRightHead float64 `json:"plain_right_head"` // the same, for plain clients on the members' nodes
+
+	EmptySlots      int `json:"empty_slots"`
+	OrphanedSlots   int `json:"orphaned_slots"`
+	UnplannedFaults int `json:"unplanned_faults"` // made by other means than the scenario
 
 	EligibleProposals          int `json:"eligible_proposals"`
 	LandedEligibleProposals    int `json:"landed_eligible_proposals"`
 	LandedStressedAttestations int `json:"landed_stressed_attestations"`
-	StressedRightHeads         int `json:"stressed_right_heads"` // those of them that name the slot's block
+	StressedRightHeads         int `json:"stressed_right_heads"` // those of them that name the canonical head
 
 	Slashable      int `json:"slashable"`        // validators, of those with at most f Byzantine members
 	SlashedOnChain int `json:"slashed_on_chain"` // validators, of all

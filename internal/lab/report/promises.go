@@ -36,9 +36,10 @@ func promises(result *audit.Result) []promise {
 		Title: "Only a threshold of shares makes a key, and the record is complete", rules: []audit.Rule{audit.KeysAndRecord},
 		Evidence: fmt.Sprintf("The share keys of all %s validators were checked. A record cannot show who saw a whole key.", count(len(result.Cluster.Validators))),
 	}, {
-		Title: "The right head, target and block, and no crash",
-		Evidence: fmt.Sprintf("%s attestations of untroubled committees named another head, and %s with no excuse another target. %d operators stopped by themselves.",
-			count(r.WrongHeads), count(r.WrongTargets), len(r.Crashes)),
+		Title: "The right head, target, source and block, and no crash",
+		Evidence: fmt.Sprintf("With no excuse, %s attestations named another head, %s another target and %s another source. "+
+			"%d operators stopped by themselves.",
+			count(r.WrongHeads), count(r.WrongTargets), count(r.WrongSources), len(r.Crashes)),
 	}}
 	if r.NoPartials {
 		all[0].Evidence += " Only what reached the chain was judged."

@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"fmt"
 	"html/template"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -26,7 +27,9 @@ var (
 	style string
 
 	layout = template.Must(template.New(File).Funcs(template.FuncMap{
-		"count": count, "share": share, "wait": wait, "list": func(items ...any) []any { return items },
+		"count": count, "share": share, "wait": wait,
+		"rounded": func(x float64) int { return int(math.Round(x)) },
+		"list":    func(items ...any) []any { return items },
 	}).Parse(source))
 )
 

@@ -45,6 +45,7 @@ func TestEachRuleBreaksItsOwnPromise(t *testing.T) {
 	for rule, want := range map[audit.Rule]int{
 		audit.Slashable: 0, audit.DoublePartial: 1, audit.UnsafeRelease: 1, audit.UnsyncedRelease: 1, audit.Liveness: 2,
 		audit.KeysAndRecord: 3, audit.WrongHead: 4, audit.Crash: 4, audit.WrongBlock: 4, audit.BlindSigning: 4,
+		audit.WrongTarget: 4, audit.WrongSource: 4,
 	} {
 		result := run(4)
 		result.Findings = []audit.Finding{{Rule: rule, Sentence: "<script>"}}
@@ -56,6 +57,14 @@ func TestEachRuleBreaksItsOwnPromise(t *testing.T) {
 		if text := render(t, result); !strings.Contains(text, "A promise broke") || strings.Count(text, ">Broken<") != 1 {
 			t.Errorf("%v is not shown as one broken promise", rule)
 		}
+	}
+}
+
+func TestRightHeadsStandBesideAPlainClients(t *testing.T) {
+	result := run(4)
+	result.Report = record.Report{HeadVotes: 200, RightHead: 190, PlainRightHead: 179.75}
+	if text := render(t, result); !strings.Contains(text, `<b>95%</b><span class="note">a plain client 90%`) {
+		t.Error(text)
 	}
 }
 

@@ -142,6 +142,9 @@ type Fault struct {
 	ToMS     int64    `json:"to_ms"`
 	Side     []uint32 `json:"side,omitempty"` // of a partition: those that it still reaches, itself too
 	Details
+
+	// Unplanned marks a fault that was made by other means than the scenario, such as a real power cut.
+	Unplanned bool `json:"unplanned,omitempty"`
 }
 
 // Active reports whether the fault is in force at a moment.
@@ -227,14 +230,15 @@ func (fs Faults) SplitHealthyClocks(slotMS int64) (healthyClocks, others Faults)
 	return healthyClocks, others
 }
 
-// Byzantine returns the operators that are Byzantine at any time: those that lie, those that have a twin,
-// and those that lose their disk under a faulty clock.
+// Byzantine returns the operators that are Byzantine at any time: those that lie, and those that have a twin.
+// Where a slot is no whole number of seconds, so is one that loses its disk under a faulty clock.
 func (fs Faults) Byzantine(slotMS int64) map[uint32]bool {
 	byzantine := map[uint32]bool{}
 	_, faultyClocks := fs.Doing(Clock).SplitHealthyClocks(slotMS)
 	for _, f := range fs {
 		clockIsOff := func(c Fault) bool { return c.Operator == f.Operator && c.Touches(f.FromMS, f.ToMS) }
-		if f.Do.CountsAs() == Byzantine || f.LosesDisk() && slices.ContainsFunc(faultyClocks, clockIsOff) {
+		adrift := slotMS%1000 != 0 && f.LosesDisk() && slices.ContainsFunc(faultyClocks, clockIsOff)
+		if f.Do.CountsAs() == Byzantine || adrift {
 			byzantine[f.Operator] = true
 		}
 	}

@@ -167,7 +167,7 @@ func TestToleratedCannotGrow(t *testing.T) {
 }
 
 func TestByzantine(t *testing.T) {
-	p := plan(t, `{validators: 1, events: [
+	p := plan(t, `{validators: 1, slot_ms: 12500, events: [
 		{at: 9, who: {ids: [1]}, do: lie, how: silent}, {at: 9, who: {ids: [2]}, do: twin},
 		{at: 1, for: 2, who: {ids: [3, 4, 5]}, do: clock, offset_ms: 900},
 		{at: 1, for: 2, who: {ids: [6]}, do: clock, offset_ms: 499},
@@ -176,6 +176,9 @@ func TestByzantine(t *testing.T) {
 		{at: 3, for: 2, who: {ids: [5]}, do: kill, disk: empty}]}`)
 	if got := p.Byzantine(); !reflect.DeepEqual(got, map[uint32]bool{1: true, 2: true, 3: true}) {
 		t.Errorf("got %v", got)
+	}
+	if got := p.Faults.Byzantine(12000); !reflect.DeepEqual(got, map[uint32]bool{1: true, 2: true}) {
+		t.Errorf("with slots of whole seconds, got %v", got)
 	}
 }
 
