@@ -30,12 +30,11 @@ type Listener interface {
 // It also keeps the nodes told of fee recipients and subnets. chain is what Chain returned.
 func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.Time, l Listener) {
 	f := &follower{
-		dutySource: dutySource{c, chain, c.validators.Load()},
-		now:        now,
-		listener:   l,
-		// Together under a slot, so that a node that hung is asked again within a slot of its return.
-		timeout:      chain.SlotLength * 3 / 4,
-		pause:        retryPause(chain),
+		dutySource:   dutySource{c, chain, c.validators.Load()},
+		now:          now,
+		listener:     l,
+		timeout:      chain.Span(duty.RequestTimeout),
+		pause:        chain.Span(duty.RetryPause),
 		inbox:        make(chan func()),
 		prepareAgain: make(chan struct{}, 1),
 		lists:        NewLists(chain, l),
@@ -140,7 +139,12 @@ func (f *follower) onHead(n *node, h head) {
 	if f.streams[n] == nil {
 		return // the node was removed while its event was on the way
 	}
-	f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
+	if !h.polled {
+		f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
+		return
+	}
+	slot, _ := f.chain.SlotAt(f.now())
+	f.lists.hearPolledHead(n.id, h, f.chain.EpochOf(slot))
 }
 
 func (f *follower) onLoss(n *node, err error) {
