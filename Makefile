@@ -3,6 +3,7 @@ SHELL       := bash
 
 LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 SOAK   ?= 10m
+SEEDS  ?= 100
 # A count, since with a duration Go's fuzzer now and then reports its own deadline as a failure.
 FUZZ   ?= 50000x
 
@@ -11,7 +12,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults seeds soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -71,6 +72,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
+
+seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range
+	bin/devnet soak --first $(SEEDS) --failures 10
 
 soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)

@@ -22,11 +22,11 @@ const soakProgressEvery = 5 * time.Second
 
 // soak is what `devnet soak` was asked for.
 type soak struct {
-	from, seeds     uint64
-	length          time.Duration
-	cores, failures int
-	check           string
-	trace           bool
+	from, seeds, first uint64
+	length             time.Duration
+	cores, failures    int
+	check              string
+	trace              bool
 }
 
 func soakCommand() *cobra.Command {
@@ -39,11 +39,15 @@ func soakCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&s.from, "from", 1, "the first seed; with --for, new seeds of every range unless this is given")
 	flags.Uint64Var(&s.seeds, "seeds", 1000, "how many seeds to run; with --for, no limit unless this is given")
+	flags.Uint64Var(&s.first, "first", 0, "run so many seeds from the start of every range, in place of --from and --seeds")
 	flags.DurationVar(&s.length, "for", 0, "begin no more seeds after this long, such as 10m")
 	flags.IntVar(&s.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	flags.IntVar(&s.failures, "failures", 1, "stop after this many seeds have failed")
 	flags.StringVar(&s.check, "check", "", fmt.Sprint("heed only one of ", sim.Checks))
 	flags.BoolVar(&s.trace, "trace", false, "run only the first seed, and print all that happens in it")
+	for _, other := range []string{"from", "seeds", "for", "trace"} {
+		cmd.MarkFlagsMutuallyExclusive("first", other)
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		switch {
 		case s.seeds < 1 || s.cores < 1 || s.failures < 1 || s.length < 0:
@@ -60,6 +64,10 @@ func soakCommand() *cobra.Command {
 		if s.length > 0 && !flags.Changed("from") {
 			seed = sim.EveryRange(uint64(rand.Uint32()))
 			which = fmt.Sprintf("seeds %d, %d and so on through every range,", seed(0), seed(1))
+		}
+		if s.first > 0 {
+			seed, s.seeds = sim.FirstOfEveryRange(s.first)
+			which = fmt.Sprintf("the first %d seeds of every range", s.first)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Simulating %s on %d cores.\n", which, s.cores)
 		return s.run(cmd.Context(), seed, cmd.OutOrStdout())

@@ -128,7 +128,7 @@ func TestRecoveryNeedsOnlyTheSourceOfItsOwnEpoch(t *testing.T) {
 	for s := range slots {
 		slots[s].SourceEpoch = 9
 	}
-	line, err := NewTimeline(&cluster, slots, nil)
+	line, err := NewTimeline(&cluster, slots, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 const firstClockSeed = 3_000_000_000
 
 func (a *scriptWriter) writeClocks(set []uint32) {
-	if a.oneIn(6) {
+	if a.oneIn(6) && !a.plan.EthereumTimes { // a block may be the one sign of time, and so must come in time
 		pick(a.Rand, a.plotSilentWitness, a.plotOneSignOfTime)(set)
 		a.scatterLies()
 		return

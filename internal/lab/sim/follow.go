@@ -40,7 +40,7 @@ func (c *client) Follow(_ context.Context, chain *duty.Chain, _ func() time.Time
 // importBlock makes one of our blocks the head, if the scenario has own_blocks. Every operator's nodes then announce the block.
 func (s *simulation) importBlock(block duty.Header) {
 	before := s.world.BlockAt(block.Slot)
-	if !slices.Contains(s.orphaned, s.world.Start(block.Slot)) {
+	if !slices.Contains(s.lostBlocks, s.world.Start(block.Slot)) {
 		s.world.Land(block, func() time.Duration { return s.now })
 	}
 	if s.world.BlockAt(block.Slot) == before {

@@ -27,14 +27,18 @@ const (
 	BeforeItsSlot Check = "before-its-slot" // a partial left more than a skew before its slot truly began
 	EarlyStart    Check = "early-start"     // a process placed its start before the slot that held its true launch plus a skew
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
-	BlindVote     Check = "blind-vote"      // a wrong target or a miss that came of votes cast with no block of the epoch
+	WrongSource   Check = "wrong-source"    // likewise, another source epoch
+	WrongHead     Check = "wrong-head"      // an untroubled committee named another head, though all its nodes had the right one
 	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
 	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
 	Crash         Check = "crash"           // a panic, or a store that would not open
 )
 
 // Checks lists them all.
-var Checks = []Check{Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart, WrongTarget, BlindVote, Disagreement, Missed, Crash}
+var Checks = []Check{
+	Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
+	WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Crash,
+}
 
 // Violation is a failed check.
 type Violation struct {
@@ -58,7 +62,7 @@ func (s *simulation) judge() {
 		s.counts.ConsensusOff++
 	} else {
 		s.judgeAgreement(s.byzantine)
-		s.judgeTargets()
+		s.judgeCheckpoints()
 	}
 	s.judgeDuties()
 	if s.plan.HasExtras() {
@@ -66,8 +70,8 @@ func (s *simulation) judge() {
 	}
 }
 
-// byzantineSet holds the operators that lie or have a twin at any time. The audit also excuses one that loses its disk
-// under a wrong clock. The simulation does not, since each of its operators always has one witness whose clock is right.
+// byzantineSet holds the operators that lie or have a twin at any time. One that loses its disk under a wrong
+// clock is not among them, since slots are whole seconds and each operator always has one witness whose clock is right.
 type byzantineSet map[uint32]bool
 
 func (t byzantineSet) among(ids []cluster.OperatorID) (n int) {
@@ -133,9 +137,9 @@ func (s *simulation) judgeAgreement(byzantine byzantineSet) {
 	}
 }
 
-// judgeTargets holds each attestation on the chain to the audit's rule on targets.
-func (s *simulation) judgeTargets() {
-	timeline := must(audit.NewTimeline(s.asRecord(s.plan.DeadlineMS)))
+// judgeCheckpoints holds each attestation on the chain to the audit's rules on targets and sources.
+func (s *simulation) judgeCheckpoints() {
+	timeline := s.timeline()
 	for _, b := range s.ballots {
 		vote, attests := b.message.(duty.Attestation)
 		if !attests || !b.onChain {
@@ -146,45 +150,97 @@ func (s *simulation) judgeTargets() {
 			members = s.handover.Successors
 		}
 		if timeline.WrongTarget(vote, members) {
-			s.violate(s.checkOfWrongTarget(vote, members), "operators %v signed validator %d's %v, whose target root is %.10s", members, b.validator, described{vote}, vote.Target.Root)
+			s.violate(WrongTarget, "operators %v signed validator %d's %v, whose target root is %.10s",
+				members, b.validator, described{vote}, vote.Target.Root)
+		}
+		if timeline.WrongSource(vote, members) {
+			s.violate(WrongSource, "operators %v signed validator %d's %v", members, b.validator, described{vote})
 		}
 	}
 }
 
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.
 func (s *simulation) judgeDuties() {
-	timeline := must(audit.NewTimeline(s.asRecord(s.plan.DeadlineMS)))
+	timeline := s.timeline()
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
 		s.countBlock(slot)
 		for _, d := range s.world.Owed(slot) {
-			kind, _ := record.KindOf(d.Kind)
-			class := timeline.Classify(record.Duty{Kind: kind, Validator: d.Validator, Slot: slot}, s.membersFor(d))
-			if s.counts.Duties++; s.landed[taskOf(d)] {
-				s.counts.Landed++
-			}
-			if class.Possible && s.owed(d) != nil {
-				if s.counts.Possible++; s.landed[taskOf(d)] {
-					s.counts.PossibleLanded++
-				}
-			}
-			if s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible }) {
-				s.counts.Required++
-				if c := s.successions[d.Validator]; c != nil && c.watermark != nil && slot >= c.watermark.Slot {
-					s.counts.RequiredOfSuccessors++
-				}
-			}
+			s.judgeDuty(timeline, d)
 		}
+	}
+	if !s.consensusOff {
+		s.counts.WithConsensus = s.counts.Duties
 	}
 }
 
-// countBlock counts a slot that stayed empty.
+func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
+	kind, _ := record.KindOf(d.Kind)
+	class := timeline.Classify(record.Duty{Kind: kind, Validator: d.Validator, Slot: d.Slot}, s.membersFor(d))
+	landed := s.landed[taskOf(d)]
+	s.counts.Duties++
+	if landed {
+		s.counts.Landed++
+	}
+	if s.owed(d) == nil {
+		return
+	}
+	if class.Possible {
+		s.counts.Possible++
+	}
+	if class.Possible && landed {
+		s.counts.PossibleLanded++
+	}
+	if class.Excuse == audit.NodesBehind {
+		s.counts.Behind++
+	}
+	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible }) {
+		return
+	}
+	s.counts.Required++
+	if c := s.successions[d.Validator]; c != nil && c.watermark != nil && d.Slot >= c.watermark.Slot {
+		s.counts.RequiredOfSuccessors++
+	}
+	if d.Kind == duty.KindAttestation {
+		s.judgeHead(timeline, d)
+	}
+}
+
+// judgeHead compares an eligible attestation with a plain client's, and wants the right head where the audit counts it.
+// The audit allows 1% of wrong heads, and this allows none. So it leaves out committees with a clock that is off at all.
+func (s *simulation) judgeHead(timeline *audit.Timeline, d duty.Duty) {
+	members := s.membersFor(d)
+	heads, known := timeline.Heads(members, d.Slot)
+	if !known {
+		return
+	}
+	s.counts.HeadVotes++
+	s.counts.PlainRightHead += heads.PlainShare
+	named, landed := s.headNamed[taskOf(d)]
+	if named == heads.Canonical {
+		s.counts.RightHead++
+		return
+	}
+	startMS := s.world.Start(d.Slot).Milliseconds()
+	clockIsOff := slices.ContainsFunc(s.happened.Doing(scenario.Clock), func(f scenario.Fault) bool {
+		return slices.Contains(members, f.Operator) && f.Touches(startMS-s.plan.SlotMS, startMS+s.plan.DeadlineMS)
+	})
+	if landed && heads.Owed && !clockIsOff {
+		s.violate(WrongHead, "validator %d's attestation of slot %d (at %v, operators %v) names %.10s, not %.10s",
+			d.Validator, d.Slot, s.world.Start(d.Slot), members, named, heads.Canonical)
+	}
+}
+
+// countBlock counts a slot that stayed empty, or whose block was orphaned.
 func (s *simulation) countBlock(slot duty.Slot) {
-	switch {
-	case s.world.BlockAt(slot) < s.world.Start(slot+1):
-	case slot == s.chain.FirstSlot(s.chain.EpochOf(slot)):
-		s.counts.Faults.add("empty first slot", 1)
-	default:
-		s.counts.Faults.add("empty slot", 1)
+	which := "slot"
+	if slot == s.chain.FirstSlot(s.chain.EpochOf(slot)) {
+		which = "first slot"
+	}
+	switch line := s.world.Record(slot, 0); {
+	case line.Block == nil:
+		s.counts.Faults.add("empty "+which, 1)
+	case line.Orphaned():
+		s.counts.Faults.add("orphaned "+which, 1)
 	}
 }
 
@@ -201,7 +257,7 @@ func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.
 	members := s.owed(d)
 	required := members != nil && able(members, d.Slot)
 	if required && !s.landed[taskOf(d)] {
-		s.violate(s.checkOfMiss(d, members), "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
+		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
 	}
 	return required
 }
@@ -211,11 +267,18 @@ func (s *simulation) eligibility(deadlineMS int64) func(members []uint32, slot d
 	return must(audit.Able(s.asRecord(deadlineMS)))
 }
 
+// timeline returns the audit's account of the run.
+func (s *simulation) timeline() *audit.Timeline {
+	clock, slots, faults := s.asRecord(s.plan.DeadlineMS)
+	return must(audit.NewTimeline(clock, slots, s.world.Imports(s.endSlot(), 0), faults))
+}
+
 // asRecord returns the run as the audit's timeline reads it.
 func (s *simulation) asRecord(deadlineMS int64) (*record.Cluster, []record.Slot, scenario.Faults) {
 	clock := &record.Cluster{
 		GenesisMS: s.world.Start(0).Milliseconds(), FirstSlot: s.world.FirstSlot(),
-		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: deadlineMS, BlockKB: s.plan.BlockWithBlobsKB(),
+		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: deadlineMS,
+		EthereumTimes: s.plan.EthereumTimes, BlockKB: s.plan.BlockWithBlobsKB(),
 	}
 	var slots []record.Slot
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {

@@ -54,6 +54,10 @@ func (m *machine) launch(v *volume) *process {
 
 // run does what operator.Run does.
 func (p *process) run() {
+	var wait time.Duration // with Ethereum's times, the default
+	if !p.plan.EthereumTimes {
+		wait = milliseconds(p.plan.WaitMS())
+	}
 	p.driver = driver.New(driver.Config{
 		Self: p.id, Platform: p, Beacon: p.client, Log: p.logger(),
 		Seams: driver.Seams{
@@ -61,7 +65,7 @@ func (p *process) run() {
 			Signer:   func(s *slashing.Signer) driver.Signer { return watchedSigner{s, p} },
 			Combiner: func() driver.Combiner { return cachedCombiner{p} },
 		},
-		MaxClockSkew: maxSkew, AttestationWait: p.chain.Deadline / 2, Preferences: duty.Preferences{Builder: p.plan.BuilderShare > 0},
+		MaxClockSkew: maxSkew, AttestationWait: wait, Preferences: duty.Preferences{Builder: p.plan.BuilderShare > 0},
 		ChainTimeout: p.chain.Deadline, OnChain: func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
@@ -161,8 +165,6 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	frame, _, _ := wire.Decode(encoded) // the adversary's frames need not decode
 	if partials, ok := frame.(*wire.Partials); ok && !p.lies {
 		p.witnessRelease(partials)
-	} else if vote, ok := frame.(*wire.Consensus); ok && !p.lies {
-		p.witnessVote(vote)
 	}
 	p.send(engine.Send{To: to, Frame: encoded}, frame)
 }

@@ -18,7 +18,7 @@ type script struct {
 	weather      weather
 	handover     *handover       // nil if there is none
 	consensusOff bool            // members sign whatever they are shown
-	orphaned     []time.Duration // the starts of the slots in which our own block never becomes the head
+	lostBlocks   []time.Duration // the starts of the slots in which our own block never becomes the head
 	diskFailures float64         // share of the operations that fail on a full disk
 }
 
@@ -45,8 +45,12 @@ const (
 func (s *script) String() string {
 	text := fmt.Sprintf("%d validators on %v, %d slots, %d an epoch, consensus off: %v, network: %+v, handover: %+v",
 		len(s.plan.Committees), operatorSets(s.plan), s.plan.Slots, s.plan.SlotsPerEpoch, s.consensusOff, s.weather, s.handover)
-	if inRange(s.plan.Seed, firstTargetSeed) {
-		text += fmt.Sprintf(", dialects: %v, building takes %d ms, own blocks: %v, orphaned at %v", s.plan.Dialects, s.plan.BuildMS, s.plan.OwnBlocks, s.orphaned)
+	if s.plan.Seed >= firstTargetSeed {
+		text += fmt.Sprintf(", dialects: %v, building takes %d ms, own blocks: %v, lost at %v",
+			s.plan.Dialects, s.plan.BuildMS, s.plan.OwnBlocks, s.lostBlocks)
+	}
+	if s.plan.EthereumTimes {
+		text += fmt.Sprintf(", Ethereum's times, imports spread over %d ms", s.plan.ImportSpreadMS)
 	}
 	return text
 }
@@ -83,11 +87,11 @@ func drawScript(seed uint64) *script {
 		}
 	}
 	switch {
-	case inRange(seed, firstClockSeed):
+	case drawsFrom(seed, firstClockSeed):
 		a.writeClocks(target)
-	case inRange(seed, firstRestoreSeed):
+	case drawsFrom(seed, firstRestoreSeed):
 		a.writeRestores(target)
-	case inRange(seed, firstTargetSeed):
+	case drawsFrom(seed, firstTargetSeed):
 		a.writeTargets(target)
 	default:
 		a.writeMixture(target)
@@ -103,14 +107,16 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstTargetSeed/rangeLength + 1
+	ranges      = firstEthereumSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
 func inRange(seed, first uint64) bool { return seed >= first && seed < first+rangeLength }
 
 // aimed reports whether a seed is in a range that attacks the recovery, with small committees and no extra duties.
-func aimed(seed uint64) bool { return inRange(seed, firstClockSeed) || inRange(seed, firstRestoreSeed) }
+func aimed(seed uint64) bool {
+	return drawsFrom(seed, firstClockSeed) || drawsFrom(seed, firstRestoreSeed)
+}
 
 // writeMixture draws from every kind of trouble.
 func (a *scriptWriter) writeMixture(target []uint32) {
@@ -149,7 +155,9 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		length := float64(s.SlotsPerEpoch * (1 + a.IntN(3)))
 		s.Events = append(s.Events, scenario.Event{At: float64(a.IntN(s.Slots)), For: &length, Do: scenario.NoFinality})
 	}
-	if inRange(seed, firstTargetSeed) {
+	if inRange(seed, firstEthereumSeed) {
+		addEthereum(s)
+	} else if inRange(seed, firstTargetSeed) {
 		addOwnBlocks(s)
 	} else if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {
 		addExtras(s)

@@ -97,6 +97,7 @@ func (s *simulation) setUp(seed uint64) {
 
 	s.now = s.world.Start(s.world.FirstSlot() - 2)
 	s.log("seed %d: %v", seed, s.script)
+	s.traceBlocks()
 	s.at(s.world.Start(s.endSlot()), nil) // so that there is always a next timer
 	records := must(s.keys.Records(s.plan.Validators))
 	for i := range s.plan.Operators {

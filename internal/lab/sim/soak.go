@@ -18,6 +18,11 @@ func EveryRange(offset uint64) func(i uint64) uint64 {
 	return func(i uint64) uint64 { return i%ranges*rangeLength + (offset+i/ranges)%rangeLength }
 }
 
+// FirstOfEveryRange numbers the first seeds of all the ranges, so many of each, and returns their total.
+func FirstOfEveryRange(each uint64) (seed func(i uint64) uint64, count uint64) {
+	return EveryRange(0), min(each, rangeLength) * ranges
+}
+
 // Soak runs seed(0), seed(1) and so on, side by side, until it has begun count of them or ctx ends. It yields
 // the results in that order, so the first failure is the same on any machine.
 func Soak(ctx context.Context, seed func(i uint64) uint64, count uint64, workers int) iter.Seq[Result] {
@@ -56,9 +61,13 @@ func Soak(ctx context.Context, seed func(i uint64) uint64, count uint64, workers
 type Counts struct {
 	Seeds, ConsensusOff      int
 	Duties, Landed           int
-	Possible, PossibleLanded int // on a timely network, with consensus on
-	Required                 int // duties that had to land: eligible, on a timely network
-	Handovers                int // of validators
+	WithConsensus            int     // of the duties
+	Possible, PossibleLanded int     // on a timely network, with consensus on
+	Required                 int     // duties that had to land: eligible, on a timely network
+	Behind                   int     // possible duties that were excused by nodes that were behind
+	HeadVotes, RightHead     int     // of the attestations that had to land
+	PlainRightHead           float64 // as plain clients on the members' nodes would have had
+	Handovers                int     // of validators
 	RequiredOfSuccessors     int
 	Baits                    int
 	Extras                   Tally // the extra duties, which are not counted above
@@ -74,6 +83,11 @@ func (c *Counts) Add(other Counts) {
 	c.Possible += other.Possible
 	c.PossibleLanded += other.PossibleLanded
 	c.Required += other.Required
+	c.WithConsensus += other.WithConsensus
+	c.Behind += other.Behind
+	c.HeadVotes += other.HeadVotes
+	c.RightHead += other.RightHead
+	c.PlainRightHead += other.PlainRightHead
 	c.Baits += other.Baits
 	c.RequiredOfSuccessors += other.RequiredOfSuccessors
 	c.Handovers += other.Handovers
@@ -84,9 +98,21 @@ func (c *Counts) Add(other Counts) {
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("seeds     %d, of which %d with consensus off\nduties    %d, of which %d landed and %d had to\n"+
-		"possible  %d on a timely network, of which %d landed\nlater     %v\nbaits     %d\nhandovers %d, after which %d duties had to land\nfaults    %v\nlies      %v\nrefusals  %v",
-		c.Seeds, c.ConsensusOff, c.Duties, c.Landed, c.Required, c.Possible, c.PossibleLanded, c.Extras, c.Baits, c.Handovers, c.RequiredOfSuccessors, c.Faults, c.Lies, c.Refusals)
+	return strings.Join([]string{
+		fmt.Sprintf("seeds     %d, of which %d with consensus off", c.Seeds, c.ConsensusOff),
+		fmt.Sprintf("duties    %d, of which %d had consensus on, %d landed and %d had to",
+			c.Duties, c.WithConsensus, c.Landed, c.Required),
+		fmt.Sprintf("possible  %d on a timely network, of which %d landed and %d were excused by nodes that were behind",
+			c.Possible, c.PossibleLanded, c.Behind),
+		fmt.Sprintf("heads     %d right of %d; plain clients would have had %.0f",
+			c.RightHead, c.HeadVotes, c.PlainRightHead),
+		fmt.Sprintf("later     %v", c.Extras),
+		fmt.Sprintf("baits     %d", c.Baits),
+		fmt.Sprintf("handovers %d, after which %d duties had to land", c.Handovers, c.RequiredOfSuccessors),
+		fmt.Sprintf("faults    %v", c.Faults),
+		fmt.Sprintf("lies      %v", c.Lies),
+		fmt.Sprintf("refusals  %v", c.Refusals),
+	}, "\n")
 }
 
 // Tally counts by kind.

@@ -47,12 +47,12 @@ func (a *scriptWriter) writeTargets(set []uint32) {
 	}
 }
 
-// plotEmptySlots orphans our blocks around an epoch's start. The slots stay empty though every member is healthy, as when a stranger fails to propose.
+// plotEmptySlots loses our blocks around an epoch's start. The slots stay empty though every member is healthy, as when a stranger fails to propose.
 func (a *scriptWriter) plotEmptySlots(edge int64) {
 	slot := a.plan.SlotMS
 	last := edge + slot*pick(a.Rand, 0, 1, a.Int64N(int64(a.plan.SlotsPerEpoch)))
 	for start := edge - slot*pick[int64](a.Rand, 0, 0, 1); start <= last; start += slot {
-		a.orphaned = append(a.orphaned, milliseconds(start))
+		a.lostBlocks = append(a.lostBlocks, milliseconds(start))
 	}
 }
 

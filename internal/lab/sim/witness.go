@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,8 +26,8 @@ type evidence struct {
 	ballots   []*ballot
 	ballotFor map[statement]*ballot
 	partials  map[tbls.Point]signerState
-	landed    map[duty.Duty]bool                 // by taskOf
-	blind     map[duty.Slot][]cluster.OperatorID // who voted while its node had no block of the epoch
+	landed    map[duty.Duty]bool      // by taskOf
+	headNamed map[duty.Duty]duty.Root // by the first attestation that landed
 }
 
 // decision is what one member took to its signer.
@@ -60,7 +61,7 @@ type signerState struct {
 func newEvidence() evidence {
 	return evidence{
 		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
-		landed: map[duty.Duty]bool{}, blind: map[duty.Slot][]cluster.OperatorID{},
+		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{},
 	}
 }
 
@@ -145,7 +146,10 @@ func reasonOf(err error) string {
 
 // dueAt is the scenario's own rule, and does not ask the operators' code.
 func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
-	if slices.Contains([]duty.Kind{duty.KindAttestation, duty.KindRandaoReveal, duty.KindProposal, duty.KindSyncMessage}, k) {
+	switch k {
+	case duty.KindRandaoReveal, duty.KindProposal:
+		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.ProposalDeadlineMS()))
+	case duty.KindAttestation, duty.KindSyncMessage:
 		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.DeadlineMS))
 	}
 	return origin.Add(s.world.Start(slot + 1))
@@ -210,10 +214,12 @@ func (s *simulation) witnessSubmission(done duty.Signed) {
 		s.log("chain: has validator %d's %v", v.Index, described{m})
 		b.onChain = true
 	}
-	if s.now <= s.world.Start(ethspec.SlotOf(m))+s.chain.Deadline {
-		s.landed[duty.Duty{Kind: m.Kind(), Slot: ethspec.SlotOf(m), Validator: v.Index}] = true
-		if m.Kind() == duty.KindAttestation {
-			s.pool.Add(ethspec.SlotOf(m), v.Index, m, done.Signature)
+	task := duty.Duty{Kind: m.Kind(), Slot: ethspec.SlotOf(m), Validator: v.Index}
+	if !origin.Add(s.now).After(s.dueAt(task.Kind, task.Slot)) {
+		s.landed[task] = true
+		if vote, attests := m.(duty.Attestation); attests {
+			s.headNamed[task] = cmp.Or(s.headNamed[task], vote.Head)
+			s.pool.Add(task.Slot, v.Index, m, done.Signature)
 		}
 	}
 	if block, proposes := m.(duty.Header); proposes {
@@ -227,7 +233,8 @@ type described struct{ duty.Message }
 func (d described) String() string {
 	switch m := d.Message.(type) {
 	case duty.Attestation:
-		return fmt.Sprintf("vote %.10s (slot %d, source %d, target %d)", m.Root(), m.Slot, m.Source.Epoch, m.Target.Epoch)
+		return fmt.Sprintf("vote %.10s (slot %d, head %.10s, source %d, target %d at %.10s)",
+			m.Root(), m.Slot, m.Head, m.Source.Epoch, m.Target.Epoch, m.Target.Root)
 	case duty.Header:
 		return fmt.Sprintf("block %.10s (slot %d)", m.Root(), m.Slot)
 	case duty.Aggregate, duty.Contribution:
