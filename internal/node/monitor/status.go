@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -23,7 +24,10 @@ type Status struct {
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
+	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	KeyManager keymanager.DroppedFrames `json:"key_manager"`
 	engine.State
 }
 

@@ -24,8 +24,10 @@ func (o *operator) Observe() monitor.Snapshot {
 		Beacons:   o.node.Health(),
 		SetAside:  o.store.SetAside(),
 		Total:     s.Tracker.Totals().Tally,
+		OnChain:   s.Tracker.Totals().OnChain,
 		FileLimit: monitor.FileLimit(),
 	}
+	s.KeyManager = o.keyManager.DroppedFrames()
 	s.LogLinesDropped = o.logDropped()
 	if s.Running {
 		s.Cluster = o.driver.InService()
