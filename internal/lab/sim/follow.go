@@ -79,9 +79,8 @@ func (c *client) listen() {
 			c.lists.HearHead(i, head.Slot, head.Block, head.PreviousRoot, head.CurrentRoot)
 		}
 	}
-	if c.refresh(); !view.Down() {
-		p.erase()
-	}
+	c.refresh()
+	p.followChain()
 }
 
 func (c *client) refresh() {

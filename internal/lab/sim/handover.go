@@ -23,7 +23,7 @@ const firstHandoverSeed = 2_000_000_000
 const callPause = 700 * time.Millisecond
 
 // handover moves validators of one committee to new members that already hold their shares. The simulation
-// plays the pool and the key managers, on real share databases; it signs nothing, since a vault is trusted.
+// plays the pool and the key managers' answers to it, on real share databases. It signs nothing, since a vault is trusted.
 type handover struct {
 	Former, Successors []uint32
 	Validators         []int
@@ -202,28 +202,17 @@ func (m *machine) awaitNews() {
 	m.call(m.upTo(lag), (*process).learn)
 }
 
-// learn takes in the certificates that there are, and finds the indices at once.
+// learn takes in the certificates that there are.
 func (p *process) learn() {
 	p.update(func(vault *sharedb.Contents) {
 		for _, index := range p.handover.Validators {
 			c := p.successions[duty.ValidatorIndex(index)]
 			if c.watermark != nil && vault.Learn([]*manifest.Certificate{{Sharing: c.sharing, LowWatermark: *c.watermark}}, false) {
-				vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) { v.Index, v.Indexed = duty.ValidatorIndex(index), true })
 				c.heard[p.id] = p.now
 			}
 		}
 	})
-}
-
-// erase does what keymanager.ChainFollower does, by our clock and the beacon node's.
-func (p *process) erase() {
-	epoch := p.chain.EpochOf(min(p.ownSlot(), p.trueSlot()))
-	for _, v := range p.volume.vault.Validators {
-		if v.HasReplacedShare(epoch) {
-			p.update(func(vault *sharedb.Contents) { vault.Erase(epoch) })
-			return
-		}
-	}
+	p.followChain()
 }
 
 // Contents implements driver.ShareDB.

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/driver"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
 const (
@@ -32,6 +33,8 @@ type process struct {
 	honest *engine.Engine // nil until the engine runs
 	lies   bool
 
+	follower *keymanager.ChainFollower
+
 	launched    time.Duration
 	born        time.Duration // on the monotonic clock
 	suspendedAt time.Duration
@@ -48,6 +51,7 @@ type process struct {
 func (m *machine) launch(v *volume) *process {
 	p := &process{machine: m, volume: v, launched: m.now, born: m.now - time.Hour, lies: m.isByzantine(uint32(m.id))}
 	p.client = newClient(p)
+	p.follower = &keymanager.ChainFollower{ShareDB: p, Node: followedNode{p}, Chain: m.chain, Now: p.wall, Log: p.logger()}
 	p.After(0, p.run)
 	return p
 }

@@ -20,10 +20,16 @@ type BeaconNode interface {
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
 }
 
+// ShareDB is what a ChainFollower asks of a share database. A *sharedb.DB is one.
+type ShareDB interface {
+	Contents() *sharedb.Contents
+	Update(func(*sharedb.Contents) bool) error
+}
+
 // ChainFollower keeps one share database in step with the chain. It looks up the indices of new validators, erases
 // shares that a later generation has replaced, and runs the doppelganger check. Its exported fields must be set.
 type ChainFollower struct {
-	ShareDB *sharedb.DB
+	ShareDB ShareDB
 	Node    BeaconNode
 	Chain   *duty.Chain
 	Now     func() time.Time
