@@ -12,13 +12,13 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults seeds soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios day race endurance absences lint bench interop key-faults seeds soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
 
 help: ## this list
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' Makefile
 
 demo: build ## a small network with a crash and a Byzantine operator
 	bin/devnet run scenarios/demo.yaml --out runs/demo
@@ -46,6 +46,12 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	@status=0; \
 	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \
 	$(summarise) && exit $$status
+
+virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: four minutes of one core
+	go test -count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'
+
+day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: two minutes
+	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225
 
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)

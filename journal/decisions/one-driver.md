@@ -15,7 +15,7 @@ Only the first was built, so the others have reasons and no numbers.
 |---|---|
 | **A loop with callbacks, over a small `Platform`** | Chosen. The driver's state belongs to one loop. Blocking work is a plain function that the platform runs beside the loop: a goroutine in production, an `iter.Pull` coroutine in the simulation. |
 | Keep the goroutines, and replace channels, contexts and sleeps by an interface | The simulation would need its own `select`, cancellation and mutexes. That is a second scheduler to trust. |
-| `testing/synctest` around the real operator | Its clock is fake, but the order of goroutines is not drawn from a seed, so a failure cannot be replayed. It also has one clock for all operators, and exists only in tests. |
+| `testing/synctest` around the real operator | Its clock is fake, but the order of goroutines is not drawn from a seed, so a failure cannot be replayed. It also has one clock for all operators, and exists only in tests. It was later built beside the simulation: see [virtual-time](virtual-time.md). |
 
 Two things changed in production. Saving plans and signing now share one worker: they already waited for the same lock on the store, and a coroutine cannot wait for a mutex.
 And a starting process looks at its clock four times a second even while a beacon node hangs. So a stall of over a second now moves the start there too; before, it took over five.

@@ -55,8 +55,6 @@ func (s *socket) setUserTimeout(d time.Duration) error {
 // trust lifts the limits of the handshake.
 func (s *socket) trust() error {
 	s.trusted = true
-	return errors.Join(
-		s.SetDeadline(time.Time{}),
-		s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 2}),
-	)
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 2}
+	return errors.Join(s.SetDeadline(time.Time{}), s.setKeepAlive(keepAlive))
 }

@@ -30,7 +30,6 @@ func (tcp) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 // Transport returns an HTTP transport that dials over a network, and uses no proxy.
 func Transport(network Network) *http.Transport {
-	return &http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) },
-	}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }
+	return &http.Transport{DialContext: dial}
 }

@@ -25,7 +25,10 @@ type pair struct {
 func withPair(t *testing.T, test func(*testing.T, pair)) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memnet.Network
-		p := pair{caller: network.Host(netip.MustParseAddr("10.0.0.1")), callee: network.Host(netip.MustParseAddr("10.0.0.2"))}
+		p := pair{
+			caller: network.Host(netip.MustParseAddr("10.0.0.1")),
+			callee: network.Host(netip.MustParseAddr("10.0.0.2")),
+		}
 		defer p.caller.Close()
 		defer p.callee.Close()
 		listener, err := p.callee.Listen(":9000")

@@ -23,7 +23,8 @@ const firstHandoverSeed = 2_000_000_000
 const callPause = 700 * time.Millisecond
 
 // handover moves validators of one committee to new members that already hold their shares. The simulation
-// plays the pool and the key managers' answers to it, on real share databases. It signs nothing, since a vault is trusted.
+// plays the pool and the key managers' answers to it, on real share databases.
+// It signs nothing, since a vault is trusted.
 type handover struct {
 	Former, Successors []uint32
 	Validators         []int

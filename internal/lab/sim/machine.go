@@ -6,7 +6,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -201,12 +200,6 @@ func (m *machine) delayBy(do scenario.Action) (sum time.Duration) {
 
 // wall is what the operator's own clock shows.
 func (m *machine) wall() time.Time { return origin.Add(m.now + m.delayBy(scenario.Clock)) }
-
-// ownSlot is the current slot by that clock.
-func (m *machine) ownSlot() duty.Slot {
-	slot, _ := m.chain.SlotAt(m.wall())
-	return slot
-}
 
 func (m *machine) lyingHow(time.Time) (how []string) {
 	for _, f := range m.active {

@@ -51,7 +51,9 @@ type process struct {
 func (m *machine) launch(v *volume) *process {
 	p := &process{machine: m, volume: v, launched: m.now, born: m.now - time.Hour, lies: m.isByzantine(uint32(m.id))}
 	p.client = newClient(p)
-	p.follower = &keymanager.ChainFollower{ShareDB: p, Node: followedNode{p}, Chain: m.chain, Now: p.wall, Log: p.logger()}
+	p.follower = &keymanager.ChainFollower{
+		ShareDB: p, Node: followedNode{p}, Chain: m.chain, Now: p.wall, Log: p.logger(),
+	}
 	p.After(0, p.run)
 	return p
 }

@@ -4,40 +4,32 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/faults"
-	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// fault is one that this package carried out. Its times are Unix milliseconds, and ToMS is 0 while it lasts.
-type fault struct {
-	scenario.Fault
-	scripted bool // the test's script made it, and the scenario has no event for it
-}
-
-func (n *Network) begin(f scenario.Fault, scripted bool) *fault {
+// begin records that a fault begins now. Its times are Unix milliseconds, and its ToMS is 0 while it lasts.
+func (n *Network) begin(f scenario.Fault) *scenario.Fault {
 	f.FromMS = time.Now().UnixMilli()
 	f.ToMS = 0
-	begun := &fault{f, scripted}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.faults = append(n.faults, begun)
-	return begun
+	n.faults = append(n.faults, &f)
+	return &f
 }
 
-func (n *Network) beginScripted(id uint32, do scenario.Action, details scenario.Details) *fault {
-	return n.begin(scenario.Fault{Operator: id, Do: do, Details: details}, true)
+// beginScripted is begin for a fault that the test's script makes, and that no event of the scenario explains.
+func (n *Network) beginScripted(id uint32, do scenario.Action, details scenario.Details) *scenario.Fault {
+	return n.begin(scenario.Fault{Operator: id, Do: do, Details: details, Unplanned: true})
 }
 
 // end ends the fault in a variable, if there is one, and clears the variable.
-func (n *Network) end(variable **fault) {
+func (n *Network) end(variable **scenario.Fault) {
 	if f := *variable; f != nil {
 		f.ToMS = max(time.Now().UnixMilli(), f.FromMS+1)
 	}
@@ -46,33 +38,9 @@ func (n *Network) end(variable **fault) {
 
 func (n *Network) carriedOut() (all scenario.Faults) {
 	for _, f := range n.faults {
-		all = append(all, f.Fault)
+		all = append(all, *f)
 	}
 	return all
-}
-
-// saveScenario gives the record's scenario an event for each of the script's faults, so that the two agree.
-func (n *Network) saveScenario() error {
-	inSlots := func(ms int64) float64 { return float64(ms) / float64(n.Plan.SlotMS) }
-	s := n.Plan.Scenario
-	s.Events = slices.Clone(s.Events)
-	for _, f := range n.faults {
-		if !f.scripted {
-			continue
-		}
-		fromMS := max(f.FromMS, zero.UnixMilli()) // a scenario has no time before slot 0
-		event := scenario.Event{Who: &scenario.Who{IDs: []uint32{f.Operator}}, Do: f.Do, Details: f.Details}
-		event.At = inSlots(fromMS - zero.UnixMilli())
-		if f.ToMS != 0 {
-			event.For = new(inSlots(max(f.ToMS-fromMS, 0)))
-		}
-		s.Events = append(s.Events, event)
-	}
-	text, err := s.Marshal()
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(n.Dir, record.ScenarioFile), text, 0o644)
 }
 
 // timetable carries out the scenario's kills, pauses and twins for one operator.
@@ -80,9 +48,9 @@ func (n *Network) saveScenario() error {
 type timetable struct {
 	*Operator
 	steps  []step
-	kills  []*fault // those that have begun since the operator last ran
-	downs  int      // kills in force
-	pauses int      // in force
+	kills  []*scenario.Fault // those that have begun since the operator last ran
+	downs  int               // kills in force
+	pauses int               // in force
 }
 
 // step is something to do at a time of the plan.
@@ -141,7 +109,7 @@ func (t *timetable) addKill(f scenario.Fault, place int) {
 	begin := func() error {
 		t.halt(f.Graceful && t.pauses == 0) // a paused process cannot shut down
 		t.downs++
-		t.kills = append(t.kills, t.network.begin(f, false))
+		t.kills = append(t.kills, t.network.begin(f))
 		return t.damage(f, place, backup)
 	}
 	t.add(f, begin, t.endKill)
@@ -166,7 +134,7 @@ func (t *timetable) damage(f scenario.Fault, place int, backup faults.Folder) er
 			return err
 		}
 	}
-	if slices.ContainsFunc(t.kills, (*fault).LosesDisk) {
+	if slices.ContainsFunc(t.kills, (*scenario.Fault).LosesDisk) {
 		return nil
 	}
 	return t.recordStore()
@@ -188,11 +156,11 @@ func (t *timetable) endKill() error {
 }
 
 func (t *timetable) addPause(f scenario.Fault) {
-	var begun *fault
+	var begun *scenario.Fault
 	t.add(f, func() error {
 		t.pauses++
 		t.applyPauses()
-		begun = t.network.begin(f, false)
+		begun = t.network.begin(f)
 		return nil
 	}, func() error {
 		t.pauses--
@@ -213,7 +181,7 @@ func (t *timetable) applyPauses() {
 }
 
 func (t *timetable) addTwin(f scenario.Fault, place int) {
-	var begun *fault
+	var begun *scenario.Fault
 	var twin *process
 	t.add(f, func() error {
 		dir := t.scratch(fmt.Sprint("twin-", place))
@@ -221,7 +189,7 @@ func (t *timetable) addTwin(f scenario.Fault, place int) {
 			return err
 		}
 		twin = t.spawn(dir, fmt.Sprint(t.ID, "-twin"), "")
-		begun = t.network.begin(f, false)
+		begun = t.network.begin(f)
 		return nil
 	}, func() error {
 		twin.kill()

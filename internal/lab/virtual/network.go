@@ -58,7 +58,7 @@ type Network struct {
 	api     http.Handler
 
 	mu      sync.Mutex
-	faults  []*fault
+	faults  []*scenario.Fault
 	stores  []record.Store
 	crashes []string
 }
@@ -235,7 +235,6 @@ func (n *Network) finish() {
 	stats, err := n.Lab.Finish(n.ctx)
 	n.must(err)
 	n.shutDown()
-	n.must(n.saveScenario())
 	n.must(record.Successors.Save(n.Dir, n.Pool.successors))
 	run := record.Run{Crashes: n.crashes, BaitsServed: uint64(stats.BaitsServed)}
 	n.must(n.stage.Complete(n.carriedOut(), n.stores, run))

@@ -143,10 +143,11 @@ func Edit(path string, edit func(answer Object)) Middleware {
 		decoder.UseNumber()
 		if recorded.Code == http.StatusOK && decoder.Decode(&answer) == nil {
 			edit(answer)
-			var err error
-			if body, err = json.Marshal(answer); err != nil {
+			edited, err := json.Marshal(answer)
+			if err != nil {
 				panic(err) // the test put something into the answer that is not JSON
 			}
+			body = edited
 		}
 		maps.Copy(w.Header(), recorded.Header())
 		w.WriteHeader(recorded.Code)

@@ -34,7 +34,7 @@ type Operator struct {
 	clockOffset atomic.Int64
 
 	// The faults that the script began and has not ended.
-	down, paused, wrongClock *fault
+	down, paused, wrongClock *scenario.Fault
 
 	mu        sync.Mutex
 	current   *process   // nil while the operator is down
@@ -43,7 +43,6 @@ type Operator struct {
 
 // Backup is a copy of an operator's slashing store and its vault.
 type Backup struct {
-	taken time.Time
 	data  faults.Folder
 	vault []byte
 }
@@ -144,15 +143,13 @@ func (o *Operator) BackUp() Backup {
 	o.network.must(err)
 	vault, err := os.ReadFile(filepath.Join(o.Dir, sharedb.File))
 	o.network.must(err)
-	return Backup{taken: time.Now(), data: data, vault: vault}
+	return Backup{data: data, vault: vault}
 }
 
 // RestoreStore gives an operator that is down the slashing store of a backup.
 func (o *Operator) RestoreStore(backup Backup) {
 	o.network.T.Helper()
 	o.replaceStore(backup.data, scenario.DiskStale)
-	ageMS := max(o.down.FromMS-backup.taken.UnixMilli(), o.network.Plan.MS(0.01))
-	o.down.StaleSlots = float64(ageMS) / float64(o.network.Plan.SlotMS)
 }
 
 // RestoreAll gives an operator that is down both the slashing store and the vault of a backup.
@@ -166,7 +163,6 @@ func (o *Operator) RestoreAll(backup Backup) {
 func (o *Operator) EmptyStore() {
 	o.network.T.Helper()
 	o.replaceStore(nil, scenario.DiskEmpty)
-	o.down.StaleSlots = 0
 }
 
 func (o *Operator) replaceStore(with faults.Folder, kind string) {

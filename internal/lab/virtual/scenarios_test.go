@@ -10,7 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-var scenarioFiles = flag.String("scenarios", "", "run the scenario files that match this pattern, from the repository's root")
+var scenarioFiles = flag.String("scenarios", "scenarios/faults/all-restart.yaml",
+	"TestScenarioFiles runs the files that match this pattern, from the repository's root")
 
 const repository = "../../../"
 
@@ -48,14 +49,13 @@ func TestAScenariosEventsAreCarriedOut(t *testing.T) {
 		}
 	})
 	if len(result.Faults) != 7 || result.Report.StorePartials == 0 {
-		t.Errorf("%d partials were held against a store, after the faults %v", result.Report.StorePartials, result.Faults)
+		t.Errorf("%d partials were held against a store, after the faults %v",
+			result.Report.StorePartials, result.Faults)
 	}
 }
 
 func TestScenarioFiles(t *testing.T) {
-	if *scenarioFiles == "" {
-		return // `make virtual-scenarios` names them
-	}
+	t.Parallel()
 	paths, err := filepath.Glob(repository + *scenarioFiles)
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no file matches %s: %v", *scenarioFiles, err)

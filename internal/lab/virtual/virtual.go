@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -70,7 +71,7 @@ func Run(t *testing.T, options Options, script func(*Network)) *audit.Result {
 	if err != nil {
 		t.Fatalf("the scenario: %v", err)
 	}
-	n := &Network{Dir: t.ArtifactDir() + "/record", Plan: plan}
+	n := &Network{Dir: filepath.Join(t.ArtifactDir(), "record"), Plan: plan}
 	t.Cleanup(func() {
 		if t.Failed() {
 			n.showLogs(t)
