@@ -36,13 +36,6 @@ func TestMemberWithALateBlockDoesNotHoldUpTheRest(t *testing.T) {
 	n.members[2].headless = true
 	n.expectLanded("xxxx")
 	n.expectLandedWithin(0)
-
-	// Where its vote is needed, it waits a moment for the block before it asks its beacon node.
-	n = newNetwork(t, 4)
-	n.kill(1)
-	n.members[2].headless = true
-	n.expectLanded("xxxx")
-	n.expectLandedWithin(grace)
 }
 
 func TestNothingIsSignedWithMoreThanFDead(t *testing.T) {

@@ -36,9 +36,10 @@ func (e *Engine) fetchFor(t *task) *fetch {
 	return f
 }
 
-// fetchSource asks for attestation data when the plans need its source, even if no validator attests in this slot.
-func (e *Engine) fetchSource() {
-	if !e.recovery.WantsSource() || !e.slot.waitOver || e.slot.over {
+// fetchAhead asks for attestation data even if no task needs it: for the plans' source, or to carry it over.
+func (e *Engine) fetchAhead() {
+	wanted := e.recovery.WantsSource() || e.slot.attestsNext
+	if !wanted || !e.slot.waitOver || e.slot.over {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}

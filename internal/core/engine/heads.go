@@ -14,9 +14,6 @@ import (
 // Mostly the first round settles it: a member that lacks the block follows f+1 members that have it.
 // If their votes come too late for that, the first round is split, and the next leader applies the rule.
 
-// HeadRule is "own", "majority", "hold" or "newest".
-var HeadRule = "newest"
-
 // keptHeads is how many of the beacon node's heads are remembered. Healthy nodes are a block or two apart.
 const keptHeads = 8
 
@@ -67,7 +64,7 @@ type choice struct {
 // and the other members would then refuse the proposal.
 func (a *agreement) Choose(own []byte, candidates []qbft.Candidate) []byte {
 	a.choice.pending = false
-	if !a.id.Kind.WaitsForHead() || HeadRule == "own" {
+	if !a.id.Kind.WaitsForHead() {
 		return own
 	}
 	best := a.newest(candidates)
@@ -94,9 +91,6 @@ func (a *agreement) newest(candidates []qbft.Candidate) (best *qbft.Candidate) {
 		}
 		head, _ := duty.HeadOf(value)
 		age := a.heads.age(head, a.id.Slot)
-		if HeadRule != "newest" {
-			age = duty.Slot(100 - c.Votes)
-		}
 		if best == nil || age < bestAge || age == bestAge && c.Proven {
 			best = &c
 			bestAge = age

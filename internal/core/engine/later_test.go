@@ -26,7 +26,6 @@ const committeeLength = 6
 // busyNetwork is a committee of 4 with a real chain's timing and every duty. Validator 0 is in all of the sync committee's subnets.
 type busyNetwork struct {
 	*network
-	chain      *duty.Chain
 	sums       func(cluster.OperatorID) byte   // the votes that a member's node has gathered
 	done       map[kindAndSlot][]time.Duration // when each submission came, into the slot
 	subscribed map[duty.Slot][]duty.Slot       // when each member asked
@@ -42,16 +41,17 @@ func newBusyNetwork(t *testing.T, aggregators uint64) *busyNetwork {
 	b := &busyNetwork{
 		network: newNetwork(t, 4), sums: func(cluster.OperatorID) byte { return 1 },
 		done: map[kindAndSlot][]time.Duration{}, subscribed: map[duty.Slot][]duty.Slot{}, signed: map[kindAndSlot]int{},
-		chain: &duty.Chain{
-			Genesis: chain.Genesis, SlotLength: chain.SlotLength, SlotsPerEpoch: slotsPerEpoch, GenesisValidatorsRoot: chain.GenesisValidatorsRoot,
-			Deadline: 8 * time.Second, ProposalDeadline: 4 * time.Second,
-			AggregatorsPerCommittee: aggregators, AggregatorsPerSyncSubnet: 128, SyncCommitteeSize: 512,
-		},
 	}
-	b.configure = func(cfg *engine.Config) {
-		cfg.Chain, cfg.AttestationWait, cfg.Preferences.Builder = b.chain, 4*time.Second, true
+	b.chain = &duty.Chain{
+		Genesis: chain.Genesis, SlotLength: chain.SlotLength, SlotsPerEpoch: slotsPerEpoch,
+		GenesisValidatorsRoot: chain.GenesisValidatorsRoot,
+		Deadline:              8 * time.Second, ProposalDeadline: 4 * time.Second,
+		AggregatorsPerCommittee: aggregators, AggregatorsPerSyncSubnet: 128, SyncCommitteeSize: 512,
 	}
-	b.intercept, b.now = b.serve, chain.Start(firstSlot-3)
+	b.attestationWait = 4 * time.Second
+	b.preferences.Builder = true
+	b.intercept = b.serve
+	b.now = chain.Start(firstSlot - 3)
 	for _, id := range b.committee().Members {
 		b.restart(id)
 	}
@@ -87,12 +87,8 @@ func (b *busyNetwork) serve(m *member, action engine.Action) bool {
 	case engine.Subscribe:
 		b.subscribed[a.Duty.Slot] = append(b.subscribed[a.Duty.Slot], slot)
 	case engine.Submit:
-		root := chain.SigningRoot(a.Message)
-		if !tbls.Verify(b.keys.Cluster.Validator(a.Duty.Validator).PublicKey, tbls.Hash(root[:]), a.Signature) {
-			b.t.Fatalf("operator %d submitted a bad signature on a %v", m.Self, a.Duty.Kind)
-		}
-		m.duties.Delivered([]duty.Signed{a.Signed}, b.now, nil)
 		b.done[kindAndSlot{a.Duty.Kind, a.Duty.Slot}] = append(b.done[kindAndSlot{a.Duty.Kind, a.Duty.Slot}], b.now.Sub(chain.Start(a.Duty.Slot)))
+		return false
 	default:
 		return false
 	}

@@ -2,21 +2,19 @@ package engine_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -35,21 +33,28 @@ var chain = &duty.Chain{
 	Deadline: 4 * time.Second, GenesisValidatorsRoot: duty.Root{1},
 }
 
-// network is one committee of engines with no delay between them. Validator v attests in slot v of each epoch.
+// network is one committee of drivers and engines, with no delay between them.
+// Validator v attests in slot v of each epoch.
 type network struct {
 	t       testing.TB
 	keys    *dealer.Keys
+	records map[cluster.OperatorID]manifest.OperatorRecord
 	now     time.Time
 	members map[cluster.OperatorID]*member
 	queue   []func()
 	delayed map[time.Time][]func()
 
-	configure func(*engine.Config)
+	// These are for the members that start from now on.
+	chain           *duty.Chain
+	attestationWait time.Duration
+	preferences     duty.Preferences
+
 	intercept func(*member, engine.Action) (handled bool)
 
 	source func(duty.Epoch) duty.Epoch
 	tamper func(from, to cluster.OperatorID, f wire.Frame) wire.Frame // nil drops the frame
 	landed map[duty.Slot]time.Duration                                // into the slot
+	votes  map[duty.Slot]duty.Attestation                             // the first that landed
 
 	submitters   map[duty.Slot][]cluster.OperatorID
 	pairings     int
@@ -58,12 +63,14 @@ type network struct {
 
 type member struct {
 	*engine.Engine
+	process    *process
 	disk       *memdisk.Disk
 	signer     *slashing.Signer
 	offset     time.Duration
 	lag        time.Duration // of all that it sends
 	paused     bool
 	headless   bool          // its beacon node announces no block
+	blockLag   time.Duration // how late its beacon node announces each block
 	spareAhead duty.Slot     // the clock of a second beacon node, which has blocks as early
 	nodeOffset time.Duration // of its beacon node's clock
 	syncing    bool          // its beacon node is not in sync
@@ -89,7 +96,12 @@ func newNetwork(t testing.TB, size int, successors ...uint32) *network {
 	if err != nil {
 		t.Fatal(err)
 	}
+	records, err := keys.Records(len(order.Committees))
+	if err != nil {
+		t.Fatal(err)
+	}
 	n := &network{
+		records: records, chain: chain, attestationWait: 2 * time.Second, votes: map[duty.Slot]duty.Attestation{},
 		t: t, keys: keys, now: chain.Start(firstSlot - 1), members: map[cluster.OperatorID]*member{},
 		source: func(e duty.Epoch) duty.Epoch { return e - 1 }, landed: map[duty.Slot]time.Duration{},
 		delayed: map[time.Time][]func(){}, submitters: map[duty.Slot][]cluster.OperatorID{},
@@ -106,20 +118,8 @@ func (n *network) instant(m *member) engine.Instant {
 }
 
 func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {
-	store, err := slashing.Open(disk, slashing.Owner{})
-	if err != nil {
-		n.t.Fatal(err)
-	}
-	cfg := engine.Config{
-		Self: id, Identity: n.keys.Secrets[id].Identity, Cluster: n.keys.Cluster.For(id), Chain: chain,
-		Guard: slashing.NewGuard(store, chain), AttestationWait: 2 * time.Second,
-	}
-	if n.configure != nil {
-		n.configure(&cfg)
-	}
-	m := &member{disk: disk, released: map[duty.Slot]bool{}, duties: tracker.New(id, cfg.Chain)}
-	m.Engine = engine.New(cfg, recovery.NewClock(n.instant(m), maxSkew))
-	m.signer = slashing.NewSigner(cfg.Cluster, n.keys.Secrets[id].Shares, cfg.Guard, cfg.Chain, func() time.Time { return n.instant(m).Wall })
+	m := &member{disk: disk, released: map[duty.Slot]bool{}}
+	n.boot(id, m, disk)
 	n.members[id] = m
 	for epoch := chain.EpochOf(firstSlot); epoch < chain.EpochOf(firstSlot)+6; epoch++ {
 		update := engine.Duties{Kind: duty.KindAttestation, Epoch: epoch}
@@ -154,15 +154,10 @@ func (n *network) leader(s duty.Slot, r qbft.Round) cluster.OperatorID {
 // runTo runs until a moment into a slot.
 func (n *network) runTo(s duty.Slot, into time.Duration) {
 	for end := chain.Start(s).Add(into); ; n.now = n.now.Add(step) {
-		slot, _ := chain.SlotAt(n.now)
 		for _, op := range n.keys.Cluster.Operators() {
-			switch m := n.members[op.ID]; {
-			case m == nil:
-			case m.announced < slot+m.spareAhead && !m.headless && !m.nodeDown:
-				m.announced = slot + m.spareAhead
-				n.post(op.ID, engine.Head{Slot: m.announced, Root: blockOf(m.announced)})
-			case !n.instant(m).Wall.Before(m.Wake()):
-				n.post(op.ID, engine.Tick{})
+			if m := n.members[op.ID]; m != nil {
+				n.announceBlock(m)
+				m.process.ring()
 			}
 		}
 		n.queue = append(n.queue, n.delayed[n.now]...)
@@ -171,6 +166,15 @@ func (n *network) runTo(s duty.Slot, into time.Duration) {
 		if !n.now.Before(end) {
 			return
 		}
+	}
+}
+
+// announceBlock has a member's node announce the newest block, unless it has done so.
+func (n *network) announceBlock(m *member) {
+	slot, _ := chain.SlotAt(n.now.Add(-m.blockLag))
+	if m.announced < slot+m.spareAhead && !m.headless && !m.nodeDown {
+		m.announced = slot + m.spareAhead
+		n.post(m.Self, engine.Head{Slot: m.announced, Root: blockOf(m.announced)})
 	}
 }
 
@@ -184,93 +188,13 @@ func (n *network) drain() {
 	}
 }
 
+// post queues an event for a member.
 func (n *network) post(id cluster.OperatorID, event engine.Event) {
 	n.queue = append(n.queue, func() {
 		if m := n.members[id]; m != nil && !m.paused {
-			for _, action := range m.Step(n.instant(m), event) {
-				if n.intercept == nil || !n.intercept(m, action) {
-					n.perform(m, action)
-				}
-			}
+			m.process.take(event)
 		}
 	})
-}
-
-func (n *network) perform(m *member, action engine.Action) {
-	switch a := action.(type) {
-	case engine.Send:
-		frame, sent, err := wire.Decode(a.Frame)
-		if err != nil {
-			n.t.Fatal(err)
-		}
-		if partials, ok := frame.(*wire.Partials); ok {
-			m.released[partials.Instance.Slot] = true
-		}
-		if n.tamper != nil {
-			frame = n.tamper(m.Self, a.To, frame)
-		}
-		if vote, ok := frame.(*wire.Consensus); ok {
-			n.highestRound = max(n.highestRound, vote.Round)
-		}
-		deliver := func() { n.post(a.To, engine.Received{From: m.Self, Frame: wire.Encode(sent, frame)}) }
-		switch at := n.now.Add(m.lag); {
-		case frame == nil:
-		case m.lag > 0:
-			n.delayed[at] = append(n.delayed[at], deliver)
-		default:
-			deliver()
-		}
-	case engine.Fetch:
-		epoch := chain.EpochOf(a.Query.Slot)
-		data := duty.Attestation{Slot: a.Query.Slot, Source: duty.Checkpoint{Epoch: n.source(epoch)}, Target: duty.Checkpoint{Epoch: epoch}}
-		if m.answer != nil {
-			data = m.answer(data)
-		}
-		if m.nodeDown {
-			n.post(m.Self, engine.Fetched{Query: a.Query, Err: errors.New("connection refused")})
-		} else {
-			n.post(m.Self, engine.Fetched{Query: a.Query, Value: data})
-		}
-	case engine.ReadClocks:
-		n.post(m.Self, engine.ClocksRead{Readings: n.readClocks(m), InSync: !m.nodeDown && !m.syncing})
-	case engine.SavePlans:
-		n.post(m.Self, engine.PlansSaved{SavePlans: a, Err: m.signer.Commit()})
-	case engine.Sign:
-		n.post(m.Self, engine.Signed{Results: m.signer.Sign(a.Requests)})
-	case engine.Combine:
-		n.pairings++
-		n.post(m.Self, new(engine.Combiner).Run([]engine.Combine{a})[0])
-	case engine.ParseBlock:
-		n.post(m.Self, a.Run())
-	case engine.Submit:
-		root := chain.SigningRoot(a.Value.Message())
-		if !tbls.Verify(n.keys.Cluster.Validator(a.Duty.Validator).PublicKey, tbls.Hash(root[:]), a.Signature) {
-			n.t.Fatalf("operator %d submitted a bad signature", m.Self)
-		}
-		m.duties.Delivered([]duty.Signed{a.Signed}, n.now, nil)
-		n.submitters[a.Duty.Slot] = append(n.submitters[a.Duty.Slot], m.Self)
-		if _, again := n.landed[a.Duty.Slot]; !again {
-			n.landed[a.Duty.Slot] = n.now.Sub(chain.Start(a.Duty.Slot))
-		}
-	case engine.Settled:
-		m.duties.Settle(a.Traces)
-	case engine.Caught:
-		m.duties.Caught(a)
-	case engine.Notice:
-		m.notices += a.Text + "\n"
-	}
-}
-
-func (n *network) readClocks(m *member) (readings []recovery.Reading) {
-	if m.nodeDown {
-		return nil
-	}
-	mono := n.instant(m).Mono
-	for node, ahead := range slices.Compact([]duty.Slot{0, m.spareAhead}) {
-		shown := n.now.Add(m.nodeOffset + time.Duration(ahead)*chain.SlotLength)
-		readings = append(readings, recovery.Reading{Node: node, Date: shown.Truncate(time.Second), Asked: mono, Answered: mono})
-	}
-	return readings
 }
 
 // expectLanded takes one letter a slot, from firstSlot: x for landed, a dot for not.

@@ -21,6 +21,8 @@ func (e *Engine) schedule() {
 	s := e.slot
 	e.expectBlocks()
 	e.inbox.syncDuties = 0
+	s.attestsNext = e.Chain.EpochOf(s.number+1) == e.Chain.EpochOf(s.number) &&
+		slices.ContainsFunc(e.duties[s.number+1], func(d duty.Duty) bool { return d.Kind == duty.KindAttestation })
 	s.nextMilestone = e.Chain.Start(s.number + 1)
 	s.addMilestone(e.Chain.Due(s.number))
 	for _, t := range s.tasks {

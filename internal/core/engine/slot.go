@@ -18,6 +18,7 @@ type slot struct {
 
 	// standingData is what our node would say if it were asked before the slot's block, or nil if we cannot tell.
 	standingData duty.Value
+	attestsNext  bool // one of our validators attests in the next slot, and that slot is in the same epoch
 
 	inSync    bool      // a beacon node has said in this slot that it is in sync
 	askSyncAt time.Time // when the nodes may be asked that again
@@ -165,7 +166,7 @@ func (e *Engine) advanceAll() {
 	if e.slot == nil {
 		return
 	}
-	e.fetchSource()
+	e.fetchAhead()
 	for _, t := range e.slot.tasks {
 		e.advance(t)
 	}

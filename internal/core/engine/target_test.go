@@ -92,7 +92,7 @@ func TestAHeadBeyondTheTargetShowsThatTheNodeKnowsIt(t *testing.T) {
 	})
 }
 
-func TestANodeWithNoBlockOfThisEpochContradictsNothing(t *testing.T) {
+func TestInTheFirstSlotAMemberThatLacksTheBlockFollowsThoseThatHaveIt(t *testing.T) {
 	forEachOddMember(t, firstSlot, func(n *network, late *member, others []*member) duty.Root {
 		n.kill(others[0].Self) // so the late member's vote is needed
 		late.see(firstSlot, blockOf(firstSlot-1), blockOf(firstSlot-1))
@@ -116,4 +116,19 @@ func TestOnlyInTheFirstSlotMayAVoteNameTheBlockBefore(t *testing.T) {
 			return want
 		})
 	}
+}
+
+// A node that rejects a bad chain shows only empty slots. Its member is never needed for the bad chain's target.
+func TestAfterTheFirstSlotANodeWithNoBlockOfTheEpochRefusesOtherTargets(t *testing.T) {
+	const s = firstSlot + 1
+	forEachOddMember(t, s, func(n *network, odd *member, others []*member) duty.Root {
+		for _, m := range []*member{odd, others[0]} {
+			m.see(s, forkedTarget, forkedTarget)
+		}
+		for _, m := range others[1:] {
+			m.see(s, blockOf(firstSlot-1), blockOf(firstSlot-1))
+			n.post(m.Self, engine.Head{Slot: firstSlot - 1, Root: blockOf(firstSlot - 1)})
+		}
+		return duty.Root{}
+	})
 }

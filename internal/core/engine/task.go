@@ -156,7 +156,7 @@ func (e *Engine) agree(t *task) {
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 	}
 	t.agreement.see(view)
-	if t.own != nil && !e.holdsVote(t, f) {
+	if t.own != nil {
 		t.agreement.offer(t.own)
 	}
 	t.takeDecision()
@@ -168,18 +168,6 @@ func (e *Engine) agree(t *task) {
 		t.agreement.keepTime()
 	}
 	t.takeDecision()
-}
-
-func (e *Engine) holdsVote(t *task, f *fetch) bool {
-	if HeadRule != "hold" || !t.id.Kind.WaitsForHead() || f.hadBlock {
-		return false
-	}
-	until := e.waitEnds().Add(e.Chain.Span(duty.VoteHold))
-	if e.reached(until) {
-		return false
-	}
-	e.wakeAt(until)
-	return true
 }
 
 // mayJoin reports whether we may join a task's consensus with a view.

@@ -31,7 +31,6 @@ type Candidate struct {
 	// so even a member that has the value only by Hearsay votes for it.
 	// A candidate that is not proven can still be, by the reports that have not come.
 	Proven bool
-	Votes  int
 }
 
 type judgedValue struct {

@@ -52,7 +52,7 @@ func (i *Instance) candidates(l *roundLog) (candidates []Candidate) {
 		reported := reportedVoters(l.reports, c.digest)
 		stillToReport := (c.voters | unheard) &^ l.reporters
 		if value != nil && (reported|stillToReport).size() > i.committee.F() {
-			candidates = append(candidates, Candidate{Value: value, Proven: reported.size() > i.committee.F(), Votes: c.votes()})
+			candidates = append(candidates, Candidate{Value: value, Proven: reported.size() > i.committee.F()})
 		}
 	}
 	return candidates

@@ -12,8 +12,6 @@ const (
 	BlockWait Span = iota
 	// Grace is how long it is worth waiting for something that would save work.
 	Grace
-	// VoteHold is how long a member that lacks the block holds its vote back, for the votes that are on their way.
-	VoteHold
 	// FetchPause spaces the engine's requests to a beacon node that fails.
 	FetchPause
 	// SuspectWait is how long a collector waits for another partial, before it checks a suspect's.
@@ -62,7 +60,6 @@ func ofSlot(numerator, denominator time.Duration) fraction {
 var spans = [...]fraction{
 	BlockWait:     ofDeadline(1, 2),   // 4 s
 	Grace:         ofDeadline(1, 80),  // 100 ms
-	VoteHold:      ofDeadline(1, 40),  // 200 ms
 	FetchPause:    ofDeadline(1, 20),  // 400 ms
 	SuspectWait:   ofDeadline(1, 8),   // 1 s
 	ReleaseMargin: ofDeadline(1, 100), // 80 ms

@@ -101,10 +101,8 @@ func TestTheSlotAfterAnOrphanedFirstBlockLands(t *testing.T) {
 // The audit refuses a vote for the bad target after an epoch's first slot.
 func TestNodesThatRejectABadChainKeepItsTargetFromBeingSigned(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, foundScenario(t, "bad-chain.yaml"), func(n *virtual.Network) {
-		stats := n.Landed(9, 16)
-		if proposals := 7; stats.Landed > proposals {
-			n.T.Errorf("%d duties landed after the epoch's first slot, where only %d blocks may", stats.Landed, proposals)
-		}
-	})
+	result := virtual.Run(t, foundScenario(t, "bad-chain.yaml"), nil)
+	if result.Report.WrongTargets != 0 || result.Report.Landed == 0 {
+		t.Error(result.Summary())
+	}
 }

@@ -1,0 +1,55 @@
+package qbft_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+)
+
+func TestAVerdictHoldsUntilRejudge(t *testing.T) {
+	c := newCast(t, 4)
+	a := c.actor(3).judges("a", qbft.Invalid)
+	a.hears(c.firstProposal("a")).hears(c.prepares(1, "a", 0, 2)...).says()
+	a.judges("a", qbft.FirstHand).says("PREPARE(1, a)", "COMMIT(1, a)")
+
+	a.judges("a", qbft.Invalid).hears(c.commits(1, "a", 0, 2)...).decides(nothing)
+	a.timesOut().says("ROUND-CHANGE(2, 1, a; voted a in 1)") // what we have prepared stands
+}
+
+func TestNoMemberCanHaveAValueJudgedTwice(t *testing.T) {
+	c := newCast(t, 4)
+	a := c.actor(1)
+	a.hears(c.firstProposal(invalid)).hears(c.decided(invalid, 0, 2, 3)...).hears(c.claim(0, 2, 1, invalid, invalid))
+	if a.judge.asked != 1 {
+		t.Errorf("the value was judged %d times", a.judge.asked)
+	}
+}
+
+func TestHearsayNeedsTheVotesOfFPlusOneMembers(t *testing.T) {
+	c := newCast(t, 7)
+	a := c.actor(6).judges("a", qbft.Hearsay)
+	a.hears(c.firstProposal("a")).hears(c.prepares(1, "a", 0, 1)...).says()
+	a.hears(c.prepares(2, "a", 0, 1)...).says() // the same two members
+	a.hears(c.prepares(1, "a", 2)...).says("PREPARE(1, a)")
+}
+
+func TestAProposalsReportsCountAsVotesForHearsay(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	for secondVote, want := range map[string][]string{"a": {"PREPARE(2, a)"}, "b": nil} {
+		a := c.actor(3).judges("a", qbft.Hearsay).timesOut().says("ROUND-CHANGE(2)")
+		a.hears(c.proposal(2, "a", c.witness(0, 2, "a"), c.witness(1, 2, secondVote), c.witness(2, 2, "b")))
+		a.says(want...)
+	}
+}
+
+func TestALeaderSeesWhichValuesItsReportsProve(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	leader := c.actor(1).offers("b")
+	leader.hears(c.prepares(1, "b", 2)...).hears(c.prepares(1, "a", 0, 3)...)
+	leader.hears(c.witness(0, 2, "a"), c.witness(2, 2, "b"))
+	want := []qbft.Candidate{{Value: []byte("b"), Proven: true}, {Value: []byte("a")}}
+	if !reflect.DeepEqual(leader.judge.candidates, want) {
+		t.Errorf("the candidates are %+v, want %+v", leader.judge.candidates, want)
+	}
+}
