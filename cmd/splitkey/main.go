@@ -41,7 +41,7 @@ func newCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&o.passwordFile, "password-file", "", "a private `FILE` with that folder's password (default: $"+passwordVariable+", or ask)")
 	_ = root.MarkPersistentFlagDirname("dir") // for completion; fails only if there is no such flag
 	cobra.EnableCommandSorting = false
-	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), statusCommand(o), doctorCommand(o),
+	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o), statusCommand(o), doctorCommand(o),
 		recordCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(o), verifyCommand(), versionCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())

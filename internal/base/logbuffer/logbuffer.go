@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,9 +22,9 @@ const (
 // Log is a logger, with the buffer behind it.
 type Log struct {
 	*slog.Logger
-	out    io.Writer
-	direct slog.Handler // writes to out, for the line that tells of a gap
-	done   chan struct{}
+	out      io.Writer
+	handlers atomic.Pointer[handlers]
+	done     chan struct{}
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -35,8 +36,10 @@ type Log struct {
 
 // New returns a log that goes to out, in the format of the handlers that format makes. The log must be closed.
 func New(out io.Writer, format func(io.Writer) slog.Handler) *Log {
-	l := &Log{out: out, direct: format(out), done: make(chan struct{})}
-	l.Logger, l.changed.L = slog.New(format(l)), &l.mu
+	l := &Log{out: out, done: make(chan struct{})}
+	l.changed.L = &l.mu
+	l.SetFormat(format)
+	l.Logger = slog.New(latest(func() slog.Handler { return l.handlers.Load().buffered }))
 	go l.drain()
 	return l
 }
@@ -116,5 +119,5 @@ func (l *Log) pop() []byte {
 func (l *Log) tellOfGap(lines uint64) error {
 	gap := slog.NewRecord(time.Now(), slog.LevelWarn, "lines of this log were dropped here; check what reads the operator's standard error", 0)
 	gap.Add("lines", lines)
-	return l.direct.Handle(context.Background(), gap)
+	return l.handlers.Load().direct.Handle(context.Background(), gap)
 }

@@ -42,9 +42,10 @@ type Engine struct {
 	stepper
 	wake time.Time // what Wake returns
 
-	nextCluster *cluster.Cluster // takes the place of Cluster once there is no task
-	peers       []*peer
-	peerByID    map[cluster.OperatorID]*peer
+	nextCluster  *cluster.Cluster // takes the place of Cluster once there is no task
+	nextSettings *Reconfigure     // take effect with the next slot
+	peers        []*peer
+	peerByID     map[cluster.OperatorID]*peer
 
 	duties      map[duty.Slot][]duty.Duty
 	listed      map[dutyList]bool       // for State alone
@@ -91,7 +92,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		Chain:    cfg.Chain,
 		Guard:    cfg.Guard,
 		Clock:    clock,
-		AskAfter: (cfg.AttestationWait + cfg.Chain.Deadline) / 2, // halfway from the wait's end to the deadline
+		AskAfter: cfg.askAfter(),
 	}, cfg.Cluster)
 	e.meetPeers()
 	return e
@@ -124,6 +125,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case Reseat:
 		e.nextCluster = event.Cluster
 		e.reseat()
+	case Reconfigure:
+		e.nextSettings = &event
 	case ExpectHandovers:
 		e.recovery.ExpectHandovers()
 	case SetSigningLimit:
@@ -137,6 +140,20 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	actions := e.actions
 	e.actions = nil
 	return actions
+}
+
+// askAfter is when recovery asks the other members for plans: halfway from the wait's end to the deadline.
+func (c Config) askAfter() time.Duration { return (c.AttestationWait + c.Chain.Deadline) / 2 }
+
+// takeUpSettings puts in force what the last Reconfigure brought. It is called between two slots.
+func (e *Engine) takeUpSettings() {
+	if e.nextSettings == nil {
+		return
+	}
+	e.AttestationWait = e.nextSettings.AttestationWait
+	e.Preferences = e.nextSettings.Preferences
+	e.recovery.AskAfter = e.askAfter()
+	e.nextSettings = nil
 }
 
 // Wake implements Machine.

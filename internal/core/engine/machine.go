@@ -71,6 +71,11 @@ type (
 	Signed struct{ Results []slashing.SignResult }
 	// Reseat replaces the Config's Cluster: seats have come, gone, or been given a signing limit.
 	Reseat struct{ Cluster *cluster.Cluster }
+	// Reconfigure replaces the Config's settings. They take effect with the next slot, so no duty sees them change.
+	Reconfigure struct {
+		AttestationWait time.Duration
+		Preferences     duty.Preferences
+	}
 	// Vouch says that a person vouches for the disk.
 	Vouch struct{}
 )
@@ -87,6 +92,7 @@ func (Fetched) isEvent()         {}
 func (Signed) isEvent()          {}
 func (Combined) isEvent()        {}
 func (Reseat) isEvent()          {}
+func (Reconfigure) isEvent()     {}
 func (Vouch) isEvent()           {}
 
 // Action is something for the driver to do, without making the machine wait.

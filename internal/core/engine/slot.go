@@ -84,6 +84,7 @@ func (e *Engine) waitEnds() time.Time {
 }
 
 func (e *Engine) beginSlot(number duty.Slot) {
+	e.takeUpSettings()
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		number:        number,

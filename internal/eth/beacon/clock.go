@@ -20,6 +20,15 @@ type ClockReading struct {
 	Asked, Answered time.Duration
 }
 
+// Contradicts reports whether the node's clock is surely further than a tolerance from a wall clock,
+// which showed asked before the request and answered after it.
+func (r ClockReading) Contradicts(asked, answered time.Time, tolerance time.Duration) bool {
+	if r.Date.IsZero() {
+		return false
+	}
+	return r.Date.After(answered.Add(tolerance)) || r.Date.Add(time.Second).Before(asked.Add(-tolerance))
+}
+
 // SyncStatus is a node's answer to /eth/v1/node/syncing.
 type SyncStatus struct {
 	Head       duty.Slot `json:"head_slot,string"`

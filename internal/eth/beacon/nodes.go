@@ -8,6 +8,8 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
+var errNoNodes = errors.New("no beacon node is named")
+
 // nodes returns the client's nodes, in the order of preference. There is always at least one.
 // SetNodes may replace the list at any moment, so a caller takes the list once, and does not change it.
 func (c *Client) nodes() []*node { return *c.nodeList.Load() }
@@ -27,7 +29,7 @@ func (c *Client) SetNodes(addresses ...string) error {
 
 func (c *Client) listNodes(addresses []string) error {
 	if len(addresses) == 0 {
-		return errors.New("no beacon node is named")
+		return errNoNodes
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -53,6 +55,22 @@ func (c *Client) listNodes(addresses []string) error {
 		n.http.CloseIdleConnections()
 	}
 	return nil
+}
+
+// HasNodes reports whether SetNodes would change nothing. It reads the files of headers again.
+func (c *Client) HasNodes(addresses ...string) (bool, error) {
+	if len(addresses) == 0 {
+		return false, errNoNodes
+	}
+	var wanted []address
+	for _, text := range addresses {
+		at, err := parseAddress(text)
+		if err != nil {
+			return false, err
+		}
+		wanted = append(wanted, at)
+	}
+	return slices.EqualFunc(c.nodes(), wanted, (*node).equal), nil
 }
 
 // equal reports whether two addresses reach the same node in the same way.

@@ -48,8 +48,8 @@ func eventGrace(c *duty.Chain) time.Duration {
 	return max(c.Span(duty.RetryPause), 250*time.Millisecond)
 }
 
-// pollPause is the time between two polls while a block is awaited: 100 ms on Ethereum.
-func pollPause(c *duty.Chain) time.Duration { return max(c.SlotLength/120, 20*time.Millisecond) }
+// headPause is the time between two polls while a block is awaited: 100 ms on Ethereum.
+func headPause(c *duty.Chain) time.Duration { return max(c.Span(duty.HeadPause), 20*time.Millisecond) }
 
 // poll passes on each new head that the node shows when it is asked. It returns nil once the stream is prompt again.
 // heard and opened are as for watchQuiet.
@@ -104,10 +104,10 @@ func (f *follower) untilNextPoll(head duty.Slot) time.Duration {
 	now := f.now()
 	slot, _ := f.chain.SlotAt(now)
 	if head < slot && now.Before(f.chain.Due(slot)) {
-		return pollPause(f.chain)
+		return headPause(f.chain)
 	}
 	untilNextSlot := min(f.chain.Start(slot+1).Sub(now), f.chain.SlotLength)
-	return untilNextSlot + pollPause(f.chain)
+	return untilNextSlot + headPause(f.chain)
 }
 
 // askHeadSlot returns the slot of a node's head, unless the node is not in sync.

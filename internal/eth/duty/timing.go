@@ -22,6 +22,8 @@ const (
 	BatchWait
 	// SubmitPause spaces the tries of a submission that fails.
 	SubmitPause
+	// StopPause spaces the looks of an ordinary stop for its moment. The last frames get this long to go out.
+	StopPause
 
 	// HedgeDelay is how long one beacon node's silence may hold a request up, before the next node is asked.
 	HedgeDelay
@@ -33,6 +35,8 @@ const (
 	// QuietStream is how long an event stream may announce no head, before its node is asked for one.
 	// Heads come a slot apart, give or take how late their blocks are.
 	QuietStream
+	// HeadPause spaces the requests for the head of a node whose events come late, while a block is awaited.
+	HeadPause
 	// PollPause spaces the key manager's polls of the chain, while they fail.
 	PollPause
 	// KeyWorkDelay is the longest that the key manager's heavy work waits for a slot's attestations.
@@ -65,14 +69,16 @@ var spans = [...]fraction{
 	ReleaseMargin: ofDeadline(1, 100), // 80 ms
 	BatchWait:     ofDeadline(1, 40),  // 200 ms
 	SubmitPause:   ofDeadline(1, 10),  // 800 ms
+	StopPause:     ofDeadline(1, 40),  // 200 ms
 
-	HedgeDelay:     ofSlot(1, 48), // 250 ms
-	RetryPause:     ofSlot(1, 16), // 750 ms
-	RequestTimeout: ofSlot(3, 4),  // 9 s
-	QuietStream:    ofSlot(7, 4),  // 21 s
-	PollPause:      ofSlot(1, 4),  // 3 s
-	KeyWorkDelay:   ofSlot(1, 2),  // 6 s
-	ReadingPause:   ofSlot(1, 2),  // 6 s
+	HedgeDelay:     ofSlot(1, 48),  // 250 ms
+	RetryPause:     ofSlot(1, 16),  // 750 ms
+	RequestTimeout: ofSlot(3, 4),   // 9 s
+	QuietStream:    ofSlot(7, 4),   // 21 s
+	HeadPause:      ofSlot(1, 120), // 100 ms
+	PollPause:      ofSlot(1, 4),   // 3 s
+	KeyWorkDelay:   ofSlot(1, 2),   // 6 s
+	ReadingPause:   ofSlot(1, 2),   // 6 s
 }
 
 // Span returns how long a span lasts on this chain.

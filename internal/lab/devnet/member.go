@@ -54,9 +54,14 @@ type process struct {
 	setUpCPU  time.Duration // what it used before the measured slots
 }
 
+// end signals the process. A scenario says when an operator goes, so SIGTERM does not let it wait for its moment.
 func (p *process) end(signal syscall.Signal) {
 	p.endedByUs.Store(true)
-	p.Signal(signal)
+	if signal == syscall.SIGTERM {
+		p.Terminate()
+	} else {
+		p.Signal(signal)
+	}
 }
 
 func (m *member) dir() string  { return record.OperatorDir(m.host.Data, m.id) }

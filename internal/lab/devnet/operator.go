@@ -79,7 +79,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	if err != nil {
 		return err
 	}
-	if err := operator.Run(ctx, dir, config, readPassword, logger, seams); err != nil || stopped.Err() != nil {
+	if err := operator.Run(ctx, dir, config, readPassword, logger, operator.Controls{}, seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)

@@ -88,7 +88,45 @@ func (o *Operator) Start() {
 func (o *Operator) Kill() { o.takeDown(false) }
 
 // Stop asks the operator to end, as SIGTERM does, and returns once it has. Time may pass meanwhile.
-func (o *Operator) Stop() { o.takeDown(true) }
+func (o *Operator) Stop() {
+	if p := o.process(); p != nil {
+		p.askToStop()
+		<-p.exited
+	}
+	o.takeDown(true)
+}
+
+// AskToStop is the beginning of Stop. Call Stop later, so that the record has the absence.
+func (o *Operator) AskToStop() {
+	o.process().askToStop()
+	synctest.Wait()
+}
+
+// Absence is when an operator's process exited, and when the next was started, in slots.
+type Absence struct{ Exited, Started float64 }
+
+// StopAndStart asks some operators to stop at the same moment, and starts each one some time after its own exit.
+// It returns once all have been started.
+func (n *Network) StopAndStart(down time.Duration, operators ...*Operator) []Absence {
+	absences := make([]Absence, len(operators))
+	var restarts sync.WaitGroup
+	for i, o := range operators {
+		restarts.Go(func() {
+			o.Stop()
+			absences[i].Exited = n.Now()
+			time.Sleep(down)
+			o.start()
+			n.end(&o.down)
+			absences[i].Started = n.Now()
+		})
+	}
+	restarts.Wait()
+	synctest.Wait()
+	return absences
+}
+
+// Reload has the operator read its configuration file again, as `splitkey reload` does.
+func (o *Operator) Reload() (monitor.Reloaded, error) { return o.Monitor().Reload(o.network.ctx) }
 
 // Restart kills the operator, and starts it again after some time.
 func (o *Operator) Restart(after time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +22,10 @@ func monotonic() time.Duration { return time.Since(zero) + 24*time.Hour }
 
 // process is one call of operator.Run, with a host of its own on the network.
 type process struct {
-	host   *memnet.Host
-	cancel context.CancelFunc
+	host      *memnet.Host
+	cancel    context.CancelFunc
+	stopAsked chan struct{}
+	askOnce   sync.Once
 
 	killed    atomic.Bool
 	endedByUs atomic.Bool // so its exit is no crash
@@ -36,6 +39,7 @@ func (o *Operator) spawn(dir, name string, syncedCopy faults.SyncedCopy) *proces
 	n := o.network
 	ctx, cancel := context.WithCancel(n.ctx)
 	p := &process{host: n.wires.Host(machineOf(o.ID, 0)), cancel: cancel, exited: make(chan struct{})}
+	p.stopAsked = make(chan struct{})
 	o.mu.Lock()
 	o.processes = append(o.processes, p)
 	o.mu.Unlock()
@@ -79,7 +83,7 @@ func (o *Operator) run(ctx context.Context, p *process, dir, name string, synced
 		o.Seams(&seams)
 	}
 	unlock := func(path string) (vault.Password, error) { return vault.ReadPassword(path, "operator's password") }
-	return operator.Run(ctx, dir, config, unlock, log, seams)
+	return operator.Run(ctx, dir, config, unlock, log, operator.Controls{Stop: p.stopAsked}, seams)
 }
 
 func (n *Network) logPath(name string) string { return filepath.Join(n.Dir, logsDir, name+".log") }
@@ -100,7 +104,14 @@ func (p *process) kill() {
 	<-p.exited
 }
 
-// stop asks the process to end, as SIGTERM does, and waits until it has.
+// askToStop begins an ordinary stop, as SIGTERM does.
+func (p *process) askToStop() {
+	p.endedByUs.Store(true)
+	p.host.Thaw()
+	p.askOnce.Do(func() { close(p.stopAsked) })
+}
+
+// stop ends the process cleanly and at once, as two signals do, and waits until it has ended.
 func (p *process) stop() {
 	p.endedByUs.Store(true)
 	p.cancel()

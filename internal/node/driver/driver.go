@@ -7,6 +7,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -66,6 +67,7 @@ type Driver struct {
 	running      atomic.Bool // once it is set, chain and duties may be read anywhere
 	inService    atomic.Pointer[cluster.Cluster]
 	blockSenders atomic.Pointer[engine.ExpectBlocks]
+	stopping     atomic.Pointer[string] // what an ordinary stop waits for
 	stateMu      sync.Mutex
 	state        engine.State
 	complaints   throttle // of beacon nodes
@@ -145,6 +147,19 @@ func (d *Driver) Vouch() bool {
 	d.post(engine.Vouch{})
 	d.post(engine.Tick{}) // which is taken only once the state shows what came of the vouching
 	return d.State().Vouched
+}
+
+// Reconfigure replaces the Config's AttestationWait and Preferences, from the next slot on.
+func (d *Driver) Reconfigure(attestationWait time.Duration, preferences duty.Preferences) {
+	d.cfg.AttestationWait = attestationWait
+	d.cfg.Preferences = preferences
+	if d.Running() {
+		d.step(engine.Reconfigure{AttestationWait: d.attestationWait(), Preferences: preferences})
+	}
+}
+
+func (d *Driver) attestationWait() time.Duration {
+	return cmp.Or(d.cfg.AttestationWait, d.chain.ProposalDeadline)
 }
 
 // Running reports whether the engine has started. It may be called anywhere.

@@ -94,7 +94,11 @@ type outbox[T any] struct {
 
 	items   []T
 	holding bool // the items wait for the last batch's first try
+	sending int  // batches that are being tried, or will be tried again
 }
+
+// busy reports whether an item has yet to be delivered, or given up.
+func (o *outbox[T]) busy() bool { return len(o.items) > 0 || o.sending > 0 }
 
 func (o *outbox[T]) add(item T) { o.items = append(o.items, item) }
 
@@ -111,6 +115,7 @@ func (o *outbox[T]) flush() {
 	batch := o.items
 	o.items, o.holding = nil, true
 	o.driver.platform.After(o.driver.chain.Span(duty.BatchWait), release)
+	o.sending++
 	o.try(batch, release)
 }
 
@@ -125,6 +130,8 @@ func (o *outbox[T]) try(batch []T, tried func()) {
 		pause := d.chain.Span(duty.SubmitPause)
 		if err != nil && d.platform.Wall().Add(pause).Before(o.due(batch)) {
 			d.platform.After(pause, func() { o.try(batch, tried) })
+		} else {
+			o.sending--
 		}
 	})
 }

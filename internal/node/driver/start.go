@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +75,7 @@ func (d *Driver) startEngine() {
 		Cluster:         inService,
 		Chain:           d.chain,
 		Guard:           slashing.NewGuard(d.folder.Store, d.chain),
-		AttestationWait: cmp.Or(d.cfg.AttestationWait, d.chain.ProposalDeadline),
+		AttestationWait: d.attestationWait(),
 		Preferences:     d.cfg.Preferences,
 	}
 	d.honest = engine.New(cfg, d.clock)

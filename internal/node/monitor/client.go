@@ -68,6 +68,15 @@ func (c *Client) Vouch(ctx context.Context) error {
 	return err
 }
 
+// Reload has the operator read its configuration file again. After an error, nothing has changed.
+func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
+	body, err := c.call(ctx, http.MethodPost, reloadPath)
+	if err == nil {
+		err = json.Unmarshal(body, &outcome)
+	}
+	return outcome, err
+}
+
 func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.contact.URL+path, nil)
 	if err != nil {

@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -39,15 +40,17 @@ const (
 
 // The warnings. An operator signs in spite of them.
 const (
-	ForkAhead  ConcernName = "fork_ahead"
-	PeerClocks ConcernName = "peer_clocks"
-	NoLiveness ConcernName = "no_liveness"
-	LateEvents ConcernName = "late_events"
+	ForkAhead     ConcernName = "fork_ahead"
+	PeerClocks    ConcernName = "peer_clocks"
+	NoLiveness    ConcernName = "no_liveness"
+	LateEvents    ConcernName = "late_events"
+	Stopping      ConcernName = "stopping"
+	StaleSettings ConcernName = "stale_settings"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -117,7 +120,25 @@ func (s Snapshot) warnings() []Concern {
 			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
 		}
 	}
-	return warnings
+	if s.Stopping != "" {
+		const fix = "Wait four slots at most. A second signal stops it at once."
+		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
+	}
+	return append(warnings, s.staleSettings()...)
+}
+
+// staleSettings warns while the last reload has left the configuration file and the settings in force apart.
+func (s Snapshot) staleSettings() []Concern {
+	switch last := s.LastReload; {
+	case last == nil:
+	case last.Refused != "":
+		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
+		return []Concern{{Name: StaleSettings, Text: "its last reload changed nothing: " + last.Refused, Fix: fix}}
+	case len(last.NeedRestart) > 0:
+		text := "these settings have changed in config.yaml, and need a restart: " + strings.Join(last.NeedRestart, ", ")
+		return []Concern{{Name: StaleSettings, Text: text, Fix: "Restart the operator, or undo the change and reload."}}
+	}
+	return nil
 }
 
 // unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.

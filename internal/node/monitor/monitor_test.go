@@ -27,6 +27,8 @@ type fixed struct{ Snapshot }
 func (f *fixed) Observe() Snapshot         { return f.Snapshot }
 func (*fixed) Vouch(context.Context) error { return nil }
 
+func (*fixed) Reload(context.Context) (Reloaded, error) { return Reloaded{}, nil }
+
 func (f *fixed) get(path string) (int, string) {
 	w := httptest.NewRecorder()
 	routes(f).ServeHTTP(w, httptest.NewRequestWithContext(context.Background(), http.MethodGet, path, nil))

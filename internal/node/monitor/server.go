@@ -7,9 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
@@ -19,34 +20,106 @@ import (
 type Operator interface {
 	Observe() Snapshot
 	Vouch(context.Context) error
+	Reload(context.Context) (Reloaded, error)
 }
 
 // ErrUnplaced says that a vouching came too soon to count.
 var ErrUnplaced = errors.New("nothing was changed, since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, and vouch once that is mended")
 
+// Server is the running service.
+type Server struct {
+	over        sockets.Network
+	contactFile string
+	token       string
+	routes      http.Handler
+	http        *http.Server
+	handler     atomic.Pointer[http.Handler] // the routes, behind the check of the host's name
+
+	// These belong to the caller of Move.
+	address  string
+	listener net.Listener
+}
+
 // Serve listens on address until it is closed, and writes how to reach it to contactFile.
 // It answers requests for an IP address, for localhost, for the name in address, and for the names in hosts.
-func Serve(over sockets.Network, address string, hosts []string, contactFile string, op Operator) (io.Closer, error) {
-	listener, err := over.Listen(address)
-	if err != nil {
-		return nil, fmt.Errorf("cannot serve the status: %w; choose another status_listen", err)
-	}
-	c := contact{URL: "http://" + listener.Addr().String(), Token: rand.Text()}
-	if err := c.save(contactFile); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-
+func Serve(over sockets.Network, address string, hosts []string, contactFile string, op Operator) (*Server, error) {
+	s := &Server{over: over, contactFile: contactFile, token: rand.Text()}
 	mux := routes(op)
-	mux.HandleFunc("POST "+vouchPath, func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.Token)) != 1 {
+	mux.Handle("POST "+vouchPath, s.command(func(ctx context.Context) (any, error) { return nil, op.Vouch(ctx) }))
+	mux.Handle("POST "+reloadPath, s.command(func(ctx context.Context) (any, error) { return op.Reload(ctx) }))
+	s.routes = mux
+	s.http = &http.Server{
+		Handler:      http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*s.handler.Load()).ServeHTTP(w, r) }),
+		ReadTimeout:  10 * time.Second,
+		WriteTimeout: 10 * time.Second,
+	}
+	s.answerTo(address, hosts)
+	if err := s.listen(address); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// command serves a request that changes something, and so needs the token.
+func (s *Server) command(do func(context.Context) (answer any, err error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1 {
 			http.Error(w, "wrong token", http.StatusUnauthorized)
-		} else if err := op.Vouch(r.Context()); err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
+			return
 		}
-	})
-	server := &http.Server{Handler: onlyForHosts(append([]string{address}, hosts...), mux), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }() // ends only when closed
-	return server, nil
+		answer, err := do(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		} else if answer != nil {
+			reply(w, answer)
+		}
+	}
+}
+
+func (s *Server) answerTo(address string, hosts []string) {
+	handler := onlyForHosts(append([]string{address}, hosts...), s.routes)
+	s.handler.Store(&handler)
+}
+
+func (s *Server) listen(address string) error {
+	listener, err := s.over.Listen(address)
+	if err != nil {
+		return fmt.Errorf("cannot serve the status: %w; choose another status_listen", err)
+	}
+	c := contact{URL: "http://" + listener.Addr().String(), Token: s.token}
+	if err := c.save(s.contactFile); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	s.address = address
+	s.listener = listener
+	go func() { _ = s.http.Serve(listener) }() // ends only when the listener is closed
+	return nil
+}
+
+// Move has the service listen on another address, and answer to other names. Requests that are under way go on.
+// If the new address cannot be had, the service goes back to the old one. Move serves one caller at a time.
+func (s *Server) Move(address string, hosts []string) error {
+	if address != s.address {
+		// The old listener goes first, since the new one may want the same port on more interfaces.
+		former, formerPort := s.address, s.listener.Addr().String()
+		_ = s.listener.Close() // it is of no more use either way
+		if err := s.listen(address); err != nil {
+			err = errors.Join(err, s.listen(formerPort))
+			s.address = former
+			return err
+		}
+	}
+	s.answerTo(address, hosts)
+	return nil
+}
+
+// Close ends the service, and its connections.
+func (s *Server) Close() error {
+	err := s.http.Close()
+	if errors.Is(err, net.ErrClosed) {
+		return nil // Move has closed that listener
+	}
+	return err
 }
 
 // save replaces the file whole, so that a reader never sees half of it. It need not survive a power cut.

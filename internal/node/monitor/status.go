@@ -28,10 +28,20 @@ type Status struct {
 	FileLimit uint64          `json:"file_limit"`
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`
+	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for
+	LastReload *Reloaded                `json:"last_reload,omitempty"`
 	engine.State
 }
 
-// contact is the file that leads to the service. Whoever can read it may vouch for the disk.
+// Reloaded is what came of reading the configuration file again.
+type Reloaded struct {
+	Refused     string   `json:"refused,omitempty"`      // why nothing was changed
+	Changed     []string `json:"changed,omitempty"`      // the settings that have new values in force
+	NeedRestart []string `json:"need_restart,omitempty"` // the settings whose new values wait for a restart
+	Notes       []string `json:"notes,omitempty"`
+}
+
+// contact is the file that leads to the service. Whoever can read it may vouch for the disk, and ask for a reload.
 type contact struct {
 	URL   string `json:"url"`
 	Token string `json:"token"`
@@ -41,5 +51,6 @@ const (
 	statusPath   = "/v1/status"
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
+	reloadPath   = "/v1/reload"
 	vouchPath    = "/v1/vouch"
 )

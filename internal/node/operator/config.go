@@ -73,10 +73,14 @@ func (c Config) SetDeadlines(chain *duty.Chain) error {
 	if c.Deadline != 0 {
 		chain.Deadline, chain.ProposalDeadline = c.Deadline, 0
 	}
-	switch {
-	case chain.Deadline > chain.SlotLength:
+	if chain.Deadline > chain.SlotLength {
 		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s", c.Deadline, chain.SlotLength, ConfigFile)
-	case c.AttestationWait >= chain.Deadline:
+	}
+	return c.checkAttestationWait(chain)
+}
+
+func (c Config) checkAttestationWait(chain *duty.Chain) error {
+	if c.AttestationWait >= chain.Deadline {
 		return fmt.Errorf("attestation_wait is %v, but this chain's attestations are due after %v; lower it in %s", c.AttestationWait, chain.Deadline, ConfigFile)
 	}
 	return nil
@@ -134,14 +138,14 @@ func (c Config) check() error {
 }
 
 // OpenLog returns the log that the configuration asks for. The caller closes it.
-func (c Config) OpenLog(out io.Writer) *logbuffer.Log {
+func (c Config) OpenLog(out io.Writer) *logbuffer.Log { return logbuffer.New(out, c.logFormat) }
+
+func (c Config) logFormat(w io.Writer) slog.Handler {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
-	return logbuffer.New(out, func(w io.Writer) slog.Handler {
-		if c.LogFormat == "json" {
-			return slog.NewJSONHandler(w, options)
-		}
-		return slog.NewTextHandler(w, options)
-	})
+	if c.LogFormat == "json" {
+		return slog.NewJSONHandler(w, options)
+	}
+	return slog.NewTextHandler(w, options)
 }
 
 // Save writes the configuration file, so that a power cut leaves the old one or the new.

@@ -16,7 +16,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 	defer o.peerList.mu.Unlock()
 	contents := o.shareDB.Contents()
 	o.peerList.load(contents)
-	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log})
+	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log.Logger})
 	o.links, err = o.seams.Links(p2p.Config{
 		Self:     p2p.ID(o.record.ID),
 		Identity: contents.Identity,
@@ -26,7 +26,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Peers:    o.peers(),
 		Clients:  o.keyManager,
 		Timeout:  o.config.pace() / 2,
-		Log:      o.log,
+		Log:      o.log.Logger,
 	}, o)
 	return o.links, err
 }

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -24,6 +24,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
 // Seams are where the lab can replace the clocks, the network, the disk, the links or the engine.
@@ -58,24 +59,30 @@ func (s *Seams) fillDefaults() {
 // operator is the parts of a running operator.
 type operator struct {
 	dir        string
-	config     Config
+	config     Config // as at the start
+	controls   Controls
 	record     manifest.OperatorRecord
 	shareDB    *sharedb.DB
 	keyManager *keymanager.Manager
 	peerList   peerList
 	seams      Seams
-	log        *slog.Logger
-	logDropped func() uint64
+	log        *logbuffer.Log
+	monitor    *monitor.Server
 	node       *beacon.Client
 	store      *slashing.Store
 	links      p2p.Links
 	platform   *platform
 	driver     *driver.Driver
 	upkeep     chan struct{} // tells the key manager's upkeep that the share database has changed
+
+	inForce    chan Config // holds the configuration in force, except while a reload has it
+	lastReload atomic.Pointer[monitor.Reloaded]
 }
 
-// Run runs the operator whose folder is dir, until ctx ends.
-func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *logbuffer.Log, seams Seams) (err error) {
+// Run runs the operator whose folder is dir, until ctx ends or an ordinary stop has found its moment.
+func Run(
+	ctx context.Context, dir string, config Config, unlock Unlock, log *logbuffer.Log, controls Controls, seams Seams,
+) (err error) {
 	seams.fillDefaults()
 	ctx, stop := context.WithCancel(ctx)
 	var opened []io.Closer
@@ -87,12 +94,10 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 			err = errors.Join(err, closer.Close())
 		}
 	}()
-	o := &operator{dir: dir, config: config, seams: seams, log: log.Logger, logDropped: log.Dropped, upkeep: make(chan struct{}, 1)}
+	o := &operator{dir: dir, config: config, controls: controls, seams: seams, log: log}
+	o.upkeep = make(chan struct{}, 1)
+	o.inForce = make(chan Config, 1)
 
-	o.node, err = beacon.NewWith(beacon.Seams{Sockets: seams.Sockets, Monotonic: seams.Monotonic}, config.Beacon...)
-	if err != nil {
-		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
-	}
 	lock, err := Lock(dir)
 	if err != nil {
 		return err
@@ -101,15 +106,17 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 	if o.record, err = LoadRecord(dir); err != nil {
 		return err
 	}
+	if o.node, err = o.newBeaconClient(config.Beacon...); err != nil {
+		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
+	}
 	// A person may take any time over the password, so the fence is placed after that.
 	password, err := unlock(o.config.PasswordPath(dir))
 	if err != nil {
 		return err
 	}
-	o.node.Require(o.record.Network)
 	o.platform = newPlatform(ctx, seams)
 	o.driver = driver.New(driver.Config{
-		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: o.log, Seams: driver.Seams{Machine: seams.Machine},
+		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: log.Logger, Seams: driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
 		ChainTimeout: config.pace(), OnChain: o.onChain,
 	})
@@ -128,6 +135,9 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 		opened = append(opened, closer)
 	}
 	o.platform.Post(func() { o.driver.Open(driver.Folder{Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}}) })
+	o.inForce <- config // a reload waits for this, since it needs the parts that were just opened
+	background.Go(func() { o.awaitStop(ctx) })
+	background.Go(func() { o.awaitReloads(ctx) })
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
 	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
@@ -137,6 +147,16 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 	}
 	log.Info("stopped")
 	return nil
+}
+
+// newBeaconClient returns a client that accepts only nodes of the operator's network.
+func (o *operator) newBeaconClient(addresses ...string) (*beacon.Client, error) {
+	client, err := beacon.NewWith(beacon.Seams{Sockets: o.seams.Sockets, Monotonic: o.seams.Monotonic}, addresses...)
+	if err != nil {
+		return nil, err
+	}
+	client.Require(o.record.Network)
+	return client, nil
 }
 
 func (o *operator) openStore() (io.Closer, error) {

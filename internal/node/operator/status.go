@@ -8,27 +8,30 @@ import (
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
-func (o *operator) serveStatus() (io.Closer, error) {
+func (o *operator) serveStatus() (_ io.Closer, err error) {
 	contactFile := filepath.Join(o.dir, StatusFile)
-	return monitor.Serve(o.seams.Sockets, o.config.StatusListen, o.config.StatusHosts, contactFile, o)
+	o.monitor, err = monitor.Serve(o.seams.Sockets, o.config.StatusListen, o.config.StatusHosts, contactFile, o)
+	return o.monitor, err
 }
 
 // Observe implements monitor.Operator.
 func (o *operator) Observe() monitor.Snapshot {
 	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.driver.Outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
 	s.Status = monitor.Status{
-		Operator:  o.record.ID,
-		Count:     o.shareDB.Contents().Count(),
-		Running:   s.Chain != nil,
-		Links:     o.links.Stats(),
-		Beacons:   o.node.Health(),
-		SetAside:  o.store.SetAside(),
-		Total:     s.Tracker.Totals().Tally,
-		OnChain:   s.Tracker.Totals().OnChain,
-		FileLimit: monitor.FileLimit(),
+		Operator:   o.record.ID,
+		Count:      o.shareDB.Contents().Count(),
+		Running:    s.Chain != nil,
+		Links:      o.links.Stats(),
+		Beacons:    o.node.Health(),
+		SetAside:   o.store.SetAside(),
+		Total:      s.Tracker.Totals().Tally,
+		OnChain:    s.Tracker.Totals().OnChain,
+		Stopping:   o.driver.Stopping(),
+		LastReload: o.lastReload.Load(),
+		FileLimit:  monitor.FileLimit(),
 	}
 	s.KeyManager = o.keyManager.DroppedFrames()
-	s.LogLinesDropped = o.logDropped()
+	s.LogLinesDropped = o.log.Dropped()
 	if s.Running {
 		s.Cluster = o.driver.InService()
 	}

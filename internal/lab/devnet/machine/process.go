@@ -129,6 +129,13 @@ func (p *Process) PID() int { return p.cmd.Process.Pid }
 // Signal signals the process, unless it has exited.
 func (p *Process) Signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 
+// Terminate asks an operator's process to end cleanly and at once. After one signal it would wait for its moment.
+// The second signal is of another kind, since the kernel may merge two of one kind.
+func (p *Process) Terminate() {
+	p.Signal(syscall.SIGTERM)
+	p.Signal(syscall.SIGINT)
+}
+
 // Exited is closed once the process is gone.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
 

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+func reloadCommand(o *options) *cobra.Command {
+	const short = "Have the running operator read config.yaml again, with no restart"
+	cmd := &cobra.Command{
+		Use:   "reload",
+		Short: short,
+		Long: short + `. SIGHUP does the same, and answers in the log.
+
+Beacon nodes, and most other settings, change at once or with the next slot. If the file is bad, nothing changes.
+Only listen, password_file, max_clock_skew and deadline need a restart.`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		client, err := monitor.Find(o.path(operator.StatusFile))
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
+		defer cancel()
+		outcome, err := client.Reload(ctx)
+		if err != nil {
+			return err
+		}
+		return show(cmd, *asJSON, outcome, printReloaded)
+	}
+	return cmd
+}
+
+func printReloaded(cmd *cobra.Command, r monitor.Reloaded) {
+	if len(r.Changed) > 0 {
+		say(cmd, "Changed: %s.", strings.Join(r.Changed, ", "))
+	} else {
+		say(cmd, "No setting in force has changed.")
+	}
+	if len(r.NeedRestart) > 0 {
+		say(cmd, "Not changed until the next restart: %s.", strings.Join(r.NeedRestart, ", "))
+	}
+	for _, note := range r.Notes {
+		say(cmd, "Note: %s.", printable(note))
+	}
+}
