@@ -12,7 +12,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults seeds soak model mutants fuzz clean
+.PHONY: build help demo test scenarios race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -55,6 +55,9 @@ endurance: ## a rolling restart under load, and 2,048 slots of faults that must 
 
 absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: 48 chains at once, for eight minutes
 	go test -count=1 -timeout 2h -parallel 64 -v ./e2e/ -run ShortAbsences -every-absence
+
+stops: ## stop and start a whole committee at every phase of an epoch, in virtual time: 896 runs, ten minutes of one core
+	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
 lint: ## golangci-lint
 	go run $(LINTER) run

@@ -11,5 +11,6 @@ COPY --from=build /image /
 USER 65532:65532
 ENV SPLITKEY_DIR=/operator SPLITKEY_PASSWORD_FILE=/run/secrets/password
 VOLUME /operator
+# A stop takes up to four slots, and Docker kills after 10 s. So run the image with --stop-timeout 60.
 ENTRYPOINT ["/splitkey"]
 CMD ["run"]

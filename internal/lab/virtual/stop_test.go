@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,5 +112,27 @@ func TestAnOperatorWithNothingToWaitForStopsAtOnce(t *testing.T) {
 		n.Operator(1).Nodes[0].Stop()
 		n.Operator(1).Start()
 		stopsAtOnce(n.Operator(1)) // it has not learnt its chain
+	})
+}
+
+func TestAStopWaitsForTheSlotsAggregatesAndContributions(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "validators: 32\nslots: 12\naggregation: true\nsync_committee: 32"}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(10.1)
+		var aggregates, contributions atomic.Int32
+		for _, o := range n.Operators() {
+			o.Nodes[0].Use(countRequests("aggregate_and_proofs", &aggregates))
+			o.Nodes[0].Use(countRequests("contribution_and_proofs", &contributions))
+		}
+		for _, away := range n.StopAndStart(time.Second, n.Operators()...) {
+			if away.Exited > 10.75 {
+				n.T.Errorf("an operator stayed until %.3f, long after the aggregates", away.Exited)
+			}
+		}
+		if aggregates.Load() == 0 || contributions.Load() == 0 {
+			n.T.Errorf("they left with %d aggregates and %d contributions sent", aggregates.Load(), contributions.Load())
+		}
+		n.ExpectAllLanded(0, 12) // they were back within the slot, so they lose nothing
 	})
 }

@@ -10,6 +10,13 @@ import (
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
+func countRequests(path string, requests *atomic.Int32) virtual.Middleware {
+	return virtual.On(path, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		requests.Add(1)
+		next.ServeHTTP(w, r)
+	})
+}
+
 // Each slot has one attester. In the second epoch, the first block and one other come too late for the votes.
 // The votes then name the block before, which in an epoch's first slot is the wrong target too.
 func TestAnOperatorCountsItsRightVotesAsTheChainLaterShows(t *testing.T) {
@@ -24,14 +31,8 @@ events:
 	virtual.Run(t, options, func(n *virtual.Network) {
 		o := n.Operator(1)
 		var headers, data atomic.Int32
-		count := func(requests *atomic.Int32, path string) {
-			o.Nodes[0].Use(virtual.On(path, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-				requests.Add(1)
-				next.ServeHTTP(w, r)
-			}))
-		}
-		count(&headers, "/headers/")
-		count(&data, "attestation_data")
+		o.Nodes[0].Use(countRequests("/headers/", &headers))
+		o.Nodes[0].Use(countRequests("attestation_data", &data))
 		n.RunTo(47.95)
 
 		votes := o.Status().OnChain.Votes
@@ -58,6 +59,9 @@ events:
 		o := n.Operator(1)
 		if got := o.Status().OnChain.Proposals; got.Missed != 3 || got.Included < 11 {
 			n.T.Errorf("three proposals were missed, and the status has %+v", got)
+		}
+		if !strings.Contains(o.Metrics(), `splitkey_proposals_total{outcome="missed"} 3`) {
+			n.T.Error("the metrics do not count them")
 		}
 		if !strings.Contains(o.Log(), "the chain has no block") {
 			n.T.Error("the log does not tell of them")
