@@ -55,6 +55,8 @@ One entry for each design decision: the problem, every option tried with its num
 | [ten-minutes](decisions/ten-minutes.md) | fitting the tests onto two cores |
 | **The code** | |
 | [formats](decisions/formats.md) | explicit formats: numbered CBOR fields in place of gob and signed JSON |
+| [lasting-records](decisions/lasting-records.md) | signed records that verify in later builds; numbers and fields that could change in silence |
+| [dense-input](decisions/dense-input.md) | what a decoder may allocate, and naming the sender of a bad frame |
 | [layout-and-words](decisions/layout-and-words.md) | the six folders, and the field's own vocabulary |
 
 ## Evidence

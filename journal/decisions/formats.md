@@ -1,6 +1,6 @@
 # Formats that cannot change by accident
 
-**2027-01-04 · commit 15f430b · holds**
+**2027-01-04 · commit 15f430b · holds, except that signatures did not outlive a version ([lasting-records](lasting-records.md)), and that the move lost the guard against dense input ([dense-input](dense-input.md))**
 **Result:** All that was gob or signed JSON is canonical CBOR with numbered fields and a version of its own, and tests caught each of 28 planted changes to a safety field. A vault of 20,000 shares saves in 0.08 s where gob took 0.12 s, and opens in 0.6 s where gob took 0.14 s.
 
 [docs/formats.md](../../docs/formats.md) has the rules and the schema.
@@ -43,7 +43,8 @@ That also covers a safety field that is dropped from the Go source: the vault th
 | open | 132 to 140 ms | 576 to 632 ms |
 | allocated in an open | 100 MB | 202 MB |
 
-Opening is over four times slower, once at each start. The library parses each struct into a map first, and each record is encoded again to prove that it is canonical.
+Opening was over four times slower, once at each start. The library parsed each struct into a map first, and each record is encoded again to prove that it is canonical.
+Since `5d0e540` the codec steps through the fields itself, and the vault opens in 0.3 s.
 
 A cluster file of 40,000 validators in committees of four, three times each. The pool's registry takes the same path.
 

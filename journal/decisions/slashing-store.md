@@ -1,8 +1,11 @@
 # The slashing store is our own log
 
-**2027-01-04 · commit 8e5b86a · holds**
+**2027-01-04 · commit 8e5b86a · the choice holds, but the figures are of the first format, which had no plans**
 
 **Result:** The slashing store is our own append-only log, of about 400 lines. At 30,000 seats a commit takes 0.81 ms of CPU, against 1.8 with Pebble and 9.1 with bbolt.
+
+**Since then**, [the epoch plan](epoch-plan.md) has made the store hold each validator's plan too. An entry grew from 82 bytes to 103 at `cfc4093`, and each epoch's plans are written as well.
+So the sizes, the times and the rate of rewrites below are too low. They have not been measured again. [docs/formats.md](../../docs/formats.md#layouts-written-by-hand) has today's layout.
 
 ## The problem
 
@@ -61,7 +64,7 @@ record drop confirmed low watermarks in silence. So:
 - The header has its own checksum, checked before the version and the owner, so a flip there is no foreign store.
 
 Of all changes to one byte, the only one that passes as a torn write is a mark set to zero in the last write. That change loses that entry.
-A file cut back, or zeroed from some point to its end, looks like an old disk, and is the fence's job.
+A file cut back, or zeroed from some point to its end, looks like an old disk, and is the job of [the recovery rules](epoch-plan.md).
 A file system that shows stale blocks after a power cut (ext4 with `data=writeback`) gets its store set aside, which is safe but slow.
 
 ## What it costs

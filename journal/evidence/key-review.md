@@ -1,6 +1,6 @@
 # The review of DKGs and authority
 
-**2027-01-04 · commit 30c8510 · holds**
+**2027-01-05 · commit 9c92ac1 · holds, except that one fix was lost for a time: see [the last section](#are-they-still-fixed)**
 
 **Result:** Four reviews found some fifty faults, none in the cryptography. The worst let a pool that was restored from a backup give one imported key to two committees, and one way to do that remains.
 
@@ -15,7 +15,7 @@ The *registry* is the pool's own list of its operators and validators, and an *o
 | high | Byzantine members that deal last can choose their own final shares. Two equal shares made the honest members drop the validator after its deposit; a zero share made `verify` reject the whole file | Both are now accepted. Such shares harm nobody, and to refuse them would give a veto to a Byzantine member that cannot be identified |
 | high | The pool key alone could complete a first certificate with any low watermark, and so make a key that never signs, or an import without its history | A new key has no low watermark. An import's low watermark is proved by the whole key |
 | high | One missed connection left an honest member with no share, and the command reported success. Any one holder could then veto even the exit. A stranger could cause that miss | A second session; a refusal unless `--without`; an allowance of handshakes for each host |
-| high | 1.5 MiB of `{},{},` took 1.5 GiB to decode | Requests are 4 MiB at most, counted before they are decoded, and refused if they are too dense; four connections a pool |
+| high | 1.5 MiB of `{},{},` took 1.5 GiB to decode | Requests are 4 MiB at most, counted before they are decoded, and refused if they are too dense; four connections a pool. `34cffe0` lost the check of density, and [a bound on every decoder](../decisions/dense-input.md) has replaced it |
 | high | Another pool's made-up members outvoted an operator's clock | Each pool votes apart |
 | high | Another pool took a real operator's id for good, at a third operator | **Partly.** The id is freed once nothing names it, and the clash counts as that operator's fault. While the other pool keeps a seat there, the id stays taken. The cure is links by identity, not by a 32-bit id |
 | medium | With an old registry, `refresh` gave an evicted operator a share again; a half-done handover could never be finished; a deposit was written twice | Members store the pending reshare for which they signed a handover, and every command first asks them what is new. Deposits that may have been sent get a file that says so |
@@ -71,3 +71,23 @@ one lying operator can block the *second* dealing of an import whose shares were
 - A peer can ask for certificates as fast as its link's budget allows.
 - `pool status` asks the last generation's former members again. It does not ask earlier members that have confirmed, nor the new member of an abandoned session.
 - No command drops a pool's seats.
+
+## Are they still fixed?
+
+We checked again on 2027-01-05, at `9c92ac1`. This was done by a developer, and is no independent review.
+
+**One fix was gone.** The move to CBOR had deleted the guard against dense input, while its tests went on passing: see [dense-input](../decisions/dense-input.md).
+
+**The reviewers' tests pass**, in `pool/coordinator`, `keys/dkg` and `base/p2p`. Their files had 53 tests at `30c8510`, and have 72. Twenty names have gone, and each has a successor whose name differs only by today's words.
+
+**Five checks had no test.** For the fixes that no test's name covers, we took the check out and ran the tests of its package and of the pool. All these checks were still in the code.
+
+| Taken out | Before | The test that fails now |
+|---|---|---|
+| a request is 4 MiB at most | no test failed | `TestARequestOfOverFourMiBIsNotAwaited` |
+| four connections a pool | no test failed | `TestAPoolsFifthConnectionEndsItsFirst` |
+| a justification's ciphertext has one size | no test failed | `TestAPaddedJustificationIsNotPassedOn` |
+| no member has the id 0; no operator record has it | no test failed, for either | `TestNoOperatorHasTheIDZero` |
+| `PUBKEY` is not `pubkey` | caught | `TestAnEntryReadsTheSameToEveryReader` |
+
+We did not take out the other fixes, so for those we know only that their tests pass. Nor did we look again at the list of what was left unfixed.

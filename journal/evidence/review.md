@@ -1,8 +1,8 @@
 # Independent reviews of the promises
 
-**2027-01-04 · commit 83ccd95 · holds**
+**2027-01-05 · commit 9c92ac1 · the findings hold, but [epoch-plan](../decisions/epoch-plan.md) and [time](../decisions/time.md) have replaced the fixes to the fence and the clock**
 
-**Result:** Five independent reviews made 34 findings; six of them got validators slashed, each with a committee's clocks wrong together and disks lost. All six are fixed, while R19, R20, P3, P4, P8 and P10 stay open, and R12 and R23 in part.
+**Result:** Five independent reviews made 34 findings; six of them got validators slashed, each with a committee's clocks wrong together and disks lost. All six are fixed, and their scenarios still pass. [The last section](#are-they-still-fixed) says which others stay open.
 
 An independent reviewer, who wrote none of the code, listed what the project's requirements and the documents promise, recorded runs under faults, and
 checked the records against each promise. Four more reviews follow, in order. Findings are numbered R and, in the fifth review, P.
@@ -163,7 +163,8 @@ R21 to R23 were open at the end of this look.
 
 ## The fixes
 
-Written by the code's authors. The scenario that showed each fixed finding is in `scenarios/faults/`, and runs in `make test`.
+Written by the code's authors. The scenario that showed each fixed finding is in `scenarios/faults/`, and runs in `make scenarios`.
+The table is as it was at the time. The fence, its catch-up and its clock bound are gone.
 
 | Findings | Fix | Commit |
 |---|---|---|
@@ -248,3 +249,22 @@ Two changed tests of the engine and one of the pool caught four planted bugs of 
 No test required the log's warning of a missed duty any more; since `83ccd95` one does again.
 
 [last-check.md](last-check.md) has the check that came after this one.
+
+## Are they still fixed?
+
+We checked again on 2027-01-05, at `9c92ac1`. This was done by a developer, and is no independent review.
+Twenty scenarios that came of these reviews ran once each, unchanged, on whole operators in virtual time, and all passed the audit. No scenario file has changed since `83ccd95`.
+
+| Findings | What was run | State |
+|---|---|---|
+| the six slashings: R7, R9, R13, R14, R16, R21 | `back-in-time`, `early-by-part-of-a-slot`, `slow-clock-and-no-beacon`, `born-early`, `slow-restart-late-head`, `slow-restart-same-slot`, `clock-creeps-forward` | fixed, by other rules than those above |
+| R1, R4, R5, R11 | `two-clocks-ahead`, `all-clocks-ahead`, `most-clocks-wrong`, `clock-and-lag`, `lagging-all-round` | the same |
+| R2, R8, R18, R24 | `restart-without-beacon`, `late-answer`, `restart-in-last-slot`, `restart-in-last-slot-longer-wait` | the same |
+| R19 | `back-long-before-the-beacon` | **fixed since**: this entry still called it open |
+| R3, R6, R10 | `far-and-late`, `reshuffle-at-the-edge`, `paused-after-deadline` | fixed. R3 depended on load, which virtual time leaves out |
+| R17, R22, P1, P2, P5, P6 | their unit tests, in `core/engine`, `eth/duty` and `eth/beacon` | fixed |
+| P9 | read: each job is dropped by its own deadline | fixed |
+| R15, P7 | nothing: the start has been written anew | not checked |
+| R12 | read | in part, as before |
+| R20, R23, P3, P4 | read [docs/safety.md](../../docs/safety.md) | open, and listed there as not promised |
+| P8, P10 | nothing | open, as far as we know. The whale's DKG [last took 271 s](../decisions/dkg.md#the-cost) |

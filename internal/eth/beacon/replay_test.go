@@ -43,6 +43,7 @@ func decode[T any](text []byte) (v T) {
 }
 
 func captured(t *testing.T, name string) []byte {
+	t.Helper()
 	return ok(os.ReadFile(filepath.Join(vectors.Recording(), name)))
 }
 

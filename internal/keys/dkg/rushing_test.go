@@ -88,3 +88,15 @@ func TestAByzantineMemberWhoseShareIsZeroHarmsNobody(t *testing.T) {
 		t.Errorf("an honest member signs the sharing, and the pool's whole cluster file fails verify: %v", err)
 	}
 }
+
+// The pool passes a justification on to a member, so a padded one could crowd others out of that request.
+func TestAPaddedJustificationIsNotPassedOn(t *testing.T) {
+	s := newStage(newKey(1, 2, 3, 4), nil)
+	complaint := must(s.participants[3].Review([]id{byzantine})).Complaints[0]
+	padded := must(s.participants[byzantine].Justify(complaint))
+	padded.Box = append(padded.Box, 0)
+	padded.Signature = manifest.Sign(identity(byzantine), padded.statement())
+	if s.HearJustification(complaint, padded) {
+		t.Error("the pool passes it on")
+	}
+}

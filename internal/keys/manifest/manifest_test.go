@@ -121,3 +121,19 @@ func FuzzCluster(f *testing.F) {
 		}
 	})
 }
+
+// In a DKG, the id 0 stands for the dealer of an import.
+func TestNoOperatorHasTheIDZero(t *testing.T) {
+	file := sample("", nil)
+	members := file.Validators[0].Members
+	members[0].ID = 0
+	if members.Check() == nil {
+		t.Error("a committee has a member with the id 0")
+	}
+	record := file.Operators[0]
+	record.ID = 0
+	record.Signature = Sign(private(1), record.digest())
+	if record.Verify() == nil {
+		t.Error("an operator record has the id 0")
+	}
+}

@@ -37,7 +37,8 @@ func CheckWith(t testing.TB, fixed uint64, input []byte, decode func()) {
 			return
 		}
 	}
-	t.Errorf("decoding %d bytes allocated %d, and %d are allowed. The input begins %.60q", len(input), least, allowed, input)
+	t.Errorf("decoding %d bytes allocated %d, and %d are allowed. The input begins %.60q",
+		len(input), least, allowed, input)
 }
 
 // Of returns how many bytes the process allocates during a call.
@@ -49,7 +50,8 @@ func Of(call func()) uint64 {
 	return after.TotalAlloc - before.TotalAlloc
 }
 
-// DenseJSON returns hostile variants of a JSON text. In each, one list begins with count items of one of the shortest kinds.
+// DenseJSON returns hostile variants of a JSON text.
+// In each, one list begins with count items of one of the shortest kinds.
 func DenseJSON(text []byte, count int) (variants [][]byte) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	for {

@@ -15,7 +15,8 @@ import (
 // denseItems is enough items to outweigh what a decoder may allocate for any input.
 const denseItems = 4096
 
-// shortestItems are the values that CBOR writes in one byte: 0, no bytes, no text, an empty list, an empty map and null.
+// shortestItems are values that CBOR writes in one byte:
+// 0, no bytes, no text, an empty list, an empty map and null.
 var shortestItems = []cbor.RawMessage{{0x00}, {0x40}, {0x60}, {0x80}, {0xa0}, {0xf6}}
 
 // checkDense fills each list and map of a sample with the shortest items in turn, and bounds what decoding allocates.

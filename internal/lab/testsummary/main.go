@@ -43,8 +43,8 @@ func run(files []string, stdin io.Reader, stdout io.Writer) error {
 	return t.checkVectorSkips(vectors.Present())
 }
 
-// checkVectorSkips refuses a skip for want of vectors that are there. Go's cache of test results can replay such a skip,
-// because the cache does not watch files outside the repository.
+// checkVectorSkips refuses a skip for want of vectors that are there.
+// Go's cache of test results can replay such a skip, because it does not watch files outside the repository.
 func (t *tally) checkVectorSkips(present bool) error {
 	for reason, names := range t.skipped {
 		if present && strings.HasPrefix(reason, vectors.SkipReason) {

@@ -2,12 +2,17 @@ package keymanager
 
 import (
 	"bytes"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
 
@@ -17,7 +22,8 @@ func denseMessage() []byte {
 	oneReceipt := []manifest.Signature{{}}
 	honest := MessageFormat.Encode(&message{Certificates: []*manifest.Certificate{{Receipts: oneReceipt}}})
 	dense := codec.Marshal(slices.Repeat([]codec.Raw{codec.Raw(emptyBytes)}, 64_000))
-	return bytes.Replace(honest, []byte(receiptsField+string(codec.Marshal(oneReceipt))), []byte(receiptsField+string(dense)), 1)
+	honestReceipts := []byte(receiptsField + string(codec.Marshal(oneReceipt)))
+	return bytes.Replace(honest, honestReceipts, []byte(receiptsField+string(dense)), 1)
 }
 
 func TestEmptyReceiptsAreRefusedBeforeTheyTakeMemory(t *testing.T) {
@@ -36,4 +42,46 @@ func FuzzMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		allocation.Check(t, data, func() { _, _ = MessageFormat.Decode(data) })
 	})
+}
+
+// managerOf returns a Manager that knows one validator, and what it logs.
+func managerOf(t *testing.T, known manifest.Certificate) (*Manager, *bytes.Buffer) {
+	contents := sharedb.NewContents(nil, manifest.OperatorRecord{})
+	contents.Validators[known.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: known}}}
+	db, err := sharedb.Create(memdisk.New(), vault.PasswordOf("for tests only"), vault.Light, contents)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := new(bytes.Buffer)
+	return New(Config{ShareDB: db, Log: slog.New(slog.NewTextHandler(log, nil))}), log
+}
+
+func TestAForgedCertificateIsCountedAndItsSenderIsNamed(t *testing.T) {
+	known := samples.Fill[manifest.Certificate]()
+	m, log := managerOf(t, known)
+	forged := known
+	forged.Generation++
+	m.Frame(7, MessageFormat.Append([]byte{Tag}, &message{Certificates: []*manifest.Certificate{&forged}}))
+	m.handlePeerEvents(m.inbox.drain())
+	if got := m.DroppedFrames(); got != (DroppedFrames{Malformed: 1}) {
+		t.Errorf("got %+v", got)
+	}
+	if !strings.Contains(log.String(), "from operator 7") || !strings.Contains(log.String(), "is forged") {
+		t.Errorf("the log says %q", log)
+	}
+}
+
+func TestFramesOverTheAllowanceAreCounted(t *testing.T) {
+	m, log := managerOf(t, samples.Fill[manifest.Certificate]())
+	const sent = 20
+	for range sent {
+		m.Frame(7, make([]byte, 64<<10))
+	}
+	dropped := m.DroppedFrames().Crowded
+	if queued := len(m.inbox.drain()); dropped == 0 || queued+int(dropped) != sent {
+		t.Errorf("of %d frames, %d were queued and %d counted as dropped", sent, queued, dropped)
+	}
+	if !strings.Contains(log.String(), "from operator 7") {
+		t.Errorf("the log says %q", log)
+	}
 }
