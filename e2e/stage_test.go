@@ -68,20 +68,23 @@ func newStage(t *testing.T, watched string) *stage {
 	t.Cleanup(s.group.Close)
 	s.address = ports.Addresses[0]
 	s.spawn("chain", "devnet", "chain", "--listen", s.address, "--slot", "1s")
+	var claim beacon.Claim
 	s.eventually("the chain starts", func() bool {
-		s.chain, _ = must(beacon.New("http://" + s.address)).Chain(t.Context())
-		return s.chain != nil
+		var err error
+		claim, err = must(beacon.New("http://" + s.address)).ReadClaims(t.Context())
+		return err == nil
 	})
-	network := duty.Network{GenesisValidatorsRoot: s.chain.GenesisValidatorsRoot, GenesisForkVersion: s.chain.GenesisForkVersion}
+	network := claim.Network
+	s.chain = duty.NewChain(network, claim.Spec)
 	password := vault.PasswordOf(stagePassword)
 	definition := must(coordinator.Init(s.path("pool"), coordinator.InitOptions{
-		Definition:   manifest.PoolDefinition{Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
+		Definition:   manifest.PoolDefinition{Name: "tidewell", Network: network, ConfirmedSpec: claim.Spec, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
 		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
 	s.ok(disk.Save(s.path("password"), []byte(stagePassword)))
 	for id := 1; id <= 5; id++ {
 		name, listen := fmt.Sprint(id), ports.Addresses[id]
-		record := manifest.OperatorRecord{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, Address: listen, Capacity: 100}
+		record := manifest.OperatorRecord{ID: cluster.OperatorID(id), Name: "op" + name, Network: network, ConfirmedSpec: claim.Spec, Address: listen, Capacity: 100}
 		if name == watched {
 			record.Address = s.eavesdrop(listen)
 		}

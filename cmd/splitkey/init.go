@@ -20,6 +20,7 @@ func initCommand(o *options) *cobra.Command {
 		Short: "Make an operator: its identity, its configuration, and an operator record to hand to pools",
 		Long: `Make an operator's folder. The identity, and later every share, is kept in keys.vault under one password.
 The operator record, record.json, is public. The beacon node must be up, because the operator learns its network from it.
+If that network is not built in, you are asked to confirm its chain spec: see "splitkey chain-spec --help".
 The settings that are given here, by flag or variable, are written to config.yaml.`,
 		Example: `  splitkey init --dir alice --name alice --address alice.example.org:9100 \
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
@@ -29,6 +30,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 	recordFlags(cmd, &record)
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, which must differ from those of all its peers (default: derived from its identity key)")
+	chainSpecFlag(cmd)
 	settingFlags(cmd)
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
 	requireFlags(cmd, "name", "address", "capacity")
@@ -40,7 +42,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err != nil {
 			return err
 		}
-		_, chain, err := findChain(cmd.Context(), config.Beacon, nil)
+		record.Network, record.ConfirmedSpec, err = learnNetwork(cmd, config.Beacon)
 		if err != nil {
 			return err
 		}
@@ -48,7 +50,6 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err != nil {
 			return err
 		}
-		record.Network = chain.Network()
 		if record, err = record.Sign(identity); err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func newCommand() *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("dir") // for completion; fails only if there is no such flag
 	cobra.EnableCommandSorting = false
 	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), statusCommand(o), doctorCommand(o),
-		recordCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(o), verifyCommand(), versionCommand())
+		recordCommand(o), chainSpecCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(o), verifyCommand(), versionCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})

@@ -2,16 +2,12 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 const (
@@ -54,22 +50,4 @@ func askPassword(read passwordReader, path, what, flag string) (vault.Password, 
 		err = fmt.Errorf("%w: name a file that holds it with --%s", err, flag)
 	}
 	return password, err
-}
-
-// findChain asks beacon nodes for their chain. If a network is given, the nodes must be on that network.
-func findChain(ctx context.Context, urls []string, network *duty.Network) (*beacon.Client, *duty.Chain, error) {
-	node, err := beacon.New(urls...)
-	if err != nil {
-		return nil, nil, err
-	}
-	if network != nil {
-		node.Require(*network)
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	chain, err := node.Chain(ctx)
-	if err != nil {
-		return nil, nil, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
-	}
-	return node, chain, nil
 }

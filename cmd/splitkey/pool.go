@@ -42,7 +42,8 @@ func poolCommand(common *options) *cobra.Command {
 	o := &poolOptions{options: common}
 	cmd := commandGroup("pool", "For a pool or a staker: create, import, move and exit validators",
 		poolInitCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o), poolStatusCommand(o),
-		scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o))
+		scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o),
+		poolConfirmChainSpecCommand(o))
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil, "a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
 	cmd.PersistentPreRun = func(*cobra.Command, []string) {
 		if len(o.beacons) == 0 {
@@ -63,8 +64,17 @@ func (o *poolOptions) guardianPassword(read passwordReader) (vault.Password, err
 	return askPassword(read, o.guardianPasswordFile, "guardian's password", "guardian-password-file")
 }
 
-// node returns a client of the beacon nodes that the flags name, or else pool.yaml.
+// node returns a client of the pool's beacon nodes.
 func (o *poolOptions) node() (*beacon.Client, error) {
+	urls, err := o.beaconURLs()
+	if err != nil {
+		return nil, err
+	}
+	return beacon.New(urls...)
+}
+
+// beaconURLs returns the beacon nodes that the flags name, or else pool.yaml.
+func (o *poolOptions) beaconURLs() ([]string, error) {
 	config := poolConfig{o.beacons}
 	if len(o.beacons) == 0 {
 		data, err := os.ReadFile(o.path(poolConfigFile))
@@ -77,7 +87,7 @@ func (o *poolOptions) node() (*beacon.Client, error) {
 			return nil, fmt.Errorf("%s: %w; mend it, or name a beacon node with --beacon", poolConfigFile, err)
 		}
 	}
-	return beacon.New(config.Beacon...)
+	return config.Beacon, nil
 }
 
 // openPool is an unlocked pool, with the command that uses it and a client of its beacon nodes.
@@ -123,7 +133,9 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
 	shown := startProgress(cmd)
 	defer shown.end()
-	p.node.Require(p.Definition().Network)
+	if spec := p.Definition().ChainSpec(); !spec.IsZero() {
+		p.node.Require(p.Definition().Network, spec)
+	}
 	p.Beacon, p.Timeout, p.Progress = p.node, o.timeout, shown.show
 	return work(ctx, p)
 }

@@ -75,7 +75,7 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 			keys = append(keys, v.PublicKey)
 		}
 	}
-	if _, err := p.node.Chain(ctx); err != nil {
+	if _, err := p.Chain(ctx); err != nil {
 		return nil, err
 	}
 	onChain, err := p.node.Validators(ctx, keys)
@@ -107,9 +107,11 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 			return fmt.Errorf("%s is damaged, or no list of exits", args[0])
 		}
 		node, err := o.node()
-		if err == nil {
-			_, err = node.Chain(cmd.Context())
+		if err != nil {
+			return err
 		}
+		// The exits are signed already, and only their own network takes them. So the node's word is enough.
+		err = node.TakeNodesWord(cmd.Context())
 		if err == nil && !*yes {
 			err = confirmExits(cmd, counted(len(exits), "validator"))
 		}

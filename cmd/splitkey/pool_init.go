@@ -32,6 +32,7 @@ so keep that on another disk, under another password. The withdrawal address can
 	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
 	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
 	cmd.Flags().StringVar(&f.Definition.Graffiti, "graffiti", "", "the graffiti of blocks")
+	chainSpecFlag(cmd)
 	o.guardianFlags(cmd)
 	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -41,11 +42,12 @@ so keep that on another disk, under another password. The withdrawal address can
 		if len(o.beacons) == 0 {
 			return errors.New("name a beacon node with --beacon, so that the pool knows its network")
 		}
-		_, chain, err := findChain(cmd.Context(), o.beacons, nil)
+		var err error
+		f.Definition.Network, f.Definition.ConfirmedSpec, err = learnNetwork(cmd, o.beacons)
 		if err != nil {
 			return err
 		}
-		f.Definition.Network, f.GuardianFile = chain.Network(), o.guardian
+		f.GuardianFile = o.guardian
 		if f.Password, err = o.newPassword(); err != nil {
 			return err
 		}

@@ -71,11 +71,7 @@ func (o *options) reissueRecord(config operator.Config, amend func(manifest.Oper
 	if err != nil {
 		return record, err
 	}
-	// The vault may be a backup, and older than the record that the pools have.
-	last := db.Contents().Record
-	if written, err := operator.LoadRecord(o.dir); err == nil && written.Member() == last.Member() && written.Sequence > last.Sequence {
-		last = written
-	}
+	last := operator.LatestRecord(o.dir, db.Contents())
 	if record = amend(last); !reflect.DeepEqual(record, last) {
 		record.Sequence = max(record.Sequence, last.Sequence+1)
 		if record, err = record.Sign(db.Contents().Identity); err != nil {

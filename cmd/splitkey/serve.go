@@ -71,6 +71,9 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 	if definition.Network != record.Network {
 		return fmt.Errorf("%s is on network %v, and this operator on %v", definition.Name, definition.Network.GenesisValidatorsRoot, record.Network.GenesisValidatorsRoot)
 	}
+	if err := manifest.CheckSameSpec(record, definition); err != nil {
+		return err
+	}
 	for _, other := range served {
 		if other == definition {
 			say(cmd, "%s serves %s already.", record.Name, definition.Name)
@@ -108,4 +111,7 @@ func (o *options) stopServing(cmd *cobra.Command, name string) error {
 func describeDefinition(cmd *cobra.Command, c manifest.PoolDefinition) {
 	say(cmd, "pool %s\n  pool key            %v\n  guardian key        %v\n  withdrawal address  %v\n  fee recipient       %v\n  network             %v",
 		c.Name, c.Key, c.Guardian, c.Withdrawal, c.FeeRecipient, c.Network.GenesisValidatorsRoot)
+	if !c.ChainSpec().IsZero() {
+		say(cmd, "  chain spec          %s", manifest.Fingerprint(c.Network, c.ChainSpec()))
+	}
 }

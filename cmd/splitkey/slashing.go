@@ -13,7 +13,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -45,7 +47,7 @@ So the command asks first if the history reaches into the future, or if no beaco
 		owner := slashing.Owner{Network: record.Network.GenesisValidatorsRoot, Identity: record.Identity}
 		return o.whileStopped(func() error {
 			if !*yes {
-				if err := o.confirmIfFuture(cmd, record.Network, highestOf(history)); err != nil {
+				if err := o.confirmIfFuture(cmd, record, highestOf(history)); err != nil {
 					return err
 				}
 			}
@@ -63,12 +65,12 @@ func highestOf(history watermarks) (highest duty.Watermark) {
 }
 
 // confirmIfFuture asks the user before it accepts a low watermark in the future, which could keep a validator from signing for ever.
-func (o *options) confirmIfFuture(cmd *cobra.Command, network duty.Network, watermark duty.Watermark) error {
+func (o *options) confirmIfFuture(cmd *cobra.Command, record manifest.OperatorRecord, watermark duty.Watermark) error {
 	config, err := o.config(cmd)
 	if err != nil {
 		return err
 	}
-	now, err := fenceNow(cmd.Context(), config, network)
+	now, err := fenceNow(cmd.Context(), config, record)
 	switch {
 	case err != nil:
 		cmd.PrintErrf("The history cannot be compared with the present: %v\n", err)
@@ -140,7 +142,8 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	if err != nil {
 		return err
 	}
-	network := db.Contents().Record.Network
+	record := operator.LatestRecord(o.dir, db.Contents())
+	network := record.Network
 	// The file may be an earlier export, whose watermarks must not be lowered. Or the user may have named another file by mistake.
 	history := watermarks{}
 	if _, err := os.Stat(path); err == nil {
@@ -155,7 +158,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	}
 	var fence duty.Watermark
 	if !diskOnly {
-		if fence, err = fenceNow(cmd.Context(), config, network); err != nil {
+		if fence, err = fenceNow(cmd.Context(), config, record); err != nil {
 			return err
 		}
 	}
@@ -189,10 +192,20 @@ func (o *options) addStore(history watermarks) error {
 }
 
 // fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is later.
-func fenceNow(ctx context.Context, config operator.Config, network duty.Network) (duty.Watermark, error) {
-	node, chain, err := findChain(ctx, config.Beacon, &network)
+func fenceNow(ctx context.Context, config operator.Config, record manifest.OperatorRecord) (duty.Watermark, error) {
+	if record.ChainSpec().IsZero() {
+		return duty.Watermark{}, operator.ErrNoChainSpec
+	}
+	node, err := beacon.New(config.Beacon...)
 	if err != nil {
 		return duty.Watermark{}, err
+	}
+	node.Require(record.Network, record.ChainSpec())
+	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
+	defer cancel()
+	chain, err := node.Chain(ctx)
+	if err != nil {
+		return duty.Watermark{}, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
 	}
 	readings, err := node.ReadClocks(ctx)
 	latest := time.Now()

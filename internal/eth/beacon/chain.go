@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -17,8 +17,11 @@ var (
 	ErrNoGenesis = errors.New("genesis is not known yet")
 	// ErrWrongNetwork means that every node is on another network.
 	ErrWrongNetwork = errors.New("wrong network")
+	// ErrNoChainSpec means that Require was not called.
+	ErrNoChainSpec = errors.New("nobody has confirmed this network's chain spec")
 
-	errOtherChain = errors.New("it is refused")
+	errOtherChain   = errors.New("it is not used")
+	errOtherNetwork = errors.New("it is on another network")
 )
 
 type genesis struct {
@@ -27,7 +30,7 @@ type genesis struct {
 	ForkVersion    duty.Version `json:"genesis_fork_version"`
 }
 
-// spec holds what we use of the node's configuration. The narrow types keep arithmetic on time from overflowing.
+// spec holds what we use of the node's configuration.
 type spec struct {
 	SlotMS         uint32 `json:"SLOT_DURATION_MS,string"`
 	SlotSeconds    uint16 `json:"SECONDS_PER_SLOT,string"`
@@ -48,29 +51,64 @@ type spec struct {
 	Fulu      *duty.Version `json:"FULU_FORK_VERSION"`
 }
 
-type fork struct {
-	Version duty.Version `json:"current_version"`
-	Epoch   duty.Epoch   `json:"epoch,string"`
+// Claim is what one node says that its chain is.
+type Claim struct {
+	Network duty.Network
+	Spec    duty.ChainSpec
+	forks   []duty.Fork
 }
 
-// Require refuses the nodes of any other network. It comes before all other calls; without it, the first node to answer sets the network.
-func (c *Client) Require(network duty.Network) {
+// Require fixes the client's chain, and must come before any request but ReadClaims.
+// A node of another network is not used. Nor is a node by which slots or epochs begin at other times.
+// What a node says of the rest of the chain spec is ignored.
+func (c *Client) Require(network duty.Network, spec duty.ChainSpec) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.required = &network
+	c.spec = spec
+	c.chain.Store(duty.NewChain(network, spec))
 }
 
-// Chain returns the nodes' chain, with the deadlines of its specification. It is the same one every time, and Follow keeps its forks current.
+// ReadClaims returns what the nodes say of their chain, for a person to confirm. It fails if two nodes differ,
+// or if none answers.
+func (c *Client) ReadClaims(ctx context.Context) (Claim, error) {
+	nodes := c.nodes()
+	claims := make([]Claim, len(nodes))
+	errs := make([]error, len(nodes))
+	fanout.Over(len(nodes), len(nodes), func(i int) { claims[i], errs[i] = nodes[i].readClaim(ctx) })
+	first := slices.Index(errs, nil)
+	if first < 0 {
+		return Claim{}, errors.Join(errs...)
+	}
+	for i, other := range claims {
+		if errs[i] == nil && (other.Network != claims[first].Network || other.Spec != claims[first].Spec) {
+			return Claim{}, fmt.Errorf("beacon nodes %s and %s differ on the network or its chain spec: ask each alone",
+				nodes[first].name, nodes[i].name)
+		}
+	}
+	return claims[first], nil
+}
+
+// TakeNodesWord is Require with whatever the nodes claim. It is only for a caller that signs nothing.
+func (c *Client) TakeNodesWord(ctx context.Context) error {
+	claim, err := c.ReadClaims(ctx)
+	if err == nil {
+		c.Require(claim.Network, claim.Spec)
+	}
+	return err
+}
+
+// Chain returns the chain that Require has fixed, once a node has agreed with it and named its forks.
+// It is the same chain every time, and Follow keeps its forks current.
 func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
 	chain, err := ask(ctx, c, func(context.Context, *node) (*duty.Chain, error) { return c.chain.Load(), nil })
-	mayBeOurs := func(n *node) bool { return !errors.Is(n.snapshot().problem, errOtherChain) }
+	mayBeOurs := func(n *node) bool { return !errors.Is(n.snapshot().problem, errOtherNetwork) }
 	if err != nil && !slices.ContainsFunc(c.nodes(), mayBeOurs) {
 		return nil, fmt.Errorf("%w: %w", ErrWrongNetwork, err)
 	}
 	return chain, err
 }
 
-// admit returns why a node may not be used. It has to prove its network again after each loss of contact.
+// admit returns why a node may not be used. It has to show its chain again after each loss of contact.
 func (c *Client) admit(ctx context.Context, n *node) error {
 	if n.snapshot().admitted {
 		return nil
@@ -78,122 +116,88 @@ func (c *Client) admit(ctx context.Context, n *node) error {
 	return c.examine(ctx, n)
 }
 
-// examine reads a node's network and its forks.
+// examine holds a node's chain against ours, and reads the node's forks.
 func (c *Client) examine(ctx context.Context, n *node) error {
 	losses := n.snapshot().losses
-	theirs, err := n.readChain(ctx)
+	claim, err := n.readClaim(ctx)
 	if err != nil {
 		return err
 	}
-	if err := c.adopt(n, theirs); err != nil {
+	defer c.chooseForks()
+	if err := c.checkClaim(claim); err != nil {
 		err = fmt.Errorf("beacon node %s: %w: %w", n.name, errOtherChain, err)
 		n.distrust(err)
 		n.update(func(h *health) { h.clock = ClockReading{} })
 		return err
 	}
-	n.update(func(h *health) { h.admitted = h.admitted || h.losses == losses })
+	n.update(func(h *health) {
+		h.admitted = h.admitted || h.losses == losses
+		h.forks = withBuiltInForks(claim)
+	})
 	return nil
 }
 
-func (n *node) readChain(ctx context.Context) (*duty.Chain, error) {
+func (n *node) readClaim(ctx context.Context) (Claim, error) {
 	r := request{path: "/eth/v1/beacon/genesis"}
 	g, err := callForData[genesis](ctx, n, r)
 	if refusedWith(err, http.StatusNotFound) {
-		return nil, n.failed(r, ErrNoGenesis)
+		return Claim{}, n.failed(r, ErrNoGenesis)
 	} else if err != nil {
-		return nil, err
+		return Claim{}, err
 	}
 	forks, err := callForData[[]fork](ctx, n, request{path: "/eth/v1/config/fork_schedule"})
 	if err != nil {
-		return nil, err
+		return Claim{}, err
 	}
 	r = request{path: "/eth/v1/config/spec"}
 	s, err := callForData[spec](ctx, n, r)
 	if err != nil {
-		return nil, err
+		return Claim{}, err
 	}
-	chain, err := newChain(g, s, forks)
+	claim, err := newClaim(g, s, forks)
 	if err != nil {
-		return nil, n.failed(r, err)
+		return Claim{}, n.failed(r, err)
 	}
-	return chain, nil
+	return claim, nil
 }
 
-// adopt compares a node's chain with ours, and takes in the node's forks.
-// A fork counts from the earliest epoch that any node gives, so one node that has not been upgraded cannot hide the fork.
-func (c *Client) adopt(n *node, theirs *duty.Chain) error {
+// checkClaim returns how a node's chain differs from ours.
+func (c *Client) checkClaim(theirs Claim) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	network := theirs.Network()
-	if want := cmp.Or(c.required, &network); network != *want {
-		return fmt.Errorf("it is on network %v with genesis fork %v, not on %v with %v",
-			network.GenesisValidatorsRoot, network.GenesisForkVersion, want.GenesisValidatorsRoot, want.GenesisForkVersion)
+	chain := c.chain.Load()
+	if chain == nil {
+		return ErrNoChainSpec
 	}
-	ours := cmp.Or(c.chain.Load(), theirs)
-	if !theirs.Genesis.Equal(ours.Genesis) || theirs.SlotLength != ours.SlotLength || theirs.SlotsPerEpoch != ours.SlotsPerEpoch {
-		return fmt.Errorf("its chain began at %v with epochs of %d slots of %v, and ours at %v with %d of %v",
-			theirs.Genesis.UTC(), theirs.SlotsPerEpoch, theirs.SlotLength, ours.Genesis.UTC(), ours.SlotsPerEpoch, ours.SlotLength)
+	switch {
+	case theirs.Network.GenesisValidatorsRoot != chain.GenesisValidatorsRoot:
+		return fmt.Errorf("%w: %v, not %v",
+			errOtherNetwork, theirs.Network.GenesisValidatorsRoot, chain.GenesisValidatorsRoot)
+	case theirs.Network.GenesisForkVersion != chain.GenesisForkVersion:
+		return fmt.Errorf("its genesis fork version is %v, not %v",
+			theirs.Network.GenesisForkVersion, chain.GenesisForkVersion)
+	case !theirs.Spec.CountsSlotsLike(c.spec):
+		return fmt.Errorf("it has %s, and our chain spec has %s", theirs.Spec.Timing(), c.spec.Timing())
 	}
-	c.required, c.schedules[n] = &network, theirs.Forks()
-	var all []duty.Fork
-	for _, other := range c.nodes() {
-		for _, f := range c.schedules[other] {
-			if i := slices.IndexFunc(all, func(seen duty.Fork) bool { return seen.Version == f.Version }); i >= 0 {
-				all[i].Epoch, all[i].Name = min(all[i].Epoch, f.Epoch), cmp.Or(all[i].Name, f.Name)
-			} else {
-				all = append(all, f)
-			}
-		}
-	}
-	ours.SetForks(all)
-	c.chain.Store(ours)
 	return nil
 }
 
-func newChain(g genesis, s spec, forks []fork) (*duty.Chain, error) {
-	const wholeSlot = 10_000 // basis points
-	slot := cmp.Or(time.Duration(s.SlotMS)*time.Millisecond, time.Duration(s.SlotSeconds)*time.Second)
-	part := func(points uint16) time.Duration { return slot / wholeSlot * time.Duration(points) }
-	chain := &duty.Chain{
-		Genesis:                  time.Unix(int64(g.Time), 0),
-		SlotLength:               slot,
-		SlotsPerEpoch:            uint64(s.SlotsPerEpoch),
-		Deadline:                 cmp.Or(part(s.AggregateDue), slot*2/3),
-		ProposalDeadline:         cmp.Or(part(s.AttestationDue), slot/3),
-		GenesisValidatorsRoot:    g.ValidatorsRoot,
-		GenesisForkVersion:       g.ForkVersion,
-		CapellaVersion:           *cmp.Or(s.Capella, &g.ForkVersion),
-		AggregatorsPerCommittee:  uint64(s.Aggregators),
-		AggregatorsPerSyncSubnet: uint64(s.SyncAggregators),
-		SyncCommitteeSize:        uint64(s.SyncSize),
-		SyncPeriod:               duty.Epoch(s.SyncPeriod),
+func newClaim(g genesis, s spec, forks []fork) (Claim, error) {
+	claim := Claim{
+		Network: duty.Network{GenesisValidatorsRoot: g.ValidatorsRoot, GenesisForkVersion: g.ForkVersion},
+		Spec: duty.ChainSpec{
+			GenesisTime:              g.Time,
+			SlotMS:                   cmp.Or(s.SlotMS, 1000*uint32(s.SlotSeconds)),
+			SlotsPerEpoch:            s.SlotsPerEpoch,
+			AttestationDue:           cmp.Or(s.AttestationDue, duty.UsualAttestationDue),
+			AggregateDue:             cmp.Or(s.AggregateDue, duty.UsualAggregateDue),
+			AggregatorsPerCommittee:  s.Aggregators,
+			AggregatorsPerSyncSubnet: s.SyncAggregators,
+			SyncCommitteeSize:        s.SyncSize,
+			SyncPeriod:               s.SyncPeriod,
+			CapellaVersion:           *cmp.Or(s.Capella, &g.ForkVersion),
+		},
+		forks: s.schedule(g.ForkVersion, forks),
 	}
-	switch {
-	case g.Time == 0 || slot == 0 || chain.SlotsPerEpoch == 0:
-		return nil, errors.New("it gives no genesis time, slot length or epoch length")
-	case chain.ProposalDeadline >= chain.Deadline || chain.Deadline > slot:
-		return nil, errors.New("its attestations are not due before its aggregates, within the slot")
-	case s.SyncSize != 0 && (s.SyncSize < duty.SyncSubnets || s.SyncPeriod == 0):
-		return nil, errors.New("its sync committee is too small, or has no period")
-	}
-	chain.SetForks(s.schedule(g.ForkVersion, forks))
-	return chain, nil
-}
-
-// schedule lists forks from the oldest to the newest, whatever order the node gave, and names those that we sign for.
-// A change of blob parameters may be listed too. It repeats a version, and changes no signature.
-func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
-	known := []*duty.Version{s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
-	age := func(v duty.Version) int { // -1 for one that is newer than all
-		return slices.IndexFunc(known, func(k *duty.Version) bool { return k != nil && *k == v })
-	}
-	names := map[int]string{0: duty.Fulu, 1: duty.Electra}
-	var schedule []duty.Fork
-	for _, f := range forks {
-		if f.Epoch <= maxSlot { // else it has no date yet
-			schedule = append(schedule, duty.Fork{Name: names[age(f.Version)], Version: f.Version, Epoch: f.Epoch})
-		}
-	}
-	slices.SortStableFunc(schedule, func(a, b duty.Fork) int { return age(b.Version) - age(a.Version) })
-	return schedule
+	return claim, claim.Spec.Check()
 }

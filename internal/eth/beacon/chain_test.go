@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,19 +32,24 @@ func TestForkSchedules(t *testing.T) {
 		},
 		"all at genesis, in any order": {[][]fork{{{fuluVersion, 0}, {electraVersion, 0}, {duty.Version{}, 0}}}, map[duty.Epoch]string{0: duty.Fulu}},
 		"new blob parameters":          {[][]fork{{{fuluVersion, 0}, {fuluVersion, 7}}}, map[duty.Epoch]string{6: duty.Fulu, 7: duty.Fulu}},
-		"a node that is not upgraded": {
-			[][]fork{{{fuluVersion, 0}, {fuluVersion, 9}}, {{fuluVersion, 0}, {unknownVersion, 8}}},
+		"a spare that is not upgraded": {
+			[][]fork{{{fuluVersion, 0}, {unknownVersion, 8}}, {{fuluVersion, 0}, {fuluVersion, 9}}},
 			map[duty.Epoch]string{7: duty.Fulu, 8: "", 9: ""},
+		},
+		"a fork that only a spare lists": {
+			[][]fork{{{fuluVersion, 0}, {fuluVersion, 9}}, {{fuluVersion, 0}, {unknownVersion, 8}}},
+			map[duty.Epoch]string{7: duty.Fulu, 8: duty.Fulu, 9: duty.Fulu},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := ok(New("http://a", "http://b"))
 			s := spec{SlotSeconds: 12, SlotsPerEpoch: 32, Deneb: &deneb, Electra: &electraVersion, Fulu: &fuluVersion}
 			for i, forks := range test.nodes {
-				if err := c.adopt(c.nodes()[i], ok(newChain(genesis{Time: 1}, s, forks))); err != nil {
-					t.Fatal(err)
-				}
+				claim := ok(newClaim(genesis{Time: 1}, s, forks))
+				c.Require(claim.Network, claim.Spec)
+				c.nodes()[i].health = health{admitted: true, forks: claim.forks}
 			}
+			c.chooseForks()
 			for epoch, want := range test.want {
 				if got := c.chain.Load().ForkAt(epoch); got.Name != want {
 					t.Errorf("epoch %d is at %+v", epoch, got)
@@ -61,7 +67,7 @@ func TestBadSpecs(t *testing.T) {
 		{SlotSeconds: 12, SlotsPerEpoch: 32, AttestationDue: 7000},
 		{SlotSeconds: 12, SlotsPerEpoch: 32, SyncSize: 512},
 	} {
-		if _, err := newChain(genesis{Time: 1}, s, nil); err == nil {
+		if _, err := newClaim(genesis{Time: 1}, s, nil); err == nil {
 			t.Errorf("took %+v", s)
 		}
 	}
@@ -108,5 +114,68 @@ func TestSwappedNodeIsRefused(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestTheFirstNodeToAnswerDoesNotSetGenesis(t *testing.T) {
+	for _, later := range []time.Duration{time.Hour, -time.Hour} {
+		several(t, 2, func(r *rig) {
+			r.nodes[0].dead = true
+			r.nodes[1].genesisLater = later
+			if chain, err := r.client.Chain(r.t.Context()); err == nil || errors.Is(err, ErrWrongNetwork) {
+				t.Fatalf("on the spare's word alone: chain %v, error %v", chain, err)
+			}
+			r.nodes[0].dead = false
+			r.follow()
+			r.expectAttester(1.2, 0, 0)
+			problem := r.client.Health()[1].Problem
+			if !r.chain.Genesis.Equal(r.genesis) || !strings.Contains(problem, "it is not used: it has genesis at") {
+				t.Errorf("genesis is %v, and the spare's problem is %q", r.chain.Genesis, problem)
+			}
+		})
+	}
+}
+
+func TestASilentNodesForksAreForgotten(t *testing.T) {
+	for liar := range 2 {
+		several(t, 2, func(r *rig) {
+			r.nodes[liar].forks = []fork{{fuluVersion, 0}, {unknownVersion, 0}}
+			r.follow()
+			r.at(1.5, func() { r.nodes[liar].dead = true })
+			r.expectAttester(3.2, byte(1-liar), 0)
+		})
+	}
+}
+
+func TestASpareWithOtherForksIsNamedAndNotUsed(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.nodes[1].forks = []fork{{fuluVersion, 0}, {unknownVersion, 1}}
+		r.follow()
+		r.expectAttester(9.2, 0, 0)
+		r.at(9.3, func() {
+			r.nodes[0].refusals = 1
+			if !strings.Contains(r.notices, "it has fork 0x07000000 in epoch 1") {
+				t.Errorf("the notices are %q", r.notices)
+			}
+		})
+		if rank, err := r.attest(); err == nil {
+			t.Errorf("took the data of node %d", rank)
+		}
+	})
+}
+
+func TestANodeCannotChangeAKnownNetworksForks(t *testing.T) {
+	var mainnet duty.Network
+	_ = mainnet.GenesisValidatorsRoot.UnmarshalText([]byte("0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95"))
+	var chain duty.Chain
+	chain.SetForks(withBuiltInForks(Claim{Network: mainnet, forks: []duty.Fork{
+		{Version: unknownVersion, Epoch: 400_000},
+		{Name: duty.Electra, Version: fuluVersion, Epoch: 420_000},
+		{Name: duty.Fulu, Version: unknownVersion, Epoch: 500_000},
+	}}))
+	for epoch, want := range map[duty.Epoch]string{400_000: duty.Electra, 420_000: duty.Fulu, 500_000: ""} {
+		if got := chain.ForkAt(epoch); got.Name != want {
+			t.Errorf("epoch %d is at %+v", epoch, got)
+		}
 	}
 }

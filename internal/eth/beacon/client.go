@@ -29,8 +29,7 @@ type Client struct {
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex
 	nextNodeID int
-	required   *duty.Network
-	schedules  map[*node][]duty.Fork // the forks, as each node last gave them
+	spec       duty.ChainSpec // from Require
 }
 
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
@@ -47,7 +46,7 @@ type Seams struct {
 
 // NewWith is New on another network and clock.
 func NewWith(seams Seams, addresses ...string) (*Client, error) {
-	c := &Client{changed: make(chan struct{}, 1), nodesChanged: make(chan struct{}, 1), schedules: map[*node][]duty.Fork{}}
+	c := &Client{changed: make(chan struct{}, 1), nodesChanged: make(chan struct{}, 1)}
 	c.seams = seams
 	c.nodeList.Store(new([]*node))
 	if err := c.listNodes(addresses); err != nil {

@@ -103,7 +103,8 @@ func FuzzAnswers(f *testing.F) {
 			}
 		}
 		s, _ := parseData[spec](body)
-		if chain, err := newChain(genesis{Time: 1}, s, []fork{{}}); err == nil && (chain.Deadline <= 0 || chain.Deadline > chain.SlotLength) {
+		claim, err := newClaim(genesis{Time: 1}, s, []fork{{}})
+		if chain := duty.NewChain(claim.Network, claim.Spec); err == nil && (chain.Deadline <= 0 || chain.Deadline > chain.SlotLength) {
 			t.Errorf("took %+v", chain)
 		}
 		for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindSyncMessage} {

@@ -49,6 +49,7 @@ func (f *follower) stream(ctx context.Context, n *node) {
 			return
 		}
 		n.distrust(err)
+		f.client.chooseForks()
 		f.onLoop(ctx, func() { f.onLoss(n, err) })
 		wait.Sleep(ctx, pause)
 	}

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -27,7 +28,7 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
 		chain := c.chain.Load()
 		epoch := chain.EpochOf(q.Slot)
-		if err := chain.CheckFork(epoch); err != nil {
+		if err := cmp.Or(chain.CheckFork(epoch), n.checkSameFork(chain, epoch)); err != nil {
 			return nil, err
 		}
 		if err := n.checkSyncIn(ctx, q.Slot); err != nil {

@@ -18,7 +18,7 @@ type Listener interface {
 	Head(duty.Slot, duty.Root)
 	// Duties replaces one kind's duties for an epoch. The list includes slots that are past.
 	Duties(duty.Kind, duty.Epoch, []duty.Duty)
-	// Misnamed gives validators whose index, by the node, is another key's. They get no duties.
+	// Misnamed gives validators whose index, by the node, is not theirs. They get no duties.
 	Misnamed([]tbls.PublicKey)
 	// Trouble reports a failure. Follow tries again by itself.
 	Trouble(error)
@@ -40,12 +40,14 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		prepareAgain: make(chan struct{}, 1),
 		lists:        NewLists(chain, l),
 		began:        time.Now(),
+		doubts:       doubts{raised: make(chan struct{}, 1)},
 		streams:      map[*node]context.CancelFunc{},
 	}
 	defer f.workers.Wait()
 	f.matchStreams(ctx)
 	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.prepareAgain, f.prepare) })
-	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
+	f.workers.Go(func() { f.repeat(ctx, reviewInterval(chain), nil, (&reviewer{follower: f}).review) })
+	f.workers.Go(func() { f.repeat(ctx, reviewInterval(chain), f.doubts.raised, f.checkIndices) })
 	alarm := time.NewTimer(f.timeout)
 	defer alarm.Stop()
 	for {
@@ -82,6 +84,7 @@ type follower struct {
 	inbox        chan func()
 	prepareAgain chan struct{} // has the fee recipients sent again
 	lists        *Lists
+	doubts       doubts
 	began        time.Time                    // the zero of the lists' monotonic clock
 	streams      map[*node]context.CancelFunc // each ends a node's event stream
 }
@@ -170,6 +173,9 @@ func (f *follower) beginFetch(ctx context.Context, r ListRequest) {
 		list, err := source.fetch(ctx, listID{r.Kind, r.Epoch}, f.timeout)
 		if ctx.Err() != nil {
 			return
+		}
+		if r.Kind == duty.KindAttestation {
+			f.doubts.hear(source.validatorSet, list, err)
 		}
 		f.onLoop(ctx, func() { f.onFetched(r, list, err) })
 		bounded, cancel := context.WithTimeout(ctx, f.timeout)

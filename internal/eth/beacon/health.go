@@ -28,8 +28,9 @@ type health struct {
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
-	admitted bool   // it is known to be on our network
-	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
+	admitted bool        // it is known to be on our network
+	forks    []duty.Fork // the schedule that it gave when it was last examined
+	losses   uint64      // how often contact was lost. After each loss, another node may be behind the address
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 }

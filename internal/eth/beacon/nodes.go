@@ -21,6 +21,7 @@ func (c *Client) SetNodes(addresses ...string) error {
 	if err := c.listNodes(addresses); err != nil {
 		return err
 	}
+	c.chooseForks()
 	wait.Signal(c.nodesChanged)
 	return nil
 }
@@ -49,7 +50,6 @@ func (c *Client) listNodes(addresses []string) error {
 	}
 	c.nodeList.Store(&listed)
 	for _, n := range removed {
-		delete(c.schedules, n)
 		n.http.CloseIdleConnections()
 	}
 	return nil

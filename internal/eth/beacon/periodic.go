@@ -13,8 +13,9 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// reviewSlots is how often we look for news of forks and validators: each epoch, on Ethereum.
-const reviewSlots = 32
+// reviewInterval is how often we look for news of forks and validators: once an epoch, and at least every 32 slots.
+// A wrong answer about either lasts no longer.
+func reviewInterval(c *duty.Chain) duty.Slot { return duty.Slot(min(c.SlotsPerEpoch, 32)) }
 
 // unusual is every status but ongoing. Asked for these, a node mostly answers with an empty list.
 var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
@@ -82,6 +83,11 @@ func (r *reviewer) reviewForks(ctx context.Context) {
 	epoch := r.chain.EpochOf(slot)
 	if err := r.chain.CheckFork(epoch); err != nil {
 		r.notice(ctx, slog.LevelError, "nothing is signed: %v", err)
+	}
+	for _, n := range r.client.nodes() {
+		if err := n.checkSameForks(r.chain, epoch); err != nil {
+			r.notice(ctx, slog.LevelWarn, "%v", err)
+		}
 	}
 	for _, f := range r.chain.Forks() {
 		if err := r.chain.CheckFork(f.Epoch); err != nil && f.Epoch > epoch {

@@ -87,7 +87,11 @@ func replay(t *testing.T, exchanges ...exchange) *Client {
 		http.NotFound(w, r)
 	}))
 	t.Cleanup(server.Close)
-	return ok(New(server.URL))
+	c := ok(New(server.URL))
+	if err := c.TakeNodesWord(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return c
 }
 
 func TestPrysmChain(t *testing.T) {
@@ -235,7 +239,7 @@ func TestPrysmValidators(t *testing.T) {
 	if known := ok(c.Validators(t.Context(), keys)); len(known) != 4 || known[keys[3]] != (ValidatorState{58, ongoing}) {
 		t.Errorf("got %v", known)
 	}
-	if epoch := ok(c.Justified(t.Context())); epoch != 4 {
+	if epoch := ok(c.Justified(t.Context(), 5)); epoch != 4 {
 		t.Errorf("epoch %d is justified", epoch)
 	}
 }

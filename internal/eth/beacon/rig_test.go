@@ -53,6 +53,7 @@ type fakeNode struct {
 	rank byte // which shows in its attestation data
 
 	network             duty.Root
+	genesisLater        time.Duration // than the chain spec has it
 	forks               []fork
 	syncSize            int
 	status              ValidatorStatus
@@ -84,7 +85,7 @@ func several(t *testing.T, nodes int, test func(*rig)) {
 			n.http.Transport = r.addNode()
 		}
 		r.fakeNode = r.nodes[0]
-		r.client.Require(testNetwork)
+		r.client.Require(testNetwork, r.spec())
 		r.client.SetValidators(testValidators)
 		test(r)
 	})
@@ -98,6 +99,11 @@ func (r *rig) addNode() *fakeNode {
 	}
 	r.nodes = append(r.nodes, n)
 	return n
+}
+
+// spec returns the chain spec by the first node's word.
+func (r *rig) spec() duty.ChainSpec {
+	return ok(newClaim(genesis{Time: uint32(r.genesis.Unix())}, r.nodes[0].spec(), nil)).Spec
 }
 
 // follow starts Follow, and ends it with all its requests when the test does.
@@ -219,15 +225,22 @@ func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
 	return io.NopCloser(strings.NewReader(string(encode(object{"data": n.data(request)})))), nil
 }
 
+func (n *fakeNode) spec() spec {
+	return spec{
+		SlotSeconds: 1, SlotsPerEpoch: 8, AggregateDue: 5000, SyncSize: uint16(n.syncSize), SyncPeriod: 2,
+		Electra: &electraVersion, Fulu: &fuluVersion,
+	}
+}
+
 func (n *fakeNode) data(request *http.Request) any {
 	if strings.Contains(request.URL.Path, "liveness") {
 		return []object{{"index": "0", "is_live": false}, {"index": "1", "is_live": true}}
 	}
 	switch path.Base(request.URL.Path) {
 	case "genesis":
-		return genesis{Time: uint32(n.rig.genesis.Unix()), ValidatorsRoot: n.network}
+		return genesis{Time: uint32(n.rig.genesis.Add(n.genesisLater).Unix()), ValidatorsRoot: n.network}
 	case "spec":
-		return spec{SlotSeconds: 1, SlotsPerEpoch: 8, AggregateDue: 5000, SyncSize: uint16(n.syncSize), SyncPeriod: 2, Electra: &electraVersion, Fulu: &fuluVersion}
+		return n.spec()
 	case "fork_schedule":
 		return n.forks
 	case "syncing":

@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -65,7 +66,8 @@ func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter objec
 }
 
 // Justified returns the epoch of the head state's current justified checkpoint.
-func (c *Client) Justified(ctx context.Context) (duty.Epoch, error) {
+// That lies before the present epoch, or is 0. A node that names a later one has failed.
+func (c *Client) Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error) {
 	r := request{path: "/eth/v1/beacon/states/head/finality_checkpoints"}
 	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Epoch, error) {
 		checkpoints, err := callForData[struct {
@@ -74,10 +76,14 @@ func (c *Client) Justified(ctx context.Context) (duty.Epoch, error) {
 		if err != nil {
 			return 0, err
 		}
-		if checkpoints.Justified == nil || checkpoints.Justified.Epoch > maxSlot {
-			return 0, n.failed(r, errors.New("the answer has no justified checkpoint in range"))
+		if checkpoints.Justified == nil {
+			return 0, n.failed(r, errors.New("the answer has no justified checkpoint"))
 		}
-		return checkpoints.Justified.Epoch, nil
+		justified := checkpoints.Justified.Epoch
+		if justified >= max(present, 1) {
+			return 0, n.failed(r, fmt.Errorf("epoch %d cannot be justified in epoch %d", justified, present))
+		}
+		return justified, nil
 	})
 }
 

@@ -29,8 +29,14 @@ type PoolDefinition struct {
 
 	Signature         Signature `codec:"8,signature"`
 	GuardianSignature Signature `codec:"9,guardian_signature"`
-	Unknown           codec.Unknown
+
+	// ConfirmedSpec is the chain spec that a person has confirmed. Use ChainSpec, which knows the built-in ones too.
+	ConfirmedSpec duty.ChainSpec `codec:"100,chain_spec"`
+	Unknown       codec.Unknown
 }
+
+// ChainSpec returns the chain spec that the pool goes by, or zero if a person has yet to confirm one.
+func (d PoolDefinition) ChainSpec() duty.ChainSpec { return d.Network.Spec(d.ConfirmedSpec) }
 
 // Sign returns the definition with its keys and signatures.
 func (d PoolDefinition) Sign(key, guardian ed25519.PrivateKey) (PoolDefinition, error) {
@@ -54,7 +60,7 @@ func (d PoolDefinition) Verify() error {
 	case !d.Key.Signed(d.digest(), d.Signature) || !d.Guardian.Signed(d.digest(), d.GuardianSignature):
 		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
-	return errors.Join(checkName("the name", d.Name), d.Allows(d.DefaultParameters()))
+	return errors.Join(checkName("the name", d.Name), checkConfirmedSpec(d.ConfirmedSpec), d.Allows(d.DefaultParameters()))
 }
 
 // LoadPoolDefinition reads and verifies a definition.

@@ -41,7 +41,9 @@ type OperatorRecord struct {
 	Labels    map[string]string  `codec:"7,labels"`
 	Sequence  int                `codec:"8,sequence_number"` // a higher one replaces a lower
 	Signature Signature          `codec:"9,signature"`
-	Unknown   codec.Unknown
+	// ConfirmedSpec is the chain spec that a person has confirmed. Use ChainSpec, which knows the built-in ones too.
+	ConfirmedSpec duty.ChainSpec `codec:"100,chain_spec"`
+	Unknown       codec.Unknown
 }
 
 // Sign returns the record with its identity and signature filled in. A record with no id gets one that is derived from the identity.
@@ -61,7 +63,7 @@ func (r OperatorRecord) digest() Digest {
 
 // Verify returns why a record is malformed, or not as its operator signed it.
 func (r OperatorRecord) Verify() error {
-	err := checkName("the name", r.Name)
+	err := errors.Join(checkName("the name", r.Name), checkConfirmedSpec(r.ConfirmedSpec))
 	for key, value := range r.Labels {
 		err = errors.Join(err, checkName("the label", key), checkName("the label's value", value))
 	}
@@ -82,6 +84,9 @@ func (r OperatorRecord) Verify() error {
 	}
 	return nil
 }
+
+// ChainSpec returns the chain spec that the operator goes by, or zero if a person has yet to confirm one.
+func (r OperatorRecord) ChainSpec() duty.ChainSpec { return r.Network.Spec(r.ConfirmedSpec) }
 
 // Member returns the operator as a committee names it.
 func (r OperatorRecord) Member() Member { return Member{r.ID, r.Identity} }

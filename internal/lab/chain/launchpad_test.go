@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -88,7 +89,7 @@ func TestAValidatorComesAndGoes(t *testing.T) {
 	if live := ok(node.Liveness(ctx, now, both)); live[0] || !live[1] || ok(node.Liveness(ctx, before, both))[1] {
 		t.Errorf("live: %v", live)
 	}
-	if justified := ok(node.Justified(ctx)); justified < before {
+	if justified := ok(node.Justified(ctx, math.MaxUint32)); justified < before {
 		t.Errorf("justified %d in epoch %d", justified, now)
 	}
 

@@ -66,7 +66,11 @@ func (b *testbed) startAt(t *testing.T, at time.Time) *testbed {
 
 func (b *testbed) startNow(t *testing.T) *testbed { return b.startAt(t, time.Now().Add(-time.Second)) }
 
-func (b *testbed) node(operator uint32) *beacon.Client { return ok(beacon.New(b.BeaconURL(operator))) }
+func (b *testbed) node(operator uint32) *beacon.Client {
+	node := ok(beacon.New(b.BeaconURL(operator)))
+	_ = node.TakeNodesWord(context.Background()) // after a failure, each request fails
+	return node
+}
 
 func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) tbls.Signature {
 	v, root := b.Cluster.Validator(index), b.chain.SigningRoot(m)

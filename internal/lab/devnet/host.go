@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -38,7 +39,8 @@ type HostConfig struct {
 	Programs  Programs
 	Out       io.Writer
 
-	whenAllUp func(context.Context) error // if set, it runs when all operators do, and before their links are counted
+	whenAllUp      func(context.Context) error // if set, it runs when all operators do, and before their links are counted
+	whenChainKnown func(duty.ChainSpec) error  // if set, it runs when the chain has fixed its genesis
 }
 
 // Programs are the paths of the two binaries.
@@ -243,6 +245,10 @@ func (h *host) setUp(ctx context.Context) error {
 	if err := h.journal.write(entry{UnitMS: 1000 * unit.Seconds()}); err != nil {
 		return err
 	}
+	identities, err := h.readIdentities(ctx)
+	if err != nil {
+		return err
+	}
 	say(h.Out, "Starting %d operators", len(h.members))
 	if err := inParallel(ctx, h.Operators, func(id uint32) error { return h.members[id].endKill() }); err != nil {
 		return err
@@ -252,6 +258,9 @@ func (h *host) setUp(ctx context.Context) error {
 	}
 	zero, err := h.awaitStart(ctx)
 	if err != nil {
+		return err
+	}
+	if err := h.confirmChainSpec(ctx, identities); err != nil {
 		return err
 	}
 	h.zero = zero

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -64,13 +66,17 @@ func (o OpenChain) Serve(ctx context.Context) (held bool, err error) {
 	var starter sync.WaitGroup
 	starter.Go(func() {
 		// The chain is under way by the time it is announced, since genesis moves up to a whole second.
-		if _, err := chain.NewClient(listener.Addr().String()).Start(ctx, time.Now().Add(-time.Second)); err != nil {
+		_, startErr := chain.NewClient(listener.Addr().String()).Start(ctx, time.Now().Add(-time.Second))
+		claim, claimErr := readClaim(ctx, listener.Addr().String())
+		if err := cmp.Or(startErr, claimErr); err != nil {
 			say(o.Out, "The chain could not start: %v", err)
 			stop()
 			return
 		}
-		say(o.Out, "Beacon API at http://%s\nGenesis validators root %v, genesis fork version %v\nSlots of %v, %d an epoch. Stop with Ctrl-C",
-			listener.Addr(), network.GenesisValidatorsRoot, network.GenesisForkVersion, o.Slot, o.SlotsPerEpoch)
+		say(o.Out, "Beacon API at http://%s\nGenesis validators root %v, genesis fork version %v\n"+
+			"Chain spec %s\nSlots of %v, %d an epoch. Stop with Ctrl-C",
+			listener.Addr(), network.GenesisValidatorsRoot, network.GenesisForkVersion,
+			manifest.Fingerprint(claim.Network, claim.Spec), o.Slot, o.SlotsPerEpoch)
 	})
 	err = chain.Serve(ctx, listener, cfg)
 	stop()

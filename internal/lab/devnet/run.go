@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -75,6 +76,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	}
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
 	if job.DKG {
+		cfg.whenChainKnown = func(spec duty.ChainSpec) error { return confirmPoolsChainSpec(job.Dir, spec) }
 		cfg.whenAllUp = func(ctx context.Context) error {
 			if err := createKeys(ctx, job, s.network()); err != nil {
 				return err

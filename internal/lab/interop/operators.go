@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -44,6 +46,16 @@ func (o *operators) command(ctx context.Context, dir string, args ...string) err
 	return o.site.run(ctx, dir, o.program, onFolder(dir, args...)...)
 }
 
+// chainSpecFlag confirms the chain spec of our own private chain, as its home node gives it with no proxy between.
+func (o *operators) chainSpecFlag(ctx context.Context) (string, error) {
+	node, err := beacon.New(o.home.api.url())
+	if err != nil {
+		return "", err
+	}
+	claim, err := node.ReadClaims(ctx)
+	return "--chain-spec=" + manifest.Fingerprint(claim.Network, claim.Spec), err
+}
+
 func (o *operators) start(ctx context.Context) (err error) {
 	if o.routes, err = startProxies(ctx, o.network); err != nil {
 		return err
@@ -51,7 +63,11 @@ func (o *operators) start(ctx context.Context) (err error) {
 	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
 		return err
 	}
-	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", o.routes.flags(hostedTeku)[0], "--withdrawal-address="+ourFeeRecipient,
+	confirmed, err := o.chainSpecFlag(ctx)
+	if err != nil {
+		return err
+	}
+	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", confirmed, o.routes.flags(hostedTeku)[0], "--withdrawal-address="+ourFeeRecipient,
 		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
 	if err != nil {
 		return err
@@ -62,7 +78,7 @@ func (o *operators) start(ctx context.Context) (err error) {
 		dir, address := operatorDir(i), o.site.nextPort().address()
 		add = append(add, filepath.Join(dir, operator.RecordFile))
 		group.Go(func() error {
-			create := []string{"init", "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
+			create := []string{"init", confirmed, "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
 			if err := o.command(ctx, dir, append(create, o.routes.flags(operatorRoutes[i]...)...)...); err != nil {
 				return err
 			}

@@ -30,7 +30,7 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	node.Require(e.record.Network)
+	node.Require(e.record.Network, e.record.ChainSpec())
 	r.name = node.Health()[0].Address
 	if r.chain, r.err = node.Chain(ctx); r.err != nil {
 		return r
@@ -49,6 +49,10 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 	if len(e.Config.Beacon) == 0 {
 		e.note(Failure, "Set beacon to a node's URL.", "none is named")
+	}
+	if e.record.ChainSpec().IsZero() {
+		e.note(Failure, "Run `splitkey chain-spec confirm`.", "nobody has confirmed the chain spec to hold the nodes against")
+		return nil
 	}
 	readings := make([]reading, len(e.Config.Beacon))
 	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.readNode(ctx, e.Config.Beacon[i]) })

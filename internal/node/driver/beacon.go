@@ -28,7 +28,7 @@ func (l listener) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 
 // Misnamed has the indices looked up again, since one wrong answer must not stop a validator for good.
 func (l listener) Misnamed(keys []tbls.PublicKey) {
-	l.Trouble(fmt.Errorf("the index that we have for %v is another key's; we will look it up again", keys[0]))
+	l.Trouble(fmt.Errorf("the index that we have for %v is not that key's; we will look it up again", keys[0]))
 	forget := func(context.Context) {
 		if err := l.folder.ShareDB.Update(func(c *sharedb.Contents) bool { return c.ForgetIndices(keys) }); err != nil {
 			l.cfg.Log.Error("a wrong index stays", "error", err)

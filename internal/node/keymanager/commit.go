@@ -22,6 +22,12 @@ func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.
 		if err := cert.Verify(); err != nil {
 			return nil, err
 		}
+		// With no chain we cannot tell, and must still learn of the resharing, so that our old share gets its limit.
+		if cert.Generation > 0 && pc.Host.Chain() != nil {
+			if err := pc.checkLimit(cert.LowWatermark); err != nil {
+				return nil, err
+			}
+		}
 		return &cert, nil
 	})
 	refuseAll(refusals, pc.learn(slices.DeleteFunc(slices.Clone(verified), func(c *manifest.Certificate) bool { return c == nil })))

@@ -1,7 +1,10 @@
 package keymanager
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -12,9 +15,10 @@ import (
 // shows no activity of the validator in it. Observations are not saved, so a restart begins the count again.
 type observation struct {
 	of     sharedb.DoppelgangerCheck
-	active bool       // the validator has duties; before that, every epoch is quiet even if the key runs elsewhere
-	from   duty.Epoch // the first of the quiet epochs in a row
-	until  duty.Epoch // the epoch after the last of them
+	active bool                // the validator has duties; before that, every epoch is quiet even if the key runs elsewhere
+	index  duty.ValidatorIndex // the one that is observed
+	from   duty.Epoch          // the first of the quiet epochs in a row
+	until  duty.Epoch          // the epoch after the last of them
 }
 
 // continuedFor keeps the observation if it belongs to this check. A key that was imported again has a new check, and starts afresh.
@@ -26,9 +30,9 @@ func (o observation) continuedFor(check sharedb.DoppelgangerCheck) observation {
 }
 
 // begun starts the count of quiet epochs, now that the validator has duties.
-func (o observation) begun(now duty.Epoch) observation {
+func (o observation) begun(now duty.Epoch, index duty.ValidatorIndex) observation {
 	first := max(now, o.of.Epoch)
-	return observation{o.of, true, first, first}
+	return observation{of: o.of, active: true, index: index, from: first, until: first}
 }
 
 // quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
@@ -45,12 +49,13 @@ func (o observation) quietIn(epoch duty.Epoch) observation {
 // running elsewhere, and is refused. A validator that is quiet for sharedb.DoppelgangerEpochs in a row is cleared to
 // sign. The question is repeated in every slot, because votes can reach the chain late.
 func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
-	keys, last := map[duty.ValidatorIndex]tbls.PublicKey{}, max(f.epoch, 1)-1
+	last := max(f.epoch, 1) - 1
+	var keys []tbls.PublicKey
 	var indices []duty.ValidatorIndex
-	validators := f.ShareDB.Contents().Validators
 	for key, seen := range f.observations {
-		if v := validators[key]; v.Indexed && seen.active && seen.from < f.epoch {
-			keys[v.Index], indices = key, append(indices, v.Index)
+		if seen.active && seen.from < f.epoch {
+			keys = append(keys, key)
+			indices = append(indices, seen.index)
 		}
 	}
 	if len(indices) == 0 {
@@ -58,11 +63,13 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 	}
 	live, err := f.Node.Liveness(ctx, last, indices)
 	if err != nil {
-		return err
+		// The node may have refused an index that is nobody's.
+		_, lookUpErr := f.restartMisnamed(ctx, keys)
+		return cmp.Or(err, lookUpErr)
 	}
 	verdicts := map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
-	for index, key := range keys {
-		if live[index] {
+	for i, key := range keys {
+		if live[indices[i]] {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: last}
 			continue
 		}
@@ -72,7 +79,38 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerCleared}
 		}
 	}
+	// A verdict is for good, so the index behind it is looked up again.
+	misnamed, err := f.restartMisnamed(ctx, slices.Collect(maps.Keys(verdicts)))
+	if err != nil {
+		return err
+	}
+	for _, key := range misnamed {
+		delete(verdicts, key)
+	}
 	return f.saveVerdicts(verdicts)
+}
+
+// restartMisnamed looks up keys that are under observation. If a key's index is not the observed one, we have observed
+// another validator, and the key's check begins anew. restartMisnamed returns those keys.
+func (f *ChainFollower) restartMisnamed(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	found, err := f.Node.Validators(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	var misnamed []tbls.PublicKey
+	for _, key := range keys {
+		seen := f.observations[key]
+		state, known := found[key]
+		if !known || state.Index != seen.index {
+			misnamed = append(misnamed, key)
+			delete(f.asked, key)
+			f.observations[key] = observation{of: seen.of}
+		}
+	}
+	return misnamed, nil
 }
 
 func (f *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) error {

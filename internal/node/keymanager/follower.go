@@ -32,6 +32,7 @@ type ChainFollower struct {
 
 	epoch        duty.Epoch              // of the last poll
 	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch
+	indexed      map[tbls.PublicKey]bool // the validators that had an index at that epoch's last poll
 	observations map[tbls.PublicKey]observation
 }
 
@@ -73,7 +74,9 @@ func (f *ChainFollower) untilAttestationsDue() time.Duration {
 func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	slot, _ := f.Chain.SlotAt(f.Now())
 	if epoch := f.Chain.EpochOf(slot); f.asked == nil || epoch != f.epoch {
-		f.epoch, f.asked = epoch, map[tbls.PublicKey]bool{}
+		f.epoch = epoch
+		f.asked = map[tbls.PublicKey]bool{}
+		f.indexed = map[tbls.PublicKey]bool{}
 	}
 	var unknown []tbls.PublicKey
 	var replaced bool
@@ -84,6 +87,10 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 			observations[key] = f.observations[key].continuedFor(v.Doppelganger)
 		}
 		unindexed := v.Held() && !v.Indexed
+		if unindexed && f.indexed[key] {
+			delete(f.asked, key) // its index has turned out wrong, so it is sought again at once
+		}
+		f.indexed[key] = v.Indexed
 		if !f.asked[key] && (unindexed || checking && !observations[key].active) {
 			unknown = append(unknown, key)
 		}
@@ -145,7 +152,7 @@ func (f *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey, inSte
 		seen, checking := f.observations[key]
 		f.asked[key] = inStep || !checking
 		if checking && inStep && found[key].Status.Active() {
-			f.observations[key] = seen.begun(f.epoch)
+			f.observations[key] = seen.begun(f.epoch, found[key].Index)
 		}
 	}
 	return clash

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -50,7 +51,11 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		case validator.Doppelganger.State != sharedb.DoppelgangerCleared:
 			return errDoppelgangerCheck
 		}
-		if limit = limit.Max(held.LowWatermark); held.Share != nil {
+		if err := pc.checkLimit(limit); err != nil {
+			return err
+		}
+		limit = limit.Max(held.LowWatermark)
+		if held.Share != nil {
 			if unable == nil {
 				limit, unable = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit)
 			}
@@ -71,6 +76,15 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		}
 	}
 	return signedHandovers, refusals
+}
+
+// checkLimit returns an error if a signing limit, or the low watermark made from it, lies too far ahead of our clock.
+func (m *Manager) checkLimit(limit duty.Watermark) error {
+	chain := m.Host.Chain()
+	if chain == nil {
+		return errNoChain
+	}
+	return keyapi.CheckLimit(chain, m.Host.Now(), limit)
 }
 
 var (

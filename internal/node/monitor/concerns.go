@@ -59,6 +59,10 @@ func (s Snapshot) status() Status {
 // problems lists why the operator is not ready. A cause comes before what follows from it.
 func (s Snapshot) problems() []Concern {
 	mendNode := tracker.BeaconNode.Advice().Fix
+	if s.NoChainSpec {
+		const text = "nobody has confirmed its network's chain spec"
+		return []Concern{{NoChain, text, "Run `splitkey chain-spec confirm`. The operator need not be stopped.", true}}
+	}
 	if !s.Running {
 		return []Concern{{NoChain, "it has not learnt its chain from a beacon node yet", mendNode, true}}
 	}

@@ -15,15 +15,16 @@ import (
 type Status struct {
 	Operator cluster.OperatorID `json:"operator"`
 	sharedb.Count
-	Running   bool            `json:"running"` // it knows its chain, and the engine runs
-	Ready     bool            `json:"ready"`   // it has no problem; /readyz says the same
-	Problems  []Concern       `json:"problems"`
-	Warnings  []Concern       `json:"warnings"`
-	Links     p2p.Stats       `json:"links"`
-	Beacons   []beacon.Health `json:"beacon_nodes"`
-	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
-	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
-	FileLimit uint64          `json:"file_limit"`
+	Running     bool            `json:"running"`                 // it knows its chain, and the engine runs
+	NoChainSpec bool            `json:"no_chain_spec,omitempty"` // it waits for a person to confirm one
+	Ready       bool            `json:"ready"`                   // it has no problem; /readyz says the same
+	Problems    []Concern       `json:"problems"`
+	Warnings    []Concern       `json:"warnings"`
+	Links       p2p.Stats       `json:"links"`
+	Beacons     []beacon.Health `json:"beacon_nodes"`
+	SetAside    string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
+	Total       tracker.Tally   `json:"total"`                     // of duties, since the start
+	FileLimit   uint64          `json:"file_limit"`
 	engine.State
 }
 

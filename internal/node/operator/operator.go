@@ -67,6 +67,7 @@ type operator struct {
 	log        *slog.Logger
 	logDropped func() uint64
 	node       *beacon.Client
+	pinned     *pinnedBeacon
 	store      *slashing.Store
 	links      p2p.Links
 	platform   *platform
@@ -106,10 +107,10 @@ func Run(ctx context.Context, dir string, config Config, unlock Unlock, log *log
 	if err != nil {
 		return err
 	}
-	o.node.Require(o.record.Network)
+	o.pinned = newPinnedBeacon(o.node, dir, o.record)
 	o.platform = newPlatform(ctx, seams)
 	o.driver = driver.New(driver.Config{
-		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: o.log, Seams: driver.Seams{Machine: seams.Machine},
+		Self: o.record.ID, Platform: o.platform, Beacon: o.pinned, Log: o.log, Seams: driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
 		ChainTimeout: config.pace(), OnChain: o.onChain,
 	})

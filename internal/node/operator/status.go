@@ -26,6 +26,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		Total:     s.Tracker.Totals().Tally,
 		FileLimit: monitor.FileLimit(),
 	}
+	s.NoChainSpec = o.pinned.waiting.Load()
 	s.LogLinesDropped = o.logDropped()
 	if s.Running {
 		s.Cluster = o.driver.InService()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -13,16 +14,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// mostDelay is how many epochs later than asked a former member's signing limit may be. Without this bound, a Byzantine
-// member could postpone the new committee's start for ever.
-const mostDelay = 2
-
 // limitToRequest returns the signing limit to propose to the former members. The busiest of them must hand over the
 // given number of validators. The target is the first epoch that starts after they can all have answered. The source is
 // the highest that they will need before then. If the chain keeps finalising, it will have justified that source when
 // the new members begin.
 func (conns *connections) limitToRequest(now chainState, validators int) duty.Watermark {
-	slots := duty.Slot(conns.timeFor(validators)/now.SlotLength) + 2
+	slots := duty.Slot(min(conns.timeFor(validators), keyapi.MaxHandoverTime)/now.SlotLength) + 2
 	epoch := now.EpochOf(now.slot+slots) + 1
 	watermark := duty.Watermark{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
 	if now.justified+1 >= now.epoch() {
@@ -66,7 +63,7 @@ func (conns *connections) collectHandovers(jobs []*job) {
 					j.blame(m.ID, err)
 				case handover.From != m.ID || !m.Identity.Signed(handover.Digest(j.PendingReshare.Sharing.Digest()), handover.Signature):
 					j.blame(m.ID, errors.New("it did not sign its handover"))
-				case delay(handover) > mostDelay:
+				case delay(handover) > keyapi.MaxLimitDelay || keyapi.CheckLimit(now.Chain, time.Now(), handover.SigningLimit) != nil:
 					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", handover.SigningLimit.Target, handover.SigningLimit.Source))
 				default:
 					*handovers[j] = append(*handovers[j], handover)

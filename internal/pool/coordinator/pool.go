@@ -43,7 +43,7 @@ const DefaultTimeout = 15 * time.Second
 type Beacon interface {
 	Chain(context.Context) (*duty.Chain, error)
 	CurrentSlot(context.Context) (beacon.Slots, error)
-	Justified(context.Context) (duty.Epoch, error)
+	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 }
 
@@ -200,6 +200,25 @@ func (p *Pool) Close() error { return p.lock.Close() }
 // Definition returns what the pool hands to its operators.
 func (p *Pool) Definition() manifest.PoolDefinition { return p.definition }
 
+// ConfirmChainSpec signs the definition again, with a chain spec that a person has confirmed. That takes the guardian key.
+// Operators need not take the new definition: they know a pool by its keys.
+func (p *Pool) ConfirmChainSpec(spec duty.ChainSpec) error {
+	if p.guardian == nil {
+		return errNoGuardian
+	}
+	definition := p.definition
+	definition.ConfirmedSpec = spec
+	definition, err := definition.Sign(p.key, p.guardian)
+	if err != nil {
+		return err
+	}
+	if err := manifest.Save(p.path(DefinitionFile), definition); err != nil {
+		return err
+	}
+	p.definition = definition
+	return p.saveWithCluster()
+}
+
 // UnlockGuardian loads the guardian key. Operators refuse a resharing without that key's signature.
 func (p *Pool) UnlockGuardian(path string, password vault.Password) error {
 	guardian, err := loadKey(path, guardianKind, password)
@@ -234,17 +253,30 @@ type chainState struct {
 
 func (state chainState) epoch() duty.Epoch { return state.EpochOf(state.slot) }
 
-func (p *Pool) now(ctx context.Context) (state chainState, err error) {
+// Chain returns the pool's chain, once a beacon node has agreed with it.
+func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
 	if p.Beacon == nil {
-		return state, errors.New("this needs a beacon node: name one with --beacon")
+		return nil, errors.New("this needs a beacon node: name one with --beacon")
 	}
+	chain, err := p.Beacon.Chain(ctx)
+	if errors.Is(err, beacon.ErrNoChainSpec) {
+		return nil, fmt.Errorf("%w: run `splitkey pool confirm-chain-spec`", beacon.ErrNoChainSpec)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the beacon node: %w", err)
+	}
+	if want := p.definition.Network.GenesisValidatorsRoot; chain.GenesisValidatorsRoot != want {
+		return nil, fmt.Errorf("the beacon node is on network %v, and the pool on %v", chain.GenesisValidatorsRoot, want)
+	}
+	return chain, nil
+}
+
+func (p *Pool) now(ctx context.Context) (state chainState, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
 	defer cancel()
-	if state.Chain, err = p.Beacon.Chain(ctx); err != nil {
-		return state, fmt.Errorf("the beacon node: %w", err)
-	}
-	if want := p.definition.Network.GenesisValidatorsRoot; state.GenesisValidatorsRoot != want {
-		return state, fmt.Errorf("the beacon node is on network %v, and the pool on %v", state.GenesisValidatorsRoot, want)
+	state.Chain, err = p.Chain(ctx)
+	if err != nil {
+		return state, err
 	}
 	slots, err := p.Beacon.CurrentSlot(ctx)
 	if err != nil {
@@ -258,7 +290,7 @@ func (p *Pool) now(ctx context.Context) (state chainState, err error) {
 	if byClock > state.slot+1 || state.slot > byClock+1 {
 		return state, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks", state.slot, byClock)
 	}
-	if state.justified, err = p.Beacon.Justified(ctx); err != nil {
+	if state.justified, err = p.Beacon.Justified(ctx, state.epoch()); err != nil {
 		return state, fmt.Errorf("the beacon node: %w", err)
 	}
 	return state, nil

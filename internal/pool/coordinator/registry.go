@@ -210,6 +210,9 @@ func (p *Pool) Add(records ...manifest.OperatorRecord) error {
 		if record.Network != p.definition.Network {
 			return fmt.Errorf("%s is on another network than the pool", record.Name)
 		}
+		if err := manifest.CheckSameSpec(record, p.definition); err != nil {
+			return err
+		}
 		for _, other := range operators {
 			if other.Member() != record.Member() && (other.ID == record.ID || other.Identity == record.Identity || other.Name == record.Name) {
 				return fmt.Errorf("%s (id %d) has the name, id or identity of the pool's operator %s (id %d); ask for a record with another",

@@ -197,7 +197,7 @@ func (w *world) CurrentSlot(context.Context) (beacon.Slots, error) {
 	return beacon.Slots{Earliest: slot, Latest: slot}, nil
 }
 
-func (w *world) Justified(context.Context) (duty.Epoch, error) {
+func (w *world) Justified(context.Context, duty.Epoch) (duty.Epoch, error) {
 	return duty.Epoch(w.epoch.Load() - 1), nil
 }
 

@@ -1,0 +1,94 @@
+package beacon
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+type fork struct {
+	Version duty.Version `json:"current_version"`
+	Epoch   duty.Epoch   `json:"epoch,string"`
+}
+
+// schedule lists forks from the oldest to the newest, whatever order the node gave, and names those that we sign for.
+// A change of blob parameters may be listed too. It repeats a version, and changes no signature.
+func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
+	known := []*duty.Version{s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
+	age := func(v duty.Version) int { // -1 for one that is newer than all
+		return slices.IndexFunc(known, func(k *duty.Version) bool { return k != nil && *k == v })
+	}
+	names := map[int]string{0: duty.Fulu, 1: duty.Electra}
+	var schedule []duty.Fork
+	for _, f := range forks {
+		if f.Epoch <= maxSlot { // else it has no date yet
+			schedule = append(schedule, duty.Fork{Name: names[age(f.Version)], Version: f.Version, Epoch: f.Epoch})
+		}
+	}
+	slices.SortStableFunc(schedule, func(a, b duty.Fork) int { return age(b.Version) - age(a.Version) })
+	return schedule
+}
+
+// withBuiltInForks returns the schedule to go by on a node's word.
+// On a known network, the node can only add forks after the built-in ones, and we sign for none of those.
+func withBuiltInForks(claim Claim) []duty.Fork {
+	known, ok := claim.Network.Known()
+	if !ok {
+		return claim.forks
+	}
+	schedule := slices.Clone(known.Forks)
+	newest := schedule[len(schedule)-1]
+	for _, f := range claim.forks {
+		if f.Epoch > newest.Epoch && f.Version != newest.Version {
+			schedule = append(schedule, duty.Fork{Version: f.Version, Epoch: f.Epoch})
+		}
+	}
+	return schedule
+}
+
+// chooseForks gives the chain the schedule of the first node with which we are in contact.
+// So a spare's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
+// While no node is in contact, nothing is signed, and the last schedule stays.
+func (c *Client) chooseForks() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes() {
+		seen := n.snapshot()
+		if seen.admitted {
+			c.chain.Load().SetForks(seen.forks)
+			return
+		}
+	}
+}
+
+// forkAt returns the fork that holds in an epoch by the node's own schedule.
+func (h health) forkAt(ours *duty.Chain, e duty.Epoch) duty.Fork {
+	theirs := duty.Chain{GenesisForkVersion: ours.GenesisForkVersion}
+	theirs.SetForks(h.forks)
+	return theirs.ForkAt(e)
+}
+
+// checkSameFork returns an error if a node is at another fork in an epoch than we are.
+func (n *node) checkSameFork(ours *duty.Chain, e duty.Epoch) error {
+	theirs := n.snapshot().forkAt(ours, e).Version
+	if want := ours.ForkAt(e).Version; theirs != want {
+		return fmt.Errorf("beacon node %s: it has fork %v in epoch %d, where the node that we go by has %v: "+
+			"upgrade whichever is out of date", n.name, theirs, e, want)
+	}
+	return nil
+}
+
+// checkSameForks returns an error if a node in contact is at another fork than we are, in any epoch from e on.
+func (n *node) checkSameForks(ours *duty.Chain, e duty.Epoch) error {
+	seen := n.snapshot()
+	if !seen.admitted {
+		return nil
+	}
+	for _, f := range slices.Concat(ours.Forks(), seen.forks) {
+		if err := n.checkSameFork(ours, max(e, f.Epoch)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

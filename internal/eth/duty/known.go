@@ -1,0 +1,88 @@
+package duty
+
+// KnownNetwork is a public network whose chain spec and past forks are built in.
+type KnownNetwork struct {
+	Name    string
+	Network Network
+	Spec    ChainSpec
+	Forks   []Fork // those that we sign for, oldest first
+}
+
+var knownNetworks = []KnownNetwork{
+	{
+		Name: "mainnet",
+		Network: Network{
+			GenesisValidatorsRoot: rootOf("0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95"),
+		},
+		Spec: ethereumSpec(1606824023, Version{0x03}),
+		Forks: []Fork{
+			{Name: Electra, Version: Version{0x05}, Epoch: 364032},
+			{Name: Fulu, Version: Version{0x06}, Epoch: 411392},
+		},
+	},
+	{
+		Name: "sepolia",
+		Network: Network{
+			GenesisValidatorsRoot: rootOf("0xd8ea171f3c94aea21ebc42a1ed61052acf3f9209c00e4efbaaddac09ed9b8078"),
+			GenesisForkVersion:    Version{0x90, 0x00, 0x00, 0x69},
+		},
+		Spec: ethereumSpec(1655733600, Version{0x90, 0x00, 0x00, 0x72}),
+		Forks: []Fork{
+			{Name: Electra, Version: Version{0x90, 0x00, 0x00, 0x74}, Epoch: 222464},
+			{Name: Fulu, Version: Version{0x90, 0x00, 0x00, 0x75}, Epoch: 272640},
+		},
+	},
+	{
+		Name: "hoodi",
+		Network: Network{
+			GenesisValidatorsRoot: rootOf("0x212f13fc4df078b6cb7db228f1c8307566dcecf900867401a92023d7ba99cb5f"),
+			GenesisForkVersion:    Version{0x10, 0x00, 0x09, 0x10},
+		},
+		Spec: ethereumSpec(1742213400, Version{0x40, 0x00, 0x09, 0x10}),
+		Forks: []Fork{
+			{Name: Electra, Version: Version{0x60, 0x00, 0x09, 0x10}, Epoch: 2048},
+			{Name: Fulu, Version: Version{0x70, 0x00, 0x09, 0x10}, Epoch: 50688},
+		},
+	},
+}
+
+// ethereumSpec returns the chain spec of a network that has mainnet's preset and times.
+func ethereumSpec(genesisTime uint32, capella Version) ChainSpec {
+	return ChainSpec{
+		GenesisTime:              genesisTime,
+		SlotMS:                   12_000,
+		SlotsPerEpoch:            32,
+		AttestationDue:           UsualAttestationDue,
+		AggregateDue:             UsualAggregateDue,
+		AggregatorsPerCommittee:  16,
+		AggregatorsPerSyncSubnet: 16,
+		SyncCommitteeSize:        512,
+		SyncPeriod:               256,
+		CapellaVersion:           capella,
+	}
+}
+
+func rootOf(text string) Root {
+	var root Root
+	err := root.UnmarshalText([]byte(text))
+	return must(root, err)
+}
+
+// Known returns what is built in about the network with this genesis validators root.
+func (n Network) Known() (KnownNetwork, bool) {
+	for _, known := range knownNetworks {
+		if known.Network.GenesisValidatorsRoot == n.GenesisValidatorsRoot {
+			return known, true
+		}
+	}
+	return KnownNetwork{}, false
+}
+
+// Spec returns the chain spec to go by: the built-in one, or else the one that was confirmed and signed.
+// The result is zero if there is neither.
+func (n Network) Spec(signed ChainSpec) ChainSpec {
+	if known, ok := n.Known(); ok {
+		return known.Spec
+	}
+	return signed
+}

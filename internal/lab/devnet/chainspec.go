@@ -1,0 +1,75 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// A run's genesis is fixed only once every operator is linked. So the folders are prepared with no chain spec,
+// and the host then confirms it for each, as a person would with `splitkey chain-spec confirm`.
+
+// readIdentities reads from each vault what it takes to sign the operator record. That is slow, so it comes before
+// the chain starts.
+func (h *host) readIdentities(ctx context.Context) ([]*sharedb.Contents, error) {
+	identities := make([]*sharedb.Contents, h.Operators.Last+1)
+	err := inParallel(ctx, h.Operators, func(id uint32) error {
+		contents, err := readVault(h.members[id].dir())
+		if err == nil {
+			identities[id] = sharedb.NewContents(contents.Identity, contents.Record)
+		}
+		return err
+	})
+	return identities, err
+}
+
+// confirmChainSpec gives the chain spec of a chain that has started to the host's operators, and to the run's pool.
+func (h *host) confirmChainSpec(ctx context.Context, identities []*sharedb.Contents) error {
+	claim, err := readClaim(ctx, h.setup.Chain)
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, h.Operators, func(id uint32) error {
+		return operator.ConfirmChainSpec(h.members[id].dir(), identities[id], claim.Spec)
+	})
+	if err != nil || h.whenChainKnown == nil {
+		return err
+	}
+	return h.whenChainKnown(claim.Spec)
+}
+
+// readClaim asks the chain's node 0, which no fault touches.
+func readClaim(ctx context.Context, chainAddress string) (beacon.Claim, error) {
+	node, err := beacon.New(chain.NewClient(chainAddress).BeaconURL(0))
+	if err != nil {
+		return beacon.Claim{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return node.ReadClaims(ctx)
+}
+
+// confirmPoolsChainSpec is `splitkey pool confirm-chain-spec` for the pool in a run's record.
+func confirmPoolsChainSpec(recordDir string, spec duty.ChainSpec) (err error) {
+	dir := filepath.Join(recordDir, poolDir)
+	password, err := readPassword(filepath.Join(dir, passwordFile))
+	if err != nil {
+		return err
+	}
+	p, err := coordinator.Open(dir, password)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.Close()) }()
+	if err := p.UnlockGuardian(filepath.Join(dir, guardianFile), password); err != nil {
+		return err
+	}
+	return p.ConfirmChainSpec(spec)
+}

@@ -1,0 +1,78 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// ErrNoChainSpec means that the network is not a known one, and that the operator record has no chain spec.
+var ErrNoChainSpec = fmt.Errorf("%w: run `splitkey chain-spec confirm`", beacon.ErrNoChainSpec)
+
+// pinnedBeacon is the beacon client as the driver sees it. It has no chain until the operator record has a chain spec.
+// Meanwhile the operator keeps its links and makes keys, but does no duty.
+type pinnedBeacon struct {
+	*beacon.Client
+	dir     string
+	record  manifest.OperatorRecord // as at the start
+	waiting atomic.Bool             // for a chain spec
+}
+
+func newPinnedBeacon(client *beacon.Client, dir string, record manifest.OperatorRecord) *pinnedBeacon {
+	b := &pinnedBeacon{Client: client, dir: dir, record: record}
+	b.pin(record)
+	return b
+}
+
+func (b *pinnedBeacon) pin(record manifest.OperatorRecord) {
+	spec := record.ChainSpec()
+	if !spec.IsZero() {
+		b.Require(record.Network, spec)
+	}
+	b.waiting.Store(spec.IsZero())
+}
+
+// Chain reads the record's file again while we wait for a chain spec, so that a confirmation takes no restart.
+func (b *pinnedBeacon) Chain(ctx context.Context) (*duty.Chain, error) {
+	if b.waiting.Load() {
+		record, err := LoadRecord(b.dir)
+		if err == nil && record.Member() == b.record.Member() && record.Network == b.record.Network {
+			b.pin(record)
+		}
+	}
+	if b.waiting.Load() {
+		return nil, ErrNoChainSpec
+	}
+	return b.Client.Chain(ctx)
+}
+
+// LatestRecord returns the operator record with the higher sequence number: the vault's, or the one in the folder.
+// The vault may be a backup, and ConfirmChainSpec does not write to it.
+func LatestRecord(dir string, contents *sharedb.Contents) manifest.OperatorRecord {
+	written, err := LoadRecord(dir)
+	if err == nil && written.Member() == contents.Record.Member() && written.Sequence > contents.Record.Sequence {
+		return written
+	}
+	return contents.Record
+}
+
+// ConfirmChainSpec signs the operator record again with a chain spec that a person has confirmed, and writes its file.
+// The operator may be running. It takes up its first chain spec at once, and a later one at its next start.
+func ConfirmChainSpec(dir string, contents *sharedb.Contents, spec duty.ChainSpec) error {
+	record := LatestRecord(dir, contents)
+	if record.ConfirmedSpec != spec {
+		record.ConfirmedSpec = spec
+		record.Sequence++
+	}
+	record, err := record.Sign(contents.Identity)
+	if err != nil {
+		return fmt.Errorf("%s was left as it is: %w", RecordFile, err)
+	}
+	return manifest.Save(filepath.Join(dir, RecordFile), record)
+}
