@@ -151,10 +151,10 @@ func TestASpareWithOtherForksIsNamedAndNotUsed(t *testing.T) {
 	several(t, 2, func(r *rig) {
 		r.nodes[1].forks = []fork{{fuluVersion, 0}, {unknownVersion, 1}}
 		r.follow()
-		r.expectAttester(9.2, 0, 0)
-		r.at(9.3, func() {
+		r.expectAttester(reviewSlots+1.2, 0, 0)
+		r.at(reviewSlots+1.3, func() {
 			r.nodes[0].refusals = 1
-			if !strings.Contains(r.notices, "it has fork 0x07000000 in epoch 1") {
+			if !strings.Contains(r.notices, "it has fork 0x07000000 in epoch 4") {
 				t.Errorf("the notices are %q", r.notices)
 			}
 		})

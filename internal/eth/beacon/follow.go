@@ -45,9 +45,11 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 	}
 	defer f.workers.Wait()
 	f.matchStreams(ctx)
-	f.workers.Go(func() { f.repeat(ctx, duty.Slot(chain.SlotsPerEpoch), f.prepareAgain, f.prepare) })
-	f.workers.Go(func() { f.repeat(ctx, reviewInterval(chain), nil, (&reviewer{follower: f}).review) })
-	f.workers.Go(func() { f.repeat(ctx, reviewInterval(chain), f.doubts.raised, f.checkIndices) })
+	epoch := duty.Slot(chain.SlotsPerEpoch)
+	f.workers.Go(func() { f.repeat(ctx, epoch, nil, f.reexaminer()) })
+	f.workers.Go(func() { f.repeat(ctx, epoch, f.prepareAgain, f.prepare) })
+	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
+	f.workers.Go(func() { f.repeat(ctx, epoch, f.doubts.raised, f.checkIndices) })
 	alarm := time.NewTimer(f.timeout)
 	defer alarm.Stop()
 	for {

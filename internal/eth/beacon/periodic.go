@@ -13,9 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// reviewInterval is how often we look for news of forks and validators: once an epoch, and at least every 32 slots.
-// A wrong answer about either lasts no longer.
-func reviewInterval(c *duty.Chain) duty.Slot { return duty.Slot(min(c.SlotsPerEpoch, 32)) }
+// reviewSlots is how often we tell a person of forks and validators: each epoch, on Ethereum.
+const reviewSlots = 32
 
 // unusual is every status but ongoing. Asked for these, a node mostly answers with an empty list.
 var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
@@ -56,6 +55,20 @@ func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan st
 	}
 }
 
+// reexaminer returns a job that reads each node's chain and forks again, so that a wrong schedule does not last.
+func (f *follower) reexaminer() func(context.Context) error {
+	begun := false // at first, each node is examined as it is admitted
+	return func(ctx context.Context) error {
+		if begun {
+			nodes := f.client.nodes()
+			// A node's stream reports its failures.
+			fanout.Over(len(nodes), len(nodes), func(i int) { _ = f.client.examine(ctx, nodes[i]) })
+		}
+		begun = true
+		return nil
+	}
+}
+
 // reviewer reports what a person should know of forks and validators.
 type reviewer struct {
 	*follower
@@ -65,10 +78,10 @@ type reviewer struct {
 
 func (r *reviewer) review(ctx context.Context) error {
 	err := r.reviewValidators(ctx)
-	if r.begun { // at first, each node is examined as it is admitted
+	if r.begun { // at first, each node is probed as its stream opens
 		nodes := r.client.nodes()
 		fanout.Over(len(nodes), len(nodes), func(i int) {
-			if r.client.examine(ctx, nodes[i]) == nil { // its stream reports a node that fails
+			if nodes[i].snapshot().admitted {
 				r.probeLiveness(ctx, nodes[i])
 			}
 		})

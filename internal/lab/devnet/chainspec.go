@@ -5,6 +5,8 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/internal/base/monotonic"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -32,7 +34,7 @@ func (h *host) readIdentities(ctx context.Context) ([]*sharedb.Contents, error) 
 
 // confirmChainSpec gives the chain spec of a chain that has started to the host's operators, and to the run's pool.
 func (h *host) confirmChainSpec(ctx context.Context, identities []*sharedb.Contents) error {
-	claim, err := readClaim(ctx, h.setup.Chain)
+	claim, err := readClaim(ctx, sockets.TCP, h.setup.Chain)
 	if err != nil {
 		return err
 	}
@@ -46,8 +48,8 @@ func (h *host) confirmChainSpec(ctx context.Context, identities []*sharedb.Conte
 }
 
 // readClaim asks the chain's node 0, which no fault touches.
-func readClaim(ctx context.Context, chainAddress string) (beacon.Claim, error) {
-	node, err := beacon.New(chain.NewClient(chainAddress).BeaconURL(0))
+func readClaim(ctx context.Context, over sockets.Network, chainAddress string) (beacon.Claim, error) {
+	node, err := beacon.NewWith(beacon.Seams{Sockets: over, Monotonic: monotonic.Now}, chain.NewClient(chainAddress).BeaconURL(0))
 	if err != nil {
 		return beacon.Claim{}, err
 	}

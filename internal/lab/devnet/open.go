@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -67,7 +68,7 @@ func (o OpenChain) Serve(ctx context.Context) (held bool, err error) {
 	starter.Go(func() {
 		// The chain is under way by the time it is announced, since genesis moves up to a whole second.
 		_, startErr := chain.NewClient(listener.Addr().String()).Start(ctx, time.Now().Add(-time.Second))
-		claim, claimErr := readClaim(ctx, listener.Addr().String())
+		claim, claimErr := readClaim(ctx, sockets.TCP, listener.Addr().String())
 		if err := cmp.Or(startErr, claimErr); err != nil {
 			say(o.Out, "The chain could not start: %v", err)
 			stop()

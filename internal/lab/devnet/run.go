@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -78,7 +79,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	if job.DKG {
 		cfg.whenChainKnown = func(spec duty.ChainSpec) error { return confirmPoolsChainSpec(job.Dir, spec) }
 		cfg.whenAllUp = func(ctx context.Context) error {
-			if err := createKeys(ctx, job, s.network()); err != nil {
+			if err := createKeys(ctx, job, s.network(), sockets.TCP); err != nil {
 				return err
 			}
 			debug.FreeOSMemory()

@@ -40,6 +40,17 @@ func run(files []string, stdin io.Reader, stdout io.Writer) error {
 		}
 	}
 	t.print(stdout)
+	return t.checkVectorSkips(vectors.Present())
+}
+
+// checkVectorSkips refuses a skip for want of vectors that are there. Go's cache of test results can replay such a skip,
+// because the cache does not watch files outside the repository.
+func (t *tally) checkVectorSkips(present bool) error {
+	for reason, names := range t.skipped {
+		if present && strings.HasPrefix(reason, vectors.SkipReason) {
+			return fmt.Errorf("%s was skipped, but the vectors are there: run `go clean -testcache`", names[0])
+		}
+	}
 	return nil
 }
 
@@ -49,6 +60,9 @@ type test struct{ Package, Test string }
 func (t test) String() string {
 	return strings.TrimSpace(t.Package[strings.LastIndex(t.Package, "/")+1:] + " " + t.Test)
 }
+
+// The tests with real processes are one package, which can take half an hour. So they show progress.
+const progressEvery = 10
 
 // tally counts tests and subtests alike.
 type tally struct {
@@ -99,6 +113,9 @@ func (t *tally) end(ended test, result string, live io.Writer) {
 	case ended.Test == "": // a package with no tests
 	case result == "pass":
 		t.passed++
+		if t.passed%progressEvery == 0 && strings.HasSuffix(ended.Package, "/e2e") {
+			fmt.Fprintf(live, "%d tests with real processes have passed so far\n", t.passed)
+		}
 	default:
 		reason := skipReason(output)
 		t.skipped[reason] = append(t.skipped[reason], ended.String())
