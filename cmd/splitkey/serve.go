@@ -75,7 +75,7 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 		return err
 	}
 	for _, other := range served {
-		if other == definition {
+		if other.SameButForChainSpec(definition) {
 			say(cmd, "%s serves %s already.", record.Name, definition.Name)
 			return nil
 		}

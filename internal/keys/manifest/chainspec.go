@@ -29,6 +29,15 @@ func checkConfirmedSpec(spec duty.ChainSpec) error {
 	return spec.Check()
 }
 
+// SameButForChainSpec reports whether two definitions differ at most in their chain specs, and so in their signatures.
+func (d PoolDefinition) SameButForChainSpec(other PoolDefinition) bool {
+	d.ConfirmedSpec = other.ConfirmedSpec
+	d.Signature = other.Signature
+	d.GuardianSignature = other.GuardianSignature
+	d.Original = other.Original
+	return d == other
+}
+
 // CheckSameSpec returns an error if an operator and a pool have confirmed different chain specs for their network.
 func CheckSameSpec(r OperatorRecord, d PoolDefinition) error {
 	if !r.ChainSpec().Contradicts(d.ChainSpec()) {
