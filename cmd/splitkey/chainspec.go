@@ -59,6 +59,7 @@ An operator that waits for its chain spec takes it up at once. One that had anot
 		Args: cobra.NoArgs,
 	}
 	chainSpecFlag(cmd)
+	settingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := o.config(cmd)
 		if err != nil {

@@ -93,10 +93,6 @@ func TestAnEarlierGenesisAtOneStartBlocksNothing(t *testing.T) {
 	})
 }
 
-func refreshAll(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-	return p.Refresh(ctx, nil)
-}
-
 func TestAFarJustifiedEpochDuringARefreshStopsNoValidator(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: shortEpochs}, func(n *virtual.Network) {
