@@ -32,8 +32,9 @@ func addTo(object virtual.Object, field string, amount int64) {
 }
 
 // shiftGenesis makes a node of a chain that began some slots later, or earlier if the number is negative.
-// The node has no event stream, and a head of its own.
+// The node announces no head, and votes for one of its own.
 func shiftGenesis(n *virtual.Network, node *virtual.Node, slots int64) (undo func()) {
+	hang := func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
 	removers := []func(){
 		node.Use(virtual.Edit("/beacon/genesis", func(answer virtual.Object) {
 			addTo(dataOf(answer), "genesis_time", slots*int64(n.Chain.SlotLength/time.Second))
@@ -42,7 +43,8 @@ func shiftGenesis(n *virtual.Network, node *virtual.Node, slots int64) (undo fun
 		node.Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
 			dataOf(answer)["beacon_block_root"] = duty.Root{0xba, 0xd}.String()
 		})),
-		node.Use(virtual.On("/events", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })),
+		node.Use(virtual.On("/events", hang)),
+		node.Use(virtual.On("/headers", hang)),
 	}
 	return func() {
 		for _, remove := range removers {
@@ -77,11 +79,12 @@ func TestASpareWithALaterGenesisCannotHaveEmptyDisksVoteAgain(t *testing.T) {
 
 func TestAnEarlierGenesisAtOneStartBlocksNothing(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties}, func(n *virtual.Network) {
+	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 64}", Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2.9)
 		var undo []func()
 		for _, o := range n.Operators(1, 2) {
-			undo = append(undo, shiftGenesis(n, o.Nodes[0], -8000))
+			undo = append(undo, shiftGenesis(n, o.Nodes[0], -40))
 			o.Restart(0)
 		}
 		n.RunTo(20.9)
@@ -89,7 +92,7 @@ func TestAnEarlierGenesisAtOneStartBlocksNothing(t *testing.T) {
 			undo[i]()
 			o.Restart(0)
 		}
-		n.ExpectAllLanded(24, 48)
+		n.ExpectAllLanded(24, 64)
 	})
 }
 
