@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -25,6 +26,8 @@ type Status struct {
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
 	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	KeyManager keymanager.DroppedFrames `json:"key_manager"`
 	engine.State
 
 	NoChainSpec bool `json:"no_chain_spec,omitempty"` // it waits for a person to confirm one

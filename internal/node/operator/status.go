@@ -28,6 +28,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		FileLimit: monitor.FileLimit(),
 	}
 	s.NoChainSpec = o.pinned.waiting.Load()
+	s.KeyManager = o.keyManager.DroppedFrames()
 	s.LogLinesDropped = o.logDropped()
 	if s.Running {
 		s.Cluster = o.driver.InService()
