@@ -12,13 +12,13 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults seeds soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios day race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
 
 help: ## this list
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' Makefile
 
 demo: build ## a small network with a crash and a Byzantine operator
 	bin/devnet run scenarios/demo.yaml --out runs/demo
@@ -47,6 +47,12 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \
 	$(summarise) && exit $$status
 
+virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: four minutes of one core
+	go test -count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'
+
+day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: two minutes
+	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225
+
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
 
@@ -55,6 +61,9 @@ endurance: ## a rolling restart under load, and 2,048 slots of faults that must 
 
 absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: 48 chains at once, for eight minutes
 	go test -count=1 -timeout 2h -parallel 64 -v ./e2e/ -run ShortAbsences -every-absence
+
+stops: ## stop and start a whole committee at every phase of an epoch, in virtual time: 896 runs, ten minutes of one core
+	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
 lint: ## golangci-lint
 	go run $(LINTER) run

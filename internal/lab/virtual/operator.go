@@ -34,7 +34,7 @@ type Operator struct {
 	clockOffset atomic.Int64
 
 	// The faults that the script began and has not ended.
-	down, paused, wrongClock *fault
+	down, paused, wrongClock *scenario.Fault
 
 	mu        sync.Mutex
 	current   *process   // nil while the operator is down
@@ -43,7 +43,6 @@ type Operator struct {
 
 // Backup is a copy of an operator's slashing store and its vault.
 type Backup struct {
-	taken time.Time
 	data  faults.Folder
 	vault []byte
 }
@@ -88,7 +87,45 @@ func (o *Operator) Start() {
 func (o *Operator) Kill() { o.takeDown(false) }
 
 // Stop asks the operator to end, as SIGTERM does, and returns once it has. Time may pass meanwhile.
-func (o *Operator) Stop() { o.takeDown(true) }
+func (o *Operator) Stop() {
+	if p := o.process(); p != nil {
+		p.askToStop()
+		<-p.exited
+	}
+	o.takeDown(true)
+}
+
+// AskToStop is the beginning of Stop. Call Stop later, so that the record has the absence.
+func (o *Operator) AskToStop() {
+	o.process().askToStop()
+	synctest.Wait()
+}
+
+// Absence is when an operator's process exited, and when the next was started, in slots.
+type Absence struct{ Exited, Started float64 }
+
+// StopAndStart asks some operators to stop at the same moment, and starts each one some time after its own exit.
+// It returns once all have been started.
+func (n *Network) StopAndStart(down time.Duration, operators ...*Operator) []Absence {
+	absences := make([]Absence, len(operators))
+	var restarts sync.WaitGroup
+	for i, o := range operators {
+		restarts.Go(func() {
+			o.Stop()
+			absences[i].Exited = n.Now()
+			time.Sleep(down)
+			o.start()
+			n.end(&o.down)
+			absences[i].Started = n.Now()
+		})
+	}
+	restarts.Wait()
+	synctest.Wait()
+	return absences
+}
+
+// Reload has the operator read its configuration file again, as `splitkey reload` does.
+func (o *Operator) Reload() (monitor.Reloaded, error) { return o.Monitor().Reload(o.network.ctx) }
 
 // Restart kills the operator, and starts it again after some time.
 func (o *Operator) Restart(after time.Duration) {
@@ -144,15 +181,13 @@ func (o *Operator) BackUp() Backup {
 	o.network.must(err)
 	vault, err := os.ReadFile(filepath.Join(o.Dir, sharedb.File))
 	o.network.must(err)
-	return Backup{taken: time.Now(), data: data, vault: vault}
+	return Backup{data: data, vault: vault}
 }
 
 // RestoreStore gives an operator that is down the slashing store of a backup.
 func (o *Operator) RestoreStore(backup Backup) {
 	o.network.T.Helper()
 	o.replaceStore(backup.data, scenario.DiskStale)
-	ageMS := max(o.down.FromMS-backup.taken.UnixMilli(), o.network.Plan.MS(0.01))
-	o.down.StaleSlots = float64(ageMS) / float64(o.network.Plan.SlotMS)
 }
 
 // RestoreAll gives an operator that is down both the slashing store and the vault of a backup.
@@ -166,7 +201,6 @@ func (o *Operator) RestoreAll(backup Backup) {
 func (o *Operator) EmptyStore() {
 	o.network.T.Helper()
 	o.replaceStore(nil, scenario.DiskEmpty)
-	o.down.StaleSlots = 0
 }
 
 func (o *Operator) replaceStore(with faults.Folder, kind string) {

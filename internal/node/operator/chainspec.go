@@ -19,9 +19,9 @@ var ErrNoChainSpec = fmt.Errorf("%w: run `splitkey chain-spec confirm`", beacon.
 // Meanwhile the operator keeps its links and makes keys, but does no duty.
 type pinnedBeacon struct {
 	*beacon.Client
-	dir     string
-	record  manifest.OperatorRecord // as at the start
-	waiting atomic.Bool             // for a chain spec
+	dir    string
+	record manifest.OperatorRecord        // as at the start
+	spec   atomic.Pointer[duty.ChainSpec] // nil while we wait for one
 }
 
 func newPinnedBeacon(client *beacon.Client, dir string, record manifest.OperatorRecord) *pinnedBeacon {
@@ -34,19 +34,21 @@ func (b *pinnedBeacon) pin(record manifest.OperatorRecord) {
 	spec := record.ChainSpec()
 	if !spec.IsZero() {
 		b.Require(record.Network, spec)
+		b.spec.Store(&spec)
 	}
-	b.waiting.Store(spec.IsZero())
 }
+
+func (b *pinnedBeacon) waiting() bool { return b.spec.Load() == nil }
 
 // Chain reads the record's file again while we wait for a chain spec, so that a confirmation takes no restart.
 func (b *pinnedBeacon) Chain(ctx context.Context) (*duty.Chain, error) {
-	if b.waiting.Load() {
+	if b.waiting() {
 		record, err := LoadRecord(b.dir)
 		if err == nil && record.Member() == b.record.Member() && record.Network == b.record.Network {
 			b.pin(record)
 		}
 	}
-	if b.waiting.Load() {
+	if b.waiting() {
 		return nil, ErrNoChainSpec
 	}
 	return b.Client.Chain(ctx)
