@@ -151,13 +151,9 @@ func Run(
 	return nil
 }
 
-// newBeaconClient returns a client that accepts only nodes of the operator's network.
+// newBeaconClient returns a client that has no chain spec yet, and so accepts no node.
 func (o *operator) newBeaconClient(addresses ...string) (*beacon.Client, error) {
-	client, err := beacon.NewWith(beacon.Seams{Sockets: o.seams.Sockets, Monotonic: o.seams.Monotonic}, addresses...)
-	if err != nil {
-		return nil, err
-	}
-	return client, nil
+	return beacon.NewWith(beacon.Seams{Sockets: o.seams.Sockets, Monotonic: o.seams.Monotonic}, addresses...)
 }
 
 func (o *operator) openStore() (io.Closer, error) {
