@@ -222,6 +222,7 @@ func (n *Network) start() {
 	})
 	_, err = n.Lab.Start(n.ctx, zero)
 	n.must(err)
+	n.must(n.stage.ConfirmChainSpec(n.ctx, n.outside))
 
 	for _, o := range n.operators {
 		n.background.Go(o.followPlan)

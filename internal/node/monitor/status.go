@@ -31,6 +31,8 @@ type Status struct {
 	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for
 	LastReload *Reloaded                `json:"last_reload,omitempty"`
 	engine.State
+
+	NoChainSpec bool `json:"no_chain_spec,omitempty"` // it waits for a person to confirm one
 }
 
 // Reloaded is what came of reading the configuration file again.

@@ -69,6 +69,7 @@ type operator struct {
 	log        *logbuffer.Log
 	monitor    *monitor.Server
 	node       *beacon.Client
+	pinned     *pinnedBeacon
 	store      *slashing.Store
 	links      p2p.Links
 	platform   *platform
@@ -114,9 +115,10 @@ func Run(
 	if err != nil {
 		return err
 	}
+	o.pinned = newPinnedBeacon(o.node, dir, o.record)
 	o.platform = newPlatform(ctx, seams)
 	o.driver = driver.New(driver.Config{
-		Self: o.record.ID, Platform: o.platform, Beacon: o.node, Log: log.Logger, Seams: driver.Seams{Machine: seams.Machine},
+		Self: o.record.ID, Platform: o.platform, Beacon: o.pinned, Log: log.Logger, Seams: driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
 		ChainTimeout: config.pace(), OnChain: o.onChain,
 	})
@@ -149,14 +151,9 @@ func Run(
 	return nil
 }
 
-// newBeaconClient returns a client that accepts only nodes of the operator's network.
+// newBeaconClient returns a client that has no chain spec yet, and so accepts no node.
 func (o *operator) newBeaconClient(addresses ...string) (*beacon.Client, error) {
-	client, err := beacon.NewWith(beacon.Seams{Sockets: o.seams.Sockets, Monotonic: o.seams.Monotonic}, addresses...)
-	if err != nil {
-		return nil, err
-	}
-	client.Require(o.record.Network)
-	return client, nil
+	return beacon.NewWith(beacon.Seams{Sockets: o.seams.Sockets, Monotonic: o.seams.Monotonic}, addresses...)
 }
 
 func (o *operator) openStore() (io.Closer, error) {

@@ -155,6 +155,11 @@ func (o *operator) tryNode(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
+	spec := o.pinned.spec.Load()
+	if spec == nil {
+		return nil // there is nothing yet to hold the node against
+	}
+	node.Require(o.record.Network, *spec)
 	if _, err := node.Chain(ctx); err != nil {
 		return err
 	}
