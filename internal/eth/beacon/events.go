@@ -57,6 +57,7 @@ func (f *follower) stream(ctx context.Context, n *node) {
 			continue
 		}
 		n.distrust(err)
+		f.client.chooseForks()
 		f.onLoop(ctx, func() { f.onLoss(n, err) })
 		wait.Sleep(ctx, pause)
 	}

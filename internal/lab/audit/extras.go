@@ -227,6 +227,11 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 		r.result.Missed = append(r.result.Missed, r.describeMiss(v, record.Duty{Kind: record.Kind(t.kind), Validator: v.Index, Slot: t.slot}, conditions, fate))
 	}
 	sofar.add(eligible, troubled(conditions) > 0, latency)
+	outcome := Outcome{Slot: t.slot, Eligible: eligible, Stressed: troubled(conditions) > 0, LatencyMS: latency}
+	if landed == nil {
+		outcome.Miss = new(Miss)
+	}
+	r.result.ExtraOutcomes = append(r.result.ExtraOutcomes, outcome)
 	return landed, !r.owesRightHead(v.Operators, conditions, t.slot)
 }
 

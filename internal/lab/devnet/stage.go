@@ -61,6 +61,24 @@ func (s *Stage) ChainConfig() (chain.Config, error) {
 	return chain.Config{Plan: s.job.Plan, Cluster: public, Dir: s.job.Dir}, err
 }
 
+// ConfirmChainSpec gives the chain spec of a chain that has started to every operator, and to the pool.
+func (s *Stage) ConfirmChainSpec(ctx context.Context, over sockets.Network) error {
+	claim, err := readClaim(ctx, over, s.host.setup.Chain)
+	if err != nil {
+		return err
+	}
+	for id := range everyone(s.job.Plan).each {
+		contents, err := s.Shares(id)
+		if err != nil {
+			return err
+		}
+		if err := operator.ConfirmChainSpec(record.OperatorDir(s.job.Dir, id), contents, claim.Spec); err != nil {
+			return err
+		}
+	}
+	return confirmPoolsChainSpec(s.job.Dir, claim.Spec)
+}
+
 // PoolDir returns the pool's folder.
 func (s *Stage) PoolDir() string { return s.host.path(poolDir) }
 
