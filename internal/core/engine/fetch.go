@@ -53,7 +53,7 @@ func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
 	return e.slot.fetches[q]
 }
 
-// request sends a query, unless it is answered, is under way, or has only just failed.
+// request sends a query, unless it is answered, is under way, has only just failed, or would be too early.
 func (e *Engine) request(f *fetch) {
 	if f.view.Own != nil || f.pending {
 		return
@@ -62,8 +62,11 @@ func (e *Engine) request(f *fetch) {
 		e.wakeAt(f.retryAt)
 		return
 	}
-	f.pending = true
 	f.hadBlock = e.head.Slot >= f.view.Slot
+	if f.view.Kind.WaitsForHead() && !f.hadBlock && !e.may(toAskWithoutBlock) {
+		return
+	}
+	f.pending = true
 	e.do(Fetch{f.view.Query})
 }
 

@@ -203,3 +203,17 @@ func TestMembersThatShareNoHeadNameTheirTarget(t *testing.T) {
 		}
 	}
 }
+
+// The member's clock is an epoch ahead. A node that is asked about a slot that early may keep its answer until then.
+func TestAClockThatIsAheadAsksAboutNoSlotThatHasNotBegun(t *testing.T) {
+	n := newChainNetwork(t, 4)
+	n.runTo(firstSlot, 5*time.Second)
+	n.members[1].offset = slotsPerEpoch * chain.SlotLength
+	n.intercept = func(m *member, action engine.Action) bool {
+		if fetch, ok := action.(engine.Fetch); ok && n.now.Before(chain.Start(fetch.Query.Slot)) {
+			t.Errorf("operator %d asked about slot %d too early", m.Self, fetch.Query.Slot)
+		}
+		return false
+	}
+	n.expectLanded("xxxx")
+}

@@ -31,6 +31,9 @@ const (
 	toOpenTask = slotOpen
 	// toWork is for all that a task does.
 	toWork = clocksAgree
+	// toAskWithoutBlock is for asking the node about a head, before the node has announced the slot's block.
+	// By our own clock alone, that could be slots too early.
+	toAskWithoutBlock = slotBegun
 	// toBegin is for joining consensus with an answer from our own beacon node.
 	// The request has checked the node's sync.
 	toBegin = slotBegun
