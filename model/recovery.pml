@@ -1,8 +1,9 @@
 /*
  * The six rules of internal/core/recovery/doc.go, for one generation of one validator.
  *
- * The state is that of the 2f+1 honest members. The f Byzantine members have signed and confirmed everything,
- * so f+1 honest partials make a signature, and f+1 honest confirmations let a member adopt a plan.
+ * The state is that of the 2f+1 honest members. The f Byzantine members have signed and confirmed everything, and have
+ * reported source 0 for every epoch. So f+1 honest partials make a signature, f+1 honest confirmations let a member
+ * adopt a plan, and f+1 honest reports let a lowest source fall.
  * There is no consensus: a member writes any plan and signs any head that the rules allow.
  *
  * Of the clocks, this model assumes only what clock.pml shows: no earlier image acted after the start slot.
@@ -41,6 +42,13 @@
 #define CONFIRMATIONS ENOUGH
 #endif
 
+#ifdef FEW_REPORTS
+#define REPORTS F
+#else
+#define REPORTS ENOUGH
+#endif
+
+#define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define epochOf(slot) ((slot) / SLOTS)
 
@@ -52,6 +60,9 @@
 #define only(plan) (1 << (plan) - 1)
 #define has(set, plan) ((set) >> (plan) - 1 & 1)
 
+/* A report is kept as EPOCHS less its source. So 0 is no report, and the highest number is the lowest source. */
+#define reportOf(source) (EPOCHS - (source))
+
 typedef Epoch {
 	/* What the running process knows. */
 	byte own;
@@ -61,7 +72,12 @@ typedef Epoch {
 	byte written;
 	byte confirmed;
 	byte signedOnce;
-	byte signedTwice /* on two different heads */
+	byte signedTwice; /* on two different heads */
+
+	byte reported;    /* the report with the lowest source that any image has given */
+#ifdef VOUCH
+	byte onDisk;      /* the plan on the disk that is in use */
+#endif
 }
 
 typedef Member {
@@ -70,6 +86,7 @@ typedef Member {
 	byte firstOwned;   /* the epoch after the start epoch */
 	byte latest;       /* the latest epoch that the process has been in */
 	byte lowestSource;
+	byte setIn;        /* the epoch in which the lowest source was last set */
 	byte acted;        /* the latest slot in which any image has acted */
 
 	/* The slashing store. Every start empties it, which is the worst that a rollback can do. */
@@ -82,6 +99,13 @@ typedef Member {
 	byte blocks[(EPOCHS + 1) * SLOTS]; /* how many blocks all images have signed for each slot */
 #endif
 
+#ifdef VOUCH
+	/* What only a vouch reads. The disk that is in use holds these, and a rollback clears them. */
+	byte highestUsed;  /* the highest source that was signed or confirmed */
+	byte votedIn;      /* the latest epoch with a partial */
+	bool incomplete;   /* the disk was emptied or restored, and the member has not attested since */
+#endif
+
 #ifdef HANDOVER
 	/* The signing limit: no source over limitSource, and no epoch from limitEpoch on. limitEpoch is 0 until it is given. */
 	byte limitSource;
@@ -89,6 +113,9 @@ typedef Member {
 #ifdef LIMIT_ROLLED_BACK
 	bool limitLost;
 #endif
+#endif
+#if defined(GOAL_WAY_BACK) || defined(GOAL_FALL) || defined(GOAL_VOUCH)
+	bool marked;       /* the member has done the first half of the goal */
 #endif
 #if defined(GOAL_ROLLBACK) || defined(GOAL_RESUME)
 	bool lostPlan;
@@ -121,14 +148,22 @@ bool no_double_vote = true, no_surround_vote = true, no_double_proposal = true, 
 
 /* Scratch values, which are 0 between steps. */
 byte m, slot, epoch, plan, source, i, count, partials;
+bool fell;
 #define me members[m]
+#define planIn(e) (me.in[e].adopted != NONE -> me.in[e].adopted : me.in[e].own)
 
-#if !defined(HANDOVER) || defined(PLAN_OVER_LIMIT)
+#if !defined(HANDOVER)
 #define underLimit(source, epoch) true
 #elif defined(LIMIT_ROLLED_BACK)
 #define underLimit(source, epoch) (me.limitLost || me.limitEpoch == 0 || epoch < me.limitEpoch && source <= me.limitSource)
 #else
 #define underLimit(source, epoch) (me.limitEpoch == 0 || epoch < me.limitEpoch && source <= me.limitSource)
+#endif
+
+#ifdef CONFIRM_OVER_LIMIT
+#define mayConfirm true
+#else
+#define mayConfirm underLimit(sourceOf(plan), epoch)
 #endif
 
 /* A step that the rules forbid changes nothing. */
@@ -137,6 +172,28 @@ byte m, slot, epoch, plan, source, i, count, partials;
 inline act(when) {
 	me.acted = max(me.acted, when);
 	me.latest = max(me.latest, epochOf(when))
+}
+
+/* Rule 5: signing under a plan, confirming it or adopting it. */
+inline setLowestSource() {
+	me.lowestSource = sourceOf(plan);
+#if defined(REPORTS_OF_EARLIER_EPOCH)
+	me.setIn = epoch - 1
+#elif !defined(REPORTS_OF_START_EPOCH)
+	me.setIn = epoch
+#endif
+}
+
+/*
+ * A member that has just signed or adopted is bound already. Its confirmation would change nothing but to let
+ * others adopt. So it confirms in the same step, which saves states.
+ */
+inline confirmAtOnce() {
+#if defined(VOUCH) || defined(SIGNER_GOES_BACK) || defined(SIGN_OLD_EPOCH)
+	skip
+#else
+	me.in[epoch].confirmed = me.in[epoch].confirmed | (mayConfirm -> only(plan) : 0)
+#endif
 }
 
 /* Rule 3. The image on the disk is any that there has been: it holds any plan that the member wrote for the epoch, or none. */
@@ -171,12 +228,37 @@ inline start() {
 #ifdef SOURCE_TOO_LOW
 	source = max(epoch, 2) - 2;
 #endif
+#ifdef VOUCH
+	if
+	:: plan = me.in[epoch].onDisk /* the disk is current */
+	:: findPlan(epoch);
+		for (i : 0 .. EPOCHS) { me.in[i].onDisk = (i == epoch -> plan : NONE) }
+		me.highestUsed = 0;
+		me.votedIn = 0;
+		me.incomplete = true
+	fi;
+#else
 	findPlan(epoch);
+#endif
+	source = (plan == NONE -> source : sourceOf(plan));
+#ifdef START_BELIEVES_UNUSED
+	/* The image is from just after the plan was written, so it shows the lowest source from before. */
+	if
+	:: plan != NONE -> select (source : 0 .. source)
+	:: else
+	fi;
+#endif
+	skip;
 
 	d_step {
 		for (i : 0 .. EPOCHS) { me.in[i].own = NONE; me.in[i].adopted = NONE }
 		me.in[epoch].own = plan;
-		me.lowestSource = (plan == NONE -> source : sourceOf(plan));
+		me.lowestSource = source;
+#ifdef REPORTS_OF_EARLIER_EPOCH
+		me.setIn = epoch - 1;
+#else
+		me.setIn = epoch;
+#endif
 #ifdef LATEST_NOT_START
 		me.latest = epochOf(oldest);
 #else
@@ -209,6 +291,12 @@ inline start() {
 	}
 }
 
+/* The member's clocks say that a later epoch has begun. */
+inline enter() {
+	require(me.latest < epochOf(newest));
+	act((me.latest + 1) * SLOTS)
+}
+
 /* Rules 1, 4, 5 and 6. The owner writes any slot and any source, also after it has adopted. */
 inline write() {
 #ifdef PLAN_EARLY
@@ -223,7 +311,9 @@ inline write() {
 #endif
 	require(me.lowestSource < epoch);
 	select (source : me.lowestSource .. epoch - 1);
+#ifndef PLAN_OVER_LIMIT
 	require(underLimit(source, epoch));
+#endif
 	select (slot : 0 .. SLOTS - 1);
 	skip;
 	d_step {
@@ -231,12 +321,36 @@ inline write() {
 		me.in[epoch - 1].own = NONE; /* the store keeps only the last plan */
 		me.in[epoch].own = plan;
 		me.in[epoch].written = me.in[epoch].written | only(plan);
-		me.in[epoch].confirmed = me.in[epoch].confirmed | only(plan);
-		me.lowestSource = source;
+#ifdef VOUCH
+		me.in[epoch].onDisk = plan;
+#endif
+#ifdef GOAL_WAY_BACK
+		me.marked = me.marked || source > 0;
+#endif
 #ifdef PLAN_EARLY
 		act(epoch * SLOTS - 1)
 #else
 		act(epoch * SLOTS)
+#endif
+	}
+}
+
+/* Rules 4, 5 and 6. Any member may ask, so a member may confirm its plan at any moment. */
+inline confirm() {
+#ifdef CONFIRM_OLD_EPOCH
+	select (epoch : epochOf(oldest) .. me.latest);
+#else
+	epoch = me.latest;
+#endif
+	plan = planIn(epoch);
+	require(plan != NONE && mayConfirm);
+	d_step {
+		me.in[epoch].confirmed = me.in[epoch].confirmed | only(plan);
+#if defined(VOUCH) && !defined(UNSYNCED_CONFIRMATION)
+		me.highestUsed = max(me.highestUsed, sourceOf(plan));
+#endif
+#ifndef CONFIRMER_GOES_BACK
+		setLowestSource()
 #endif
 	}
 }
@@ -257,16 +371,20 @@ inline adopt() {
 	d_step {
 		me.in[epoch - 1].adopted = NONE;
 		me.in[epoch].adopted = plan;
-		me.in[epoch].confirmed = me.in[epoch].confirmed | only(plan);
-		me.lowestSource = sourceOf(plan);
+		setLowestSource();
+		confirmAtOnce();
 		me.latest = max(me.latest, epoch)
 	}
 }
 
-/* Rule 2. A second partial for the same slot and source is on another head. */
+/* Rules 2, 4 and 5. A second partial for the same slot and source is on another head. */
 inline attest() {
-	select (epoch : epochOf(oldest) .. epochOf(newest));
-	plan = (me.in[epoch].adopted != NONE -> me.in[epoch].adopted : me.in[epoch].own);
+#ifdef SIGN_OLD_EPOCH
+	select (epoch : epochOf(oldest) .. me.latest);
+#else
+	epoch = me.latest;
+#endif
+	plan = planIn(epoch);
 	require(plan != NONE && epoch >= me.storeTarget);
 #ifdef SIGN_LATER
 	select (slot : slotOf(plan, epoch) .. (epoch + 1) * SLOTS - 1);
@@ -279,6 +397,15 @@ inline attest() {
 	require(!has(me.in[epoch].signedTwice, plan));
 	d_step {
 		act(slot);
+#ifndef SIGNER_GOES_BACK
+		setLowestSource();
+#endif
+		confirmAtOnce();
+#ifdef VOUCH
+		me.highestUsed = max(me.highestUsed, source);
+		me.votedIn = epoch;
+		me.incomplete = false;
+#endif
 		me.storeTarget = epoch + 1;
 #ifdef LIMIT_FROM_STORE
 		me.storeSource = source;
@@ -316,10 +443,92 @@ inline completeVote() {
 #elif defined(GOAL_ROLLBACK)
 	/* The member lost its plan in epoch 2, and yet it writes one for epoch 3 with source 0: the chain need not finalise. */
 	check(goal_unreached, !(me.lostPlan && me.firstOwned == 3 && epoch == 3 && me.in[epoch].own == plan && source == 0))
+#elif defined(GOAL_WAY_BACK) || defined(GOAL_FALL) || defined(GOAL_VOUCH)
+	/* Every member had a plan or a lowest source over 0, or one had and it fell. Now they sign with source 0. */
+	count = 0;
+	for (i : 0 .. HONEST - 1) { count = count + members[i].marked }
+#ifdef GOAL_FALL
+	check(goal_unreached, !(source == 0 && me.marked && me.in[epoch].own == plan && epoch > me.firstOwned - 1))
+#else
+	check(goal_unreached, !(source == 0 && count == HONEST))
+#endif
 #else
 	skip
 #endif
 }
+
+/*
+ * Rule 5's reports. A report binds nobody, and a lower lowest source only allows more. So after each step every member
+ * gives every report that it may, and every lowest source falls as far as it may. A report counts at any later time.
+ */
+inline exchangeReports() {
+	fell = true;
+	do
+	:: fell ->
+		fell = false;
+		for (m : 0 .. HONEST - 1) { giveReports() }
+		for (m : 0 .. HONEST - 1) { fallByReports() }
+	:: else -> break
+	od
+}
+
+inline giveReports() {
+	for (epoch : 0 .. me.latest) {
+		plan = planIn(epoch);
+		if
+		:: epoch < me.latest -> source = me.lowestSource
+#ifdef REPORT_LOWEST_WITH_PLAN
+		:: epoch == me.latest && plan != NONE -> source = me.lowestSource
+#else
+		:: epoch == me.latest && plan != NONE -> source = sourceOf(plan)
+#endif
+#ifdef REPORT_LOWEST_WITHOUT_PLAN
+		:: else -> source = me.lowestSource
+#else
+		:: else -> source = EPOCHS /* no report */
+#endif
+		fi;
+		me.in[epoch].reported = max(me.in[epoch].reported, reportOf(source))
+	}
+}
+
+/* The lowest source falls by one epoch at a time. */
+inline fallByReports() {
+	count = 0;
+	for (i : 0 .. HONEST - 1) {
+		count = count + (i != m && members[i].in[me.setIn].reported > reportOf(me.lowestSource))
+	}
+	if
+	:: count >= REPORTS ->
+		me.lowestSource--;
+		fell = true;
+#ifdef GOAL_FALL
+		me.marked = true
+#endif
+	:: else
+	fi
+}
+
+#ifdef VOUCH
+/* A person vouches for the disk. The person may be wrong about a restored disk only if the member has attested since. */
+inline vouch() {
+#ifndef VOUCH_FOR_EMPTY_STORE
+	require(!me.incomplete);
+#endif
+#ifndef VOUCH_BEFORE_EPOCH
+	act(me.latest * SLOTS);
+#endif
+#ifdef GOAL_VOUCH
+	me.marked = me.marked || me.highestUsed < me.lowestSource;
+#endif
+	me.lowestSource = min(me.lowestSource, me.highestUsed);
+#ifdef VOUCH_OWNS_VOTED_EPOCH
+	me.firstOwned = min(me.firstOwned, me.latest)
+#else
+	me.firstOwned = (me.votedIn < me.latest -> min(me.firstOwned, me.latest) : me.firstOwned)
+#endif
+}
+#endif
 
 #ifdef BLOCKS
 /* Rule 2, and the signing limit. Every block that a member signs differs from its others. */
@@ -356,10 +565,13 @@ inline giveLimit() {
 		skip
 	}
 	require(me.limitEpoch == 0 && count < ENOUGH);
-#ifdef LIMIT_FROM_STORE
+#if defined(LIMIT_FROM_STORE)
 	source = me.storeSource;
-#else
+#elif defined(LIMIT_SKIPS_PLAN)
 	source = me.lowestSource;
+#else
+	plan = planIn(me.latest);
+	source = max(me.lowestSource, (plan == NONE -> 0 : sourceOf(plan)));
 #endif
 #ifdef LIMIT_IN_THIS_EPOCH
 	epoch = me.latest;
@@ -394,18 +606,22 @@ inline forget() {
 		me.firstSlot = max(me.firstSlot, oldest);
 		me.acted = max(me.acted, oldest);
 		me.firstOwned = max(me.firstOwned, epochOf(oldest));
-		me.latest = max(me.latest, epochOf(oldest));
 #ifdef BLOCKS
 		me.storeSlot = max(me.storeSlot, me.firstSlot);
 		me.blocks[oldest - 1] = 0;
 #else
-		/* Where a process can attest no more, its plans matter only to keep it from writing a second one. */
 		me.storeTarget = max(me.storeTarget, epochOf(me.firstSlot));
 		me.firstSlot = max(me.firstSlot, me.storeTarget * SLOTS);
-		for (epoch : 0 .. me.storeTarget - 1) {
-			me.in[epoch].adopted = NONE;
-			me.in[epoch].own = (epoch < me.firstOwned -> NONE : me.in[epoch].own)
-		}
+#if !defined(SIGN_OLD_EPOCH) && !defined(CONFIRM_OLD_EPOCH) && !defined(PLAN_OLD_EPOCH) && !defined(ADOPT_OLD_EPOCH)
+		/* A process does nothing for an epoch before its latest. */
+		for (epoch : 0 .. me.latest - 1) { me.in[epoch].own = NONE; me.in[epoch].adopted = NONE }
+		me.firstOwned = max(me.firstOwned, me.latest);
+		me.storeTarget = max(me.storeTarget, me.latest);
+		me.firstSlot = max(me.firstSlot, me.latest * SLOTS);
+#endif
+#ifndef REPORTS_OF_START_EPOCH
+		me.setIn = (me.lowestSource == 0 -> 0 : me.setIn);
+#endif
 #endif
 		i = ~((1 << oldest % SLOTS * EPOCHS) - 1); /* the votes for the oldest slot and later ones */
 		epoch = epochOf(oldest);
@@ -417,10 +633,24 @@ inline forget() {
 		me.in[epoch].written = 0;
 		me.in[epoch].confirmed = 0;
 		me.in[epoch].signedOnce = 0;
+#ifdef VOUCH
+		me.in[epoch].onDisk = NONE;
+		me.votedIn = (me.votedIn > epoch -> me.votedIn : 0);
+#endif
 		me.in[epoch].signedTwice = 0
 	}
 	closedSource = max(closedSource + 1, voted[epoch]) - 1;
-	voted[epoch] = 0
+	voted[epoch] = 0;
+#ifndef REPORTS_OF_EARLIER_EPOCH
+	/* The reports for an epoch that is over matter only while another member's lowest source was last set in it. */
+	for (epoch : 0 .. epochOf(oldest) - 1) {
+		for (m : 0 .. HONEST - 1) {
+			count = 0;
+			for (i : 0 .. HONEST - 1) { count = count + (i != m && members[i].setIn == epoch && members[i].lowestSource > 0) }
+			me.in[epoch].reported = (count > 0 -> me.in[epoch].reported : 0)
+		}
+	}
+#endif
 }
 
 active proctype committee() {
@@ -436,12 +666,17 @@ active proctype committee() {
 #ifdef BLOCKS
 		:: propose()
 #else
+		:: enter()
 		:: write()
+		:: confirm()
 		:: adopt()
 		:: attest()
 #endif
 #ifdef HANDOVER
 		:: giveLimit()
+#endif
+#ifdef VOUCH
+		:: vouch()
 #endif
 #ifdef ONE_LOWEST_SOURCE
 		/* The member adopts for another validator, whose committee has chosen a lower source. */
@@ -455,6 +690,10 @@ active proctype committee() {
 		fi;
 		skip;
 		d_step {
+			for (m : 0 .. HONEST - 1) { me.latest = max(me.latest, epochOf(oldest)) }
+#ifndef BLOCKS
+			exchangeReports();
+#endif
 			forget();
 #ifdef HANDOVER
 			checkHandover();
