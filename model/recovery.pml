@@ -48,6 +48,10 @@
 #define REPORTS ENOUGH
 #endif
 
+#if defined(REPORTS_OF_EARLIER_EPOCH) || defined(REPORTS_OF_START_EPOCH)
+#define REPORTS_OF_OTHER_EPOCH
+#endif
+
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define epochOf(slot) ((slot) / SLOTS)
@@ -160,12 +164,6 @@ bool fell;
 #define underLimit(source, epoch) (me.limitEpoch == 0 || epoch < me.limitEpoch && source <= me.limitSource)
 #endif
 
-#ifdef CONFIRM_OVER_LIMIT
-#define mayConfirm true
-#else
-#define mayConfirm underLimit(sourceOf(plan), epoch)
-#endif
-
 /* A step that the rules forbid changes nothing. */
 #define require(condition) if :: (condition) :: else -> goto done fi
 
@@ -192,7 +190,7 @@ inline confirmAtOnce() {
 #if defined(VOUCH) || defined(SIGNER_GOES_BACK) || defined(SIGN_OLD_EPOCH)
 	skip
 #else
-	me.in[epoch].confirmed = me.in[epoch].confirmed | (mayConfirm -> only(plan) : 0)
+	me.in[epoch].confirmed = me.in[epoch].confirmed | (underLimit(sourceOf(plan), epoch) -> only(plan) : 0)
 #endif
 }
 
@@ -293,7 +291,7 @@ inline start() {
 
 /* The member's clocks say that a later epoch has begun. */
 inline enter() {
-	require(me.latest < epochOf(newest));
+	me.latest < epochOf(newest) ->
 	act((me.latest + 1) * SLOTS)
 }
 
@@ -343,7 +341,7 @@ inline confirm() {
 	epoch = me.latest;
 #endif
 	plan = planIn(epoch);
-	require(plan != NONE && mayConfirm);
+	require(plan != NONE && underLimit(sourceOf(plan), epoch));
 	d_step {
 		me.in[epoch].confirmed = me.in[epoch].confirmed | only(plan);
 #if defined(VOUCH) && !defined(UNSYNCED_CONFIRMATION)
@@ -488,6 +486,10 @@ inline giveReports() {
 		:: else -> source = EPOCHS /* no report */
 #endif
 		fi;
+#ifndef REPORTS_OF_OTHER_EPOCH
+		/* No lowest source that was set in this epoch exceeds the epoch less one, so a report of that much is idle. */
+		source = (source + 1 < epoch -> source : EPOCHS);
+#endif
 		me.in[epoch].reported = max(me.in[epoch].reported, reportOf(source))
 	}
 }
@@ -510,14 +512,24 @@ inline fallByReports() {
 }
 
 #ifdef VOUCH
-/* A person vouches for the disk. The person may be wrong about a restored disk only if the member has attested since. */
+/*
+ * A person vouches for the disk, and may be wrong about a restored disk if the member has attested since.
+ * A vouch only allows more, so it is given after each step, wherever the member would carry it out.
+ */
 inline vouch() {
-#ifndef VOUCH_FOR_EMPTY_STORE
-	require(!me.incomplete);
+	if
+#if defined(VOUCH_FOR_EMPTY_STORE)
+	:: me.acted >= me.latest * SLOTS -> carryOutVouch()
+#elif defined(VOUCH_BEFORE_EPOCH)
+	:: !me.incomplete -> carryOutVouch()
+#else
+	:: !me.incomplete && me.acted >= me.latest * SLOTS -> carryOutVouch()
 #endif
-#ifndef VOUCH_BEFORE_EPOCH
-	act(me.latest * SLOTS);
-#endif
+	:: else
+	fi
+}
+
+inline carryOutVouch() {
 #ifdef GOAL_VOUCH
 	me.marked = me.marked || me.highestUsed < me.lowestSource;
 #endif
@@ -604,7 +616,6 @@ inline checkHandover() {
 inline forget() {
 	for (m : 0 .. HONEST - 1) {
 		me.firstSlot = max(me.firstSlot, oldest);
-		me.acted = max(me.acted, oldest);
 		me.firstOwned = max(me.firstOwned, epochOf(oldest));
 #ifdef BLOCKS
 		me.storeSlot = max(me.storeSlot, me.firstSlot);
@@ -618,6 +629,18 @@ inline forget() {
 		me.firstOwned = max(me.firstOwned, me.latest);
 		me.storeTarget = max(me.storeTarget, me.latest);
 		me.firstSlot = max(me.firstSlot, me.latest * SLOTS);
+#endif
+		/* No start lies before the latest slot in which the member has acted, so none finds an earlier plan. */
+#if !defined(ONE_SKEW) && !defined(BARE_CLOCK_EPOCH) && !defined(SOURCE_FROM_LAST_EPOCH)
+		for (epoch : 0 .. epochOf(me.acted) - 1) {
+#ifdef VOUCH
+			me.in[epoch].onDisk = NONE;
+#endif
+			me.in[epoch].written = 0
+		}
+#endif
+#if defined(VOUCH) && !defined(VOUCH_FOR_EMPTY_STORE)
+		me.highestUsed = (me.incomplete -> 0 : me.highestUsed);
 #endif
 #ifndef REPORTS_OF_START_EPOCH
 		me.setIn = (me.lowestSource == 0 -> 0 : me.setIn);
@@ -635,7 +658,7 @@ inline forget() {
 		me.in[epoch].signedOnce = 0;
 #ifdef VOUCH
 		me.in[epoch].onDisk = NONE;
-		me.votedIn = (me.votedIn > epoch -> me.votedIn : 0);
+		me.votedIn = (me.votedIn >= epochOf(me.acted) -> me.votedIn : 0);
 #endif
 		me.in[epoch].signedTwice = 0
 	}
@@ -676,7 +699,7 @@ active proctype committee() {
 		:: giveLimit()
 #endif
 #ifdef VOUCH
-		:: vouch()
+		:: act(me.latest * SLOTS) /* the start epoch has begun */
 #endif
 #ifdef ONE_LOWEST_SOURCE
 		/* The member adopts for another validator, whose committee has chosen a lower source. */
@@ -690,7 +713,10 @@ active proctype committee() {
 		fi;
 		skip;
 		d_step {
-			for (m : 0 .. HONEST - 1) { me.latest = max(me.latest, epochOf(oldest)) }
+			for (m : 0 .. HONEST - 1) { act(oldest) }
+#ifdef VOUCH
+			for (m : 0 .. HONEST - 1) { vouch() }
+#endif
 #ifndef BLOCKS
 			exchangeReports();
 #endif

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -30,8 +31,8 @@ type Machine struct {
 	attesters map[duty.Epoch]*attesters
 	since     sinceStart
 	time      timeKeeping
-	written   uint64 // how many plans were written,
-	saved     uint64 // and how many of those are known to be synced
+	lastSave  uint64 // the number of the last SavePlans
+	saved     uint64 // the number of the last SavePlans that succeeded
 	orders    Orders
 }
 
@@ -41,13 +42,22 @@ type sinceStart struct {
 	startSlot  duty.Slot
 	startEpoch duty.Epoch
 	firstOwned duty.Epoch
-	vouched    bool
 	headAhead  bool       // the beacon node has had a block that our clock had not reached
 	epoch      duty.Epoch // the latest that we have been in
 
-	lowestSources map[cluster.GenerationID]duty.Epoch // of the generations for which a plan was written or adopted
-	source        *source                             // from the beacon node's latest attestation data
-	catchUp       catchUp
+	source  *source // from the beacon node's latest attestation data
+	catchUp catchUp
+	tallies map[cluster.GenerationID]*tally
+	answers answers
+	vouch   *vouch // nil unless a person has vouched
+}
+
+func newSinceStart() sinceStart {
+	return sinceStart{
+		catchUp: newCatchUp(),
+		tallies: map[cluster.GenerationID]*tally{},
+		answers: answers{allowances: map[cluster.OperatorID]*allowance{}},
+	}
 }
 
 // Orders is what a Machine wants its caller to do.
@@ -57,9 +67,14 @@ type Orders struct {
 	ReadClocks bool // ask the beacon nodes for the time, and call HearClocks even if none answers
 	// SavePlans, unless it is 0, asks for a Commit of the guard. If that succeeds, call Saved with this number.
 	SavePlans uint64
-	Ask       []cluster.OperatorID // ask these members for their plans for Epoch
-	Epoch     duty.Epoch
+	Send      []Outgoing
 	Notices   []Notice
+}
+
+// Outgoing is a frame for another member. It may be lost.
+type Outgoing struct {
+	To    cluster.OperatorID
+	Frame wire.PlanFrame
 }
 
 // Notice is something that a person should know.
@@ -94,8 +109,8 @@ func (m *Machine) Orders() Orders {
 // Wake returns the wall time at which Look should be called, if nothing else happens before.
 func (m *Machine) Wake() time.Time {
 	wake := m.Clock.now.Wall.Add(m.untilTimeKeeping())
-	if c := &m.since.catchUp; len(c.lacking) > 0 || m.saved < m.written {
-		wake = earlier(wake, c.nextAsk)
+	if m.hasRetries() {
+		wake = earlier(wake, m.since.catchUp.nextAsk)
 	}
 	return wake
 }
@@ -109,7 +124,7 @@ func (m *Machine) start(cause string) {
 
 func (m *Machine) forget() {
 	m.Guard.Close()
-	m.since = sinceStart{lowestSources: map[cluster.GenerationID]duty.Epoch{}}
+	m.since = newSinceStart()
 	m.time.readAt, m.time.reading, m.time.askedBefore, m.time.readBefore = m.Clock.now.Mono, false, 0, 0
 }
 
@@ -137,23 +152,17 @@ func (m *Machine) place() {
 
 // enter makes an epoch the latest that we have been in.
 func (m *Machine) enter(epoch duty.Epoch) {
+	s := &m.since
+	s.epoch = epoch
+	m.Guard.Enter(epoch)
+
 	// The fenced validators stay fenced until a review says otherwise, which may have to wait for the beacon node.
-	m.since.epoch, m.since.catchUp = epoch, catchUp{fenced: m.since.catchUp.fenced}
+	fenced := s.catchUp.fenced
+	s.catchUp = newCatchUp()
+	s.catchUp.fenced = fenced
+
 	m.orders.Unblocked = true
 	m.review()
-}
-
-// Vouch takes a person's word that the disk holds all that this operator ever planned or signed.
-// We then own the present epoch, and the lowest sources come from the store. It does nothing while we are unplaced.
-func (m *Machine) Vouch() {
-	s := &m.since
-	if !s.placed {
-		return
-	}
-	s.vouched, s.firstOwned = true, min(s.firstOwned, s.epoch)
-	clear(s.lowestSources)
-	m.notice(slog.LevelWarn, "the fence was dropped: a person vouched for this disk")
-	m.enter(s.epoch)
 }
 
 // State is how a recovery stands.
@@ -161,6 +170,8 @@ type State struct {
 	Placed    bool      `json:"placed"` // false while it waits, after a start, for a beacon node's clock to agree with its own
 	StartSlot duty.Slot `json:"start_slot"`
 	Vouched   bool      `json:"vouched"` // since the start
+	// VouchRefused counts the validators for which the last vouch was refused, since the store is newer than their shares.
+	VouchRefused int `json:"vouch_refused_validators"`
 	// ClockWrong says that our clock and a beacon node's disagree. Nothing is signed meanwhile.
 	ClockWrong bool `json:"clock_wrong"`
 	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
@@ -171,7 +182,18 @@ type State struct {
 // State returns how the recovery stands.
 func (m *Machine) State() State {
 	s := &m.since
-	return State{Placed: s.placed, StartSlot: s.startSlot, Vouched: s.vouched, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
+	state := State{
+		Placed:     s.placed,
+		StartSlot:  s.startSlot,
+		ClockWrong: m.time.wrong,
+		Fenced:     len(s.catchUp.fenced),
+		Waiting:    s.catchUp.fenced,
+	}
+	if s.vouch != nil {
+		state.Vouched = true
+		state.VouchRefused = s.vouch.refused
+	}
+	return state
 }
 
 func (m *Machine) notice(level slog.Level, format string, args ...any) {

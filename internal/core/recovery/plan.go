@@ -10,16 +10,29 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+// This file follows what our own beacon node says, and writes our own plans from that: rule 1.
+
 // attesters is what the beacon node has said about who attests when, in one epoch.
 type attesters struct {
 	slots     map[duty.ValidatorIndex]duty.Slot
-	withdrawn bool // a reorg has cast doubt on the list, and a new one is on its way
+	withdrawn bool // a reorg has cast doubt on the list, and a new list is on its way
 }
 
-// source is the source epoch that the beacon node names for votes with a target epoch.
+// slotOf returns the slot in which a validator attests. A nil list names no validator.
+func (a *attesters) slotOf(v *cluster.Validator) (slot duty.Slot, listed bool) {
+	if a == nil {
+		return 0, false
+	}
+	slot, listed = a.slots[v.Index]
+	return slot, listed
+}
+
+// source is the source epoch that the beacon node names for votes with one target epoch.
 type source struct {
-	epoch, target duty.Epoch
-	first, last   duty.Slot // the slots in which it has done so
+	epoch     duty.Epoch
+	target    duty.Epoch
+	firstSlot duty.Slot // the first slot in which the node named this source
+	lastSlot  duty.Slot // the latest such slot
 }
 
 // SetCluster replaces the validators that we serve.
@@ -28,23 +41,26 @@ func (m *Machine) SetCluster(c *cluster.Cluster) {
 	m.review()
 }
 
-// HearAttesters takes the beacon node's list of an epoch's attestations. An empty list withdraws the last one.
-// A validator that a new list leaves out keeps its slot, so that it still gets a plan, which carries its lowest source through a restart.
+// HearAttesters takes the beacon node's list of an epoch's attestations. An empty list withdraws the last list.
+// A validator that a new list leaves out keeps its slot. That validator thus still gets a plan, and the plan carries
+// its lowest source through a restart.
 func (m *Machine) HearAttesters(epoch duty.Epoch, duties []duty.Duty) {
 	list := m.attesters[epoch]
 	if list == nil {
 		list = &attesters{slots: make(map[duty.ValidatorIndex]duty.Slot, len(duties))}
 		m.attesters[epoch] = list
-		slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
-		maps.DeleteFunc(m.attesters, func(e duty.Epoch, _ *attesters) bool {
-			return e != m.since.epoch && e+2 < min(epoch, m.Chain.EpochOf(slot))
-		})
+		m.dropOldAttesters(epoch)
 	}
 	list.withdrawn = len(duties) == 0
 	seen := make(map[duty.ValidatorIndex]bool, len(duties))
 	for _, d := range duties {
-		if m.Chain.EpochOf(d.Slot) == epoch && (!seen[d.Validator] || d.Slot < list.slots[d.Validator]) {
-			list.slots[d.Validator], seen[d.Validator] = d.Slot, true
+		if m.Chain.EpochOf(d.Slot) != epoch {
+			continue
+		}
+		// A validator that is listed twice gets the earlier slot.
+		if !seen[d.Validator] || d.Slot < list.slots[d.Validator] {
+			list.slots[d.Validator] = d.Slot
+			seen[d.Validator] = true
 		}
 	}
 	if epoch == m.since.epoch || len(m.since.catchUp.lacking) > 0 {
@@ -52,122 +68,183 @@ func (m *Machine) HearAttesters(epoch duty.Epoch, duties []duty.Duty) {
 	}
 }
 
+// dropOldAttesters forgets the lists that lie over two epochs before both the newest list and our clock.
+func (m *Machine) dropOldAttesters(newest duty.Epoch) {
+	present := min(newest, m.Chain.EpochOf(m.wallSlot()))
+	maps.DeleteFunc(m.attesters, func(epoch duty.Epoch, _ *attesters) bool {
+		return epoch != m.since.epoch && epoch+2 < present
+	})
+}
+
+// wallSlot returns the slot that our own clock shows, or 0 before genesis.
+func (m *Machine) wallSlot() duty.Slot {
+	slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
+	return slot
+}
+
 // HearSource takes attestation data from our own beacon node, which has been checked against its duty.
 func (m *Machine) HearSource(data duty.Attestation) {
-	switch known := m.since.source; {
+	known := m.since.source
+	switch {
 	case known == nil || known.epoch != data.Source.Epoch || known.target != data.Target.Epoch:
-		m.since.source = &source{epoch: data.Source.Epoch, target: data.Target.Epoch, first: data.Slot, last: data.Slot}
-	case data.Slot > known.last && m.WantsSource():
-		known.last = data.Slot
+		m.since.source = &source{
+			epoch:     data.Source.Epoch,
+			target:    data.Target.Epoch,
+			firstSlot: data.Slot,
+			lastSlot:  data.Slot,
+		}
+	case data.Slot > known.lastSlot && m.WantsSource():
+		known.lastSlot = data.Slot
 	default:
 		return
 	}
 	m.review()
 }
 
+// nodeSource returns the source that our beacon node names for our latest epoch.
+func (m *Machine) nodeSource() (_ duty.Epoch, known bool) {
+	s := &m.since
+	if s.source == nil || s.source.target != s.epoch || m.Clock.now.Wall.Before(m.Chain.Genesis) {
+		return 0, false
+	}
+	return s.source.epoch, true
+}
+
 // WantsSource reports whether the machine needs attestation data in this slot, even if no validator attests in it.
-func (m *Machine) WantsSource() bool { return m.since.catchUp.unplanned }
+// A plan is neither written nor adopted until our own node names its source.
+func (m *Machine) WantsSource() bool {
+	c := &m.since.catchUp
+	_, known := m.nodeSource()
+	return c.unplanned || len(c.fenced) > 0 || len(c.lacking) > 0 && !known
+}
 
-// Saved says that a SavePlans has succeeded.
-func (m *Machine) Saved(number uint64) { m.saved = max(m.saved, number) }
-
-// review writes each plan that may be written, and notes the validators for which the other members must be asked.
+// review writes each plan that may be written, and notes the validators about which the other members must be asked.
 func (m *Machine) review() {
-	s, list := &m.since, m.attesters[m.since.epoch]
-	if !s.placed || list == nil || list.withdrawn {
+	s := &m.since
+	if !s.placed {
 		return
 	}
-	owner, known := s.epoch >= s.firstOwned, s.source != nil && s.source.target == s.epoch && !m.Clock.now.Wall.Before(m.Chain.Genesis)
-	s.catchUp.unplanned = owner && !known
+	m.applyVouch()
+	list := m.attesters[s.epoch]
+	if list == nil || list.withdrawn {
+		return
+	}
+	_, sourceKnown := m.nodeSource()
+	s.catchUp.unplanned = s.epoch >= s.firstOwned && !sourceKnown
 	if s.catchUp.unplanned {
 		return
 	}
-	var lacking []*cluster.Validator
+
+	var lacking, unsettled []*cluster.Validator
 	for _, v := range m.cluster.Validators() {
-		if m.cluster.During(v.Index, s.epoch) != v {
+		if m.cluster.During(v.Index, s.epoch) != v || !m.attestsSoon(v) {
 			continue
 		}
-		slot, listed := list.slots[v.Index]
-		wanted := slashing.Plan{Slot: slot}
-		if known {
-			wanted.Source = s.source.epoch
+		if m.awaitsOwnPlan(v) {
+			m.tryToPlan(v)
 		}
-		if owner && listed && !m.putsOff(v, wanted) {
-			m.write(v, wanted)
+		if m.awaitsOwnPlan(v) {
+			s.catchUp.unplanned = true // the node may yet name a better source
 		}
-		switch plan, planned := m.Guard.Plan(v, s.epoch); {
-		case !planned && (listed || m.attesters[s.epoch+1].has(v.Index)):
-			s.catchUp.unplanned = s.catchUp.unplanned || owner && listed // the node may yet name a better source
+		if m.lacksPlan(v) {
 			lacking = append(lacking, v)
-		case planned && listed && (plan.Slot != wanted.Slot || known && plan.Source != wanted.Source):
-			lacking = append(lacking, v) // either our plan or our node is wrong
+		}
+		if m.isUnsettled(v) {
+			unsettled = append(unsettled, v)
 		}
 	}
 	m.orders.Unblocked = true
+	s.catchUp.unsettled = unsettled
 	m.setLacking(lacking)
 }
 
-// putsOff reports whether a plan should wait, because our node may be lagging. A wrong plan would cost the whole epoch.
-// A source is beyond doubt if it is the latest possible, or if it has stood still since the epoch before last.
-// For any other, a validator that attests later waits until the node has named that source in two slots.
-// No plan is written while f+1 members confirm a later source.
-func (m *Machine) putsOff(v *cluster.Validator, p slashing.Plan) bool {
+// attestsSoon reports whether the node lists a validator for our latest epoch or the next.
+// A list may leave out the duties that are past, and such a validator still needs to catch up.
+func (m *Machine) attestsSoon(v *cluster.Validator) bool {
+	_, listed := m.attesters[m.since.epoch].slotOf(v)
+	_, listedNext := m.attesters[m.since.epoch+1].slotOf(v)
+	return listed || listedNext
+}
+
+// owns reports whether we may write a validator's plan for our latest epoch: rule 1.
+func (m *Machine) owns(v *cluster.Validator) bool {
+	return m.since.epoch >= m.since.firstOwned || m.ownsByVouch(v)
+}
+
+// awaitsOwnPlan reports whether a validator attests in an epoch that we own, and has no plan yet.
+func (m *Machine) awaitsOwnPlan(v *cluster.Validator) bool {
+	_, listed := m.attesters[m.since.epoch].slotOf(v)
+	_, planned := m.Guard.Plan(v, m.since.epoch)
+	return listed && !planned && m.owns(v)
+}
+
+// lacksPlan reports whether a validator has no plan for our latest epoch, or has one that our beacon node contradicts.
+func (m *Machine) lacksPlan(v *cluster.Validator) bool {
+	plan, planned := m.Guard.Plan(v, m.since.epoch)
+	if !planned {
+		return true
+	}
+	slot, listed := m.attesters[m.since.epoch].slotOf(v)
+	source, known := m.nodeSource()
+	return listed && (plan.Slot != slot || known && plan.Source != source)
+}
+
+// tryToPlan writes the plan that our node names, for a validator that awaits our own plan.
+func (m *Machine) tryToPlan(v *cluster.Validator) {
+	list := m.attesters[m.since.epoch]
+	source, known := m.nodeSource()
+	if !known || list.withdrawn {
+		return
+	}
+	slot, _ := list.slotOf(v)
+	plan := slashing.Plan{Slot: slot, Source: source}
+	if !m.shouldDelayPlan(v, plan) {
+		m.write(v, plan)
+	}
+}
+
+// shouldDelayPlan reports whether our node may be lagging. A wrong plan would cost the whole epoch.
+func (m *Machine) shouldDelayPlan(v *cluster.Validator, p slashing.Plan) bool {
 	s := &m.since
+	// No source can be later than the epoch before.
 	if p.Source+1 >= s.epoch {
 		return false
 	}
-	if poll := s.catchUp.polls[v.GenerationID()]; poll != nil && poll.countOver(p.Source) > v.Committee().F() {
+	// Of f+1 members that name a later source, one is honest.
+	if m.countLaterSources(v, p.Source) > v.Committee().F() {
 		return true
 	}
-	before, planned := m.Guard.Plan(v, s.epoch-1)
-	stoodStill := planned && before.Source == p.Source && p.Source+2 < s.epoch
-	return !stoodStill && p.Slot > s.source.last && s.source.last == s.source.first
-}
-
-func (a *attesters) has(v duty.ValidatorIndex) bool {
-	if a == nil {
+	// A source that has stood still since the epoch before last is that of a chain without finality.
+	before, plannedBefore := m.Guard.Plan(v, s.epoch-1)
+	if plannedBefore && before.Source == p.Source && p.Source+2 < s.epoch {
 		return false
 	}
-	_, listed := a.slots[v]
-	return listed
+	// A validator that attests later can wait until the node has named this source in two slots.
+	return p.Slot > s.source.lastSlot && s.source.lastSlot == s.source.firstSlot
 }
 
-// write writes a plan for an epoch that we own, unless rule 5 or the guard forbids it. The guard refuses a second one.
+// write writes a plan for an epoch that we own. The guard refuses a second plan, and one over a signing limit.
 func (m *Machine) write(v *cluster.Validator, p slashing.Plan) {
-	if p.Source < m.lowestSource(v) || !m.Guard.WritePlan(v, p) {
+	// Rule 5: no plan is written under the lowest source.
+	if p.Source < m.lowestSource(v).Source {
 		return
 	}
-	m.since.lowestSources[v.GenerationID()] = p.Source
-	m.written++
-	m.orders.SavePlans = m.written
+	written := m.Guard.WritePlan(v, p)
+	if written {
+		m.orderSave()
+	}
 }
 
-// lowestSource returns the source under which no plan may be written for a generation: rule 5.
-func (m *Machine) lowestSource(v *cluster.Validator) duty.Epoch {
-	if lowest, set := m.since.lowestSources[v.GenerationID()]; set {
-		return lowest
-	}
-	return m.lowestSourceAtStart(v)
+// orderSave asks for a Commit of all that the guard has staged so far.
+func (m *Machine) orderSave() {
+	m.lastSave++
+	m.orders.SavePlans = m.lastSave
 }
 
-// lowestSourceAtStart returns a source that no chosen plan exceeds, among those that any image of this operator has written.
-func (m *Machine) lowestSourceAtStart(v *cluster.Validator) duty.Epoch {
-	s := &m.since
-	lowest := max(s.startEpoch, 1) - 1
-	switch {
-	case s.vouched:
-		lowest = m.Guard.Watermark(v).Source
-	case v.LowWatermark.Target > s.startEpoch:
-		lowest = 0 // the generation took office after the start, so no earlier image has planned for it
-	}
-	last, written := m.Guard.Written(v)
-	switch epoch := m.Chain.EpochOf(last.Slot); {
-	case written && epoch == s.startEpoch && !s.vouched:
-		return last.Source
-	case written && (epoch > s.startEpoch || s.vouched):
-		return max(lowest, last.Source)
-	}
-	return lowest
+// Saved says that a SavePlans has succeeded.
+func (m *Machine) Saved(number uint64) {
+	m.saved = max(m.saved, number)
+	m.releaseAnswers()
 }
 
 // ErrUnplaced says that an operator cannot yet tell what it may have signed.
@@ -191,9 +268,21 @@ func (m *Machine) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) (d
 		}
 		return duty.Watermark{}, ErrUnplaced
 	}
-	slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
-	covered := duty.Watermark{Source: m.lowestSource(v), Target: max(m.since.epoch, m.Chain.EpochOf(slot)) + 1}
-	return m.Guard.SetSigningLimit(v, asked.Max(covered)), nil
+	return m.Guard.SetSigningLimit(v, asked.Max(m.lowestLimit(v))), nil
+}
+
+// lowestLimit returns the lowest signing limit that rule 6 allows.
+func (m *Machine) lowestLimit(v *cluster.Validator) duty.Watermark {
+	limit := duty.Watermark{
+		Source: m.lowestSource(v).Source,
+		Target: max(m.since.epoch, m.Chain.EpochOf(m.wallSlot())) + 1,
+	}
+	// The latest epoch's plan may not have set the lowest source yet, and we may still sign under that plan.
+	plan, planned := m.Guard.Plan(v, m.since.epoch)
+	if planned {
+		limit.Source = max(limit.Source, plan.Source)
+	}
+	return limit
 }
 
 // WorstCase returns a watermark over all that an operator can have planned or signed until a moment, whatever its disk says.

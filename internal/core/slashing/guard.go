@@ -25,10 +25,12 @@ type Guard struct {
 	store *Store
 	chain *duty.Chain
 
-	mu        sync.Mutex
-	firstOpen duty.Slot
-	adopted   map[cluster.GenerationID]Plan
-	limits    map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
+	mu            sync.Mutex
+	firstOpen     duty.Slot
+	latestEpoch   duty.Epoch
+	adopted       map[cluster.GenerationID]Plan
+	lowestSources map[cluster.GenerationID]LowestSource
+	limits        map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
 }
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
@@ -38,11 +40,14 @@ func NewGuard(store *Store, chain *duty.Chain) *Guard {
 	return g
 }
 
-// Close closes every slot, and forgets the plans that were adopted.
+// Close closes every slot, and forgets the latest epoch, the adopted plans and the lowest sources.
 func (g *Guard) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.firstOpen, g.adopted = math.MaxUint64, map[cluster.GenerationID]Plan{}
+	g.firstOpen = math.MaxUint64
+	g.latestEpoch = 0
+	g.adopted = map[cluster.GenerationID]Plan{}
+	g.lowestSources = map[cluster.GenerationID]LowestSource{}
 }
 
 // OpenFrom opens a slot and all that follow it.
@@ -89,8 +94,14 @@ func (g *Guard) Record(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 	if err := g.allows(v, s, m); err != nil {
 		return err
 	}
-	if after := WatermarkAfter(m); after != (duty.Watermark{}) {
-		g.store.Raise(v.PublicKey, after)
+	switch m := m.(type) {
+	case duty.Attestation:
+		g.setLowestSource(v, Plan{Slot: m.Slot, Source: m.Source.Epoch})
+		// This source is at or over every source that we have backed, whatever an earlier store held.
+		complete := history{complete: true, fromGeneration: v.Generation}
+		g.store.stage(entry{validator: v.PublicKey, watermark: WatermarkAfter(m), history: complete})
+	case duty.Header:
+		g.store.Raise(v.PublicKey, WatermarkAfter(m))
 	}
 	return nil
 }

@@ -12,14 +12,15 @@ import (
 )
 
 // StoreVersion is that of the store's file.
-const StoreVersion = 2
+const StoreVersion = 3
 
 // The log is a header and then entries of one size, so there is no length that damage could bend.
 // Numbers are big-endian, and each CRC-32C covers the bytes before it in its header or entry.
 //
 //	header: "SKFLOORS", version (4), network (32), identity (32), settled (4), CRC (4)
 //	entry:  mark, validator (48), source (8), target (8), slot (8),
-//	        has a plan (1), its generation (4), slot (8) and source (8), settled (4), CRC (4), mark
+//	        has a plan (1), its generation (4), slot (8) and source (8),
+//	        confirmed source (8), is complete (1), from which generation (4), settled (4), CRC (4), mark
 //
 // A later version must keep the header's size and checksum, or this one would take it for damage.
 //
@@ -31,7 +32,7 @@ const (
 	logName    = "slashing.log"
 	logMagic   = "SKFLOORS"
 	headerSize = 84
-	entrySize  = 103
+	entrySize  = 116
 	entryMark  = 0xA5
 )
 
@@ -59,17 +60,24 @@ func appendEntries(b []byte, entries []entry, settled int) []byte {
 		b = order.AppendUint64(b, uint64(e.watermark.Source))
 		b = order.AppendUint64(b, uint64(e.watermark.Target))
 		b = order.AppendUint64(b, uint64(e.watermark.Slot))
-		b = append(b, 0)
-		if e.plan.written {
-			b[len(b)-1] = 1
-		}
+		b = appendFlag(b, e.plan.written)
 		b = order.AppendUint32(b, e.plan.generation)
 		b = order.AppendUint64(b, uint64(e.plan.Slot))
 		b = order.AppendUint64(b, uint64(e.plan.Source))
+		b = order.AppendUint64(b, uint64(e.confirmedSource))
+		b = appendFlag(b, e.history.complete)
+		b = order.AppendUint32(b, e.history.fromGeneration)
 		b = order.AppendUint32(b, uint32(settled))
 		b = append(appendChecksum(b, start), entryMark)
 	}
 	return b
+}
+
+func appendFlag(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
 func appendChecksum(b []byte, from int) []byte {
@@ -103,7 +111,7 @@ func decodeEntries(log []byte) (table, error) {
 		switch first, last := b[0], b[entrySize-1]; {
 		case last == entryMark && endsInChecksum(b[:entrySize-1]):
 			watermarks.merge(decodeEntry(b))
-			settled = max(settled, order.Uint32(b[94:]))
+			settled = max(settled, order.Uint32(b[107:]))
 		case first == 0 || last == 0:
 			firstTorn = min(firstTorn, i)
 		default:
@@ -122,6 +130,12 @@ func decodeEntry(b []byte) entry {
 	return entry{
 		validator: tbls.PublicKey(b[1:]),
 		watermark: duty.Watermark{Source: epoch(49), Target: epoch(57), Slot: slot(65)},
-		plan:      storedPlan{written: b[73] != 0, generation: order.Uint32(b[74:]), Plan: Plan{Slot: slot(78), Source: epoch(86)}},
+		plan: storedPlan{
+			written:    b[73] != 0,
+			generation: order.Uint32(b[74:]),
+			Plan:       Plan{Slot: slot(78), Source: epoch(86)},
+		},
+		confirmedSource: epoch(94),
+		history:         history{complete: b[102] != 0, fromGeneration: order.Uint32(b[103:])},
 	}
 }

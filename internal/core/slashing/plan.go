@@ -17,21 +17,30 @@ type Plan struct {
 func (g *Guard) WritePlan(v *cluster.Validator, p Plan) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	epoch, last := g.chain.EpochOf(p.Slot), g.store.plan(v.PublicKey)
+	epoch := g.chain.EpochOf(p.Slot)
+	last := g.store.find(v.PublicKey).plan
 	lastEpoch := g.chain.EpochOf(last.Slot)
 	if last.written && (lastEpoch > epoch || lastEpoch == epoch && last.generation >= v.Generation) {
 		return false
 	}
-	if !g.inGeneration(v, p.Slot, duty.Attestation{Source: duty.Checkpoint{Epoch: p.Source}, Target: duty.Checkpoint{Epoch: epoch}}) {
+	if !g.planInGeneration(v, p) {
 		return false
 	}
 	g.store.stage(entry{validator: v.PublicKey, plan: storedPlan{p, v.Generation, true}})
 	return true
 }
 
+func (g *Guard) planInGeneration(v *cluster.Validator, p Plan) bool {
+	vote := duty.Attestation{
+		Source: duty.Checkpoint{Epoch: p.Source},
+		Target: duty.Checkpoint{Epoch: g.chain.EpochOf(p.Slot)},
+	}
+	return g.inGeneration(v, p.Slot, vote)
+}
+
 // Written returns the last plan of our own that the store has for a generation, whatever its epoch.
 func (g *Guard) Written(v *cluster.Validator) (Plan, bool) {
-	last := g.store.plan(v.PublicKey)
+	last := g.store.find(v.PublicKey).plan
 	return last.Plan, last.written && last.generation == v.Generation
 }
 
@@ -40,6 +49,36 @@ func (g *Guard) Adopt(v *cluster.Validator, p Plan) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.adopted[v.GenerationID()] = p
+	g.setLowestSource(v, p)
+}
+
+// Confirm reports whether we may confirm a plan to another member. If we may, the plan binds us as a signature would.
+// The confirmation may leave once the next Commit has succeeded.
+func (g *Guard) Confirm(v *cluster.Validator, p Plan) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// Rule 4: a member confirms only the plan that it follows in its latest epoch.
+	followed, planned := g.plan(v, g.latestEpoch)
+	if !planned || followed != p {
+		return false
+	}
+	// Rule 6: nothing is confirmed over a signing limit.
+	if !g.planInGeneration(v, p) {
+		return false
+	}
+	g.setLowestSource(v, p)
+	// A source that we have signed is in the low watermark already, and needs no write.
+	if p.Source > g.store.Watermark(v.PublicKey).Source {
+		g.store.stage(entry{validator: v.PublicKey, confirmedSource: p.Source})
+	}
+	return true
+}
+
+// Enter makes an epoch the latest that we have been in. From then on no attestation of an earlier epoch is recorded.
+func (g *Guard) Enter(epoch duty.Epoch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.latestEpoch = epoch
 }
 
 // Plan returns the plan that a generation follows in an epoch.
@@ -61,6 +100,8 @@ func (g *Guard) followsPlan(v *cluster.Validator, vote duty.Attestation) error {
 	switch p, planned := g.plan(v, vote.Target.Epoch); {
 	case !planned:
 		return ErrFenced
+	case vote.Target.Epoch < g.latestEpoch: // rule 4
+		return ErrClosed
 	case vote.Slot != p.Slot || vote.Source.Epoch != p.Source:
 		return ErrOffPlan
 	}

@@ -115,9 +115,7 @@ func (s *Store) SetAside() string { return s.asideName }
 
 // Watermark returns a validator's low watermark, with what is raised but not yet committed. It never waits for the disk.
 func (s *Store) Watermark(validator tbls.PublicKey) duty.Watermark {
-	s.memory.Lock()
-	defer s.memory.Unlock()
-	return s.table.find(validator).watermark
+	return s.find(validator).watermark
 }
 
 // Raise lifts a validator's low watermark to at least f, in memory. Nothing may rely on it before the next Commit.
@@ -125,10 +123,16 @@ func (s *Store) Raise(validator tbls.PublicKey, f duty.Watermark) {
 	s.stage(entry{validator: validator, watermark: f})
 }
 
-func (s *Store) plan(validator tbls.PublicKey) storedPlan {
+// NoteNewShare says that a generation's share came after this store was opened. The store then sees all that is signed
+// or confirmed with that share, so a person may vouch for it. The note is durable after the next Commit.
+func (s *Store) NoteNewShare(validator tbls.PublicKey, generation uint32) {
+	s.stage(entry{validator: validator, history: history{complete: true, fromGeneration: generation}})
+}
+
+func (s *Store) find(validator tbls.PublicKey) entry {
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	return s.table.find(validator).plan
+	return s.table.find(validator)
 }
 
 func (s *Store) stage(e entry) {

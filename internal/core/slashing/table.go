@@ -10,7 +10,19 @@ type entry struct {
 	validator tbls.PublicKey
 	watermark duty.Watermark
 	plan      storedPlan // the last one that we wrote
+
+	// Only a vouch reads these two.
+	confirmedSource duty.Epoch // the highest source of any plan that we confirmed
+	history         history
 }
+
+// history says for which generations of a validator the store knows the highest source that we signed or confirmed.
+type history struct {
+	complete       bool // false if the store knows that source for no generation
+	fromGeneration uint32
+}
+
+func (h history) covers(generation uint32) bool { return h.complete && generation >= h.fromGeneration }
 
 type storedPlan struct {
 	Plan
@@ -32,12 +44,17 @@ func (t *table) find(validator tbls.PublicKey) entry {
 	return entry{validator: validator}
 }
 
-// merge lifts a validator's low watermark to at least the entry's, and takes the entry's plan if it has one.
+// merge adds an entry to what the table knows of its validator. Only the plan is replaced: all else can only grow.
 // It returns the result, and whether that differs from what was there.
 func (t *table) merge(e entry) (_ entry, changed bool) {
 	old := t.find(e.validator)
-	if e.watermark = e.watermark.Max(old.watermark); !e.plan.written {
+	e.watermark = e.watermark.Max(old.watermark)
+	e.confirmedSource = max(e.confirmedSource, old.confirmedSource)
+	if !e.plan.written {
 		e.plan = old.plan
+	}
+	if !e.history.complete || old.history.covers(e.history.fromGeneration) {
+		e.history = old.history
 	}
 	if e == old {
 		return e, false

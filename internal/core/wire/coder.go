@@ -92,6 +92,21 @@ func number[T ~uint8 | ~uint32 | ~uint64](c *coder, field *T) {
 	*field, c.bytes = T(value), c.bytes[length:]
 }
 
+// flag codes 1 for true and 0 for false. Any other number is malformed.
+func (c *coder) flag(field *bool) {
+	var value uint8
+	if *field {
+		value = 1
+	}
+	number(c, &value)
+	if value > 1 {
+		c.err = ErrMalformed
+	}
+	if c.reading {
+		*field = value == 1
+	}
+}
+
 // list codes a count, and then each item.
 func list[T any](c *coder, field *[]T, most uint64, item func(*coder, *T)) {
 	count := uint64(len(*field))

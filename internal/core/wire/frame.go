@@ -8,7 +8,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -21,7 +20,7 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, *Partials, *PlanRequest or *Plans.
+// Frame is a *Consensus, a *Partials or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -71,36 +70,21 @@ type PartialSignature struct {
 	Point     tbls.Point
 }
 
-// PlanRequest comes from an operator that lacks a plan for an epoch. It asks for the plans of the validators that we both serve.
-type PlanRequest struct{ Epoch duty.Epoch }
-
-// Plans answers a PlanRequest. It confirms that the sender follows these plans.
-type Plans struct{ Plans []ValidatorPlan }
-
-// ValidatorPlan is one validator's entry in Plans.
-type ValidatorPlan struct {
-	Validator  duty.ValidatorIndex
-	Key        [8]byte // how its public key ends: the index is only a beacon node's word
-	Generation uint32
-	slashing.Plan
-}
-
-// PlanOf returns the entry for one generation of a validator.
-func PlanOf(v *cluster.Validator, p slashing.Plan) ValidatorPlan {
-	return ValidatorPlan{v.Index, [8]byte(v.PublicKey[len(v.PublicKey)-8:]), v.Generation, p}
-}
-
 const (
 	tagConsensus byte = iota + 1
 	tagPartials
-	tagPlanRequest
-	tagPlans
+	tagReportRequest
+	tagReports
+	tagConfirmationRequest
+	tagConfirmations
 )
 
-func (*Consensus) tag() byte   { return tagConsensus }
-func (*Partials) tag() byte    { return tagPartials }
-func (*PlanRequest) tag() byte { return tagPlanRequest }
-func (*Plans) tag() byte       { return tagPlans }
+func (*Consensus) tag() byte           { return tagConsensus }
+func (*Partials) tag() byte            { return tagPartials }
+func (*ReportRequest) tag() byte       { return tagReportRequest }
+func (*Reports) tag() byte             { return tagReports }
+func (*ConfirmationRequest) tag() byte { return tagConfirmationRequest }
+func (*Confirmations) tag() byte       { return tagConfirmations }
 
 // blank returns an empty frame to decode into, or nil if the tag is unknown.
 func blank(tag byte) Frame {
@@ -109,10 +93,14 @@ func blank(tag byte) Frame {
 		return new(Consensus)
 	case tagPartials:
 		return new(Partials)
-	case tagPlanRequest:
-		return new(PlanRequest)
-	case tagPlans:
-		return new(Plans)
+	case tagReportRequest:
+		return new(ReportRequest)
+	case tagReports:
+		return new(Reports)
+	case tagConfirmationRequest:
+		return new(ConfirmationRequest)
+	case tagConfirmations:
+		return new(Confirmations)
 	}
 	return nil
 }
@@ -162,17 +150,5 @@ func (f *Partials) code(c *coder) {
 	list(c, &f.Signatures, MaxItems, func(c *coder, s *PartialSignature) {
 		number(c, &s.Validator)
 		c.fixed(s.Point[:])
-	})
-}
-
-func (f *PlanRequest) code(c *coder) { number(c, &f.Epoch) }
-
-func (f *Plans) code(c *coder) {
-	list(c, &f.Plans, MaxItems, func(c *coder, p *ValidatorPlan) {
-		number(c, &p.Validator)
-		c.fixed(p.Key[:])
-		number(c, &p.Generation)
-		number(c, &p.Slot)
-		number(c, &p.Source)
 	})
 }
