@@ -71,12 +71,12 @@ type PartialSignature struct {
 }
 
 const (
-	tagConsensus byte = iota + 1
-	tagPartials
-	tagReportRequest
-	tagReports
-	tagConfirmationRequest
-	tagConfirmations
+	tagConsensus           byte = 1
+	tagPartials            byte = 2
+	tagReportRequest       byte = 5
+	tagReports             byte = 6
+	tagConfirmationRequest byte = 7
+	tagConfirmations       byte = 8
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
