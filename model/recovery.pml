@@ -292,7 +292,8 @@ inline start() {
 /* The member's clocks say that a later epoch has begun. */
 inline enter() {
 	me.latest < epochOf(newest) ->
-	act((me.latest + 1) * SLOTS)
+	slot = (me.latest + 1) * SLOTS;
+	act(slot)
 }
 
 /* Rules 1, 4, 5 and 6. The owner writes any slot and any source, also after it has adopted. */
@@ -639,7 +640,9 @@ inline forget() {
 			me.in[epoch].written = 0
 		}
 #endif
-#if defined(VOUCH) && !defined(VOUCH_FOR_EMPTY_STORE)
+#ifdef VOUCH_FOR_EMPTY_STORE
+		me.incomplete = false;
+#elif defined(VOUCH)
 		me.highestUsed = (me.incomplete -> 0 : me.highestUsed);
 #endif
 #ifndef REPORTS_OF_START_EPOCH
@@ -699,7 +702,7 @@ active proctype committee() {
 		:: giveLimit()
 #endif
 #ifdef VOUCH
-		:: act(me.latest * SLOTS) /* the start epoch has begun */
+		:: slot = me.latest * SLOTS; act(slot) /* the start epoch has begun */
 #endif
 #ifdef ONE_LOWEST_SOURCE
 		/* The member adopts for another validator, whose committee has chosen a lower source. */
@@ -713,7 +716,8 @@ active proctype committee() {
 		fi;
 		skip;
 		d_step {
-			for (m : 0 .. HONEST - 1) { act(oldest) }
+			slot = oldest;
+			for (m : 0 .. HONEST - 1) { act(slot) }
 #ifdef VOUCH
 			for (m : 0 .. HONEST - 1) { vouch() }
 #endif

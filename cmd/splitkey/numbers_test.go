@@ -24,7 +24,7 @@ func TestNoStoredOrSentNumberComesFromIota(t *testing.T) {
 		addTypes(held, s.question)
 		addTypes(held, s.answer)
 	}
-	for _, frame := range []wire.Frame{&wire.Consensus{}, &wire.Partials{}, &wire.Plans{}} {
+	for _, frame := range []wire.Frame{&wire.Consensus{}, &wire.Partials{}, &wire.Reports{}, &wire.Confirmations{}} {
 		addTypes(held, reflect.TypeOf(frame))
 	}
 	counted := typesCountedByIota(t)

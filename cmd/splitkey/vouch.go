@@ -12,9 +12,12 @@ const (
 
 After every start an operator assumes that its disk may be old. For that epoch it follows only
 a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
-finalise, the same holds for the later epochs. Vouching has it write plans by its disk alone.
+finalise, it also waits for 2f+1 other members to report the chain's source. Vouching has it
+go by its disk alone: by the highest source that the disk shows as signed or confirmed.
 Do it only if the data folder was never restored from a backup or a snapshot, emptied, or
 used by a second process. Waiting costs some rewards; being wrong costs stake.
+The operator refuses your word for a validator whose share is older than its slashing store,
+until it has voted for that validator. It cannot tell a restored store from a current one.
 Your word holds until the next start, pause or jump of the clock.
 `
 	vouchPhrase = "my disk is current"

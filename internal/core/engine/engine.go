@@ -67,7 +67,6 @@ type peer struct {
 	account      account   // of the peer's frames in the inbox
 	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
-	planAnswers  planAnswers
 }
 
 // New returns an engine, which signs nothing until the beacon nodes' clocks have placed its start.
@@ -166,10 +165,11 @@ func (e *Engine) onFrame(r Received) {
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
-	case *wire.PlanRequest:
-		e.onPlanRequest(from, frame.Epoch)
-	case *wire.Plans:
-		e.onPlans(from, frame)
+	case wire.PlanFrame:
+		withinAllowance := e.recovery.HearFrame(from.id, frame)
+		if !withinAllowance {
+			e.counters.Crowded++
+		}
 	}
 }
 

@@ -54,7 +54,8 @@ func (e *Engine) blockCameSince(t *task, f *fetch) bool {
 
 // fetchSource asks for attestation data when the plans need its source, whether or not any of our validators attests in this slot.
 func (e *Engine) fetchSource() {
-	if !e.recovery.WantsSource() || !e.slot.waitOver || e.slot.over {
+	// We ask after the slot's deadline too. A member that has started late in the slot can then adopt before the next.
+	if !e.recovery.WantsSource() || !e.slot.waitOver {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}

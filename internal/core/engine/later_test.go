@@ -194,14 +194,14 @@ func TestAMemberThatMissedTheEarlySelectionStillAggregates(t *testing.T) {
 
 func TestCatchUpIsAnsweredAtOnceAndDoesNotStopTheAggregates(t *testing.T) {
 	b := newBusyNetwork(t, committeeLength)
+	b.runTo(firstSlot+1, time.Second) // by now it has asked for the reports that follow its first start
 	var answered []time.Duration
 	b.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
-		if _, ok := f.(*wire.Plans); ok && to == 2 {
+		if _, ok := f.(*wire.Reports); ok && to == 2 {
 			answered = append(answered, b.now.Sub(chain.Start(firstSlot+1)))
 		}
 		return f
 	}
-	b.runTo(firstSlot+1, time.Second)
 	b.restart(2)
 	b.expectDone(duty.KindAggregate, firstSlot+1, 1, 8, 12)
 	if !slices.Equal(answered, slices.Repeat([]time.Duration{time.Second}, 3)) {

@@ -1,23 +1,6 @@
 package engine
 
-import (
-	"slices"
-
-	"github.com/splitkey/splitkey/internal/core/recovery"
-	"github.com/splitkey/splitkey/internal/core/wire"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-)
-
-// This file carries out the orders of package recovery, and carries its plans to and from the peers.
-
-// maxPlanAnswersPerSlot is how many of a peer's requests for plans are answered in one slot.
-const maxPlanAnswersPerSlot = 3
-
-// planAnswers counts a peer's requests for plans in one slot.
-type planAnswers struct {
-	slot  duty.Slot
-	count int
-}
+// This file carries out the orders of package recovery.
 
 // obeyRecovery carries out the orders that have piled up, and brings the slot's work up to the present moment.
 func (e *Engine) obeyRecovery() {
@@ -31,8 +14,8 @@ func (e *Engine) obeyRecovery() {
 	if orders.SavePlans != 0 {
 		e.do(SavePlans{orders.SavePlans})
 	}
-	if len(orders.Ask) > 0 {
-		e.broadcast(orders.Ask, &wire.PlanRequest{Epoch: orders.Epoch})
+	for _, out := range orders.Send {
+		e.send(out.To, out.Frame)
 	}
 	if orders.Started && e.slot != nil {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
@@ -59,34 +42,4 @@ func (e *Engine) onPlansSaved(saved PlansSaved) {
 	if saved.Err == nil {
 		e.recovery.Saved(saved.Number)
 	}
-}
-
-func (e *Engine) onPlanRequest(from *peer, epoch duty.Epoch) {
-	if slot, _ := e.Chain.SlotAt(e.now.Wall); slot != from.planAnswers.slot {
-		from.planAnswers = planAnswers{slot: slot}
-	}
-	from.planAnswers.count++
-	if from.planAnswers.count > maxPlanAnswersPerSlot {
-		e.counters.Crowded++
-		return
-	}
-	for chunk := range slices.Chunk(e.recovery.Confirm(from.shared, epoch), wire.MaxItems) {
-		answer := new(wire.Plans)
-		for _, c := range chunk {
-			answer.Plans = append(answer.Plans, wire.PlanOf(c.Validator, c.Plan))
-		}
-		e.send(from.id, answer)
-	}
-}
-
-func (e *Engine) onPlans(from *peer, answer *wire.Plans) {
-	var confirmed []recovery.Confirmation
-	for _, p := range answer.Plans {
-		for _, v := range e.Cluster.Generations(p.Validator) {
-			if p == wire.PlanOf(v, p.Plan) { // the same key and generation
-				confirmed = append(confirmed, recovery.Confirmation{Validator: v, Plan: p.Plan})
-			}
-		}
-	}
-	e.recovery.HearPlans(from.id, confirmed)
 }

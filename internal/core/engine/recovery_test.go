@@ -81,7 +81,7 @@ func TestOnlySavedPlansAreConfirmedAndOnlyAFewTimesInASlot(t *testing.T) {
 	n := newNetwork(t, 4)
 	answers := 0
 	n.tamper = func(_, _ cluster.OperatorID, f wire.Frame) wire.Frame {
-		if _, ok := f.(*wire.Plans); ok {
+		if _, ok := f.(*wire.Confirmations); ok {
 			answers++
 		}
 		return f
@@ -89,8 +89,13 @@ func TestOnlySavedPlansAreConfirmedAndOnlyAFewTimesInASlot(t *testing.T) {
 	expectAnswers := func(s duty.Slot, want int) {
 		t.Helper()
 		n.runTo(s, 5*time.Second)
+		request := new(wire.ConfirmationRequest)
+		for _, v := range n.keys.Cluster.Validators() {
+			plan := slashing.Plan{Slot: firstSlot + duty.Slot(v.Index), Source: chain.EpochOf(firstSlot) - 1}
+			request.Plans = append(request.Plans, wire.ValidatorPlan{Subject: wire.SubjectOf(v), Plan: plan})
+		}
 		for range 10 {
-			n.post(2, engine.Received{From: 1, Frame: wire.Encode(n.now, &wire.PlanRequest{Epoch: chain.EpochOf(firstSlot)})})
+			n.post(2, engine.Received{From: 1, Frame: wire.Encode(n.now, request)})
 		}
 		answers = 0
 		if n.drain(); answers != want {

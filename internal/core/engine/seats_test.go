@@ -125,13 +125,13 @@ func TestPlanOfAnotherGenerationOrKeyIsNotAdopted(t *testing.T) {
 	n.reseat(c)
 	n.tamper = func(_, _ cluster.OperatorID, _ wire.Frame) wire.Frame { return nil }
 	vote := duty.Attestation{Slot: at + 3, Source: duty.Checkpoint{Epoch: 10}, Target: duty.Checkpoint{Epoch: 11}}
-	right := wire.PlanOf(c.Validator(5), slashing.Plan{Slot: vote.Slot, Source: 10})
+	right := wire.ValidatorPlan{Subject: wire.SubjectOf(c.Validator(5)), Plan: slashing.Plan{Slot: vote.Slot, Source: 10}}
 	otherGeneration, otherKey := right, right
 	otherGeneration.Generation--
 	otherKey.Key[0]++
 	for i, want := range []error{slashing.ErrFenced, slashing.ErrFenced, nil} {
 		for from := range cluster.OperatorID(3) {
-			answer := &wire.Plans{Plans: []wire.ValidatorPlan{otherGeneration, otherKey, right}[i : i+1]}
+			answer := &wire.Confirmations{Plans: []wire.ValidatorPlan{otherGeneration, otherKey, right}[i : i+1]}
 			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
 		}
 		if n.drain(); !errors.Is(m.Guard.Allows(c.Validator(5), vote.Slot, vote), want) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
@@ -19,16 +19,6 @@ func fenced(t *testing.T) *operator {
 	o := startedIn(t, 53)
 	o.refuses(55, 1)
 	return o
-}
-
-// confirms expects what the operator tells others of validator 0.
-func (o *operator) confirms(epoch duty.Epoch, want ...slashing.Plan) {
-	o.t.Helper()
-	var got []slashing.Plan
-	for _, c := range o.Confirm([]*cluster.Validator{o.validator(0)}, epoch) {
-		got = append(got, c.Plan)
-	}
-	expect(o.t, "plans confirmed", got, want)
 }
 
 func TestAPlanIsAdoptedOnTheWordOf2fPlus1OtherMembers(t *testing.T) {
@@ -45,12 +35,12 @@ func TestAPlanIsAdoptedOnTheWordOf2fPlus1OtherMembers(t *testing.T) {
 				o.hears(55, 2, others[2*f:]...)
 				o.hears(56, 1, others[2*f:]...)
 				o.allows(55, 1, slashing.ErrFenced)
-				o.confirms(5)
+				o.confirms(55, 1, false)
 				expect(t, "validators waiting", o.State().Waiting, []duty.ValidatorIndex{0})
 
 				o.hears(55, 1, others[2*f])
 				o.allows(55, 1, nil)
-				o.confirms(5, slashing.Plan{Slot: 55, Source: 1})
+				o.confirms(55, 1, true)
 				expect(t, "validators fenced", o.State().Fenced, 0)
 			})
 		}
@@ -67,11 +57,7 @@ func TestAConfirmationIsForOneValidatorGenerationAndEpoch(t *testing.T) {
 
 	o = fenced(t)
 	old := o.handOver(1, 5)
-	for _, id := range []cluster.OperatorID{2, 3} {
-		o.do(func() {
-			o.HearPlans(id, []recovery.Confirmation{{Validator: old, Plan: slashing.Plan{Slot: 55, Source: 1}}})
-		})
-	}
+	o.receives(&wire.Confirmations{Plans: planOf(old, 55, 1)}, 2, 3)
 	o.hears(55, 1, 4)
 	o.allows(55, 1, slashing.ErrFenced)
 	o.hears(55, 1, 2, 3)
@@ -93,7 +79,8 @@ func TestAnAdoptedPlanGoesBeforeOurOwn(t *testing.T) {
 	o.hears(55, 2, 2, 3, 4)
 	o.allows(55, 2, nil)
 	o.allows(57, 4, slashing.ErrOffPlan)
-	o.confirms(5, slashing.Plan{Slot: 55, Source: 2})
+	o.confirms(55, 2, true)
+	o.confirms(57, 4, false)
 	o.runTo(60, midSlot)
 	o.plans(65, 2)
 }
@@ -118,7 +105,7 @@ func TestAStartJustBeforeAnEpochAdoptsOnlyForThatEpoch(t *testing.T) {
 	o.sees(59, 1)
 	o.sees(65, 1)
 	o.hears(59, 1, 2, 3, 4)
-	o.confirms(5)
+	expect(t, "a plan for epoch 5", o.hasPlan(5), false)
 	o.hears(65, 1, 2, 3, 4)
 	o.allows(65, 1, nil)
 }
@@ -128,14 +115,15 @@ func TestOnlySavedPlansAreConfirmedAndSavingIsTriedAgain(t *testing.T) {
 	o.disk.SetHook(func(memdisk.Op) error { return errors.New("input/output error") })
 	o.plans(55, 4)
 	o.runTo(52, midSlot)
-	o.confirms(5)
+	o.confirms(55, 4, false)
+	expect(t, "a report", o.report(), nil)
 	o.disk.SetHook(nil)
 	o.runTo(53, askAfter)
-	o.confirms(5, slashing.Plan{Slot: 55, Source: 4})
-	o.confirms(4)
-	o.confirms(6)
+	o.confirms(55, 4, true)
+	o.confirms(45, 4, false)
+	o.confirms(65, 4, false)
 	o.start(o.image())
-	o.confirms(5, slashing.Plan{Slot: 55, Source: 4})
+	o.confirms(55, 4, true)
 }
 
 func TestTheOthersAreAskedAtOnceAndThenOnceASlotUntilTheyAgree(t *testing.T) {
@@ -153,9 +141,9 @@ func TestAskingEndsOnceTooFewAreLeftForAnotherPlan(t *testing.T) {
 	o := owner(t, 50)
 	o.plans(55, 4)
 	o.sees(57, 4)
-	o.hears(55, 4, 2) // it may lie, and adopt another plan yet
+	o.hearsPlan(55, 4, 2) // it may lie, and adopt another plan yet
 	o.runTo(51, midSlot)
-	o.hears(55, 4, 3)
+	o.hearsPlan(55, 4, 3)
 	o.runTo(59, midSlot)
 	expect(t, "asks", len(o.asked), 2)
 }

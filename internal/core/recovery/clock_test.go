@@ -231,7 +231,7 @@ func TestDisagreeingClocksStopEverythingUntilTheyAgree(t *testing.T) {
 				*clock = ahead
 				o.runTo(61, midSlot)
 				o.sees(68, 5)
-				o.confirms(6)
+				expect(t, "a plan", o.hasPlan(6), false)
 				expect(t, "the clock is wrong", o.State().ClockWrong, true)
 				expect(t, "slot 51 has begun", o.begun(51), false)
 				o.expectSaidOnce("signing has stopped")
@@ -372,7 +372,7 @@ func TestALongWaitForTheNodeAddsOnlyTheDriftToTheStart(t *testing.T) {
 func TestAnEpochIsEnteredOnTimeWithNoOtherInput(t *testing.T) {
 	o := owner(t, 59)
 	o.sees(65, 5)
-	for len(o.Confirm(o.cluster.Validators(), 6)) == 0 {
+	for !o.hasPlan(6) {
 		o.run(o.sleep)
 	}
 	if late := o.now.Sub(o.chain.Start(60)); late < 0 || late > 10*ms {

@@ -8,11 +8,12 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
-// This file has rules 1, 2, 3, 5 and 6. catchup_test.go has rule 4.
+// This file has rules 1, 2, 3 and 6, and rule 5 at a start. catchup_test.go has rule 4, and lowest_test.go the rest of rule 5.
 
 func TestAnOwnerPlansOnceInAnEpochAndVotesOnlyByThatPlan(t *testing.T) {
 	o := owner(t, 50)
@@ -79,9 +80,10 @@ func TestAPlanOnTheDiskCountsHoweverOldTheImage(t *testing.T) {
 	o.plans(65, 1) // so a restart costs nothing, even with no finality
 }
 
-func TestTheLowestSourceFollowsThePlansWritten(t *testing.T) {
+func TestTheLowestSourceFollowsThePlansUsed(t *testing.T) {
 	o := owner(t, 50)
 	o.plans(55, 3)
+	o.confirms(55, 3, true)
 	o.runTo(60, midSlot)
 	o.refuses(65, 2)
 	expect(t, "wants a better source", o.WantsSource(), true)
@@ -118,47 +120,6 @@ func TestBeforeGenesisEvenTheFirstEpochIsOwned(t *testing.T) {
 	}
 }
 
-func TestVouchingTakesTheDisksWordUntilTheNextStart(t *testing.T) {
-	o := owner(t, 30)
-	o.plans(35, 2)
-	o.runTo(53, midSlot)
-	o.start(o.image())
-	o.refuses(55, 1)
-	o.do(o.Vouch)
-	o.expectStart(53)
-	o.refuses(55, 1) // the disk has a plan with source 2
-	o.plans(55, 2)
-	o.sees(56, 2)
-	o.do(o.Vouch)
-	o.allows(56, 2, slashing.ErrOffPlan)
-
-	o.runTo(63, midSlot)
-	o.stall(time.Minute)
-	o.refuses(69, 2)
-	o.runTo(70, midSlot)
-	o.refuses(75, 2)
-}
-
-func TestVouchingKeepsToTheVotesInTheStore(t *testing.T) {
-	o := startedIn(t, 53)
-	o.sees(55, 3)
-	o.hears(55, 3, 2, 3, 4)
-	expect(t, "the vote", o.Guard.Record(o.validator(0), 55, o.vote(55, 3)), nil)
-	o.runTo(60, midSlot)
-	o.do(o.Vouch)
-	o.sees(65, 2)
-	o.plans(65, 3) // which it could not, had it planned source 2
-}
-
-func TestVouchingDropsASourceThatWasOnlyAdopted(t *testing.T) {
-	o := fenced(t)
-	o.hears(55, 4, 2, 3, 4)
-	o.runTo(60, midSlot)
-	o.refuses(65, 2)
-	o.do(o.Vouch)
-	o.allows(65, 2, nil)
-}
-
 // Every clock had been ahead, which the rules do not allow for. The disk is then the second line of defence.
 func TestAPlanFromAfterTheStartRaisesTheLowestSource(t *testing.T) {
 	o := owner(t, 80)
@@ -168,18 +129,6 @@ func TestAPlanFromAfterTheStartRaisesTheLowestSource(t *testing.T) {
 	o.runTo(90, midSlot)
 	o.refuses(95, 6)
 	o.plans(95, 7)
-}
-
-func TestVouchingDoesNothingBeforeTheStartIsPlaced(t *testing.T) {
-	o := newOperator(t, 53, midSlot)
-	o.nodes[0].down = true
-	o.start(o.disk)
-	o.do(o.Vouch)
-	o.nodes[0].down = false
-	o.runTo(54, midSlot)
-	o.refuses(55, 4)
-	o.runTo(60, midSlot)
-	o.refuses(65, 3)
 }
 
 func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {
@@ -197,14 +146,14 @@ func TestASigningLimitCoversThePlansAndThisEpoch(t *testing.T) {
 	o.allows(55, 3, nil)
 	o.runTo(60, midSlot)
 	o.sees(65, 3)
-	expect(t, "plans confirmed over the limit", len(o.Confirm(o.cluster.Validators(), 6)), 0)
+	expect(t, "a plan over the limit", o.hasPlan(6), false)
 }
 
 func TestNoPlanIsWrittenWithASourceOverTheSigningLimit(t *testing.T) {
 	o := owner(t, 50)
 	o.limitsAt(duty.Watermark{Source: 3, Target: 8}, 3, 8)
 	o.sees(55, 4)
-	expect(t, "plans confirmed over the limit", len(o.Confirm(o.cluster.Validators(), 5)), 0)
+	expect(t, "a plan over the limit", o.hasPlan(5), false)
 	o.plans(55, 3)
 }
 
@@ -312,7 +261,7 @@ func TestEachWeakeningOfTheRulesIsRefused(t *testing.T) {
 			o := owner(t, 59)
 			o.runTo(60, -ms)
 			o.refuses(65, 5)
-			expect(t, "plans confirmed", len(o.Confirm(o.cluster.Validators(), 6)), 0)
+			expect(t, "a plan for epoch 6", o.hasPlan(6), false)
 		},
 		"the margin is one skew":                      func(t *testing.T) { votedEarly(t, maxSkew) },
 		"the start epoch is read from the bare clock": func(t *testing.T) { votedEarly(t, 0) },
@@ -390,14 +339,19 @@ func TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord(t *testing.T) {
 	o.allows(58, 4, nil)
 
 	o = lagging()
-	o.hears(58, 4, 2, 3)
+	o.hearsPlan(58, 4, 2, 3)
 	names(o, 51, 3)
 	o.allows(58, 3, slashing.ErrFenced)
 	names(o, 52, 4)
 	o.allows(58, 4, nil)
 
+	o = lagging() // the others' plans wait too, but their nodes name a later source
+	o.receives(&wire.Reports{Epoch: 5, NodeSource: 4}, 2, 3)
+	names(o, 51, 3)
+	o.allows(58, 3, slashing.ErrFenced)
+
 	o = lagging() // the chain has really stopped finalising, whatever one member says
-	o.hears(58, 4, 2)
+	o.hearsPlan(58, 4, 2)
 	names(o, 51, 3)
 	o.allows(58, 3, nil)
 	o.lists(68, 0)

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
@@ -64,7 +66,9 @@ type history struct {
 	images  map[*operator][]*memdisk.Disk
 	writers map[slashing.Plan][]*operator
 	signers map[duty.Attestation][]*operator
-	claims  []claim // every confirmation ever sent, any of which may arrive at any later time
+	claims  []claim                       // every confirmation ever sent, any of which may arrive at any later time
+	reports []report                      // and every report
+	backers map[slashing.Plan][]*operator // the writers of a plan that have signed under it or confirmed it
 	signed  []duty.Attestation
 	frozen  []snapshot
 }
@@ -80,10 +84,16 @@ type claim struct {
 	slashing.Plan
 }
 
+type report struct {
+	from cluster.OperatorID
+	*wire.Reports
+}
+
 func newHistory(t *rapid.T) *history {
 	h := &history{
 		t: t, f: rapid.SampledFrom([]int{1, 1, 2}).Draw(t, "f"),
-		images: map[*operator][]*memdisk.Disk{}, writers: map[slashing.Plan][]*operator{}, signers: map[duty.Attestation][]*operator{},
+		backers: map[slashing.Plan][]*operator{},
+		images:  map[*operator][]*memdisk.Disk{}, writers: map[slashing.Plan][]*operator{}, signers: map[duty.Attestation][]*operator{},
 	}
 	for id := range 2*h.f + 1 {
 		o := newOperator(t, 0, -time.Minute)
@@ -155,11 +165,37 @@ func (h *history) bait() {
 	}
 }
 
-// confirm gathers the honest members' confirmations, and delivers all that were ever sent for one plan.
-func (h *history) confirm() {
+// report gathers the honest members' reports. Some members then hear the Byzantine members report source 0 for every
+// epoch, and hear the reports that were sent since some moment in the past.
+func (h *history) report() {
 	for _, o := range h.honest {
-		for _, c := range o.Confirm([]*cluster.Validator{o.validator(0)}, shortChain.EpochOf(h.slot())) {
-			h.claims = append(h.claims, claim{o.self, c.Plan})
+		if reports := o.report(); reports != nil {
+			h.reports = append(h.reports, report{o.self, reports})
+		}
+	}
+	since := max(0, len(h.reports)-rapid.IntRange(0, 8*len(h.honest)).Draw(h.t, "age of the reports"))
+	for _, o := range h.some() {
+		for id := range h.f {
+			o.hearsReports(math.MaxUint64, 0, noPlan, cluster.OperatorID(len(h.honest)+id+1))
+		}
+		for _, r := range h.reports[since:] {
+			o.receives(r.Reports, r.from)
+		}
+		h.notePlan(o)
+	}
+}
+
+// confirm asks some members to confirm their plans of this epoch and the last, and delivers all the confirmations that
+// were ever sent for one plan.
+func (h *history) confirm() {
+	epoch := shortChain.EpochOf(h.slot())
+	for _, o := range h.some() {
+		for _, e := range []duty.Epoch{epoch - 1, epoch} {
+			plan, planned := o.Guard.Plan(o.validator(0), e)
+			if planned && o.confirm(plan.Slot, plan.Source) {
+				h.claims = append(h.claims, claim{o.self, plan})
+				h.noteBacker(o, plan)
+			}
 		}
 	}
 	if len(h.claims) == 0 {
@@ -178,7 +214,23 @@ func (h *history) confirm() {
 	}
 }
 
-func (h *history) chosen(p slashing.Plan) bool { return len(h.writers[p]) > h.f }
+// chosen reports whether a plan has the f+1 honest backers that a signature or an adoption takes.
+func (h *history) chosen(p slashing.Plan) bool { return len(h.backers[p]) > h.f }
+
+// noteBacker follows a signature or a confirmation. It checks that the sources of chosen plans never fall.
+func (h *history) noteBacker(o *operator, plan slashing.Plan) {
+	h.notePlan(o)
+	if !slices.Contains(h.writers[plan], o) || slices.Contains(h.backers[plan], o) {
+		return
+	}
+	h.backers[plan] = append(h.backers[plan], o)
+	for other := range h.backers {
+		falls := other.Slot < plan.Slot && other.Source > plan.Source || plan.Slot < other.Slot && plan.Source > other.Source
+		if falls && h.chosen(plan) && h.chosen(other) {
+			h.t.Fatalf("both %+v and %+v are chosen", plan, other)
+		}
+	}
+}
 
 // notePlan checks the two claims on which the argument rests.
 func (h *history) notePlan(o *operator) {
@@ -192,7 +244,7 @@ func (h *history) notePlan(o *operator) {
 		case other == plan || !slices.Contains(writers, o):
 		case otherEpoch == epoch:
 			h.t.Fatalf("operator %d wrote both %+v and %+v", o.self, other, plan)
-		case otherEpoch < epoch && h.chosen(other) && other.Source > plan.Source:
+		case otherEpoch < epoch && h.chosen(other) && slices.Contains(h.backers[other], o) && other.Source > plan.Source:
 			h.t.Fatalf("operator %d wrote %+v after the chosen %+v", o.self, plan, other)
 		}
 	}
@@ -208,6 +260,7 @@ func (h *history) sign() {
 		if !o.begun(vote.Slot) || o.Guard.Record(o.validator(0), vote.Slot, vote) != nil || o.Guard.Commit() != nil || slices.Contains(h.signers[vote], o) {
 			continue
 		}
+		h.noteBacker(o, plan)
 		if h.signers[vote], h.images[o] = append(h.signers[vote], o), append(h.images[o], o.image()); len(h.signers[vote]) == h.f+1 {
 			h.complete(vote)
 		}
@@ -226,12 +279,12 @@ func (h *history) complete(vote duty.Attestation) {
 	h.signed = append(h.signed, vote)
 }
 
-// limit checks that a member's signing limit covers each chosen plan that it wrote.
+// limit checks that a member's signing limit covers each chosen plan that it backed.
 func (h *history) limit(o *operator) {
 	o.do(func() { o.HearClocks(o.readClocks()) })
 	limit, err := o.SetSigningLimit(o.validator(0), duty.Watermark{})
-	for plan, writers := range h.writers {
-		if err == nil && h.chosen(plan) && slices.Contains(writers, o) && (plan.Source > limit.Source || plan.Slot >= limit.Slot) {
+	for plan, backers := range h.backers {
+		if err == nil && h.chosen(plan) && slices.Contains(backers, o) && (plan.Source > limit.Source || plan.Slot >= limit.Slot) {
 			h.t.Fatalf("operator %d gave the limit %+v after it wrote %+v", o.self, limit, plan)
 		}
 	}
@@ -245,6 +298,7 @@ func TestNoHistoryEndsInASlashing(t *testing.T) {
 			h.pass()
 			for range rapid.IntRange(1, 3).Draw(t, "tries in this slot") {
 				h.bait()
+				h.report()
 				h.confirm()
 				h.sign()
 				if rapid.IntRange(0, 5).Draw(t, "restore") == 3 {

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -69,6 +70,7 @@ type operator struct {
 	starts, looks, readings int
 	asked                   []time.Time
 	askedWhom               []cluster.OperatorID
+	sent                    []recovery.Outgoing
 	notices                 string
 }
 
@@ -99,6 +101,25 @@ func owner(t tester, s duty.Slot) *operator {
 	o := startedIn(t, 15)
 	o.runTo(s, midSlot)
 	return o
+}
+
+// keeper is like owner, but its store is older than its shares, so a person may vouch for it.
+func keeper(t tester, s duty.Slot) *operator {
+	o := newOperator(t, 15, midSlot)
+	o.noteShares()
+	o.start(o.disk)
+	o.runTo(s, midSlot)
+	return o
+}
+
+// noteShares gives an operator that has not started a store which has seen its shares come.
+func (o *operator) noteShares() {
+	store, err := slashing.Open(o.disk, slashing.Owner{})
+	expect(o.t, "the error", err, nil)
+	for _, v := range o.cluster.Validators() {
+		store.NoteNewShare(v.PublicKey, v.Generation)
+	}
+	expect(o.t, "the error", store.Commit(), nil)
 }
 
 // image returns a backup of the disk.
@@ -141,14 +162,26 @@ func (o *operator) do(input func()) {
 	if orders.SavePlans != 0 && o.Guard.Commit() == nil {
 		o.Saved(orders.SavePlans)
 	}
-	if len(orders.Ask) > 0 {
-		o.asked, o.askedWhom = append(o.asked, o.now), orders.Ask
-	}
+	o.noteSent(append(orders.Send, o.Orders().Send...)) // the save may have released answers
 	for _, n := range orders.Notices {
 		o.notices += n.Text + "\n"
 	}
 	o.sleep = max(0, o.Wake().Sub(o.instant().Wall))
 	o.wakeAt = o.now.Add(o.sleep)
+}
+
+func (o *operator) noteSent(frames []recovery.Outgoing) {
+	o.sent = append(o.sent, frames...)
+	var asked []cluster.OperatorID
+	for _, out := range frames {
+		if _, asks := out.Frame.(*wire.ReportRequest); asks {
+			asked = append(asked, out.To)
+		}
+	}
+	if len(asked) > 0 {
+		o.asked = append(o.asked, o.now)
+		o.askedWhom = asked
+	}
 }
 
 func (o *operator) readClocks() (readings []recovery.Reading) {
@@ -232,13 +265,75 @@ func (o *operator) sees(s duty.Slot, source duty.Epoch) {
 	o.do(func() { o.HearSource(o.vote(s, source)) })
 }
 
+// receives gives the machine a frame from each of some members, and returns what the machine sends in answer.
+func (o *operator) receives(frame wire.PlanFrame, from ...cluster.OperatorID) []recovery.Outgoing {
+	before := len(o.sent)
+	for _, id := range from {
+		o.do(func() { o.HearFrame(id, frame) })
+	}
+	return o.sent[before:]
+}
+
+func planOf(v *cluster.Validator, s duty.Slot, source duty.Epoch) []wire.ValidatorPlan {
+	return []wire.ValidatorPlan{{Subject: wire.SubjectOf(v), Plan: slashing.Plan{Slot: s, Source: source}}}
+}
+
+// hearsReports has members report on validator 0 from their latest epoch. plan is empty if they have none for it.
+func (o *operator) hearsReports(latest, lowest duty.Epoch, plan slashing.Plan, from ...cluster.OperatorID) []recovery.Outgoing {
+	report := wire.PlanReport{Subject: wire.SubjectOf(o.validator(0)), LowestSource: lowest, Planned: plan != noPlan, Plan: plan}
+	return o.receives(&wire.Reports{Epoch: latest, Reports: []wire.PlanReport{report}}, from...)
+}
+
+var noPlan slashing.Plan
+
+// hearsPlan has members report a plan for validator 0, to which they are bound.
+func (o *operator) hearsPlan(s duty.Slot, source duty.Epoch, from ...cluster.OperatorID) []recovery.Outgoing {
+	return o.hearsReports(o.chain.EpochOf(s), source, slashing.Plan{Slot: s, Source: source}, from...)
+}
+
 // hears has members confirm a plan for validator 0.
 func (o *operator) hears(s duty.Slot, source duty.Epoch, from ...cluster.OperatorID) {
-	for _, id := range from {
-		o.do(func() {
-			o.HearPlans(id, []recovery.Confirmation{{Validator: o.validator(0), Plan: slashing.Plan{Slot: s, Source: source}}})
-		})
+	o.receives(&wire.Confirmations{Plans: planOf(o.validator(0), s, source)}, from...)
+}
+
+// peer returns another member of the committee.
+func (o *operator) peer() cluster.OperatorID { return o.self%4 + 1 }
+
+// report asks the operator for its report on validator 0. It returns nil if the operator gives none.
+func (o *operator) report() *wire.Reports {
+	for _, out := range o.receives(&wire.ReportRequest{}, o.peer()) {
+		if reports, ok := out.Frame.(*wire.Reports); ok {
+			return reports
+		}
 	}
+	return nil
+}
+
+// confirm asks the operator to confirm a plan for validator 0, and reports whether it does.
+func (o *operator) confirm(s duty.Slot, source duty.Epoch) bool {
+	sent := o.receives(&wire.ConfirmationRequest{Plans: planOf(o.validator(0), s, source)}, o.peer())
+	return slices.ContainsFunc(sent, func(out recovery.Outgoing) bool {
+		_, confirms := out.Frame.(*wire.Confirmations)
+		return confirms
+	})
+}
+
+func (o *operator) confirms(s duty.Slot, source duty.Epoch, want bool) {
+	o.t.Helper()
+	expect(o.t, fmt.Sprintf("slot %d and source %d confirmed", s, source), o.confirm(s, source), want)
+}
+
+// signs records and syncs a vote by validator 0, as the signer does.
+func (o *operator) signs(s duty.Slot, source duty.Epoch) {
+	o.t.Helper()
+	expect(o.t, "the vote", o.Guard.Record(o.validator(0), s, o.vote(s, source)), nil)
+	expect(o.t, "the sync", o.Guard.Commit(), nil)
+}
+
+// hasPlan reports whether validator 0 follows a plan in an epoch.
+func (o *operator) hasPlan(epoch duty.Epoch) bool {
+	_, planned := o.Guard.Plan(o.validator(0), epoch)
+	return planned
 }
 
 // allows expects the guard's verdict on a vote by validator 0.

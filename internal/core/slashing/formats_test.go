@@ -13,8 +13,14 @@ import (
 func TestSampleLog(t *testing.T) {
 	owner := Owner{Network: duty.Root{1, 31: 2}, Identity: [32]byte{3, 31: 4}}
 	entries := []entry{
-		{tbls.PublicKey{5, 47: 6}, duty.Watermark{Source: 7, Target: 8, Slot: 9}, storedPlan{}},
-		{tbls.PublicKey{10, 47: 11}, duty.Watermark{Source: 12, Target: 13, Slot: 1 << 40}, storedPlan{Plan{Slot: 1<<40 + 14, Source: 15}, 16, true}},
+		{validator: tbls.PublicKey{5, 47: 6}, watermark: duty.Watermark{Source: 7, Target: 8, Slot: 9}},
+		{
+			validator:       tbls.PublicKey{10, 47: 11},
+			watermark:       duty.Watermark{Source: 12, Target: 13, Slot: 1 << 40},
+			plan:            storedPlan{Plan{Slot: 1<<40 + 14, Source: 15}, 16, true},
+			confirmedSource: 17,
+			history:         history{complete: true, fromGeneration: 18},
+		},
 	}
 	stored := samples.Same(t, fmt.Sprintf("slashing-store.v%d.bin", StoreVersion), appendEntries(encodeLog(owner, entries[:1]), entries[1:], 1))
 	if got, err := decodeOwner(stored); err != nil || got != owner {

@@ -23,7 +23,7 @@ import (
 const (
 	logName    = "slashing.log"
 	headerSize = 84
-	entrySize  = 103
+	entrySize  = 116
 )
 
 var storeOwner = slashing.Owner{Network: duty.Root{1}, Identity: [32]byte{2}}

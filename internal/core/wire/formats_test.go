@@ -13,12 +13,20 @@ import (
 )
 
 func TestSampleFrames(t *testing.T) {
-	plan := wire.ValidatorPlan{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3, Plan: slashing.Plan{Slot: 70, Source: 4}}
+	subject := wire.Subject{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3}
+	plan := slashing.Plan{Slot: 70, Source: 4}
+	plans := []wire.ValidatorPlan{{Subject: subject, Plan: plan}}
+	reports := []wire.PlanReport{
+		{Subject: subject, LowestSource: 2, Planned: true, Plan: plan},
+		{Subject: subject, LowestSource: 1},
+	}
 	for name, want := range map[string]wire.Frame{
-		"consensus":          consensus(1, 2, attestation.Bytes()),
-		"partial-signatures": partials(attestation, 2),
-		"plan-request":       &wire.PlanRequest{Epoch: 5},
-		"plans":              &wire.Plans{Plans: []wire.ValidatorPlan{plan}},
+		"consensus":            consensus(1, 2, attestation.Bytes()),
+		"partial-signatures":   partials(attestation, 2),
+		"report-request":       &wire.ReportRequest{},
+		"reports":              &wire.Reports{Epoch: 6, NodeSource: 5, Reports: reports},
+		"confirmation-request": &wire.ConfirmationRequest{Plans: plans},
+		"confirmations":        &wire.Confirmations{Plans: plans},
 	} {
 		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, p2p.Version), wire.Encode(stamp, want)))
 		if err != nil || !sent.Equal(stamp) || !reflect.DeepEqual(got, want) {

@@ -47,10 +47,19 @@ func consensus(reports, votes int, value []byte) *wire.Consensus {
 	return &wire.Consensus{Instance: instance(duty.KindAttestation), Message: m}
 }
 
-func plans(count int) *wire.Plans {
-	const most = math.MaxUint64
-	plan := wire.ValidatorPlan{Validator: most, Key: [8]byte{7: 1}, Generation: math.MaxUint32, Plan: slashing.Plan{Slot: most - 1, Source: most - 2}}
-	return &wire.Plans{Plans: slices.Repeat([]wire.ValidatorPlan{plan}, count)}
+// longestPlan takes the most bytes that a plan can.
+var longestPlan = wire.ValidatorPlan{
+	Subject: wire.Subject{Validator: math.MaxUint64, Key: [8]byte{7: 1}, Generation: math.MaxUint32},
+	Plan:    slashing.Plan{Slot: math.MaxUint64 - 1, Source: math.MaxUint64 - 2},
+}
+
+func plans(count int) *wire.Confirmations {
+	return &wire.Confirmations{Plans: slices.Repeat([]wire.ValidatorPlan{longestPlan}, count)}
+}
+
+func planReports(count int) *wire.Reports {
+	report := wire.PlanReport{Subject: longestPlan.Subject, LowestSource: math.MaxUint64, Planned: true, Plan: longestPlan.Plan}
+	return &wire.Reports{Epoch: 3, NodeSource: 2, Reports: slices.Repeat([]wire.PlanReport{report}, count)}
 }
 
 func samples() []wire.Frame {
@@ -60,8 +69,11 @@ func samples() []wire.Frame {
 		partials(attestation, 2),
 		partials(duty.Header{Slot: 70, Proposer: 5, BodyRoot: duty.Root{3}}, 1),
 		partials(duty.RandaoReveal{Epoch: 2}, 1),
-		&wire.PlanRequest{Epoch: 2},
-		&wire.Plans{},
+		&wire.ReportRequest{},
+		planReports(2),
+		&wire.Reports{Reports: []wire.PlanReport{{LowestSource: 1}}},
+		&wire.ConfirmationRequest{Plans: plans(1).Plans},
+		&wire.Confirmations{},
 		plans(2),
 	}
 }
@@ -87,7 +99,7 @@ func TestEveryFrameRoundTrips(t *testing.T) {
 	for _, f := range samples() {
 		checkRoundTrip(t, stamp, f)
 	}
-	checkRoundTrip(t, time.UnixMilli(-1), &wire.PlanRequest{}) // a clock that was never set must still be able to say so
+	checkRoundTrip(t, time.UnixMilli(-1), &wire.ReportRequest{}) // a clock that was never set must still be able to say so
 }
 
 // A build that changed a frame and kept its version would link to older builds, which would take it for Byzantine.
@@ -96,13 +108,13 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 6: 520ad6dc64125c7e" {
+	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 7: 35764af3440b9471" {
 		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }
 
 func TestFullestFramesAreSmall(t *testing.T) {
-	for _, f := range []wire.Frame{consensus(13, int(qbft.MaxRound), attestation.Bytes()), partials(attestation, wire.MaxItems), plans(wire.MaxItems)} {
+	for _, f := range []wire.Frame{consensus(13, int(qbft.MaxRound), attestation.Bytes()), partials(attestation, wire.MaxItems), plans(wire.MaxItems), planReports(wire.MaxItems)} {
 		if size := len(checkRoundTrip(t, stamp, f)); size > wire.SmallFrame {
 			t.Errorf("a full %T takes %d bytes", f, size)
 		}
@@ -126,6 +138,7 @@ func TestHostileFramesAreMalformed(t *testing.T) {
 		"too many reports":        consensus(14, 0, nil),
 		"too many votes":          consensus(1, int(qbft.MaxRound)+1, nil),
 		"too many partials":       partials(attestation, wire.MaxItems+1),
+		"too many plan reports":   planReports(wire.MaxItems + 1),
 		"too many plans":          plans(wire.MaxItems + 1),
 		"message of another kind": mislabelled,
 		"message of no kind":      unknown,

@@ -73,6 +73,7 @@ type adversary struct {
 	fetched  map[duty.Query]*value // nil while the beacon node is being asked
 	digests  map[duty.Message]*tbls.Digest
 
+	nextProbe duty.Slot // the first slot in which the honest members have not been asked for their plans
 	memory    memory
 	badPoints []tbls.Point
 	recorded  []wire.Frame
@@ -138,6 +139,7 @@ func (a *adversary) Step(now engine.Instant, event engine.Event) []engine.Action
 	}
 	a.stepMuted(now, event, frame)
 	a.plan()
+	a.probePlans()
 	a.floodIfDue()
 	a.postDue()
 	return a.actions
@@ -230,8 +232,8 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.onConsensus(r.From, frame)
 	case *wire.Partials:
 		a.onPartials(r.From, frame)
-	case *wire.PlanRequest:
-		a.falsifyHistory(r.From, frame.Epoch)
+	case wire.PlanFrame:
+		a.falsifyHistory(r.From, frame)
 	}
 	if a.lies.has(replay|garbage|mixed) && !a.inGang(r.From) && len(r.Frame) <= wire.SmallFrame {
 		a.recorded = keepLast(a.recorded, frame, framesRecorded)

@@ -35,7 +35,7 @@ func (a *adversary) floodIfDue() {
 		now, early, late, far := a.slot, a.slot+1, max(a.slot, 1)-1, duty.Slot(a.random.Uint32())
 		p := a.decoy(now)
 		vote := p.roundChange(qbft.Round(2+a.random.IntN(int(qbft.MaxRound)-1)), nil)
-		frames := []wire.Frame{&wire.PlanRequest{Epoch: a.Chain.EpochOf([]duty.Slot{now, early, late, far}[a.random.IntN(4)])}, &wire.PlanRequest{Epoch: a.Chain.EpochOf(now)}}
+		frames := []wire.Frame{&wire.ReportRequest{}, &wire.ConfirmationRequest{Plans: make([]wire.ValidatorPlan, 1)}}
 		for _, s := range []duty.Slot{now, early, late, far} {
 			frames = append(frames, &wire.Consensus{Instance: wire.Instance{Committee: p.id.Committee, Slot: s, Kind: p.id.Kind, Part: p.id.Part}, Message: vote})
 		}
@@ -73,7 +73,7 @@ func (a *adversary) newBulk() bulkFrame {
 	case made%3 == 0:
 		frame = p.frame(decision(rawValue(make([]byte, wire.SmallFrame-1024))))
 	case made%3 == 1:
-		frame = &wire.Plans{Plans: make([]wire.ValidatorPlan, wire.MaxItems)}
+		frame = &wire.Reports{Reports: make([]wire.PlanReport, wire.MaxItems)}
 	default: // reveals, since a run's record would keep any other partials
 		p.id.Kind = duty.KindRandaoReveal
 		frame = &wire.Partials{Instance: p.id, Message: a.onlyMessage(p), Signatures: make([]wire.PartialSignature, wire.MaxItems)}

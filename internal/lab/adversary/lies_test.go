@@ -293,13 +293,13 @@ func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
 	sources := map[duty.Epoch]int{}
 	for s := range duty.Slot(asks) {
 		n.runSlot(s)
-		before, _ := fromAdversary[*wire.Plans](n)
-		n.nodes[0].driver.Receive(2, wire.Encode(n.now, &wire.PlanRequest{Epoch: 100})) // nobody has a plan for it
-		answers, _ := fromAdversary[*wire.Plans](n)
+		before, _ := fromAdversary[*wire.Reports](n)
+		n.nodes[0].driver.Receive(2, wire.Encode(n.now, &wire.ReportRequest{}))
+		answers, _ := fromAdversary[*wire.Reports](n)
 		if len(answers) != len(before)+1 {
 			t.Fatalf("slot %d: %d answers", s, len(answers)-len(before))
 		}
-		sources[answers[len(before)].Plans[0].Source]++
+		sources[answers[len(before)].Reports[0].Plan.Source]++
 	}
 	if sources[0] == 0 || sources[math.MaxUint64] == 0 {
 		t.Errorf("answers by source: %v", sources)
@@ -308,7 +308,7 @@ func TestFalseHistoryGoesBothWaysAndDoesNotWait(t *testing.T) {
 
 // FuzzFrame holds the adversary to surviving its own gang, and members that are broken.
 func FuzzFrame(f *testing.F) {
-	f.Add(wire.Encode(time.Time{}, &wire.PlanRequest{}))
+	f.Add(wire.Encode(time.Time{}, &wire.ReportRequest{}))
 	id := wire.Instance{Slot: 1, Kind: duty.KindAttestation}
 	f.Add(wire.Encode(time.Time{}, &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.RoundChange, Round: 2}}))
 	f.Add(wire.Encode(time.Time{}, &wire.Partials{Instance: id, Message: duty.Attestation{}, Signatures: make([]wire.PartialSignature, 1)}))

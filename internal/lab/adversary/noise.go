@@ -2,15 +2,10 @@ package adversary
 
 import (
 	"bytes"
-	"fmt"
-	"math"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // framesRecorded is how many honest frames are kept to be replayed or mangled.
@@ -118,36 +113,4 @@ func (a *adversary) noise(length int) []byte {
 		b[i] = byte(a.random.Uint32())
 	}
 	return b
-}
-
-// falsifyHistory confirms plans that were never written. Mostly it confirms whatever its beacon node asks for last, bait included,
-// or a second vote in the next slot. Otherwise it names a source that is too low or too high.
-func (a *adversary) falsifyHistory(asker cluster.OperatorID, epoch duty.Epoch) {
-	id := wire.Instance{Slot: a.slot}
-	if a.inGang(asker) || !a.liesFor(id).has(falseHistory) {
-		return
-	}
-	latest := map[duty.ValidatorIndex]duty.Slot{}
-	for _, d := range a.rosters[roster{duty.KindAttestation, epoch}] {
-		latest[d.Validator] = max(latest[d.Validator], d.Slot)
-	}
-	var plans []wire.ValidatorPlan
-	way := a.gangRandom(id, fmt.Sprint("history of ", asker)).IntN(6)
-	for _, v := range a.Cluster.Validators() {
-		plan := slashing.Plan{Slot: max(latest[v.Index], a.Chain.FirstSlot(epoch)), Source: a.source}
-		switch way {
-		case 0:
-			plan.Source = math.MaxUint64
-		case 1:
-			plan.Source = 0
-		case 2, 3:
-			plan.Slot = a.slot + 1
-		}
-		if v.X(asker) != 0 {
-			plans = append(plans, wire.PlanOf(v, plan))
-		}
-	}
-	for chunk := range slices.Chunk(plans, wire.MaxItems) {
-		a.post(falseHistory, a.now, asker, wire.Encode(a.now, &wire.Plans{Plans: chunk}))
-	}
 }

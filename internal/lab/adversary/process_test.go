@@ -33,6 +33,11 @@ type process struct {
 func (n *network) boot(o *node) {
 	store, err := slashing.Open(memdisk.New(), slashing.Owner{})
 	check(n.t, err)
+	if o.unfenced { // it takes its empty store for the one that it has always had
+		for _, v := range n.keys.Cluster.Validators() {
+			store.NoteNewShare(v.PublicKey, v.Generation)
+		}
+	}
 	p := &process{network: n, node: o, shares: n.keys.ShareDB(o.id, n.records)}
 	o.process = p
 	o.down = false
@@ -151,7 +156,7 @@ func (p *process) Submit(_ context.Context, signed []duty.Signed) error {
 func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	n := p.network
 	frame, _, _ := wire.Decode(encoded)
-	if _, asks := frame.(*wire.PlanRequest); asks && p.node.unfenced {
+	if _, asks := frame.(*wire.ReportRequest); asks && p.node.unfenced {
 		return
 	}
 	n.sent = append(n.sent, sentFrame{n.now, p.node.id, to, encoded, frame})

@@ -160,7 +160,7 @@ func TestTapKeepsUncheckedPartialsAndPassesAllOn(t *testing.T) {
 		return Tap(open, func(p ...record.Partial) { kept = append(kept, p...) })
 	})
 	vote := duty.Attestation{Slot: 9}
-	for _, frame := range [][]byte{partialsFrame(vote), partialsFrame(duty.RandaoReveal{}), wire.Encode(time.Now(), &wire.PlanRequest{}), nil} {
+	for _, frame := range [][]byte{partialsFrame(vote), partialsFrame(duty.RandaoReveal{}), wire.Encode(time.Now(), &wire.ReportRequest{}), nil} {
 		b.wire.Frame(3, frame)
 	}
 	if len(b.got) != 4 || len(kept) != 2 {

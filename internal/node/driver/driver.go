@@ -55,6 +55,8 @@ type Driver struct {
 	chain    *duty.Chain // nil until a beacon node has named it
 	asking   bool        // for the chain
 
+	knownShares map[shareID]bool // those from before this process, and those that the store has been told of
+
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs
 	signer  Signer
@@ -140,11 +142,12 @@ func (d *Driver) Receive(from cluster.OperatorID, frame []byte) {
 	d.post(engine.Received{From: from, Frame: frame})
 }
 
-// Vouch tells the engine that a person vouches for the disk, and reports whether the engine took that word. It is called from outside the loop.
-func (d *Driver) Vouch() bool {
+// Vouch tells the engine that a person vouches for the disk, and returns the state that shows what came of that.
+// It is called from outside the loop.
+func (d *Driver) Vouch() engine.State {
 	d.post(engine.Vouch{})
 	d.post(engine.Tick{}) // which is taken only once the state shows what came of the vouching
-	return d.State().Vouched
+	return d.State()
 }
 
 // Running reports whether the engine has started. It may be called anywhere.

@@ -25,6 +25,7 @@ const (
 // An engine that starts later reads the database for itself.
 func (d *Driver) Reseat() {
 	if d.Running() {
+		d.noteNewShares()
 		d.reseats.push(struct{}{})
 	}
 }

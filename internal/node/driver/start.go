@@ -31,6 +31,7 @@ func (d *Driver) Start() {
 // Open hands over the folder.
 func (d *Driver) Open(f Folder) {
 	d.folder = &f
+	d.knownShares = sharesIn(f.ShareDB.Contents())
 	d.startIfReady()
 }
 
@@ -84,6 +85,7 @@ func (d *Driver) startEngine() {
 	d.signer = d.cfg.Seams.Signer(slashing.NewSigner(inService, shares, cfg.Guard, d.chain, d.platform.Wall))
 	d.duties = tracker.New(d.cfg.Self, d.chain)
 	d.makeQueues()
+	d.noteNewShares()
 	d.running.Store(true)
 	d.tick() // which also replaces the alarm of the start-up
 	d.platform.Go(Forever, func(ctx context.Context) { d.cfg.Beacon.Follow(ctx, d.chain, d.platform.Wall, listener{d}) }, nil)

@@ -22,6 +22,7 @@ type queues struct {
 }
 
 // write is work that needs an fsync of the slashing store: signatures, or plans to save.
+// An empty write only saves the notes of new shares.
 type write struct {
 	requests []slashing.SignRequest
 	save     *engine.SavePlans
@@ -58,6 +59,9 @@ func (d *Driver) write(writes []write) (done func()) {
 	}
 	if save != nil {
 		answers = append(answers, engine.PlansSaved{SavePlans: *save, Err: d.signer.Commit()})
+	}
+	if len(answers) == 0 {
+		_ = d.signer.Commit() // if this fails, the next commit writes the notes, and reports a failure of its own
 	}
 	return stepAll(d, answers)
 }

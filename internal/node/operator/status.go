@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"path/filepath"
 
@@ -39,8 +40,15 @@ func (o *operator) Observe() monitor.Snapshot {
 
 // Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {
-	if !o.driver.Vouch() {
+	switch state := o.driver.Vouch(); {
+	case !state.Vouched:
 		return monitor.ErrUnplaced
+	case state.VouchRefused > 0:
+		return fmt.Errorf("the vouch is refused for %d validators, and holds only for any others. "+
+			"The slashing store was created or set aside after their shares came, and has recorded no vote of theirs, "+
+			"so it cannot show what this operator signed. They resume once the chain finalises, "+
+			"or once 2f+1 other members report its source: vouch at the members whose stores were never lost",
+			state.VouchRefused)
 	}
 	return nil
 }

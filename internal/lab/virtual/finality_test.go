@@ -1,0 +1,147 @@
+package virtual_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+// In the tests of this file the chain does not finalise, so only rule 5's reports or a vouch can free a member.
+
+const noFinality = `
+slots: 160
+validators: 16
+proposal_share: 0
+events:
+  - {at: 1, for: 200, do: no_finality}`
+
+// nameHighestSource has some operators' nodes name the latest source there can be, as on a bad chain that finalises.
+// The operators count as faulty until end is called.
+func nameHighestSource(n *virtual.Network, ids ...uint32) (end func()) {
+	badChain := virtual.Edit("/validator/attestation_data", func(answer virtual.Object) {
+		source := answer["data"].(virtual.Object)["source"].(virtual.Object)
+		source["epoch"] = fmt.Sprint(uint64(n.Epoch()) - 1)
+	})
+	return misinform(n, badChain, ids...)
+}
+
+func misinform(n *virtual.Network, lie virtual.Middleware, ids ...uint32) (end func()) {
+	var ends []func()
+	for _, o := range n.Operators(ids...) {
+		ends = append(ends, o.Nodes[0].Use(lie), o.CountAsFaulty())
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+func vouch(n *virtual.Network, id uint32) error { return n.Operator(id).Monitor().Vouch(n.T.Context()) }
+
+func TestTwoNodesThatNameAHigherSourceForAnEpochCostOnlyThatEpoch(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
+		n.RunTo(63.9)
+		end := nameHighestSource(n, 1, 2)
+		n.ExpectNoneLanded(64, 96)
+		end()
+		n.ExpectAllLanded(96, 160)
+	})
+}
+
+func TestAMisledMemberThatRestartsGoesBackByTheOthersReports(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
+		n.RunTo(63.9)
+		end := nameHighestSource(n, 1, 2)
+		n.RunTo(80.5)
+		n.Operator(1).Restart(time.Second)
+		n.RunTo(96)
+		end()
+		n.RunTo(99.9)
+		n.Operator(4).Kill() // from here on, every signature needs the restarted member
+		n.ExpectAllLanded(96, 160)
+	})
+}
+
+func TestTwoMisledMembersThatRestartTogetherAreFreedByAVouch(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
+		n.RunTo(63.9)
+		end := nameHighestSource(n, 1, 2)
+		n.RunTo(80.5)
+		for _, o := range n.Operators(1, 2) {
+			o.Restart(time.Second)
+		}
+		n.RunTo(96)
+		end()
+		n.ExpectNoneLanded(96, 110)
+		n.RunTo(110.9)
+		if err := vouch(n, 1); err != nil {
+			n.T.Fatal(err)
+		}
+		n.ExpectAllLanded(111, 160)
+	})
+}
+
+func TestARestartedMemberLearnsTheSourceFromPlansThatDifferInTheSlot(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
+		// Operator 2's node moves each attester of the third epoch to another slot of that epoch.
+		otherSlots := virtual.Edit(fmt.Sprint("/duties/attester/", uint64(n.Chain.EpochOf(n.Slot(64)))), func(answer virtual.Object) {
+			for _, entry := range answer["data"].([]any) {
+				attester := entry.(virtual.Object)
+				slot, _ := strconv.ParseUint(attester["slot"].(string), 10, 64)
+				attester["slot"] = fmt.Sprint(slot ^ 1)
+			}
+		})
+		end := misinform(n, otherSlots, 2)
+		n.RunTo(80.5)
+		restarted := n.Operator(1)
+		restarted.Kill()
+		restarted.EmptyStore()
+		restarted.Start()
+		n.RunTo(95.9)
+		end()
+		n.Operator(4).Kill() // from here on, every signature needs the restarted member
+		n.ExpectAllLanded(96, 160)
+	})
+}
+
+func TestAVouchIsRefusedForAStoreThatIsNewerThanTheShares(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
+		// These shares came while the operator ran. Its store remembers that, though it has recorded no vote yet.
+		n.Operator(3).Restart(time.Second)
+		n.RunFor(3 * time.Second)
+		if err := vouch(n, 3); err != nil {
+			n.T.Errorf("a store that has seen its shares come: %v", err)
+		}
+
+		n.RunTo(80.5)
+		n.Operator(2).Kill()
+		emptied := n.Operator(1)
+		emptied.Kill()
+		emptied.EmptyStore()
+		emptied.Start()
+		n.RunFor(9 * time.Second)
+		for range 2 { // nor does a restart make the store any older
+			if err := vouch(n, 1); err == nil || !strings.Contains(err.Error(), "refused for 16 validators") {
+				n.T.Errorf("a store that was created empty: got %v", err)
+			}
+			emptied.Restart(time.Second)
+			n.RunFor(9 * time.Second)
+		}
+		n.ExpectNoneLanded(81, 160)
+	})
+}
+
+func TestANodeThatNamesAnOldSourceThroughTwoSlotsSpoilsNoPlan(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{File: "../../../scenarios/found/old-source.yaml"}, func(*virtual.Network) {})
+}
