@@ -107,11 +107,9 @@ func TestAnOperatorThatCannotSignSaysSoEverywhere(t *testing.T) {
 		}
 	}
 	vouch(7, 1, "nothing was changed")
-	vouch(1, 0, "Vouched")
-	for limit := time.Now().Add(time.Minute); must(r.client(1).Status(t.Context())).Fenced > 0; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatalf("the fence outlasted the vouching:\n%s", r.log(1))
-		}
+	vouch(1, 1, "refused for 8 validators") // its store was emptied
+	if fenced := must(r.client(1).Status(t.Context())).Fenced; fenced != 8 {
+		t.Errorf("after a vouch that was refused, %d validators are fenced", fenced)
 	}
 }
 

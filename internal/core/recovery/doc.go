@@ -16,16 +16,25 @@
 //     for each validator. A plan names the one slot in which the validator attests, and the one source epoch.
 //  2. A member signs nothing in its start slot or before. It attests only in the planned slot, and with the planned source.
 //  3. A plan that is found on the disk counts, however old the rest of the disk is.
-//  4. A member adopts a plan that 2f+1 other members confirm, as their own or as adopted. An adopted plan goes before its own.
-//     A member adopts and plans only for the latest epoch that it has been in, which at first is the start epoch.
+//  4. A member adopts a plan that 2f+1 other members confirm, as their own or as adopted. An adopted plan goes before
+//     its own. A member plans, signs, confirms and adopts only for its latest epoch, which at first is the start epoch.
 //     A start forgets what was adopted.
-//  5. Each validator has a lowest source, and no plan is written under it. After a start it is the source of the disk's plan
-//     for the start epoch E, and E-1 if there is none. Writing or adopting a plan sets it to that plan's source.
-//     It is 0 for a generation that takes office after the start epoch, since no earlier image can have planned for that.
-//  6. A signing limit lies past the latest epoch, and at or over the lowest source. Nothing is planned or signed over a signing limit.
+//  5. Each validator has a lowest source, and no plan is written under it.
+//     A start sets it, in the start epoch E, to the source of the disk's plan for E, or to E-1 if there is no such plan.
+//     It is 0 for a generation that takes office after E, since no earlier image can have planned for that generation.
+//     Signing under a plan, confirming it or adopting it sets the lowest source to that plan's source. Writing does not.
+//     It falls to s once 2f+1 other members report s or less for the epoch in which it was last set.
+//     A member's report for a past epoch is its lowest source. Its report for its latest epoch is its plan's source,
+//     and without a plan there is none. A report binds nobody.
+//  6. A signing limit lies past the latest epoch. It is at or over the lowest source, and the source of the latest
+//     epoch's plan. Nothing is planned, signed or confirmed over a signing limit.
 //
 // All of this holds for each generation of a validator apart. Signing limits keep the generations from conflicting.
-// A person can set rules 1 and 5 aside, by vouching that the disk is current. The proof then rests on that person's word.
+//
+// Two more habits keep members from being bound or fenced for nothing. Safety needs neither.
+//
+//   - A member asks for confirmations only of a plan that 2f+1 reports show, and whose source its own node names.
+//   - After a start, a member asks for reports in every epoch until a plan has set its lowest source again.
 //
 // # Why nothing slashable is signed
 //
@@ -35,28 +44,55 @@
 // another, and a process that starts after a plan for E was written has a start epoch of E or later, so it does not own E.
 // Two sets of f+1 honest members overlap, so at most one plan is chosen for an epoch.
 //
-// An adopted plan is chosen: f+1 of its 2f+1 confirmations are honest, and each was written, or was adopted earlier.
-// A signature follows a chosen plan, for the same reason.
+// Call a member a backer of a plan if it wrote that plan, and then signed under it or confirmed it. A plan that an honest
+// member adopts has f+1 honest backers: the first honest member to adopt it had f+1 honest confirmations, and those came
+// from writers. So the plan of every signature has f+1 honest backers: its honest signers wrote it, or one adopted it.
+// Such a plan is chosen.
 //
 // No double vote: two signatures for one epoch are for one slot, and have an honest signer in common. Within one start, that
 // signer's store refuses the second. Across starts, rule 2 does. The same goes for two blocks.
 //
-// No surrounding vote: the chosen plans for epochs D and E, with D before E, have an honest writer in common, even among the
-// first f+1 honest writers of each, who wrote before anybody could adopt that plan. Ever since it wrote
-// its plan for D, that member's lowest source has been at least that plan's source. A start sets it to the source of a plan for
-// D or later that the member wrote, or to the start epoch less one, which no source in D exceeds. Adopting sets it to the source
-// of a chosen plan for an epoch from D to before E. So, by induction, the source of the chosen plans never falls.
+// No surrounding vote: take a signature with source s in epoch D, and f+1 honest backers of its plan. The claim is that a
+// backer, in any of its images, never has a lowest source under s once it has backed that plan, never reports under s for D
+// or a later epoch, and never writes a later plan under s. Consider the first step that would break the claim.
 //
-// No overlap at a handover: 2f+1 members give a signing limit, so one of them wrote each chosen plan. If it wrote the plan
-// before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule 6 does. Likewise one of
-// them signed each block. This part alone rests on a disk: the limit is kept beside the share, in the vault. A member that
-// runs from an older vault after it has set a limit counts as Byzantine for that handover.
+//   - A report for D from before the backing: D was then the member's latest epoch, since nobody backs a past epoch.
+//     So the report was the source of the one plan that the member wrote for D, or of an adopted plan, and both are s.
+//   - Any other report is the lowest source, or the source of a plan for D or later. A plan for a later epoch that the
+//     backer wrote is at or over its lowest source. One that it adopted has f+1 honest writers, and so a backer among them.
+//   - Signing, confirming or adopting sets the lowest source to the source of such a plan, in D or later.
+//   - A start sets it to the source of such a plan, or to the start epoch less one, which no source in D exceeds.
+//   - A fall takes reports for D or later from 2f+1 other members. At least f+1 of them are among the 2f other honest
+//     members, and f of those 2f are backers. So one reporter is a backer, and its report is s or more.
+//
+// No step can be the first. Every later signature has a backer among its f+1 honest writers, so its source is s or more:
+// the sources of signatures never fall.
+//
+// No overlap at a handover: 2f+1 members give a signing limit, so one of them is a backer of each signature. If it backed
+// the plan before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule 6 does.
+// Likewise one of them signed each block. This part alone rests on a disk: the limit is kept beside the share, in the vault.
+// A member that runs from an older vault after it has set a limit counts as Byzantine for that handover.
+//
+// # A vouch
+//
+// A person can vouch that the disk is current, and the proof then rests on that word. The store holds the highest source
+// that was signed or confirmed, synced before the partial or the confirmation left. A vouch lowers the lowest source to that,
+// so no backer goes under s. It also lets the process own its start epoch, since a current disk shows any plan for it.
+// Three conditions remain, and the model breaks without each:
+//
+//   - The store must be older than the share, or must have recorded an attestation since it was created.
+//   - The start epoch must have begun.
+//   - The process does not own the start epoch for a validator that has attested in it.
 //
 // # The price
 //
 // If attesters are drawn again, or the source changes, in the middle of an epoch, the rest of that epoch's attestations are lost.
-// If more than f members lack a plan for the same epoch, the validator waits for the next epoch. If the chain does not
-// finalise either, the validator waits until it does, or until a person vouches for the disks.
+// If more than f members lack a plan for the same epoch, the validator waits for the next epoch.
+// Without finality, two lock-outs remain:
+//
+//   - f+1 members start in one epoch, each with no plan or with a plan of too high a source. A person must vouch.
+//   - A partial or a confirmation of too high a source has left f+1 members, which a liar can bring about.
+//     A signature may then exist, so only finality helps.
 //
 // # Shape
 //
