@@ -52,14 +52,15 @@
 // No double vote: two signatures for one epoch are for one slot, and have an honest signer in common. Within one start, that
 // signer's store refuses the second. Across starts, rule 2 does. The same goes for two blocks.
 //
-// No surrounding vote: take a signature with source s in epoch D, and f+1 honest backers of its plan. The claim is that a
-// backer, in any of its images, never has a lowest source under s once it has backed that plan, never reports under s for D
-// or a later epoch, and never writes a later plan under s. Consider the first step that would break the claim.
+// No surrounding vote: take a signature with source s in epoch D, and f+1 honest backers of its plan. The claim has three
+// parts. A backer's lowest source is s or more once it has backed that plan, and whenever its latest epoch is after D.
+// A backer never reports under s for D or later. And it never writes a plan under s for a later epoch.
+// Consider the first step, by any image of any backer, that would break the claim.
 //
-//   - A report for D from before the backing: D was then the member's latest epoch, since nobody backs a past epoch.
-//     So the report was the source of the one plan that the member wrote for D, or of an adopted plan, and both are s.
-//   - Any other report is the lowest source, or the source of a plan for D or later. A plan for a later epoch that the
-//     backer wrote is at or over its lowest source. One that it adopted has f+1 honest writers, and so a backer among them.
+//   - Entering an epoch after D comes after the backing: no later image starts in D, and nobody backs a past epoch.
+//   - Writing a plan for a later epoch keeps to the lowest source.
+//   - A report is the lowest source, or the source of a plan for D or later. The one plan that a backer wrote for D has
+//     source s. A plan that it adopted has f+1 honest writers, and so a backer among them.
 //   - Signing, confirming or adopting sets the lowest source to the source of such a plan, in D or later.
 //   - A start sets it to the source of such a plan, or to the start epoch less one, which no source in D exceeds.
 //   - A fall takes reports for D or later from 2f+1 other members. At least f+1 of them are among the 2f other honest

@@ -14,7 +14,7 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 		return true // we may write no plan for that epoch
 	}
 	list := m.attesters[epoch]
-	if list == nil || m.saved < m.written {
+	if list == nil || m.saved < m.lastSave {
 		return false
 	}
 	for index := range list.slots {
