@@ -78,6 +78,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 			t.Errorf("sample %d: %v", i, err)
 		}
 	}
+	samples.CheckFilled(t, fingerprintFormat)
 	samples.CheckFilled(t, promiseFormat)
 	samples.CheckFilled(t, handoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)

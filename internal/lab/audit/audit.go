@@ -53,6 +53,8 @@ type Result struct {
 	Findings []Finding // in order of rule
 	Missed   []string  // the first few eligible duties that did not land, each with its committee's faults
 	Outcomes []Outcome // in order of slot
+	// ExtraOutcomes is Outcomes for the sync messages, aggregates and contributions. A Miss here has no details.
+	ExtraOutcomes []Outcome
 
 	// What was run.
 	Scenario *scenario.Scenario

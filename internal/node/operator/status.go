@@ -31,6 +31,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		LastReload: o.lastReload.Load(),
 		FileLimit:  monitor.FileLimit(),
 	}
+	s.NoChainSpec = o.pinned.waiting()
 	s.KeyManager = o.keyManager.DroppedFrames()
 	s.LogLinesDropped = o.log.Dropped()
 	if s.Running {
