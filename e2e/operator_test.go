@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -32,6 +34,24 @@ func play(t *testing.T, text string, flags ...string) *run {
 	return start(t, path, flags...)
 }
 
+// awaitVotes waits until an operator's slashing store has a vote of so many validators.
+func (r *run) awaitVotes(dir string, validators int) {
+	r.Helper()
+	data := must(disk.OS(filepath.Join(dir, operator.DataDir)))
+	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(50 * time.Millisecond) {
+		voted := 0
+		for _, watermark := range must(slashing.Read(data)) {
+			if watermark.Target > 0 {
+				voted++
+			}
+		}
+		if voted == validators {
+			return
+		}
+	}
+	r.Fatalf("the store in %s never had a vote of %d validators", dir, validators)
+}
+
 func TestOperatorsCommands(t *testing.T) {
 	t.Parallel()
 	r := plain(t, "validators: 4\nslots: 1000\n")
@@ -50,6 +70,7 @@ func TestOperatorsCommands(t *testing.T) {
 	}
 	expect("", "run", 1, "another process is using this folder")
 	expect("yes\n", "vouch", 1, "not confirmed")
+	r.awaitVotes(dir, 4) // a dealer made these shares before there was a store
 	expect("my disk is current\n", "vouch", 0, "WARNING")
 
 	// Ctrl-C ends every process, each by SIGTERM.
