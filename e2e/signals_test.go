@@ -50,7 +50,8 @@ func TestSignalsReloadAndStopAnOperator(t *testing.T) {
 	r.must(config.Save(filepath.Join(dir, operator.ConfigFile)))
 	r.signal(3, syscall.SIGHUP)
 	r.awaitLog(3, `reloaded" changed=[log_level]`)
-	if output, code := splitkey(t, "", "reload", "--dir", dir); code != 0 || !strings.Contains(output, "restart: listen") {
+	output, code := splitkey(t, "", "reload", "--dir", dir)
+	if code != 0 || !strings.Contains(output, "restart: listen") {
 		t.Errorf("splitkey reload, exit %d:\n%s", code, output)
 	}
 

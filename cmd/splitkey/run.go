@@ -12,15 +12,17 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-const signalsHelp = `SIGTERM or Ctrl-C stops the operator once the slot's duties are done, and near an epoch's edge once the next epoch's
-plans are written. That takes four slots at most. A second signal stops it at once. SIGHUP reloads config.yaml.`
+const signalsHelp = `SIGTERM or Ctrl-C stops the operator once the slot's duties are done.
+Near an epoch's edge, it first waits until the next epoch's plans are written.
+That takes four slots at most, and a second signal stops it at once. SIGHUP reloads config.yaml.`
 
 func runCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Do the duties of all of this operator's committees, until stopped",
-		Long:  "Do the duties of all of this operator's committees, until stopped.\n\n" + signalsHelp + "\n\n" + settingsHelp,
-		Args:  cobra.NoArgs,
+		Long: "Do the duties of all of this operator's committees, until stopped.\n\n" +
+			signalsHelp + "\n\n" + settingsHelp,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			operator.RelaxTimers()
 			config, err := o.config(cmd)

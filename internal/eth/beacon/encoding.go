@@ -20,7 +20,7 @@ func decodeBody(answer *http.Response, limit int64) error {
 		answer.Body = &gzipBody{compressed: http.MaxBytesReader(nil, answer.Body, limit)}
 		return nil
 	default:
-		return fmt.Errorf("the answer is encoded as %.20q; have the proxy before the node send it plain, or as gzip", encoding)
+		return fmt.Errorf("the answer is encoded as %.20q; have the node's proxy send it plain, or as gzip", encoding)
 	}
 }
 

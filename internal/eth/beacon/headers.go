@@ -86,7 +86,8 @@ func (h *History) Since(ctx context.Context, first duty.Slot) ([]Header, error) 
 			}
 		}
 		if parent.Slot >= block.Slot {
-			return nil, fmt.Errorf("beacon node %s: its block of slot %d has a parent of slot %d", n.name, block.Slot, parent.Slot)
+			return nil, fmt.Errorf("beacon node %s: its block of slot %d has a parent of slot %d",
+				n.name, block.Slot, parent.Slot)
 		}
 		block = parent
 		blocks = append(blocks, block)

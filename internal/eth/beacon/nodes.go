@@ -17,7 +17,7 @@ func (c *Client) nodes() []*node { return *c.nodeList.Load() }
 // SetNodes replaces the client's nodes, before Follow starts or while it runs. The addresses are as for New.
 // SetNodes sends nothing and does not wait. After an error, the nodes are as they were.
 //
-// A node whose URL and headers are the same as before stays the same node, with its id, its health and its event stream.
+// A node whose URL and headers are the same as before stays the same node, with its id, health and event stream.
 // A request that is under way to a removed node may finish.
 func (c *Client) SetNodes(addresses ...string) error {
 	if err := c.listNodes(addresses); err != nil {

@@ -38,11 +38,13 @@ func TestBlocksAreSeenPromptlyThoughAProxyHoldsEventsBack(t *testing.T) {
 				r.expectPromptHeads(4, 80)
 				health := r.client.Health()[0]
 				r.locked(func() {
-					if health.Events != EventsLate || health.Problem != "" || strings.Count(r.notices, "proxy_buffering off") != 1 {
+					told := strings.Count(r.notices, "proxy_buffering off")
+					if health.Events != EventsLate || health.Problem != "" || told != 1 {
 						t.Errorf("the health is %+v, and the notices are:\n%s", health, r.notices)
 					}
-					if r.headFalls > 0 || r.troubles > 1 || r.calls["attestation_data"] > 0 || r.calls["syncing"] > 80*10 {
-						t.Errorf("the head fell %d times, with %d troubles and these requests: %v", r.headFalls, r.troubles, r.calls)
+					wasteful := r.calls["attestation_data"] > 0 || r.calls["syncing"] > 80*10
+					if r.headFalls > 0 || r.troubles > 1 || wasteful {
+						t.Errorf("%d falls of the head, %d troubles, and requests %v", r.headFalls, r.troubles, r.calls)
 					}
 				})
 			})

@@ -83,7 +83,8 @@ func TestBehindNginxVotesFollowTheBlockAndTheStatusNamesTheCure(t *testing.T) {
 		}
 		for _, slot := range overview.Slots[3:] {
 			if slot.SlowestMS > 1800 {
-				n.T.Errorf("in slot %d the block came at %v, and we were done at %v ms", slot.Slot, blockAt, slot.SlowestMS)
+				n.T.Errorf("slot %d: the block came at %v, and we were done at %v ms", slot.Slot, blockAt,
+					slot.SlowestMS)
 			}
 		}
 		namesCure := func(c monitor.Concern) bool { return strings.Contains(c.Fix, "proxy_buffering off") }

@@ -125,7 +125,7 @@ func TestABadFileChangesNothingAndSaysSo(t *testing.T) {
 			}
 			status := o.Status()
 			if len(status.Beacons) != 1 || !strings.Contains(warnings(o), want) || strings.Contains(o.Log(), `{"time"`) {
-				n.T.Errorf("after %q the nodes are %v, and the warnings are %q", want, status.Beacons, warnings(o))
+				n.T.Errorf("after %q the nodes are %v, and the warnings %q", want, status.Beacons, warnings(o))
 			}
 			n.RunFor(n.Chain.SlotLength)
 		}
@@ -168,14 +168,16 @@ func TestSettingsChangeWithNoRestartOrSayThatTheyNeedOne(t *testing.T) {
 			c.MaxClockSkew = time.Second
 		})
 		changed := []string{"attestation_wait", "graffiti", "log_format", "status_hosts", "status_listen"}
-		if !slices.Equal(outcome.Changed, changed) || !slices.Equal(outcome.NeedRestart, []string{"listen", "max_clock_skew"}) {
+		needRestart := []string{"listen", "max_clock_skew"}
+		if !slices.Equal(outcome.Changed, changed) || !slices.Equal(outcome.NeedRestart, needRestart) {
 			n.T.Errorf("got %+v", outcome)
 		}
 		n.RunTo(3.9)
 		if graffiti.Load() != duty.Root(text).String() || askedAt.Load() != time.Second {
 			n.T.Errorf("the block's graffiti was %v, and the wait ended after %v", graffiti.Load(), askedAt.Load())
 		}
-		if url := o.Monitor().URL(); url == formerURL || !strings.Contains(warnings(o), "need a restart: listen, max_clock_skew") {
+		url := o.Monitor().URL()
+		if url == formerURL || !strings.Contains(warnings(o), "need a restart: listen, max_clock_skew") {
 			n.T.Errorf("the status is at %s, with the warnings %q", url, warnings(o))
 		}
 		if !strings.Contains(o.Log(), `"msg":"the settings were reloaded"`) {

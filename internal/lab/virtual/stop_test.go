@@ -45,7 +45,8 @@ func TestACommitteeThatIsStoppedAndStartedLosesOnlyItsAbsenceAndOneSlot(t *testi
 			for _, down := range downTimes {
 				t.Run(fmt.Sprintf("%s, at %v for %v", finality, phase, down), func(t *testing.T) {
 					t.Parallel()
-					virtual.Run(t, virtual.Options{Scenario: text}, func(n *virtual.Network) { stopAndStart(n, phase, down) })
+					options := virtual.Options{Scenario: text}
+					virtual.Run(t, options, func(n *virtual.Network) { stopAndStart(n, phase, down) })
 				})
 			}
 		}
@@ -131,7 +132,7 @@ func TestAStopWaitsForTheSlotsAggregatesAndContributions(t *testing.T) {
 			}
 		}
 		if aggregates.Load() == 0 || contributions.Load() == 0 {
-			n.T.Errorf("they left with %d aggregates and %d contributions sent", aggregates.Load(), contributions.Load())
+			n.T.Errorf("they sent %d aggregates and %d contributions", aggregates.Load(), contributions.Load())
 		}
 		n.ExpectAllLanded(0, 12) // they were back within the slot, so they lose nothing
 	})

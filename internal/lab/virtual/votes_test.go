@@ -41,7 +41,7 @@ events:
 			n.T.Errorf("the votes are %+v, want %+v with at least 42 judged", votes, want)
 		}
 		if headers.Load() > 48 || data.Load() > 48 {
-			n.T.Errorf("48 slots took %d requests for headers, and %d for attestation data", headers.Load(), data.Load())
+			n.T.Errorf("48 slots took %d requests for headers, and %d for data", headers.Load(), data.Load())
 		}
 	})
 }

@@ -115,7 +115,7 @@ func (e *exam) clock(readings []reading) {
 		switch {
 		case r.date.IsZero():
 			e.note(Warning, "Let the header through any proxy.", "%s sends no Date header, so it cannot check our clock", r.name)
-		case r.date.After(r.answered.Add(2*skew)) || r.date.Add(time.Second).Before(r.asked.Add(-2*skew)):
+		case beacon.ClockReading{Date: r.date}.Contradicts(r.asked, r.answered, 2*skew):
 			e.note(Failure, fix+" Do the same on the node's machine.", "%s shows %s, and our clock %s", r.name, r.date.UTC().Format(time.DateTime), r.answered.UTC().Format(time.DateTime))
 		}
 	}

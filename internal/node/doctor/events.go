@@ -36,13 +36,13 @@ func (e *exam) events(ctx context.Context, healthy []reading) {
 	for i, r := range healthy {
 		switch {
 		case errs[i] != nil:
-			e.note(Warning, "Let /eth/v1/events through any proxy. Without it, every attestation is late.", "%v", errs[i])
+			e.note(Warning, "Let /eth/v1/events through any proxy, or every attestation is late.", "%v", errs[i])
 		case found[i] == beacon.EventsLate:
 			e.note(Warning, beacon.LateEventsCure, "%s %s", r.name, beacon.LateEventsCause)
 		case found[i] == beacon.EventsPrompt:
 			e.note(Healthy, "", "%s announces its blocks promptly", r.name)
 		case !e.Quick:
-			e.note(Warning, "Ask again once the chain has blocks.", "%s had no new block, so its events are unchecked", r.name)
+			e.note(Warning, "Ask again once the chain has blocks.", "%s had no new block to check by", r.name)
 		}
 	}
 }

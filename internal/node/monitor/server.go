@@ -49,7 +49,7 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	mux.Handle("POST "+reloadPath, s.command(func(ctx context.Context) (any, error) { return op.Reload(ctx) }))
 	s.routes = mux
 	s.http = &http.Server{
-		Handler:      http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*s.handler.Load()).ServeHTTP(w, r) }),
+		Handler:      http.HandlerFunc(s.serve),
 		ReadTimeout:  10 * time.Second,
 		WriteTimeout: 10 * time.Second,
 	}
@@ -59,6 +59,8 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	}
 	return s, nil
 }
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) { (*s.handler.Load()).ServeHTTP(w, r) }
 
 // command serves a request that changes something, and so needs the token.
 func (s *Server) command(do func(context.Context) (answer any, err error)) http.HandlerFunc {

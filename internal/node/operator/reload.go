@@ -147,7 +147,7 @@ func (o *operator) tryNodes(ctx context.Context, next, inForce Config) (notes []
 	return notes, nil
 }
 
-var errNodeClock = errors.New("a node whose clock is not ours stops the signing; check the time service on both machines")
+var errNodeClock = errors.New("such a node stops the signing; check the time service on both machines")
 
 // tryNode returns why a node cannot serve now. It uses a client of its own, so that the trial leaves no trace.
 func (o *operator) tryNode(ctx context.Context, address string) error {

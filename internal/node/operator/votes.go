@@ -36,8 +36,9 @@ func (o *operator) judgeByChain(ctx context.Context, chain *duty.Chain) {
 			continue
 		}
 		for _, d := range outcomes.JudgeByChain(blocks) {
-			text := fmt.Sprintf("slot %d: the chain has no block from validator %d, which owed one", d.Slot, d.Validator)
-			o.log.Error(text, "fix", fmt.Sprintf("`splitkey status --slot %d` shows how far the proposal got here.", d.Slot))
+			text := fmt.Sprintf("slot %d: the chain has no block from our validator %d", d.Slot, d.Validator)
+			fix := fmt.Sprintf("`splitkey status --slot %d` shows how far the proposal got here.", d.Slot)
+			o.log.Error(text, "fix", fix)
 		}
 	}
 }

@@ -19,7 +19,8 @@ func blocksIn(slots ...duty.Slot) (blocks []beacon.Header) {
 
 // voteFor is a released vote of epoch 1, for the blocks of two slots.
 func voteFor(slot duty.Slot, head, target byte) slashing.SignResult {
-	data := duty.Attestation{Slot: slot, Head: duty.Root{head}, Target: duty.Checkpoint{Epoch: 1, Root: duty.Root{target}}}
+	data := duty.Attestation{Slot: slot, Head: duty.Root{head}}
+	data.Target = duty.Checkpoint{Epoch: 1, Root: duty.Root{target}}
 	return slashing.SignResult{SignRequest: slashing.SignRequest{Message: data}}
 }
 
