@@ -12,7 +12,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios virtual-scenarios day race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -49,6 +49,9 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 
 virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: four minutes of one core
 	go test -count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'
+
+heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traffic in virtual time: three minutes of one core
+	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run MoreRightHeads -mainnet-seeds 20
 
 day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: two minutes
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225

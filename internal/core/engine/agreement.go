@@ -162,7 +162,7 @@ func (a *agreement) Verdict(encoded []byte) qbft.Verdict {
 	case err != nil:
 		a.misfit = err
 		return qbft.Invalid
-	case a.view.FirstHand(value):
+	case a.view.FirstHand(value), a.namesEarlierHead(value):
 		return qbft.FirstHand
 	}
 	return qbft.Hearsay

@@ -38,10 +38,15 @@ func (log *headLog) before(s duty.Slot) duty.Root {
 	return duty.Root{}
 }
 
+// index returns where a head stands in the log, or -1.
+func (log *headLog) index(head duty.Root) int {
+	return slices.IndexFunc(*log, func(h Head) bool { return h.Root == head })
+}
+
 // age orders the heads that a committee may name in slot s. The slot's own block has the age 0.
 // A head that our node has not named is most likely that block, so it comes next.
 func (log *headLog) age(head duty.Root, s duty.Slot) duty.Slot {
-	i := slices.IndexFunc(*log, func(h Head) bool { return h.Root == head })
+	i := log.index(head)
 	switch {
 	case i < 0:
 		return 1
@@ -49,6 +54,13 @@ func (log *headLog) age(head duty.Root, s duty.Slot) duty.Slot {
 		return 0
 	}
 	return 1 + s - (*log)[i].Slot
+}
+
+// namesEarlierHead reports whether a value is a sync message for a head that our node has had.
+// A sync message has no target to fall back on, so this is how nodes with no head in common agree.
+func (a *agreement) namesEarlierHead(value duty.Value) bool {
+	message, ok := value.(duty.SyncMessage)
+	return ok && a.heads.index(message.Head) >= 0
 }
 
 // choice is a leader's wait for the reports that could prove a newer head.

@@ -242,3 +242,23 @@ func TestABlockIsDueWhileAttestationsGoOn(t *testing.T) {
 		}
 	}
 }
+
+// No two of the three nodes have the same head, but the later ones have passed through the earlier ones' heads.
+func TestASyncMessageLandsThoughNoTwoNodesShareAHead(t *testing.T) {
+	b := newBusyNetwork(t, 0)
+	b.kill(1)
+	b.members[3].blockLag = chain.SlotLength
+	b.members[4].blockLag = 2 * chain.SlotLength
+	b.intercept = func(m *member, action engine.Action) bool {
+		fetch, ok := action.(engine.Fetch)
+		if !ok || fetch.Query.Kind != duty.KindSyncMessage {
+			return b.serve(m, action)
+		}
+		head := duty.SyncMessage{Slot: fetch.Query.Slot, Head: blockOf(m.announced)}
+		b.post(m.Self, engine.Fetched{Query: fetch.Query, Value: head})
+		return true
+	}
+	for s := duty.Slot(firstSlot); s < firstSlot+4; s++ {
+		b.expectDone(duty.KindSyncMessage, s, 1, 4, 8)
+	}
+}

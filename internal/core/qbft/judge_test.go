@@ -28,10 +28,10 @@ func TestNoMemberCanHaveAValueJudgedTwice(t *testing.T) {
 
 func TestHearsayNeedsTheVotesOfFPlusOneMembers(t *testing.T) {
 	c := newCast(t, 7)
-	a := c.actor(6).judges("a", qbft.Hearsay)
-	a.hears(c.firstProposal("a")).hears(c.prepares(1, "a", 0, 1)...).says()
-	a.hears(c.prepares(2, "a", 0, 1)...).says() // the same two members
-	a.hears(c.prepares(1, "a", 2)...).says("PREPARE(1, a)")
+	a := c.actor(6).judges("b", qbft.Hearsay)
+	a.hears(c.firstProposal("b")).hears(c.prepares(1, "b", 0, 1)...).says()
+	a.hears(c.prepares(2, "b", 0, 1)...).says() // the same two members
+	a.hears(c.prepares(1, "b", 2)...).says("PREPARE(1, b)")
 }
 
 func TestAProposalsReportsCountAsVotesForHearsay(t *testing.T) {

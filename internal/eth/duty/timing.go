@@ -52,9 +52,7 @@ type fraction struct {
 	ofSlot      bool // otherwise it is a fraction of the deadline
 }
 
-func ofDeadline(numerator, denominator time.Duration) fraction {
-	return fraction{numerator, denominator, false}
-}
+func deadlineOver(denominator time.Duration) fraction { return fraction{1, denominator, false} }
 
 func ofSlot(numerator, denominator time.Duration) fraction {
 	return fraction{numerator, denominator, true}
@@ -62,14 +60,14 @@ func ofSlot(numerator, denominator time.Duration) fraction {
 
 // spans has the length of each span. The comments give it on Ethereum, where the slot is 12 s and the deadline 8 s.
 var spans = [...]fraction{
-	BlockWait:     ofDeadline(1, 2),   // 4 s
-	Grace:         ofDeadline(1, 80),  // 100 ms
-	FetchPause:    ofDeadline(1, 20),  // 400 ms
-	SuspectWait:   ofDeadline(1, 8),   // 1 s
-	ReleaseMargin: ofDeadline(1, 100), // 80 ms
-	BatchWait:     ofDeadline(1, 40),  // 200 ms
-	SubmitPause:   ofDeadline(1, 10),  // 800 ms
-	StopPause:     ofDeadline(1, 40),  // 200 ms
+	BlockWait:     deadlineOver(2),   // 4 s
+	Grace:         deadlineOver(80),  // 100 ms
+	FetchPause:    deadlineOver(20),  // 400 ms
+	SuspectWait:   deadlineOver(8),   // 1 s
+	ReleaseMargin: deadlineOver(100), // 80 ms
+	BatchWait:     deadlineOver(40),  // 200 ms
+	SubmitPause:   deadlineOver(10),  // 800 ms
+	StopPause:     deadlineOver(40),  // 200 ms
 
 	HedgeDelay:     ofSlot(1, 48),  // 250 ms
 	RetryPause:     ofSlot(1, 16),  // 750 ms

@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-var mainnetSeeds = flag.Int("mainnet-seeds", 0, "compare our heads with a plain client's on this many seeds")
+var mainnetSeeds = flag.Int("mainnet-seeds", 1, "compare our heads with a plain client's on this many seeds")
 
 // smallMainnet has the blocks, the nodes and the network of scenarios/mainnet.yaml.
 // It has fewer validators and more slots, because a slot's committees mostly fare alike.
@@ -35,9 +35,6 @@ events:
   - {at: 0, who: {count: 1}, do: kill}`
 
 func TestACommitteeNamesMoreRightHeadsThanAPlainClient(t *testing.T) {
-	if *mainnetSeeds == 0 {
-		t.Skip("this takes minutes: run `make heads`")
-	}
 	var mu sync.Mutex
 	var sum record.Report
 	t.Run("seed", func(t *testing.T) {
