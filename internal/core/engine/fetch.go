@@ -101,8 +101,9 @@ func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
 		return
 	}
 	if data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
-		f.view.LacksFirstBlock = !f.hadBlock && data.Head == data.Target.Root
 		f.view.Parent = e.heads.before(data.Slot)
+		stale := data.Head == f.view.Parent // as from a node that keeps its answer to another client
+		f.view.LacksFirstBlock = (!f.hadBlock || stale) && data.Head == data.Target.Root
 	}
 	e.lastData = data
 	e.recovery.HearSource(data)

@@ -132,3 +132,16 @@ func TestAfterTheFirstSlotANodeWithNoBlockOfTheEpochRefusesOtherTargets(t *testi
 		return duty.Root{}
 	})
 }
+
+// Another client has asked the odd member's node too early, and the node keeps that answer after it announces the block.
+func TestInTheFirstSlotANodeThatStillNamesTheBlockBeforeLacksTheBlock(t *testing.T) {
+	forEachOddMember(t, firstSlot, func(n *network, odd *member, others []*member) duty.Root {
+		n.kill(others[0].Self)
+		odd.see(firstSlot, blockOf(firstSlot-1), blockOf(firstSlot-1))
+		odd.headless = false
+		for _, m := range others {
+			m.see(firstSlot, blockOf(firstSlot), blockOf(firstSlot))
+		}
+		return blockOf(firstSlot)
+	})
+}

@@ -6,7 +6,7 @@ type View struct {
 	Own Value // what its beacon node says, or nil
 
 	// These are for attestations in an epoch's first slot, where the target is the head itself. Otherwise they are zero.
-	LacksFirstBlock bool // the node did not have the slot's block when it was asked
+	LacksFirstBlock bool // the node's answer is from before the slot's block
 	Parent          Root // the node's last head of an earlier epoch, if that is known
 }
 
