@@ -19,7 +19,8 @@ One entry for each design decision: the problem, every option tried with its num
 | [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
 | [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
-| [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch |
+| [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch: the first rule, and why it was withdrawn |
+| [split-heads](decisions/split-heads.md) | when to ask for attestation data, and which head a committee names when its nodes differ |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | **Keys** | |
 | [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied |
@@ -54,6 +55,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
 | [ten-minutes](decisions/ten-minutes.md) | fitting the tests onto two cores |
 | **The code** | |
+| [engine-parts](decisions/engine-parts.md) | splitting the engine with its behaviour unchanged; the real driver in its tests |
 | [formats](decisions/formats.md) | explicit formats: numbered CBOR fields in place of gob and signed JSON |
 | [lasting-records](decisions/lasting-records.md) | signed records that verify in later builds; numbers and fields that could change in silence |
 | [dense-input](decisions/dense-input.md) | what a decoder may allocate, and naming the sender of a bad frame |

@@ -68,4 +68,4 @@ The packages moved into six folders, and private words gave way to [the field's 
 [The epoch plan](decisions/epoch-plan.md) replaced it, and [time](decisions/time.md) now comes from the Date header, since the old rule relied on one client's dialect.
 [Strangers](decisions/strangers.md) and [a Byzantine member's largest blocks](decisions/liars-blocks.md) can no longer hold up the votes.
 The simulation now runs [the operator's own driver](decisions/one-driver.md), and real committees were [stopped and restarted by signal](evidence/short-absences.md).
-[A review](evidence/recovery-review.md) and [a second check](evidence/second-check.md) found more to mend, and [the last runs](evidence/recovery-runs.md) have the figures. [Blind votes](decisions/blind-votes.md) remain open.
+[A review](evidence/recovery-review.md) and [a second check](evidence/second-check.md) found more to mend, and [the last runs](evidence/recovery-runs.md) have the figures. [Blind votes](decisions/blind-votes.md) were left open, and were later forbidden.

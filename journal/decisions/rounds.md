@@ -1,6 +1,6 @@
 # Rounds that fit a deadline
 
-**2027-01-04 · commit 509eb46 · holds, except that an attestation now begins with a [round with no leader](first-round.md)**
+**2027-01-04 · commit 509eb46 · holds, except that an attestation now begins with a [round with no leader](first-round.md), and that a late member [no longer asks early](split-heads.md)**
 
 **Result:** A round lasts the time left divided by f + 2, within bounds, so that f faulty leaders and one honest leader fit before the deadline. For a committee of 7 and a deadline of 4 s, that is 500 ms to 1 s.
 
@@ -29,6 +29,7 @@ ROUND-CHANGE. This rule costs one more hop in each failed round.
 makes the whole committee as late as its latest member, and wastes the first round. But validity does not depend on the head. So a member
 that hears a peer begin asks its beacon node at once, judges by that answer, and waits for the block only before it *proposes*
 (`TestMemberWithALateBlockDoesNotHoldUpTheRest`). The cost is a second request to the beacon node in such slots.
+That early request was later found to spoil the answer of a node that caches, and [was removed](split-heads.md).
 
 **Rules over stored messages.** Each rule in `internal/core/qbft/rules.go` looks at what is stored, not at the message that just came. A PREPARE that
 overtakes its proposal then needs no buffer and no second code path, and there is one place where the proof behind a proposal is checked.

@@ -1,0 +1,79 @@
+# Split heads
+
+**2027-01-05 · commit 532b9db · holds**
+
+**Result:** A committee names the newest head that f + 1 members had when the wait ended. On mainnet's traffic that gives 1.020 times a plain client's right heads. The engine before gave 0.817, and missed 6% of the duties.
+
+## The problem
+
+Nothing had compared our votes with a plain validator client's. Beside Prysm's own client, with one member's node ahead of the others', we earned 0.82 to 0.85 as much. Three faults were behind it.
+
+| Fault | The test, and what it showed before the fix |
+|---|---|
+| A member asked for attestation data as soon as a peer had voted. Prysm keeps its first answer for the whole slot | `TestNobodyAsksForAttestationDataBeforeItsOwnBlock`: three members asked at 1.1 s, and their block came at 1.3 s |
+| A value that was judged invalid stayed so, even once it was our own | `TestTheSlotAfterAnOrphanedFirstBlockLands`: 1 of the slot's 13 duties landed |
+| A node with no block of the epoch accepted any target | see [blind votes](blind-votes.md) |
+
+There was also a fourth, which we had documented and not minded: a Byzantine leader could have any head signed, even one of its own making.
+
+## What a late member does now
+
+It asks its node only once the node has the block, or the wait is over. Until then it judges the others' votes by its *standing data*: the node's answer of the slot before.
+That answer stands while the epoch and the node's head are the same, so it is just what the node would say. When the node answers anew, every value is judged again.
+
+The view changes at most twice in an instance, and only through our own node. A block's verdict does not depend on the node's answer, so a liar's block is judged once.
+
+In an epoch's first slot there is no standing data, and a late member waits for its own block. So does a member whose node got the last block after the wait's end.
+
+| Storm's network and late nodes, with liars and slow members | Before | Now |
+|---|---|---|
+| stressed p99 of 24 operators in virtual time, median of 5 seeds | 609 ms | 609 ms |
+| stressed p99 of 60 real operators with 16,000 validators, one run each, side by side | 605 ms | 604 ms |
+| the p99 of all duties in that run's first slot | 590 ms | 686 ms |
+| CPU a duty in that run, in signature checks | 5.48 | 5.30 |
+
+## The rules that we compared
+
+All four have the fixes above. They differ in what happens when only some members have the block at the wait's end.
+
+- **The leader's own:** after a split, the leader proposes its own node's head, as it always had.
+- **The majority:** the leader proposes the head with the most first votes.
+- **A held vote:** as the majority, but a member without the block keeps its vote back for 200 ms. If f + 1 votes for the block arrive meanwhile, it follows them.
+- **The newest:** the leader proposes the newest head that f + 1 members voted for.
+
+`make heads` ran each on the same 20 seeds: 2,560 slots with the blocks, nodes and network of `mainnet.yaml`, as whole operators in virtual time. One operator of 16 is dead.
+Plain clients on the same nodes would have named 14,399.8 right heads. Commit 532b9db has all four rules, behind `engine.HeadRule`.
+
+| Rule | Landed, of 15,271 eligible | Right heads | Times a plain client's | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| the engine before (9c92ac1) | 14,357 | 11,764 | 0.817 | 477 | a miss |
+| the leader's own | 15,271 | 14,540 | 1.010 | 469 | 1,584 |
+| the majority | 15,271 | 14,547 | 1.010 | 469 | 1,584 |
+| a held vote | 15,271 | 14,693 | 1.020 | 487 | 889 |
+| **the newest** | 15,271 | 14,694 | 1.020 | 468 | 1,587 |
+
+The latencies are medians over the seeds.
+
+**Choice: the newest.** The held vote names the same heads, and its p99 is better. But it delays every vote of an empty slot past a third of the slot, and it helps only on links that are faster than its constant.
+The newest adds no wait where the members agree, and its heads are what the chain pays for. Its p99 is still 2.4 s inside the deadline.
+
+We take that p99 to come from splits in the dead operator's committees, where the first round can end only by its timer. A shorter timer for a round with votes for two heads is the next thing to try.
+
+## No head on one member's word
+
+A member votes for a head that its own node lacks only once f + 1 members have voted for it. `model/rounds.pml` has the rule, and the simulation's check `made-up-head` holds every decision to it.
+That rule could cost an honest leader its round, in two ways.
+
+- **A liar votes for the block towards the leader alone.** The leader would count f + 1 votes, and nobody else would. So the leader counts signed round change reports, which go with its proposal.
+  It waits up to a third of a round for a report that could prove a newer head.
+- **No head has f + 1 votes.** The leader then proposes the target as the head. Every member has that block, and the vote still earns the rewards for its source and its target.
+  A sync message has no target, so there a member also accepts a head that its node has had before.
+
+## What failed, and our wrong guesses
+
+- **We expected the majority to beat the leader's own head.** It gained 7 heads of 15,271. Most splits of four members are two against two, where there is no majority.
+- **A late member had standing data only in every other slot.** It had decided before its own block came, and so had never asked its node. A member now asks in each slot before one in which it attests.
+- **A clock that was far ahead still asked early** (seeds 6000000128 and 6000000138). By its own clock the wait was over, and a caching node kept that answer for seven slots. Without the block, a member now asks only in a slot that every clock has reached.
+- **A leader waited for the report of a dead member.** `TestSilentLeadersRoundIsCutShort` showed 730 ms for 500. A member on which a timer has run out is no longer waited for.
+
+**Left open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.
