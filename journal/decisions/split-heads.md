@@ -61,7 +61,7 @@ We take that p99 to come from splits in the dead operator's committees, where th
 
 ## No head on one member's word
 
-A member votes for a head that its own node lacks only once f + 1 members have voted for it. `model/rounds.pml` has the rule, and the simulation's check `made-up-head` holds every decision to it.
+A member votes for a head that its own node lacks only once f + 1 members have voted for it. `model/rounds.pml` has the rule, and `TestAHeadThatOnlyALiarNamesIsNeverSigned` attacks it.
 That rule could cost an honest leader its round, in two ways.
 
 - **A liar votes for the block towards the leader alone.** The leader would count f + 1 votes, and nobody else would. So the leader counts signed round change reports, which go with its proposal.
@@ -75,5 +75,6 @@ That rule could cost an honest leader its round, in two ways.
 - **A late member had standing data only in every other slot.** It had decided before its own block came, and so had never asked its node. A member now asks in each slot before one in which it attests.
 - **A clock that was far ahead still asked early** (seeds 6000000128 and 6000000138). By its own clock the wait was over, and a caching node kept that answer for seven slots. Without the block, a member now asks only in a slot that every clock has reached.
 - **A leader waited for the report of a dead member.** `TestSilentLeadersRoundIsCutShort` showed 730 ms for 500. A member on which a timer has run out is no longer waited for.
+- **A check for made-up heads in the simulation could not fail.** With the rule taken out, 2,000 seeds passed it: the adversary gives each member another made-up head, and never one to all. We dropped the check.
 
 **Left open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.

@@ -37,7 +37,8 @@ func (e *Engine) fetchFor(t *task) *fetch {
 }
 
 // fetchAhead asks for attestation data even if no task needs it: for the plans' source, or to carry it over.
-// The source is asked for after the deadline too. A member that has started late in a slot can then adopt before the next.
+// The source is asked for after the deadline too.
+// A member that has started late in a slot can then adopt before the next.
 func (e *Engine) fetchAhead() {
 	wanted := e.recovery.WantsSource() || e.slot.attestsNext && !e.slot.over
 	if !wanted || !e.slot.waitOver {

@@ -45,7 +45,7 @@ func TestOneNodeOnAForkDoesNotGetItsTargetSigned(t *testing.T) {
 		odd.see(s, duty.Root{0xf1}, forkedTarget)
 		others[0].see(s, blockOf(s), blockOf(firstSlot))
 		others[1].see(s, blockOf(s-1), blockOf(firstSlot))
-		others[2].see(s, blockOf(firstSlot), blockOf(firstSlot)) // its head is the target, so only the head's slot shows that it knows
+		others[2].see(s, blockOf(firstSlot), blockOf(firstSlot))
 		return blockOf(firstSlot)
 	})
 }
@@ -133,7 +133,8 @@ func TestAfterTheFirstSlotANodeWithNoBlockOfTheEpochRefusesOtherTargets(t *testi
 	})
 }
 
-// Another client has asked the odd member's node too early, and the node keeps that answer after it announces the block.
+// Another client has asked the odd member's node too early.
+// The node keeps that answer after it announces the block.
 func TestInTheFirstSlotANodeThatStillNamesTheBlockBeforeLacksTheBlock(t *testing.T) {
 	forEachOddMember(t, firstSlot, func(n *network, odd *member, others []*member) duty.Root {
 		n.kill(others[0].Self)

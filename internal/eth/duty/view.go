@@ -5,7 +5,8 @@ type View struct {
 	Query
 	Own Value // what its beacon node says, or nil
 
-	// These are for attestations in an epoch's first slot, where the target is the head itself. Otherwise they are zero.
+	// These are for attestations in an epoch's first slot, where the target is the head itself.
+	// Otherwise they are zero.
 	LacksFirstBlock bool // the node's answer is from before the slot's block
 	Parent          Root // the node's last head of an earlier epoch, if that is known
 }
@@ -35,7 +36,8 @@ func (v View) FirstHand(value Value) bool {
 
 // CommonVote returns a vote that needs no other member's word, for a committee whose nodes differ on the head.
 // For an attestation, that is our own with the target for its head: every member that shares the target has that block.
-// The attestation then still earns the rewards for its source and its target. Other kinds have nothing but our own value.
+// The attestation then still earns the rewards for its source and its target.
+// Other kinds have nothing but our own value.
 func (v View) CommonVote() Value {
 	if vote, attests := v.Own.(Attestation); attests {
 		vote.Head = vote.Target.Root

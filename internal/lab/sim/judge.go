@@ -29,7 +29,6 @@ const (
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
 	WrongSource   Check = "wrong-source"    // likewise, another source epoch
 	WrongHead     Check = "wrong-head"      // an untroubled committee named another head, though all its nodes had the right one
-	MadeUpHead    Check = "made-up-head"    // an honest member decided on a head that no honest member's node had named
 	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
 	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
 	Crash         Check = "crash"           // a panic, or a store that would not open
@@ -38,7 +37,7 @@ const (
 // Checks lists them all.
 var Checks = []Check{
 	Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
-	WrongTarget, WrongSource, WrongHead, MadeUpHead, Disagreement, Missed, Crash,
+	WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Crash,
 }
 
 // Violation is a failed check.
@@ -63,7 +62,6 @@ func (s *simulation) judge() {
 		s.counts.ConsensusOff++
 	} else {
 		s.judgeAgreement(s.byzantine)
-		s.judgeMadeUpHeads(s.byzantine)
 		s.judgeCheckpoints()
 	}
 	s.judgeDuties()
@@ -135,21 +133,6 @@ func (s *simulation) judgeAgreement(byzantine byzantineSet) {
 		case first.message != d.message:
 			s.violate(Disagreement, "in committee %v, operator %d decided %v, and operator %d %v",
 				c.Members, first.by, described{first.message}, d.by, described{d.message})
-		}
-	}
-}
-
-// judgeMadeUpHeads wants each decided head to be a block that the node of an honest member of that committee has named.
-func (s *simulation) judgeMadeUpHeads(byzantine byzantineSet) {
-	for _, d := range s.decisions {
-		value, _ := d.message.(duty.Value)
-		head, votes := duty.HeadOf(value)
-		if !votes || byzantine[uint32(d.by)] || byzantine.among(d.committee.Members) > d.committee.F() {
-			continue
-		}
-		validated := func(id cluster.OperatorID) bool { return !byzantine[uint32(id)] && s.shown[shownBlock{id, head}] }
-		if !slices.ContainsFunc(d.committee.Members, validated) {
-			s.violate(MadeUpHead, "in committee %v, operator %d decided %v", d.committee.Members, d.by, described{d.message})
 		}
 	}
 }

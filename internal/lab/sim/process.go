@@ -119,7 +119,6 @@ type watchedMachine struct {
 func (w watchedMachine) Step(now engine.Instant, event engine.Event) []engine.Action {
 	p := w.p
 	p.traceEvent(event)
-	p.witnessBlocks(event)
 	if answer, ok := event.(engine.Fetched); ok && p.consensusOff && answer.Err == nil {
 		p.After(0, func() { p.dictate(answer.Query, answer.Value) })
 	}

@@ -28,13 +28,6 @@ type evidence struct {
 	partials  map[tbls.Point]signerState
 	landed    map[duty.Duty]bool      // by taskOf
 	headNamed map[duty.Duty]duty.Root // by the first attestation that landed
-	shown     map[shownBlock]bool
-}
-
-// shownBlock is a block that an operator's beacon node has named as a head or a target.
-type shownBlock struct {
-	to   cluster.OperatorID
-	root duty.Root
 }
 
 // decision is what one member took to its signer.
@@ -68,7 +61,7 @@ type signerState struct {
 func newEvidence() evidence {
 	return evidence{
 		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
-		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, shown: map[shownBlock]bool{},
+		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{},
 	}
 }
 
@@ -79,21 +72,6 @@ func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 		e.ballots = append(e.ballots, e.ballotFor[key])
 	}
 	return e.ballotFor[key]
-}
-
-// witnessBlocks notes the blocks that an event from the beacon node names.
-func (p *process) witnessBlocks(event engine.Event) {
-	switch event := event.(type) {
-	case engine.Head:
-		p.shown[shownBlock{p.id, event.Root}] = true
-	case engine.Fetched:
-		if head, votes := duty.HeadOf(event.Value); votes {
-			p.shown[shownBlock{p.id, head}] = true
-		}
-		if data, attests := event.Value.(duty.Attestation); attests {
-			p.shown[shownBlock{p.id, data.Target.Root}] = true
-		}
-	}
 }
 
 // witnessDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
