@@ -11,11 +11,14 @@ set -eu
 # The longest come first, so that the short ones fill the other cores.
 searches='
 rounds   holds
-recovery holds
 recovery holds                 -DEPOCHS=3 -DSLOTS=1
-recovery holds                 -DEPOCHS=4 -DLAG=0
-recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
+recovery holds
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DEPOCHS=3 -DLAG=0
+recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
+recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
+recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DVOUCH -DEPOCHS=1
 recovery holds                 -DBLOCKS -DLAG=3
 recovery holds                 -DBLOCKS -DHANDOVER
 clock    holds
@@ -51,6 +54,21 @@ recovery no_double_vote        -DSIGN_LATER -DEPOCHS=1
 recovery no_surround_vote      -DSOURCE_TOO_LOW -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DPLAN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
 recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
+recovery no_surround_vote      -DSIGNER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DCONFIRMER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery no_surround_vote      -DCONFIRM_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery no_surround_vote      -DSTART_BELIEVES_UNUSED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DFEW_REPORTS -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DREPORTS_OF_EARLIER_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DREPORTS_OF_START_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DREPORT_LOWEST_WITH_PLAN -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DREPORT_LOWEST_WITHOUT_PLAN -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DUNSYNCED_CONFIRMATION -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
+recovery no_surround_vote      -DVOUCH_FOR_EMPTY_STORE -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DSTARTS=1
+recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
+recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
+recovery no_overlap            -DLIMIT_SKIPS_PLAN -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DLIMIT_IN_THIS_EPOCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DPLAN_OVER_LIMIT -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DBLOCK_OVER_LIMIT -DHANDOVER -DBLOCKS
@@ -61,6 +79,9 @@ recovery goal_unreached        -DGOAL_SIGNATURE -DBLOCKS
 recovery goal_unreached        -DGOAL_ADOPTION -DEPOCHS=1
 recovery goal_unreached        -DGOAL_RESUME -DEPOCHS=1
 recovery goal_unreached        -DGOAL_ROLLBACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery goal_unreached        -DGOAL_WAY_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery goal_unreached        -DGOAL_FALL -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery goal_unreached        -DGOAL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
 recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
 clock    start_covers_the_past -DSYNC_DISTANCE -DZERO_NODES=1
 clock    start_covers_the_past -DBEGUN_BY_WALL_ALONE

@@ -229,11 +229,13 @@ inline start() {
 #ifdef VOUCH
 	if
 	:: plan = me.in[epoch].onDisk /* the disk is current */
+#ifndef CURRENT_DISKS
 	:: findPlan(epoch);
 		for (i : 0 .. EPOCHS) { me.in[i].onDisk = (i == epoch -> plan : NONE) }
 		me.highestUsed = 0;
 		me.votedIn = 0;
 		me.incomplete = true
+#endif
 	fi;
 #else
 	findPlan(epoch);
