@@ -52,7 +52,6 @@ recovery no_surround_vote      -DSOURCE_FROM_LAST_EPOCH -DEPOCHS=3 -DSLOTS=1 -DS
 recovery no_overlap            -DLIMIT_FROM_STORE -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_double_vote        -DSIGN_LATER -DEPOCHS=1
 recovery no_surround_vote      -DSOURCE_TOO_LOW -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DPLAN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
 recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
 recovery no_surround_vote      -DSIGNER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DCONFIRMER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0

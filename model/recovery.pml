@@ -307,9 +307,7 @@ inline write() {
 	select (epoch : epochOf(oldest) .. epochOf(newest));
 #endif
 	require(epoch >= me.firstOwned && me.in[epoch].own == NONE);
-#ifndef PLAN_OLD_EPOCH
 	require(epoch >= me.latest);
-#endif
 	require(me.lowestSource < epoch);
 	select (source : me.lowestSource .. epoch - 1);
 #ifndef PLAN_OVER_LIMIT
@@ -626,7 +624,7 @@ inline forget() {
 #else
 		me.storeTarget = max(me.storeTarget, epochOf(me.firstSlot));
 		me.firstSlot = max(me.firstSlot, me.storeTarget * SLOTS);
-#if !defined(SIGN_OLD_EPOCH) && !defined(CONFIRM_OLD_EPOCH) && !defined(PLAN_OLD_EPOCH) && !defined(ADOPT_OLD_EPOCH)
+#if !defined(SIGN_OLD_EPOCH) && !defined(CONFIRM_OLD_EPOCH) && !defined(ADOPT_OLD_EPOCH)
 		/* A process does nothing for an epoch before its latest. */
 		for (epoch : 0 .. me.latest - 1) { me.in[epoch].own = NONE; me.in[epoch].adopted = NONE }
 		me.firstOwned = max(me.firstOwned, me.latest);

@@ -125,6 +125,13 @@ func (c *client) attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 		source := p.world.Source(data.Target.Epoch - 1)
 		data.Source, bait = duty.Checkpoint{Epoch: source, Root: p.world.Head(p.chain.FirstSlot(source))}, true
 	}
+	if higher := data.Target.Epoch - 1; p.baitWith(baitHigher) != nil && data.Source.Epoch < higher {
+		data.Source = duty.Checkpoint{Epoch: higher, Root: p.world.Head(p.chain.FirstSlot(higher))}
+		bait = true
+		if !slices.Contains(p.higherSourceEpochs, data.Target.Epoch) {
+			p.higherSourceEpochs = append(p.higherSourceEpochs, data.Target.Epoch)
+		}
+	}
 	return data, bait || p.baitWith(baitRedraw) != nil
 }
 

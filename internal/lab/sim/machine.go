@@ -14,10 +14,12 @@ import (
 // machine is one operator's computer, which outlives its processes. Faults happen to it.
 type machine struct {
 	*simulation
-	id         cluster.OperatorID
-	firstVault *sharedb.Contents
-	plans      map[planKey]slashing.Plan // that any image of it has written
-	promised   bool                      // it has signed a handover of its shares
+	id           cluster.OperatorID
+	firstVault   *sharedb.Contents
+	plans        map[planKey]slashing.Plan // that any image of it has written
+	unsavedPlans map[planKey]*process      // those of them that this process has not yet seen saved
+	rolledBack   bool                      // its disk is an old image, or comes from one
+	promised     bool                      // it has signed a handover of its shares
 
 	volume     *volume
 	backups    []backup // one from before each write
@@ -35,9 +37,12 @@ func (s *simulation) inject(f fault) {
 		s.happened = append(s.happened, f.Fault)
 		return
 	}
-	if m := s.machineOf(cluster.OperatorID(f.Operator)); f.ambush == onTime {
+	switch m := s.machineOf(cluster.OperatorID(f.Operator)); {
+	case f.Do == doVouch:
+		m.vouch()
+	case f.ambush == onTime:
 		m.begin(&f)
-	} else {
+	default:
 		m.waiting = append(m.waiting, f)
 	}
 }
@@ -62,6 +67,9 @@ func (m *machine) begin(f *fault) {
 	}
 	m.happened = append(m.happened, m.asJudged(f.Fault))
 	m.active = append(m.active, f)
+	if f.Do == scenario.Kill && f.Disk == scenario.DiskStale {
+		m.rolledBack = true
+	}
 	m.at(milliseconds(f.ToMS), func() { m.end(f) })
 
 	switch {
@@ -81,7 +89,7 @@ func (m *machine) begin(f *fault) {
 
 // asJudged lengthens a bait that can spoil a plan to the end of its epoch. The audit excuses a reshuffle for as long, and for the same reason.
 func (s *script) asJudged(f scenario.Fault) scenario.Fault {
-	if f.With == baitRedraw || f.With == baitLagging {
+	if f.With == baitRedraw || f.With == baitLagging || f.With == baitHigher {
 		epochEndMS := f.ToMS + (s.epochMS()-f.ToMS%s.epochMS())%s.epochMS()
 		f.ToMS = max(f.ToMS, epochEndMS-s.plan.SlotMS) // a fault also counts for the slot after its end
 	}
@@ -161,6 +169,7 @@ func (m *machine) damageDisk(d scenario.Details) {
 		m.volume = m.restore(m.now - milliseconds(m.plan.MS(d.StaleSlots)))
 	case scenario.DiskEmpty:
 		m.volume = &volume{Disk: memdisk.New()}
+		m.rolledBack = m.suspended != nil // a snapshot will bring its own disk back
 	case scenario.DiskCorrupt:
 		m.volume = m.volume.fork()
 		for _, name := range m.volume.Names() {

@@ -46,6 +46,9 @@ type process struct {
 	threads     []*thread
 	running     *thread // the one that was last resumed
 	writing     bool    // a thread is at work on the disk
+
+	lastSave uint64 // the number of its last SavePlans
+	vouched  bool   // a person has vouched for its disk
 }
 
 func (m *machine) launch(v *volume) *process {
@@ -122,6 +125,9 @@ func (w watchedMachine) Step(now engine.Instant, event engine.Event) []engine.Ac
 	if answer, ok := event.(engine.Fetched); ok && p.consensusOff && answer.Err == nil {
 		p.After(0, func() { p.dictate(answer.Query, answer.Value) })
 	}
+	if saved, ok := event.(engine.PlansSaved); ok && saved.Err == nil && saved.Number == p.lastSave {
+		p.witnessSaved()
+	}
 	actions := w.Machine.Step(now, event)
 	p.witnessStart()
 	for _, action := range actions {
@@ -129,6 +135,7 @@ func (w watchedMachine) Step(now engine.Instant, event engine.Event) []engine.Ac
 		case engine.Sign:
 			p.witnessDecision(a.Requests)
 		case engine.SavePlans:
+			p.lastSave = a.Number
 			p.witnessPlans()
 		}
 	}

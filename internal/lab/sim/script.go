@@ -87,6 +87,8 @@ func drawScript(seed uint64) *script {
 		}
 	}
 	switch {
+	case inRange(seed, firstFinalitySeed):
+		a.writeFinality(target)
 	case drawsFrom(seed, firstClockSeed):
 		a.writeClocks(target)
 	case drawsFrom(seed, firstRestoreSeed):
@@ -99,7 +101,9 @@ func drawScript(seed uint64) *script {
 
 	a.plan.Faults = nil
 	for _, f := range a.faults {
-		a.plan.Faults = append(a.plan.Faults, f.Fault)
+		if f.Do != doVouch {
+			a.plan.Faults = append(a.plan.Faults, f.Fault)
+		}
 	}
 	return a.script
 }
@@ -107,7 +111,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstEthereumSeed/rangeLength + 1
+	ranges      = firstFinalitySeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -115,7 +119,7 @@ func inRange(seed, first uint64) bool { return seed >= first && seed < first+ran
 
 // aimed reports whether a seed is in a range that attacks the recovery, with small committees and no extra duties.
 func aimed(seed uint64) bool {
-	return drawsFrom(seed, firstClockSeed) || drawsFrom(seed, firstRestoreSeed)
+	return drawsFrom(seed, firstClockSeed) || drawsFrom(seed, firstRestoreSeed) || inRange(seed, firstFinalitySeed)
 }
 
 // writeMixture draws from every kind of trouble.
@@ -155,7 +159,9 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		length := float64(s.SlotsPerEpoch * (1 + a.IntN(3)))
 		s.Events = append(s.Events, scenario.Event{At: float64(a.IntN(s.Slots)), For: &length, Do: scenario.NoFinality})
 	}
-	if inRange(seed, firstEthereumSeed) {
+	if inRange(seed, firstFinalitySeed) {
+		addLongOutages(s)
+	} else if inRange(seed, firstEthereumSeed) {
 		addEthereum(s)
 	} else if inRange(seed, firstTargetSeed) {
 		addOwnBlocks(s)

@@ -76,6 +76,19 @@ func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhenNodesNameAHigherSourceWithoutFinality(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstFinalitySeed, 4, 1)
+	for _, fault := range []string{"bait higher", "no_finality", "kill stale", "vouch"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+	if total.Required == 0 || total.Lies["false_history"] == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
 func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, firstTargetSeed+10, 8, 1)
@@ -99,6 +112,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
+		firstFinalitySeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)

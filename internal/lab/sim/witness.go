@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,13 +22,14 @@ import (
 
 // evidence is what can be judged only at the end, when it is known who was Byzantine.
 type evidence struct {
-	happened  scenario.Faults
-	decisions []decision
-	ballots   []*ballot
-	ballotFor map[statement]*ballot
-	partials  map[tbls.Point]signerState
-	landed    map[duty.Duty]bool      // by taskOf
-	headNamed map[duty.Duty]duty.Root // by the first attestation that landed
+	happened           scenario.Faults
+	decisions          []decision
+	higherSourceEpochs []duty.Epoch // in which a node named a higher source than the chain's
+	ballots            []*ballot
+	ballotFor          map[statement]*ballot
+	partials           map[tbls.Point]signerState
+	landed             map[duty.Duty]bool      // by taskOf
+	headNamed          map[duty.Duty]duty.Root // by the first attestation that landed
 }
 
 // decision is what one member took to its signer.
@@ -108,13 +110,22 @@ func (p *process) witnessPlans() {
 			continue
 		}
 		key := planKey{v.GenerationID(), p.chain.EpochOf(plan.Slot)}
-		if first, known := p.plans[key]; !known {
+		// A vouch lets a process write a plan in place of one that never reached the disk, and so was never told to anybody.
+		writer, unsaved := p.unsavedPlans[key]
+		replaces := p.vouched && unsaved && writer != p
+		if first, known := p.plans[key]; !known || replaces {
+			p.unsavedPlans[key] = p
 			p.log("operator %d: plans for validator %d %+v", p.id, v.Index, plan)
 			p.plans[key] = plan
 		} else if first != plan {
 			p.violate(SecondPlan, "operator %d wrote %+v for validator %d, and then %+v", p.id, first, v.Index, plan)
 		}
 	}
+}
+
+// witnessSaved follows a save that no later plan of the process has overtaken.
+func (p *process) witnessSaved() {
+	maps.DeleteFunc(p.unsavedPlans, func(_ planKey, writer *process) bool { return writer == p })
 }
 
 func (p *process) witnessSigning(seats *cluster.Cluster, vault *sharedb.Contents, promised bool, results []slashing.SignResult) {
