@@ -47,10 +47,10 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \
 	$(summarise) && exit $$status
 
-virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: four minutes of one core
+virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: five minutes of one core
 	go test -count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'
 
-day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: two minutes
+day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: three minutes
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225
 
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
