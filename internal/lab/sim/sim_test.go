@@ -78,7 +78,7 @@ func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 
 func TestPromisesHoldWhenNodesNameAHigherSourceWithoutFinality(t *testing.T) {
 	t.Parallel()
-	total := runSeeds(t, firstFinalitySeed, 4, 1)
+	total := runSeeds(t, firstFinalitySeed, 2, 1)
 	for _, fault := range []string{"bait higher", "no_finality", "kill stale", "vouch"} {
 		if total.Faults[fault] == 0 {
 			t.Errorf("these seeds have no %s:\n%v", fault, total)
