@@ -32,7 +32,7 @@ func TestAStartIsPlacedTwoSkewsAfterOurClock(t *testing.T) {
 	}
 }
 
-func TestAStartIsPlacedByTheLatestWitness(t *testing.T) {
+func TestAStartIsPlacedByTheLatestClock(t *testing.T) {
 	for right := range 3 {
 		for into, want := range map[time.Duration]duty.Slot{-950 * ms: 53, -maxSkew: 54} {
 			o := newOperator(t, 54, into)
@@ -62,7 +62,7 @@ func TestReadingsAreAwaitedOnlyWhereTheyCanWinASlot(t *testing.T) {
 	o.expectStart(54)
 }
 
-func TestASlotHasBegunOnceEveryWitnessSaysSo(t *testing.T) {
+func TestASlotHasBegunOnceEveryClockSaysSo(t *testing.T) {
 	for _, test := range []struct {
 		wall        time.Duration
 		nodes       []time.Duration
@@ -72,9 +72,9 @@ func TestASlotHasBegunOnceEveryWitnessSaysSo(t *testing.T) {
 		{300 * ms, []time.Duration{300 * ms}, -300 * ms, -295 * ms},
 		{-300 * ms, []time.Duration{0}, 300 * ms, 305 * ms},
 		{0, []time.Duration{900 * ms}, 0, 5 * ms},
-		{900 * ms, []time.Duration{0}, -maxSkew / 2, 0},
-		{900 * ms, []time.Duration{0, 900 * ms}, -maxSkew / 2, 0},
-		{900 * ms, []time.Duration{900 * ms, 0}, -maxSkew / 2, 0},
+		{900 * ms, []time.Duration{0}, 0, maxSkew / 4},
+		{900 * ms, []time.Duration{0, 900 * ms}, 0, maxSkew / 4},
+		{900 * ms, []time.Duration{900 * ms, 0}, 0, maxSkew / 4},
 	} {
 		o := newOperator(t, 50, 123*ms)
 		o.wallAhead, o.roundTrip, o.nodes = test.wall, 4*ms, nil
@@ -88,20 +88,6 @@ func TestASlotHasBegunOnceEveryWitnessSaysSo(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestUntilIsLongEnough(t *testing.T) {
-	o := newOperator(t, 50, 0)
-	o.wallAhead = 900 * ms
-	o.start(o.disk)
-	o.runTo(58, -850*ms)   // the slot's own reading has been answered
-	o.nodes[0].down = true // so that its interval only widens
-	wait, known := o.Until(58)
-	expect(t, "there is a wait", known && wait > 100*ms, true)
-	o.run(wait - ms)
-	expect(t, "begun a moment before", o.begun(58), false)
-	o.run(ms)
-	expect(t, "begun after the wait", o.begun(58), true)
 }
 
 func TestASnapshotWithFrozenClocksBeginsNoSlotOnOldReadings(t *testing.T) {
@@ -202,8 +188,9 @@ func TestWhatCountsAsAStart(t *testing.T) {
 		"a stall of a second":            {oversleep(time.Second), 0},
 		"a longer stall":                 {oversleep(time.Second + ms), 1},
 		"a step of one skew":             {setWall(maxSkew), 0},
-		"a larger step forward":          {setWall(maxSkew + ms), 1},
-		"a larger step back":             {setWall(-maxSkew - ms), 1},
+		"a step of two skews":            {setWall(2 * maxSkew), 0},
+		"a larger step forward":          {setWall(2*maxSkew + ms), 1},
+		"a larger step back":             {setWall(-2*maxSkew - ms), 1},
 		"a node's step of one skew":      {setNode(maxSkew), 0},
 		"a node's leap forward":          {setNode(2 * time.Second), 1},
 		"a node's leap back":             {setNode(-2 * time.Second), 0},
@@ -221,9 +208,10 @@ func TestWhatCountsAsAStart(t *testing.T) {
 }
 
 func TestDisagreeingClocksStopEverythingUntilTheyAgree(t *testing.T) {
-	for _, ahead := range []time.Duration{1200 * ms, -1200 * ms, time.Hour, -time.Hour} {
+	for _, nodeAhead := range []time.Duration{1200 * ms, -2200 * ms, time.Hour, -time.Hour} {
 		for wrong := range 3 {
-			t.Run(fmt.Sprintf("witness %d off by %v", wrong, ahead), func(t *testing.T) {
+			ahead := []time.Duration{-nodeAhead, nodeAhead, nodeAhead}[wrong]
+			t.Run(fmt.Sprintf("clock %d off by %v", wrong, ahead), func(t *testing.T) {
 				o := newOperator(t, 50, midSlot)
 				o.nodes = []*node{{}, {}}
 				o.start(o.disk)
@@ -383,8 +371,9 @@ func TestAnEpochIsEnteredOnTimeWithNoOtherInput(t *testing.T) {
 // A start that is noticed only at the next slot's timer would fall in the next epoch, and cost all of that.
 func TestAStepInAnEpochsLastSlotIsNoticedInThatEpoch(t *testing.T) {
 	for name, test := range map[string]struct{ before, step func(*operator) }{
-		"our clock is set":            {func(*operator) {}, func(o *operator) { o.wallAhead = 600 * ms }},
+		"our clock is set":            {func(*operator) {}, func(o *operator) { o.wallAhead = 1100 * ms }},
 		"a node's clock is put right": {func(o *operator) { o.nodes[0].ahead = -time.Minute }, func(o *operator) { o.nodes[0].ahead = 0 }},
+		"a slow node is put right":    {func(o *operator) { o.nodes[0].ahead = -1900 * ms }, func(o *operator) { o.nodes[0].ahead = 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, into := range []time.Duration{midSlot + 1500*ms, 9500 * ms} {

@@ -110,20 +110,16 @@ func (m *Machine) start(cause string) {
 func (m *Machine) forget() {
 	m.Guard.Close()
 	m.since = sinceStart{lowestSources: map[cluster.GenerationID]duty.Epoch{}}
-	m.time.readAt, m.time.reading, m.time.askedBefore, m.time.readBefore = m.Clock.now.Mono, false, 0, 0
+	m.forgetTime()
 }
 
 // place fixes the start slot, as soon as the clocks agree and further readings would not make it earlier.
 func (m *Machine) place() {
-	latest, earliest := m.Clock.startTime()
-	slot, afterGenesis := m.Chain.SlotAt(latest)
-	if atBest, alsoAfter := m.Chain.SlotAt(earliest); (atBest != slot || alsoAfter != afterGenesis) && m.Clock.narrowing() {
+	slot, afterGenesis, ok := m.startSlot()
+	if !ok {
 		return
 	}
 	s := &m.since
-	if s.headAhead && m.time.head > slot {
-		slot, afterGenesis = m.time.head, true // the clocks were behind, and an earlier image may have acted in that block's slot
-	}
 	s.placed, s.startSlot, s.startEpoch = true, slot, m.Chain.EpochOf(slot)
 	if afterGenesis {
 		s.firstOwned = s.startEpoch + 1
@@ -163,6 +159,8 @@ type State struct {
 	Vouched   bool      `json:"vouched"` // since the start
 	// ClockWrong says that our clock and a beacon node's disagree. Nothing is signed meanwhile.
 	ClockWrong bool `json:"clock_wrong"`
+	// Clocks says how the clock of each node that has lately answered stands to ours. It must not be changed.
+	Clocks []NodeClock `json:"node_clocks,omitempty"`
 	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
 	Fenced  int                   `json:"fenced_validators"`
 	Waiting []duty.ValidatorIndex `json:"-"` // those validators, in order. It must not be changed
@@ -171,7 +169,7 @@ type State struct {
 // State returns how the recovery stands.
 func (m *Machine) State() State {
 	s := &m.since
-	return State{Placed: s.placed, StartSlot: s.startSlot, Vouched: s.vouched, ClockWrong: m.time.wrong, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
+	return State{Placed: s.placed, StartSlot: s.startSlot, Vouched: s.vouched, ClockWrong: m.time.wrong, Clocks: m.time.clocks, Fenced: len(s.catchUp.fenced), Waiting: s.catchUp.fenced}
 }
 
 func (m *Machine) notice(level slog.Level, format string, args ...any) {

@@ -199,7 +199,7 @@ func (m *Machine) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) (d
 // WorstCase returns a watermark over all that an operator can have planned or signed until a moment, whatever its disk says.
 // The moment must be by the latest of its clocks.
 func WorstCase(c *duty.Chain, until time.Time, maxSkew time.Duration) duty.Watermark {
-	slot, _ := c.SlotAt(until.Add(2 * maxSkew))
+	slot, _ := c.SlotAt(until.Add(maxSkew + LargestSkew))
 	epoch := c.EpochOf(slot)
 	return duty.Watermark{Source: max(epoch, 1) - 1, Target: epoch + 1, Slot: slot + 1}
 }

@@ -20,13 +20,13 @@ func within(t *rapid.T, bound time.Duration, label string) time.Duration {
 	return time.Duration(rapid.IntRange(-10, 10).Draw(t, label)) * bound / 10
 }
 
-// drawClocks leaves one witness right, and the others wrong by up to a bound.
+// drawClocks leaves one clock right, and the others wrong by up to a bound.
 func (o *operator) drawClocks(t *rapid.T, bound time.Duration) {
 	o.wallAhead, o.nodes = within(t, bound, "wall"), nil
 	for range rapid.IntRange(1, 3).Draw(t, "nodes") {
 		o.nodes = append(o.nodes, &node{ahead: within(t, bound, "node"), undated: rapid.IntRange(0, 3).Draw(t, "undated") == 3})
 	}
-	if right := rapid.IntRange(-1, len(o.nodes)-1).Draw(t, "right witness"); right < 0 {
+	if right := rapid.IntRange(-1, len(o.nodes)-1).Draw(t, "right clock"); right < 0 {
 		o.wallAhead = within(t, maxSkew, "wall")
 	} else {
 		o.nodes[right] = &node{ahead: within(t, maxSkew/2, "node")}
@@ -34,7 +34,7 @@ func (o *operator) drawClocks(t *rapid.T, bound time.Duration) {
 }
 
 // These are the two facts about time that the rules need.
-func TestOneRightWitnessIsEnough(t *testing.T) {
+func TestOneRightClockIsEnough(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 20 {
 			o := newOperator(t, 50, within(t, 2*time.Second, "start"))

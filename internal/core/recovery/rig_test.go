@@ -58,6 +58,7 @@ type operator struct {
 
 	now       time.Time     // the true time
 	wallAhead time.Duration // of the true time
+	skew      time.Duration // the setting max_clock_skew
 	frozen    time.Duration // how long the monotonic clock has stood still
 	nodes     []*node
 	roundTrip time.Duration // to the nodes, which read their clocks halfway
@@ -83,7 +84,7 @@ type node struct {
 func newOperator(t tester, s duty.Slot, into time.Duration) *operator {
 	return &operator{
 		t: t, self: 1, chain: decimalChain, cluster: committees()[1], disk: memdisk.New(),
-		now: decimalChain.Start(s).Add(into), nodes: []*node{{}},
+		now: decimalChain.Start(s).Add(into), skew: maxSkew, nodes: []*node{{}},
 	}
 }
 
@@ -116,7 +117,7 @@ func (o *operator) start(image *memdisk.Disk) {
 	}
 	o.answers, o.sleep = nil, 0
 	o.Machine = recovery.New(recovery.Config{
-		Self: o.self, Chain: o.chain, Guard: slashing.NewGuard(store, o.chain), Clock: recovery.NewClock(o.instant(), maxSkew), AskAfter: askAfter,
+		Self: o.self, Chain: o.chain, Guard: slashing.NewGuard(store, o.chain), Clock: recovery.NewClock(o.instant(), o.skew), AskAfter: askAfter,
 	}, o.cluster)
 	o.do(func() {})
 	o.run(0)

@@ -3,80 +3,109 @@ package recovery
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+// This file decides when the beacon nodes' clocks are read, and what follows from the [Clock]'s rules for the machine.
+
 const (
-	// silentSlots is for how long a beacon node that has fallen silent still counts as a witness.
+	// silentSlots is for how long a beacon node that has fallen silent keeps its veto.
 	silentSlots = 32
-	// A start is placed where it is noticed, and one that is noticed too late costs the next epoch.
-	// So through the last edgeLength of each epoch, and while the witnesses disagree, the wall clock is looked at every edgePause.
-	edgeLength = 3 * time.Second
-	edgePause  = 50 * time.Millisecond
-	// earlyBlock is how long before its slot a beacon node may accept a block: the specification's MAXIMUM_GOSSIP_CLOCK_DISPARITY.
+	// earlyBlock is how long before its slot a node may accept a block: the specification's MAXIMUM_GOSSIP_CLOCK_DISPARITY.
 	earlyBlock = 500 * time.Millisecond
+
+	// burstPause spaces the requests that place a start. The rest of a burst goes at half that pace.
+	burstPause = 100 * time.Millisecond
+	// shortestPause is the least time before a node that has not reached the slot is asked again.
+	shortestPause = 5 * time.Millisecond
+	// earlyRequestEvery is the most slots that pass without a request just before a slot begins.
+	// Only such a request can show that our clock is a little behind the nodes'.
+	earlyRequestEvery = 64
+
+	// A start is placed where it is noticed, and one that is noticed too late costs the next epoch.
+	// So through the last edgeLength of each epoch, our wall clock is looked at every edgePause.
+	// A node whose clock is far off is read every edgeRequestPause, since it is a start if that clock is put forward.
+	edgeLength       = 3 * time.Second
+	edgePause        = 50 * time.Millisecond
+	edgeRequestPause = 190 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
 )
 
-// timeKeeping is when the beacon nodes' clocks are read, and what has come of it.
+// timeKeeping is when the beacon nodes' clocks are read, and what has come of that.
+// Its durations are moments of the monotonic clock.
 type timeKeeping struct {
-	reading     bool          // a ReadClocks is under way
-	heardAt     time.Duration // when the last one was answered
-	readAt      time.Duration // when one is next due, on the monotonic clock, besides the one with which each slot begins
-	askedBefore duty.Slot     // each slot before this one has had its first
-	askedAt     time.Duration // when the last of those had it
-	readBefore  duty.Slot     // a node has answered one that was asked in the slot before this one
-	handoverAt  time.Duration // when a pool last asked for handovers
-	head        duty.Slot     // of the beacon node's latest head
-	wrong       bool          // the witnesses disagree
-	undated     bool          // a person has been told that a node sends no Date header
+	reading    bool          // a ReadClocks is under way
+	askedAt    time.Duration // when the last ReadClocks was ordered
+	heardAt    time.Duration // when the last ReadClocks was answered
+	handoverAt time.Duration // when a pool last asked for handovers
+
+	askNow               bool      // there has been a start, and no ReadClocks since
+	firstUnopenedSlot    duty.Slot // our wall clock has been in the slot before this one, and the nodes were asked then
+	firstUnconfirmedSlot duty.Slot // the nodes have confirmed the slot before this one, by rule 1
+	nextEarlyRequestSlot duty.Slot // a request is due just before this slot, even if our clock does not seem behind
+
+	head   duty.Slot   // of the beacon node's latest head
+	wrong  bool        // a node has a veto, or a block from the future
+	clocks []NodeClock // as of the last reading or change of wrong. Each change makes a new slice
+}
+
+// forgetTime drops what a start makes untrue.
+func (m *Machine) forgetTime() {
+	t := &m.time
+	t.reading = false
+	t.askNow = true
+	t.firstUnopenedSlot = 0
+	t.firstUnconfirmedSlot = 0
+	t.nextEarlyRequestSlot = 0
 }
 
 // HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.
+// A node that is missing from the answer is no longer the operator's.
 func (m *Machine) HearClocks(readings []Reading) {
-	m.time.reading, m.time.heardAt = false, m.Clock.now.Mono
-	if cause := m.hear(readings); cause != "" {
-		m.start(cause)
-		m.keepTime()
-		return
-	}
-	if len(m.Clock.nodes) > 0 && m.Clock.lastAsked >= m.time.askedAt {
-		m.time.readBefore = m.time.askedBefore
-	}
-	m.Clock.forgetSilent(silentSlots * m.Chain.SlotLength)
-	if !m.time.undated && slices.ContainsFunc(m.Clock.nodes, func(n nodeClock) bool { return n.undated }) {
-		m.time.undated = true
-		m.notice(slog.LevelWarn, "a beacon node sends no Date header, so it cannot check our clock. Let the header through any proxy")
-	}
-	m.judgeClocks()
-	m.time.readAt = m.Clock.now.Mono + m.untilNextReading()
-	m.orders.Unblocked = true
-	m.keepTime()
-}
-
-// hear returns why the readings count as a start, if they do.
-func (m *Machine) hear(readings []Reading) (cause string) {
+	m.time.reading = false
+	m.time.heardAt = m.Clock.now.Mono
 	for _, r := range readings {
-		if cause := m.Clock.hear(r); cause != "" {
-			return cause
+		if cause := m.hear(r); cause != "" {
+			m.start(cause)
 		}
 	}
-	// The one right witness may be a node that was too slow to help place the start.
-	_, atLeast := m.Clock.startTime()
-	if slot, _ := m.Chain.SlotAt(atLeast); m.since.placed && slot > m.since.startSlot {
-		m.Clock.Restart()
-		return fmt.Sprintf("a beacon node's clock now puts our start in slot %d", slot)
+	m.Clock.forgetNodes(readings, silentSlots*m.Chain.SlotLength)
+	m.keepTime()
+	m.describeClocks()
+	if m.slotIsConfirmed() {
+		m.orders.Unblocked = true // the answer may also have shown that a node is in sync
 	}
-	return ""
+}
+
+// hear returns why a reading counts as a start, if it does.
+func (m *Machine) hear(r Reading) (cause string) {
+	c := m.Clock
+	n := c.nodeOf(r)
+	heardBefore := n.heardSinceStart
+	cause = c.hear(n, r)
+	if cause != "" || heardBefore || !n.heardSinceStart || !r.hasSay() || !m.since.placed {
+		return cause
+	}
+	// The one right clock may be that of a node which was too slow to help place the start.
+	slot, _ := m.Chain.SlotAt(r.earliestAt(c.start.Mono).Add(c.nodeMargin()))
+	if slot <= m.since.startSlot {
+		return ""
+	}
+	c.Restart()
+	return fmt.Sprintf("the clock of beacon node %s puts our start in slot %d", r.Name, slot)
 }
 
 // HearHead takes the slot of the beacon node's head. A block proves that its slot has begun.
 // So a block from the future shows that our clock is behind, as it is in a snapshot that has just been resumed.
 func (m *Machine) HearHead(s duty.Slot) {
 	wasAhead := m.headIsAhead()
-	if m.time.head = s; m.headIsAhead() && !wasAhead {
+	m.time.head = s
+	if m.headIsAhead() && !wasAhead {
 		m.Clock.Restart()
 		m.start(fmt.Sprintf("the beacon node has a block of slot %d, which our clock has not reached", s))
 	}
@@ -88,108 +117,235 @@ func (m *Machine) headIsAhead() bool {
 	return m.time.head > reached
 }
 
-// Until returns how long it is until every witness says that a slot has begun: zero or less if they do now.
-// ok is false while we are unplaced, the witnesses disagree, or no node has answered in that slot. Orders then says when to ask again.
+// Until returns how long it is until our wall clock reaches a slot: zero or less if the slot has begun.
+// ok is false while we are unplaced, a node has a veto, or the nodes have not confirmed that slot.
+// Orders.Unblocked then says when to ask again.
 func (m *Machine) Until(s duty.Slot) (wait time.Duration, ok bool) {
-	if !m.since.placed || m.time.wrong || s >= m.time.readBefore {
+	if !m.since.placed || m.time.wrong || s >= m.time.firstUnconfirmedSlot {
 		return 0, false
 	}
-	wait = m.Chain.Start(s).Sub(m.Clock.reached())
-	if wait > 0 {
-		wait += wait/(driftShare-1) + time.Microsecond // a node's interval widens meanwhile
-	}
-	return wait, true
+	return m.Chain.Start(s).Sub(m.Clock.now.Wall), true
+}
+
+// slotIsConfirmed reports whether the nodes have confirmed the latest slot that our wall clock has been in.
+func (m *Machine) slotIsConfirmed() bool {
+	return m.time.firstUnconfirmedSlot == m.time.firstUnopenedSlot
 }
 
 // keepTime does all that the passing of time calls for, apart from the catch-up.
 func (m *Machine) keepTime() {
+	c, t := m.Clock, &m.time
 	m.since.headAhead = m.since.headAhead || m.headIsAhead()
-	if m.time.wrong && m.untilEdge() <= 0 {
-		// A node's clock that is put right counts as a start, which should not wait for the next epoch.
-		m.time.readAt = min(m.time.readAt, m.time.heardAt+m.Clock.burstPause()*3/2) // no divisor of a second, so the phase varies
-	}
-	slot, begun := m.Chain.SlotAt(m.Clock.now.Wall)
-	if begun && slot >= m.time.askedBefore {
-		m.time.askedBefore, m.time.askedAt = slot+1, m.Clock.now.Mono
-		m.readClocks()
-	} else if !m.time.reading && m.Clock.now.Mono >= m.time.readAt {
+	m.judgeClocks()
+
+	slot, afterGenesis := m.Chain.SlotAt(c.now.Wall)
+	if afterGenesis && slot >= t.firstUnopenedSlot {
+		t.firstUnopenedSlot = slot + 1
+		c.open(m.Chain.Start(slot))
 		m.readClocks()
 	}
-	if m.judgeClocks(); m.time.wrong || len(m.Clock.nodes) == 0 {
+	if !t.wrong && !m.slotIsConfirmed() && c.confirm() {
+		t.firstUnconfirmedSlot = t.firstUnopenedSlot
+		m.orders.Unblocked = true
+	}
+	if c.now.Mono >= m.nextRequest() {
+		m.readClocks()
+	}
+
+	if t.wrong || !c.heardSinceStart() {
 		return
 	}
 	if !m.since.placed {
 		m.place()
 	}
-	reached, _ := m.Chain.SlotAt(m.Clock.reached())
-	if epoch := m.Chain.EpochOf(min(reached, max(m.time.readBefore, 1)-1)); m.since.placed && epoch > m.since.epoch {
+	begun := min(slot, max(t.firstUnconfirmedSlot, 1)-1)
+	if epoch := m.Chain.EpochOf(begun); m.since.placed && epoch > m.since.epoch {
 		m.enter(epoch)
 	}
 }
 
-func (m *Machine) readClocks() { m.time.reading, m.orders.ReadClocks = true, true }
+// startSlot returns the start slot by rule 2. ok is false while further readings could make that slot earlier.
+func (m *Machine) startSlot() (slot duty.Slot, afterGenesis, ok bool) {
+	latest, atBest := m.Clock.startTime()
+	slot, afterGenesis = m.Chain.SlotAt(latest)
+	bestSlot, bestAfterGenesis := m.Chain.SlotAt(atBest)
+	if (bestSlot != slot || bestAfterGenesis != afterGenesis) && m.Clock.inBurst() {
+		return 0, false, false
+	}
+	if m.since.headAhead && m.time.head > slot {
+		return m.time.head, true, true // the clocks were behind, and an earlier image may have acted in that block's slot
+	}
+	return slot, afterGenesis, true
+}
 
-// judgeClocks stops all signing while the witnesses disagree by more than two healthy clocks can.
-// Safety does not need this. It keeps a wrong clock from signing late, or from placing a start far in the future.
+func (m *Machine) readClocks() {
+	t := &m.time
+	t.reading = true
+	t.askNow = false
+	t.askedAt = m.Clock.now.Mono
+	if m.Clock.now.Mono >= m.nextSlotAt()-m.Clock.maxSkew {
+		t.nextEarlyRequestSlot = t.firstUnopenedSlot + earlyRequestEvery
+	}
+	m.orders.ReadClocks = true
+}
+
+// nextSlotAt returns when our wall clock enters the next slot, on the monotonic clock.
+func (m *Machine) nextSlotAt() time.Duration {
+	return m.Chain.Start(m.time.firstUnopenedSlot).Sub(m.Clock.now.origin())
+}
+
+// nextRequest returns when the nodes' clocks are next read, besides the request with which each slot begins.
+func (m *Machine) nextRequest() time.Duration {
+	c, t := m.Clock, &m.time
+	switch {
+	case t.reading:
+		return never
+	case t.askNow:
+		return c.now.Mono
+	case !c.heardSinceStart():
+		return t.heardAt + m.Chain.SlotLength/16
+	}
+	next := t.heardAt + 2*m.Chain.SlotLength // before genesis, no slot begins with a request
+	if c.inBurst() {
+		next = t.heardAt + burstPause
+		if m.since.placed {
+			next += burstPause
+		}
+	}
+	if m.someNodeIsFarOff() {
+		next = min(next, max(t.heardAt+edgeRequestPause, c.now.Mono+m.untilEdge()))
+	}
+	switch {
+	case t.wrong:
+		return next
+	case m.slotIsConfirmed():
+		return min(next, m.nextEarlyRequest())
+	default:
+		return min(next, m.nextRequestInSlot())
+	}
+}
+
+func (m *Machine) someNodeIsFarOff() bool {
+	slow := func(n *nodeClock) bool { return n.delay > dateAge }
+	return m.time.wrong || slices.ContainsFunc(m.Clock.nodes, slow)
+}
+
+// nextRequestInSlot returns when to ask again about a slot that the nodes have not confirmed.
+func (m *Machine) nextRequestInSlot() time.Duration {
+	c, t := m.Clock, &m.time
+	nobodyAnswered := c.lastAsked < t.askedAt
+	switch {
+	case nobodyAnswered && !c.now.Wall.Before(m.Chain.Due(t.firstUnopenedSlot-1)):
+		return never
+	case nobodyAnswered && !slices.ContainsFunc(c.nodes, func(n *nodeClock) bool { return n.inSlot.answered }):
+		return t.heardAt + m.Chain.SlotLength/16
+	case !nobodyAnswered && c.nodesHaveReachedSlot():
+		return c.checkAt()
+	}
+	// A node lags. The requests are closest together around the moment at which it is expected to reach the slot.
+	untilExpected := c.checkAt() - t.heardAt
+	if untilExpected > 0 {
+		return min(t.heardAt+shortestPause+untilExpected*2/3, c.checkAt())
+	}
+	return t.heardAt + shortestPause + untilExpected.Abs()/4
+}
+
+// nextEarlyRequest returns when to ask whether the nodes have reached the next slot before our wall clock has: rule 5.
+// While our clock seems behind, each slot's requests begin a step before the moment that the last slot showed.
+// Otherwise one request is sent now and then. Safety does not rest on any of them.
+func (m *Machine) nextEarlyRequest() time.Duration {
+	c, t := m.Clock, &m.time
+	step := c.maxSkew / 8
+	lead := c.Lead()
+	start := m.Chain.Start(t.firstUnopenedSlot)
+	seemsBehind := lead < -step/2
+	isDue := t.firstUnopenedSlot >= t.nextEarlyRequestSlot && lead < step
+	if c.nodesOrigin.IsZero() || start.Nanosecond() != 0 || !seemsBehind && !isDue {
+		return never
+	}
+	stillToReach := func(n *nodeClock) bool { return n.inSlot.answered && n.last.hasSay() && n.last.Date.Before(start) }
+	if !slices.ContainsFunc(c.nodes, stillToReach) {
+		return never
+	}
+	first := m.nextSlotAt() + max(min(lead, 0)-step, -c.maxSkew)
+	next := max(first, t.askedAt+step)
+	if next > m.nextSlotAt()-step/2 {
+		return never
+	}
+	return next
+}
+
+// judgeClocks stops all signing while a node has a veto, or a block from the future.
 func (m *Machine) judgeClocks() {
-	if len(m.Clock.nodes) == 0 {
+	if !m.Clock.heardSinceStart() {
 		return
 	}
-	offset := m.Clock.offset()
-	wrong := offset.Abs() > 2*m.Clock.maxSkew || m.headIsAhead()
+	vetoing := m.Clock.vetoingNode()
+	wrong := vetoing != nil || m.headIsAhead()
+	if wrong == m.time.wrong {
+		return
+	}
+	m.time.wrong = wrong
+	m.describeClocks()
+	const resumes = "Signing resumes by itself once the clocks agree"
 	switch {
-	case wrong && !m.time.wrong:
-		m.notice(slog.LevelError, "signing has stopped: %s. Check the time service on both machines; signing resumes by itself", m.disagreement(offset))
-	case !wrong && m.time.wrong:
+	case vetoing != nil:
+		m.notice(slog.LevelError, "signing has stopped: %s. %s. %s", m.describeVeto(vetoing), ClockAdvice, resumes)
+	case wrong:
+		m.notice(slog.LevelError, "signing has stopped: our clock is behind a beacon node's block of slot %d. "+
+			"Check the time service on both machines. %s", m.time.head, resumes)
+	default:
 		m.orders.Unblocked = true
 		m.notice(slog.LevelInfo, "our clock agrees with the beacon nodes' again")
 	}
-	m.time.wrong = wrong
 }
 
-func (m *Machine) disagreement(offset time.Duration) string {
-	switch rounded := offset.Abs().Round(time.Millisecond); {
-	case rounded <= 2*m.Clock.maxSkew && m.headIsAhead():
-		return fmt.Sprintf("our clock is behind a beacon node's block of slot %d", m.time.head)
-	case offset < 0:
-		return fmt.Sprintf("our clock is at least %v behind a beacon node's", rounded)
-	default:
-		return fmt.Sprintf("our clock is at least %v ahead of a beacon node's", rounded)
+// ClockAdvice says what a person should do about a node whose clock has a veto, or holds up the slots.
+const ClockAdvice = "Check the time service on both machines, and any cache between them. " +
+	"If you do not trust that node's clock, end its URL with #clock=off"
+
+func (m *Machine) describeVeto(n *nodeClock) string {
+	offset := n.veto(m.Clock.now)
+	side := "ahead of"
+	if offset < 0 {
+		side = "behind"
 	}
+	return fmt.Sprintf("the clock of beacon node %s is at least %v %s ours",
+		n.last.Name, offset.Abs().Round(time.Millisecond), side)
 }
 
-// untilNextReading spaces the readings between those with which the slots begin. Outside a burst, it picks a moment at which
-// the Date header of the least known node may just have changed, so that the answer can raise that node's earliest time.
-func (m *Machine) untilNextReading() time.Duration {
-	c, n := m.Clock, m.Clock.widest()
-	switch {
-	case c.narrowing():
-		return c.burstPause()
-	case len(c.nodes) == 0 || m.time.readBefore < m.time.askedBefore && c.now.Wall.Before(m.Chain.Due(m.time.askedBefore-1)):
-		return m.Chain.SlotLength / 16
-	case n.width() <= c.maxSkew/2:
-		return 2 * m.Chain.SlotLength // the next slot's own reading will do
-	case c.reached().Equal(c.now.Wall) && (n.caching || n.width() <= c.maxSkew*3/2 && c.Lead() >= 0):
-		return 2 * m.Chain.SlotLength // no node holds us up, and none is known to be ahead of us
+// describeClocks brings State.Clocks up to date, and tells a person what is new in it.
+func (m *Machine) describeClocks() {
+	clocks := make([]NodeClock, 0, len(m.Clock.nodes))
+	for _, n := range m.Clock.nodes {
+		clock := n.describe(m.Clock.now)
+		clocks = append(clocks, clock)
+		if clock.Undated && !clock.Untrusted && !n.toldNoDate {
+			n.toldNoDate = true
+			m.notice(slog.LevelWarn, "beacon node %s sends no Date header, so it cannot check our clock. "+
+				"Let the header through any proxy", clock.Node)
+		}
+		if !clock.Delays {
+			continue
+		}
+		if m.time.firstUnopenedSlot >= n.quietUntil {
+			m.notice(slog.LevelWarn, "the clock of beacon node %s is behind ours, and holds up each slot by %v or more. %s",
+				clock.Node, n.delay.Round(time.Millisecond), ClockAdvice)
+		}
+		n.quietUntil = m.time.firstUnopenedSlot + silentSlots
 	}
-	wait := m.Chain.SlotLength / 2
-	gain := n.width() / 2
-	if c.reached().Before(c.now.Wall) { // a node holds us up, so its earliest time matters most
-		gain = min(n.width(), c.now.Wall.Sub(n.earliest).Abs()) >> (1 + n.readings%3)
-	}
-	guess := n.earliest.Add(gain + wait)
-	return wait + guess.Truncate(time.Second).Add(time.Second).Sub(guess)
+	m.time.clocks = clocks
 }
 
 // untilTimeKeeping returns how long keepTime can wait.
 func (m *Machine) untilTimeKeeping() time.Duration {
-	c := m.Clock
-	wait := min(m.Chain.SlotLength, m.Chain.Start(m.time.askedBefore).Sub(c.now.Wall))
-	if !m.time.reading {
-		wait = min(wait, m.time.readAt-c.now.Mono)
-	}
+	now := m.Clock.now.Mono
+	wait := min(m.Chain.SlotLength, m.nextSlotAt()-now, m.nextRequest()-now)
 	if untilEpoch, ok := m.Until(m.Chain.FirstSlot(m.since.epoch + 1)); ok {
 		wait = min(wait, untilEpoch)
+	}
+	if m.Clock.inBurst() && !m.since.placed {
+		wait = min(wait, burstPause) // the start is placed when the burst ends, even if the node hangs
 	}
 	if m.time.wrong {
 		return min(wait, edgePause)
@@ -197,8 +353,9 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	return min(wait, max(m.untilEdge(), edgePause))
 }
 
-// untilEdge returns how long it is until the last moments of the epoch that our wall clock is in: zero or less within them.
+// untilEdge returns how long it is until the last moments of our wall clock's epoch: zero or less within them.
 func (m *Machine) untilEdge() time.Duration {
 	slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
-	return m.Chain.Start(m.Chain.FirstSlot(m.Chain.EpochOf(slot)+1)).Sub(m.Clock.now.Wall) - edgeLength
+	nextEpoch := m.Chain.Start(m.Chain.FirstSlot(m.Chain.EpochOf(slot) + 1))
+	return nextEpoch.Sub(m.Clock.now.Wall) - edgeLength
 }

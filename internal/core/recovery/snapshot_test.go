@@ -1,0 +1,69 @@
+package recovery_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// expectNoticedBy runs through the first seconds of a slot. The slot must not begin before there has been a start.
+func (o *operator) expectNoticedBy(s duty.Slot, what string) {
+	o.t.Helper()
+	for o.instant().Wall.Before(o.chain.Start(s).Add(4 * time.Second)) {
+		o.run(5 * ms)
+		if o.begun(s) && o.starts == 0 {
+			o.t.Fatalf("%s: the snapshot may sign in slot %d", what, s)
+		}
+	}
+	if o.starts == 0 {
+		o.t.Fatalf("%s: the snapshot went unnoticed", what)
+	}
+}
+
+func TestASnapshotOfOverASecondIsNoticedAtTheNextSlot(t *testing.T) {
+	for _, wallAhead := range []time.Duration{-499 * ms, -200 * ms, 0, 40 * ms, 300 * ms, 499 * ms} {
+		for _, age := range []time.Duration{1010 * ms, 1100 * ms, 1400 * ms, 1700 * ms, 2100 * ms, 3500 * ms} {
+			// The parts of the age by which the wall clock catches up, each too small to be a start.
+			for _, caughtUp := range []time.Duration{0, age / 2, age * 9 / 10, age} {
+				for _, next := range []duty.Slot{52, 97, 141} {
+					o := newOperator(t, 50, midSlot)
+					o.wallAhead = wallAhead
+					o.roundTrip = 4 * ms
+					o.start(o.disk)
+					o.runTo(next-1, midSlot)
+					o.resume(age)
+					for range 4 {
+						o.wallAhead += caughtUp / 4
+						o.run(10 * ms)
+					}
+					o.runTo(next, -time.Second)
+					o.expectNoticedBy(next, fmt.Sprintf("clock %v, age %v, caught up %v", wallAhead, age, caughtUp))
+				}
+			}
+		}
+	}
+}
+
+func TestASnapshotOfOverThreeSecondsIsNoticedThoughTheNodeCachesItsDate(t *testing.T) {
+	for seed := range uint64(60) {
+		for _, caughtUp := range []time.Duration{0, 1500 * ms, 3010 * ms} {
+			o := newOperator(t, 50, midSlot)
+			o.wallAhead = []time.Duration{-499 * ms, 0, 499 * ms}[seed%3]
+			o.roundTrip = 4 * ms
+			o.nodes[0].ages = rand.New(rand.NewPCG(seed, 0))
+			o.start(o.disk)
+			o.runTo(69, midSlot)
+			expect(t, "starts before the snapshot", o.starts, 0)
+			o.resume(3010 * ms)
+			for range 4 {
+				o.wallAhead += caughtUp / 4
+				o.run(10 * ms)
+			}
+			o.runTo(70, -time.Second)
+			o.expectNoticedBy(70, fmt.Sprintf("seed %d, caught up %v", seed, caughtUp))
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package virtual_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+// shortSlots is two epochs in which every slot has attestations.
+const shortSlots = "{slots: 16, slots_per_epoch: 8, slot_ms: 4000, validators: 16}"
+
+// cacheFor stands for a shared cache, which repeats a node's sync status with its old Date header, and says how old.
+func cacheFor(lifetime time.Duration) virtual.Middleware {
+	var mu sync.Mutex
+	var kept *httptest.ResponseRecorder
+	var keptAt time.Time
+	return virtual.On("/node/syncing", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		mu.Lock()
+		defer mu.Unlock()
+		if kept == nil || time.Since(keptAt) >= lifetime {
+			kept = httptest.NewRecorder()
+			keptAt = time.Now()
+			next.ServeHTTP(kept, r)
+		}
+		w.Header().Set("Date", keptAt.UTC().Format(http.TimeFormat))
+		w.Header().Set("Age", strconv.Itoa(int(time.Since(keptAt)/time.Second)))
+		_, _ = w.Write(kept.Body.Bytes())
+	})
+}
+
+func expectLogToName(n *virtual.Network, o *virtual.Operator, node *virtual.Node, text string) {
+	n.T.Helper()
+	name := strings.TrimPrefix(node.URL, "http://")
+	for line := range strings.Lines(o.Log()) {
+		if strings.Contains(line, text) && strings.Contains(line, name) {
+			return
+		}
+	}
+	n.T.Errorf("operator %d's log has no line that names %s and says %q", o.ID, name, text)
+}
+
+func TestASpareBehindACacheCostsNothing(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: shortSlots, Nodes: 2}, func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[1].Use(cacheFor(5 * time.Second))
+		}
+		n.ExpectAllLanded(0, 16)
+	})
+}
+
+func TestASlowSpareIsNamed(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "slots: 4", Nodes: 2}, func(n *virtual.Network) {
+		o := n.Operator(1)
+		o.Nodes[1].SetClock(-1900 * time.Millisecond)
+		n.RunTo(3.5)
+		expectLogToName(n, o, o.Nodes[1], "holds up")
+	})
+}
+
+func TestASparesVetoIsNamedAndCanBeTurnedOff(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: shortSlots, Nodes: 2, Allow: []audit.Rule{audit.Liveness}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[1].SetClock(5 * time.Second)
+		}
+		n.ExpectNoneLanded(0, 4)
+		for _, o := range n.Operators() {
+			expectLogToName(n, o, o.Nodes[1], "signing has stopped")
+			o.Configure(func(c *operator.Config) { c.Beacon[1] += "#clock=off" })
+			o.Restart(time.Second)
+		}
+		n.RunTo(11.9)
+		for _, o := range n.Operators() {
+			o.Nodes[0].Stop() // the spare still serves
+		}
+		n.ExpectAllLanded(8, 16)
+	})
+}
