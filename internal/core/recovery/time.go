@@ -203,7 +203,7 @@ func (m *Machine) nextRequest() time.Duration {
 	case t.askNow:
 		return c.now.Mono
 	case !c.heardSinceStart():
-		return t.heardAt + m.Chain.SlotLength/16
+		return t.heardAt + m.Chain.Span(duty.RetryPause)
 	}
 	next := t.heardAt + 2*m.Chain.SlotLength // before genesis, no slot begins with a request
 	if c.inBurst() {
@@ -238,7 +238,7 @@ func (m *Machine) nextRequestInSlot() time.Duration {
 	case nobodyAnswered && !c.now.Wall.Before(m.Chain.Due(t.firstUnopenedSlot-1)):
 		return never
 	case nobodyAnswered && !slices.ContainsFunc(c.nodes, func(n *nodeClock) bool { return n.inSlot.answered }):
-		return t.heardAt + m.Chain.SlotLength/16
+		return t.heardAt + m.Chain.Span(duty.RetryPause)
 	case !nobodyAnswered && c.nodesHaveReachedSlot():
 		return c.checkAt()
 	}
