@@ -74,7 +74,10 @@ func (g *gathering) save(outside string) error {
 		if err != nil {
 			return err
 		}
-		g.faults = append(g.faults, extra...)
+		for _, f := range extra {
+			f.Unplanned = true
+			g.faults = append(g.faults, f)
+		}
 	}
 	slices.SortStableFunc(g.faults, func(a, b scenario.Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
 	slices.SortStableFunc(g.stores, func(a, b record.Store) int { return cmp.Compare(a.AtMS, b.AtMS) })
