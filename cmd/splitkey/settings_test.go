@@ -109,6 +109,8 @@ func TestABadSettingNamesItsSource(t *testing.T) {
 	})
 	t.Setenv("SPLITKEY_MAX_CLOCK_SKEW", "1ms")
 	s.fails("run", "SPLITKEY_MAX_CLOCK_SKEW: max_clock_skew is 1ms")
+	t.Setenv("SPLITKEY_MAX_CLOCK_SKEW", "3s") // a later start with less could not know of it
+	s.fails("run", "max_clock_skew is 3s; make it from 10ms to 500ms")
 }
 
 func TestTheLogHasTheLevelAndFormatAskedFor(t *testing.T) {

@@ -197,7 +197,7 @@ func fenceNow(ctx context.Context, config operator.Config, network duty.Network)
 	readings, err := node.ReadClocks(ctx)
 	latest := time.Now()
 	for _, r := range readings {
-		if shown := r.Date.Add(time.Second); shown.After(latest) {
+		if shown := r.Date.Add(time.Second); shown.After(latest) && !r.Untrusted {
 			latest = shown
 		}
 	}

@@ -72,6 +72,9 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
 	for _, node := range v.Beacons {
 		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Problem), "in sync")))
+		if clock, found := v.ClockOf(node); found {
+			rows = append(rows, "\tits clock is "+monitor.DescribeOffset(clock))
+		}
 		if node.NoLiveness {
 			rows = append(rows, "\t"+beacon.ErrNoLiveness.Error())
 		}

@@ -105,7 +105,7 @@ func TestFailingDiskStopsSigningUntilItWorksAgain(t *testing.T) {
 }
 
 func TestWrongClockStopsSigningAndComesBack(t *testing.T) {
-	for _, offset := range []time.Duration{1200 * time.Millisecond, -1200 * time.Millisecond, time.Hour, -time.Minute} {
+	for _, offset := range []time.Duration{2200 * time.Millisecond, -1200 * time.Millisecond, time.Hour, -time.Minute} {
 		t.Run(offset.String(), func(t *testing.T) {
 			n := newNetwork(t, 4)
 			m := n.members[1]

@@ -237,6 +237,7 @@ func (c *Clock) confirm() bool {
 	c.nodesOrigin = time.Time{}
 	for _, n := range c.nodes {
 		if !n.inSlot.answered || n.last.Date.IsZero() {
+			n.delay = 0
 			continue
 		}
 		n.settle(c.slot, c.now, c.maxSkew)
@@ -247,14 +248,18 @@ func (c *Clock) confirm() bool {
 	return true
 }
 
-// vetoingNode returns a node that has a veto by rule 4, or nil.
-func (c *Clock) vetoingNode() *nodeClock {
+// judgeVetoes applies rule 4, and returns a node that has a veto, or nil.
+func (c *Clock) judgeVetoes() (vetoing *nodeClock) {
 	for _, n := range c.nodes {
-		if n.veto(c.now) != 0 {
-			return n
+		n.veto = n.vetoBy(n.vetoReading, c.now)
+		if n.veto < 0 && !n.heardSinceStart {
+			n.veto = 0 // the monotonic clock may have stood still since that reading, so the node may be any time further
+		}
+		if vetoing == nil && n.veto != 0 {
+			vetoing = n
 		}
 	}
-	return nil
+	return vetoing
 }
 
 // inBurst reports whether some node is still read in quick succession, as each is after its first answer since the start.

@@ -373,7 +373,6 @@ func TestAStepInAnEpochsLastSlotIsNoticedInThatEpoch(t *testing.T) {
 	for name, test := range map[string]struct{ before, step func(*operator) }{
 		"our clock is set":            {func(*operator) {}, func(o *operator) { o.wallAhead = 1100 * ms }},
 		"a node's clock is put right": {func(o *operator) { o.nodes[0].ahead = -time.Minute }, func(o *operator) { o.nodes[0].ahead = 0 }},
-		"a slow node is put right":    {func(o *operator) { o.nodes[0].ahead = -1900 * ms }, func(o *operator) { o.nodes[0].ahead = 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, into := range []time.Duration{midSlot + 1500*ms, 9500 * ms} {

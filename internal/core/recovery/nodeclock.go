@@ -57,17 +57,19 @@ func (r Reading) latestAt(mono time.Duration) time.Time {
 // origin returns the earliest origin that the node's clock can have. See [Instant.origin].
 func (r Reading) origin() time.Time { return r.Date.Add(-r.Answered) }
 
-// contradicts reports whether no steady clock can have given both this reading and an earlier one.
-func (r Reading) contradicts(before Reading) bool {
-	return r.Date.After(before.latestAt(r.Answered)) || r.latestAt(r.Answered).Before(before.earliestAt(r.Answered))
+// rulesOutVeto reports whether the reading shows the node to be within both of rule 4's bounds.
+func (r Reading) rulesOutVeto(now Instant) bool {
+	wallWhenAsked := now.origin().Add(r.Asked)
+	return !r.Date.After(wallWhenAsked) && now.origin().Sub(r.origin()) <= vetoBehind
 }
 
 // nodeClock is what is known of one beacon node's clock.
 type nodeClock struct {
 	last Reading
 	// vetoReading is the reading by which rule 4 judges the node. That is the last one, or an earlier one that gave a veto
-	// and has not been contradicted. Otherwise a clock near a bound would gain and lose its veto from reading to reading.
+	// which no reading since has ruled out. Otherwise a clock near a bound would gain and lose its veto by turns.
 	vetoReading Reading
+	veto        time.Duration // what vetoBy last said of vetoReading
 
 	heardSinceStart bool
 	latestAtStart   time.Time     // the node's clock showed no later time than this at the start
@@ -78,7 +80,7 @@ type nodeClock struct {
 	// expectedOrigin is the same, but no further than a skew behind our wall clock's. Both are zero until then.
 	measuredOrigin, expectedOrigin time.Time
 
-	delay      time.Duration // for how long the node held up the last slot in which it answered
+	delay      time.Duration // for how long the node held up the last slot
 	quietUntil duty.Slot     // a person has been told of a long delay, and is not told again before this slot
 	toldNoDate bool          // a person has been told that the node sends no Date header
 }
@@ -95,8 +97,8 @@ type slotAnswers struct {
 
 // note takes a new reading.
 func (n *nodeClock) note(r Reading, now, start Instant) {
-	vetoStands := n.veto(now) != 0 && r.hasSay() && !r.contradicts(n.vetoReading)
-	if !vetoStands || vetoBy(r, now) != 0 {
+	vetoStands := n.veto != 0 && r.hasSay() && !r.rulesOutVeto(now)
+	if !vetoStands || n.vetoBy(r, now) != 0 {
 		n.vetoReading = r
 	}
 
@@ -122,7 +124,6 @@ func (n *nodeClock) noteInSlot(r Reading, slot openSlot, now Instant) {
 	if !answers.answered {
 		answers.answered = true
 		answers.onTime = intoSlot <= onTime
-		n.delay = 0
 	}
 	if answers.reached || r.Date.IsZero() {
 		return
@@ -131,12 +132,18 @@ func (n *nodeClock) noteInSlot(r Reading, slot openSlot, now Instant) {
 	answers.lagged = answers.lagged || !answers.reached
 	if !answers.lagged {
 		answers.origin = later(answers.origin, r.origin())
+		n.delay = 0
 		return
 	}
 	// The request that ends the lag marks the moment: a request for the slot's data will take as long to reach the node.
 	answers.origin = later(answers.origin, r.Date.Add(-r.Asked))
-	if r.hasSay() {
+	switch {
+	case !r.hasSay():
+		n.delay = 0
+	case answers.reached:
 		n.delay = intoSlot
+	default:
+		n.delay = max(n.delay, intoSlot) // the last slot's delay stands until this slot's is known
 	}
 }
 
@@ -192,24 +199,20 @@ func (n *nodeClock) inBurst(now Instant) bool {
 	return n.heardSinceStart && n.last.hasSay() && now.Mono < n.burstUntil
 }
 
-// veto returns how far the node is surely ahead of our wall clock, or behind if negative, if that gives a veto. Otherwise 0.
-func (n *nodeClock) veto(now Instant) time.Duration {
-	offset := vetoBy(n.vetoReading, now)
-	if offset < 0 && !n.heardSinceStart {
-		return 0 // the monotonic clock may have stood still since that reading, so the node may be any time further
-	}
-	return offset
-}
-
-// vetoBy is nodeClock.veto for one reading.
-func vetoBy(r Reading, now Instant) time.Duration {
+// vetoBy returns how far a reading shows the node to be ahead of our wall clock, if that gives a veto. Otherwise 0.
+// The result is negative if the node is behind.
+func (n *nodeClock) vetoBy(r Reading, now Instant) time.Duration {
 	if !r.hasSay() {
 		return 0
 	}
-	if offset := r.earliestAt(now.Mono).Sub(now.Wall); offset > vetoAhead {
+	var slack time.Duration
+	if n.veto != 0 {
+		slack = vetoAhead - healthyGap // a veto lasts until the two clocks could both be healthy
+	}
+	if offset := r.earliestAt(now.Mono).Sub(now.Wall); offset > vetoAhead-slack {
 		return offset
 	}
-	if offset := r.latestAt(now.Mono).Sub(now.Wall); offset < -vetoBehind {
+	if offset := r.latestAt(now.Mono).Sub(now.Wall); offset < slack-vetoBehind {
 		return offset
 	}
 	return 0
@@ -217,11 +220,12 @@ func vetoBy(r Reading, now Instant) time.Duration {
 
 // NodeClock is how one beacon node's clock stands to ours.
 type NodeClock struct {
+	ID   int    `json:"id"` // as in Reading.Node
 	Node string `json:"node"`
 	// OffsetMS is how far the node's clock is ahead of ours, or behind if negative.
 	// A Date header is cut to the second, so a node that is ahead may be up to a second further ahead than this.
 	OffsetMS int64 `json:"offset_ms"`
-	// DelayMS is for how long the node's clock held up the last slot in which the node answered.
+	// DelayMS is for how long the node's clock held up the last slot.
 	DelayMS int64 `json:"delay_ms"`
 	// Delays says that DelayMS is more than two healthy clocks can cause.
 	Delays bool `json:"delays,omitempty"`
@@ -234,10 +238,11 @@ type NodeClock struct {
 // describe says how the node's clock stands.
 func (n *nodeClock) describe(now Instant) NodeClock {
 	described := NodeClock{
+		ID:        n.last.Node,
 		Node:      n.last.Name,
 		DelayMS:   n.delay.Milliseconds(),
 		Delays:    n.delay > healthyGap+onTime,
-		Vetoes:    n.veto(now) != 0,
+		Vetoes:    n.veto != 0,
 		Undated:   n.last.Date.IsZero(),
 		Untrusted: n.last.Untrusted,
 	}

@@ -76,6 +76,7 @@ type operator struct {
 type node struct {
 	ahead         time.Duration
 	down, undated bool
+	untrusted     bool
 	ages          *rand.Rand        // if set, each Date header is up to a second old
 	last          *recovery.Reading // a beacon client repeats it while the node is down
 }
@@ -157,7 +158,7 @@ func (o *operator) readClocks() (readings []recovery.Reading) {
 	mono := o.instant().Mono
 	for i, n := range o.nodes {
 		if !n.down {
-			n.last = &recovery.Reading{Node: i, Asked: mono - o.roundTrip, Answered: mono}
+			n.last = &recovery.Reading{Node: i, Name: fmt.Sprint("node", i), Untrusted: n.untrusted, Asked: mono - o.roundTrip, Answered: mono}
 			if !n.undated {
 				var age time.Duration
 				if n.ages != nil {

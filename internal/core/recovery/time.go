@@ -247,7 +247,7 @@ func (m *Machine) nextRequestInSlot() time.Duration {
 	if untilExpected > 0 {
 		return min(t.heardAt+shortestPause+untilExpected*2/3, c.checkAt())
 	}
-	return t.heardAt + shortestPause + untilExpected.Abs()/4
+	return t.heardAt + shortestPause + untilExpected.Abs()/8
 }
 
 // nextEarlyRequest returns when to ask whether the nodes have reached the next slot before our wall clock has: rule 5.
@@ -280,7 +280,7 @@ func (m *Machine) judgeClocks() {
 	if !m.Clock.heardSinceStart() {
 		return
 	}
-	vetoing := m.Clock.vetoingNode()
+	vetoing := m.Clock.judgeVetoes()
 	wrong := vetoing != nil || m.headIsAhead()
 	if wrong == m.time.wrong {
 		return
@@ -305,7 +305,7 @@ const ClockAdvice = "Check the time service on both machines, and any cache betw
 	"If you do not trust that node's clock, end its URL with #clock=off"
 
 func (m *Machine) describeVeto(n *nodeClock) string {
-	offset := n.veto(m.Clock.now)
+	offset := n.veto
 	side := "ahead of"
 	if offset < 0 {
 		side = "behind"

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -111,4 +112,53 @@ func TestSlotsThatAreNoWholeSecondsAreNotDelayed(t *testing.T) {
 		expect(t, "the slot has begun", o.begun(s), true)
 		expect(t, "the lead", o.Clock.Lead(), 0)
 	}
+}
+
+// A node's clock that is put forward can look like a snapshot. That start must not wait for the next epoch.
+func TestASlowNodeThatIsPutRightInAnEpochsLastSlotDoesNotCostTheNextEpoch(t *testing.T) {
+	for behind := 1000 * ms; behind < 3*time.Second; behind += 37 * ms {
+		o := owner(t, 56)
+		o.nodes[0].ahead = -behind
+		o.runTo(59, 9500*ms)
+		o.nodes[0].ahead = 0
+		o.runTo(60, midSlot)
+		if start := o.State().StartSlot; start > 59 || !o.begun(60) {
+			t.Errorf("the node was %v behind, and the start is in slot %d", behind, start)
+		}
+	}
+}
+
+func TestTheStateSaysHowEachNodesClockStands(t *testing.T) {
+	o := newOperator(t, 50, midSlot)
+	o.nodes = []*node{{}, {ahead: -1900 * ms}, {undated: true}, {ahead: time.Hour, untrusted: true}}
+	o.start(o.disk)
+	o.runTo(53, midSlot)
+	clocks := o.State().Clocks
+	expect(t, "the true node", clocks[0], recovery.NodeClock{Node: "node0"})
+	if slow := clocks[1]; !slow.Delays || slow.Vetoes || slow.OffsetMS/100 != -19 || slow.DelayMS < 1900 || slow.DelayMS > 2100 {
+		t.Errorf("the slow node: got %+v", slow)
+	}
+	expect(t, "the undated node", clocks[2], recovery.NodeClock{ID: 2, Node: "node2", Undated: true})
+	expect(t, "the untrusted node", clocks[3], recovery.NodeClock{ID: 3, Node: "node3", OffsetMS: 3_600_000, Untrusted: true})
+	o.expectSaidOnce("node1 is behind ours, and holds up")
+
+	o.nodes[1].ahead = 5 * time.Second
+	o.runTo(55, midSlot)
+	expect(t, "the fast node", o.State().Clocks[1], recovery.NodeClock{ID: 1, Node: "node1", OffsetMS: 5000, Vetoes: true})
+	o.expectSaidOnce("signing has stopped: the clock of beacon node node1 is at least 5s ahead of ours")
+}
+
+func TestANodeThatIsAddedCostsNothingAndOneThatIsRemovedHasNoVeto(t *testing.T) {
+	o := owner(t, 50)
+	o.nodes = append(o.nodes, &node{})
+	o.runTo(51, 0)
+	expect(t, "begun with a new node", o.begun(51), true)
+
+	o.nodes = append(o.nodes, &node{ahead: -time.Hour})
+	o.runTo(52, midSlot)
+	expect(t, "begun with a wrong node", o.begun(52), false)
+	o.nodes = o.nodes[:2]
+	o.runTo(53, 0)
+	expect(t, "begun without it", o.begun(53), true)
+	expect(t, "starts", o.starts, 0)
 }

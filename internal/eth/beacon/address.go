@@ -19,6 +19,10 @@ import (
 // The file is named in the address so that every setting which names a node can also give its headers.
 const headersMark = "#headers="
 
+// ClockOffMark, in a node's URL, says that the operator does not trust that node's clock.
+// The node still serves, but its Date header decides nothing. The mark goes last, or before headersMark.
+const ClockOffMark = "#clock=off"
+
 const maxHeaderFile = 8 << 10
 
 var (
@@ -33,16 +37,21 @@ type address struct {
 	base    string
 	headers http.Header
 	secrets []string
+
+	clockOff bool
 }
 
 // parseAddress reads a node's URL, and the file of headers that the URL may name. No error quotes either.
 func parseAddress(text string) (a address, _ error) {
+	clockOff := strings.Contains(text, ClockOffMark)
+	text = strings.Replace(text, ClockOffMark, "", 1)
 	text, headerFile, hasHeaders := strings.Cut(text, headersMark)
 	u, err := url.Parse(text)
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || strings.ContainsAny(text, "?#") {
-		return a, errors.New("a beacon node's address must be a URL such as http://localhost:5052, or https://hosted.example" + headersMark + "/path/to/file")
+		return a, errors.New("a beacon node's address must be a URL such as http://localhost:5052, " +
+			"which may end in " + ClockOffMark + " or " + headersMark + "/path/to/file")
 	}
-	a = address{name: u.Host, base: strings.TrimRight(text, "/"), headers: http.Header{}}
+	a = address{name: u.Host, base: strings.TrimRight(text, "/"), headers: http.Header{}, clockOff: clockOff}
 	if hasHeaders {
 		if a.headers, err = readHeaders(headerFile); err != nil {
 			return a, fmt.Errorf("the headers of beacon node %s: %w", a.name, err)

@@ -15,6 +15,8 @@ import (
 // the node is in sync. So the time comes from HTTP's Date header.
 type ClockReading struct {
 	Node            int       // the node's id, which no other node of the client ever has
+	Name            string    // as in Health.Address
+	Untrusted       bool      // the node's URL has ClockOffMark, so Date must decide nothing
 	Date            time.Time // cut to the second; zero if the node sent none
 	Reached         duty.Slot // the node has reached this slot at least, and may be any number of slots further
 	Asked, Answered time.Duration
@@ -37,12 +39,15 @@ func (s SyncStatus) Reading(asked, answered time.Duration) ClockReading {
 
 // ReadClocks asks every node for the time, and returns the latest reading of each that has ever given one.
 // So a node whose reading was there before, and is missing now, has been removed or refused.
+// An answer from a cache is no reading.
 // The error says that no node is in sync now. A node that is not in sync still knows the time.
 func (c *Client) ReadClocks(ctx context.Context) (readings []ClockReading, err error) {
 	err = c.readClocks(ctx)
 	for _, n := range c.nodes() {
 		if r := n.snapshot().clock; r.Answered != 0 {
 			r.Node = n.id
+			r.Name = n.name
+			r.Untrusted = n.clockOff
 			readings = append(readings, r)
 		}
 	}
@@ -67,7 +72,7 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 			continue // a node that falls silent still counts for an epoch
 		}
 		shown := r.Date.Add(c.seams.Monotonic() - r.Answered)
-		if r.Date.IsZero() {
+		if r.Date.IsZero() || n.clockOff {
 			shown = time.Now()
 		}
 		slot, _ := chain.SlotAt(shown)
@@ -75,7 +80,7 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 		slots = Slots{min(slots.Earliest, slot), max(slots.Latest, slot)}
 	}
 	if slots.Earliest > slots.Latest {
-		return Slots{}, errors.New("the beacon nodes were replaced while their clocks were read")
+		return Slots{}, errors.New("no beacon node has told the time: each answers from a cache, or has just been replaced")
 	}
 	return slots, nil
 }

@@ -28,6 +28,11 @@ type health struct {
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
+	dateCached   bool // its last sync status came from a cache
+	viaNginx     bool // its last sync status came through nginx
+	local        bool // its address is on this machine
+	datePassedOn bool // if that address is an nginx, the nginx passes the node's Date header on
+
 	admitted bool   // it is known to be on our network
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
 
@@ -97,7 +102,9 @@ func (n *node) checkSync(ctx context.Context) error {
 		if s.Syncing {
 			h.syncingTo = max(slot, s.Head+1)
 		}
-		if asked >= h.clock.Asked {
+		h.dateCached = isCached(header)
+		h.viaNginx = isNginx(header)
+		if asked >= h.clock.Asked && (!h.dateCached || n.clockOff) {
 			h.clock = reading
 		}
 	})
@@ -114,12 +121,16 @@ func (n *node) checkSyncIn(ctx context.Context, s duty.Slot) error {
 
 // Health is how one node is doing, for an operator's status.
 type Health struct {
+	ID      int       `json:"id"` // as in ClockReading.Node
 	Address string    `json:"address"`
 	Head    duty.Slot `json:"head"`
 	Problem string    `json:"problem,omitempty"`
 
 	NoLiveness bool   `json:"no_liveness,omitempty"` // the node refuses liveness requests
 	Events     Events `json:"events,omitempty"`
+
+	DateCached   bool `json:"date_cached,omitempty"`   // see CachedDateCause
+	DateReplaced bool `json:"date_replaced,omitempty"` // see ReplacedDateCause
 }
 
 // Health describes each node.
@@ -129,6 +140,9 @@ func (c *Client) Health() []Health {
 	for i, n := range nodes {
 		h := n.snapshot()
 		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness, Events: h.events}
+		all[i].ID = n.id
+		all[i].DateCached = h.dateCached && !n.clockOff
+		all[i].DateReplaced = h.local && h.viaNginx && !h.datePassedOn && !n.clockOff
 		switch {
 		case h.problem != nil:
 			all[i].Problem = h.problem.Error()

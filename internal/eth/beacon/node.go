@@ -48,22 +48,19 @@ func newNode(id int, at address, seams Seams) *node {
 	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return &node{
-		address:   at,
-		id:        id,
-		monotonic: seams.Monotonic,
-		http: &http.Client{
-			Transport: &http.Transport{
-				DialContext:            sockets.Transport(seams.Sockets).DialContext,
-				Protocols:              &protocols,
-				MaxIdleConnsPerHost:    4,
-				IdleConnTimeout:        time.Minute,
-				MaxResponseHeaderBytes: 64 << 10,
-				DisableCompression:     true,
-			},
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	n := &node{address: at, id: id, monotonic: seams.Monotonic}
+	n.http = &http.Client{
+		Transport: &http.Transport{
+			DialContext:            n.watchDials(sockets.Transport(seams.Sockets).DialContext),
+			Protocols:              &protocols,
+			MaxIdleConnsPerHost:    4,
+			IdleConnTimeout:        time.Minute,
+			MaxResponseHeaderBytes: 64 << 10,
+			DisableCompression:     true,
 		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+	return n
 }
 
 // request is one call of the API. It is a POST if it has a body. Zero values mean JSON and the usual bounds.

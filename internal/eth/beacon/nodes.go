@@ -57,5 +57,5 @@ func (c *Client) listNodes(addresses []string) error {
 
 // equal reports whether two addresses reach the same node in the same way.
 func (a address) equal(b address) bool {
-	return a.base == b.base && maps.EqualFunc(a.headers, b.headers, slices.Equal)
+	return a.base == b.base && a.clockOff == b.clockOff && maps.EqualFunc(a.headers, b.headers, slices.Equal)
 }

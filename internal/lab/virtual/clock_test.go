@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -47,12 +48,24 @@ func expectLogToName(n *virtual.Network, o *virtual.Operator, node *virtual.Node
 	n.T.Errorf("operator %d's log has no line that names %s and says %q", o.ID, name, text)
 }
 
+func expectConcern(n *virtual.Network, concerns []monitor.Concern, name monitor.ConcernName, node *virtual.Node) {
+	n.T.Helper()
+	for _, c := range concerns {
+		if c.Name == name && strings.Contains(c.Text, strings.TrimPrefix(node.URL, "http://")) {
+			return
+		}
+	}
+	n.T.Errorf("no concern %s names %s: %+v", name, node.URL, concerns)
+}
+
 func TestASpareBehindACacheCostsNothing(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: shortSlots, Nodes: 2}, func(n *virtual.Network) {
 		for _, o := range n.Operators() {
 			o.Nodes[1].Use(cacheFor(5 * time.Second))
 		}
+		n.RunTo(8)
+		expectConcern(n, n.Operator(1).Status().Warnings, monitor.NodeClockUnread, n.Operator(1).Nodes[1])
 		n.ExpectAllLanded(0, 16)
 	})
 }
@@ -64,6 +77,10 @@ func TestASlowSpareIsNamed(t *testing.T) {
 		o.Nodes[1].SetClock(-1900 * time.Millisecond)
 		n.RunTo(3.5)
 		expectLogToName(n, o, o.Nodes[1], "holds up")
+		expectConcern(n, o.Status().Warnings, monitor.SlowNodeClock, o.Nodes[1])
+		if offset := o.Status().Clocks[1].OffsetMS; offset > -1900 || offset < -2000 {
+			n.T.Errorf("the status puts the spare's clock at %d ms", offset)
+		}
 	})
 }
 
@@ -77,6 +94,7 @@ func TestASparesVetoIsNamedAndCanBeTurnedOff(t *testing.T) {
 		n.ExpectNoneLanded(0, 4)
 		for _, o := range n.Operators() {
 			expectLogToName(n, o, o.Nodes[1], "signing has stopped")
+			expectConcern(n, o.Status().Problems, monitor.ClockWrong, o.Nodes[1])
 			o.Configure(func(c *operator.Config) { c.Beacon[1] += "#clock=off" })
 			o.Restart(time.Second)
 		}

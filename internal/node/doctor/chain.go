@@ -18,6 +18,8 @@ type reading struct {
 	chain           *duty.Chain
 	slot            duty.Slot
 	date            time.Time // its Date header; zero if it sent none
+	untrusted       bool      // its URL turns its clock off
+	health          beacon.Health
 	asked, answered time.Time
 	err             error
 	noLiveness      bool // it refuses liveness requests
@@ -40,7 +42,11 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	r.asked = time.Now()
 	clocks, err := node.ReadClocks(ctx)
 	if r.answered, r.err = time.Now(), err; err == nil {
-		r.date = clocks[0].Date
+		r.health = node.Health()[0]
+		for _, clock := range clocks { // there is none if the answer came from a cache
+			r.date = clock.Date
+			r.untrusted = clock.Untrusted
+		}
 		r.slot, _ = r.chain.SlotAt(r.answered)
 		r.noLiveness = errors.Is(node.ProbeLiveness(ctx, r.chain.EpochOf(r.slot)), beacon.ErrNoLiveness)
 	}
@@ -103,16 +109,22 @@ func (e *exam) judgeNode(r reading) {
 }
 
 // clock checks our clock against the time service and the beacon nodes.
-// A beacon node names the time only to the second. The running operator has narrowed that down, and the check of the signing has its word.
+// A beacon node names the time only to the second. The running operator sees more, and the check of the signing has its word.
 func (e *exam) clock(readings []reading) {
 	const fix = "Run a time service such as chrony, and see that `chronyc tracking` shows a small offset."
 	skew, before := e.Config.MaxClockSkew, len(e.findings)
 	for _, r := range readings {
 		switch {
+		case r.untrusted:
+		case r.health.DateCached:
+			e.note(Warning, beacon.CachedDateCure, "%s %s", r.name, beacon.CachedDateCause)
+		case r.health.DateReplaced:
+			e.note(Warning, beacon.ReplacedDateCure, "%s %s", r.name, beacon.ReplacedDateCause)
 		case r.date.IsZero():
 			e.note(Warning, "Let the header through any proxy.", "%s sends no Date header, so it cannot check our clock", r.name)
 		case r.date.After(r.answered.Add(2*skew)) || r.date.Add(time.Second).Before(r.asked.Add(-2*skew)):
-			e.note(Failure, fix+" Do the same on the node's machine.", "%s shows %s, and our clock %s", r.name, r.date.UTC().Format(time.DateTime), r.answered.UTC().Format(time.DateTime))
+			e.note(Failure, fix+" Do the same on the node's machine. If you do not trust that node's clock, end its URL with "+beacon.ClockOffMark+".",
+				"%s shows %s, and our clock %s", r.name, r.date.UTC().Format(time.DateTime), r.answered.UTC().Format(time.DateTime))
 		}
 	}
 	switch {

@@ -56,7 +56,9 @@ func (d *Driver) readClocks() {
 		d.complain(ctx, err)
 		answer.InSync = err == nil
 		for _, r := range readings {
-			answer.Readings = append(answer.Readings, recovery.Reading{Node: r.Node, Date: r.Date, Asked: r.Asked, Answered: r.Answered})
+			answer.Readings = append(answer.Readings, recovery.Reading{
+				Node: r.Node, Name: r.Name, Untrusted: r.Untrusted, Date: r.Date, Asked: r.Asked, Answered: r.Answered,
+			})
 		}
 	}, func() { d.step(answer) })
 }

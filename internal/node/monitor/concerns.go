@@ -39,15 +39,17 @@ const (
 
 // The warnings. An operator signs in spite of them.
 const (
-	ForkAhead  ConcernName = "fork_ahead"
-	PeerClocks ConcernName = "peer_clocks"
-	NoLiveness ConcernName = "no_liveness"
-	LateEvents ConcernName = "late_events"
+	ForkAhead       ConcernName = "fork_ahead"
+	PeerClocks      ConcernName = "peer_clocks"
+	NoLiveness      ConcernName = "no_liveness"
+	LateEvents      ConcernName = "late_events"
+	SlowNodeClock   ConcernName = "slow_node_clock"
+	NodeClockUnread ConcernName = "node_clock_unread"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, SlowNodeClock, NodeClockUnread}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -76,7 +78,9 @@ func (s Snapshot) problems() []Concern {
 	halts(inSync && s.NodesSilent, NoBeaconNode, mendNode, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
 	halts(s.lagsBy(time.Second), EngineStuck, "Look at this machine's load. If it lasts, restart the operator.", "the engine is still in slot %d, which is over", s.Slot)
 	halts(forkErr != nil, UnknownFork, tracker.UnknownFork.Advice().Fix, "%v", forkErr)
-	halts(s.ClockWrong, ClockWrong, tracker.ClockWrong.Advice().Fix, "its clock and a beacon node's disagree")
+	if s.ClockWrong {
+		problems = append(problems, s.wrongClockConcern())
+	}
 	halts(s.StoreFailing, StoreFailing, tracker.DiskFailed.Advice().Fix, "the slashing store cannot be written")
 	halts(s.keepsMissing(tracker.DiskSlow), StoreSlow, tracker.DiskSlow.Advice().Fix, "the slashing store was synced too late for every duty of its last two busy slots")
 	unlinked := s.Links.Peers > 0 && s.Links.Linked == 0
@@ -117,7 +121,7 @@ func (s Snapshot) warnings() []Concern {
 			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
 		}
 	}
-	return warnings
+	return append(warnings, s.clockWarnings()...)
 }
 
 // unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.

@@ -89,6 +89,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.phases(totals)
 	e.peers(s.Status, peers, totals)
 	e.beacons(s.Status)
+	e.nodeClocks(s.Status)
 	e.process()
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/logbuffer"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -111,7 +112,7 @@ func LoadConfig(path string, overrides ...Override) (Config, error) {
 func (c Config) Complete() (Config, error) {
 	c.StatusListen = cmp.Or(c.StatusListen, "127.0.0.1:0")
 	c.AttestationWait = cmp.Or(c.AttestationWait, (&duty.Chain{Deadline: c.Deadline}).Span(duty.BlockWait))
-	c.MaxClockSkew = cmp.Or(c.MaxClockSkew, 500*time.Millisecond)
+	c.MaxClockSkew = cmp.Or(c.MaxClockSkew, recovery.LargestSkew)
 	return c, c.check()
 }
 
@@ -123,8 +124,8 @@ func (c Config) check() error {
 		return fmt.Errorf("deadline is %v; make it 100ms or more, such as 4s", c.Deadline)
 	case c.AttestationWait < 0 || c.Deadline != 0 && c.AttestationWait >= c.Deadline:
 		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline", c.AttestationWait)
-	case c.MaxClockSkew < 10*time.Millisecond:
-		return fmt.Errorf("max_clock_skew is %v; make it 10ms or more, such as 500ms", c.MaxClockSkew)
+	case c.MaxClockSkew < 10*time.Millisecond || c.MaxClockSkew > recovery.LargestSkew:
+		return fmt.Errorf("max_clock_skew is %v; make it from 10ms to %v, or leave it out", c.MaxClockSkew, recovery.LargestSkew)
 	case slices.ContainsFunc(c.StatusHosts, func(name string) bool { return strings.ContainsAny(name, "/* ") }):
 		return fmt.Errorf("status_hosts is %q; give whole host names, such as splitkey.example.org", c.StatusHosts)
 	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":

@@ -45,7 +45,7 @@ var Settings = []Setting{
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
 	{"builder", Switch, "register with builders and take their blocks, if a threshold of a committee does"},
 	{"gas_limit", Number, "what to ask of builders (default: 60000000)"},
-	{"max_clock_skew", Duration, "how far a clock may be from true time (default: 500ms)"},
+	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
 	{"attestation_wait", Duration, "how long to wait for the slot's block (default: a third of the slot, or half of a set deadline)"},
 }
