@@ -27,6 +27,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		OnChain:   s.Tracker.Totals().OnChain,
 		FileLimit: monitor.FileLimit(),
 	}
+	s.KeyManager = o.keyManager.DroppedFrames()
 	s.LogLinesDropped = o.logDropped()
 	if s.Running {
 		s.Cluster = o.driver.InService()
