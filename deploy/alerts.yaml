@@ -91,6 +91,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "A beacon node's events come late, as behind a proxy that buffers. splitkey status has the cure."}
+      - alert: SplitkeyNodeClock
+        expr: splitkey_warning{warning=~"slow_node_clock|node_clock_unread"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A beacon node's clock holds up each slot, or cannot be read. splitkey status names the node."}
       - alert: SplitkeyOneFailureFromStopping
         expr: splitkey_validators_brink > 0
         for: 30m

@@ -36,7 +36,7 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 		typed []string
 	}{
 		operator.Address:  {`":7"`, []string{":7"}},
-		operator.Duration: {"750ms", []string{"750ms"}},
+		operator.Duration: {"450ms", []string{"450ms"}},
 		operator.Number:   {"7", []string{"7"}},
 		operator.Switch:   {"true", []string{"true"}},
 		operator.URLList:  {"[http://a, http://b]", []string{"http://a", "http://b"}},

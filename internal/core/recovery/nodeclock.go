@@ -174,7 +174,13 @@ func (n *nodeClock) settle(slot openSlot, now Instant, maxSkew time.Duration) {
 	}
 	n.measuredOrigin = n.inSlot.origin
 	if !n.inSlot.lagged {
-		n.measuredOrigin = later(n.measuredOrigin, now.origin()) // the node was there when our clock was
+		// The node was there when we first asked. So it is in step with our clock, unless we asked late, and it was behind before.
+		inStep := now.origin()
+		if !n.expectedOrigin.IsZero() {
+			whenAsked := slot.start.Add(-slot.openedAt)
+			inStep = earlier(inStep, later(n.expectedOrigin, whenAsked))
+		}
+		n.measuredOrigin = later(n.measuredOrigin, inStep)
 	}
 	n.expectedOrigin = later(n.measuredOrigin, now.origin().Add(-maxSkew))
 }

@@ -162,3 +162,14 @@ func TestANodeThatIsAddedCostsNothingAndOneThatIsRemovedHasNoVeto(t *testing.T) 
 	expect(t, "begun without it", o.begun(53), true)
 	expect(t, "starts", o.starts, 0)
 }
+
+// The first request is late by as much as the step, so the node is not seen to lag.
+func TestAStepJustAsASlotBeginsCountsForThatSlotsWait(t *testing.T) {
+	o := owner(t, 50)
+	o.runTo(51, -time.Microsecond)
+	o.wallAhead = 40 * ms
+	o.runTo(51, time.Second)
+	if lead := o.Clock.Lead(); lead < 39*ms {
+		t.Errorf("the lead is %v", lead)
+	}
+}

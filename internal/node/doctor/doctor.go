@@ -192,7 +192,7 @@ func (e *exam) signing() {
 		}
 	}
 	for _, c := range e.live.Warnings {
-		if c.Name != monitor.LateEvents { // the check of the events has said so
+		if c.Name != monitor.LateEvents && c.Name != monitor.NodeClockUnread { // the checks of the nodes have said so
 			e.note(Warning, c.Fix, "%s", c.Text)
 		}
 	}

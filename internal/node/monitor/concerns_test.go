@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -54,6 +55,10 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 		{DutiesUnknown, 8, func(f *fixed) { f.DutiesUnknown = true }},
 		{Fenced, 2, func(f *fixed) { f.Fenced, f.Waiting = 2, []duty.ValidatorIndex{1, 5} }},
 		{LateEvents, 0, func(f *fixed) { f.Beacons[0].Events = beacon.EventsLate }},
+		{SlowNodeClock, 0, func(f *fixed) { f.Clocks = []recovery.NodeClock{{DelayMS: 1900, Delays: true}} }},
+		{NodeClockUnread, 0, func(f *fixed) { f.Clocks = []recovery.NodeClock{{Undated: true}} }},
+		{NodeClockUnread, 0, func(f *fixed) { f.Beacons[0].DateCached = true }},
+		{NodeClockUnread, 0, func(f *fixed) { f.Beacons[0].DateReplaced = true }},
 		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = 1500 }},
 		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = -1500 }},
 		{NoLiveness, 0, func(f *fixed) { f.DoppelgangerChecking, f.Beacons = 1, []beacon.Health{{NoLiveness: true}} }},
