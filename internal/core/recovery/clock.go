@@ -46,8 +46,8 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //     node that has answered has reached the slot's first second. If a node has not, we ask again shortly.
 //  2. A start is placed by the latest clock: our wall clock plus one skew, or a node's plus half a skew.
 //     LargestSkew is added to that.
-//  3. These count as a start: a new process, a stall of over a second, a step of our wall clock of over two skews,
-//     a block from the future, and a jump of a node's clock.
+//  3. These count as a start: a new process, a stall of over a second, a block from the future, a jump of a node's clock,
+//     and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot.
 //  4. A node has a veto while it is over a second ahead of our wall clock, or over two seconds behind.
 //     Nothing is signed meanwhile. A node that falls silent keeps its veto for 32 slots.
 //  5. The wait for a slot's block runs from the moment at which the nodes reached the slot, within one skew of our clock.
@@ -64,6 +64,8 @@ type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
+	// confirmedOrigin is our wall clock's origin when the nodes last confirmed a slot, or at the start if that is later.
+	confirmedOrigin time.Time
 
 	nodes     []*nodeClock
 	lastAsked time.Duration // when the latest request that a node has answered since the start was sent
@@ -84,18 +86,21 @@ type openSlot struct {
 // NewClock returns the clock of a process that starts now. maxSkew must not exceed LargestSkew.
 // Call NewClock as soon as no other process of the operator can be running.
 func NewClock(now Instant, maxSkew time.Duration) *Clock {
-	return &Clock{maxSkew: maxSkew, now: now, start: now}
+	return &Clock{maxSkew: maxSkew, now: now, start: now, confirmedOrigin: now.origin()}
 }
 
 // Look takes a reading of our own clocks, which was due at most expected after the last one.
 // If the reading counts as a start, Look says why.
 func (c *Clock) Look(now Instant, expected time.Duration) (cause string) {
 	step := now.origin().Sub(c.now.origin())
+	gained := now.origin().Sub(c.confirmedOrigin)
 	overslept := now.Mono - c.now.Mono - expected
 	c.now = now
 	switch {
 	case step.Abs() > 2*c.maxSkew: // a healthy clock can go from one skew ahead to one skew behind
 		cause = fmt.Sprintf("the clock was moved by %v", step.Round(time.Millisecond))
+	case gained > 2*c.maxSkew:
+		cause = fmt.Sprintf("the clock was moved by %v, in several steps", gained.Round(time.Millisecond))
 	case overslept > stallLimit:
 		cause = fmt.Sprintf("this process stood still for %v or more", overslept.Round(time.Millisecond))
 	default:
@@ -123,6 +128,7 @@ func (c *Clock) Lead() time.Duration {
 // Restart says that another process of this operator may have run until the last Look.
 func (c *Clock) Restart() {
 	c.start = c.now
+	c.confirmedOrigin = c.now.origin()
 	c.slot = openSlot{}
 	c.nodesOrigin = time.Time{}
 	for _, n := range c.nodes {
@@ -234,14 +240,20 @@ func (c *Clock) confirm() bool {
 	if !c.nodesHaveReachedSlot() || c.lastAsked < c.checkAt() {
 		return false
 	}
+	c.confirmedOrigin = c.now.origin()
 	c.nodesOrigin = time.Time{}
 	for _, n := range c.nodes {
-		if !n.inSlot.answered || n.last.Date.IsZero() {
+		dated := n.inSlot.answered && !n.last.Date.IsZero()
+		if dated {
+			n.settle(c.slot, c.now)
+		} else {
 			n.delay = 0
-			continue
 		}
-		n.settle(c.slot, c.now, c.maxSkew)
-		if n.last.hasSay() && (c.nodesOrigin.IsZero() || n.expectedOrigin.Before(c.nodesOrigin)) {
+		if !n.expectedOrigin.IsZero() {
+			// No healthy node is further behind, and the next slot must not wait long for one that is.
+			n.expectedOrigin = later(n.expectedOrigin, c.now.origin().Add(-c.maxSkew))
+		}
+		if dated && n.last.hasSay() && (c.nodesOrigin.IsZero() || n.expectedOrigin.Before(c.nodesOrigin)) {
 			c.nodesOrigin = n.expectedOrigin
 		}
 	}

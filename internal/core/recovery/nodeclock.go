@@ -77,7 +77,7 @@ type nodeClock struct {
 
 	inSlot slotAnswers
 	// measuredOrigin is the origin that the node's clock had by the moment at which it last reached a slot.
-	// expectedOrigin is the same, but no further than a skew behind our wall clock's. Both are zero until then.
+	// expectedOrigin is the same, but no further than a skew behind our wall clock's then. Both are zero at first.
 	measuredOrigin, expectedOrigin time.Time
 
 	delay      time.Duration // for how long the node held up the last slot
@@ -165,9 +165,9 @@ func (n *nodeClock) checkAt(slot openSlot) time.Duration {
 }
 
 // settle notes when the node reached the open slot, which has just been confirmed.
-func (n *nodeClock) settle(slot openSlot, now Instant, maxSkew time.Duration) {
+func (n *nodeClock) settle(slot openSlot, now Instant) {
 	if !slot.measurable || !n.inSlot.onTime {
-		if n.expectedOrigin.IsZero() || n.inSlot.checked && n.expectedOrigin.Before(now.origin().Add(-maxSkew)) {
+		if n.expectedOrigin.IsZero() {
 			n.expectedOrigin = now.origin()
 		}
 		return
@@ -182,7 +182,7 @@ func (n *nodeClock) settle(slot openSlot, now Instant, maxSkew time.Duration) {
 		}
 		n.measuredOrigin = later(n.measuredOrigin, inStep)
 	}
-	n.expectedOrigin = later(n.measuredOrigin, now.origin().Add(-maxSkew))
+	n.expectedOrigin = n.measuredOrigin
 }
 
 // hasJumped reports whether a reading shows more time to have passed than our monotonic clock does.

@@ -242,12 +242,18 @@ func (m *Machine) nextRequestInSlot() time.Duration {
 	case !nobodyAnswered && c.nodesHaveReachedSlot():
 		return c.checkAt()
 	}
-	// A node lags. The requests are closest together around the moment at which it is expected to reach the slot.
-	untilExpected := c.checkAt() - t.heardAt
+	return m.nextRequestAround(c.checkAt())
+}
+
+// nextRequestAround returns when to ask again a node that has not reached a slot.
+// The requests are closest together around the moment at which the node is expected to reach it.
+func (m *Machine) nextRequestAround(expectedAt time.Duration) time.Duration {
+	heardAt := m.time.heardAt
+	untilExpected := expectedAt - heardAt
 	if untilExpected > 0 {
-		return min(t.heardAt+shortestPause+untilExpected*2/3, c.checkAt())
+		return min(heardAt+shortestPause+untilExpected*2/3, expectedAt)
 	}
-	return t.heardAt + shortestPause + untilExpected.Abs()/8
+	return heardAt + shortestPause + untilExpected.Abs()/8
 }
 
 // nextEarlyRequest returns when to ask whether the nodes have reached the next slot before our wall clock has: rule 5.
@@ -263,12 +269,16 @@ func (m *Machine) nextEarlyRequest() time.Duration {
 	if c.nodesOrigin.IsZero() || start.Nanosecond() != 0 || !seemsBehind && !isDue {
 		return never
 	}
+	// A node that is silent is not waited for.
 	stillToReach := func(n *nodeClock) bool { return n.inSlot.answered && n.last.hasSay() && n.last.Date.Before(start) }
 	if !slices.ContainsFunc(c.nodes, stillToReach) {
 		return never
 	}
-	first := m.nextSlotAt() + max(min(lead, 0)-step, -c.maxSkew)
-	next := max(first, t.askedAt+step)
+	expectedAt := m.nextSlotAt() + min(lead, 0)
+	next := max(expectedAt-step, m.nextSlotAt()-c.maxSkew)
+	if t.askedAt >= next {
+		next = m.nextRequestAround(expectedAt)
+	}
 	if next > m.nextSlotAt()-step/2 {
 		return never
 	}

@@ -173,3 +173,21 @@ func TestAStepJustAsASlotBeginsCountsForThatSlotsWait(t *testing.T) {
 		t.Errorf("the lead is %v", lead)
 	}
 }
+
+// The first node was frozen with the snapshot, and is put right with our clock. The second node gives the snapshot away.
+func TestAClockThatCatchesUpInSmallStepsSignsAgain(t *testing.T) {
+	o := newOperator(t, 45, midSlot)
+	o.nodes = []*node{{}, {}}
+	o.start(o.disk)
+	o.runTo(52, midSlot)
+	o.resume(20 * time.Second)
+	o.nodes[0].ahead = o.wallAhead
+	o.run(midSlot + time.Second)
+	for o.wallAhead < 0 {
+		o.wallAhead += 400 * ms
+		o.nodes[0].ahead = o.wallAhead
+		o.run(100 * ms)
+	}
+	o.runTo(57, time.Second)
+	expect(t, "the slot has begun", o.begun(57), true)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -83,6 +84,7 @@ func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, er
 		if status, answered := answers[i]; answered && err == nil {
 			c.clocks[i] = status.Reading(asked, c.p.mono())
 			c.clocks[i].Node = i
+			c.clocks[i].Name = strconv.Itoa(i + 1)
 		}
 		if c.clocks[i].Answered != 0 {
 			readings = append(readings, c.clocks[i])

@@ -141,3 +141,12 @@ func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
 	}
 }
+
+// In the first seed, a healthy clock and a cached Date header once stopped the signing.
+// In the second, a clock that caught up in small steps once had every later slot wait for too long.
+func TestSeedsThatTheClockOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{9001, 174} {
+		runSeeds(t, firstClockSeed+seed, 1, 1)
+	}
+}

@@ -105,3 +105,9 @@ func TestASparesVetoIsNamedAndCanBeTurnedOff(t *testing.T) {
 		n.ExpectAllLanded(8, 16)
 	})
 }
+
+// Two clocks are 40 ms ahead, and each block comes in the wait's last 30 ms. The audit judges the heads.
+func TestClocksThatAreBarelyAheadWaitForTheBlock(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{File: repository + "scenarios/found/barely-ahead.yaml"}, nil)
+}
