@@ -28,6 +28,7 @@ type health struct {
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
+<<<<<<< HEAD
 	dateCached   bool // its last sync status came from a cache
 	viaNginx     bool // its last sync status came through nginx
 	local        bool // its address is on this machine
@@ -35,6 +36,11 @@ type health struct {
 
 	admitted bool   // it is known to be on our network
 	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
+=======
+	admitted bool        // it is known to be on our network
+	forks    []duty.Fork // the schedule that it gave when it was last examined
+	losses   uint64      // how often contact was lost. After each loss, another node may be behind the address
+>>>>>>> main
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 

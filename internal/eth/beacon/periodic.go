@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// reviewSlots is how often we look for news of forks and validators: each epoch, on Ethereum.
+// reviewSlots is how often we tell a person of forks and validators: each epoch, on Ethereum.
 const reviewSlots = 32
 
 // unusual is every status but ongoing. Asked for these, a node mostly answers with an empty list.
@@ -55,6 +55,20 @@ func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan st
 	}
 }
 
+// reexaminer returns a job that reads each node's chain and forks again, so that a wrong schedule does not last.
+func (f *follower) reexaminer() func(context.Context) error {
+	begun := false // at first, each node is examined as it is admitted
+	return func(ctx context.Context) error {
+		if begun {
+			nodes := f.client.nodes()
+			// A node's stream reports its failures.
+			fanout.Over(len(nodes), len(nodes), func(i int) { _ = f.client.examine(ctx, nodes[i]) })
+		}
+		begun = true
+		return nil
+	}
+}
+
 // reviewer reports what a person should know of forks and validators.
 type reviewer struct {
 	*follower
@@ -64,10 +78,10 @@ type reviewer struct {
 
 func (r *reviewer) review(ctx context.Context) error {
 	err := r.reviewValidators(ctx)
-	if r.begun { // at first, each node is examined as it is admitted
+	if r.begun { // at first, each node is probed as its stream opens
 		nodes := r.client.nodes()
 		fanout.Over(len(nodes), len(nodes), func(i int) {
-			if r.client.examine(ctx, nodes[i]) == nil { // its stream reports a node that fails
+			if nodes[i].snapshot().admitted {
 				r.probeLiveness(ctx, nodes[i])
 			}
 		})
@@ -82,6 +96,11 @@ func (r *reviewer) reviewForks(ctx context.Context) {
 	epoch := r.chain.EpochOf(slot)
 	if err := r.chain.CheckFork(epoch); err != nil {
 		r.notice(ctx, slog.LevelError, "nothing is signed: %v", err)
+	}
+	for _, n := range r.client.nodes() {
+		if err := n.checkSameForks(r.chain, epoch); err != nil {
+			r.notice(ctx, slog.LevelWarn, "%v", err)
+		}
 	}
 	for _, f := range r.chain.Forks() {
 		if err := r.chain.CheckFork(f.Epoch); err != nil && f.Epoch > epoch {

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -44,6 +47,16 @@ func (o *operators) command(ctx context.Context, dir string, args ...string) err
 	return o.site.run(ctx, dir, o.program, onFolder(dir, args...)...)
 }
 
+// chainSpecFlag confirms the chain spec that a node of our own private chain gives.
+func chainSpecFlag(ctx context.Context, nodeURL string) (string, error) {
+	node, err := beacon.New(nodeURL)
+	if err != nil {
+		return "", err
+	}
+	claim, err := node.ReadClaims(ctx)
+	return "--chain-spec=" + manifest.Fingerprint(claim.Network, claim.Spec), err
+}
+
 func (o *operators) start(ctx context.Context) (err error) {
 	if o.routes, err = startProxies(ctx, o.network); err != nil {
 		return err
@@ -72,7 +85,11 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
 		return err
 	}
-	err := o.command(ctx, poolDir, "pool", "init", "--name=interop", poolsNodeFlag, "--withdrawal-address="+ourFeeRecipient,
+	confirmed, err := chainSpecFlag(ctx, strings.TrimPrefix(poolsNodeFlag, "--beacon="))
+	if err != nil {
+		return err
+	}
+	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", confirmed, poolsNodeFlag, "--withdrawal-address="+ourFeeRecipient,
 		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
 	if err != nil {
 		return err
@@ -83,7 +100,7 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 		dir, address := operatorDir(i), o.site.nextPort().address()
 		add = append(add, filepath.Join(dir, operator.RecordFile))
 		group.Go(func() error {
-			create := []string{"init", "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
+			create := []string{"init", confirmed, "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
 			if err := o.command(ctx, dir, append(create, nodeFlags[i]...)...); err != nil {
 				return err
 			}

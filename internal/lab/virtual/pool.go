@@ -17,6 +17,7 @@ type Pool struct {
 	Node *Node // no fault of the scenario touches it
 
 	network    *Network
+	nodeURLs   []string
 	host       *memnet.Host
 	successors []record.Successor // every generation after the first, for the audit
 }
@@ -25,12 +26,21 @@ type Pool struct {
 type Command func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error)
 
 func newPool(n *Network) *Pool {
-	return &Pool{
+	pool := &Pool{
 		Dir:     n.stage.PoolDir(),
 		Node:    n.newNode(machineOf(0, 1), 0),
 		network: n,
 		host:    n.wires.Host(machineOf(0, 0)),
 	}
+	pool.nodeURLs = []string{pool.Node.URL}
+	return pool
+}
+
+// AddSpare gives the pool one more beacon node.
+func (pool *Pool) AddSpare() *Node {
+	spare := pool.network.newNode(machineOf(0, 1+len(pool.nodeURLs)), 0)
+	pool.nodeURLs = append(pool.nodeURLs, spare.URL)
+	return spare
 }
 
 // Try opens the pool with its guardian's key and its beacon node, runs a command, and closes the pool.
@@ -42,8 +52,10 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	n.must(err)
 	defer func() { n.must(p.Close()) }()
 	p.Sockets = pool.host
-	p.Beacon, err = beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.Node.URL)
+	node, err := beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.nodeURLs...)
 	n.must(err)
+	node.Require(p.Definition().Network, p.Definition().ChainSpec())
+	p.Beacon = node
 	defer pool.noteSuccessors()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()

@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -39,17 +40,30 @@ const (
 
 // The warnings. An operator signs in spite of them.
 const (
+<<<<<<< HEAD
 	ForkAhead       ConcernName = "fork_ahead"
 	PeerClocks      ConcernName = "peer_clocks"
 	NoLiveness      ConcernName = "no_liveness"
 	LateEvents      ConcernName = "late_events"
 	SlowNodeClock   ConcernName = "slow_node_clock"
 	NodeClockUnread ConcernName = "node_clock_unread"
+=======
+	ForkAhead     ConcernName = "fork_ahead"
+	PeerClocks    ConcernName = "peer_clocks"
+	NoLiveness    ConcernName = "no_liveness"
+	LateEvents    ConcernName = "late_events"
+	Stopping      ConcernName = "stopping"
+	StaleSettings ConcernName = "stale_settings"
+>>>>>>> main
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
+<<<<<<< HEAD
 	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, SlowNodeClock, NodeClockUnread}
+=======
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings}
+>>>>>>> main
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -62,6 +76,10 @@ func (s Snapshot) status() Status {
 // problems lists why the operator is not ready. A cause comes before what follows from it.
 func (s Snapshot) problems() []Concern {
 	mendNode := tracker.BeaconNode.Advice().Fix
+	if s.NoChainSpec {
+		const text = "nobody has confirmed its network's chain spec"
+		return []Concern{{NoChain, text, "Run `splitkey chain-spec confirm`. The operator need not be stopped.", true}}
+	}
 	if !s.Running {
 		return []Concern{{NoChain, "it has not learnt its chain from a beacon node yet", mendNode, true}}
 	}
@@ -121,7 +139,29 @@ func (s Snapshot) warnings() []Concern {
 			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
 		}
 	}
+<<<<<<< HEAD
 	return append(warnings, s.clockWarnings()...)
+=======
+	if s.Stopping != "" {
+		const fix = "Wait four slots at most. A second signal stops it at once."
+		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
+	}
+	return append(warnings, s.staleSettings()...)
+}
+
+// staleSettings warns while the last reload has left the configuration file and the settings in force apart.
+func (s Snapshot) staleSettings() []Concern {
+	switch last := s.LastReload; {
+	case last == nil:
+	case last.Refused != "":
+		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
+		return []Concern{{Name: StaleSettings, Text: "its last reload changed nothing: " + last.Refused, Fix: fix}}
+	case len(last.NeedRestart) > 0:
+		text := "these settings have changed in config.yaml, and need a restart: " + strings.Join(last.NeedRestart, ", ")
+		return []Concern{{Name: StaleSettings, Text: text, Fix: "Restart the operator, or undo the change and reload."}}
+	}
+	return nil
+>>>>>>> main
 }
 
 // unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.

@@ -1,0 +1,176 @@
+package virtual_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Each test of this file is a case in which one node's word once slashed a validator, or stopped it for good.
+
+// shortEpochs is six epochs of eight slots.
+const shortEpochs = "{slots_per_epoch: 8, slots: 48}"
+
+// mayMissDuties is for a run whose nodes lie, which the audit does not know. The test says which duties must land.
+var mayMissDuties = []audit.Rule{audit.Liveness}
+
+func dataOf(answer virtual.Object) virtual.Object { return answer["data"].(virtual.Object) }
+
+// addTo changes a number that the Beacon API gives as text.
+func addTo(object virtual.Object, field string, amount int64) {
+	number, _ := strconv.ParseInt(object[field].(string), 10, 64)
+	object[field] = strconv.FormatInt(number+amount, 10)
+}
+
+// shiftGenesis makes a node of a chain that began some slots later, or earlier if the number is negative.
+// The node announces no head, and votes for one of its own.
+func shiftGenesis(n *virtual.Network, node *virtual.Node, slots int64) (undo func()) {
+	hang := func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
+	removers := []func(){
+		node.Use(virtual.Edit("/beacon/genesis", func(answer virtual.Object) {
+			addTo(dataOf(answer), "genesis_time", slots*int64(n.Chain.SlotLength/time.Second))
+		})),
+		node.Use(virtual.Edit("/node/syncing", func(answer virtual.Object) { addTo(dataOf(answer), "head_slot", -slots) })),
+		node.Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
+			dataOf(answer)["beacon_block_root"] = duty.Root{0xba, 0xd}.String()
+		})),
+		node.Use(virtual.On("/events", hang)),
+		node.Use(virtual.On("/headers", hang)),
+	}
+	return func() {
+		for _, remove := range removers {
+			remove()
+		}
+	}
+}
+
+func TestASpareWithALaterGenesisCannotHaveEmptyDisksVoteAgain(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Nodes: 2}, func(n *virtual.Network) {
+		n.RunTo(20.9)
+		restored := n.Operators(1, 2, 3)
+		for _, o := range restored {
+			o.Kill()
+			o.EmptyStore()
+			o.Nodes[0].Stop()
+			shiftGenesis(n, o.Nodes[1], 16)
+			o.Start()
+		}
+		n.RunFor(time.Second)
+		for _, o := range restored {
+			o.Nodes[0].Start()
+		}
+		n.ExpectAllLanded(24, 48)
+		spare := restored[0].Status().Beacons[1]
+		if !strings.Contains(spare.Problem, "it is not used: it has genesis at") {
+			n.T.Errorf("the status says of the spare: %+v", spare)
+		}
+	})
+}
+
+func TestAnEarlierGenesisAtOneStartBlocksNothing(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 64}", Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2.9)
+		var undo []func()
+		for _, o := range n.Operators(1, 2) {
+			undo = append(undo, shiftGenesis(n, o.Nodes[0], -40))
+			o.Restart(0)
+		}
+		n.RunTo(20.9)
+		for i, o := range n.Operators(1, 2) {
+			undo[i]()
+			o.Restart(0)
+		}
+		n.ExpectAllLanded(24, 64)
+	})
+}
+
+func TestAFarJustifiedEpochDuringARefreshStopsNoValidator(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs}, func(n *virtual.Network) {
+		n.RunTo(2)
+		remove := n.Pool.Node.Use(virtual.Edit("/finality_checkpoints", func(answer virtual.Object) {
+			addTo(dataOf(answer)["current_justified"].(virtual.Object), "epoch", 1_000_000)
+		}))
+		if _, err := n.Pool.Try(refreshAll); err == nil || !strings.Contains(err.Error(), "cannot be justified") {
+			n.T.Errorf("the refresh ended in: %v", err)
+		}
+		remove()
+		n.Pool.Do(refreshAll)
+		n.ExpectAllLanded(0, 48)
+	})
+}
+
+// farJustified is a pool whose own check of its node has failed.
+type farJustified struct{ coordinator.Beacon }
+
+func (farJustified) Justified(_ context.Context, present duty.Epoch) (duty.Epoch, error) {
+	return present + 1_000_000, nil
+}
+
+func TestMembersRefuseAFarSigningLimit(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs}, func(n *virtual.Network) {
+		n.RunTo(2)
+		outcome, _ := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			p.Beacon = farJustified{p.Beacon}
+			return p.Refresh(ctx, nil)
+		})
+		if text := fmt.Sprint(outcome); !strings.Contains(text, "lies too far ahead") {
+			n.T.Errorf("the refresh ended in: %s", text)
+		}
+		n.Pool.Do(refreshAll)
+		n.ExpectAllLanded(0, 48)
+	})
+}
+
+func TestAnUnusedIndexIsLookedUpAgain(t *testing.T) {
+	t.Parallel()
+	var removers []func()
+	options := virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties, Before: func(n *virtual.Network) {
+		for _, o := range n.Operators(1, 2) {
+			removers = append(removers, o.Nodes[0].Use(virtual.Edit("/validators", func(answer virtual.Object) {
+				for _, entry := range answer["data"].([]any) {
+					addTo(entry.(virtual.Object), "index", 5000)
+				}
+			})))
+		}
+	}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(4)
+		for _, remove := range removers {
+			remove()
+		}
+		n.ExpectAllLanded(16, 48)
+	})
+}
+
+func TestASparesUnknownForkCostsNothingAliveOrDead(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: shortEpochs, Nodes: 2, Before: func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[1].Use(virtual.Edit("/fork_schedule", func(answer virtual.Object) {
+				unknown := virtual.Object{"current_version": "0x99000000", "epoch": fmt.Sprint(n.Epoch())}
+				answer["data"] = append(answer["data"].([]any), unknown)
+			}))
+		}
+	}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(12.5)
+		for _, o := range n.Operators() {
+			o.Nodes[1].Stop()
+		}
+		n.ExpectAllLanded(0, 48)
+	})
+}
