@@ -28,19 +28,14 @@ type health struct {
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
-<<<<<<< HEAD
 	dateCached   bool // its last sync status came from a cache
 	viaNginx     bool // its last sync status came through nginx
 	local        bool // its address is on this machine
 	datePassedOn bool // if that address is an nginx, the nginx passes the node's Date header on
 
-	admitted bool   // it is known to be on our network
-	losses   uint64 // how often contact was lost. After each loss, another node may be behind the address
-=======
 	admitted bool        // it is known to be on our network
 	forks    []duty.Fork // the schedule that it gave when it was last examined
 	losses   uint64      // how often contact was lost. After each loss, another node may be behind the address
->>>>>>> main
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 

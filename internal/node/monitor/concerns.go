@@ -40,30 +40,19 @@ const (
 
 // The warnings. An operator signs in spite of them.
 const (
-<<<<<<< HEAD
 	ForkAhead       ConcernName = "fork_ahead"
 	PeerClocks      ConcernName = "peer_clocks"
 	NoLiveness      ConcernName = "no_liveness"
 	LateEvents      ConcernName = "late_events"
+	Stopping        ConcernName = "stopping"
+	StaleSettings   ConcernName = "stale_settings"
 	SlowNodeClock   ConcernName = "slow_node_clock"
 	NodeClockUnread ConcernName = "node_clock_unread"
-=======
-	ForkAhead     ConcernName = "fork_ahead"
-	PeerClocks    ConcernName = "peer_clocks"
-	NoLiveness    ConcernName = "no_liveness"
-	LateEvents    ConcernName = "late_events"
-	Stopping      ConcernName = "stopping"
-	StaleSettings ConcernName = "stale_settings"
->>>>>>> main
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-<<<<<<< HEAD
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, SlowNodeClock, NodeClockUnread}
-=======
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings}
->>>>>>> main
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings, SlowNodeClock, NodeClockUnread}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -139,14 +128,11 @@ func (s Snapshot) warnings() []Concern {
 			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
 		}
 	}
-<<<<<<< HEAD
-	return append(warnings, s.clockWarnings()...)
-=======
 	if s.Stopping != "" {
 		const fix = "Wait four slots at most. A second signal stops it at once."
 		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
 	}
-	return append(warnings, s.staleSettings()...)
+	return slices.Concat(warnings, s.clockWarnings(), s.staleSettings())
 }
 
 // staleSettings warns while the last reload has left the configuration file and the settings in force apart.
@@ -161,7 +147,6 @@ func (s Snapshot) staleSettings() []Concern {
 		return []Concern{{Name: StaleSettings, Text: text, Fix: "Restart the operator, or undo the change and reload."}}
 	}
 	return nil
->>>>>>> main
 }
 
 // unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.
