@@ -127,6 +127,7 @@ func (c *Clock) Lead() time.Duration {
 
 // Restart says that another process of this operator may have run until the last Look.
 func (c *Clock) Restart() {
+	gained := max(0, c.now.origin().Sub(c.confirmedOrigin))
 	c.start = c.now
 	c.confirmedOrigin = c.now.origin()
 	c.slot = openSlot{}
@@ -134,8 +135,10 @@ func (c *Clock) Restart() {
 	for _, n := range c.nodes {
 		n.heardSinceStart = false
 		n.inSlot = slotAnswers{}
-		if !n.expectedOrigin.IsZero() && c.now.origin().Sub(n.expectedOrigin) > c.maxSkew {
-			n.expectedOrigin = c.now.origin() // the monotonic clock may have stood still, and this start has dealt with that
+		// Our wall clock may have gained because the monotonic clock stood still. The nodes have then gained as much,
+		// and that must not count as a second start.
+		if !n.expectedOrigin.IsZero() && n.expectedOrigin.Before(c.now.origin()) {
+			n.expectedOrigin = earlier(n.expectedOrigin.Add(gained), c.now.origin())
 		}
 	}
 }

@@ -102,6 +102,12 @@ func (n *nodeClock) note(r Reading, now, start Instant) {
 		n.vetoReading = r
 	}
 
+	if r.hasSay() {
+		// A node that was expected to be ahead of our clock, and shows that it is not, could otherwise hide a snapshot.
+		latestOrigin := r.latestAt(now.Mono).Add(-now.Mono)
+		n.expectedOrigin = earlier(n.expectedOrigin, later(latestOrigin, now.origin()))
+	}
+
 	latestAtStart := r.latestAt(start.Mono)
 	switch {
 	case !n.heardSinceStart || !n.last.hasSay():

@@ -67,3 +67,17 @@ func TestASnapshotOfOverThreeSecondsIsNoticedThoughTheNodeCachesItsDate(t *testi
 		}
 	}
 }
+
+func TestASnapshotIsNoticedInTheFirstSlotAfterAWrongClockWasPutRight(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Minute, -time.Minute} {
+		o := owner(t, 50)
+		o.wallAhead = wrong
+		o.runTo(52, 2*time.Second)
+		o.wallAhead = 0
+		o.runTo(52, midSlot)
+		o.starts = 0
+		o.resume(1100 * ms)
+		o.runTo(53, -time.Second)
+		o.expectNoticedBy(53, fmt.Sprint("the clock was off by ", wrong))
+	}
+}

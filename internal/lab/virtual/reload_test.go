@@ -165,7 +165,7 @@ func TestSettingsChangeWithNoRestartOrSayThatTheyNeedOne(t *testing.T) {
 			c.StatusListen = ":7070"
 			c.StatusHosts = []string{"splitkey.example"}
 			c.Listen = ":1"
-			c.MaxClockSkew = time.Second
+			c.MaxClockSkew = 400 * time.Millisecond
 		})
 		changed := []string{"attestation_wait", "graffiti", "log_format", "status_hosts", "status_listen"}
 		if !slices.Equal(outcome.Changed, changed) || !slices.Equal(outcome.NeedRestart, []string{"listen", "max_clock_skew"}) {
