@@ -64,7 +64,7 @@ type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
-	// confirmedOrigin is our wall clock's origin when the nodes last confirmed a slot, or at the start if that is later.
+	// confirmedOrigin is our wall clock's origin at the start, or when the nodes last confirmed a slot that began after it.
 	confirmedOrigin time.Time
 
 	nodes     []*nodeClock
@@ -243,7 +243,9 @@ func (c *Clock) confirm() bool {
 	if !c.nodesHaveReachedSlot() || c.lastAsked < c.checkAt() {
 		return false
 	}
-	c.confirmedOrigin = c.now.origin()
+	if c.slot.start.After(c.start.Wall) {
+		c.confirmedOrigin = c.now.origin()
+	}
 	c.nodesOrigin = time.Time{}
 	for _, n := range c.nodes {
 		dated := n.inSlot.answered && !n.last.Date.IsZero()
