@@ -23,9 +23,9 @@ type ClockReading struct {
 }
 
 // Contradicts reports whether the node's clock is surely further than a tolerance from a wall clock,
-// which showed asked before the request and answered after it.
+// which showed asked before the request and answered after it. An untrusted clock contradicts nothing.
 func (r ClockReading) Contradicts(asked, answered time.Time, tolerance time.Duration) bool {
-	if r.Date.IsZero() {
+	if r.Date.IsZero() || r.Untrusted {
 		return false
 	}
 	return r.Date.After(answered.Add(tolerance)) || r.Date.Add(time.Second).Before(asked.Add(-tolerance))
