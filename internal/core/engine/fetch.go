@@ -37,9 +37,10 @@ func (e *Engine) fetchFor(t *task) *fetch {
 }
 
 // fetchAhead asks for attestation data even if no task needs it: for the plans' source, or to carry it over.
+// The source is asked for after the deadline too. A member that has started late in a slot can then adopt before the next.
 func (e *Engine) fetchAhead() {
-	wanted := e.recovery.WantsSource() || e.slot.attestsNext
-	if !wanted || !e.slot.waitOver || e.slot.over {
+	wanted := e.recovery.WantsSource() || e.slot.attestsNext && !e.slot.over
+	if !wanted || !e.slot.waitOver {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
@@ -53,7 +54,7 @@ func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
 	return e.slot.fetches[q]
 }
 
-// request sends a query, unless it is answered, is under way, or has only just failed.
+// request sends a query, unless it is answered, is under way, has only just failed, or would be too early.
 func (e *Engine) request(f *fetch) {
 	if f.view.Own != nil || f.pending {
 		return
@@ -62,8 +63,11 @@ func (e *Engine) request(f *fetch) {
 		e.wakeAt(f.retryAt)
 		return
 	}
-	f.pending = true
 	f.hadBlock = e.head.Slot >= f.view.Slot
+	if f.view.Kind.WaitsForHead() && !f.hadBlock && !e.may(toAskWithoutBlock) {
+		return
+	}
+	f.pending = true
 	e.do(Fetch{f.view.Query})
 }
 
