@@ -65,7 +65,6 @@ recovery no_surround_vote      -DREPORT_LOWEST_WITH_PLAN -DEPOCHS=3 -DSLOTS=1 -D
 recovery no_surround_vote      -DREPORT_LOWEST_WITHOUT_PLAN -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DUNSYNCED_CONFIRMATION -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
 recovery no_surround_vote      -DVOUCH_FOR_EMPTY_STORE -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DSTARTS=1
-recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
 recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
 recovery no_overlap            -DLIMIT_SKIPS_PLAN -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DLIMIT_IN_THIS_EPOCH -DHANDOVER -DSLOTS=1 -DLAG=0
@@ -112,6 +111,7 @@ recovery holds                 -DEPOCHS=4 -DSLOTS=1
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DLAG=0
 clock    holds                 -DNODES=3 -DZERO_NODES=1 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
 recovery holds                 -DHANDOVER -DSLOTS=1
+recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
 recovery holds                 -DF=2 -DEPOCHS=1
 recovery holds                 -DF=2 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 '

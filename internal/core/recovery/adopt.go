@@ -10,8 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has rule 4: a member adopts a plan in two steps. Reports show which plan the others follow, and bind nobody.
-// Confirmations bind their senders, so we ask for them only when they are likely to lead to a signature.
+// This file has rule 4: a member adopts a plan in two steps. Reports show which plan the others follow, and bind
+// nobody. Confirmations bind their senders, so we ask for them only when they are likely to lead to a signature.
 
 // poll holds the other members' word on one generation's plan for our latest epoch.
 type poll struct {

@@ -2,30 +2,32 @@
 //
 // # The problem
 //
-// A disk cannot show that it is current. It may be a backup, or a snapshot, or empty, and the slashing store on it may lack
-// signatures that were released. One such member and f Byzantine members are enough to slash a validator.
-// So safety must not rest on the store. It rests on a promise about the future that binds every image of the disk alike: the plan.
+// A disk cannot show that it is current. It may be a backup, or a snapshot, or empty, and the slashing store on it may
+// lack signatures that were released. One such member and f Byzantine members are enough to slash a validator. So
+// safety must not rest on the store. It rests on a promise about the future that binds every image of the disk alike:
+// the plan.
 //
 // # The rules
 //
-// A start is the beginning of the process. It is also any sign that the process may be a resumed snapshot: a stall of over
-// a second, or a jump of its clock or of a beacon node's. The start slot is the latest slot in which any earlier image of
-// this operator can have acted, and the start epoch is that slot's epoch. [Clock] says how both are found.
+// A start is the beginning of the process. It is also any sign that the process may be a resumed snapshot: a stall of
+// over a second, or a jump of its clock or of a beacon node's. The start slot is the latest slot in which any earlier
+// image of this operator can have acted, and the start epoch is that slot's epoch. [Clock] says how both are found.
 //
-//  1. A process owns the epochs after its start epoch. Only the owner writes a plan for epoch E, only during E, and only once
-//     for each validator. A plan names the one slot in which the validator attests, and the one source epoch.
-//  2. A member signs nothing in its start slot or before. It attests only in the planned slot, and with the planned source.
+//  1. A process owns the epochs after its start epoch. Only the owner writes a plan for epoch E, only during E, and
+//     only once for each validator. A plan names the one slot in which the validator attests, and the one source epoch.
+//  2. A member signs nothing in its start slot or before. It attests only in the planned slot, and with the planned
+//     source.
 //  3. A plan that is found on the disk counts, however old the rest of the disk is.
 //  4. A member adopts a plan that 2f+1 other members confirm, as their own or as adopted. An adopted plan goes before
 //     its own. A member plans, signs, confirms and adopts only for its latest epoch, which at first is the start epoch.
 //     A start forgets what was adopted.
-//  5. Each validator has a lowest source, and no plan is written under it.
-//     A start sets it, in the start epoch E, to the source of the disk's plan for E, or to E-1 if there is no such plan.
-//     It is 0 for a generation that takes office after E, since no earlier image can have planned for that generation.
-//     Signing under a plan, confirming it or adopting it sets the lowest source to that plan's source. Writing does not.
-//     It falls to s once 2f+1 other members report s or less for the epoch in which it was last set.
-//     A member's report for a past epoch is its lowest source. Its report for its latest epoch is its plan's source,
-//     and without a plan there is none. A report binds nobody.
+//  5. Each validator has a lowest source, and no plan is written under it. A start sets it, in the start epoch E, to
+//     the source of the disk's plan for E, or to E-1 if there is no such plan. It is 0 for a generation that takes
+//     office after E, since no earlier image can have planned for that generation. Signing under a plan, confirming it
+//     or adopting it sets the lowest source to that plan's source. Writing does not. It falls to s once 2f+1 other
+//     members report s or less for the epoch in which it was last set. A member's report for a past epoch is its lowest
+//     source. Its report for its latest epoch is its plan's source, and without a plan there is none. A report binds
+//     nobody.
 //  6. A signing limit lies past the latest epoch. It is at or over the lowest source, and the source of the latest
 //     epoch's plan. Nothing is planned, signed or confirmed over a signing limit.
 //
@@ -38,23 +40,24 @@
 //
 // # Why nothing slashable is signed
 //
-// Count f members of the committee as Byzantine, which leaves 2f+1 honest ones. Call a plan chosen if f+1 honest members wrote it.
+// Count f members of the committee as Byzantine, which leaves 2f+1 honest ones. Call a plan chosen if f+1 honest
+// members wrote it.
 //
-// An honest member writes at most one plan for a validator and an epoch, over all images of its disk. Its processes run one after
-// another, and a process that starts after a plan for E was written has a start epoch of E or later, so it does not own E.
-// Two sets of f+1 honest members overlap, so at most one plan is chosen for an epoch.
+// An honest member writes at most one plan for a validator and an epoch, over all images of its disk. Its processes run
+// one after another, and a process that starts after a plan for E was written has a start epoch of E or later, so it
+// does not own E. Two sets of f+1 honest members overlap, so at most one plan is chosen for an epoch.
 //
-// Call a member a backer of a plan if it wrote that plan, and then signed under it or confirmed it. A plan that an honest
-// member adopts has f+1 honest backers: the first honest member to adopt it had f+1 honest confirmations, and those came
-// from writers. So the plan of every signature has f+1 honest backers: its honest signers wrote it, or one adopted it.
-// Such a plan is chosen.
+// Call a member a backer of a plan if it wrote that plan, and then signed under it or confirmed it. A plan that an
+// honest member adopts has f+1 honest backers: the first honest member to adopt it had f+1 honest confirmations, and
+// those came from writers. So the plan of every signature has f+1 honest backers: its honest signers wrote it, or one
+// adopted it. Such a plan is chosen.
 //
-// No double vote: two signatures for one epoch are for one slot, and have an honest signer in common. Within one start, that
-// signer's store refuses the second. Across starts, rule 2 does. The same goes for two blocks.
+// No double vote: two signatures for one epoch are for one slot, and have an honest signer in common. Within one start,
+// that signer's store refuses the second. Across starts, rule 2 does. The same goes for two blocks.
 //
-// No surrounding vote: take a signature with source s in epoch D, and f+1 honest backers of its plan. The claim has three
-// parts. A backer's lowest source is s or more once it has backed that plan, and whenever its latest epoch is after D.
-// A backer never reports under s for D or later. And it never writes a plan under s for a later epoch.
+// No surrounding vote: take a signature with source s in epoch D, and f+1 honest backers of its plan. The claim has
+// three parts. A backer's lowest source is s or more once it has backed that plan, and whenever its latest epoch is
+// after D. A backer never reports under s for D or later. And it never writes a plan under s for a later epoch.
 // Consider the first step, by any image of any backer, that would break the claim.
 //
 //   - Entering an epoch after D comes after the backing: no later image starts in D, and nobody backs a past epoch.
@@ -66,20 +69,20 @@
 //   - A fall takes reports for D or later from 2f+1 other members. At least f+1 of them are among the 2f other honest
 //     members, and f of those 2f are backers. So one reporter is a backer, and its report is s or more.
 //
-// No step can be the first. Every later signature has a backer among its f+1 honest writers, so its source is s or more:
-// the sources of signatures never fall.
+// No step can be the first. Every later signature has a backer among its f+1 honest writers, so its source is s or
+// more: the sources of signatures never fall.
 //
-// No overlap at a handover: 2f+1 members give a signing limit, so one of them is a backer of each signature. If it backed
-// the plan before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule 6 does.
-// Likewise one of them signed each block. This part alone rests on a disk: the limit is kept beside the share, in the vault.
-// A member that runs from an older vault after it has set a limit counts as Byzantine for that handover.
+// No overlap at a handover: 2f+1 members give a signing limit, so one of them is a backer of each signature. If it
+// backed the plan before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule
+// 6 does. Likewise one of them signed each block. This part alone rests on a disk: the limit is kept beside the share,
+// in the vault. A member that runs from an older vault after it has set a limit counts as Byzantine for that handover.
 //
 // # A vouch
 //
-// A person can vouch that the disk is current, and the proof then rests on that word. The store holds the highest source
-// that was signed or confirmed, synced before the partial or the confirmation left. A vouch lowers the lowest source to that,
-// so no backer goes under s. It also lets the process own its start epoch, since a current disk shows any plan for it.
-// Three conditions remain, and the model breaks without each:
+// A person can vouch that the disk is current, and the proof then rests on that word. The store holds the highest
+// source that was signed or confirmed, synced before the partial or the confirmation left. A vouch lowers the lowest
+// source to that, so no backer goes under s. It also lets the process own its start epoch, since a current disk shows
+// any plan for it. Three conditions remain, and the model breaks without each:
 //
 //   - The store must be older than the share, or must have recorded an attestation since it was created.
 //   - The start epoch must have begun.
@@ -87,9 +90,9 @@
 //
 // # The price
 //
-// If attesters are drawn again, or the source changes, in the middle of an epoch, the rest of that epoch's attestations are lost.
-// If more than f members lack a plan for the same epoch, the validator waits for the next epoch.
-// Without finality, two lock-outs remain:
+// If attesters are drawn again, or the source changes, in the middle of an epoch, the rest of that epoch's attestations
+// are lost. If more than f members lack a plan for the same epoch, the validator waits for the next epoch. Without
+// finality, two lock-outs remain:
 //
 //   - f+1 members start in one epoch, each with no plan or with a plan of too high a source. A person must vouch.
 //   - A partial or a confirmation of too high a source has left f+1 members, which a liar can bring about.
@@ -97,6 +100,7 @@
 //
 // # Shape
 //
-// The package has no goroutine, socket or file, and reads no clock. A [Machine] never calls its caller: each method returns
-// before anything else happens, and what the machine wants done waits in [Machine.Orders]. model/recovery.pml and model/clock.pml check these rules.
+// The package has no goroutine, socket or file, and reads no clock. A [Machine] never calls its caller: each method
+// returns before anything else happens, and what the machine wants done waits in [Machine.Orders]. model/recovery.pml
+// and model/clock.pml check these rules.
 package recovery

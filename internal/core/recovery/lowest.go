@@ -74,8 +74,10 @@ func reportedSource(report wire.PlanReport, latest, epoch duty.Epoch) (_ duty.Ep
 }
 
 // tallyReport counts a member's report for the epoch in which a generation's lowest source was last set.
-// The lowest source falls to s once 2f+1 other members have reported s or less. tallyReport says whether it fell.
-func (m *Machine) tallyReport(from cluster.OperatorID, v *cluster.Validator, r wire.PlanReport, latest duty.Epoch) bool {
+// The lowest source falls to s once 2f+1 other members have reported s or less.
+func (m *Machine) tallyReport(
+	from cluster.OperatorID, v *cluster.Validator, r wire.PlanReport, latest duty.Epoch,
+) (fell bool) {
 	lowest := m.lowestSource(v)
 	epoch := lowest.SetIn
 	source, reported := reportedSource(r, latest, epoch)

@@ -103,11 +103,12 @@ func TestPlansThatDifferInTheSlotAloneStillLetTheLowestSourceFall(t *testing.T) 
 
 // The members that report here are still in epoch 4, or in epoch 5. They may yet sign source 4 in epoch 5.
 func TestOnlyReportsForTheEpochInWhichTheLowestSourceWasSetCount(t *testing.T) {
+	higherPlan := slashing.Plan{Slot: 55, Source: 4}
 	for name, reports := range map[string]func(*operator){
-		"a plan for an earlier epoch":        func(o *operator) { o.hearsPlan(45, 1, 2, 3, 4) },
-		"a lowest source, with no plan":      func(o *operator) { o.hearsReports(5, 1, noPlan, 2, 3, 4) },
-		"a lowest source, beside a plan":     func(o *operator) { o.hearsReports(5, 1, slashing.Plan{Slot: 55, Source: 4}, 2, 3, 4) },
-		"a lowest source, from past a start": func(o *operator) { o.hearsReports(2, 0, noPlan, 2, 3, 4) },
+		"a plan for an earlier epoch":    func(o *operator) { o.hearsPlan(45, 1, 2, 3, 4) },
+		"a lowest source, with no plan":  func(o *operator) { o.hearsReports(5, 1, noPlan, 2, 3, 4) },
+		"a lowest source, beside a plan": func(o *operator) { o.hearsReports(5, 1, higherPlan, 2, 3, 4) },
+		"a report for the start epoch":   func(o *operator) { o.hearsReports(2, 0, noPlan, 2, 3, 4) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := bound(t)

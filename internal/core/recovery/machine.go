@@ -17,14 +17,15 @@ type Config struct {
 	Chain *duty.Chain
 	Guard *slashing.Guard
 	Clock *Clock // which has been looked at since the process began
-	// AskAfter is how far into each slot the other members are asked for plans. By then they should have written theirs.
+	// AskAfter is how far into each slot the other members are asked for reports. By then they should have their plans.
 	AskAfter time.Duration
 }
 
-// Machine is one operator's recovery. It alone opens the guard's slots, and writes and adopts plans. It serves one goroutine.
+// Machine is one operator's recovery. Only the machine opens the guard's slots, and writes and adopts plans.
+// A machine serves one goroutine.
 //
-// After each start it is unplaced: it does not yet know its start slot, and the guard is closed.
-// The beacon nodes' clocks place it. From then on it follows the epochs, and plans or adopts in each.
+// After each start the machine is unplaced: the start slot is not yet known, and the guard is closed.
+// The beacon nodes' clocks place the start. From then on the machine follows the epochs, and plans or adopts in each.
 type Machine struct {
 	Config
 	cluster   *cluster.Cluster
@@ -41,7 +42,7 @@ type sinceStart struct {
 	placed     bool
 	startSlot  duty.Slot
 	startEpoch duty.Epoch
-	firstOwned duty.Epoch
+	firstOwned duty.Epoch // the first epoch for which this process may write plans
 	headAhead  bool       // the beacon node has had a block that our clock had not reached
 	epoch      duty.Epoch // the latest that we have been in
 
@@ -90,9 +91,11 @@ func New(cfg Config, c *cluster.Cluster) *Machine {
 	return m
 }
 
-// Look takes a reading of our own clocks, which was due at most expected after the last one. Call it before any other input.
+// Look takes a reading of our own clocks, which was due at most expected after the last reading.
+// Call Look before any other input.
 func (m *Machine) Look(now Instant, expected time.Duration) {
-	if cause := m.Clock.Look(now, expected); cause != "" {
+	cause := m.Clock.Look(now, expected)
+	if cause != "" {
 		m.start(cause)
 	}
 	m.keepTime()
@@ -135,8 +138,11 @@ func (m *Machine) place() {
 		return
 	}
 	s := &m.since
-	s.placed, s.startSlot, s.startEpoch = true, slot, m.Chain.EpochOf(slot)
+	s.placed = true
+	s.startSlot = slot
+	s.startEpoch = m.Chain.EpochOf(slot)
 	if afterGenesis {
+		// Rule 1: we own the epochs after the start epoch. Rule 2: we sign nothing in the start slot or before.
 		s.firstOwned = s.startEpoch + 1
 		m.Guard.OpenFrom(slot + 1)
 		m.notice(slog.LevelInfo, "started in slot %d; we sign from the next one on", slot)
@@ -163,10 +169,11 @@ func (m *Machine) enter(epoch duty.Epoch) {
 
 // State is how a recovery stands.
 type State struct {
-	Placed    bool      `json:"placed"` // false while it waits, after a start, for a beacon node's clock to agree with its own
+	// Placed is false after a start, until a beacon node's clock has agreed with ours.
+	Placed    bool      `json:"placed"`
 	StartSlot duty.Slot `json:"start_slot"`
 	Vouched   bool      `json:"vouched"` // since the start
-	// VouchRefused counts the validators for which the last vouch was refused, since the store is newer than their shares.
+	// VouchRefused counts the validators for which the last vouch was refused: the store is newer than their shares.
 	VouchRefused int `json:"vouch_refused_validators"`
 	// ClockWrong says that our clock and a beacon node's disagree. Nothing is signed meanwhile.
 	ClockWrong bool `json:"clock_wrong"`

@@ -225,7 +225,8 @@ func (h *history) noteBacker(o *operator, plan slashing.Plan) {
 	}
 	h.backers[plan] = append(h.backers[plan], o)
 	for other := range h.backers {
-		falls := other.Slot < plan.Slot && other.Source > plan.Source || plan.Slot < other.Slot && plan.Source > other.Source
+		falls := other.Slot < plan.Slot && other.Source > plan.Source ||
+			plan.Slot < other.Slot && plan.Source > other.Source
 		if falls && h.chosen(plan) && h.chosen(other) {
 			h.t.Fatalf("both %+v and %+v are chosen", plan, other)
 		}
@@ -244,7 +245,8 @@ func (h *history) notePlan(o *operator) {
 		case other == plan || !slices.Contains(writers, o):
 		case otherEpoch == epoch:
 			h.t.Fatalf("operator %d wrote both %+v and %+v", o.self, other, plan)
-		case otherEpoch < epoch && h.chosen(other) && slices.Contains(h.backers[other], o) && other.Source > plan.Source:
+		case !h.chosen(other) || !slices.Contains(h.backers[other], o):
+		case otherEpoch < epoch && other.Source > plan.Source:
 			h.t.Fatalf("operator %d wrote %+v after the chosen %+v", o.self, plan, other)
 		}
 	}
@@ -261,7 +263,9 @@ func (h *history) sign() {
 			continue
 		}
 		h.noteBacker(o, plan)
-		if h.signers[vote], h.images[o] = append(h.signers[vote], o), append(h.images[o], o.image()); len(h.signers[vote]) == h.f+1 {
+		h.signers[vote] = append(h.signers[vote], o)
+		h.images[o] = append(h.images[o], o.image())
+		if len(h.signers[vote]) == h.f+1 {
 			h.complete(vote)
 		}
 	}

@@ -281,8 +281,11 @@ func planOf(v *cluster.Validator, s duty.Slot, source duty.Epoch) []wire.Validat
 }
 
 // hearsReports has members report on validator 0 from their latest epoch. plan is empty if they have none for it.
-func (o *operator) hearsReports(latest, lowest duty.Epoch, plan slashing.Plan, from ...cluster.OperatorID) []recovery.Outgoing {
-	report := wire.PlanReport{Subject: wire.SubjectOf(o.validator(0)), LowestSource: lowest, Planned: plan != noPlan, Plan: plan}
+func (o *operator) hearsReports(
+	latest, lowest duty.Epoch, plan slashing.Plan, from ...cluster.OperatorID,
+) []recovery.Outgoing {
+	subject := wire.SubjectOf(o.validator(0))
+	report := wire.PlanReport{Subject: subject, LowestSource: lowest, Planned: plan != noPlan, Plan: plan}
 	return o.receives(&wire.Reports{Epoch: latest, Reports: []wire.PlanReport{report}}, from...)
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Plan is the one slot in which a validator attests in that slot's epoch, and the one source epoch that it names.
-// The guard only keeps and enforces plans. Package recovery says when one may be written or adopted, and why that is safe.
+// The guard only keeps and enforces plans. Package recovery says when a plan may be written or adopted, and why.
 type Plan struct {
 	Slot   duty.Slot
 	Source duty.Epoch

@@ -32,8 +32,8 @@ func (a *adversary) falsifyHistory(member cluster.OperatorID, frame wire.PlanFra
 	}
 }
 
-// reportFalsely reports plans that were never written, and confirms them unasked. Mostly the plan is whatever its beacon
-// node asks for last, bait included, or a second vote in the next slot. Otherwise the source is too low or too high.
+// reportFalsely reports plans that were never written, and confirms them unasked. Mostly the plan is whatever its
+// beacon node asks for last, bait included, or a second vote in the next slot. Otherwise the source is too low or high.
 func (a *adversary) reportFalsely(asker cluster.OperatorID) {
 	epoch := a.Chain.EpochOf(a.slot)
 	latestSlots := map[duty.ValidatorIndex]duty.Slot{}

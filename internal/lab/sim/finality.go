@@ -34,7 +34,8 @@ func addLongOutages(s *scenario.Scenario) {
 	for epoch := 1 + random.IntN(3); epoch < epochs; {
 		outage := 3 + random.IntN(10)
 		length := float64(outage * s.SlotsPerEpoch)
-		s.Events = append(s.Events, scenario.Event{At: float64(epoch * s.SlotsPerEpoch), For: &length, Do: scenario.NoFinality})
+		at := float64(epoch * s.SlotsPerEpoch)
+		s.Events = append(s.Events, scenario.Event{At: at, For: &length, Do: scenario.NoFinality})
 		epoch += outage + 2 + random.IntN(2)
 	}
 	if random.IntN(2) == 0 {

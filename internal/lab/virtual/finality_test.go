@@ -20,11 +20,14 @@ events:
   - {at: 1, for: 200, do: no_finality}`
 
 // nameHighestSource has some operators' nodes name the latest source there can be, as on a bad chain that finalises.
-// The operators count as faulty until end is called.
+// They do so for the votes of slots 64 to 95, which are one epoch. The operators count as faulty until end is called.
 func nameHighestSource(n *virtual.Network, ids ...uint32) (end func()) {
+	epoch := uint64(n.Chain.EpochOf(n.Slot(64)))
 	badChain := virtual.Edit("/validator/attestation_data", func(answer virtual.Object) {
-		source := answer["data"].(virtual.Object)["source"].(virtual.Object)
-		source["epoch"] = fmt.Sprint(uint64(n.Epoch()) - 1)
+		data := answer["data"].(virtual.Object)
+		if data["target"].(virtual.Object)["epoch"] == fmt.Sprint(epoch) {
+			data["source"].(virtual.Object)["epoch"] = fmt.Sprint(epoch - 1)
+		}
 	})
 	return misinform(n, badChain, ids...)
 }
@@ -93,7 +96,8 @@ func TestARestartedMemberLearnsTheSourceFromPlansThatDifferInTheSlot(t *testing.
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
 		// Operator 2's node moves each attester of the third epoch to another slot of that epoch.
-		otherSlots := virtual.Edit(fmt.Sprint("/duties/attester/", uint64(n.Chain.EpochOf(n.Slot(64)))), func(answer virtual.Object) {
+		path := fmt.Sprint("/duties/attester/", uint64(n.Chain.EpochOf(n.Slot(64))))
+		otherSlots := virtual.Edit(path, func(answer virtual.Object) {
 			for _, entry := range answer["data"].([]any) {
 				attester := entry.(virtual.Object)
 				slot, _ := strconv.ParseUint(attester["slot"].(string), 10, 64)
