@@ -110,7 +110,8 @@ func (n *Network) RunFor(d time.Duration) {
 }
 
 // Landed counts the attestations and proposals of the slots from first up to, but not including, end.
-// It runs to the start of slot end, if that is still to come.
+// It runs to the start of slot end, if that is still to come, and its request to the chain takes a round trip more.
+// So slot end has begun when it returns. To change something before that slot, call RunTo(end - 0.1) first.
 func (n *Network) Landed(first, end int) (total chain.Tally) {
 	n.T.Helper()
 	if n.Now() < float64(end) {
