@@ -26,6 +26,7 @@ func (e *Engine) obeyRecovery() {
 	}
 	e.keepTime()
 	if orders.Unblocked && e.slot != nil {
+		e.waitForBlock() // the nodes' clocks may have moved the end of the wait
 		e.schedule()
 	}
 }

@@ -40,17 +40,19 @@ const (
 
 // The warnings. An operator signs in spite of them.
 const (
-	ForkAhead     ConcernName = "fork_ahead"
-	PeerClocks    ConcernName = "peer_clocks"
-	NoLiveness    ConcernName = "no_liveness"
-	LateEvents    ConcernName = "late_events"
-	Stopping      ConcernName = "stopping"
-	StaleSettings ConcernName = "stale_settings"
+	ForkAhead       ConcernName = "fork_ahead"
+	PeerClocks      ConcernName = "peer_clocks"
+	NoLiveness      ConcernName = "no_liveness"
+	LateEvents      ConcernName = "late_events"
+	Stopping        ConcernName = "stopping"
+	StaleSettings   ConcernName = "stale_settings"
+	SlowNodeClock   ConcernName = "slow_node_clock"
+	NodeClockUnread ConcernName = "node_clock_unread"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings, SlowNodeClock, NodeClockUnread}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -83,7 +85,9 @@ func (s Snapshot) problems() []Concern {
 	halts(inSync && s.NodesSilent, NoBeaconNode, mendNode, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
 	halts(s.lagsBy(time.Second), EngineStuck, "Look at this machine's load. If it lasts, restart the operator.", "the engine is still in slot %d, which is over", s.Slot)
 	halts(forkErr != nil, UnknownFork, tracker.UnknownFork.Advice().Fix, "%v", forkErr)
-	halts(s.ClockWrong, ClockWrong, tracker.ClockWrong.Advice().Fix, "its clock and a beacon node's disagree")
+	if s.ClockWrong {
+		problems = append(problems, s.wrongClockConcern())
+	}
 	halts(s.StoreFailing, StoreFailing, tracker.DiskFailed.Advice().Fix, "the slashing store cannot be written")
 	halts(s.keepsMissing(tracker.DiskSlow), StoreSlow, tracker.DiskSlow.Advice().Fix, "the slashing store was synced too late for every duty of its last two busy slots")
 	unlinked := s.Links.Peers > 0 && s.Links.Linked == 0
@@ -128,7 +132,7 @@ func (s Snapshot) warnings() []Concern {
 		const fix = "Wait four slots at most. A second signal stops it at once."
 		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
 	}
-	return append(warnings, s.staleSettings()...)
+	return slices.Concat(warnings, s.clockWarnings(), s.staleSettings())
 }
 
 // staleSettings warns while the last reload has left the configuration file and the settings in force apart.
