@@ -102,7 +102,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err != nil {
 		return err
 	}
-	records, err := keys.Records(plan.Validators)
+	records, err := keys.Records(2 * plan.Validators) // with room for what a pool adds during the run
 	if err != nil {
 		return err
 	}
