@@ -85,6 +85,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range
 	bin/devnet soak --first $(SEEDS) --failures 10
 
+wrong-fields: ## every field of every beacon node's answer, wrong in every way: 15 CPU-hours, so PART=3/64 runs one part
+	go test ./internal/lab/virtual -run '^TestWrongFields$$' -timeout 0 -wrong-fields $(PART)
+
 soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)
 

@@ -4,10 +4,8 @@
 package beacon
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +20,8 @@ type Client struct {
 	seams        Seams
 	nodeList     atomic.Pointer[[]*node] // see nodes
 	nodesChanged chan struct{}           // tells Follow of a new list
+
+	wall atomic.Pointer[func() time.Time] // Follow's clock, once Follow runs
 
 	validators atomic.Pointer[validatorSet]
 	changed    chan struct{} // tells Follow of new validators
@@ -48,6 +48,7 @@ type Seams struct {
 func NewWith(seams Seams, addresses ...string) (*Client, error) {
 	c := &Client{changed: make(chan struct{}, 1), nodesChanged: make(chan struct{}, 1)}
 	c.seams = seams
+	c.wall.Store(new(time.Now))
 	c.nodeList.Store(new([]*node))
 	if err := c.listNodes(addresses); err != nil {
 		return nil, err
@@ -62,86 +63,6 @@ func (c *Client) hedgeDelay() time.Duration {
 		return max(chain.Span(duty.HedgeDelay), 50*time.Millisecond)
 	}
 	return 250 * time.Millisecond
-}
-
-// ranked returns the nodes that answer before those that do not, and then by their heads:
-// one node's head opens a slot's duties, and another may not have that block yet.
-func ranked(nodes []*node) []*node {
-	seen := make(map[*node]health, len(nodes))
-	var answering, failing []*node
-	for _, n := range nodes {
-		seen[n] = n.snapshot()
-		if seen[n].problem == nil {
-			answering = append(answering, n)
-		} else {
-			failing = append(failing, n)
-		}
-	}
-	slices.SortStableFunc(answering, func(a, b *node) int { return cmp.Compare(seen[b].head, seen[a].head) })
-	return append(answering, failing...)
-}
-
-// ask returns the first good answer. Only the best node is asked, as long as that node answers promptly.
-func ask[T any](ctx context.Context, c *Client, question func(context.Context, *node) (T, error)) (T, error) {
-	put := func(ctx context.Context, n *node) (T, error) {
-		if err := c.admit(ctx, n); err != nil {
-			var none T
-			return none, err
-		}
-		return question(ctx, n)
-	}
-	nodes := c.nodes()
-	if len(nodes) == 1 {
-		return put(ctx, nodes[0])
-	}
-	return hedged(ctx, ranked(nodes), c.hedgeDelay(), put)
-}
-
-// hedged asks the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
-// While hedged waits for a silent node, it asks the nodes that failed again.
-func hedged[T any](ctx context.Context, nodes []*node, moment time.Duration, put func(context.Context, *node) (T, error)) (none T, _ error) {
-	type reply struct {
-		rank  int
-		value T
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replies := make(chan reply, len(nodes))
-	errs, pending := make([]error, len(nodes)), make([]bool, len(nodes)) // by rank
-	begin := func(rank int) {
-		pending[rank] = true
-		go func() {
-			value, err := put(ctx, nodes[rank])
-			replies <- reply{rank, value, err}
-		}()
-	}
-	for asked := 0; slices.Contains(errs, nil); { // until each has failed
-		if asked < len(nodes) {
-			begin(asked)
-			asked++
-		}
-		select {
-		case <-time.After(moment):
-			for rank := range asked {
-				if !pending[rank] {
-					begin(rank)
-				}
-			}
-		case r := <-replies:
-			errs[r.rank], pending[r.rank] = r.err, false
-			if r.err != nil {
-				continue
-			}
-			for rank, n := range nodes[:r.rank] {
-				if errs[rank] == nil {
-					n.markOvertaken()
-				}
-			}
-			return r.value, nil
-		}
-	}
-	return none, errors.Join(errs...)
 }
 
 // tell sends something to every node that is on our network.

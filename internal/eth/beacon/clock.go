@@ -80,8 +80,11 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 			shown = time.Now()
 		}
 		slot, _ := chain.SlotAt(shown)
-		slot = max(slot, seen.head) // a block proves that its slot has begun
-		slots = Slots{min(slots.Earliest, slot), max(slots.Latest, slot)}
+		reached := max(slot, seen.head) // a block shows that its slot has begun
+		if n == c.preferred() {
+			slot = reached // a spare's block moves only that spare's own clock on
+		}
+		slots = Slots{min(slots.Earliest, reached), max(slots.Latest, slot)}
 	}
 	if slots.Earliest > slots.Latest {
 		return Slots{}, errors.New("the beacon nodes were replaced while their clocks were read")

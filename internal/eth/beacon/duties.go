@@ -69,7 +69,7 @@ func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.
 	if id.kind != duty.KindProposal {
 		r.body, r.limit = s.indices, maxAnswer+maxDutyBytes*int64(len(s.validators))
 	}
-	return ask(ctx, s.client, func(ctx context.Context, n *node) (dutyList, error) {
+	return askPatiently(ctx, s.client, func(ctx context.Context, n *node) (dutyList, error) {
 		body, _, err := n.call(ctx, r)
 		if err != nil {
 			return dutyList{}, err

@@ -101,13 +101,49 @@ func TestSpareIsOnlyToldAndNotAsked(t *testing.T) {
 	})
 }
 
-func TestTheNodeWithTheBlockIsAsked(t *testing.T) {
+func TestASpareThatHasTheBlockSoonerIsNotBelieved(t *testing.T) {
 	several(t, 2, func(r *rig) {
 		r.nodes[0].blockDelay = testSlot / 2
 		r.follow()
-		r.expect(1.11)
-		r.expectAttester(1.11, 1, 0)
+		r.at(1.11, func() {
+			if r.head != 0 {
+				t.Errorf("took head %d", r.head)
+			}
+		})
+		r.expectAttester(1.11, 0, 0)
+		r.expect(1.51)
 	})
+}
+
+func TestTheNodeWithTheBlockIsAskedOnceTheFirstIsStuck(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.nodes[0].empty = map[uint64]bool{2: true, 3: true, 4: true, 5: true, 6: true}
+		r.follow()
+		r.expectAttester(4.11, 0, 0)
+		r.expect(5.11)
+		r.expectAttester(5.11, 1, 0)
+		r.expect(7.11)
+		r.expectAttester(7.11, 0, 0)
+	})
+}
+
+func TestASpareDoesNotOvertakeANodeThatTakesItsUsualTime(t *testing.T) {
+	const patience = 10 * testHedge
+	for firstTakes, want := range map[time.Duration]int{patience - 1: 0, patience + 1: 1} {
+		several(t, 2, func(r *rig) {
+			began := time.Now()
+			id, err := hedged(r.t.Context(), r.client.nodes(), testHedge, patience, func(_ context.Context, n *node) (int, error) {
+				if n.id == 0 {
+					time.Sleep(firstTakes)
+				}
+				return n.id, nil
+			})
+			if err != nil || id != want || time.Since(began) != min(firstTakes, patience) {
+				t.Errorf("node %d answered after %v: %v", id, time.Since(began), err)
+			}
+			time.Sleep(patience)
+		})
+	}
 }
 
 func TestNodeOnAnotherBranchDoesNotUndoTheDuties(t *testing.T) {

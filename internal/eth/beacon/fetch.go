@@ -25,7 +25,11 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 	if parse == nil {
 		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
 	}
-	return ask(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
+	askNodes := ask[duty.Value]
+	if q.Kind == duty.KindProposal {
+		askNodes = askPatiently[duty.Value]
+	}
+	return askNodes(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
 		chain := c.chain.Load()
 		epoch := chain.EpochOf(q.Slot)
 		if err := cmp.Or(chain.CheckFork(epoch), n.checkSameFork(chain, epoch)); err != nil {

@@ -40,8 +40,10 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		lists:        NewLists(chain, l),
 		began:        time.Now(),
 		doubts:       doubts{raised: make(chan struct{}, 1)},
+		heads:        map[*node]head{},
 		streams:      map[*node]context.CancelFunc{},
 	}
+	c.wall.Store(&now)
 	defer f.workers.Wait()
 	f.matchStreams(ctx)
 	epoch := duty.Slot(chain.SlotsPerEpoch)
@@ -69,6 +71,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			wait.Signal(f.prepareAgain)
 		case <-alarm.C:
 		}
+		f.passOnHead()
 		alarm.Reset(f.refresh(ctx))
 	}
 }
@@ -88,6 +91,9 @@ type follower struct {
 	doubts       doubts
 	began        time.Time                    // the zero of the lists' monotonic clock
 	streams      map[*node]context.CancelFunc // each ends a node's event stream
+
+	headsFrom *node          // the node whose heads the listener hears
+	heads     map[*node]head // each node's latest head, until the listener has heard it
 }
 
 // matchStreams opens an event stream to each node that has none, and ends the streams of removed nodes.
@@ -97,6 +103,7 @@ func (f *follower) matchStreams(ctx context.Context) {
 		if !slices.Contains(nodes, n) {
 			end()
 			delete(f.streams, n)
+			delete(f.heads, n)
 			f.lists.Lose(n.id)
 			f.lists.Forget() // the lists may be of that node's branch
 		}
@@ -134,16 +141,35 @@ func (f *follower) onConnect(ctx context.Context, n *node) {
 		if err := n.checkSync(bounded); err != nil {
 			f.trouble(ctx, err) // the next event will do
 		} else {
-			f.onLoop(ctx, func() { f.listener.Head(n.snapshot().head, duty.Root{}) })
+			f.onLoop(ctx, func() {
+				if n == f.client.preferred() {
+					f.listener.Head(n.snapshot().head, duty.Root{})
+				}
+			})
 		}
 		f.probeLiveness(ctx, n)
 	})
 }
 
 func (f *follower) onHead(n *node, h head) {
-	if f.streams[n] == nil {
-		return // the node was removed while its event was on the way
+	if f.streams[n] != nil { // or else the node was removed while its event was on the way
+		f.heads[n] = h
 	}
+}
+
+// passOnHead tells the listener of the preferred node's latest head. Another node's head waits until that node is
+// preferred. A head opens a slot's duties, can withdraw a list of duties, and may count as a start.
+func (f *follower) passOnHead() {
+	n := f.client.preferred()
+	if f.headsFrom != nil && f.headsFrom != n {
+		f.lists.Lose(f.headsFrom.id)
+	}
+	f.headsFrom = n
+	h, waiting := f.heads[n]
+	if !waiting {
+		return
+	}
+	delete(f.heads, n)
 	if !h.polled {
 		f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
 		return
@@ -153,6 +179,7 @@ func (f *follower) onHead(n *node, h head) {
 }
 
 func (f *follower) onLoss(n *node, err error) {
+	delete(f.heads, n)
 	f.lists.Lose(n.id)
 	f.listener.Trouble(err)
 }

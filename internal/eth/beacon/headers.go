@@ -65,7 +65,7 @@ func (c *Client) History() *History { return &History{client: c} }
 // Since returns the chain that ends in the head, newest first. The last block returned is the latest one that is
 // in the slot first, or before it. Only the best node is asked, since nobody waits for the answer.
 func (h *History) Since(ctx context.Context, first duty.Slot) ([]Header, error) {
-	n := ranked(h.client.nodes())[0]
+	n := h.client.preferred()
 	if err := h.client.admit(ctx, n); err != nil {
 		return nil, err
 	}

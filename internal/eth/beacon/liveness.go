@@ -21,7 +21,7 @@ var ErrNoLiveness = errors.New("the node refuses liveness requests, which the do
 // Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
 // The doppelganger check rests on this answer, so only a node that is in sync is believed.
 func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
-	return ask(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
+	return askPatiently(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
 		if err := n.checkSync(ctx); err != nil {
 			return nil, err
 		}

@@ -27,6 +27,8 @@ const (
 
 	// HedgeDelay is how long one beacon node's silence may hold a request up, before the next node is asked.
 	HedgeDelay
+	// SlowAnswer is how long a healthy beacon node may take over a block, a list of duties or a look into its state.
+	SlowAnswer
 	// RetryPause spaces the requests for duties, events and the time, while they fail.
 	RetryPause
 	// RequestTimeout ends a request for duties that gets no answer.
@@ -72,6 +74,7 @@ var spans = [...]fraction{
 	StopPause:     ofDeadline(1, 40),  // 200 ms
 
 	HedgeDelay:     ofSlot(1, 48),  // 250 ms
+	SlowAnswer:     ofSlot(1, 6),   // 2 s
 	RetryPause:     ofSlot(1, 16),  // 750 ms
 	RequestTimeout: ofSlot(3, 4),   // 9 s
 	QuietStream:    ofSlot(7, 4),   // 21 s

@@ -63,8 +63,8 @@ func (pc *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, 
 	})(inquiries)
 }
 
-// exit serves the Exit step with our partial signatures. The validator index needs no check: the chain rejects an exit
-// that this key has signed for another validator's index.
+// exit serves the Exit step with our partial signatures. The chain rejects an exit with another validator's index, but a
+// pool may save an exit and find that out years later. So the pool's index must be the one that we have, if we have one.
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
 	c, chain := pc.ShareDB.Contents(), pc.Host.Chain()
 	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.pool.Name, "validators", len(orders))
@@ -75,6 +75,9 @@ func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial,
 		validator, err := pc.validator(c, o.PublicKey)
 		if err != nil {
 			return nil, err
+		}
+		if validator.Indexed && validator.Index != o.Index {
+			return nil, fmt.Errorf("its index is %d by our beacon node, and %d by the pool's", validator.Index, o.Index)
 		}
 		if held := validator.Newest(); held.Generation == o.Generation && held.Share != nil {
 			return signPartial(held.Share, chain.ExitRoot(o.Epoch, o.Index)), nil

@@ -1,0 +1,141 @@
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file decides whose word we go by. While the first node is healthy, that is its word alone,
+// so a spare cannot cost a duty by what it says. No claim of a spare can make the first node count as unhealthy.
+
+// maxHeadAge is how many slots old a healthy node's head may be. A node with an older head may be stuck.
+// More empty slots in a row than this are rare.
+const maxHeadAge = 3
+
+// ranked returns the nodes in the order in which they are asked. First come the healthy nodes, as they are listed.
+// Then come those that answer but have an old head, by their heads. Last come those that fail.
+func (c *Client) ranked() []*node {
+	var present duty.Slot
+	if chain := c.chain.Load(); chain != nil {
+		present, _ = chain.SlotAt((*c.wall.Load())())
+	}
+	nodes := slices.Clone(c.nodes())
+	merit := make(map[*node]int64, len(nodes))
+	for _, n := range nodes {
+		seen := n.snapshot()
+		unheard := seen.inSyncBefore == 0
+		switch {
+		case seen.problem != nil:
+			merit[n] = -1
+		case unheard || seen.head+maxHeadAge >= present:
+			merit[n] = math.MaxInt64
+		default:
+			merit[n] = int64(seen.head)
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(merit[b], merit[a]) })
+	return nodes
+}
+
+// preferred returns the node whose word we go by now.
+func (c *Client) preferred() *node { return c.ranked()[0] }
+
+// question puts one question to one node.
+type question[T any] func(context.Context, *node) (T, error)
+
+// ask returns the first good answer to a question that a healthy node answers at once.
+func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
+	return askWithPatience(ctx, c, 0, q)
+}
+
+// askPatiently is ask for a question that takes a healthy node a while, such as the request for a block.
+// Later nodes are asked as soon as ask would, but their answers are kept back while an earlier node may still answer.
+func askPatiently[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
+	var patience time.Duration
+	if chain := c.chain.Load(); chain != nil {
+		patience = chain.Span(duty.SlowAnswer)
+	}
+	return askWithPatience(ctx, c, patience, q)
+}
+
+func askWithPatience[T any](ctx context.Context, c *Client, patience time.Duration, q question[T]) (T, error) {
+	put := func(ctx context.Context, n *node) (T, error) {
+		if err := c.admit(ctx, n); err != nil {
+			var none T
+			return none, err
+		}
+		return q(ctx, n)
+	}
+	if nodes := c.nodes(); len(nodes) == 1 {
+		return put(ctx, nodes[0])
+	}
+	return hedged(ctx, c.ranked(), c.hedgeDelay(), patience, put)
+}
+
+// hedged asks the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
+// While hedged waits for a silent node, it asks the nodes that failed again.
+// It takes an answer once every node before that one has failed, or once its patience has run out.
+func hedged[T any](ctx context.Context, nodes []*node, moment, patience time.Duration, put question[T]) (T, error) {
+	type reply struct {
+		rank  int
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply, len(nodes))
+	errs := make([]error, len(nodes))   // by rank
+	pending := make([]bool, len(nodes)) // by rank
+	begin := func(rank int) {
+		pending[rank] = true
+		go func() {
+			value, err := put(ctx, nodes[rank])
+			replies <- reply{rank, value, err}
+		}()
+	}
+
+	var best *reply
+	var patienceEnds <-chan time.Time // nil once it has
+	if patience > 0 {
+		patienceEnds = time.After(patience)
+	}
+	for asked := 0; slices.Contains(errs, nil); { // until each has failed
+		if best == nil && asked < len(nodes) {
+			begin(asked)
+			asked++
+		}
+		select {
+		case <-time.After(moment):
+			for rank := range asked {
+				if best == nil && !pending[rank] {
+					begin(rank)
+				}
+			}
+		case <-patienceEnds:
+			patienceEnds = nil
+		case r := <-replies:
+			errs[r.rank] = r.err
+			pending[r.rank] = false
+			if r.err == nil && (best == nil || r.rank < best.rank) {
+				best = &r
+			}
+		}
+		if best == nil || patienceEnds != nil && slices.Contains(errs[:best.rank], nil) {
+			continue
+		}
+		for rank, n := range nodes[:best.rank] {
+			if errs[rank] == nil {
+				n.markOvertaken()
+			}
+		}
+		return best.value, nil
+	}
+	var none T
+	return none, errors.Join(errs...)
+}
