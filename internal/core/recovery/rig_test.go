@@ -59,6 +59,7 @@ type operator struct {
 
 	now       time.Time     // the true time
 	wallAhead time.Duration // of the true time
+	skew      time.Duration // the setting max_clock_skew
 	frozen    time.Duration // how long the monotonic clock has stood still
 	nodes     []*node
 	roundTrip time.Duration // to the nodes, which read their clocks halfway
@@ -77,6 +78,7 @@ type operator struct {
 type node struct {
 	ahead         time.Duration
 	down, undated bool
+	untrusted     bool
 	ages          *rand.Rand        // if set, each Date header is up to a second old
 	last          *recovery.Reading // a beacon client repeats it while the node is down
 }
@@ -85,7 +87,7 @@ type node struct {
 func newOperator(t tester, s duty.Slot, into time.Duration) *operator {
 	return &operator{
 		t: t, self: 1, chain: decimalChain, cluster: committees()[1], disk: memdisk.New(),
-		now: decimalChain.Start(s).Add(into), nodes: []*node{{}},
+		now: decimalChain.Start(s).Add(into), skew: maxSkew, nodes: []*node{{}},
 	}
 }
 
@@ -137,7 +139,7 @@ func (o *operator) start(image *memdisk.Disk) {
 	}
 	o.answers, o.sleep = nil, 0
 	o.Machine = recovery.New(recovery.Config{
-		Self: o.self, Chain: o.chain, Guard: slashing.NewGuard(store, o.chain), Clock: recovery.NewClock(o.instant(), maxSkew), AskAfter: askAfter,
+		Self: o.self, Chain: o.chain, Guard: slashing.NewGuard(store, o.chain), Clock: recovery.NewClock(o.instant(), o.skew), AskAfter: askAfter,
 	}, o.cluster)
 	o.do(func() {})
 	o.run(0)
@@ -189,7 +191,7 @@ func (o *operator) readClocks() (readings []recovery.Reading) {
 	mono := o.instant().Mono
 	for i, n := range o.nodes {
 		if !n.down {
-			n.last = &recovery.Reading{Node: i, Asked: mono - o.roundTrip, Answered: mono}
+			n.last = &recovery.Reading{Node: i, Name: fmt.Sprint("node", i), Untrusted: n.untrusted, Asked: mono - o.roundTrip, Answered: mono}
 			if !n.undated {
 				var age time.Duration
 				if n.ages != nil {
