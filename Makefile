@@ -4,6 +4,7 @@ SHELL       := bash
 LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 SOAK   ?= 10m
 SEEDS  ?= 100
+PART   ?= 1/1
 # A count, since with a duration Go's fuzzer now and then reports its own deadline as a failure.
 FUZZ   ?= 50000x
 
@@ -12,7 +13,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios virtual-scenarios day race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios day race endurance absences stops lint bench interop key-faults seeds wrong-fields soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...

@@ -38,6 +38,7 @@ type ChainFollower struct {
 
 	epoch        duty.Epoch              // of the last poll
 	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch
+	askedAgain   map[tbls.PublicKey]bool // those of them whose index then turned out wrong
 	indexed      map[tbls.PublicKey]bool // the validators that had an index at that epoch's last poll
 	observations map[tbls.PublicKey]observation
 }
@@ -82,6 +83,7 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	if epoch := f.Chain.EpochOf(slot); f.asked == nil || epoch != f.epoch {
 		f.epoch = epoch
 		f.asked = map[tbls.PublicKey]bool{}
+		f.askedAgain = map[tbls.PublicKey]bool{}
 		f.indexed = map[tbls.PublicKey]bool{}
 	}
 	var unknown []tbls.PublicKey
@@ -93,8 +95,11 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 			observations[key] = f.observations[key].continuedFor(v.Doppelganger)
 		}
 		unindexed := v.Held() && !v.Indexed
-		if unindexed && f.indexed[key] {
-			delete(f.asked, key) // its index has turned out wrong, so it is sought again at once
+		// An index that has turned out wrong is sought again at once. That happens once in an epoch at most,
+		// or a node that contradicts itself would have us write the share database without pause.
+		if unindexed && f.indexed[key] && !f.askedAgain[key] {
+			f.askedAgain[key] = true
+			delete(f.asked, key)
 		}
 		f.indexed[key] = v.Indexed
 		if !f.asked[key] && (unindexed || checking && !observations[key].active) {

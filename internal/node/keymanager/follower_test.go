@@ -238,3 +238,22 @@ func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
 	}
 	r.verdictIn(100, sharedb.DoppelgangerCheck{})
 }
+
+func TestAForgottenIndexIsSoughtAtOnceButOnlyOnceInAnEpoch(t *testing.T) {
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}}})
+	r.registry[key] = beacon.ValidatorState{Index: 77}
+	for range 5 {
+		r.poll(50, 51)
+		_ = r.follower.ShareDB.Update(func(c *sharedb.Contents) bool { return c.ForgetIndices([]tbls.PublicKey{key}) })
+	}
+	if r.lookUps != 2 {
+		t.Errorf("%d look-ups in one epoch", r.lookUps)
+	}
+}
+
+func TestQuietEpochsOfAWrongIndexClearNoKey(t *testing.T) {
+	r := underDoppelgangerCheck(t, "active_ongoing")
+	r.poll(60, 68)
+	r.registry[key] = beacon.ValidatorState{Index: 78, Status: "active_ongoing"}
+	r.verdictIn(90, sharedb.DoppelgangerCheck{})
+}
