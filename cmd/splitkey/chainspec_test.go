@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -17,14 +18,14 @@ import (
 )
 
 // nodeWithGenesis returns the URL of a node that names another genesis, and is otherwise the shell's own.
-func (s *shell) nodeWithGenesis(time string, network duty.Network) string {
+func (s *shell) nodeWithGenesis(unixTime string, network duty.Network) string {
 	target, err := url.Parse(s.beacon)
 	s.must(err)
 	mux := http.NewServeMux()
 	mux.Handle("/", httputil.NewSingleHostReverseProxy(target))
 	mux.HandleFunc("/eth/v1/beacon/genesis", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(map[string]any{"data": map[string]any{
-			"genesis_time":            time,
+			"genesis_time":            unixTime,
 			"genesis_validators_root": network.GenesisValidatorsRoot,
 			"genesis_fork_version":    network.GenesisForkVersion,
 		}})
@@ -60,6 +61,22 @@ func TestAChainSpecIsNotTakenOnOneNodesWord(t *testing.T) {
 	s.ok("chain-spec confirm --dir bob --beacon BEACON --chain-spec "+fingerprint, "Restart the operator")
 	s.ok("serve --dir bob pool/definition.json", "")
 	s.ok("pool add --dir pool bob/record.json", "")
+}
+
+func TestANodesClockCannotCarryAnExportIntoTheFuture(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("alice")
+	target, err := url.Parse(s.beacon)
+	s.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(answer *http.Response) error {
+		answer.Header.Set("Date", time.Now().AddDate(1, 0, 0).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	t.Setenv("SPLITKEY_BEACON", server.URL)
+	s.fails("slashing export --dir alice history.json", "ahead of ours")
 }
 
 func TestFoldersWithNoChainSpecGetOne(t *testing.T) {

@@ -214,5 +214,10 @@ func fenceNow(ctx context.Context, config operator.Config, record manifest.Opera
 			latest = shown
 		}
 	}
+	// A history is for good, so one node's clock must not carry it into the future.
+	if ahead := time.Until(latest); ahead > chain.SlotLength+time.Second {
+		return duty.Watermark{}, fmt.Errorf("a beacon node's clock is %v ahead of ours, so nothing was changed: "+
+			"`splitkey doctor` says which", ahead.Round(time.Second))
+	}
 	return recovery.WorstCase(chain, latest, config.MaxClockSkew), err
 }

@@ -1,6 +1,6 @@
 # Several beacon nodes
 
-**2027-01-04 · commit 3344539 · holds, except its rule for clocks: see [time](time.md)**
+**2027-01-04 · commit 3344539 · holds, except its rule for clocks: see [time](time.md). Since [a node's word](a-nodes-word.md), a spare with a newer head is no longer asked before a healthy first node**
 
 **Result:** An operator asks the next beacon node after 1/48 of a slot, and every node's clock counts for the fence. With a hanging node all attestations still landed, in a median of 61 to 68 ms.
 

@@ -234,7 +234,7 @@ All passed both checkers. The drawn scenarios found nothing; all findings but P1
 | P5 | medium | a unit test: one wrong index from a node, once, made the operator refuse every later list of duties | the index was stored for good. Catch-up answers also named a validator by its index alone | fixed (`4846cf0`) |
 | P6 | medium | a unit test: a clock was an hour ahead for one slot, and the operator then signed in 1 slot of 25 | a fence came down only if every pool's peers agreed, and one committee was dead | fixed (`f562864`) |
 | P7 | low | read: a nil pointer, if a wrong index is reported in the first instant of a start | the code that follows the beacon node started before the engine's driver was set | mended in `53430c8` |
-| P8 | low | read: a wrong index that is no active validator's is never noticed. A node that hung is not waited for at the first question after its return | left over from P5 and P2 | open |
+| P8 | low | read: a wrong index that is no active validator's is never noticed. A node that hung is not waited for at the first question after its return | left over from P5 and P2 | the index is mended: see [a node's word](../decisions/a-nodes-word.md). The rest is open |
 | P9 | low | read: a late block's job can take waiting attestations' jobs with it | a batch is dropped by its last job's deadline | mended in `53430c8` |
 | P10 | medium | `whale.yaml` spent 322 s on its keys, before 192 s of slots | the DKG is the default, and one operator is in nearly every committee | open |
 
@@ -267,4 +267,4 @@ Twenty scenarios that came of these reviews ran once each, unchanged, on whole o
 | R15, P7 | nothing: the start has been written anew | not checked |
 | R12 | read | in part, as before |
 | R20, R23, P3, P4 | read [docs/safety.md](../../docs/safety.md) | open, and listed there as not promised |
-| P8, P10 | nothing | open, as far as we know. The whale's DKG [last took 271 s](../decisions/dkg.md#the-cost) |
+| P8, P10 | P8's index: [a node's word](../decisions/a-nodes-word.md) | the rest is open, as far as we know. The whale's DKG [last took 271 s](../decisions/dkg.md#the-cost) |

@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -135,6 +137,28 @@ func TestMembersRefuseAFarSigningLimit(t *testing.T) {
 	})
 }
 
+func TestAKeyWithNoHistoryTakesItsLowestSourceFromTheClock(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 2}"}, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		n.Pool.Node.Use(virtual.Edit("/finality_checkpoints", func(answer virtual.Object) {
+			addTo(dataOf(answer)["current_justified"].(virtual.Object), "epoch", -500)
+		}))
+		secret, err := tbls.GenerateKey(rand.Reader)
+		if err != nil {
+			n.T.Fatal(err)
+		}
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, coordinator.ValidatorOptions{})
+		})
+		// The key's former client may have voted with that source a moment ago.
+		low := n.Operator(1).Shares().Validators[secret.PublicKey()].Newest().LowWatermark
+		if low.Source != n.Epoch()-1 {
+			n.T.Errorf("in epoch %d the low watermark is %+v", n.Epoch(), low)
+		}
+	})
+}
+
 func TestAnUnusedIndexIsLookedUpAgain(t *testing.T) {
 	t.Parallel()
 	var removers []func()
@@ -153,6 +177,38 @@ func TestAnUnusedIndexIsLookedUpAgain(t *testing.T) {
 			remove()
 		}
 		n.ExpectAllLanded(16, 48)
+	})
+}
+
+// The spare announces a block before the healthy first node does, and then gives data that would spoil the epoch.
+func TestASpareThatIsFirstWithTheBlockCostsNothing(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 16, block_ms: [500, 500]}", Nodes: 2}
+	options.Before = func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[0].Use(slowEvents)
+			o.Nodes[1].Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
+				addTo(dataOf(answer)["source"].(virtual.Object), "epoch", -1)
+			}))
+		}
+	}
+	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 16) })
+}
+
+func TestAWrongIndexFromThePoolsNodeMakesNoExit(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "slots: 2"}, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		n.Pool.Node.Use(virtual.Edit("/validators", func(answer virtual.Object) {
+			addTo(answer["data"].([]any)[0].(virtual.Object), "index", 5000)
+		}))
+		_, _ = n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			exits, outcome, err := p.SignExits(ctx, n.Pool.Keys()[:1])
+			if len(exits) > 0 || !strings.Contains(fmt.Sprint(outcome), "by the pool's") {
+				n.T.Errorf("the exits are %+v, and the outcome: %v", exits, outcome)
+			}
+			return outcome, err
+		})
 	})
 }
 

@@ -193,7 +193,13 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())
 	}
 	// The history may miss the key's last votes. Their source was at most the epoch that is justified now.
-	return history.Max(duty.Watermark{Source: now.justified, Target: first, Slot: now.FirstSlot(first)}), nil
+	source := now.justified
+	if history == (duty.Watermark{}) {
+		// The key may have a history that is lost. A node that names too low an epoch would then allow a surrounding
+		// vote, so we go by the clock. While the chain does not finalise, such a key waits.
+		source = max(now.epoch(), 1) - 1
+	}
+	return history.Max(duty.Watermark{Source: source, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
 // renew issues an import's certificate again with a higher low watermark, which restarts the doppelganger check. It does
