@@ -2,13 +2,18 @@ package interop
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
+
+// relayHost is the only address that a lagging node may talk to. Otherwise the node finds the way around its relay.
+const relayHost = "127.0.0.2"
 
 // A lag says how late a node hears the chain.
 type lag struct {
@@ -25,7 +30,7 @@ func (l lag) in(slot uint64) time.Duration {
 // startLaggingNode starts a node whose only peer is the home node. All that it hears comes late, and what it says does not.
 func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (node, error) {
 	door := n.site.nextPort()
-	listener, err := net.Listen("tcp", door.address())
+	listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, string(door)))
 	if err != nil {
 		return node{}, err
 	}
@@ -40,7 +45,14 @@ func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (nod
 			go relay(ctx, caller, n.home.gossip.address(), lagNow)
 		}
 	}()
-	return n.startNode(ctx, name, hearAll, homeAt(door))
+	started, err := n.startNode(ctx, name, hearAll, "--p2p-allowlist="+relayHost+"/32")
+	if err != nil {
+		return started, err
+	}
+	// With the flag --peer, the node would refuse the home node's mesh, and fetch blocks at a heartbeat of 700 ms.
+	peer := fmt.Appendf(nil, `{"addr": %q}`, homeAddress(relayHost, door))
+	_, err = fetch(ctx, http.MethodPost, started.api.url()+"/prysm/v1/node/trusted_peers", peer)
+	return started, err
 }
 
 // relay connects a caller to an address, and holds back each answer for the lag at which it came. The order is kept.

@@ -76,9 +76,9 @@ type node struct{ api, grpc, metrics, gossip, execution port }
 // hearAll is the flag that has a node take every attestation from its peers.
 const hearAll = "--subscribe-all-subnets"
 
-// homeAt returns the flag that has a node call the home node on a port.
-func homeAt(gossip port) string {
-	return fmt.Sprintf("--peer=/ip4/%s/tcp/%s/p2p/%s", loopback, gossip, homePeerID)
+// homeAddress names the home node as a peer that answers at a host and port.
+func homeAddress(host string, gossip port) string {
+	return fmt.Sprintf("/ip4/%s/tcp/%s/p2p/%s", host, gossip, homePeerID)
 }
 
 // startHome makes a chain of so many validators, and starts its first node.
@@ -96,11 +96,12 @@ func startNetwork(ctx context.Context, s *site, slot time.Duration) (*network, e
 	if err != nil {
 		return nil, err
 	}
-	n.judge, err = n.startNode(ctx, "judge", hearAll, homeAt(n.home.gossip), "--slasher", "--slasher-datadir=judge/slasher")
+	callHome := "--peer=" + homeAddress(loopback, n.home.gossip)
+	n.judge, err = n.startNode(ctx, "judge", hearAll, callHome, "--slasher", "--slasher-datadir=judge/slasher")
 	if err != nil {
 		return nil, err
 	}
-	if n.witness, err = n.startNode(ctx, "witness", homeAt(n.home.gossip)); err != nil {
+	if n.witness, err = n.startNode(ctx, "witness", callHome); err != nil {
 		return nil, err
 	}
 	if n.client, err = n.startClient(clientName, n.judge, ourValidators, validators-absentees, otherFeeRecipient); err != nil {

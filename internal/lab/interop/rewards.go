@@ -12,6 +12,9 @@ import (
 // It is under 1 because one late block costs the few validators of that slot, whoever runs them.
 const leastRatio = 0.99
 
+// importTolerance is how far the median delay of a node's imports may lie from its lag.
+const importTolerance = 150 * time.Millisecond
+
 func (e *earnings) judge() []finding {
 	findings := []finding{e.imports()}
 	for _, h := range []holding{ourHolding, alone, sharing, atHome} {
@@ -39,7 +42,8 @@ func (e *earnings) imports() finding {
 		median := delays[len(delays)/2]
 		medians = append(medians, median.Round(10*time.Millisecond))
 		meant := e.lags[i].least + e.lags[i].jitter/2
-		asLateAsMeant = asLateAsMeant && median >= meant/2
+		tolerance := importTolerance + e.lags[i].jitter/4
+		asLateAsMeant = asLateAsMeant && (median-meant).Abs() <= tolerance
 	}
 	return find("imports", asLateAsMeant,
 		"at the median, the members' nodes had a block %v after the home node, and the fifth node %v after it",
