@@ -3,6 +3,7 @@ SHELL       := bash
 
 LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 SOAK   ?= 10m
+SEEDS  ?= 100
 # A count, since with a duration Go's fuzzer now and then reports its own deadline as a failure.
 FUZZ   ?= 50000x
 
@@ -11,13 +12,13 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios race endurance absences lint bench interop key-faults soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios day race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
 
 build: ## bin/splitkey and bin/devnet
 	go build -o bin/ ./cmd/...
 
 help: ## this list
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' Makefile
 
 demo: build ## a small network with a crash and a Byzantine operator
 	bin/devnet run scenarios/demo.yaml --out runs/demo
@@ -46,6 +47,12 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \
 	$(summarise) && exit $$status
 
+virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: four minutes of one core
+	go test -count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'
+
+day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: two minutes
+	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225
+
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
 
@@ -54,6 +61,9 @@ endurance: ## a rolling restart under load, and 2,048 slots of faults that must 
 
 absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: 48 chains at once, for eight minutes
 	go test -count=1 -timeout 2h -parallel 64 -v ./e2e/ -run ShortAbsences -every-absence
+
+stops: ## stop and start a whole committee at every phase of an epoch, in virtual time: 896 runs, ten minutes of one core
+	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
 lint: ## golangci-lint
 	go run $(LINTER) run
@@ -71,6 +81,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
+
+seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range
+	bin/devnet soak --first $(SEEDS) --failures 10
 
 soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)

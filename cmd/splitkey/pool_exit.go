@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -75,7 +76,7 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 			keys = append(keys, v.PublicKey)
 		}
 	}
-	if _, err := p.node.Chain(ctx); err != nil {
+	if _, err := p.Chain(ctx); err != nil {
 		return nil, err
 	}
 	onChain, err := p.node.Validators(ctx, keys)
@@ -103,13 +104,16 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		}
 		var exits []coordinator.Exit
 		unsigned := func(e coordinator.Exit) bool { return e.Signature == tbls.Signature{} }
-		if json.Unmarshal(data, &exits) != nil || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
+		readable := sparsejson.Check(data, sparsejson.Objects) == nil && json.Unmarshal(data, &exits) == nil
+		if !readable || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
 			return fmt.Errorf("%s is damaged, or no list of exits", args[0])
 		}
 		node, err := o.node()
-		if err == nil {
-			_, err = node.Chain(cmd.Context())
+		if err != nil {
+			return err
 		}
+		// The exits are signed already, and only their own network takes them. So the node's word is enough.
+		err = node.TakeNodesWord(cmd.Context())
 		if err == nil && !*yes {
 			err = confirmExits(cmd, counted(len(exits), "validator"))
 		}

@@ -1,15 +1,21 @@
 // Package engine is one operator's logic, as a state machine: events in, actions out.
 // It has no goroutine, clock, socket or file, and what it does never depends on a map's
 // order, so a simulation can run whole committees from one seed.
+//
+// The [Engine] follows the slots, and makes a task for each committee and kind of duty. The work is in its parts:
+//
+//   - an agreement runs one task's consensus, and its roundTimer gives up on a leader;
+//   - a collector turns one task's partials into signatures;
+//   - the inbox holds the frames that come before their task is ready;
+//   - permission.go answers the question "may we act now?" for all of them.
 package engine
 
 import (
 	"crypto/ed25519"
-	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/badframes"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
@@ -33,27 +39,29 @@ type Config struct {
 // Engine is the honest Machine.
 type Engine struct {
 	Config
-	nextCluster *cluster.Cluster // takes the place of Cluster once there is no task
-	peers       []*peer
-	peerByID    map[cluster.OperatorID]*peer
+	stepper
+	wake time.Time // what Wake returns
 
-	now     Instant
-	wake    time.Time
-	actions []Action // of the present Step
+	nextCluster  *cluster.Cluster // takes the place of Cluster once there is no task
+	nextSettings *Reconfigure     // take effect with the next slot
+	peers        []*peer
+	peerByID     map[cluster.OperatorID]*peer
 
-	duties       map[duty.Slot][]duty.Duty
-	listed       map[dutyList]bool       // for State alone
-	proofs       map[turn]tbls.Signature // from early selections
-	head         Head
-	epochParent  duty.Root // the last head before the head's epoch
-	slot         *slot     // nil before genesis
-	held         map[wire.Instance][]heldFrame
-	blockSenders []cluster.OperatorID // of the last ExpectBlocks
+	duties   map[duty.Slot][]duty.Duty
+	listed   map[dutyList]bool       // for State alone
+	proofs   map[turn]tbls.Signature // from early selections
+	head     Head
+	heads    headLog
+	lastData duty.Attestation // the beacon node's latest attestation data
+	slot     *slot            // nil before genesis
+	inbox    inbox
+
+	malformedFrames badframes.Count // no honest peer sends these
+	strayFrames     badframes.Count // about a committee that we do not share with their sender
 
 	recovery     *recovery.Machine
 	peersAhead   time.Duration // how far most peers' clocks seem ahead of ours, or 0 if that is not far
 	storeFailing bool
-	counters     Counters
 	settled      time.Time // every duty that was due by then has had its trace reported
 }
 
@@ -62,27 +70,29 @@ type peer struct {
 	id     cluster.OperatorID
 	shared []*cluster.Validator // the validators that we both serve, once for each generation
 
-	blockRoom    int       // the size of the largest frame that the peer sent before we were ready
-	heldBytes    int       // of its frames in Engine.held
+	account      account   // of the peer's frames in the inbox
 	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
-	answered     answered
 }
 
 // New returns an engine, which signs nothing until the beacon nodes' clocks have placed its start.
 // The clock must have been looked at, at intervals, since the process began.
 func New(cfg Config, clock *recovery.Clock) *Engine {
 	e := &Engine{
-		Config: cfg,
-		now:    clock.Now(),
-		wake:   clock.Now().Wall,
-		duties: map[duty.Slot][]duty.Duty{},
-		listed: map[dutyList]bool{},
-		proofs: map[turn]tbls.Signature{},
-		held:   map[wire.Instance][]heldFrame{},
+		Config:  cfg,
+		stepper: stepper{self: cfg.Self, chain: cfg.Chain, now: clock.Now()},
+		wake:    clock.Now().Wall,
+		duties:  map[duty.Slot][]duty.Duty{},
+		listed:  map[dutyList]bool{},
+		proofs:  map[turn]tbls.Signature{},
+		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
 	e.recovery = recovery.New(recovery.Config{
-		Self: cfg.Self, Chain: cfg.Chain, Guard: cfg.Guard, Clock: clock, AskAfter: (cfg.AttestationWait + cfg.Chain.Deadline) / 2,
+		Self:     cfg.Self,
+		Chain:    cfg.Chain,
+		Guard:    cfg.Guard,
+		Clock:    clock,
+		AskAfter: cfg.askAfter(),
 	}, cfg.Cluster)
 	e.meetPeers()
 	return e
@@ -115,6 +125,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case Reseat:
 		e.nextCluster = event.Cluster
 		e.reseat()
+	case Reconfigure:
+		e.nextSettings = &event
 	case ExpectHandovers:
 		e.recovery.ExpectHandovers()
 	case SetSigningLimit:
@@ -130,15 +142,40 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	return actions
 }
 
+// askAfter is when recovery asks the other members for plans: halfway from the wait's end to the deadline.
+func (c Config) askAfter() time.Duration { return (c.AttestationWait + c.Chain.Deadline) / 2 }
+
+// takeUpSettings puts in force what the last Reconfigure brought. It is called between two slots.
+func (e *Engine) takeUpSettings() {
+	if e.nextSettings == nil {
+		return
+	}
+	e.AttestationWait = e.nextSettings.AttestationWait
+	e.Preferences = e.nextSettings.Preferences
+	e.recovery.AskAfter = e.askAfter()
+	e.nextSettings = nil
+}
+
 // Wake implements Machine.
 func (e *Engine) Wake() time.Time { return e.wake }
+
+func (e *Engine) nextWake() time.Time {
+	wake := e.Chain.Genesis
+	if e.slot != nil {
+		wake = e.alarm
+	}
+	if forRecovery := e.recovery.Wake(); forRecovery.Before(wake) {
+		return forRecovery
+	}
+	return wake
+}
 
 func (e *Engine) onFrame(r Received) {
 	from := e.peerByID[r.From]
 	frame, sent, err := wire.Decode(r.Frame)
 	switch {
 	case err != nil:
-		e.counters.Malformed++
+		e.dropMalformed(r.From, err)
 		return
 	case from == nil:
 		e.counters.Untimely++ // the peer has taken up a seat sooner than we have, or left one later
@@ -147,32 +184,37 @@ func (e *Engine) onFrame(r Received) {
 	from.clock.note(sent.Sub(e.now.Wall))
 	switch frame := frame.(type) {
 	case *wire.Consensus:
-		e.route(frame.Instance, heldFrame{from, frame, len(r.Frame)})
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
-		e.route(frame.Instance, heldFrame{from, frame, len(r.Frame)})
-	case *wire.PlanRequest:
-		e.onPlanRequest(from, frame.Epoch)
-	case *wire.Plans:
-		e.onPlans(from, frame)
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
+	case wire.PlanFrame:
+		withinAllowance := e.recovery.HearFrame(from.id, frame)
+		if !withinAllowance {
+			e.counters.Crowded++
+		}
 	}
 }
 
 func (e *Engine) onHead(h Head) {
-	if e.Chain.EpochOf(h.Slot) > e.Chain.EpochOf(e.head.Slot) {
-		e.epochParent = e.head.Root
-	}
 	e.head = h
+	e.heads.add(h)
 	e.recovery.HearHead(h.Slot)
 	e.obeyRecovery()
-	if e.slot != nil {
-		e.slot.headSeen = e.slot.headSeen || h.Slot >= e.slot.number
-		e.advanceAll()
+	if e.slot == nil {
+		return
 	}
+	if h.Slot >= e.slot.number {
+		e.slot.waitOver = true
+	} else if head, _ := duty.HeadOf(e.slot.standingData); head != h.Root {
+		e.slot.standingData = nil
+	}
+	e.advanceAll()
 }
 
 func (e *Engine) onDuties(update Duties) {
 	e.noteList(update)
-	first, end := e.Chain.FirstSlot(update.Epoch), e.Chain.FirstSlot(update.Epoch+1)
+	first := e.Chain.FirstSlot(update.Epoch)
+	end := e.Chain.FirstSlot(update.Epoch + 1)
 	for s := first; s < end; s++ {
 		e.duties[s] = slices.DeleteFunc(e.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
 	}
@@ -187,23 +229,4 @@ func (e *Engine) onDuties(update Duties) {
 	if e.slot != nil {
 		e.schedule()
 	}
-}
-
-func (e *Engine) do(a Action) { e.actions = append(e.actions, a) }
-
-func (e *Engine) send(to cluster.OperatorID, f wire.Frame) {
-	e.do(Send{to, wire.Encode(e.now.Wall, f)})
-}
-
-func (e *Engine) broadcast(to []cluster.OperatorID, f wire.Frame) {
-	frame := wire.Encode(e.now.Wall, f)
-	for _, id := range to {
-		if id != e.Self {
-			e.do(Send{id, frame})
-		}
-	}
-}
-
-func (e *Engine) notice(level slog.Level, format string, args ...any) {
-	e.do(Notice{level, fmt.Sprintf(format, args...)})
 }

@@ -1,23 +1,6 @@
 package engine
 
-import (
-	"slices"
-
-	"github.com/splitkey/splitkey/internal/core/recovery"
-	"github.com/splitkey/splitkey/internal/core/wire"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-)
-
-// This file carries out the orders of package recovery, and carries its plans to and from the peers.
-
-// mostAnswers is how many of a peer's requests for plans are answered in one slot.
-const mostAnswers = 3
-
-// answered counts the answers that a peer has had in one slot.
-type answered struct {
-	slot  duty.Slot
-	count int
-}
+// This file carries out the orders of package recovery.
 
 // obeyRecovery carries out the orders that have piled up, and brings the slot's work up to the present moment.
 func (e *Engine) obeyRecovery() {
@@ -31,8 +14,8 @@ func (e *Engine) obeyRecovery() {
 	if orders.SavePlans != 0 {
 		e.do(SavePlans{orders.SavePlans})
 	}
-	if len(orders.Ask) > 0 {
-		e.broadcast(orders.Ask, &wire.PlanRequest{Epoch: orders.Epoch})
+	for _, out := range orders.Send {
+		e.send(out.To, out.Frame)
 	}
 	if orders.Started && e.slot != nil {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
@@ -47,26 +30,6 @@ func (e *Engine) obeyRecovery() {
 	}
 }
 
-// hasBegun reports whether every clock says that a slot has begun. If one is only a moment short, the tasks are looked at again then.
-func (e *Engine) hasBegun(s duty.Slot) bool {
-	wait, known := e.recovery.Until(s)
-	return known && e.due(e.now.Wall.Add(wait))
-}
-
-// nodeInSync reports whether a beacon node has shown in this slot that it is in sync, and asks if none has.
-// Without that, we would sign blocks and aggregates on the word of the other members alone.
-func (e *Engine) nodeInSync() bool {
-	if e.slot.inSync || e.head.Slot >= e.slot.number {
-		return true
-	}
-	if e.due(e.slot.askSyncAt) {
-		e.slot.askSyncAt = e.now.Wall.Add(e.retryPause())
-		e.due(e.slot.askSyncAt)
-		e.do(ReadClocks{})
-	}
-	return false
-}
-
 func (e *Engine) onClocksRead(answer ClocksRead) {
 	if e.slot != nil && answer.InSync {
 		e.slot.inSync = true
@@ -75,36 +38,8 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {
-	if e.noteStore(saved.Err); saved.Err == nil {
+	e.noteStore(saved.Err)
+	if saved.Err == nil {
 		e.recovery.Saved(saved.Number)
 	}
-}
-
-func (e *Engine) onPlanRequest(from *peer, epoch duty.Epoch) {
-	if slot, _ := e.Chain.SlotAt(e.now.Wall); slot != from.answered.slot {
-		from.answered = answered{slot: slot}
-	}
-	if from.answered.count++; from.answered.count > mostAnswers {
-		e.counters.Crowded++
-		return
-	}
-	for chunk := range slices.Chunk(e.recovery.Confirm(from.shared, epoch), wire.MaxItems) {
-		answer := new(wire.Plans)
-		for _, c := range chunk {
-			answer.Plans = append(answer.Plans, wire.PlanOf(c.Validator, c.Plan))
-		}
-		e.send(from.id, answer)
-	}
-}
-
-func (e *Engine) onPlans(from *peer, answer *wire.Plans) {
-	var confirmed []recovery.Confirmation
-	for _, p := range answer.Plans {
-		for _, v := range e.Cluster.Generations(p.Validator) {
-			if p == wire.PlanOf(v, p.Plan) { // the same key and generation
-				confirmed = append(confirmed, recovery.Confirmation{Validator: v, Plan: p.Plan})
-			}
-		}
-	}
-	e.recovery.HearPlans(from.id, confirmed)
 }

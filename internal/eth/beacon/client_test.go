@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 func TestBadAddress(t *testing.T) {
@@ -93,17 +94,21 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{"data":{"SLOT_DURATION_MS":"1","SLOTS_PER_EPOCH":"1","FULU_FORK_VERSION":"0x00000000"}}`))
 	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4, SyncCommitteeSize: 512, SyncPeriod: 2}, newValidatorSet(testValidators)}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_ = readHeads(bytes.NewReader(body), func(head) {})
+		bounded := func(decode func()) { allocation.CheckWith(t, answerAllowance, body, decode) }
+		bounded(func() { _ = readHeads(bytes.NewReader(body), func(head) {}) })
+		bounded(func() { _, _ = source.parse(listID{duty.KindAttestation, 1}, 4, 7, body) })
 		for _, parse := range []parser{parseAttestation, parseHead, parseAggregate, parseContribution} {
-			_, _ = parse.run(queryAnswer{body: body})
+			bounded(func() { _, _ = parse.run(queryAnswer{body: body}) })
 		}
 		for _, content := range []string{contentJSON, contentSSZ} {
 			for _, blinded := range []string{"false", "true"} {
-				_, _ = parser(parseBlock).run(queryAnswer{body: body, header: http.Header{"Content-Type": {content}, blindedHeader: {blinded}}})
+				header := http.Header{"Content-Type": {content}, blindedHeader: {blinded}}
+				bounded(func() { _, _ = parser(parseBlock).run(queryAnswer{body: body, header: header}) })
 			}
 		}
 		s, _ := parseData[spec](body)
-		if chain, err := newChain(genesis{Time: 1}, s, []fork{{}}); err == nil && (chain.Deadline <= 0 || chain.Deadline > chain.SlotLength) {
+		claim, err := newClaim(genesis{Time: 1}, s, []fork{{}})
+		if chain := duty.NewChain(claim.Network, claim.Spec); err == nil && (chain.Deadline <= 0 || chain.Deadline > chain.SlotLength) {
 			t.Errorf("took %+v", chain)
 		}
 		for _, kind := range []duty.Kind{duty.KindAttestation, duty.KindSyncMessage} {

@@ -100,6 +100,7 @@ func TestValidatorsChangeWithoutAGap(t *testing.T) {
 func TestLastSyncMessageOfAPeriodIsTheNextCommittees(t *testing.T) {
 	several(t, 1, func(r *rig) {
 		r.syncSize = 512
+		r.client.Require(testNetwork, r.spec())
 		r.follow()
 		r.at(25, func() {
 			for epoch, want := range map[duty.Epoch][2]duty.Slot{1: {15, 15}, 2: {16, 23}, 3: {24, 30}} {

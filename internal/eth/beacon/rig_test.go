@@ -38,12 +38,14 @@ type rig struct {
 	genesis time.Time
 	chain   *duty.Chain
 
-	mu       sync.Mutex
-	skew     time.Duration
-	head     duty.Slot
-	held     map[listID][]duty.Duty
-	troubles int
-	notices  string
+	mu        sync.Mutex
+	skew      time.Duration
+	head      duty.Slot
+	root      duty.Root
+	headFalls int
+	held      map[listID][]duty.Duty
+	troubles  int
+	notices   string
 }
 
 // fakeNode has each slot's block 100 ms into the slot. Each list of duties has one,
@@ -53,6 +55,7 @@ type fakeNode struct {
 	rank byte // which shows in its attestation data
 
 	network             duty.Root
+	genesisLater        time.Duration // than the chain spec has it
 	forks               []fork
 	syncSize            int
 	status              ValidatorStatus
@@ -60,6 +63,7 @@ type fakeNode struct {
 	ahead, blockDelay   time.Duration
 	empty               map[uint64]bool // the slots that have no block
 	lateHeaders         bool            // a stream's headers come with its first event
+	buffer              int             // a proxy passes a stream on only in pieces of so many bytes
 	liveness            *refusal        // the answer to such requests, if they are refused
 	syncing, optimistic bool
 	hung                func(path string) bool // such requests are never answered, and such streams never speak again
@@ -84,7 +88,7 @@ func several(t *testing.T, nodes int, test func(*rig)) {
 			n.http.Transport = r.addNode()
 		}
 		r.fakeNode = r.nodes[0]
-		r.client.Require(testNetwork)
+		r.client.Require(testNetwork, r.spec())
 		r.client.SetValidators(testValidators)
 		test(r)
 	})
@@ -98,6 +102,11 @@ func (r *rig) addNode() *fakeNode {
 	}
 	r.nodes = append(r.nodes, n)
 	return n
+}
+
+// spec returns the chain spec by the first node's word.
+func (r *rig) spec() duty.ChainSpec {
+	return ok(newClaim(genesis{Time: uint32(r.genesis.Unix())}, r.nodes[0].spec(), nil)).Spec
 }
 
 // follow starts Follow, and ends it with all its requests when the test does.
@@ -149,7 +158,15 @@ func (r *rig) now() (t time.Time) {
 	return t
 }
 
-func (r *rig) Head(s duty.Slot, _ duty.Root) { r.locked(func() { r.head = s }) }
+func (r *rig) Head(s duty.Slot, root duty.Root) {
+	r.locked(func() {
+		if s < r.head {
+			r.headFalls++
+		}
+		r.head = s
+		r.root = root
+	})
+}
 
 func (r *rig) Trouble(error) { r.locked(func() { r.troubles++ }) }
 
@@ -163,8 +180,14 @@ func (r *rig) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 
 func (n *fakeNode) dependentRoot(e uint64) duty.Root { return duty.Root{1, byte(e), byte(n.branch)} }
 
+func blockRoot(slot uint64) duty.Root { return duty.Root{byte(slot), 31: 1} }
+
 func (n *fakeNode) latestBlock() uint64 {
-	slot := uint64(max(time.Since(n.rig.genesis)-n.blockDelay, 0) / testSlot)
+	return n.blockBy(uint64(max(time.Since(n.rig.genesis)-n.blockDelay, 0) / testSlot))
+}
+
+// blockBy returns the slot of the last block up to a slot.
+func (n *fakeNode) blockBy(slot uint64) uint64 {
 	for n.empty[slot] {
 		slot--
 	}
@@ -211,7 +234,7 @@ func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
 	case path.Base(endpoint) == "events":
 		reader, writer := io.Pipe()
 		context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-		go n.announce(ctx, writer, n.latestBlock()+1)
+		go n.announce(ctx, writer, n.latestBlock()+1, n.buffer)
 		return reader, nil
 	case strings.Contains(endpoint, "duties"):
 		return io.NopCloser(strings.NewReader(n.duties(endpoint))), nil
@@ -219,15 +242,25 @@ func (n *fakeNode) answer(request *http.Request) (io.ReadCloser, error) {
 	return io.NopCloser(strings.NewReader(string(encode(object{"data": n.data(request)})))), nil
 }
 
+func (n *fakeNode) spec() spec {
+	return spec{
+		SlotSeconds: 1, SlotsPerEpoch: 8, AggregateDue: 5000, SyncSize: uint16(n.syncSize), SyncPeriod: 2,
+		Electra: &electraVersion, Fulu: &fuluVersion,
+	}
+}
+
 func (n *fakeNode) data(request *http.Request) any {
 	if strings.Contains(request.URL.Path, "liveness") {
 		return []object{{"index": "0", "is_live": false}, {"index": "1", "is_live": true}}
 	}
+	if strings.Contains(request.URL.Path, "headers") {
+		return n.header(path.Base(request.URL.Path))
+	}
 	switch path.Base(request.URL.Path) {
 	case "genesis":
-		return genesis{Time: uint32(n.rig.genesis.Unix()), ValidatorsRoot: n.network}
+		return genesis{Time: uint32(n.rig.genesis.Add(n.genesisLater).Unix()), ValidatorsRoot: n.network}
 	case "spec":
-		return spec{SlotSeconds: 1, SlotsPerEpoch: 8, AggregateDue: 5000, SyncSize: uint16(n.syncSize), SyncPeriod: 2, Electra: &electraVersion, Fulu: &fuluVersion}
+		return n.spec()
 	case "fork_schedule":
 		return n.forks
 	case "syncing":
@@ -246,6 +279,17 @@ func (n *fakeNode) data(request *http.Request) any {
 	return nil
 }
 
+// header returns the header of the head, or of the block with a root. Validator s proposes in slot s.
+func (n *fakeNode) header(id string) object {
+	slot := n.latestBlock()
+	var root duty.Root
+	if root.UnmarshalText([]byte(id)) == nil {
+		slot = uint64(root[0])
+	}
+	message := object{"slot": number(slot), "proposer_index": number(slot), "parent_root": blockRoot(n.blockBy(max(slot, 1) - 1))}
+	return object{"root": blockRoot(slot), "header": object{"message": message}}
+}
+
 // duties puts the validator in the sync committee of every second period.
 func (n *fakeNode) duties(endpoint string) string {
 	n.requests = append(n.requests, time.Since(n.rig.genesis))
@@ -260,7 +304,8 @@ func (n *fakeNode) duties(endpoint string) string {
 	return fmt.Sprintf(`{"dependent_root":"%v","data":[%s]}`, root, list)
 }
 
-func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uint64) {
+func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uint64, buffer int) {
+	var held bytes.Buffer
 	for ; ; slot++ {
 		var delay time.Duration
 		n.rig.locked(func() { delay = n.blockDelay })
@@ -277,12 +322,20 @@ func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uin
 			if n.dead {
 				_ = stream.Close()
 			} else if !n.hung("events") {
-				event = encode(head{duty.Slot(slot), duty.Root{byte(slot)}, n.dependentRoot(slot / 8), n.dependentRoot(slot/8 + 1), n.optimistic})
+				event = encode(head{
+					Slot: duty.Slot(slot), Block: blockRoot(slot), Optimistic: n.optimistic,
+					PreviousRoot: n.dependentRoot(slot / 8), CurrentRoot: n.dependentRoot(slot/8 + 1),
+				})
 			}
 		})
 		if event == nil {
 			return
 		}
-		_, _ = fmt.Fprintf(stream, "event: head\ndata: %s\n\n", event)
+		fmt.Fprintf(&held, "event: head\ndata: %s\n\n", event)
+		if buffer == 0 {
+			_, _ = held.WriteTo(stream)
+		} else if held.Len() >= buffer {
+			_, _ = stream.Write(held.Next(held.Len() / buffer * buffer))
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 func must[T any](v T, err error) T {
@@ -106,7 +107,8 @@ func TestAForeignFileIsNamed(t *testing.T) {
 
 func FuzzCluster(f *testing.F) {
 	f.Add(sample("", nil).Text())
-	f.Fuzz(func(_ *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
+		allocation.Check(t, data, func() { _, _ = clusterFormat.DecodeText(data) })
 		if file, err := clusterFormat.DecodeText(data); err == nil {
 			file.Sign(poolKey)
 			_ = file.Verify(func() {})
@@ -118,4 +120,20 @@ func FuzzCluster(f *testing.F) {
 			}
 		}
 	})
+}
+
+// In a DKG, the id 0 stands for the dealer of an import.
+func TestNoOperatorHasTheIDZero(t *testing.T) {
+	file := sample("", nil)
+	members := file.Validators[0].Members
+	members[0].ID = 0
+	if members.Check() == nil {
+		t.Error("a committee has a member with the id 0")
+	}
+	record := file.Operators[0]
+	record.ID = 0
+	record.Signature = Sign(private(1), record.digest())
+	if record.Verify() == nil {
+		t.Error("an operator record has the id 0")
+	}
 }

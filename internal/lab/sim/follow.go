@@ -40,7 +40,7 @@ func (c *client) Follow(_ context.Context, chain *duty.Chain, _ func() time.Time
 // importBlock makes one of our blocks the head, if the scenario has own_blocks. Every operator's nodes then announce the block.
 func (s *simulation) importBlock(block duty.Header) {
 	before := s.world.BlockAt(block.Slot)
-	if !slices.Contains(s.orphaned, s.world.Start(block.Slot)) {
+	if !slices.Contains(s.lostBlocks, s.world.Start(block.Slot)) {
 		s.world.Land(block, func() time.Duration { return s.now })
 	}
 	if s.world.BlockAt(block.Slot) == before {
@@ -79,9 +79,8 @@ func (c *client) listen() {
 			c.lists.HearHead(i, head.Slot, head.Block, head.PreviousRoot, head.CurrentRoot)
 		}
 	}
-	if c.refresh(); !view.Down() {
-		p.erase()
-	}
+	c.refresh()
+	p.followChain()
 }
 
 func (c *client) refresh() {
@@ -107,7 +106,7 @@ func (c *client) fetchList(r beacon.ListRequest) {
 	var root duty.Root
 	var duties []duty.Duty
 	err := errNoAnswer
-	c.p.Go(c.p.chain.SlotLength*3/4, func(context.Context) {
+	c.p.Go(c.p.chain.Span(duty.RequestTimeout), func(context.Context) {
 		if c.reach() {
 			root, duties = c.p.view().DependentRoot(r.Kind, r.Epoch), c.dutiesOn(r)
 			err = c.answer()

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/driver"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
 const (
@@ -32,6 +33,8 @@ type process struct {
 	honest *engine.Engine // nil until the engine runs
 	lies   bool
 
+	follower *keymanager.ChainFollower
+
 	launched    time.Duration
 	born        time.Duration // on the monotonic clock
 	suspendedAt time.Duration
@@ -48,12 +51,19 @@ type process struct {
 func (m *machine) launch(v *volume) *process {
 	p := &process{machine: m, volume: v, launched: m.now, born: m.now - time.Hour, lies: m.isByzantine(uint32(m.id))}
 	p.client = newClient(p)
+	p.follower = &keymanager.ChainFollower{
+		ShareDB: p, Node: followedNode{p}, Chain: m.chain, Now: p.wall, Log: p.logger(),
+	}
 	p.After(0, p.run)
 	return p
 }
 
 // run does what operator.Run does.
 func (p *process) run() {
+	var wait time.Duration // with Ethereum's times, the default
+	if !p.plan.EthereumTimes {
+		wait = milliseconds(p.plan.WaitMS())
+	}
 	p.driver = driver.New(driver.Config{
 		Self: p.id, Platform: p, Beacon: p.client, Log: p.logger(),
 		Seams: driver.Seams{
@@ -61,7 +71,7 @@ func (p *process) run() {
 			Signer:   func(s *slashing.Signer) driver.Signer { return watchedSigner{s, p} },
 			Combiner: func() driver.Combiner { return cachedCombiner{p} },
 		},
-		MaxClockSkew: maxSkew, AttestationWait: p.chain.Deadline / 2, Preferences: duty.Preferences{Builder: p.plan.BuilderShare > 0},
+		MaxClockSkew: maxSkew, AttestationWait: wait, Preferences: duty.Preferences{Builder: p.plan.BuilderShare > 0},
 		ChainTimeout: p.chain.Deadline, OnChain: func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
@@ -161,8 +171,6 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	frame, _, _ := wire.Decode(encoded) // the adversary's frames need not decode
 	if partials, ok := frame.(*wire.Partials); ok && !p.lies {
 		p.witnessRelease(partials)
-	} else if vote, ok := frame.(*wire.Consensus); ok && !p.lies {
-		p.witnessVote(vote)
 	}
 	p.send(engine.Send{To: to, Frame: encoded}, frame)
 }

@@ -58,7 +58,7 @@ type Network struct {
 	api     http.Handler
 
 	mu      sync.Mutex
-	faults  []*fault
+	faults  []*scenario.Fault
 	stores  []record.Store
 	crashes []string
 }
@@ -80,6 +80,12 @@ func (n *Network) Operators(ids ...uint32) []*Operator {
 
 // Now returns the true time, in slots.
 func (n *Network) Now() float64 { return float64(time.Since(zero)) / float64(n.Chain.SlotLength) }
+
+// Slot returns the chain's number for a measured slot.
+func (n *Network) Slot(measured int) duty.Slot {
+	first, _ := n.Chain.SlotAt(zero)
+	return first + duty.Slot(measured)
+}
 
 // Epoch returns the chain's number for the present epoch.
 func (n *Network) Epoch() duty.Epoch {
@@ -216,6 +222,7 @@ func (n *Network) start() {
 	})
 	_, err = n.Lab.Start(n.ctx, zero)
 	n.must(err)
+	n.must(n.stage.ConfirmChainSpec(n.ctx, n.outside))
 
 	for _, o := range n.operators {
 		n.background.Go(o.followPlan)
@@ -229,7 +236,6 @@ func (n *Network) finish() {
 	stats, err := n.Lab.Finish(n.ctx)
 	n.must(err)
 	n.shutDown()
-	n.must(n.saveScenario())
 	n.must(record.Successors.Save(n.Dir, n.Pool.successors))
 	run := record.Run{Crashes: n.crashes, BaitsServed: uint64(stats.BaitsServed)}
 	n.must(n.stage.Complete(n.carriedOut(), n.stores, run))

@@ -14,6 +14,7 @@ import (
 // reading is what one beacon node said.
 type reading struct {
 	name            string
+	client          *beacon.Client
 	chain           *duty.Chain
 	slot            duty.Slot
 	date            time.Time // its Date header; zero if it sent none
@@ -30,7 +31,8 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	node.Require(e.record.Network)
+	node.Require(e.record.Network, e.record.ChainSpec())
+	r.client = node
 	r.name = node.Health()[0].Address
 	if r.chain, r.err = node.Chain(ctx); r.err != nil {
 		return r
@@ -49,6 +51,10 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 	if len(e.Config.Beacon) == 0 {
 		e.note(Failure, "Set beacon to a node's URL.", "none is named")
+	}
+	if e.record.ChainSpec().IsZero() {
+		e.note(Failure, "Run `splitkey chain-spec confirm`.", "nobody has confirmed the chain spec to hold the nodes against")
+		return nil
 	}
 	readings := make([]reading, len(e.Config.Beacon))
 	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.readNode(ctx, e.Config.Beacon[i]) })
@@ -109,7 +115,7 @@ func (e *exam) clock(readings []reading) {
 		switch {
 		case r.date.IsZero():
 			e.note(Warning, "Let the header through any proxy.", "%s sends no Date header, so it cannot check our clock", r.name)
-		case r.date.After(r.answered.Add(2*skew)) || r.date.Add(time.Second).Before(r.asked.Add(-2*skew)):
+		case beacon.ClockReading{Date: r.date}.Contradicts(r.asked, r.answered, 2*skew):
 			e.note(Failure, fix+" Do the same on the node's machine.", "%s shows %s, and our clock %s", r.name, r.date.UTC().Format(time.DateTime), r.answered.UTC().Format(time.DateTime))
 		}
 	}

@@ -7,6 +7,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -55,6 +56,8 @@ type Driver struct {
 	chain    *duty.Chain // nil until a beacon node has named it
 	asking   bool        // for the chain
 
+	knownShares map[shareID]bool // those from before this process, and those that the store has been told of
+
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs
 	signer  Signer
@@ -66,6 +69,7 @@ type Driver struct {
 	running      atomic.Bool // once it is set, chain and duties may be read anywhere
 	inService    atomic.Pointer[cluster.Cluster]
 	blockSenders atomic.Pointer[engine.ExpectBlocks]
+	stopping     atomic.Pointer[string] // what an ordinary stop waits for
 	stateMu      sync.Mutex
 	state        engine.State
 	complaints   throttle // of beacon nodes
@@ -140,11 +144,25 @@ func (d *Driver) Receive(from cluster.OperatorID, frame []byte) {
 	d.post(engine.Received{From: from, Frame: frame})
 }
 
-// Vouch tells the engine that a person vouches for the disk, and reports whether the engine took that word. It is called from outside the loop.
-func (d *Driver) Vouch() bool {
+// Vouch tells the engine that a person vouches for the disk, and returns the state that shows what came of that.
+// It is called from outside the loop.
+func (d *Driver) Vouch() engine.State {
 	d.post(engine.Vouch{})
 	d.post(engine.Tick{}) // which is taken only once the state shows what came of the vouching
-	return d.State().Vouched
+	return d.State()
+}
+
+// Reconfigure replaces the Config's AttestationWait and Preferences, from the next slot on.
+func (d *Driver) Reconfigure(attestationWait time.Duration, preferences duty.Preferences) {
+	d.cfg.AttestationWait = attestationWait
+	d.cfg.Preferences = preferences
+	if d.Running() {
+		d.step(engine.Reconfigure{AttestationWait: d.attestationWait(), Preferences: preferences})
+	}
+}
+
+func (d *Driver) attestationWait() time.Duration {
+	return cmp.Or(d.cfg.AttestationWait, d.chain.ProposalDeadline)
 }
 
 // Running reports whether the engine has started. It may be called anywhere.

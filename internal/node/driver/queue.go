@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // wholeQueue is the size of a batch that takes all there is.
@@ -92,7 +94,11 @@ type outbox[T any] struct {
 
 	items   []T
 	holding bool // the items wait for the last batch's first try
+	sending int  // batches that are being tried, or will be tried again
 }
+
+// busy reports whether an item has yet to be delivered, or given up.
+func (o *outbox[T]) busy() bool { return len(o.items) > 0 || o.sending > 0 }
 
 func (o *outbox[T]) add(item T) { o.items = append(o.items, item) }
 
@@ -108,7 +114,8 @@ func (o *outbox[T]) flush() {
 	})
 	batch := o.items
 	o.items, o.holding = nil, true
-	o.driver.platform.After(o.driver.chain.Deadline/40, release)
+	o.driver.platform.After(o.driver.chain.Span(duty.BatchWait), release)
+	o.sending++
 	o.try(batch, release)
 }
 
@@ -120,8 +127,11 @@ func (o *outbox[T]) try(batch []T, tried func()) {
 		d.complain(ctx, err)
 	}, func() {
 		tried()
-		if pause := d.chain.Deadline / 10; err != nil && d.platform.Wall().Add(pause).Before(o.due(batch)) {
+		pause := d.chain.Span(duty.SubmitPause)
+		if err != nil && d.platform.Wall().Add(pause).Before(o.due(batch)) {
 			d.platform.After(pause, func() { o.try(batch, tried) })
+		} else {
+			o.sending--
 		}
 	})
 }

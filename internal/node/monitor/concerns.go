@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -39,14 +40,17 @@ const (
 
 // The warnings. An operator signs in spite of them.
 const (
-	ForkAhead  ConcernName = "fork_ahead"
-	PeerClocks ConcernName = "peer_clocks"
-	NoLiveness ConcernName = "no_liveness"
+	ForkAhead     ConcernName = "fork_ahead"
+	PeerClocks    ConcernName = "peer_clocks"
+	NoLiveness    ConcernName = "no_liveness"
+	LateEvents    ConcernName = "late_events"
+	Stopping      ConcernName = "stopping"
+	StaleSettings ConcernName = "stale_settings"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -59,6 +63,10 @@ func (s Snapshot) status() Status {
 // problems lists why the operator is not ready. A cause comes before what follows from it.
 func (s Snapshot) problems() []Concern {
 	mendNode := tracker.BeaconNode.Advice().Fix
+	if s.NoChainSpec {
+		const text = "nobody has confirmed its network's chain spec"
+		return []Concern{{NoChain, text, "Run `splitkey chain-spec confirm`. The operator need not be stopped.", true}}
+	}
 	if !s.Running {
 		return []Concern{{NoChain, "it has not learnt its chain from a beacon node yet", mendNode, true}}
 	}
@@ -110,7 +118,31 @@ func (s Snapshot) warnings() []Concern {
 		text := fmt.Sprintf("%d of its validators wait for a doppelganger check, but every beacon node refuses liveness requests", s.DoppelgangerChecking)
 		warnings = append(warnings, Concern{Name: NoLiveness, Text: text, Fix: "To run that check, " + beacon.LivenessAdvice + "."})
 	}
-	return warnings
+	for _, node := range s.Beacons {
+		if node.Events == beacon.EventsLate {
+			text := fmt.Sprintf("beacon node %s %s; we poll for its head meanwhile", node.Address, beacon.LateEventsCause)
+			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
+		}
+	}
+	if s.Stopping != "" {
+		const fix = "Wait four slots at most. A second signal stops it at once."
+		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
+	}
+	return append(warnings, s.staleSettings()...)
+}
+
+// staleSettings warns while the last reload has left the configuration file and the settings in force apart.
+func (s Snapshot) staleSettings() []Concern {
+	switch last := s.LastReload; {
+	case last == nil:
+	case last.Refused != "":
+		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
+		return []Concern{{Name: StaleSettings, Text: "its last reload changed nothing: " + last.Refused, Fix: fix}}
+	case len(last.NeedRestart) > 0:
+		text := "these settings have changed in config.yaml, and need a restart: " + strings.Join(last.NeedRestart, ", ")
+		return []Concern{{Name: StaleSettings, Text: text, Fix: "Restart the operator, or undo the change and reload."}}
+	}
+	return nil
 }
 
 // unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.

@@ -85,6 +85,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
 	e.family("splitkey_log_lines_dropped_total", "Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
 	e.duties(totals)
+	e.onChain(totals.OnChain)
 	e.phases(totals)
 	e.peers(s.Status, peers, totals)
 	e.beacons(s.Status)
@@ -139,6 +140,17 @@ func (e exposition) duties(totals tracker.Totals) {
 	}
 }
 
+func (e exposition) onChain(c tracker.OnChain) {
+	e.family("splitkey_votes_judged_total", "Our attestations that were held against the chain.")(c.Votes.Judged)
+	e.family("splitkey_votes_right_head_total", "Judged attestations that named the right head.")(c.Votes.RightHead)
+	e.family("splitkey_votes_right_target_total", "Judged attestations that named the right target.")(c.Votes.RightTarget)
+	e.family("splitkey_votes_unjudged_total", "Attestations whose part of the chain no node showed.")(c.Votes.Unjudged)
+	proposals := e.family("splitkey_proposals_total", "Proposals that our validators owed, by what the chain showed.")
+	proposals(c.Proposals.Included, "outcome", "included")
+	proposals(c.Proposals.Missed, "outcome", "missed")
+	proposals(c.Proposals.Unjudged, "outcome", "unjudged")
+}
+
 func (e exposition) phases(totals tracker.Totals) {
 	const name = "splitkey_phase_seconds"
 	e.describe(name, "histogram", "The time that attestations spent in each phase.")
@@ -180,6 +192,8 @@ func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
 	dropped(s.Counters.Malformed, "why", "malformed")
 	dropped(s.Counters.Untimely, "why", "untimely")
 	dropped(s.Counters.Crowded, "why", "over_allowance")
+	dropped(s.KeyManager.Malformed, "why", "key_manager_malformed")
+	dropped(s.KeyManager.Crowded, "why", "key_manager_over_allowance")
 }
 
 // process writes the customary metrics, under their customary names. It leaves out what the system does not tell.

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -23,11 +24,26 @@ type Status struct {
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
+	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	KeyManager keymanager.DroppedFrames `json:"key_manager"`
+	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for
+	LastReload *Reloaded                `json:"last_reload,omitempty"`
 	engine.State
+
+	NoChainSpec bool `json:"no_chain_spec,omitempty"` // it waits for a person to confirm one
 }
 
-// contact is the file that leads to the service. Whoever can read it may vouch for the disk.
+// Reloaded is what came of reading the configuration file again.
+type Reloaded struct {
+	Refused     string   `json:"refused,omitempty"`      // why nothing was changed
+	Changed     []string `json:"changed,omitempty"`      // the settings that have new values in force
+	NeedRestart []string `json:"need_restart,omitempty"` // the settings whose new values wait for a restart
+	Notes       []string `json:"notes,omitempty"`
+}
+
+// contact is the file that leads to the service. Whoever can read it may vouch for the disk, and ask for a reload.
 type contact struct {
 	URL   string `json:"url"`
 	Token string `json:"token"`
@@ -37,5 +53,6 @@ const (
 	statusPath   = "/v1/status"
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
+	reloadPath   = "/v1/reload"
 	vouchPath    = "/v1/vouch"
 )

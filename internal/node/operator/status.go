@@ -2,31 +2,38 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
-func (o *operator) serveStatus() (io.Closer, error) {
+func (o *operator) serveStatus() (_ io.Closer, err error) {
 	contactFile := filepath.Join(o.dir, StatusFile)
-	return monitor.Serve(o.seams.Sockets, o.config.StatusListen, o.config.StatusHosts, contactFile, o)
+	o.monitor, err = monitor.Serve(o.seams.Sockets, o.config.StatusListen, o.config.StatusHosts, contactFile, o)
+	return o.monitor, err
 }
 
 // Observe implements monitor.Operator.
 func (o *operator) Observe() monitor.Snapshot {
 	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.driver.Outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
 	s.Status = monitor.Status{
-		Operator:  o.record.ID,
-		Count:     o.shareDB.Contents().Count(),
-		Running:   s.Chain != nil,
-		Links:     o.links.Stats(),
-		Beacons:   o.node.Health(),
-		SetAside:  o.store.SetAside(),
-		Total:     s.Tracker.Totals().Tally,
-		FileLimit: monitor.FileLimit(),
+		Operator:   o.record.ID,
+		Count:      o.shareDB.Contents().Count(),
+		Running:    s.Chain != nil,
+		Links:      o.links.Stats(),
+		Beacons:    o.node.Health(),
+		SetAside:   o.store.SetAside(),
+		Total:      s.Tracker.Totals().Tally,
+		OnChain:    s.Tracker.Totals().OnChain,
+		Stopping:   o.driver.Stopping(),
+		LastReload: o.lastReload.Load(),
+		FileLimit:  monitor.FileLimit(),
 	}
-	s.LogLinesDropped = o.logDropped()
+	s.NoChainSpec = o.pinned.waiting()
+	s.KeyManager = o.keyManager.DroppedFrames()
+	s.LogLinesDropped = o.log.Dropped()
 	if s.Running {
 		s.Cluster = o.driver.InService()
 	}
@@ -39,8 +46,15 @@ func (o *operator) Observe() monitor.Snapshot {
 
 // Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {
-	if !o.driver.Vouch() {
+	switch state := o.driver.Vouch(); {
+	case !state.Vouched:
 		return monitor.ErrUnplaced
+	case state.VouchRefused > 0:
+		return fmt.Errorf("the vouch is refused for %d validators, and holds only for any others. "+
+			"The slashing store was created or set aside after their shares came, and has recorded no vote of theirs, "+
+			"so it cannot show what this operator signed. They resume once the chain finalises, "+
+			"or once 2f+1 other members report its source: vouch at the members whose stores were never lost",
+			state.VouchRefused)
 	}
 	return nil
 }

@@ -1,0 +1,185 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// agreement is one task's consensus. Package qbft has the rules.
+// The agreement judges the values, runs the round timer, and carries the messages.
+type agreement struct {
+	*instance
+	duty      duty.Duty // the task's first duty. A value that suits one of the task's duties suits them all
+	voters    qbft.Committee
+	consensus *qbft.Instance
+	timer     roundTimer
+	blocks    blockCache
+	heads     *headLog
+	choice    choice
+
+	view    duty.View // what we judge a value by
+	offered bool      // consensus has our own value
+	misfit  error     // why another member's value was last found invalid
+}
+
+func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreement {
+	a := &agreement{
+		instance: &t.instance,
+		duty:     t.duties[0],
+		voters:   Voters(cfg.Cluster, t.id),
+		view:     view,
+		heads:    heads,
+	}
+	a.consensus = qbft.New(a.voters, a.memberOf(cfg.Self), cfg.Identity, a)
+	a.timer = roundTimer{instance: a.instance, voters: &a.voters}
+	if t.before != nil {
+		a.timer.before = &t.before.instance
+	}
+	return a
+}
+
+// Voters returns the QBFT committee of an instance. The first leader changes with every slot.
+// The first leader also differs between committees, so that no operator leads all of its committees at once.
+func Voters(c *cluster.Cluster, id wire.Instance) qbft.Committee {
+	members := c.Committee(id.Committee).Members
+	keys := make([]ed25519.PublicKey, len(members))
+	for i, member := range members {
+		keys[i] = c.Operator(member).Identity
+	}
+	return qbft.Committee{
+		Instance:    id.Name(c.Network),
+		Keys:        keys,
+		FirstLeader: qbft.Member(firstPlace(id, len(members))),
+		Leaderless:  id.Kind.Leaderless(),
+	}
+}
+
+func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
+	return qbft.Member(a.committee.Position(id))
+}
+
+// see takes our present view. A verdict holds only until that view changes.
+//
+// Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
+// A block is judged by the query alone, and so only once.
+func (a *agreement) see(view duty.View) {
+	changed := a.id.Kind.WaitsForHead() && view != a.view
+	a.view = view
+	if changed {
+		a.misfit = nil
+		a.relay(a.consensus.Rejudge())
+	}
+}
+
+// offer gives consensus our own value. Only the first offer counts.
+func (a *agreement) offer(own duty.Value) {
+	if a.offered {
+		return
+	}
+	a.offered = true
+	a.relay(a.consensus.Offer(own.Bytes()))
+}
+
+// receive gives consensus a member's message. A message with a block that is not parsed yet comes back later.
+// A message that consensus would ignore or refuse unread does not wait, so its block is never parsed.
+func (a *agreement) receive(f taskFrame, m qbft.Message) {
+	from := a.memberOf(f.from.id)
+	if carriesBlock(f.frame) && a.consensus.Wants(from, m) && a.blocks.find(m.Value) == nil {
+		first := a.blocks.noteRequest(blockMessage{from, m.Type, m.Round})
+		if first {
+			a.do(ParseBlock{f})
+		}
+		return
+	}
+	out, err := a.consensus.Receive(from, m)
+	if err != nil {
+		a.counters.BadVotes++
+		a.catch(f.from.id, a.committee.Validators[0])
+	}
+	a.relay(out)
+}
+
+// keepTime runs the round timer. When the timer expires, consensus asks for the next round and its leader.
+func (a *agreement) keepTime() {
+	if a.timer.phase == a.consensus.Phase() {
+		if expiry := a.timer.expiry(); !a.reached(expiry) {
+			a.wakeAt(expiry)
+			return
+		}
+		a.counters.Timeouts++
+		a.relay(a.consensus.Timeout())
+	}
+	a.timer.start(a.consensus.Phase())
+	if expiry := a.timer.expiry(); !a.reached(expiry) {
+		a.wakeAt(expiry)
+	}
+}
+
+// round returns the round that we are in.
+func (a *agreement) round() qbft.Round { return a.consensus.Phase().Round }
+
+// decision returns the decided value, or nil.
+func (a *agreement) decision() duty.Value {
+	decided := a.consensus.Decision()
+	if decided == nil {
+		return nil
+	}
+	value, err := a.parse(decided)
+	if err != nil {
+		return nil
+	}
+	return value
+}
+
+// relay sends what consensus has to say.
+func (a *agreement) relay(out []qbft.Outgoing) {
+	for _, o := range out {
+		frame := &wire.Consensus{Instance: a.id, Message: o.Message}
+		if o.To == qbft.Everyone {
+			a.broadcast(a.committee.Members, frame)
+		} else {
+			a.send(a.committee.Members[o.To], frame)
+		}
+	}
+}
+
+// Digest implements qbft.Judge.
+func (a *agreement) Digest(encoded []byte) qbft.Digest { return a.blocks.digestOf(encoded) }
+
+// Verdict implements qbft.Judge.
+func (a *agreement) Verdict(encoded []byte) qbft.Verdict {
+	value, err := a.parse(encoded)
+	if err == nil {
+		err = checkValue(a.chain, value, a.view, a.duty)
+	}
+	switch {
+	case err != nil:
+		a.misfit = err
+		return qbft.Invalid
+	case a.view.FirstHand(value):
+		return qbft.FirstHand
+	}
+	return qbft.Hearsay
+}
+
+// parse is duty.ParseValue, without the work for a block that is parsed already or is our own.
+func (a *agreement) parse(encoded []byte) (duty.Value, error) {
+	if block := a.blocks.find(encoded); block != nil {
+		return block.value, block.err
+	}
+	if own := a.view.Own; a.id.Kind == duty.KindProposal && own != nil && bytes.Equal(own.Bytes(), encoded) {
+		return own, nil
+	}
+	return duty.ParseValue(a.id.Kind, encoded)
+}
+
+// checkValue returns why a value is not valid for a duty, for a member with this view.
+func checkValue(chain *duty.Chain, v duty.Value, view duty.View, d duty.Duty) error {
+	return cmp.Or(v.Message().Check(chain, d), v.Fits(view))
+}
