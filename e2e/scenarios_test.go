@@ -97,7 +97,7 @@ func says(operator uint32, text string) func(*run, record.Report) {
 var floods = []string{faults + "none.yaml", faults + "lie-flood.yaml", faults + "lie-garbage.yaml"}
 
 // mostOperatorsTwice is the size up to which a scenario runs once in each dialect. To run the larger ones twice
-// would take `make test` past ten minutes on two cores, so each of those has nodes of both dialects in its one run.
+// would take too long on two cores, so each of those has nodes of both dialects in its one run.
 const mostOperatorsTwice = 7
 
 func TestScenarios(t *testing.T) {
