@@ -36,7 +36,7 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 		typed []string
 	}{
 		operator.Address:  {`":7"`, []string{":7"}},
-		operator.Duration: {"750ms", []string{"750ms"}},
+		operator.Duration: {"450ms", []string{"450ms"}},
 		operator.Number:   {"7", []string{"7"}},
 		operator.Switch:   {"true", []string{"true"}},
 		operator.URLList:  {"[http://a, http://b]", []string{"http://a", "http://b"}},
@@ -109,6 +109,8 @@ func TestABadSettingNamesItsSource(t *testing.T) {
 	})
 	t.Setenv("SPLITKEY_MAX_CLOCK_SKEW", "1ms")
 	s.fails("run", "SPLITKEY_MAX_CLOCK_SKEW: max_clock_skew is 1ms")
+	t.Setenv("SPLITKEY_MAX_CLOCK_SKEW", "3s") // a later start with less could not know of it
+	s.fails("run", "max_clock_skew is 3s; make it from 10ms to 500ms")
 }
 
 func TestTheLogHasTheLevelAndFormatAskedFor(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -83,6 +84,7 @@ func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, er
 		if status, answered := answers[i]; answered && err == nil {
 			c.clocks[i] = status.Reading(asked, c.p.mono())
 			c.clocks[i].Node = i
+			c.clocks[i].Name = strconv.Itoa(i + 1)
 		}
 		if c.clocks[i].Answered != 0 {
 			readings = append(readings, c.clocks[i])
@@ -124,6 +126,13 @@ func (c *client) attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 	if data, bait = p.view().AnswerAttestation(s); !bait && p.baitWith(baitLagging) != nil && s == p.chain.FirstSlot(data.Target.Epoch) {
 		source := p.world.Source(data.Target.Epoch - 1)
 		data.Source, bait = duty.Checkpoint{Epoch: source, Root: p.world.Head(p.chain.FirstSlot(source))}, true
+	}
+	if higher := data.Target.Epoch - 1; p.baitWith(baitHigher) != nil && data.Source.Epoch < higher {
+		data.Source = duty.Checkpoint{Epoch: higher, Root: p.world.Head(p.chain.FirstSlot(higher))}
+		bait = true
+		if !slices.Contains(p.higherSourceEpochs, data.Target.Epoch) {
+			p.higherSourceEpochs = append(p.higherSourceEpochs, data.Target.Epoch)
+		}
 	}
 	return data, bait || p.baitWith(baitRedraw) != nil
 }
