@@ -44,6 +44,9 @@ One entry for each design decision: the problem, every option tried with its num
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
 | [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
+| [late-events](decisions/late-events.md) | seeing blocks promptly behind a proxy that buffers; gzip from a shared cache |
+| [planned-work](decisions/planned-work.md) | a stop that picks its moment, and settings that change with no restart |
+| [right-votes](decisions/right-votes.md) | holding our votes and proposals against the chain |
 | [outcomes](decisions/outcomes.md) | why a duty was missed and through whose fault, and a scorecard that Byzantine members cannot bend |
 | [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |

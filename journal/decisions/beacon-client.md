@@ -49,6 +49,7 @@ In a test of 8 slots, 4 of them empty and with no keep-alives, that rule opened 
 | **Chosen:** when the stream is quiet, ask the node for its head | One small request each 3/4 of a slot, and only while no block comes. It also finds a stream that sends keep-alives and no heads |
 
 We had assumed that a stream's headers come at once. Lodestar holds them until its first event, so a good answer to that request also counts as the opening.
+A new stream does not help behind a proxy that buffers: [late-events](late-events.md) adds polling for that.
 
 **Liveness.** A default Teku refuses it with status 400 and a default Grandine with 500, which both also use for passing failures. So we go by their words.
 The pool's node is not its operators', so each member tells the pool, in an optional field of its answer to a survey.

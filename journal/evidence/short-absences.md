@@ -8,6 +8,7 @@
 
 `make absences` runs `e2e/absences_test.go`. One member of four is dead throughout, so no duty lands without all of the other three. Each slot has two attestations and a proposal.
 The operators are `splitkey run`, with no seam: the test reads `/proc/PID/exe` of every process, and counts a clean stop for each SIGTERM.
+Since [planned-work](../decisions/planned-work.md), a second signal follows each SIGTERM, so that the absences keep their timing.
 
 | Slots | Absences | Phases of the slot |
 |---|---|---|

@@ -155,7 +155,8 @@ func (s *site) start(name, program string, args ...string) (*service, error) {
 func (s *service) stop(signal syscall.Signal) {
 	s.stopped.Store(true)
 	s.process.Signal(signal)
-	defer time.AfterFunc(20*time.Second, func() { s.process.Signal(syscall.SIGKILL) }).Stop()
+	const patience = time.Minute // an operator may wait four slots for its moment
+	defer time.AfterFunc(patience, func() { s.process.Signal(syscall.SIGKILL) }).Stop()
 	<-s.process.Exited()
 }
 

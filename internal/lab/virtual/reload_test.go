@@ -191,3 +191,19 @@ func TestSettingsChangeWithNoRestartOrSayThatTheyNeedOne(t *testing.T) {
 		n.ExpectAllLanded(0, 8)
 	})
 }
+
+func TestRemovingASpareWithAWrongClockLetsTheSigningResume(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "validators: 32\nslots: 16", Nodes: 2}, func(n *virtual.Network) {
+		n.RunTo(3.9)
+		n.Operator(4).Kill() // from here on, every signature needs operator 1
+		o := n.Operator(1)
+		mended := o.CountAsFaulty()
+		o.Nodes[1].SetClock(-time.Minute)
+		n.ExpectNoneLanded(5, 8)
+		n.RunTo(8.9)
+		reload(n, o, useNodes(o.Nodes[0]))
+		mended()
+		n.ExpectAllLanded(10, 16)
+	})
+}
