@@ -91,7 +91,7 @@ func TestAStartForgetsWhatWasAdoptedAndHeard(t *testing.T) {
 	o.stall(15 * time.Second)
 	o.refuses(55, 1)
 	o.hears(55, 1, 2, 3)
-	o.wallAhead = 600 * ms
+	o.wallAhead = 1100 * ms
 	o.run(time.Second)
 	o.hears(55, 1, 4)
 	o.allows(55, 1, slashing.ErrFenced)
