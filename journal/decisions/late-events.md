@@ -29,6 +29,8 @@ The wait was 2 s in that run, and is 4 s on Ethereum. The old code did notice th
 **What failed.** A small buffer passes each event on when the next one comes, so the stream is never quiet, and always a slot late. An event from the slot before is now checked against the node's head.
 We first did that for any old event, which kept ending the stream of a syncing node.
 
+A held event for the known head was at first passed on. It raced with the poll that found the next block, and put the head back in 19 of 200 runs of the test. Such events are now dropped.
+
 **Wrong guess.** We first put one member behind nginx, and the old code showed no delay: it asked for data as soon as a peer had begun. That early request hid this fault, and was a fault itself.
 
 **On Prysm 7.1.6**, a reload moved one of seven operators behind nginx during `devnet interop`. It missed no duty, and its status named the cure.

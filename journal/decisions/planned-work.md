@@ -1,8 +1,8 @@
 # Planned work: the ordinary stop, and the reload
 
-**2027-01-05 · commit COMMIT · holds**
+**2027-01-05 · commit 130e57d · holds**
 
-**Result:** SIGTERM waits for the slot's duties, and near an epoch's edge for the next plans. RESULT Beacon nodes and most settings change with no restart.
+**Result:** SIGTERM waits for the slot's duties, and near an epoch's edge for the next plans. Beacon nodes and most settings change with no restart.
 
 **The problem.** A process does not own the epoch in which it starts, and follows only the plans on its disk ([epoch-plan](epoch-plan.md)).
 All four members, restarted 0.9 s before an epoch's edge, landed 0 of 31 attestations, where a plain client lost none. Without finality they then land nothing until a person vouches.

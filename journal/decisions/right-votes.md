@@ -1,6 +1,6 @@
 # Counting right votes
 
-**2027-01-05 · commit COMMIT · holds**
+**2027-01-05 · commit 130e57d · holds**
 
 **Result:** An operator holds its votes and its validators' proposals against the chain, for one request a block. A missed proposal raises an alert.
 

@@ -91,11 +91,12 @@ func replace(latest chan duty.Slot, slot duty.Slot) {
 }
 
 // noteEvent notes what an event shows of its stream, and reports whether the event is news.
-// An event is no news if polling has found a later head.
+// While we poll, only a block later than the known head is news. A proxy lets go of the known head's event
+// just as the next block comes, and that event could overtake the poll that finds the next block.
 func (f *follower) noteEvent(n *node, h head) (news bool) {
 	slot, _ := f.chain.SlotAt(f.now())
 	n.update(func(seen *health) {
-		news = !seen.polled || h.Slot >= seen.head
+		news = !seen.polled || h.Slot > seen.head
 		if !seen.polled && h.Slot >= slot {
 			seen.events = EventsPrompt
 		}
