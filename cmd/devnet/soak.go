@@ -39,7 +39,7 @@ func soakCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&s.from, "from", 1, "the first seed; with --for, new seeds of every range unless this is given")
 	flags.Uint64Var(&s.seeds, "seeds", 1000, "how many seeds to run; with --for, no limit unless this is given")
-	flags.Uint64Var(&s.first, "first", 0, "run so many seeds from the start of every range, in place of --from and --seeds")
+	flags.Uint64Var(&s.first, "first", 0, "run so many seeds from the start of every range")
 	flags.DurationVar(&s.length, "for", 0, "begin no more seeds after this long, such as 10m")
 	flags.IntVar(&s.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	flags.IntVar(&s.failures, "failures", 1, "stop after this many seeds have failed")

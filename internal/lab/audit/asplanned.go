@@ -22,7 +22,8 @@ func (r *run) checkTimes() {
 	c, s := r.cluster, r.scenario
 	differs := func(key string, recorded, planned any) {
 		if recorded != planned {
-			r.find(KeysAndRecord, "%s has %v for %s, but the scenario gives %v.", record.ClusterFile, recorded, key, planned)
+			r.find(KeysAndRecord, "%s has %v for %s, but the scenario gives %v.",
+				record.ClusterFile, recorded, key, planned)
 		}
 	}
 	differs("slots", c.Slots, s.Slots)
@@ -249,7 +250,8 @@ func (r *run) checkOwnBlock(line record.Slot, proposal record.Duty) {
 			slices.ContainsFunc(s.receipts, func(got sighting) bool { return max(got.atMS, start) == came })
 	})
 	if !landedThen || came > r.cluster.DutyDueMS(record.Proposal, line.Slot) {
-		r.find(KeysAndRecord, "Slot %d's block is none of validator %d's that landed at its came_ms.", line.Slot, v.Index)
+		r.find(KeysAndRecord, "Slot %d's block is none of validator %d's that landed at its came_ms.",
+			line.Slot, v.Index)
 	}
 }
 
@@ -291,7 +293,7 @@ func (r *run) checkImport(operator uint32, line record.Slot, overtaken int64) {
 	case at > overtaken:
 		r.find(KeysAndRecord, "Operator %d's node imported slot %d after a later block.", operator, line.Slot)
 	case at < earliest || at > latest:
-		r.find(KeysAndRecord, "Operator %d's node imported slot %d %d ms after it came, but the scenario gives %d to %d.",
+		r.find(KeysAndRecord, "Operator %d's node imported slot %d %d ms after it came, not %d to %d.",
 			operator, line.Slot, at-*line.CameMS, earliest-*line.CameMS, latest-*line.CameMS)
 	}
 }

@@ -132,13 +132,13 @@ func TestTheImportsAreTheScenarios(t *testing.T) {
 	}
 	trySpoiled(t, (*fixture).useEthereumTimes, []spoiled{
 		{"the longest draw", func(f *fixture) { f.importAt(2, blockMS+spreadMS, 5) }, ""},
-		{"longer", func(f *fixture) { f.importAt(2, blockMS+spreadMS+1, 5) }, "gives 0 to 1000"},
-		{"before the block came", func(f *fixture) { f.importAt(2, blockMS-1, 5) }, "gives 0 to 1000"},
-		{"without its lag", func(f *fixture) { f.lag(2, 7, 5); f.importAt(2, blockMS, 5) }, "gives 7 to 1007"},
+		{"longer", func(f *fixture) { f.importAt(2, blockMS+spreadMS+1, 5) }, "not 0 to 1000"},
+		{"before the block came", func(f *fixture) { f.importAt(2, blockMS-1, 5) }, "not 0 to 1000"},
+		{"without its lag", func(f *fixture) { f.lag(2, 7, 5); f.importAt(2, blockMS, 5) }, "not 7 to 1007"},
 		{"while syncing", func(f *fixture) {
 			f.fault(5, scenario.Syncing, at(2, 0), at(2, 5100))
 			f.importAt(2, blockMS, 5)
-		}, "gives 5000 to 5000"},
+		}, "not 5000 to 5000"},
 		{"with its child", func(f *fixture) { f.lag(2, 3*slotMS, 5) }, ""},
 		{"after its child", func(f *fixture) {
 			f.lag(2, slotMS, 5)

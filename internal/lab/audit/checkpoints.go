@@ -18,7 +18,7 @@ func (r *run) checkCheckpoints(v *validator) {
 		members := v.generationAt(r.chain.EpochOf(vote.Slot)).Operators
 		if r.WrongTarget(vote, members) {
 			r.result.Report.WrongTargets++
-			r.find(WrongTarget, "Validator %d (operators %v) signed %s, whose target root is %.10s and not the chain's %.10s.",
+			r.find(WrongTarget, "Validator %d (operators %v) signed %s, whose target root is %.10s, not %.10s.",
 				v.Index, members, describe(vote), vote.Target.Root, r.slots[vote.Slot].Target)
 		}
 		if r.WrongSource(vote, members) {

@@ -70,7 +70,8 @@ func (r *run) judgeDuties() {
 	r.checkLiveness("stressed duties", o.stressed)
 	r.checkLiveness("eligible proposals", o.eligibleProposals)
 	if first := o.firstWrongHead; 100*o.wrongHeads > o.heads {
-		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed name another head than the canonical one, first validator %d's (operators %v) in slot %d.",
+		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed "+
+			"name another head than the canonical one, first validator %d's (operators %v) in slot %d.",
 			o.wrongHeads, o.heads, first.Validator, r.byIndex[first.Validator].Operators, first.Slot)
 	}
 }

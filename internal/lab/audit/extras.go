@@ -177,7 +177,8 @@ func (r *run) judgePositions(tallies map[ethspec.Kind]*tally) {
 		}
 	}
 	if 100*wrongHeads > heads {
-		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed name another head than the canonical one.", wrongHeads, heads)
+		r.find(WrongHead, "%d of the %d sync messages that untroubled committees landed "+
+			"name another head than the canonical one.", wrongHeads, heads)
 	}
 }
 

@@ -42,7 +42,8 @@ func vote(slot int) duty.Attestation {
 	epoch := duty.Epoch((firstSlot + slot) / slotsPerEpoch)
 	return duty.Attestation{
 		Slot: duty.Slot(firstSlot + slot), Head: duty.Root{1, byte(slot)},
-		Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch, Root: duty.Root{1, byte(slot - slot%slotsPerEpoch)}},
+		Source: duty.Checkpoint{Epoch: epoch - 1},
+		Target: duty.Checkpoint{Epoch: epoch, Root: duty.Root{1, byte(slot - slot%slotsPerEpoch)}},
 	}
 }
 

@@ -271,6 +271,8 @@ func TestWithEthereumTimesAProposalIsDueAtAThird(t *testing.T) {
 			f.release(0, block(1, 1), limit+1, 2)
 			f.fault(2, scenario.Slow, at(1, 2*waitMS), at(2, 0))
 		}), nil},
-		{"paused all its window", ethereum(func(f *fixture) { f.fault(2, scenario.Pause, at(1, 0), at(1, waitMS)) }), unsafe},
+		{"paused all its window", ethereum(func(f *fixture) {
+			f.fault(2, scenario.Pause, at(1, 0), at(1, waitMS))
+		}), unsafe},
 	})
 }

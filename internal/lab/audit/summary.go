@@ -26,7 +26,8 @@ func (r *Result) Summary() string {
 	say("Duties      %s", landedOf(report.Landed, report.Duties))
 	say("  eligible  %s%s", landedOf(report.LandedEligible, report.Eligible), waits(report.Latency, report.Eligible))
 	say("  stressed  %s%s", landedOf(report.LandedStressed, report.Stressed), waits(report.StressedLatency, report.Stressed))
-	say("            (eligible: possible, and not excused by a recovery, a node that is behind, a reshuffle or a withheld block)")
+	say("            (eligible: possible, and not excused by a recovery, a node that is behind,")
+	say("             a reshuffle or a withheld block)")
 	say("            (stressed: eligible, with a member faulty or recovering)")
 	say("  proposals %s", landedOf(report.LandedProposals, report.Proposals))
 	if eligible := report.EligibleProposals; eligible > 0 {

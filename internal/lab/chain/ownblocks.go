@@ -58,7 +58,7 @@ func (w *World) nextLanding() <-chan struct{} {
 	return w.own.next
 }
 
-// landBlock verifies a block at once, and not with the rest of its slot, because under own_blocks the nodes' head depends on it.
+// landBlock verifies a block at once, and not with the rest of its slot: under own_blocks the head depends on it.
 // It returns the moment at which the chain had the block.
 func (s *server) landBlock(block submission) time.Duration {
 	header, isBlock := block.message.(duty.Header)

@@ -19,7 +19,7 @@ const (
 // faultlessNode is the beacon node of no operator, which no fault touches.
 const faultlessNode = 0
 
-// offersPerDeadline is how often before a proposal's deadline a proposal bait announces its duties and changes its block.
+// offersPerDeadline is how often a proposal bait announces its duties and changes its block, while a proposal is due.
 const offersPerDeadline = 4
 
 // View is what one operator's beacon node shows at one moment. Like a careless real node, it answers for any

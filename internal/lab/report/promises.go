@@ -37,8 +37,8 @@ func promises(result *audit.Result) []promise {
 		Evidence: fmt.Sprintf("The share keys of all %s validators were checked. A record cannot show who saw a whole key.", count(len(result.Cluster.Validators))),
 	}, {
 		Title: "The right head, target, source and block, and no crash",
-		Evidence: fmt.Sprintf("With no excuse, %s attestations named another head, %s another target and %s another source. "+
-			"%d operators stopped by themselves.",
+		Evidence: fmt.Sprintf("With no excuse, %s attestations named another head, %s another target "+
+			"and %s another source. %d operators stopped by themselves.",
 			count(r.WrongHeads), count(r.WrongTargets), count(r.WrongSources), len(r.Crashes)),
 	}}
 	if r.NoPartials {

@@ -121,7 +121,8 @@ func (c *client) build() bool {
 
 func (c *client) attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 	p := c.p
-	if data, bait = p.view().AnswerAttestation(s); !bait && p.baitWith(baitLagging) != nil && s == p.chain.FirstSlot(data.Target.Epoch) {
+	data, bait = p.view().AnswerAttestation(s)
+	if !bait && p.baitWith(baitLagging) != nil && s == p.chain.FirstSlot(data.Target.Epoch) {
 		source := p.world.Source(data.Target.Epoch - 1)
 		data.Source, bait = duty.Checkpoint{Epoch: source, Root: p.world.Head(p.chain.FirstSlot(source))}, true
 	}

@@ -35,9 +35,9 @@ func addEthereum(s *scenario.Scenario) {
 	s.ImportSpreadMS = pick[int64](random, 0, 150, 600, 600, 1500)
 	s.EmptyShare = pick(random, 0, 0.05, 0.2, 0.5)
 	s.Dialects = nil
+	caching := scenario.DialectCaching
 	for range 1 + random.IntN(4) {
-		s.Dialects = append(s.Dialects,
-			pick(random, scenario.DialectCaching, scenario.DialectCaching, scenario.DialectZero, scenario.DialectDistance))
+		s.Dialects = append(s.Dialects, pick(random, caching, caching, scenario.DialectZero, scenario.DialectDistance))
 	}
 	s.BuildMS = random.Int64N(1 + pick(random, 0, s.ProposalDeadlineMS()/8, s.ProposalDeadlineMS()/3))
 	s.OwnBlocks = random.IntN(4) == 0
@@ -50,7 +50,8 @@ func (s *simulation) traceBlocks() {
 	}
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
 		if line := s.world.Record(slot, 0); line.Block != nil {
-			s.log("chain: slot %d will have block %.10s at %d ms, orphaned: %v", slot, *line.Block, *line.CameMS, line.Orphaned())
+			s.log("chain: slot %d will have block %.10s at %d ms, orphaned: %v",
+				slot, *line.Block, *line.CameMS, line.Orphaned())
 		}
 	}
 }

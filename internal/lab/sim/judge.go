@@ -28,7 +28,7 @@ const (
 	EarlyStart    Check = "early-start"     // a process placed its start before the slot that held its true launch plus a skew
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
 	WrongSource   Check = "wrong-source"    // likewise, another source epoch
-	WrongHead     Check = "wrong-head"      // an untroubled committee named another head, though all its nodes had the right one
+	WrongHead     Check = "wrong-head"      // an untroubled committee named another head than all its nodes had
 	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
 	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
 	Crash         Check = "crash"           // a panic, or a store that would not open
@@ -206,7 +206,7 @@ func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
 }
 
 // judgeHead compares an eligible attestation with a plain client's, and wants the right head where the audit counts it.
-// The audit allows 1% of wrong heads, and this allows none. So it leaves out committees with a clock that is off at all.
+// The audit allows 1% of wrong heads, and this allows none. So it leaves out committees with any clock off.
 func (s *simulation) judgeHead(timeline *audit.Timeline, d duty.Duty) {
 	members := s.membersFor(d)
 	heads, known := timeline.Heads(members, d.Slot)
@@ -257,7 +257,8 @@ func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.
 	members := s.owed(d)
 	required := members != nil && able(members, d.Slot)
 	if required && !s.landed[taskOf(d)] {
-		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible", d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
+		s.violate(Missed, "validator %d's %v of slot %d (at %v, operators %v) was eligible",
+			d.Validator, d.Kind, d.Slot, s.world.Start(d.Slot), members)
 	}
 	return required
 }

@@ -47,7 +47,8 @@ func (a *scriptWriter) writeTargets(set []uint32) {
 	}
 }
 
-// plotEmptySlots loses our blocks around an epoch's start. The slots stay empty though every member is healthy, as when a stranger fails to propose.
+// plotEmptySlots loses our blocks around an epoch's start.
+// The slots stay empty though every member is healthy, as when a stranger fails to propose.
 func (a *scriptWriter) plotEmptySlots(edge int64) {
 	slot := a.plan.SlotMS
 	last := edge + slot*pick(a.Rand, 0, 1, a.Int64N(int64(a.plan.SlotsPerEpoch)))
