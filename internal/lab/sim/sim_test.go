@@ -95,6 +95,27 @@ func TestABlockThatComesAfterTheWaitStillCounts(t *testing.T) {
 	reportViolations(t, Run(firstTargetSeed+5785, nil))
 }
 
+func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstEthereumSeed, 10, 1)
+	for _, fault := range []string{"orphaned first slot", "empty first slot", "kill stale", "clock", "no_finality"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+	if total.RightHead == 0 || total.Behind == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
+// In these seeds a member whose clock was far ahead once asked a caching node too early. The node kept that answer.
+func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{128, 138, 472} {
+		runSeeds(t, firstEthereumSeed+seed, 1, 1)
+	}
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
@@ -108,7 +129,10 @@ func TestTheRangesTakeTurns(t *testing.T) {
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1, firstTargetSeed + 1} {
+	for _, seed := range []uint64{
+		0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1,
+		firstTargetSeed + 1, firstEthereumSeed + 1,
+	} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)
