@@ -81,9 +81,6 @@ func (e *Engine) waitForBlock() {
 // A member whose clock is a little behind would leave the others too little time before their deadline.
 func (e *Engine) waitEnds() time.Time {
 	lead := min(e.recovery.Clock.Lead(), (e.Chain.Deadline-e.AttestationWait)/2)
-	if lead.Abs() <= e.Chain.Span(duty.Grace) {
-		lead = 0 // a right clock shows that much, from the time that a node's answer takes
-	}
 	return e.Chain.Start(e.slot.number).Add(e.AttestationWait + lead)
 }
 

@@ -22,13 +22,13 @@ func within(t *rapid.T, bound time.Duration, label string) time.Duration {
 	return time.Duration(rapid.IntRange(-10, 10).Draw(t, label)) * bound / 10
 }
 
-// drawClocks leaves one witness right, and the others wrong by up to a bound.
+// drawClocks leaves one clock right, and the others wrong by up to a bound.
 func (o *operator) drawClocks(t *rapid.T, bound time.Duration) {
 	o.wallAhead, o.nodes = within(t, bound, "wall"), nil
 	for range rapid.IntRange(1, 3).Draw(t, "nodes") {
 		o.nodes = append(o.nodes, &node{ahead: within(t, bound, "node"), undated: rapid.IntRange(0, 3).Draw(t, "undated") == 3})
 	}
-	if right := rapid.IntRange(-1, len(o.nodes)-1).Draw(t, "right witness"); right < 0 {
+	if right := rapid.IntRange(-1, len(o.nodes)-1).Draw(t, "right clock"); right < 0 {
 		o.wallAhead = within(t, maxSkew, "wall")
 	} else {
 		o.nodes[right] = &node{ahead: within(t, maxSkew/2, "node")}
@@ -36,7 +36,7 @@ func (o *operator) drawClocks(t *rapid.T, bound time.Duration) {
 }
 
 // These are the two facts about time that the rules need.
-func TestOneRightWitnessIsEnough(t *testing.T) {
+func TestOneRightClockIsEnough(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 20 {
 			o := newOperator(t, 50, within(t, 2*time.Second, "start"))
@@ -225,7 +225,8 @@ func (h *history) noteBacker(o *operator, plan slashing.Plan) {
 	}
 	h.backers[plan] = append(h.backers[plan], o)
 	for other := range h.backers {
-		falls := other.Slot < plan.Slot && other.Source > plan.Source || plan.Slot < other.Slot && plan.Source > other.Source
+		falls := other.Slot < plan.Slot && other.Source > plan.Source ||
+			plan.Slot < other.Slot && plan.Source > other.Source
 		if falls && h.chosen(plan) && h.chosen(other) {
 			h.t.Fatalf("both %+v and %+v are chosen", plan, other)
 		}
@@ -244,7 +245,8 @@ func (h *history) notePlan(o *operator) {
 		case other == plan || !slices.Contains(writers, o):
 		case otherEpoch == epoch:
 			h.t.Fatalf("operator %d wrote both %+v and %+v", o.self, other, plan)
-		case otherEpoch < epoch && h.chosen(other) && slices.Contains(h.backers[other], o) && other.Source > plan.Source:
+		case !h.chosen(other) || !slices.Contains(h.backers[other], o):
+		case otherEpoch < epoch && other.Source > plan.Source:
 			h.t.Fatalf("operator %d wrote %+v after the chosen %+v", o.self, plan, other)
 		}
 	}
@@ -261,7 +263,9 @@ func (h *history) sign() {
 			continue
 		}
 		h.noteBacker(o, plan)
-		if h.signers[vote], h.images[o] = append(h.signers[vote], o), append(h.images[o], o.image()); len(h.signers[vote]) == h.f+1 {
+		h.signers[vote] = append(h.signers[vote], o)
+		h.images[o] = append(h.images[o], o.image())
+		if len(h.signers[vote]) == h.f+1 {
 			h.complete(vote)
 		}
 	}

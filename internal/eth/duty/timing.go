@@ -41,8 +41,6 @@ const (
 	PollPause
 	// KeyWorkDelay is the longest that the key manager's heavy work waits for a slot's attestations.
 	KeyWorkDelay
-	// ReadingPause is the shortest time between two readings of the nodes' clocks, outside a burst.
-	ReadingPause
 )
 
 // fraction is the length of a span.
@@ -78,7 +76,6 @@ var spans = [...]fraction{
 	HeadPause:      ofSlot(1, 120), // 100 ms
 	PollPause:      ofSlot(1, 4),   // 3 s
 	KeyWorkDelay:   ofSlot(1, 2),   // 6 s
-	ReadingPause:   ofSlot(1, 2),   // 6 s
 }
 
 // Span returns how long a span lasts on this chain.
