@@ -16,6 +16,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [main-job](decisions/main-job.md) | the job, its number, its target, and the baseline |
 | **Safety** | |
 | [epoch-plan](decisions/epoch-plan.md) | what a restarted operator may sign, against a rival rule |
+| [lowest-source](decisions/lowest-source.md) | a way back from a plan that was never used: reports, confirmations that bind, and the vouch |
 | [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
 | [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |

@@ -1,6 +1,6 @@
 # The epoch plan: a promise that binds every image of a disk
 
-**2027-01-04 · commit 6921a7e · holds**
+**2027-01-04 · commit 6921a7e · holds, but [a later entry](lowest-source.md) has replaced its rule for the lowest source, its one-step adoption and its vouch**
 
 **Result:** An operator syncs, once in each epoch, the one slot and source in which each validator will attest, and after a restart it goes on from that plan. churn.yaml lands 98.9 to 99.6% of its possible duties, where the old fence landed 33% and a rival rule 43%. The price is the rest of an epoch's attestations after a reshuffle.
 
@@ -50,7 +50,7 @@ Restarts happen daily. On Ethereum, attesters are drawn again only by a reorg of
 - **For each generation.** A member that is back with an old vault may adopt a low source from the old committee. That must not lower what it may plan for the new one.
   A generation that takes office after the start has no past, so its lowest source is its own low watermark. Without that, an import or a resharing would lock a validator out while the chain does not finalise.
 - **Answers promise nothing.** The old answer closed a slot, and so had to wait for the deadline. A plan is a fact, so a member asks at once, and again each slot, three quarters of the way to the deadline.
-  There the others have written theirs, and the slot's peak is over.
+  There the others have written theirs, and the slot's peak is over. Since `7cb5186` this is true of reports only: [a confirmation binds](lowest-source.md).
 - **A validator that a reorg drops from the list keeps its slot**, and still gets a plan. The plan is also what carries its lowest source through a restart.
 
 ## What it costs elsewhere

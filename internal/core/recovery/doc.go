@@ -21,17 +21,21 @@
 //  4. A member adopts a plan that 2f+1 other members confirm, as their own or as adopted. An adopted plan goes before
 //     its own. A member plans, signs, confirms and adopts only for its latest epoch, which at first is the start epoch.
 //     A start forgets what was adopted.
-//  5. Each validator has a lowest source, and no plan is written under it. A start sets it, in the start epoch E, to
-//     the source of the disk's plan for E, or to E-1 if there is no such plan. It is 0 for a generation that takes
-//     office after E, since no earlier image can have planned for that generation. Signing under a plan, confirming it
-//     or adopting it sets the lowest source to that plan's source. Writing does not. It falls to s once 2f+1 other
-//     members report s or less for the epoch in which it was last set. A member's report for a past epoch is its lowest
-//     source. Its report for its latest epoch is its plan's source, and without a plan there is none. A report binds
-//     nobody.
+//  5. Each validator has a lowest source, and no plan is written under it. The next section says what moves it.
 //  6. A signing limit lies past the latest epoch. It is at or over the lowest source, and the source of the latest
 //     epoch's plan. Nothing is planned, signed or confirmed over a signing limit.
 //
 // All of this holds for each generation of a validator apart. Signing limits keep the generations from conflicting.
+//
+// # Rule 5: the lowest source
+//
+//   - A start sets the lowest source in the start epoch E. It is then the source of the disk's plan for E, or E-1 if
+//     there is no such plan. It is 0 for a generation that takes office after E, for which no image can have planned.
+//   - Signing under a plan, confirming it or adopting it sets the lowest source to that plan's source, in that plan's
+//     epoch. Writing a plan does not.
+//   - The lowest source falls to s once 2f+1 other members report s or less for the epoch in which it was last set.
+//   - A member's report for a past epoch is its lowest source. Its report for its latest epoch is its plan's source,
+//     and without a plan there is none. A report binds nobody.
 //
 // Two more habits keep members from being bound or fenced for nothing. Safety needs neither.
 //
@@ -95,8 +99,8 @@
 // finality, two lock-outs remain:
 //
 //   - f+1 members start in one epoch, each with no plan or with a plan of too high a source. A person must vouch.
-//   - A partial or a confirmation of too high a source has left f+1 members, which a liar can bring about.
-//     A signature may then exist, so only finality helps.
+//   - A partial or a confirmation of too high a source has left f+1 members. A liar can bring that about, and can count
+//     as one of them. A signature may then exist, so only finality helps.
 //
 // # Shape
 //
