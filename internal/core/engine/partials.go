@@ -41,6 +41,7 @@ func (e *Engine) requestPartials(t *task) {
 	}
 	requests := t.early
 	t.early = nil
+	requests = append(requests, e.takeNewlyPlanned(t)...)
 	for _, d := range t.duties {
 		if t.partialSets[d.Validator] == nil {
 			t.partialSets[d.Validator] = &partialSet{duty: d, validator: e.validatorOf(d), message: t.message}
@@ -50,6 +51,23 @@ func (e *Engine) requestPartials(t *task) {
 	if len(requests) > 0 {
 		e.do(Sign{requests})
 	}
+}
+
+// takeNewlyPlanned returns the requests that the signer refused for want of a plan, and that a plan now allows.
+// A member can decide a moment before it writes or adopts the plan.
+func (e *Engine) takeNewlyPlanned(t *task) (allowed []slashing.SignRequest) {
+	var waiting []slashing.SignRequest
+	for _, r := range t.unplanned {
+		set := t.partialSets[r.Duty.Validator]
+		if e.Guard.Allows(set.validator, r.Duty.Slot, r.Message) != nil {
+			waiting = append(waiting, r)
+			continue
+		}
+		set.err = nil
+		allowed = append(allowed, r)
+	}
+	t.unplanned = waiting
+	return allowed
 }
 
 // partialSetOf returns a duty's task and partial set, unless the slot's work was dropped or stopped meanwhile.
@@ -82,6 +100,10 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		if r.Err != nil {
 			e.counters.Refused++
 			set.err = r.Err
+			if errors.Is(r.Err, slashing.ErrFenced) || errors.Is(r.Err, slashing.ErrOffPlan) {
+				t.unplanned = append(t.unplanned, r.SignRequest)
+				e.requestPartials(t) // the plan may have come while the signer's answer was on its way
+			}
 			continue
 		}
 		if t.timeLeft() < e.Chain.Span(duty.ReleaseMargin) {

@@ -25,6 +25,7 @@ type task struct {
 	message     duty.Message // what to sign, or nil until that is settled
 	partialSets map[duty.ValidatorIndex]*partialSet
 	early       []slashing.SignRequest // to be made again once our clock is back in the slot
+	unplanned   []slashing.SignRequest // to be made again once a plan allows them
 	collector   *collector             // nil unless we are one of the instance's collectors
 }
 

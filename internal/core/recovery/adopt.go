@@ -176,14 +176,15 @@ func (m *Machine) notePlanFound(v *cluster.Validator) {
 	}
 }
 
-// countLaterSources returns how many other members of a validator name a source after this one for our latest epoch.
-// A member names the source of its plan, or else the source that its node names.
-func (m *Machine) countLaterSources(v *cluster.Validator, source duty.Epoch) (members int) {
+// nodeSeemsBehind reports whether f+1 other members, and so an honest one, name a later source than our node does.
+// A member names the source of its plan for our latest epoch, or else the source that its own node names.
+func (m *Machine) nodeSeemsBehind(v *cluster.Validator, source duty.Epoch) bool {
 	c := &m.since.catchUp
 	var reported planByMember
 	if p := c.polls[v.GenerationID()]; p != nil {
 		reported = p.reported
 	}
+	members := 0
 	for _, member := range v.Operators {
 		named := c.nodeSources[member]
 		if plan, planned := reported[member]; planned {
@@ -193,5 +194,5 @@ func (m *Machine) countLaterSources(v *cluster.Validator, source duty.Epoch) (me
 			members++
 		}
 	}
-	return members
+	return members > v.Committee().F()
 }

@@ -28,7 +28,8 @@ type catchUp struct {
 	nodeSources map[cluster.OperatorID]duty.Epoch
 
 	nextAsk time.Time
-	asks    int // how often we have asked about lacking validators
+	asks    int  // how often we have asked about lacking validators
+	warned  bool // a person has been told of the fence
 }
 
 func newCatchUp() catchUp {
@@ -108,7 +109,8 @@ func (m *Machine) askIfDue() {
 	m.retrySave()
 	m.refreshLists()
 	m.askForReports()
-	if c.asks == asksBeforeWarning && len(c.fenced) > 0 {
+	if c.asks >= asksBeforeWarning && len(c.fenced) > 0 && !c.warned {
+		c.warned = true
 		m.warnOfFence()
 	}
 }
@@ -168,11 +170,20 @@ func (m *Machine) warnOfFence() {
 		inOwnedEpoch = "Our beacon node names a source below one that we may have signed or confirmed, " +
 			"as when the chain does not finalise. They resume once it finalises, or once 2f+1 other members report " +
 			"that source. If too many members restarted together, see `splitkey vouch`"
+		nodeBehind = "More than f other members name a later source than our beacon node does, so either our node " +
+			"lags or theirs follow another chain. Compare the nodes"
 	)
 	s := &m.since
-	advice := inOwnedEpoch
-	if s.epoch < s.firstOwned {
+	source, _ := m.nodeSource()
+	behind := func(v *cluster.Validator) bool { return m.nodeSeemsBehind(v, source) }
+	var advice string
+	switch {
+	case s.epoch < s.firstOwned:
 		advice = inStartEpoch
+	case slices.ContainsFunc(s.catchUp.lacking, behind):
+		advice = nodeBehind
+	default:
+		advice = inOwnedEpoch
 	}
 	m.notice(slog.LevelWarn, waiting+advice, len(s.catchUp.fenced), s.epoch)
 }

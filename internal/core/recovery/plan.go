@@ -208,8 +208,11 @@ func (m *Machine) shouldDelayPlan(v *cluster.Validator, p slashing.Plan) bool {
 	if p.Source+1 >= s.epoch {
 		return false
 	}
-	// Of f+1 members that name a later source, one is honest.
-	if m.countLaterSources(v, p.Source) > v.Committee().F() {
+	// Once the validator's slot is past, a wrong plan costs nothing, and a start would find that plan on the disk.
+	if p.Slot < s.source.lastSlot {
+		return false
+	}
+	if m.nodeSeemsBehind(v, p.Source) {
 		return true
 	}
 	// A source that has stood still since the epoch before last is that of a chain without finality.

@@ -351,6 +351,14 @@ func TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord(t *testing.T) {
 	names(o, 51, 3)
 	o.allows(58, 3, slashing.ErrFenced)
 
+	o = lagging() // the others' nodes follow a bad chain, so the plan waits only as long as waiting can help
+	o.hearsPlan(58, 4, 2, 3)
+	names(o, 58, 3)
+	o.allows(58, 3, slashing.ErrFenced)
+	names(o, 59, 3)
+	o.expectSaidOnce("Compare the nodes")
+	expect(t, "a plan", o.hasPlan(5), true)
+
 	o = lagging() // the chain has really stopped finalising, whatever one member says
 	o.hearsPlan(58, 4, 2)
 	names(o, 51, 3)

@@ -125,6 +125,34 @@ func (m *machine) vouch() {
 	m.main.driver.Vouch()
 }
 
+// outvotedFaults returns the faults that the audit would count, if it knew of baitHigher. When more than f members'
+// nodes name a higher source, the other members cannot tell whether their own nodes lag, and so delay their plans.
+// Those members then count as faulty for that epoch, in which no duty is possible anyway: a start finds no plan.
+func (s *script) outvotedFaults() (faults scenario.Faults) {
+	for _, bait := range s.faults {
+		if bait.With != baitHigher {
+			continue
+		}
+		misled := func(id uint32) bool {
+			return slices.ContainsFunc(s.faults, func(f fault) bool {
+				return f.With == baitHigher && f.Operator == id && f.FromMS == bait.FromMS
+			})
+		}
+		for _, set := range operatorSets(s.plan) {
+			others := slices.DeleteFunc(slices.Clone(set), misled)
+			if !slices.Contains(set, bait.Operator) || len(set)-len(others) <= len(set)/3 {
+				continue
+			}
+			for _, id := range others {
+				faults = append(faults, scenario.Fault{
+					Operator: id, Do: scenario.BeaconDown, FromMS: bait.FromMS, ToMS: s.asJudged(bait.Fault).ToMS,
+				})
+			}
+		}
+	}
+	return faults
+}
+
 // mayBeLockedOut reports whether a harsh seed has shown a member a source that the chain has not reached by a slot.
 // A signature with that source may exist, and then no rule lets the committee sign.
 func (s *simulation) mayBeLockedOut(slot duty.Slot) bool {

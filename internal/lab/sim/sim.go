@@ -111,7 +111,7 @@ func (s *simulation) setUp(seed uint64) {
 	if s.handover != nil {
 		s.prepareHandover(records)
 	}
-	s.happened = s.nodeFaults()
+	s.happened = append(s.nodeFaults(), s.outvotedFaults()...)
 	for _, id := range s.plan.OperatorIDs() {
 		for _, n := range s.nodes[id] {
 			for _, f := range n.faults {

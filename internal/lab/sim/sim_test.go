@@ -129,6 +129,13 @@ func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	}
 }
 
+// In this seed two members decide in an epoch's second slot, a moment before their nodes repeat the source that their
+// plans wait for. The signer once refused, and was never asked again.
+func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstFinalitySeed+304, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
