@@ -1,15 +1,18 @@
 /*
- * The clock rules of internal/core/recovery/clock.go, for one operator and its beacon nodes.
+ * Rules 1 and 2 of the Clock in internal/core/recovery/clock.go, for one operator and its beacon nodes.
  * They must give what recovery.pml assumes: no earlier image of the operator has acted after the start slot.
  *
- * Every clock may show another error each time that it is read. The one assumption is that some witness is right
- * whenever a start is placed or a slot is taken for begun. README.md has the bounds, the abstractions and the switches.
+ * Every clock may show another error each time that it is read, and no step of a clock is ever noticed.
+ * The one assumption is that some clock is right whenever a start is placed or a slot is taken for begun.
+ * README.md has the bounds, the abstractions and the switches.
  */
 
 /* Time is counted in ticks of a quarter second. A slot lasts one second, so that every second is a slot's edge. */
-#define SKEW 2
+#define LARGEST_SKEW 2
 #define SECOND 4
+#ifndef SLOT
 #define SLOT SECOND
+#endif
 
 #ifndef SECONDS
 #define SECONDS 3
@@ -33,15 +36,21 @@
 #endif
 #define HEAD_LAG 2
 
-/* The three margins, as the code has them. */
-#ifndef WALL_MARGIN
-#define WALL_MARGIN (2 * SKEW)
+/* Rule 2's margins, as the code has them. */
+#ifdef OWN_SKEW_TWICE
+#define EARLIER_SKEW skew
+#else
+#define EARLIER_SKEW LARGEST_SKEW
 #endif
-#ifndef NODE_MARGIN
-#define NODE_MARGIN (3 * SKEW / 2)
+#ifdef SHORT_WALL_MARGIN
+#define WALL_MARGIN (skew + EARLIER_SKEW - 1)
+#else
+#define WALL_MARGIN (skew + EARLIER_SKEW)
 #endif
-#ifndef NODE_EARLY
-#define NODE_EARLY (SKEW / 2)
+#ifdef SHORT_NODE_MARGIN
+#define NODE_MARGIN (skew / 2 + EARLIER_SKEW - 1)
+#else
+#define NODE_MARGIN (skew / 2 + EARLIER_SKEW)
 #endif
 
 /* True time begins late enough that no clock shows less than 0. */
@@ -52,17 +61,17 @@
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define within(error, bound) (-(bound) <= (error) && (error) <= (bound))
 
-/* What the process knows of a node's clock: it now shows a time from earliest to latest. latest is 0 if the node is unheard. */
+/* What the process knows of a node's clock. */
 typedef Node {
-	byte earliest;
-	byte latest;
-	bool right /* unknown to the process: the node's clock was right at every reading in this interval */
+	byte latestAtStart; /* 0 if the node has not answered since the start */
+	bool right          /* unknown to the process: the node's clock was right at every reading since the start */
 }
 
 Node nodes[NODES];
 byte time = DAWN;
-byte startedAt; /* when the process started, by its monotonic clock; 0 once the start is placed */
-byte acted;     /* the latest slot in which any image has acted */
+byte skew = LARGEST_SKEW; /* the setting of the present process */
+byte startedAt;           /* when the process started, by its monotonic clock; 0 once the start is placed */
+byte acted;               /* the latest slot in which any image has acted */
 
 /* The properties. Each has a name so that check.sh can tell which one failed. */
 bool start_covers_the_past = true, goal_unreached = true;
@@ -71,17 +80,17 @@ bool start_covers_the_past = true, goal_unreached = true;
 
 /* Scratch values, which are 0 between steps. */
 short error;
-byte n, took, made, shown, earliest, latest, heard;
-bool witnessed;
+byte n, took, made, date, slot, latest, byNodes, heard, lagging;
+bool someRight, nodeRight;
 #define node nodes[n]
 
 /* A step that the rules or the assumption forbid changes nothing. */
 #define require(condition) if :: (condition) :: else -> goto done fi
 
-#ifdef NO_RIGHT_WITNESS
-#define requireWitness() require(heard > 0)
+#ifdef NO_RIGHT_CLOCK
+#define requireRightClock() require(heard > 0)
 #else
-#define requireWitness() require(heard > 0 && witnessed)
+#define requireRightClock() require(heard > 0 && someRight)
 #endif
 
 inline pickError(bound) {
@@ -98,116 +107,98 @@ inline pickError(bound) {
 }
 
 inline forgetNode() {
-	node.earliest = 0;
-	node.latest = 0;
+	node.latestAtStart = 0;
 	node.right = false
 }
 
-/* Clock.Restart. */
+/* Clock.Restart, or a new process, which may have another setting. */
 inline start() {
 	startedAt = time;
+	if
+	:: skew = LARGEST_SKEW
+	:: skew = 0
+	fi;
 #ifndef KEEP_READINGS
 	for (n : 0 .. NODES - 1) { forgetNode() }
 #endif
 	skip
 }
 
-/* The monotonic clock carries each interval along. */
-inline tick() {
-	time++;
-	for (n : 0 .. NODES - 1) {
-		node.earliest = node.earliest + (node.latest > 0);
-		node.latest = node.latest + (node.latest > 0)
-	}
+/* Node n answers a request that was sent `took` ago. It makes its answer at any moment of the round trip. */
+inline answer() {
+	select (took : 0 .. ROUND_TRIP);
+	select (made : time - took .. time);
+	pickError(skew / 2);
+	nodeRight = within(error, skew / 2);
+	date = (made + error) / SECOND * SECOND;
+#ifdef SYNC_DISTANCE
+	/* head_slot + sync_distance stands in for the Date header. */
+	if
+	:: n < ZERO_NODES -> select (date : date / SLOT - HEAD_LAG .. (made + error) / SLOT); date = date * SLOT
+	:: else
+	fi
+#endif
 	skip
 }
 
-/* A snapshot is resumed, and that is noticed. Its monotonic clock has stood still, so its intervals lag by its age. */
-inline resume() {
-	select (took : 1 .. time - DAWN);
-	for (n : 0 .. NODES - 1) {
-		node.earliest = (node.latest > 0 -> node.earliest - took : 0);
-		node.latest = (node.latest > 0 -> node.latest - took : 0)
-	}
-	start()
-}
-
-/* Clock.hear. The node makes its answer at any moment of the round trip. */
+/* nodeClock.note, while the start is not yet placed. */
 inline hear() {
 	select (n : 0 .. NODES - 1);
-	select (took : 0 .. ROUND_TRIP);
+	answer();
+#ifndef EARLIER_REQUEST
 	require(time - took >= startedAt);
-	select (made : time - took .. time);
-	pickError(SKEW / 2);
-
-	/* The answer holds the Date header, and head_slot + sync_distance. */
-	earliest = (made + error) / SECOND * SECOND;
-	shown = (made + error) / SLOT;
-	if
-	:: n < ZERO_NODES -> select (shown : shown - HEAD_LAG .. (made + error) / SLOT)
-	:: else
-	fi;
-#ifdef SYNC_DISTANCE
-	earliest = shown * SLOT;
+#else
+	/* The answer was made before the start, and is taken for an answer of now. */
+	date = date - took;
+	took = 0;
 #endif
 
 	/* Ticks are whole, so the last tick of the second stands for its end. */
 #if defined(DATE_IS_EXACT)
-	latest = earliest + took;
+	latest = date - (time - took - startedAt);
 #elif defined(NO_ROUND_TRIP)
-	latest = earliest + SECOND - 1;
+	latest = date + SECOND - 1 - (time - startedAt);
 #else
-	latest = earliest + SECOND - 1 + took;
+	latest = date + SECOND - 1 - (time - took - startedAt);
 #endif
-	witnessed = within(error, SKEW / 2);
-
 	if
-	:: node.latest > 0 && earliest > node.latest + SKEW -> start()
-	:: else ->
-		if
-		:: node.latest > 0 && earliest <= node.latest && latest >= node.earliest ->
-			earliest = max(earliest, node.earliest);
-			latest = min(latest, node.latest);
+	:: node.latestAtStart > 0 ->
+		latest = min(latest, node.latestAtStart);
 #ifndef RIGHT_ONLY_NOW
-			witnessed = witnessed && node.right
+		nodeRight = nodeRight && node.right
 #endif
-		:: else
-		fi;
-		node.earliest = earliest;
-		node.latest = latest;
-		node.right = witnessed
-	fi
+	:: else
+	fi;
+	node.latestAtStart = latest;
+	node.right = nodeRight
 }
 
-/* Clock.startTime. Nothing has depended on the wall clock's reading at the start, so its error is picked only now. */
+/* Rule 2: Clock.startTime. Nothing has depended on the wall clock at the start, so its error is picked only now. */
 inline placeStart() {
-	pickError(SKEW);
-	witnessed = within(error, SKEW);
+	pickError(skew);
+	someRight = within(error, skew);
+#ifndef START_BY_NODES_ALONE
 	latest = startedAt + error + WALL_MARGIN;
-#ifdef START_BY_NODES_ALONE
-	latest = 0;
 #endif
 	for (n : 0 .. NODES - 1) {
 		if
-		:: node.latest > 0 ->
+		:: node.latestAtStart > 0 ->
 			heard++;
-			witnessed = witnessed || node.right;
-#ifdef START_BY_INTERVAL_BEGIN
-			shown = node.earliest - (time - startedAt) + NODE_MARGIN;
-#else
-			shown = node.latest - (time - startedAt) + NODE_MARGIN;
-#endif
+			someRight = someRight || node.right;
 #ifdef START_BY_EARLIEST_NODE
-			made = (heard == 1 -> shown : min(made, shown))
+			byNodes = (heard == 1 -> node.latestAtStart : min(byNodes, node.latestAtStart));
 #else
-			made = max(made, shown)
+			byNodes = max(byNodes, node.latestAtStart);
+#endif
+#ifndef KEEP_READINGS
+			forgetNode()
 #endif
 		:: else
 		fi
 	}
-	requireWitness();
+	requireRightClock();
 #ifndef START_BY_WALL_ALONE
-	latest = max(latest, made);
+	latest = max(latest, byNodes + NODE_MARGIN);
 #endif
 	check(start_covers_the_past, latest / SLOT >= acted);
 #ifdef GOAL_WRONG_WALL
@@ -217,40 +208,42 @@ inline placeStart() {
 	startedAt = 0
 }
 
-/* Clock.reached. The process acts in the latest slot that it takes for begun. */
+/* Rule 1: Clock.confirm. Any of the nodes answer. Each reading is carried on to the present by the monotonic clock. */
 inline act() {
-	pickError(SKEW);
-	witnessed = within(error, SKEW);
-	earliest = time + error;
+	pickError(skew);
+	someRight = within(error, skew);
+	slot = (time + error) / SLOT;
 #ifdef BEGUN_BY_NODES_ALONE
-	earliest = 255;
+	slot = slot + 1;
 #endif
 	for (n : 0 .. NODES - 1) {
 		if
-		:: node.latest > 0 ->
+		:: skip /* the node is silent */
+		:: answer();
 			heard++;
-			witnessed = witnessed || node.right;
-#ifdef BEGUN_BY_INTERVAL_END
-			shown = node.latest + NODE_EARLY;
-#else
-			shown = node.earliest + NODE_EARLY;
+			someRight = someRight || nodeRight;
+#ifdef GOAL_WRONG_NODE
+			byNodes = byNodes + nodeRight;
 #endif
-#ifdef BEGUN_BY_LATEST_NODE
-			made = max(made, shown)
-#else
-			made = (heard == 1 -> shown : min(made, shown))
+			/* The answer came at some moment since it was made. */
+			select (made : made .. time);
+			date = date + (time - made);
+#ifdef BEGUN_BY_END_OF_SECOND
+			date = date + SECOND - 1;
 #endif
-		:: else
+			lagging = lagging + (date < slot * SLOT / SECOND * SECOND)
 		fi
 	}
-	requireWitness();
-#ifndef BEGUN_BY_WALL_ALONE
-	earliest = min(earliest, made);
+	requireRightClock();
+#if defined(BEGUN_BY_ANY_NODE)
+	require(lagging < heard);
+#elif !defined(BEGUN_BY_WALL_ALONE)
+	require(lagging == 0);
 #endif
-	acted = max(acted, earliest / SLOT);
+	acted = max(acted, slot);
 #ifdef GOAL_WRONG_NODE
 	/* No node is right, and yet the process acts in the true slot. */
-	check(goal_unreached, nodes[0].right || nodes[NODES - 1].right || earliest / SLOT != time / SLOT)
+	check(goal_unreached, byNodes > 0 || slot != time / SLOT)
 #endif
 }
 
@@ -258,15 +251,15 @@ active proctype operator() {
 	do
 	:: atomic {
 		if
-		:: time < DUSK -> tick()
-		:: time > DAWN -> resume()
+		:: time < DUSK -> time++
 		:: start()
-		:: hear()
+		:: startedAt > 0 -> hear()
 		:: select (n : 0 .. NODES - 1); forgetNode()
 		:: startedAt > 0 -> placeStart()
 		:: startedAt == 0 -> act()
 		fi;
-done:		error = 0; n = 0; took = 0; made = 0; shown = 0; earliest = 0; latest = 0; heard = 0; witnessed = false
+done:		error = 0; n = 0; took = 0; made = 0; date = 0; slot = 0; latest = 0; byNodes = 0; heard = 0; lagging = 0;
+		someRight = false; nodeRight = false
 	}
 	od
 }

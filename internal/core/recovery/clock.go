@@ -170,7 +170,7 @@ func (c *Clock) hear(n *nodeClock, r Reading) (cause string) {
 
 	inSlot := !c.slot.start.IsZero() && r.Asked >= c.slot.openedAt
 	checksSlot := inSlot && c.slot.measurable && !n.inSlot.checked && r.Asked >= n.checkAt(c.slot)
-	jumped := r.hasSay() && n.hasJumped(r, c.now, checksSlot)
+	jumped := r.hasSay() && n.hasJumped(r, c.slot, c.now, checksSlot)
 	n.note(r, c.now, c.start)
 	if jumped {
 		n.expectedOrigin = later(c.now.origin(), r.origin())

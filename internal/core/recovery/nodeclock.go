@@ -19,8 +19,8 @@ const (
 
 	// healthyGap is the most by which a healthy node can be ahead of a healthy wall clock.
 	healthyGap = LargestSkew + LargestSkew/2
-	// promptAnswer is how long a node may take to answer, and still give a snapshot of just over a second away.
-	promptAnswer = time.Second - healthyGap
+	// leastJump is the least by which a node must be further ahead than expected, for that to count as a jump.
+	leastJump = time.Second - healthyGap
 
 	// burstLength is for how long a node is read in quick succession. Its Date header is sure to change within that time.
 	burstLength = 1250 * time.Millisecond
@@ -193,17 +193,22 @@ func (n *nodeClock) settle(slot openSlot, now Instant) {
 
 // hasJumped reports whether a reading shows more time to have passed than our monotonic clock does.
 // checksSlot says that the reading answers the slot's first request since checkAt.
-func (n *nodeClock) hasJumped(r Reading, now Instant, checksSlot bool) bool {
+func (n *nodeClock) hasJumped(r Reading, slot openSlot, now Instant, checksSlot bool) bool {
 	if n.heardSinceStart && n.last.hasSay() && r.Date.After(n.last.latestAt(r.Answered).Add(dateAge)) {
 		return true // not even a cached header explains this
 	}
-	// A node that was as far ahead in the last slot has not jumped.
-	if n.expectedOrigin.IsZero() || r.origin().Sub(n.expectedOrigin) <= promptAnswer {
+	if n.expectedOrigin.IsZero() || r.origin().Sub(n.expectedOrigin) <= leastJump {
 		return false
 	}
 	if checksSlot {
+		// A request that is sent on time should be answered with the slot's first second, and this one names a later second.
+		dueAt := max(n.checkAt(slot), slot.start.Sub(now.origin()))
+		if r.Asked <= dueAt+leastJump {
+			return true
+		}
 		return r.origin().Sub(earlier(n.expectedOrigin, now.origin())) > healthyGap
 	}
+	// At any other moment, a steady node can show more than expected, since we know only a lower bound of its clock.
 	return n.heardSinceStart && !n.inBurst(now) && r.origin().Sub(now.origin()) > healthyGap
 }
 

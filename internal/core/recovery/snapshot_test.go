@@ -81,3 +81,16 @@ func TestASnapshotIsNoticedInTheFirstSlotAfterAWrongClockWasPutRight(t *testing.
 		o.expectNoticedBy(53, fmt.Sprint("the clock was off by ", wrong))
 	}
 }
+
+func TestANodeThatIsFarAwayGivesASnapshotAwayToo(t *testing.T) {
+	for _, wallAhead := range []time.Duration{0, 400 * ms} {
+		o := newOperator(t, 50, midSlot)
+		o.wallAhead = wallAhead
+		o.roundTrip = 400 * ms
+		o.start(o.disk)
+		o.runTo(55, midSlot)
+		o.resume(1010*ms + o.roundTrip)
+		o.runTo(56, -time.Second)
+		o.expectNoticedBy(56, fmt.Sprint("our clock is ahead by ", wallAhead))
+	}
+}

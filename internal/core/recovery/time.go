@@ -62,6 +62,9 @@ func (m *Machine) forgetTime() {
 	t.firstUnopenedSlot = 0
 	t.firstUnconfirmedSlot = 0
 	t.nextEarlyRequestSlot = 0
+	// A block that showed our clock to be behind before this start still does.
+	slot, _ := m.Chain.SlotAt(m.Clock.now.Wall)
+	m.since.headAhead = t.head > slot
 }
 
 // HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.

@@ -191,3 +191,16 @@ func TestAClockThatCatchesUpInSmallStepsSignsAgain(t *testing.T) {
 	o.runTo(57, time.Second)
 	expect(t, "the slot has begun", o.begun(57), true)
 }
+
+// Only a block shows that our clock is behind. The clock has almost caught up when there is a second start.
+func TestASecondStartDoesNotForgetABlockFromTheFuture(t *testing.T) {
+	o := newOperator(t, 59, midSlot)
+	o.nodes[0].undated = true
+	o.wallAhead = -5 * time.Second
+	o.start(o.disk)
+	o.runTo(60, 2*time.Second)
+	o.do(func() { o.HearHead(60) })
+	o.wallAhead += 1700 * ms
+	o.run(time.Second)
+	o.expectStart(60)
+}

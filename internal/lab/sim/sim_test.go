@@ -144,9 +144,10 @@ func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
 
 // In the first seed, a healthy clock and a cached Date header once stopped the signing.
 // In the second, a clock that caught up in small steps once had every later slot wait for too long.
+// In the third, a second start once forgot a block from the future.
 func TestSeedsThatTheClockOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{9001, 174} {
+	for _, seed := range []uint64{9001, 174, 3091} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
 	}
 }
