@@ -21,9 +21,10 @@ recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DEPOCHS=1
 recovery holds                 -DBLOCKS -DLAG=3
 recovery holds                 -DBLOCKS -DHANDOVER
+snapshot holds                 -DDATE_AGE=9 -DYOUNGEST=31 -DMAY_START_NEEDLESSLY
+snapshot holds
+clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
 clock    holds
-clock    holds                 -DZERO_NODES=1
-clock    holds                 -DNODES=2 -DZERO_NODES=1 -DCOARSE -DROUND_TRIP=1
 clock    holds                 -DSYNC_DISTANCE
 rounds   agreement             -DSMALL_QUORUM
 rounds   agreement             -DUNJUSTIFIED
@@ -84,32 +85,40 @@ recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
 clock    start_covers_the_past -DSYNC_DISTANCE -DZERO_NODES=1
 clock    start_covers_the_past -DBEGUN_BY_WALL_ALONE
 clock    start_covers_the_past -DBEGUN_BY_NODES_ALONE
-clock    start_covers_the_past -DBEGUN_BY_LATEST_NODE -DNODES=2 -DCOARSE -DROUND_TRIP=0
-clock    start_covers_the_past -DBEGUN_BY_INTERVAL_END
+clock    start_covers_the_past -DBEGUN_BY_ANY_NODE -DNODES=2 -DCOARSE -DROUND_TRIP=0
+clock    start_covers_the_past -DBEGUN_BY_END_OF_SECOND
 clock    start_covers_the_past -DSTART_BY_WALL_ALONE
 clock    start_covers_the_past -DSTART_BY_NODES_ALONE
 clock    start_covers_the_past -DSTART_BY_EARLIEST_NODE -DNODES=2 -DCOARSE -DROUND_TRIP=0
-clock    start_covers_the_past -DSTART_BY_INTERVAL_BEGIN
-clock    start_covers_the_past -DWALL_MARGIN=3
-clock    start_covers_the_past -DNODE_MARGIN=2
-clock    start_covers_the_past -DNODE_EARLY=2
+clock    start_covers_the_past -DSHORT_WALL_MARGIN
+clock    start_covers_the_past -DSHORT_NODE_MARGIN
+clock    start_covers_the_past -DOWN_SKEW_TWICE
 clock    start_covers_the_past -DDATE_IS_EXACT
 clock    start_covers_the_past -DNO_ROUND_TRIP
+clock    start_covers_the_past -DEARLIER_REQUEST
 clock    start_covers_the_past -DKEEP_READINGS
 clock    start_covers_the_past -DRIGHT_ONLY_NOW
-clock    start_covers_the_past -DNO_RIGHT_WITNESS
+clock    start_covers_the_past -DNO_RIGHT_CLOCK
+clock    start_covers_the_past -DSLOT=10 -DSECONDS=6
 clock    goal_unreached        -DGOAL_WRONG_WALL
 clock    goal_unreached        -DGOAL_WRONG_NODE
+snapshot snapshot_noticed      -DCHECK_AT_ONCE
+snapshot snapshot_noticed      -DYOUNGEST=9 -DROUND_TRIP=0
+snapshot snapshot_noticed      -DDATE_AGE=9 -DYOUNGEST=19 -DMAY_START_NEEDLESSLY
+snapshot no_needless_start     -DSTEP_LIMIT=9
+snapshot no_needless_start     -DDATE_AGE=9 -DYOUNGEST=31
+snapshot delay_is_bounded      -DSTEPS_DO_NOT_ADD_UP
+snapshot goal_unreached        -DGOAL
 '
 
 deep_searches='
 recovery holds                 -DEPOCHS=3
-clock    holds                 -DNODES=2 -DZERO_NODES=1 -DFAR=5 -DROUND_TRIP=1 -DSECONDS=2
+clock    holds                 -DNODES=2 -DFAR=5 -DROUND_TRIP=1 -DSECONDS=2
 recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
 recovery holds                 -DF=2 -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=4 -DSLOTS=1
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DLAG=0
-clock    holds                 -DNODES=3 -DZERO_NODES=1 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
+clock    holds                 -DNODES=3 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
 recovery holds                 -DHANDOVER -DSLOTS=1
 recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
 recovery holds                 -DF=2 -DEPOCHS=1
