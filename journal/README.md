@@ -55,6 +55,7 @@ One entry for each design decision: the problem, every option tried with its num
 | **The lab** | |
 | [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
+| [third-edition](decisions/third-edition.md) | late, empty and orphaned blocks in the lab, and where the scenario format is open |
 | [virtual-time](decisions/virtual-time.md) | whole operators and a pool inside a test; the bugs of a handover that only they catch |
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
 | [ten-minutes](decisions/ten-minutes.md) | fitting the tests onto two cores |
