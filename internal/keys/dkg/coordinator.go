@@ -19,13 +19,13 @@ type Fault struct {
 	Evidence *Evidence
 }
 
-// Evidence is what a Byzantine dealer signed in a session: two different dealings, or a bad justification.
+// Evidence is what a Byzantine dealer signed in a session: two different dealings, or a bad sealed deal.
 type Evidence struct {
-	Session       Session        `codec:"1,session"`
-	Sightings     []Sighting     `codec:"2,sightings"`
-	Justification *Justification `codec:"3,justification"`
-	Disclosed     []byte         `codec:"4,disclosed_key"` // decrypts the justification
-	Unknown       codec.Unknown
+	Session   Session     `codec:"1,session"`
+	Sightings []Sighting  `codec:"2,sightings"`
+	Sealed    *SealedDeal `codec:"3,sealed_deal"`
+	Disclosed []byte      `codec:"4,disclosed_key"` // decrypts the sealed deal
+	Unknown   codec.Unknown
 }
 
 // Coordinator is the pool's side of one session. It checks all that the parties say, and excludes those at fault. It
@@ -44,7 +44,7 @@ type Coordinator struct {
 
 type dealerState struct {
 	dealing bool     // the dealer is neither excluded nor excused
-	seen    Sighting // the first of its dealings that any member showed us
+	seen    Sighting // the first of its dealings that we have checked
 }
 
 // NewCoordinator begins a session, with no party excluded.
@@ -113,73 +113,71 @@ func (c *Coordinator) Err() error {
 	return nil
 }
 
-// HearReview checks a member's review of its deals, and returns its complaints against dealers that are still in the
-// session. For each such dealer the member must show a signed dealing or a valid complaint, or the member is excluded.
-func (c *Coordinator) HearReview(from cluster.OperatorID, r DealReview) (complaints []Complaint) {
-	if len(r.Sightings) != len(c.dealers) {
-		c.Exclude(from, errors.New("its review of the deals is malformed"))
+// HearRequests checks a member's requests for its deals, and returns them. The member must have one for each other
+// operator that may deal, in the dealers' order, or the member is excluded.
+func (c *Coordinator) HearRequests(from cluster.OperatorID, requests []DealRequest) []DealRequest {
+	if !c.Members.Has(from) {
 		return nil
 	}
-	for place, dealer := range c.Dealers() {
-		complaint := slices.IndexFunc(r.Complaints, func(ownComplaint Complaint) bool { return ownComplaint.Dealer == dealer.ID })
-		switch seen := r.Sightings[place]; {
-		case !c.dealers[place].dealing:
-		case seen != Sighting{} && c.noteSighting(place, seen):
-		case complaint >= 0 && dealer.ID != PoolDealer && c.answerable(from, r.Complaints[complaint]):
-			complaints = append(complaints, r.Complaints[complaint])
-		default:
-			c.Exclude(from, fmt.Errorf("it shows neither a dealing of operator %d nor a complaint against it", dealer.ID))
-			return nil
-		}
+	dealers := slices.DeleteFunc(c.Dealers().IDs(), func(id cluster.OperatorID) bool { return id == from || id == PoolDealer })
+	answerable := func(request DealRequest, dealer cluster.OperatorID) bool {
+		// A dealer may be blamed for not answering only if an honest dealer would have answered.
+		_, err := request.encrypt(nil)
+		return err == nil && request.From == from && request.Dealer == dealer && request.signedIn(c.Name, c.Members)
 	}
-	return complaints
+	if !slices.EqualFunc(requests, dealers, answerable) {
+		c.Exclude(from, errors.New("its requests for deals are malformed"))
+		return nil
+	}
+	return requests
 }
 
-// noteSighting reports whether the dealer has signed a sighting. A dealer that has signed two different dealings is excluded.
-func (c *Coordinator) noteSighting(place int, seen Sighting) bool {
-	dealer, first := c.Dealers()[place], &c.dealers[place].seen
+// HearSealed checks a dealer's answer to a request, and reports whether to pass the deal on to the member.
+func (c *Coordinator) HearSealed(request DealRequest, sealed SealedDeal) bool {
+	place := c.Dealers().Place(request.Dealer)
+	dealer := c.Dealers()[place]
+	evidence := &Evidence{Session: c.Session, Sealed: &sealed}
+	first := &c.dealers[place].seen
+	seen := sealed.Dealing.sighting()
 	switch {
-	case seen == *first && seen != Sighting{}:
-	case !seen.signedBy(dealer, c.Name):
-		return false
-	case *first == Sighting{}:
-		*first = seen
-	case first.Dealing != seen.Dealing:
-		c.excludeWithEvidence(dealer.ID, errors.New("it signed two different dealings"), &Evidence{Session: c.Session, Sightings: []Sighting{*first, seen}})
-	}
-	return true
-}
-
-// answerable reports whether an honest dealer would answer a complaint. Only then may a dealer be blamed for not answering.
-func (c *Coordinator) answerable(from cluster.OperatorID, complaint Complaint) bool {
-	_, err := complaint.encrypt(nil)
-	return err == nil && complaint.Session == c.Name && complaint.From == from && c.Members[c.Members.Place(from)].Identity.Signed(complaint.statement(), complaint.Signature)
-}
-
-// HearJustification checks a dealer's answer to a complaint, and reports whether to pass the justification on to the member.
-func (c *Coordinator) HearJustification(complaint Complaint, j Justification) bool {
-	place := c.Dealers().Place(complaint.Dealer)
-	if j.Complaint.statement() != complaint.statement() || !c.Dealers()[place].Identity.Signed(j.statement(), j.Signature) {
-		c.Exclude(complaint.Dealer, errors.New("it did not sign its justification"))
-	} else if len(j.Box) != boxSize {
-		c.excludeWithEvidence(complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &j})
-	} else if err := c.checkDealing(c.Name, place, &j.Dealing); err != nil {
-		c.excludeWithEvidence(complaint.Dealer, err, &Evidence{Session: c.Session, Justification: &j})
-	} else {
-		c.noteSighting(place, j.Dealing.sighting())
+	case sealed.Request.statement() != request.statement() || !dealer.Identity.Signed(sealed.statement(), sealed.Signature):
+		c.Exclude(dealer.ID, errors.New("it did not sign its deal"))
+	case len(sealed.Box) != boxSize:
+		c.excludeWithEvidence(dealer.ID, errBadShare, evidence)
+	case seen != *first:
+		c.hearDealing(place, &sealed.Dealing, evidence)
 	}
 	return c.dealers[place].dealing
 }
 
-// HearDisclosure judges a member's claim that a justification, which HearJustification accepted, holds a bad share. It
-// decrypts the share with the disclosed key, and excludes either the dealer or the member.
-func (c *Coordinator) HearDisclosure(j Justification, disclosed []byte) {
-	key, err := kem.NewPrivateKey(disclosed)
-	if err != nil || !bytes.Equal(key.PublicKey().Bytes(), j.Complaint.Key) || j.Dealing.share(c.Members.Place(j.Complaint.From), j.decrypt(key)) != nil {
-		c.Exclude(j.Complaint.From, fmt.Errorf("it accused operator %d falsely", j.Complaint.Dealer))
+// hearDealing checks a dealing that is new to us. A dealer that has signed two different dealings is excluded.
+func (c *Coordinator) hearDealing(place int, dealing *Dealing, evidence *Evidence) {
+	dealer := c.Dealers()[place].ID
+	if err := c.checkDealing(c.Name, place, dealing); err != nil {
+		c.excludeWithEvidence(dealer, err, evidence)
 		return
 	}
-	c.excludeWithEvidence(j.Complaint.Dealer, errBadShare, &Evidence{Session: c.Session, Justification: &j, Disclosed: disclosed})
+	first := &c.dealers[place].seen
+	seen := dealing.sighting()
+	if *first == (Sighting{}) {
+		*first = seen
+	} else if first.Dealing != seen.Dealing {
+		both := &Evidence{Session: c.Session, Sightings: []Sighting{*first, seen}}
+		c.excludeWithEvidence(dealer, errors.New("it signed two different dealings"), both)
+	}
+}
+
+// HearDisclosure judges a member's claim that a deal, which HearSealed accepted, holds a bad share. It decrypts the
+// share with the disclosed key, and excludes either the dealer or the member.
+func (c *Coordinator) HearDisclosure(sealed SealedDeal, disclosed []byte) {
+	request := sealed.Request
+	key, err := kem.NewPrivateKey(disclosed)
+	isTheKey := err == nil && bytes.Equal(key.PublicKey().Bytes(), request.Key)
+	if !isTheKey || sealed.Dealing.share(c.Members.Place(request.From), sealed.decrypt(key)) != nil {
+		c.Exclude(request.From, fmt.Errorf("it accused operator %d falsely", request.Dealer))
+		return
+	}
+	c.excludeWithEvidence(request.Dealer, errBadShare, &Evidence{Session: c.Session, Sealed: &sealed, Disclosed: disclosed})
 }
 
 // Choose returns the places of the dealers whose deals make the shares. Err must be nil.

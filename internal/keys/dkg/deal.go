@@ -21,8 +21,8 @@ type Dealing struct {
 	Unknown   codec.Unknown
 }
 
-// Deal is a dealing with one member's share. The share is in the clear, so a deal travels only on the link from the
-// dealer to that member.
+// Deal is a dealing with one member's share. The share is in the clear, so only an import's deals travel like
+// this, from the staker to the member. Any other travels as a SealedDeal.
 type Deal struct {
 	Session manifest.Digest `codec:"1,session"`
 	Dealing `codec:"2,dealing"`

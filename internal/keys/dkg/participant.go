@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -17,27 +17,21 @@ import (
 // Participant is one operator's side of one session. It is never stored: after a crash, the pool starts a new session.
 type Participant struct {
 	Session
-	digest   manifest.Digest
-	self     cluster.OperatorID
-	identity ed25519.PrivateKey
-	place    int      // among the members; -1 if we only deal
-	dealt    []Deal   // by member; none if we only receive
-	received []intake // by dealer
+	digest    manifest.Digest
+	self      cluster.OperatorID
+	identity  ed25519.PrivateKey
+	place     int      // among the members; -1 if we only deal
+	dealt     []Deal   // by member; none if we only receive
+	received  []intake // by dealer
+	unsealing sync.Mutex
 }
 
 // intake is what we have from one dealer.
 type intake struct {
-	dealing   Dealing
-	share     *tbls.SecretKey // nil until we have a good one
-	complaint manifest.Digest // the digest of our complaint against the dealer, if we made one
-	key       hpke.PrivateKey // decrypts the justification for that complaint
-}
-
-// DealReview is a member's account of its deals: a sighting for each good deal, and complaints about the others.
-type DealReview struct {
-	Sightings  []Sighting  `codec:"1,sightings"` // by dealer
-	Complaints []Complaint `codec:"2,complaints"`
-	Unknown    codec.Unknown
+	dealing Dealing
+	share   *tbls.SecretKey // nil until we have a good one
+	request manifest.Digest // the digest of our request to the dealer, if we made one
+	key     hpke.PrivateKey // decrypts the answer to that request
 }
 
 // NewParticipant joins a session that has passed Check, and makes our deals if we are a dealer. In a resharing, secret
@@ -70,14 +64,6 @@ func NewParticipant(s Session, self cluster.OperatorID, identity ed25519.Private
 // Deals reports whether we have dealt.
 func (p *Participant) Deals() bool { return p.dealt != nil }
 
-// DealFor returns our deal for a member. It is the only method that may be called while others run.
-func (p *Participant) DealFor(member cluster.OperatorID) (Deal, bool) {
-	if place := p.Members.Place(member); place >= 0 && p.Deals() {
-		return p.dealt[place], true
-	}
-	return Deal{}, false
-}
-
 // Receive checks a deal that came from an authenticated dealer, and keeps it if it is good.
 func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 	dealer := p.Dealers().Place(from)
@@ -91,57 +77,65 @@ func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 	if share == nil {
 		return errBadShare
 	}
-	p.received[dealer] = intake{dealing: d.Dealing, share: share} // also forgets any complaint's key, or OpenJustification could disclose a good share
+	p.received[dealer] = intake{dealing: d.Dealing, share: share} // also forgets the request's key, or Unseal could disclose a good share
 	return nil
 }
 
 var errBadShare = errors.New("it dealt a share that does not fit its commitment")
 
-// Review returns a sighting of each good deal that we have, and a complaint against each of these dealers that gave us none.
-func (p *Participant) Review(dealers []cluster.OperatorID) (r DealReview, err error) {
+// Requests returns our request to each operator that may deal to us. Call it once.
+func (p *Participant) Requests() ([]DealRequest, error) {
+	if p.place < 0 {
+		return nil, nil
+	}
+	var requests []DealRequest
 	for i, dealer := range p.Dealers() {
-		var seen Sighting
-		if in := &p.received[i]; in.share != nil {
-			seen = in.dealing.sighting()
-		} else if slices.Contains(dealers, dealer.ID) {
-			if in.key, err = kem.GenerateKey(); err != nil {
-				return r, err
-			}
-			complaint := Complaint{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: in.key.PublicKey().Bytes()}
-			in.complaint = complaint.statement()
-			complaint.Signature = manifest.Sign(p.identity, in.complaint)
-			r.Complaints = append(r.Complaints, complaint)
+		if dealer.ID == p.self || dealer.ID == PoolDealer {
+			continue
 		}
-		r.Sightings = append(r.Sightings, seen)
+		key, err := kem.GenerateKey()
+		if err != nil {
+			return nil, err
+		}
+		request := DealRequest{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: key.PublicKey().Bytes()}
+		p.received[i].key = key
+		p.received[i].request = request.statement()
+		request.Signature = manifest.Sign(p.identity, request.statement())
+		requests = append(requests, request)
 	}
-	return r, nil
+	return requests, nil
 }
 
-// Justify answers a complaint against us with the member's share, encrypted to the complaint's key. The member must have
-// signed the complaint, or the pool could name a key of its own and read the share.
-func (p *Participant) Justify(complaint Complaint) (Justification, error) {
-	deal, owed := p.DealFor(complaint.From)
-	if !owed || complaint.Session != p.digest || complaint.Dealer != p.self || !p.Members[p.Members.Place(complaint.From)].Identity.Signed(complaint.statement(), complaint.Signature) {
-		return Justification{}, errors.New("this is no member's complaint against us")
+// Seal answers a request with the member's share, encrypted to the request's key. The member must have signed the
+// request, or the pool could name a key of its own and read the share. Several calls of Seal may run at once.
+func (p *Participant) Seal(request DealRequest) (SealedDeal, error) {
+	if !p.Deals() || request.Dealer != p.self || !request.signedIn(p.digest, p.Members) {
+		return SealedDeal{}, errors.New("this is no member's request for a deal of ours")
 	}
-	box, err := complaint.encrypt(deal.Share)
-	j := Justification{Complaint: complaint, Dealing: deal.Dealing, Box: box}
-	j.Signature = manifest.Sign(p.identity, j.statement())
-	return j, err
+	deal := p.dealt[p.Members.Place(request.From)]
+	box, err := request.encrypt(deal.Share)
+	if err != nil {
+		return SealedDeal{}, err
+	}
+	sealed := SealedDeal{Request: request, Dealing: deal.Dealing, Box: box}
+	sealed.Signature = manifest.Sign(p.identity, sealed.statement())
+	return sealed, nil
 }
 
-// OpenJustification decrypts the answer to one of our complaints, and keeps the deal if it is good. If the dealer has
-// signed a bad deal, OpenJustification returns the private key that proves it. An honest dealer never signs a bad deal,
-// so no good share is ever disclosed.
-func (p *Participant) OpenJustification(j Justification) (disclosed []byte, err error) {
-	dealer := p.Dealers().Place(j.Complaint.Dealer)
-	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].complaint != j.Complaint.statement() ||
-		!p.Dealers()[dealer].Identity.Signed(j.statement(), j.Signature) {
-		return nil, errors.New("this is no dealer's justification for a complaint of ours")
+// Unseal decrypts the answer to one of our requests, and keeps the deal if it is good. If the dealer has signed a bad
+// deal, Unseal returns the private key that proves it. An honest dealer never signs a bad deal, so no good share is
+// ever disclosed. Several calls of Unseal may run at once.
+func (p *Participant) Unseal(sealed SealedDeal) (disclosed []byte, err error) {
+	p.unsealing.Lock()
+	defer p.unsealing.Unlock()
+	dealer := p.Dealers().Place(sealed.Request.Dealer)
+	if dealer < 0 || p.received[dealer].key == nil || p.received[dealer].request != sealed.Request.statement() ||
+		!p.Dealers()[dealer].Identity.Signed(sealed.statement(), sealed.Signature) {
+		return nil, errors.New("this is no dealer's answer to a request of ours")
 	}
 	key := p.received[dealer].key
 	p.received[dealer].key = nil
-	if p.Receive(j.Complaint.Dealer, Deal{Dealing: j.Dealing, Share: j.decrypt(key)}) == nil {
+	if p.Receive(sealed.Request.Dealer, Deal{Dealing: sealed.Dealing, Share: sealed.decrypt(key)}) == nil {
 		return nil, nil
 	}
 	return key.Bytes()

@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // PoolDealer is the id of an import's one dealer. No operator has it.
@@ -29,7 +30,9 @@ type Session struct {
 	Ticket                       manifest.Digest       `codec:"2,ticket"`
 	Attempt                      manifest.Digest       `codec:"3,attempt"` // random, so that nothing said in one attempt counts in another
 	Members                      manifest.Committee    `codec:"4,members"`
-	Previous                     *manifest.Certificate `codec:"5,previous"` // the generation to reshare; nil for a new key or an import
+	Previous                     *manifest.Certificate `codec:"5,previous"`       // the generation to reshare; nil for a new key or an import
+	Mandate                      manifest.Digest       `codec:"6,mandate_digest"` // the mandate whose move the session carries out
+	Importer                     manifest.Key          `codec:"7,importer"`       // for an import: the key that signs the staker's dealing
 	Unknown                      codec.Unknown
 }
 
@@ -42,7 +45,7 @@ func (s *Session) Dealers() manifest.Committee {
 	case s.Previous != nil:
 		return s.Previous.Members
 	case s.Imported():
-		return manifest.Committee{{ID: PoolDealer, Identity: s.Pool}}
+		return manifest.Committee{{ID: PoolDealer, Identity: s.Importer}}
 	}
 	return s.Members
 }
@@ -68,36 +71,32 @@ func (s *Session) needed() int {
 	return len(s.Dealers())
 }
 
-// Check returns why a session is malformed, or is not one that this pool may ask for.
-func (s *Session) Check(definition manifest.PoolDefinition) error {
-	if !s.Imported() && !TicketFits(&manifest.Sharing{ValidatorParameters: s.ValidatorParameters, Ticket: s.Ticket}) {
-		return errors.New("its ticket is an import's")
+// Generation returns the generation that the session deals.
+func (s *Session) Generation() uint32 {
+	if s.Previous == nil {
+		return 0
 	}
-	if err := cmp.Or(definition.Allows(s.ValidatorParameters), s.Members.Check()); err != nil || s.Previous == nil {
-		return err
-	}
-	if s.Previous.ValidatorParameters != s.ValidatorParameters || s.Previous.Ticket != s.Ticket {
-		return errors.New("a resharing cannot change a validator's parameters")
-	}
-	return s.Previous.Verify()
+	return s.Previous.Generation + 1
 }
 
-// ImportTicket derives an import's ticket from the key, so that two imports of one key count as the same validator.
-func ImportTicket(key tbls.PublicKey) manifest.Digest {
-	ticket := manifest.Hash(importTicketFormat, importedKey{key})
-	copy(ticket[:], importMark)
-	return ticket
-}
-
-const importMark = "imported"
-
-// TicketFits reports whether a sharing's ticket suits its kind. An import must have its own key's ticket, and no
-// generated key may have an import's ticket. So no sharing can pass for the import of another key.
-func TicketFits(sharing *manifest.Sharing) bool {
-	if sharing.Imported() {
-		return sharing.Ticket == ImportTicket(sharing.PublicKey)
+// Check fails unless the session carries out exactly a move that is open in the pool's log.
+func (s *Session) Check(log *poollog.State) error {
+	validator := log.Validators[s.Ticket]
+	if validator == nil || validator.Open == nil || validator.Open.Mandate != s.Mandate {
+		return errors.New("the pool's log has no open mandate for it")
 	}
-	return string(sharing.Ticket[:len(importMark)]) != importMark
+	move := validator.Open
+	sameMove := s.Generation() == move.Generation && log.Lists(s.Members, move.Members)
+	if !sameMove || s.ValidatorParameters != validator.ValidatorParameters {
+		return errors.New("the session is not what the guardian has mandated")
+	}
+	if s.Previous == nil {
+		return nil
+	}
+	if s.Previous.Ticket != s.Ticket {
+		return errors.New("the session would deal the shares of another validator")
+	}
+	return cmp.Or(log.Backs(s.Previous), s.Previous.Verify())
 }
 
 // canProduce reports whether a sharing can be this session's outcome. Without this check, a committee with more than f
@@ -110,14 +109,22 @@ func (s *Session) canProduce(sharing *manifest.Sharing) bool {
 	case s.Previous != nil:
 		return sharing.PublicKey == s.Previous.PublicKey
 	}
-	return TicketFits(sharing)
+	return manifest.CheckTicket(sharing.Ticket, sharing.PublicKey, sharing.Imported()) == nil
 }
 
 // sharing returns the session's outcome. The keys are the validator's key and then the share keys.
 func (s *Session) sharing(keys []tbls.PublicKey, transcript manifest.Digest) manifest.Sharing {
-	result := manifest.Sharing{ValidatorParameters: s.ValidatorParameters, Ticket: s.Ticket, PublicKey: keys[0], Members: s.Members, Shares: keys[1:], Transcript: transcript}
+	result := manifest.Sharing{
+		ValidatorParameters: s.ValidatorParameters,
+		Ticket:              s.Ticket,
+		PublicKey:           keys[0],
+		Generation:          s.Generation(),
+		Members:             s.Members,
+		Shares:              keys[1:],
+		Transcript:          transcript,
+	}
 	if s.Previous != nil {
-		result.Generation, result.Former = s.Previous.Generation+1, s.Previous.Members
+		result.Former = s.Previous.Members
 	}
 	return result
 }

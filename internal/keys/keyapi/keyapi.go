@@ -1,14 +1,13 @@
 // Package keyapi defines the requests that a pool sends to an operator, and carries them. Package pool/coordinator asks,
 // and package node/keymanager answers.
 //
-// Requests travel on a TLS connection that the pool's key has authenticated. The handshake includes fresh randomness
-// from the operator. So no request can be replayed on another connection, not even to an operator that has lost its
-// disk.
+// Requests travel on a TLS connection that the pool's hot key, or its reader key, has authenticated. The handshake
+// includes fresh randomness from the operator. So no request can be replayed on another connection, not even to an
+// operator that has lost its disk.
 package keyapi
 
 import (
 	"cmp"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +18,6 @@ import (
 	"unicode"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 const (
@@ -27,6 +25,8 @@ const (
 	MaxQuestions = 8192
 	// maxEach is the most bytes that one question or answer takes, in the largest committee.
 	maxEach = 24 << 10
+	// maxWithEntries is the same for the steps that carry mandates or entries of the log.
+	maxWithEntries = 1 << 20
 	// maxRequest is the most bytes of questions in one request, and so what a pool can make an operator hold.
 	maxRequest = 4 << 20
 	maxRefusal = 300
@@ -34,33 +34,18 @@ const (
 
 // The formats of a request and a response. The questions and answers inside them are covered by Version.
 var (
-	RequestFormat  = codec.Define[Request]("pool request", 1)
+	RequestFormat  = codec.Define[Request]("pool request", 2)
 	ResponseFormat = codec.Define[Response]("operator response", 1)
 )
 
-var consentFormat = codec.Define[consent]("guardian consent", 1)
-
-// consent is what the guardian signs to let shares move on one connection.
-type consent struct {
-	Exporter []byte `codec:"1,tls_exporter"`
-}
-
 // Conn is a connection between a pool and an operator. It carries one request at a time.
-type Conn struct {
-	net.Conn
-	// Binding is the same at both ends, and on no other connection. The guardian signs it.
-	Binding manifest.Digest
-}
-
-// Over wraps an authenticated TLS connection.
-func Over(conn *tls.Conn) (*Conn, error) {
-	state := conn.ConnectionState()
-	secret, err := state.ExportKeyingMaterial("EXPORTER-splitkey-guardian", nil, 32)
-	return &Conn{conn, manifest.Hash(consentFormat, consent{secret})}, err
-}
+type Conn struct{ net.Conn }
 
 // Step is a kind of request: a list of questions Q, each of which gets its own answer A.
-type Step[Q, A any] struct{ Name string }
+type Step[Q, A any] struct {
+	Name string
+	most int // the most bytes in one question or answer
+}
 
 // Result answers one question, or says why not.
 type Result[A any] struct {
@@ -85,9 +70,8 @@ func (r Result[A]) Err() error {
 
 // Request is a step as the operator reads it.
 type Request struct {
-	Step      string        `codec:"1,step"`
-	Wait      time.Duration `codec:"2,wait_ns"` // how long the operator may wait for other operators
-	Questions []codec.Raw   `codec:"3,questions"`
+	Step      string      `codec:"1,step"`
+	Questions []codec.Raw `codec:"3,questions"`
 	Unknown   codec.Unknown
 }
 
@@ -97,22 +81,21 @@ type Response struct {
 	Unknown codec.Unknown
 }
 
-// Ask sends questions to the operator, in as many requests as they need. For each request, the operator has the time
-// work for itself, and the time wait to wait for other operators.
-func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (results []Result[A], _ error) {
+// Ask sends questions to the operator, in as many requests as they need. The operator has the time work for each.
+func (s Step[Q, A]) Ask(c *Conn, questions []Q, work time.Duration) (results []Result[A], _ error) {
 	for len(results) < len(questions) {
-		r, size := Request{Step: s.Name, Wait: wait}, 0
+		r, size := Request{Step: s.Name}, 0
 		for _, q := range questions[len(results):] {
 			encoded := codec.Marshal(q)
 			r.Questions, size = append(r.Questions, encoded), size+len(encoded)
-			if len(r.Questions) == MaxQuestions || size > maxRequest-maxEach {
+			if len(r.Questions) == MaxQuestions || size > maxRequest-s.most {
 				break
 			}
 		}
-		if err := cmp.Or(c.SetDeadline(time.Now().Add(work+wait)), c.write(RequestFormat.Encode(&r))); err != nil {
+		if err := cmp.Or(c.SetDeadline(time.Now().Add(work)), c.write(RequestFormat.Encode(&r))); err != nil {
 			return nil, err
 		}
-		response, err := read(c, ResponseFormat, len(r.Questions)*maxEach)
+		response, err := read(c, ResponseFormat, len(r.Questions)*s.most)
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +105,7 @@ func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (resul
 		for _, encoded := range response.Results {
 			result := Result[A]{Refusal: encoded.Refusal}
 			if result.Refusal == "" {
-				if result.Answer, err = decode[A](encoded.Answer); err != nil {
+				if result.Answer, err = decode[A](encoded.Answer, s.most); err != nil {
 					return nil, err
 				}
 			}
@@ -132,8 +115,29 @@ func (s Step[Q, A]) Ask(c *Conn, questions []Q, work, wait time.Duration) (resul
 	return results, nil
 }
 
-func decode[T any](encoded codec.Raw) (decoded T, err error) {
-	if len(encoded) > maxEach {
+// AskOne sends one question. The error is the connection's: a refusal is in the result.
+func (s Step[Q, A]) AskOne(c *Conn, question Q, work time.Duration) (Result[A], error) {
+	results, err := s.Ask(c, []Q{question}, work)
+	if err != nil {
+		return Result[A]{}, err
+	}
+	return results[0], nil
+}
+
+// InTurn makes a handler for a whole request from a handler for one question. It answers one question after another.
+func InTurn[Q, A any](answer func(Q) (A, error)) func([]Q) ([]A, []error) {
+	return func(questions []Q) ([]A, []error) {
+		answers := make([]A, len(questions))
+		refusals := make([]error, len(questions))
+		for i, q := range questions {
+			answers[i], refusals[i] = answer(q)
+		}
+		return answers, refusals
+	}
+}
+
+func decode[T any](encoded codec.Raw, most int) (decoded T, err error) {
+	if len(encoded) > most {
 		return decoded, errors.New("a question or answer is too long")
 	}
 	if decoded, err = codec.Unmarshal[T](encoded); err != nil {
@@ -162,7 +166,7 @@ func (c *Conn) Next(timeout time.Duration) (r Request, err error) {
 func (s Step[Q, A]) Serve(c *Conn, r Request, answer func([]Q) ([]A, []error)) error {
 	var questions []Q
 	for _, encoded := range r.Questions {
-		question, err := decode[Q](encoded)
+		question, err := decode[Q](encoded, s.most)
 		if err != nil {
 			return err
 		}

@@ -7,63 +7,82 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // Version is the version of the steps, with their questions and answers.
-const Version = 3
+const Version = 4
 
-// The steps of a DKG or a resharing, in their order. Only a resharing has a Handover. A session lives in the operator's
-// memory until Store, and ends with the connection. The comment of package pool/coordinator explains each step.
+// Greet is the first step on every connection.
+var Greet = Step[Greeting, None]{"greet", maxEach}
+
+// The steps of the log that anybody may ask for, since what they bring carries its own proof. Package node/logkeeper
+// answers them. A request has one question.
 var (
-	Greet             = Step[Greeting, None]{"greet"}
-	Meet              = Step[manifest.OperatorRecord, None]{"meet"}
-	Open              = Step[Opening, Admission]{"open"}
-	Exchange          = Step[Awaited, dkg.DealReview]{"exchange"}
-	Justify           = Step[dkg.Complaint, dkg.Justification]{"justify"}
-	OpenJustification = Step[dkg.Justification, []byte]{"open-justification"} // answers with the disclosed key if the justification is bad
-	Store             = Step[Choice, Receipt]{"store"}
-	Handover          = Step[HandoverRequest, manifest.Handover]{"handover"}
-	Commit            = Step[manifest.Certificate, Committed]{"commit"}
+	Standing    = Step[None, poollog.Standing]{"standing", maxWithEntries}
+	Fetch       = Step[poollog.Head, []poollog.Decided]{"fetch", maxWithEntries} // what follows the caller's head
+	Offer       = Step[[]poollog.Decided, poollog.Head]{"offer", maxWithEntries}
+	FetchNotice = Step[manifest.Digest, poollog.Mandate]{"fetch-notice", maxWithEntries}
+	Notify      = Step[poollog.Mandate, None]{"notify", maxWithEntries}
+	Endorse     = Step[manifest.Digest, poollog.Vote]{"endorse", maxEach} // a takeover, by its mandate's digest
+)
+
+// OfferBytes is how many bytes of entries to put in one Offer, or in the answer to one Fetch.
+const OfferBytes = maxWithEntries / 2
+
+// The two steps of the vote. Like all the steps below, they take the hot key.
+var (
+	PrepareEntry = Step[poollog.Proposal, poollog.Vote]{"prepare-entry", maxWithEntries}
+	CommitEntry  = Step[poollog.Lock, poollog.Vote]{"commit-entry", maxWithEntries}
+)
+
+// The steps of a DKG or a resharing, in their order. Only a resharing has Prove and Handover. A session lives in the
+// operator's memory until Store, and ends with the connection. The comment of package pool/coordinator explains each step.
+var (
+	Open     = Step[Opening, Joining]{"open", maxEach}
+	Deal     = Step[dkg.DealRequest, dkg.SealedDeal]{"deal", maxEach}
+	Receive  = Step[dkg.SealedDeal, []byte]{"receive", maxEach} // answers with the disclosed key if the deal is bad
+	Store    = Step[Choice, Receipt]{"store", maxEach}
+	Prove    = Step[ProofRequest, tbls.Signature]{"prove", maxEach}
+	Handover = Step[HandoverRequest, manifest.Handover]{"handover", maxEach}
+	Commit   = Step[manifest.Certificate, Committed]{"commit", maxEach}
 )
 
 // The steps that stand alone.
 var (
-	List          = Step[int, Page]{"list"}
-	Survey        = Step[Inquiry, Holding]{"survey"}
-	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats"}
-	Exit          = Step[ExitOrder, ExitPartial]{"exit"}
-	Discard       = Step[manifest.Digest, None]{"discard"} // gives up, by its ticket, a new validator that has no certificate
+	Meet          = Step[manifest.OperatorRecord, None]{"meet", maxEach} // a later record of one of the pool's operators
+	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
+	Show          = Step[SharingName, Shown]{"show", maxEach}
+	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
+	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach} // allows Exit for its keys, on this connection
+	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
 )
 
-// None is an answer with no contents.
+// None is a question or an answer with no contents.
 type None struct{}
 
 // Greeting is the first question on a connection.
 type Greeting struct {
-	Version  int                `codec:"1,steps_version"`
-	Guardian manifest.Signature `codec:"2,guardian_signature"` // on Conn.Binding; needed for a resharing
-	Unknown  codec.Unknown
+	Version int             `codec:"1,steps_version"`
+	Pool    manifest.Digest `codec:"3,pool_id"`
+	Unknown codec.Unknown
 }
 
 // Opening asks an operator to take part in a session.
 type Opening struct {
 	dkg.Session `codec:"1,session"`
 	Import      *dkg.Deal `codec:"2,import_deal"`
-	Unknown     codec.Unknown
+	// Watermark is what the pool would now ask the former members to sign. One that would refuse it does not deal.
+	Watermark duty.Watermark `codec:"3,watermark"`
+	Unknown   codec.Unknown
 }
 
-// Admission is an operator's answer to an Opening. Deals says whether the operator has made deals.
-type Admission struct {
-	Deals   bool                  `codec:"1,deals"`
-	Known   *manifest.Certificate `codec:"2,known_certificate"` // set if the operator does not join, because this certificate shows that the work is done
-	Unknown codec.Unknown
-}
-
-// Awaited tells a member from whom to expect a deal.
-type Awaited struct {
-	Session manifest.Digest      `codec:"1,session"`
-	Dealers []cluster.OperatorID `codec:"2,dealers"`
-	Unknown codec.Unknown
+// Joining is an operator's answer to an Opening.
+type Joining struct {
+	Deals    bool              `codec:"1,deals"`
+	WhyNot   string            `codec:"2,why_no_deal"`
+	Requests []dkg.DealRequest `codec:"3,deal_requests"`
+	Unknown  codec.Unknown
 }
 
 // Choice tells a member the places of the dealers whose deals count.
@@ -80,12 +99,26 @@ type Receipt struct {
 	Unknown   codec.Unknown
 }
 
-// HandoverRequest asks a former member to stop signing in favour of a pending reshare. The member stops at SigningLimit,
-// or as soon after as it can.
+// SharingName names one sharing of a validator.
+type SharingName struct {
+	PublicKey tbls.PublicKey  `codec:"1,pubkey"`
+	Digest    manifest.Digest `codec:"2,sharing_digest"`
+}
+
+// ProofRequest asks a member to prove that it holds its share of a sharing in the log. The epoch must be the present.
+type ProofRequest struct {
+	SharingName `codec:"1,sharing"`
+	Epoch       duty.Epoch `codec:"2,epoch"`
+	Unknown     codec.Unknown
+}
+
+// HandoverRequest asks a former member to stop signing at exactly Watermark, in favour of a sharing's members.
 type HandoverRequest struct {
-	manifest.PendingReshare `codec:"1,pending_reshare"`
-	SigningLimit            duty.Watermark `codec:"2,signing_limit"`
-	Unknown                 codec.Unknown
+	Sharing   manifest.Sharing `codec:"1,sharing"`
+	Watermark duty.Watermark   `codec:"2,watermark"`
+	Epoch     duty.Epoch       `codec:"3,epoch"`  // of the proofs
+	Proofs    []tbls.Signature `codec:"4,proofs"` // by the new members' places; zero is none
+	Unknown   codec.Unknown
 }
 
 // Committed says that a certificate is on disk.
@@ -95,42 +128,27 @@ type Committed struct {
 	Unknown codec.Unknown
 }
 
-// PageSize is how many keys a page has.
-const PageSize = 128
-
-// Page lists some of the pool's validators of which an operator holds a share.
-type Page struct {
-	Pages   int       `codec:"1,pages"`
-	Keys    []Inquiry `codec:"2,keys"` // Generations is zero if the share is only pending
-	Unknown codec.Unknown
-}
-
-// Inquiry names a validator, and says how much the sender knows of it.
-type Inquiry struct {
-	PublicKey   tbls.PublicKey `codec:"1,pubkey"`
-	Generations uint32         `codec:"2,generations"` // the newest generation that the sender knows, plus one
-	DealingID   uint64         `codec:"3,dealing"`     // in a Page: Sharing.DealingID of that generation
-	Unknown     codec.Unknown
-}
-
-// Listed returns the line in a Page for a member's share of this sharing.
-func Listed(r *manifest.Sharing) Inquiry {
-	return Inquiry{PublicKey: r.PublicKey, Generations: r.Generation + 1, DealingID: r.DealingID()}
-}
-
-// Holding is what an operator has of a validator.
+// Holding is what an operator has of a validator. It comes with no proof.
 type Holding struct {
-	Generations          []uint32 `codec:"1,generations"`                // of its shares
-	Pending              []uint32 `codec:"2,pending_generations"`        // of its pending shares
-	DoppelgangerChecking bool     `codec:"3,doppelganger_check_running"` // the doppelganger check is still running, so the operator does not sign yet
-	DoppelgangerDetected bool     `codec:"4,doppelganger_detected"`      // the key has signed elsewhere, so the operator refuses to sign
+	Shares  []manifest.Digest `codec:"1,certified_shares"` // the sharings of its shares that have a certificate
+	Pending []manifest.Digest `codec:"2,pending_shares"`   // the sharings of its other shares
+	// Certified are the sharings whose certificates it can show, with or without a share.
+	Certified []manifest.Digest `codec:"3,certificates"`
+	// SigningLimit is where its newest certified generation stops, if it has handed that over.
+	SigningLimit *duty.Watermark `codec:"4,signing_limit"`
 
-	// What the pool's registry may have lost: a newer certificate, and the pending reshare that the operator has handed over to.
-	Newer          *manifest.Certificate    `codec:"5,newer_certificate"`
-	PendingReshare *manifest.PendingReshare `codec:"6,pending_reshare"`
+	DoppelgangerChecking bool `codec:"5,doppelganger_check_running"` // so the operator does not sign yet
+	DoppelgangerDetected bool `codec:"6,doppelganger_detected"`      // the key has signed elsewhere
+	DoppelgangerBlocked  bool `codec:"7,doppelganger_check_blocked"` // its beacon nodes refuse liveness requests
+	Fenced               bool `codec:"8,fenced"`                     // it waits behind its fence for this key
+	Unknown              codec.Unknown
+}
 
-	DoppelgangerBlocked bool `codec:"100,doppelganger_check_blocked"` // the check is due, but its beacon nodes refuse liveness requests
-	Unknown             codec.Unknown
+// Shown is what an operator can show of a sharing: its certificate, or else a receipt for a pending share, or nothing.
+type Shown struct {
+	Certificate *manifest.Certificate `codec:"1,certificate"`
+	Receipt     *Receipt              `codec:"2,receipt"`
+	Unknown     codec.Unknown
 }
 
 // PeerStats is an operator's account of how another member has done in this pool's recent attestations. It comes with no proof.

@@ -29,21 +29,12 @@ func checkConfirmedSpec(spec duty.ChainSpec) error {
 	return spec.Check()
 }
 
-// SameButForChainSpec reports whether two definitions differ at most in their chain specs, and so in their signatures.
-func (d PoolDefinition) SameButForChainSpec(other PoolDefinition) bool {
-	d.ConfirmedSpec = other.ConfirmedSpec
-	d.Signature = other.Signature
-	d.GuardianSignature = other.GuardianSignature
-	d.Original = other.Original
-	return d == other
-}
-
 // CheckSameSpec returns an error if an operator and a pool have confirmed different chain specs for their network.
 func CheckSameSpec(r OperatorRecord, d PoolDefinition) error {
-	if !r.ChainSpec().Contradicts(d.ChainSpec()) {
+	if !r.ChainSpec().Contradicts(d.ChainSpec) {
 		return nil
 	}
 	return fmt.Errorf("operator %s has chain spec %s and pool %s has %s, so a beacon node has misled one of them: "+
 		"find out which with `splitkey chain-spec show`",
-		r.Name, Fingerprint(r.Network, r.ChainSpec()), d.Name, Fingerprint(d.Network, d.ChainSpec()))
+		r.Name, Fingerprint(r.Network, r.ChainSpec()), d.Name, Fingerprint(d.Network, d.ChainSpec))
 }

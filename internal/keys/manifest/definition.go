@@ -1,67 +1,152 @@
 package manifest
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"unicode/utf8"
+	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-const maxGraffiti = 32
+const (
+	// DefaultDelay is how long a new operator, a new guardian or a takeover waits, unless the pool says otherwise.
+	DefaultDelay = 72 * time.Hour
+	// MaxDelay bounds the delay. A longer delay holds at once, so without a bound a thief could freeze a pool for good.
+	MaxDelay = 30 * 24 * time.Hour
+	// MaxGuardianKeys is the most keys in a guardian.
+	MaxGuardianKeys = 16
+)
 
-var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 1)
+var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 2)
 
-// PoolDefinition is what a pool hands to operators, and what an operator agrees to when it serves the pool.
-type PoolDefinition struct {
-	Name       string       `codec:"1,name"`
-	Network    duty.Network `codec:"2,network"`
-	Key        Key          `codec:"3,pool_key"`     // authenticates all of the pool's requests
-	Guardian   Key          `codec:"4,guardian_key"` // is kept apart, and must also sign for every resharing
-	Withdrawal duty.Address `codec:"5,withdrawal_address"`
-
-	// What a validator gets unless its plan says otherwise.
-	FeeRecipient duty.Address `codec:"6,fee_recipient"`
-	Graffiti     string       `codec:"7,graffiti"`
-
-	Signature         Signature `codec:"8,signature,unsigned"`
-	GuardianSignature Signature `codec:"9,guardian_signature,unsigned"`
-
-	// ConfirmedSpec is the chain spec that a person has confirmed. Use ChainSpec, which knows the built-in ones too.
-	ConfirmedSpec duty.ChainSpec `codec:"100,chain_spec"`
-	Unknown       codec.Unknown
-	Original      codec.Original
+// Guardian is the keys that sign a pool's mandates. Any Threshold of them are its quorum.
+type Guardian struct {
+	Threshold int   `codec:"1,threshold"`
+	Keys      []Key `codec:"2,keys"`
 }
 
-// ChainSpec returns the chain spec that the pool goes by, or zero if a person has yet to confirm one.
-func (d PoolDefinition) ChainSpec() duty.ChainSpec { return d.Network.Spec(d.ConfirmedSpec) }
+// Check returns why these keys cannot be the guardian of a pool with this hot key.
+func (g Guardian) Check(hotKey Key) error {
+	if len(g.Keys) > MaxGuardianKeys || g.Threshold < 1 || g.Threshold > len(g.Keys) {
+		return fmt.Errorf("a guardian of %d of %d keys is impossible: it has 1 to %d keys, and needs at least one",
+			g.Threshold, len(g.Keys), MaxGuardianKeys)
+	}
+	for i, key := range g.Keys {
+		if key == hotKey {
+			return errors.New("a guardian key must differ from the hot key")
+		}
+		if slices.Contains(g.Keys[:i], key) {
+			return fmt.Errorf("the guardian has the key %v twice", key)
+		}
+	}
+	return nil
+}
 
-// Sign returns the definition with its keys and signatures.
-func (d PoolDefinition) Sign(key, guardian ed25519.PrivateKey) (PoolDefinition, error) {
+// CheckDelay returns why a pool cannot have this delay.
+func CheckDelay(delay time.Duration) error {
+	if delay < 0 || delay > MaxDelay {
+		return fmt.Errorf("a delay of %v does not lie between 0 and %v", delay, MaxDelay)
+	}
+	return nil
+}
+
+// PoolDefinition is entry 0 of a pool's log. An operator agrees to it when it serves the pool. It never changes: the
+// fields from HotKey to Policy only say how the pool began, and later entries replace them.
+type PoolDefinition struct {
+	Name       string         `codec:"1,name"`
+	Network    duty.Network   `codec:"2,network"`
+	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"`
+	Withdrawal duty.Address   `codec:"5,withdrawal_address"`
+
+	HotKey    Key                  `codec:"11,hot_key"`
+	Guardian  Guardian             `codec:"12,guardian"`
+	Operators []OperatorRecord     `codec:"13,operators"`
+	Witnesses []cluster.OperatorID `codec:"14,witnesses"`
+	Delay     time.Duration        `codec:"15,delay_ns"`
+	Policy    Policy               `codec:"16,policy"`
+
+	Signature Signature `codec:"8,signature,unsigned"` // the hot key's
+	Unknown   codec.Unknown
+	Original  codec.Original
+}
+
+// ID returns the pool's id. It hashes every operator's record, so keep the result.
+func (d PoolDefinition) ID() Digest { return SignedDigest(poolDefinitionFormat, d) }
+
+// ReaderKey returns the key with which anybody who knows a pool's id may call its operators. Such a caller can read the
+// log, and pass on what the guardian or the witnesses have signed.
+func ReaderKey(pool Digest) ed25519.PrivateKey {
+	seed := sha256.Sum256(append([]byte("splitkey reader key"), pool[:]...))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// Sign returns the definition with its hot key and signature.
+func (d PoolDefinition) Sign(hotKey ed25519.PrivateKey) (PoolDefinition, error) {
 	d.Original = "" // a new signature is on this build's version
-	d.Key = KeyOf(key)
-	d.Guardian = KeyOf(guardian)
-	d.Signature = Sign(key, d.digest())
-	d.GuardianSignature = Sign(guardian, d.digest())
+	d.HotKey = KeyOf(hotKey)
+	d.Signature = Sign(hotKey, d.ID())
 	return d, d.Verify()
 }
 
-func (d PoolDefinition) digest() Digest { return SignedDigest(poolDefinitionFormat, d) }
-
 // Verify returns why a definition is malformed, or not as its pool signed it.
 func (d PoolDefinition) Verify() error {
-	switch {
-	case d.Withdrawal == duty.Address{}:
-		return errors.New("the withdrawal address is zero, which would burn the stake")
-	case d.Key == d.Guardian:
-		return errors.New("the guardian key must differ from the pool key")
-	case !d.Key.Signed(d.digest(), d.Signature) || !d.Guardian.Signed(d.digest(), d.GuardianSignature):
+	if !d.HotKey.Signed(d.ID(), d.Signature) {
 		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
-	return errors.Join(checkName("the name", d.Name), checkConfirmedSpec(d.ConfirmedSpec), d.Allows(d.DefaultParameters()))
+	if d.Withdrawal == (duty.Address{}) {
+		return errors.New("the withdrawal address is zero, which would burn the stake")
+	}
+	if err := d.ChainSpec.Check(); err != nil {
+		return err
+	}
+	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
+		return errors.New("its chain spec is not the one that is built in for its network")
+	}
+	err := cmp.Or(checkName("the name", d.Name), d.Guardian.Check(d.HotKey), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec))
+	if err != nil {
+		return err
+	}
+	operators := Roster{}
+	for _, record := range d.Operators {
+		if err := cmp.Or(d.CheckRecord(record), operators.CheckFree(record)); err != nil {
+			return err
+		}
+		operators[record.ID] = record
+	}
+	if len(operators) < len(d.Operators) {
+		return errors.New("it lists an operator twice")
+	}
+	if _, err := operators.Committee(d.Witnesses); err != nil {
+		return fmt.Errorf("its witnesses: %w", err)
+	}
+	return nil
+}
+
+// CheckRecord returns why an operator with this record cannot serve the pool.
+func (d PoolDefinition) CheckRecord(record OperatorRecord) error {
+	if err := record.Verify(); err != nil {
+		return err
+	}
+	if record.Network != d.Network {
+		return fmt.Errorf("%s is on another network than the pool", record.Name)
+	}
+	return CheckSameSpec(record, d)
+}
+
+// CheckDeposit returns why none of the pool's validators can have this deposit.
+func (d PoolDefinition) CheckDeposit(credentials deposit.Credentials, gwei uint64) error {
+	if credentials.Address() != d.Withdrawal {
+		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's definition",
+			credentials, d.Withdrawal)
+	}
+	return deposit.Message{Credentials: credentials, Gwei: gwei}.Check()
 }
 
 // LoadPoolDefinition reads and verifies a definition.
@@ -77,43 +162,30 @@ func PeekPoolDefinition(path string) (*PoolDefinition, error) {
 // Text returns the text form, which Save writes.
 func (d PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&d) }
 
-// ValidatorParameters are what stays the same through a validator's life, whoever holds its shares.
-type ValidatorParameters struct {
-	Network      duty.Root    `codec:"1,network"` // the genesis validators root
-	Pool         Key          `codec:"2,pool_key"`
-	Guardian     Key          `codec:"3,guardian_key"`
-	FeeRecipient duty.Address `codec:"4,fee_recipient"`
-	Graffiti     string       `codec:"5,graffiti"`
+// Roster holds the records of one pool's operators.
+type Roster map[cluster.OperatorID]OperatorRecord
 
-	// The deposit. An imported validator has none.
-	Credentials deposit.Credentials `codec:"6,withdrawal_credentials"`
-	Gwei        uint64              `codec:"7,gwei"`
-	Unknown     codec.Unknown
-}
-
-// Imported reports whether the key was imported, and not made by a DKG.
-func (p ValidatorParameters) Imported() bool { return p.Gwei == 0 }
-
-// DefaultParameters returns the usual parameters of the pool's validators, with no deposit.
-func (d PoolDefinition) DefaultParameters() ValidatorParameters {
-	return ValidatorParameters{Network: d.Network.GenesisValidatorsRoot, Pool: d.Key, Guardian: d.Guardian, FeeRecipient: d.FeeRecipient, Graffiti: d.Graffiti}
-}
-
-// Allows returns why a validator with these parameters cannot be the pool's.
-func (d PoolDefinition) Allows(p ValidatorParameters) error {
-	switch {
-	case p.Network != d.Network.GenesisValidatorsRoot || p.Pool != d.Key || p.Guardian != d.Guardian:
-		return errors.New("it belongs to another pool or network")
-	case p.FeeRecipient == duty.Address{}:
-		return errors.New("the fee recipient is zero, which would burn the fees")
-	case len(p.Graffiti) > maxGraffiti || !utf8.ValidString(p.Graffiti):
-		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
-	case p.Imported() && p.Credentials != deposit.Credentials{}:
-		return errors.New("it has withdrawal credentials but no deposit")
-	case p.Imported():
-		return nil
-	case p.Credentials.Address() != d.Withdrawal:
-		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's definition", p.Credentials, d.Withdrawal)
+// CheckFree fails if another operator of the roster has a record's id, identity or name.
+func (r Roster) CheckFree(record OperatorRecord) error {
+	for _, other := range r {
+		clashes := other.ID == record.ID || other.Identity == record.Identity || other.Name == record.Name
+		if clashes && other.Member() != record.Member() {
+			return fmt.Errorf("%s (id %d) has the name, id or identity of the pool's operator %s (id %d); "+
+				"ask for a record with another", record.Name, record.ID, other.Name, other.ID)
+		}
 	}
-	return deposit.Message{Credentials: p.Credentials, Gwei: p.Gwei}.Check()
+	return nil
+}
+
+// Committee returns the committee of these operators.
+func (r Roster) Committee(ids []cluster.OperatorID) (Committee, error) {
+	committee := make(Committee, len(ids))
+	for place, id := range ids {
+		record, known := r[id]
+		if !known {
+			return nil, fmt.Errorf("the pool has not admitted operator %d", id)
+		}
+		committee[place] = record.Member()
+	}
+	return committee, committee.Check()
 }

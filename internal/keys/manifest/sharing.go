@@ -1,0 +1,147 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+var sharingFormat = codec.Define[Sharing]("sharing", 2)
+
+// These statements are never stored. Each is built again to check it, so its version can never rise.
+var (
+	importTicketFormat = codec.Define[importedKey]("import ticket", 1)
+	shareProofFormat   = codec.Define[shareProof]("share proof", 1)
+)
+
+// ValidatorParameters are what stays the same through a validator's life, whoever holds its shares.
+type ValidatorParameters struct {
+	Network duty.Root `codec:"1,network"` // the genesis validators root
+	Pool    Digest    `codec:"8,pool_id"`
+
+	// The deposit. An imported validator has none.
+	Credentials deposit.Credentials `codec:"6,withdrawal_credentials"`
+	Gwei        uint64              `codec:"7,gwei"`
+	Unknown     codec.Unknown
+}
+
+// Imported reports whether the key was imported, and not made by a DKG.
+func (p ValidatorParameters) Imported() bool { return p.Gwei == 0 }
+
+// Sharing is the public outcome of one session. A member signs a sharing only once its own share is on disk.
+type Sharing struct {
+	ValidatorParameters `codec:"1,parameters"`
+	Ticket              Digest           `codec:"2,ticket"` // names the validator in its pool's log, even before it has a key
+	PublicKey           tbls.PublicKey   `codec:"3,pubkey"`
+	Generation          uint32           `codec:"4,generation"` // how often it has been reshared
+	Members             Committee        `codec:"5,members"`
+	Shares              []tbls.PublicKey `codec:"6,share_pubkeys"`
+	Former              Committee        `codec:"7,former_members"` // the members of the generation before
+	Transcript          Digest           `codec:"8,transcript"`     // the digest of the dealings that made the shares
+	Unknown             codec.Unknown
+	Original            codec.Original
+}
+
+// Digest names the sharing in the pool's log. A member's receipt signs it.
+func (s *Sharing) Digest() Digest { return Hash(sharingFormat, *s) }
+
+// Deposit returns the validator's deposit message. An imported validator has none.
+func (s *Sharing) Deposit() deposit.Message {
+	return deposit.Message{PublicKey: s.PublicKey, Credentials: s.Credentials, Gwei: s.Gwei}
+}
+
+// Follows reports whether the sharing is of the generation after an earlier sharing's.
+func (s *Sharing) Follows(earlier *Sharing) bool {
+	return s.sameValidator(earlier) && s.Generation == earlier.Generation+1 && s.Former.Equal(earlier.Members)
+}
+
+func (s *Sharing) sameValidator(other *Sharing) bool {
+	return s.PublicKey == other.PublicKey && s.Ticket == other.Ticket && s.ValidatorParameters == other.ValidatorParameters
+}
+
+// CheckReceipts verifies the members' receipts, which are by place. Generation 0 needs one from every member, and a
+// resharing needs a threshold.
+func (s *Sharing) CheckReceipts(receipts []Signature) error {
+	if err := s.Members.Check(); err != nil {
+		return err
+	}
+	if len(s.Shares) != len(s.Members) || len(receipts) != len(s.Members) {
+		return fmt.Errorf("it has %d share keys and %d receipts for %d members", len(s.Shares), len(receipts), len(s.Members))
+	}
+	digest := s.Digest()
+	missing := 0
+	for i, m := range s.Members {
+		if receipts[i] == (Signature{}) {
+			missing++
+		} else if !m.Identity.Signed(digest, receipts[i]) {
+			return fmt.Errorf("operator %d did not sign this sharing", m.ID)
+		}
+	}
+	if missing > s.Members.F() || missing > 0 && s.Generation == 0 {
+		return fmt.Errorf("%d members have not signed that they hold a share", missing)
+	}
+	return nil
+}
+
+// shareProof is what a member signs with its share, to prove that it still holds that share.
+type shareProof struct {
+	Sharing Digest     `codec:"1,sharing_digest"`
+	Entry   Digest     `codec:"2,entry_digest"` // the entry that put the sharing in the log
+	Epoch   duty.Epoch `codec:"3,epoch"`
+}
+
+// proofMessage cannot be a signing root of Ethereum's, which is the hash of 64 bytes: the record is longer.
+func (s *Sharing) proofMessage(entry Digest, epoch duty.Epoch) *tbls.Digest {
+	digest := Hash(shareProofFormat, shareProof{s.Digest(), entry, epoch})
+	return tbls.Hash(digest[:])
+}
+
+// ProveShare returns a member's proof that it holds its share in an epoch.
+func (s *Sharing) ProveShare(share *tbls.SecretKey, entry Digest, epoch duty.Epoch) tbls.Signature {
+	return share.Sign(s.proofMessage(entry, epoch))
+}
+
+// CountProofs returns how many members have proved their shares in an epoch. The proofs are by place, and zero is none.
+func (s *Sharing) CountProofs(proofs []tbls.Signature, entry Digest, epoch duty.Epoch) int {
+	if len(proofs) != len(s.Shares) {
+		return 0
+	}
+	message := s.proofMessage(entry, epoch)
+	proved := 0
+	for place, proof := range proofs {
+		if proof != (tbls.Signature{}) && tbls.Verify(s.Shares[place], message, proof) {
+			proved++
+		}
+	}
+	return proved
+}
+
+// importedKey is what an import's ticket is made from.
+type importedKey struct {
+	PublicKey tbls.PublicKey `codec:"1,pubkey"`
+}
+
+const importMark = "imported"
+
+// ImportTicket derives an import's ticket from the key, so that two imports of one key count as the same validator.
+func ImportTicket(key tbls.PublicKey) Digest {
+	ticket := Hash(importTicketFormat, importedKey{key})
+	copy(ticket[:], importMark)
+	return ticket
+}
+
+// CheckTicket fails unless a ticket suits its validator. An import must have its own key's ticket, and no generated
+// key may have an import's ticket. So no sharing can pass for the import of another key.
+func CheckTicket(ticket Digest, key tbls.PublicKey, imported bool) error {
+	if imported && ticket != ImportTicket(key) {
+		return errors.New("its ticket is not the imported key's")
+	}
+	if !imported && string(ticket[:len(importMark)]) == importMark {
+		return errors.New("its ticket is an import's")
+	}
+	return nil
+}

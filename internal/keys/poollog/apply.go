@@ -1,0 +1,269 @@
+package poollog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// This file and moves.go have the rules that need only the log, so every reader of an entry checks them.
+// The rules that need a clock or a notice are in witness.go.
+
+// Next returns the state after one more entry, or why the entry cannot follow. It does not check who has decided it.
+func (s *State) Next(entry *Entry) (*State, error) {
+	next := s.clone()
+	if err := next.apply(entry); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// Fold returns the state after a whole log, and checks every entry and every vote. The definition must be verified.
+func Fold(definition manifest.PoolDefinition, entries []Decided) (*State, error) {
+	state := NewState(definition)
+	for i := range entries {
+		if err := state.applyDecided(&entries[i]); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// applyDecided checks who has decided an entry, and applies it. After an error the state must be thrown away.
+func (s *State) applyDecided(decided *Decided) error {
+	err := s.checkQuorum(decided)
+	if err == nil {
+		err = s.apply(&decided.Entry)
+	}
+	if err != nil {
+		return fmt.Errorf("entry %d: %w", decided.Height, err)
+	}
+	return nil
+}
+
+func (s *State) checkQuorum(decided *Decided) error {
+	takeover := decided.Takeover()
+	if takeover == nil {
+		// Rule 7: these are the witnesses from before the entry.
+		return decided.Quorum.Check(s.Witnesses, Commit, decided.Digest())
+	}
+	witnesses, err := s.witnessesFrom(takeover.Witnesses)
+	if err != nil {
+		return err
+	}
+	return decided.Quorum.Check(witnesses, Endorse, decided.Digest())
+}
+
+// apply changes the state by one entry. After an error the state must be thrown away.
+func (s *State) apply(entry *Entry) error {
+	if err := entry.checkShape(); err != nil {
+		return err
+	}
+	if entry.Height != s.Height+1 || entry.Previous != s.Entry {
+		return fmt.Errorf("it does not follow our last entry, which is number %d", s.Height)
+	}
+	s.Height = entry.Height
+	s.Entry = entry.Digest()
+	if entry.HotKey != nil {
+		if err := s.checkHotKeyNotice(entry.HotKey); err != nil {
+			return err
+		}
+		s.HotKey = *entry.HotKey.HotKey
+	}
+	switch {
+	case entry.Mandate != nil:
+		return s.applyMandate(entry.Mandate)
+	case entry.Confirm != nil:
+		return s.confirm(*entry.Confirm)
+	case len(entry.Sharings) > 0:
+		return forEach(entry.Sharings, s.addSharing)
+	}
+	return forEach(entry.Watermarks, s.addWatermark)
+}
+
+func forEach[T any](items []T, apply func(T) error) error {
+	for _, item := range items {
+		if err := apply(item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) checkHotKeyNotice(notice *Mandate) error {
+	if err := notice.Verify(s.Pool, s.Guardian); err != nil {
+		return err
+	}
+	if notice.HotKey == nil || !notice.HotKey.replaces(s.HotKey) {
+		return errors.New("the notice names no later hot key than the log has")
+	}
+	return s.Guardian.Check(notice.HotKey.Key)
+}
+
+// replaces orders any two hot keys, so that all operators end with the same one.
+func (k HotKey) replaces(other HotKey) bool {
+	return cmp.Or(cmp.Compare(k.Number, other.Number), slices.Compare(k.Key[:], other.Key[:])) > 0
+}
+
+func (s *State) applyMandate(mandate *Mandate) error {
+	if err := mandate.Verify(s.Pool, s.Guardian); err != nil {
+		return err
+	}
+	switch {
+	case mandate.Takeover != nil:
+		return s.takeOver(mandate.Takeover)
+	case !mandate.IsChained():
+		return errors.New("the mandate takes no entry")
+	case mandate.Previous != s.LastMandate:
+		return ErrStale
+	}
+	return s.carryOut(mandate)
+}
+
+// carryOut applies a chained mandate, whose signatures and place in the chain the caller has checked.
+func (s *State) carryOut(mandate *Mandate) error {
+	s.LastMandate = mandate.Digest()
+	switch {
+	case mandate.Create != nil:
+		return s.openCreations(mandate.Create)
+	case mandate.Import != nil:
+		return s.openImports(mandate.Import)
+	case len(mandate.Reshare) > 0:
+		return forEach(mandate.Reshare, s.openResharing)
+	case len(mandate.Withdraw) > 0:
+		return forEach(mandate.Withdraw, s.withdraw)
+	case len(mandate.GiveUp) > 0:
+		return forEach(mandate.GiveUp, s.giveUp)
+	case mandate.Policy != nil:
+		return s.setPolicy(*mandate.Policy)
+	case mandate.OwnPolicy != nil:
+		return s.setOwnPolicy(mandate.OwnPolicy)
+	case mandate.Vouch != nil:
+		s.Vouched = max(s.Vouched, mandate.Vouch.Epoch)
+		return nil
+	case len(mandate.Witnesses) > 0:
+		return s.setWitnesses(mandate.Witnesses)
+	case len(mandate.Retire) > 0:
+		return forEach(mandate.Retire, s.retire)
+	case mandate.Delay != nil && *mandate.Delay >= s.Delay:
+		return s.applyDelayed(&mandate.Order)
+	}
+	// The order is tried on a copy, so that a bad one is refused now and not after the delay.
+	if err := s.clone().applyDelayed(&mandate.Order); err != nil {
+		return err
+	}
+	s.Waiting = append(s.Waiting, Waiting{s.LastMandate, mandate, s.Delay})
+	return nil
+}
+
+// confirm applies the second entry of a mandate.
+func (s *State) confirm(mandate manifest.Digest) error {
+	at := slices.IndexFunc(s.Waiting, func(w Waiting) bool { return w.Digest == mandate })
+	if at < 0 {
+		return errors.New("no such mandate waits for its second entry")
+	}
+	order := &s.Waiting[at].Mandate.Order
+	s.Waiting = slices.Delete(s.Waiting, at, at+1)
+	return s.applyDelayed(order)
+}
+
+func (s *State) applyDelayed(order *Order) error {
+	switch {
+	case order.Guardian != nil:
+		s.Guardian = *order.Guardian
+		s.Waiting = nil // the old guardian may have been stolen, and its cancellations count no more
+		return s.Guardian.Check(s.HotKey.Key)
+	case order.Delay != nil:
+		s.Delay = *order.Delay
+		return manifest.CheckDelay(s.Delay)
+	}
+	return forEach(order.Admit, s.admit)
+}
+
+func (s *State) admit(record manifest.OperatorRecord) error {
+	if err := cmp.Or(s.Definition.CheckRecord(record), s.Operators.CheckFree(record)); err != nil {
+		return err
+	}
+	earlier, known := s.Operators[record.ID]
+	if !known || record.Sequence > earlier.Sequence {
+		s.Operators[record.ID] = record
+	}
+	delete(s.Retired, record.ID)
+	return nil
+}
+
+func (s *State) retire(id cluster.OperatorID) error {
+	record, known := s.Operators[id]
+	if !known {
+		return fmt.Errorf("the pool has not admitted operator %d", id)
+	}
+	if s.Witnesses.Has(id) {
+		return fmt.Errorf("%s is a witness: name other witnesses first", record.Name)
+	}
+	s.Retired[id] = true
+	return nil
+}
+
+func (s *State) witnessesFrom(ids []cluster.OperatorID) (manifest.Committee, error) {
+	witnesses, err := s.Operators.Committee(ids)
+	if err != nil {
+		return nil, fmt.Errorf("the witnesses: %w", err)
+	}
+	for _, id := range ids {
+		if s.Retired[id] {
+			return nil, fmt.Errorf("%s is retired, and cannot be a witness", s.Operators[id].Name)
+		}
+	}
+	return witnesses, nil
+}
+
+func (s *State) setWitnesses(ids []cluster.OperatorID) (err error) {
+	s.Witnesses, err = s.witnessesFrom(ids)
+	return err
+}
+
+func (s *State) checkTakeover(takeover *Takeover) error {
+	if takeover.Number <= s.Takeover {
+		return errors.New("the log has followed this takeover already, or a later one")
+	}
+	_, err := s.witnessesFrom(takeover.Witnesses)
+	return cmp.Or(err, s.Guardian.Check(takeover.HotKey))
+}
+
+// takeOver leaves the chain of mandates as it is, so that dropped mandates can be appended again.
+func (s *State) takeOver(takeover *Takeover) error {
+	if err := s.checkTakeover(takeover); err != nil {
+		return err
+	}
+	s.Takeover = takeover.Number
+	s.HotKey = HotKey{takeover.Number, takeover.HotKey}
+	return s.setWitnesses(takeover.Witnesses)
+}
+
+// setPolicy also replaces each change that was due in the same epoch or later. So a mistaken epoch can be mended.
+func (s *State) setPolicy(change PoolPolicy) error {
+	s.Policies = slices.DeleteFunc(s.Policies, func(earlier PoolPolicy) bool { return earlier.From >= change.From })
+	s.Policies = append(s.Policies, change)
+	return change.Policy.Check(s.Definition.ChainSpec)
+}
+
+func (s *State) checkOwnPolicy(own manifest.OwnPolicy) error {
+	return s.Definition.Policy.With(own).Check(s.Definition.ChainSpec)
+}
+
+func (s *State) setOwnPolicy(change *ValidatorsPolicy) error {
+	for _, named := range change.Validators {
+		v, err := s.edit(named.Ticket, named.PublicKey)
+		if err != nil {
+			return err
+		}
+		replaced := func(earlier ownPolicyChange) bool { return earlier.from >= change.From }
+		v.own = slices.DeleteFunc(slices.Clone(v.own), replaced)
+		v.own = append(v.own, ownPolicyChange{change.From, change.Own})
+	}
+	return s.checkOwnPolicy(change.Own)
+}

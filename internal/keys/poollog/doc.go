@@ -1,0 +1,37 @@
+// Package poollog has the rules of a pool's log, which puts all of the pool's decisions in one order. The package has no
+// goroutine, socket or file. Package node/logkeeper runs it in an operator, and package pool/logwriter in a command.
+//
+// The log's main rule is that each generation of a key has one list of members.
+//
+// # Who signs
+//
+// The guardian signs each [Mandate], and can stay offline. The hot key only carries mandates out. The witnesses decide
+// each [Entry]. Operators act only on the [State] that the decided entries fold to.
+//
+// # The vote
+//
+// The vote has Tendermint's two steps, and the writing command leads. A round's number is the time on the writer's
+// clock. There are 3f+1 witnesses. For any one entry, at most f of them may lie, or vote again after losing their vote.
+//
+//  1. A witness prepares one entry in a round. It never acts in an earlier round again.
+//  2. Shown 2f+1 prepares of one round, it commits, and locks that entry.
+//  3. While locked, it prepares another entry only if shown 2f+1 prepares for it, from a round after its lock's.
+//  4. 2f+1 commits of one round decide.
+//  5. A writer first spreads the longest log, and then finishes the latest lock's entry.
+//  6. A witness that is shown 2f+1 prepares does not judge the entry by its own clock and notices again.
+//  7. The old witnesses decide the entry that names new ones.
+//
+// # The delay
+//
+// An admission, a new guardian and a shorter delay need a second entry. A witness prepares the second entry only after
+// it has held the first for the whole delay, and never once it holds a cancellation.
+//
+// # Notices
+//
+// A thief of the hot key can jam the vote. So three kinds of mandate need no entry, and hold as soon as an operator
+// has them: a new hot key, a cancellation, and a takeover. These are the notices.
+//
+// A takeover ends a fork, a jam, or the loss of over f witnesses. An operator that holds one stops voting. Each of the
+// takeover's own witnesses endorses it after the whole delay, and 2f+1 endorsements make it an entry. That entry follows
+// the last one that the takeover keeps, and so drops all later ones.
+package poollog

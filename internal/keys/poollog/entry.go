@@ -1,0 +1,155 @@
+package poollog
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// MaxEntry is the most bytes in an entry. An entry of this size still fits a small frame between operators.
+const MaxEntry = 52 << 10
+
+var (
+	entryFormat = codec.Define[Entry]("log entry", 1)
+	// DecidedFormat is how an entry is stored.
+	DecidedFormat = codec.Define[Decided]("decided entry", 1)
+	// A vote is built again from its quorum to check it, so its version can never rise.
+	voteFormat = codec.Define[voteStatement]("witness vote", 1)
+)
+
+// Entry is one step of a pool's log. Entry 0 is the pool's definition, so heights here begin at 1.
+type Entry struct {
+	Height   uint64          `codec:"1,height"`
+	Previous manifest.Digest `codec:"2,previous_entry"`
+	// HotKey is the writer's notice of its hot key, if the log lacks that. So the hot key outlasts a change of guardian.
+	HotKey   *Mandate `codec:"3,hot_key_notice"`
+	Change   `codec:"4,change"`
+	Original codec.Original
+}
+
+// Change is what an entry does. Exactly one field is set.
+type Change struct {
+	Mandate    *Mandate         `codec:"1,mandate"`
+	Sharings   []Outcome        `codec:"2,sharings"`   // each carries out an open move
+	Watermarks []Outcome        `codec:"3,watermarks"` // each gives a sharing of the log a later watermark
+	Confirm    *manifest.Digest `codec:"4,confirm"`    // the second entry of a mandate that has waited for the delay
+}
+
+// Outcome names a sharing, and a watermark over which that sharing is to sign.
+type Outcome struct {
+	Ticket     manifest.Digest `codec:"1,ticket"`
+	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
+	Generation uint32          `codec:"3,generation"`
+	Sharing    manifest.Digest `codec:"4,sharing_digest"`
+	Watermark  duty.Watermark  `codec:"5,watermark"`
+}
+
+// OutcomeOf returns a sharing as an entry names it.
+func OutcomeOf(s *manifest.Sharing, watermark duty.Watermark) Outcome {
+	return Outcome{s.Ticket, s.PublicKey, s.Generation, s.Digest(), watermark}
+}
+
+// Takeover returns the takeover that the entry carries out, or nil.
+func (e *Entry) Takeover() *Takeover {
+	if e.Mandate == nil {
+		return nil
+	}
+	return e.Mandate.Takeover
+}
+
+// TakeoverEntry returns the one entry that carries out a takeover.
+func TakeoverEntry(notice Mandate) Entry {
+	return Entry{Height: notice.Takeover.KeptHeight + 1, Previous: notice.Takeover.Kept, Change: Change{Mandate: &notice}}
+}
+
+// Digest names the entry. A takeover's entry has its mandate's digest, so that two copies of the mandate with
+// different signatures cannot make two entries.
+func (e *Entry) Digest() manifest.Digest {
+	if e.Takeover() != nil {
+		return e.Mandate.Digest()
+	}
+	return manifest.Hash(entryFormat, *e)
+}
+
+func (e *Entry) size() int { return len(entryFormat.Encode(e)) }
+
+func (e *Entry) checkShape() error {
+	set := countTrue(e.Mandate != nil, len(e.Sharings) > 0, len(e.Watermarks) > 0, e.Confirm != nil)
+	if set != 1 {
+		return fmt.Errorf("an entry has one change, and this has %d", set)
+	}
+	if len(e.Sharings)+len(e.Watermarks) > MaxItems || e.size() > MaxEntry {
+		return fmt.Errorf("an entry has at most %d validators and %d bytes", MaxItems, MaxEntry)
+	}
+	takeover := e.Takeover()
+	if takeover != nil && (e.HotKey != nil || e.Height != takeover.KeptHeight+1 || e.Previous != takeover.Kept) {
+		return fmt.Errorf("entry %d is not the one that its takeover names", e.Height)
+	}
+	return nil
+}
+
+// Phase tells a witness's kinds of vote apart. The numbers are signed.
+type Phase uint8
+
+// The phases. A takeover is endorsed, in round 0, and every other entry is prepared and then committed.
+const (
+	Prepare Phase = 1
+	Commit  Phase = 2
+	Endorse Phase = 3
+)
+
+type voteStatement struct {
+	Phase Phase           `codec:"1,phase"`
+	Round Moment          `codec:"2,round"`
+	Entry manifest.Digest `codec:"3,entry_digest"`
+}
+
+// Vote is one witness's signature on a phase, a round and an entry.
+type Vote struct {
+	Witness   cluster.OperatorID `codec:"1,witness"`
+	Signature manifest.Signature `codec:"2,signature"`
+}
+
+// SignVote returns a witness's vote. Only a Witness may decide to give one.
+func SignVote(id cluster.OperatorID, key ed25519.PrivateKey, phase Phase, round Moment, entry manifest.Digest) Vote {
+	return Vote{id, manifest.Sign(key, manifest.Hash(voteFormat, voteStatement{phase, round, entry}))}
+}
+
+// Holds reports whether the vote is by one of these witnesses, and for this phase, round and entry.
+func (v Vote) Holds(witnesses manifest.Committee, phase Phase, round Moment, entry manifest.Digest) bool {
+	place := witnesses.Place(v.Witness)
+	statement := manifest.Hash(voteFormat, voteStatement{phase, round, entry})
+	return place >= 0 && witnesses[place].Identity.Signed(statement, v.Signature)
+}
+
+// Quorum is the votes of 2f+1 witnesses in one round.
+type Quorum struct {
+	Round Moment `codec:"1,round"`
+	Votes []Vote `codec:"2,votes"`
+}
+
+// Check fails unless 2f+1 of these witnesses have voted in this phase for this entry.
+func (q *Quorum) Check(witnesses manifest.Committee, phase Phase, entry manifest.Digest) error {
+	voted := map[cluster.OperatorID]bool{}
+	for _, vote := range q.Votes {
+		if voted[vote.Witness] || !vote.Holds(witnesses, phase, q.Round, entry) {
+			return fmt.Errorf("the vote of operator %d is doubled, forged or no witness's", vote.Witness)
+		}
+		voted[vote.Witness] = true
+	}
+	if len(voted) < witnesses.Threshold() {
+		return fmt.Errorf("only %d of the %d witnesses have voted for it", len(voted), len(witnesses))
+	}
+	return nil
+}
+
+// Decided is an entry with the commits, or the endorsements, that decided it.
+type Decided struct {
+	Entry  `codec:"1,entry"`
+	Quorum Quorum `codec:"2,quorum"`
+}

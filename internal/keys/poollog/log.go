@@ -1,0 +1,220 @@
+package poollog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Storage keeps one log. When a method returns nil, its change is whole and durable.
+type Storage interface {
+	// SaveEntries replaces the stored entries from the height of the first of these. Only a takeover replaces any.
+	SaveEntries(entries []Decided) error
+	SaveNotes(notes *Notes) error
+}
+
+// Log is one copy of a pool's log, with the notices that it has heard. It saves each change before it acts on it.
+// It is not safe for concurrent use.
+type Log struct {
+	storage Storage
+	now     func() time.Time
+
+	state   *State
+	entries []Decided         // entries[i] has height i+1
+	digests []manifest.Digest // by height
+	notes   Notes
+
+	// branch is a decided takeover that we cannot follow yet, after those of the entries before it that have arrived.
+	// We fetch them backwards, since the takeover names the last one by its digest, and each names the one before.
+	branch []Decided
+}
+
+// Open returns the log that a storage holds. It checks the stored entries again, but not their votes.
+func Open(d manifest.PoolDefinition, entries []Decided, notes Notes, s Storage, now func() time.Time) (*Log, error) {
+	state := NewState(d)
+	digests := []manifest.Digest{state.Pool}
+	for i := range entries {
+		if err := state.apply(&entries[i].Entry); err != nil {
+			return nil, fmt.Errorf("entry %d of the pool's log is damaged: %w", i+1, err)
+		}
+		digests = append(digests, state.Entry)
+	}
+	l := &Log{storage: s, now: now, state: state, entries: entries, digests: digests, notes: notes}
+	return l, l.tidyNotes()
+}
+
+// State returns what the decided entries fold to.
+func (l *Log) State() *State { return l.state }
+
+// Entries returns the decided entries, from height 1. The caller must not change them.
+func (l *Log) Entries() []Decided { return slices.Clip(l.entries) }
+
+// Head says how far a copy of the log has come.
+type Head struct {
+	Takeover Moment          `codec:"1,takeover"`
+	Height   uint64          `codec:"2,height"`
+	Entry    manifest.Digest `codec:"3,entry_digest"`
+	Wanted   uint64          `codec:"4,wanted_height"` // the entry that it lacks to follow a takeover, or zero
+}
+
+// Head returns the head of this copy.
+func (l *Log) Head() Head {
+	head := Head{Takeover: l.state.Takeover, Height: l.state.Height, Entry: l.state.Entry}
+	if len(l.branch) > 0 {
+		head.Wanted = l.branch[0].Height - 1
+	}
+	return head
+}
+
+// AheadOf reports whether a copy with this head claims entries that a copy with the other head should take.
+func (h Head) AheadOf(other Head) bool {
+	return h.Takeover > other.Takeover || h.Takeover == other.Takeover && h.Height > other.Height
+}
+
+// Has reports whether the log has this entry at this height.
+func (l *Log) Has(height uint64, entry manifest.Digest) bool {
+	return height < uint64(len(l.digests)) && l.digests[height] == entry
+}
+
+// ForksFrom reports whether a copy with this head has an entry in the place of another of ours, and no takeover has
+// chosen between the two.
+func (l *Log) ForksFrom(other Head) bool {
+	return other.Takeover == l.state.Takeover && other.Height <= l.state.Height && !l.Has(other.Height, other.Entry)
+}
+
+// After returns the entries to offer next to a copy with this head. Beside our last takeover, they are as many as fit
+// in so many bytes, and at least one.
+func (l *Log) After(other Head, bytes int) []Decided {
+	if !l.Head().AheadOf(other) {
+		return nil
+	}
+	var offer []Decided
+	if other.Takeover < l.state.Takeover {
+		offer = append(offer, l.lastTakeover())
+	}
+	switch {
+	case other.Wanted > 0 && other.Wanted <= l.state.Height:
+		backwards := slices.Clone(l.entries[:other.Wanted])
+		slices.Reverse(backwards)
+		return append(offer, fitting(backwards, bytes)...)
+	case l.Has(other.Height, other.Entry):
+		return append(offer, fitting(l.entries[other.Height:], bytes)...)
+	}
+	return offer
+}
+
+// lastTakeover returns the entry of the log's last takeover. There must be one.
+func (l *Log) lastTakeover() Decided {
+	at := len(l.entries) - 1
+	for l.entries[at].Takeover() == nil {
+		at--
+	}
+	return l.entries[at]
+}
+
+func fitting(entries []Decided, bytes int) []Decided {
+	for i := range entries {
+		bytes -= len(DecidedFormat.Encode(&entries[i]))
+		if bytes < 0 {
+			return entries[:max(i, 1)]
+		}
+	}
+	return entries
+}
+
+// ErrForged says that no honest copy of the log would have offered an entry.
+var ErrForged = errors.New("the entry is not one that the witnesses have decided")
+
+// Offer takes those of some entries that continue the log, or that lead to a later takeover. It passes over the rest.
+func (l *Log) Offer(entries []Decided) error {
+	for len(entries) > 0 {
+		taken, err := l.offerFirst(entries)
+		if err != nil {
+			return err
+		}
+		entries = entries[taken:]
+	}
+	return nil
+}
+
+// offerFirst handles the first of some entries, with any that simply follow it, and returns how many that were.
+func (l *Log) offerFirst(entries []Decided) (int, error) {
+	first := &entries[0]
+	switch {
+	case len(l.branch) > 0 && first.Digest() == l.branch[0].Previous && first.Height == l.branch[0].Height-1:
+		l.branch = slices.Insert(l.branch, 0, *first)
+		return 1, l.followBranch()
+	case first.Takeover() != nil:
+		return 1, l.beginBranch(first)
+	case first.Previous != l.state.Entry:
+		return 1, nil
+	}
+	count := 1
+	for count < len(entries) && entries[count].Takeover() == nil && entries[count].Height == first.Height+uint64(count) {
+		count++
+	}
+	return count, l.continueFrom(l.state.clone(), entries[:count])
+}
+
+// beginBranch checks a decided takeover against our own log's guardian and operators. A takeover that fails may still
+// be genuine: we may lack the entry that names its guardian. It will be offered again.
+func (l *Log) beginBranch(decided *Decided) error {
+	number := decided.Takeover().Number
+	if len(l.branch) > 0 && number <= l.branch[len(l.branch)-1].Takeover().Number {
+		return nil
+	}
+	err := errors.Join(
+		decided.checkShape(),
+		decided.Mandate.Verify(l.state.Pool, l.state.Guardian),
+		l.state.checkTakeover(decided.Takeover()),
+	)
+	if err != nil || l.state.checkQuorum(decided) != nil || l.notes.cancels(decided.Digest()) {
+		return nil //nolint:nilerr // see above
+	}
+	l.branch = []Decided{*decided}
+	return l.followBranch()
+}
+
+// followBranch follows the takeover, once the entries before it reach back to one that we have.
+func (l *Log) followBranch() error {
+	branch := l.branch
+	kept := branch[0].Height - 1
+	if !l.Has(kept, branch[0].Previous) && kept > 0 {
+		return nil
+	}
+	l.branch = nil
+	state := NewState(*l.state.Definition)
+	for i := range l.entries[:kept] {
+		if err := state.apply(&l.entries[i].Entry); err != nil {
+			return err
+		}
+	}
+	return l.continueFrom(state, branch)
+}
+
+// continueFrom makes the log that of a state, which the caller gives up, and of some entries after that state.
+func (l *Log) continueFrom(state *State, entries []Decided) error {
+	kept := state.Height
+	digests := slices.Clone(l.digests[:kept+1])
+	for i := range entries {
+		if err := state.applyDecided(&entries[i]); err != nil {
+			return fmt.Errorf("%w: %w", ErrForged, err)
+		}
+		digests = append(digests, state.Entry)
+	}
+	if err := l.storage.SaveEntries(entries); err != nil {
+		return fmt.Errorf("cannot save the pool's log; check the disk: %w", err)
+	}
+	l.state = state
+	l.digests = digests
+	l.entries = slices.Concat(l.entries[:kept], entries)
+	if len(l.branch) > 0 {
+		if err := l.followBranch(); err != nil {
+			return err
+		}
+	}
+	return l.tidyNotes()
+}

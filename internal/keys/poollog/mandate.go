@@ -1,0 +1,240 @@
+package poollog
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	// MaxItems is the most validators that one mandate or entry names.
+	MaxItems = 256
+	// MaxAdmitted is the most operator records in one mandate.
+	MaxAdmitted = 12
+	// maxSignatures leaves room for two guardians: a takeover that drops a change of guardian needs both.
+	maxSignatures = 2 * manifest.MaxGuardianKeys
+)
+
+var mandateFormat = codec.Define[Mandate]("mandate", 1)
+
+// Mandate is an order that the guardian has signed. No struct in it can gain an optional field, because a build that
+// ignored the field would carry out another order than the guardian gave.
+type Mandate struct {
+	Pool manifest.Digest `codec:"1,pool_id"`
+	// Previous is the last mandate in the log, or the pool's id if there is none. So a mandate is carried out once.
+	// It is zero in a notice and in an exit, which stand outside the chain.
+	Previous   manifest.Digest `codec:"2,previous_mandate"`
+	Order      `codec:"3,order"`
+	Signatures []GuardianSignature `codec:"4,signatures,unsigned"`
+	Original   codec.Original
+}
+
+// GuardianSignature is one guardian key's signature on a mandate.
+type GuardianSignature struct {
+	Key       manifest.Key       `codec:"1,key"`
+	Signature manifest.Signature `codec:"2,signature"`
+}
+
+// Order is what a mandate says. Exactly one field is set.
+type Order struct {
+	Create   *Create           `codec:"1,create"`
+	Import   *Import           `codec:"2,import"`
+	Reshare  []Move            `codec:"3,reshare"`
+	Withdraw []manifest.Digest `codec:"4,withdraw"` // closes the open moves of these tickets
+	GiveUp   []manifest.Digest `codec:"5,give_up"`  // new keys that will get no deposit; no share is erased for it
+
+	Policy    *PoolPolicy          `codec:"6,policy"`
+	OwnPolicy *ValidatorsPolicy    `codec:"7,validators_policy"`
+	Vouch     *Vouch               `codec:"8,vouch"`
+	Witnesses []cluster.OperatorID `codec:"9,witnesses"`
+	Retire    []cluster.OperatorID `codec:"10,retire"` // these get no new seat, until they are admitted again
+
+	// These wait for the delay, unless Delay makes it longer.
+	Admit    []manifest.OperatorRecord `codec:"11,admit"`
+	Guardian *manifest.Guardian        `codec:"12,guardian"`
+	Delay    *time.Duration            `codec:"13,delay_ns"`
+
+	// The notices.
+	HotKey   *HotKey           `codec:"14,hot_key"`
+	Cancel   []manifest.Digest `codec:"15,cancel"` // mandates that wait for the delay
+	Takeover *Takeover         `codec:"16,takeover"`
+
+	Exit []tbls.PublicKey `codec:"17,exit"`
+}
+
+// Move gives one generation of one validator to a list of members.
+type Move struct {
+	Ticket     manifest.Digest      `codec:"1,ticket"`
+	PublicKey  tbls.PublicKey       `codec:"2,pubkey"` // zero for a key that is yet to be made
+	Generation uint32               `codec:"3,generation"`
+	Members    []cluster.OperatorID `codec:"4,members"`
+}
+
+// Create orders new keys. Their tickets are random.
+type Create struct {
+	Credentials deposit.Credentials `codec:"1,withdrawal_credentials"`
+	Gwei        uint64              `codec:"2,gwei"`
+	Own         manifest.OwnPolicy  `codec:"3,own_policy"`
+	Moves       []Move              `codec:"4,moves"`
+}
+
+// Import orders whole keys to be split. Own counts only for a key that the log does not have yet.
+type Import struct {
+	Own   manifest.OwnPolicy `codec:"1,own_policy"`
+	Moves []Move             `codec:"2,moves"`
+}
+
+// PoolPolicy replaces the pool's policy from an epoch.
+type PoolPolicy struct {
+	From   duty.Epoch      `codec:"1,from_epoch"`
+	Policy manifest.Policy `codec:"2,policy"`
+}
+
+// ValidatorsPolicy replaces the own policy of some validators from an epoch.
+type ValidatorsPolicy struct {
+	From       duty.Epoch         `codec:"1,from_epoch"`
+	Own        manifest.OwnPolicy `codec:"2,own_policy"`
+	Validators []Named            `codec:"3,validators"`
+}
+
+// Named names a validator by its ticket, and shows the guardian its key.
+type Named struct {
+	Ticket    manifest.Digest `codec:"1,ticket"`
+	PublicKey tbls.PublicKey  `codec:"2,pubkey"`
+}
+
+// Vouch frees the pool's validators from the fence, in each process whose latest start was before Epoch.
+type Vouch struct {
+	Epoch duty.Epoch `codec:"1,epoch"`
+}
+
+// HotKey names the hot key. Of two such orders, the one with the higher number holds.
+type HotKey struct {
+	Number Moment       `codec:"1,number"`
+	Key    manifest.Key `codec:"2,key"`
+}
+
+// Takeover continues the log after one of its entries, with other witnesses. A higher number overrules a lower.
+type Takeover struct {
+	Number     Moment               `codec:"1,number"`
+	KeptHeight uint64               `codec:"2,kept_height"`
+	Kept       manifest.Digest      `codec:"3,kept_entry"`
+	HotKey     manifest.Key         `codec:"4,hot_key"`
+	Witnesses  []cluster.OperatorID `codec:"5,witnesses"`
+}
+
+// Moment is a time in Unix milliseconds. It numbers rounds, hot keys and takeovers. An operator refuses a number that
+// lies over a minute ahead, so no thief can take a number that could never be topped.
+type Moment uint64
+
+// MaxLead is how far a Moment may lie ahead of an operator's clock.
+const MaxLead = time.Minute
+
+// MomentOf returns a time as a Moment.
+func MomentOf(t time.Time) Moment { return Moment(max(t.UnixMilli(), 0)) }
+
+// Time returns the moment as a time.
+func (m Moment) Time() time.Time { return time.UnixMilli(int64(m)) }
+
+func (m Moment) checkNotAhead(what string, now time.Time) error {
+	if m > MomentOf(now.Add(MaxLead)) {
+		return fmt.Errorf("the number of %s lies over a minute ahead of our clock: check the clocks", what)
+	}
+	return nil
+}
+
+// IsNotice reports whether the order holds as soon as an operator has it.
+func (o *Order) IsNotice() bool { return o.HotKey != nil || len(o.Cancel) > 0 || o.Takeover != nil }
+
+// IsChained reports whether the order's mandate names the previous one, and takes an ordinary entry.
+func (o *Order) IsChained() bool { return !o.IsNotice() && len(o.Exit) == 0 }
+
+// Moves returns the moves of an order to create, import or reshare.
+func (o *Order) Moves() []Move {
+	switch {
+	case o.Create != nil:
+		return o.Create.Moves
+	case o.Import != nil:
+		return o.Import.Moves
+	}
+	return o.Reshare
+}
+
+func (o *Order) checkShape() error {
+	set := countTrue(
+		o.Create != nil, o.Import != nil, len(o.Reshare) > 0, len(o.Withdraw) > 0, len(o.GiveUp) > 0,
+		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Witnesses) > 0, len(o.Retire) > 0,
+		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil,
+		o.HotKey != nil, len(o.Cancel) > 0, o.Takeover != nil, len(o.Exit) > 0,
+	)
+	if set != 1 {
+		return fmt.Errorf("a mandate has one order, and this has %d", set)
+	}
+	items := max(len(o.Moves()), len(o.Withdraw), len(o.GiveUp), len(o.Retire), len(o.Cancel), len(o.Exit))
+	if o.OwnPolicy != nil {
+		items = len(o.OwnPolicy.Validators)
+	}
+	if items > MaxItems || len(o.Admit) > MaxAdmitted {
+		return fmt.Errorf("a mandate names at most %d validators, or admits at most %d operators", MaxItems, MaxAdmitted)
+	}
+	return nil
+}
+
+func countTrue(conditions ...bool) (count int) {
+	for _, holds := range conditions {
+		if holds {
+			count++
+		}
+	}
+	return count
+}
+
+// Digest names the mandate, whoever has signed it so far.
+func (m *Mandate) Digest() manifest.Digest { return manifest.SignedDigest(mandateFormat, *m) }
+
+// Sign adds one guardian key's signature.
+func (m *Mandate) Sign(guardian ed25519.PrivateKey) {
+	key := manifest.KeyOf(guardian)
+	others := slices.DeleteFunc(slices.Clone(m.Signatures), func(s GuardianSignature) bool { return s.Key == key })
+	m.Signatures = append(others, GuardianSignature{key, manifest.Sign(guardian, m.Digest())})
+}
+
+// ErrNoQuorum says that too few of the guardian's keys have signed a mandate.
+var ErrNoQuorum = errors.New("the guardian's quorum has not signed the mandate")
+
+// Verify fails unless the mandate is well formed, and the quorum of this pool's guardian has signed it.
+func (m *Mandate) Verify(pool manifest.Digest, guardian manifest.Guardian) error {
+	if m.Pool != pool {
+		return errors.New("the mandate is for another pool")
+	}
+	if err := m.checkShape(); err != nil {
+		return err
+	}
+	if m.IsChained() == (m.Previous == manifest.Digest{}) {
+		return errors.New("only a notice or an exit names no previous mandate")
+	}
+	if len(m.Signatures) > maxSignatures {
+		return fmt.Errorf("a mandate has at most %d signatures", maxSignatures)
+	}
+	digest := m.Digest()
+	signed := 0
+	for _, key := range guardian.Keys {
+		byKey := func(s GuardianSignature) bool { return s.Key == key && key.Signed(digest, s.Signature) }
+		if slices.ContainsFunc(m.Signatures, byKey) {
+			signed++
+		}
+	}
+	if signed < guardian.Threshold {
+		return fmt.Errorf("%w: it has %d of the %d signatures that it needs", ErrNoQuorum, signed, guardian.Threshold)
+	}
+	return nil
+}

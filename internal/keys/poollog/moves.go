@@ -1,0 +1,255 @@
+package poollog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// maxImportWatermarks bounds how often the doppelganger check of one imported sharing can begin anew.
+const maxImportWatermarks = 32
+
+// edit replaces a validator by a copy that the caller may change. The slices in the copy are still shared.
+func (s *State) edit(ticket manifest.Digest, key tbls.PublicKey) (*Validator, error) {
+	old := s.Validators[ticket]
+	if old == nil || old.PublicKey != key {
+		return nil, fmt.Errorf("%v is no validator of this pool", key)
+	}
+	edited := *old
+	s.Validators[ticket] = &edited
+	return &edited, nil
+}
+
+// editOrAdd is edit for an order that may bring a new ticket. It reports whether the ticket is new.
+func (s *State) editOrAdd(move Move) (_ *Validator, added bool, _ error) {
+	if s.Validators[move.Ticket] != nil {
+		v, err := s.edit(move.Ticket, move.PublicKey)
+		return v, false, err
+	}
+	v := &Validator{Ticket: move.Ticket, Position: s.tickets, PublicKey: move.PublicKey}
+	v.Network = s.Definition.Network.GenesisValidatorsRoot
+	v.Pool = s.Pool
+	s.tickets++
+	s.Validators[move.Ticket] = v
+	return v, true, nil
+}
+
+func ownFromTheStart(own manifest.OwnPolicy) []ownPolicyChange {
+	if own == (manifest.OwnPolicy{}) {
+		return nil
+	}
+	return []ownPolicyChange{{own: own}}
+}
+
+func (s *State) openCreations(order *Create) error {
+	if err := cmp.Or(s.Definition.CheckDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own)); err != nil {
+		return err
+	}
+	return forEach(order.Moves, func(move Move) error {
+		if err := manifest.CheckTicket(move.Ticket, move.PublicKey, false); err != nil {
+			return err
+		}
+		if move.PublicKey != (tbls.PublicKey{}) || move.Generation != 0 {
+			return errors.New("a key that is yet to be made has no public key and no generation")
+		}
+		// A ticket that has a sharing has a key, so editOrAdd refuses it: no ticket is made twice.
+		v, _, err := s.editOrAdd(move)
+		if err != nil {
+			return errors.New("the log has a key for this ticket already")
+		}
+		v.Credentials = order.Credentials
+		v.Gwei = order.Gwei
+		v.own = ownFromTheStart(order.Own)
+		return s.open(v, move)
+	})
+}
+
+func (s *State) openImports(order *Import) error {
+	if err := s.checkOwnPolicy(order.Own); err != nil {
+		return err
+	}
+	return forEach(order.Moves, func(move Move) error {
+		if err := manifest.CheckTicket(move.Ticket, move.PublicKey, true); err != nil {
+			return err
+		}
+		v, added, err := s.editOrAdd(move)
+		if err != nil {
+			return err
+		}
+		if move.Generation != 0 || len(v.Generations) > 1 {
+			return fmt.Errorf("validator %v has been reshared, and cannot be imported again", move.PublicKey)
+		}
+		if added {
+			v.own = ownFromTheStart(order.Own)
+		}
+		return s.open(v, move)
+	})
+}
+
+// openResharing allows the next generation, and another dealing of either of the two newest. The newest alone would
+// not do: a thief of the hot key can log a sharing that nobody holds.
+func (s *State) openResharing(move Move) error {
+	v, err := s.edit(move.Ticket, move.PublicKey)
+	if err != nil {
+		return err
+	}
+	next := uint64(len(v.Generations))
+	asked := uint64(move.Generation)
+	if asked == 0 || asked > next || asked+2 < next {
+		return fmt.Errorf("validator %v has %d generations, so generation %d cannot be dealt", v.PublicKey, next, asked)
+	}
+	return s.open(v, move)
+}
+
+// open makes a move the validator's open one, in place of any other.
+func (s *State) open(v *Validator, move Move) error {
+	if _, err := s.Operators.Committee(move.Members); err != nil {
+		return err
+	}
+	if int(move.Generation) < len(v.Generations) {
+		// The main rule: each generation of a key has one list of members.
+		if !slices.Equal(move.Members, v.Generations[move.Generation].Members) {
+			return fmt.Errorf("generation %d of validator %v belongs to other members", move.Generation, v.PublicKey)
+		}
+	} else if err := s.checkNewcomers(v, move); err != nil {
+		return err
+	}
+	v.Open = &OpenMove{s.LastMandate, move.Generation, move.Members}
+	v.GivenUp = false
+	return nil
+}
+
+// checkNewcomers lets a retired operator keep a seat, but gain none.
+func (s *State) checkNewcomers(v *Validator, move Move) error {
+	for _, id := range move.Members {
+		stays := v.Newest() != nil && slices.Contains(v.Newest().Members, id)
+		if s.Retired[id] && !stays {
+			return fmt.Errorf("%s is retired, and gets no new seat until it is admitted again", s.Operators[id].Name)
+		}
+	}
+	return nil
+}
+
+var errNoOpenMove = errors.New("no mandate for it is open")
+
+func (s *State) withdraw(ticket manifest.Digest) error {
+	old := s.Validators[ticket]
+	if old == nil || old.Open == nil {
+		return errNoOpenMove
+	}
+	if len(old.Generations) == 0 {
+		delete(s.Validators, ticket)
+		return nil
+	}
+	edited := *old
+	edited.Open = nil
+	s.Validators[ticket] = &edited
+	return nil
+}
+
+func (s *State) giveUp(ticket manifest.Digest) error {
+	old := s.Validators[ticket]
+	if old == nil || old.Imported() || len(old.Generations) != 1 || old.Open != nil {
+		return errors.New("only a generated key that was never reshared can be given up")
+	}
+	edited := *old
+	edited.GivenUp = true
+	s.Validators[ticket] = &edited
+	return nil
+}
+
+// addSharing closes an open move. If the generation is new, this fixes its list of members.
+func (s *State) addSharing(outcome Outcome) error {
+	old := s.Validators[outcome.Ticket]
+	if old == nil || old.Open == nil || old.Open.Generation != outcome.Generation {
+		return fmt.Errorf("validator %v: %w", outcome.PublicKey, errNoOpenMove)
+	}
+	hasKey := old.Imported() || len(old.Generations) > 0
+	if outcome.PublicKey == (tbls.PublicKey{}) || hasKey && outcome.PublicKey != old.PublicKey {
+		return fmt.Errorf("the sharing is not of validator %v", old.PublicKey)
+	}
+	v := *old
+	s.Validators[outcome.Ticket] = &v
+	v.PublicKey = outcome.PublicKey
+	v.Generations = slices.Clone(v.Generations)
+	if int(outcome.Generation) == len(v.Generations) {
+		v.Generations = append(v.Generations, Generation{
+			Members:       v.Open.Members,
+			FirstEpoch:    outcome.Watermark.Target,
+			AfterTakeover: v.takeover != s.Takeover && hasKey,
+		})
+		v.takeover = s.Takeover
+	}
+	v.Open = nil
+	generation := &v.Generations[outcome.Generation]
+	if generation.Sharing(outcome.Sharing) != nil {
+		return fmt.Errorf("the log has this sharing of validator %v already", v.PublicKey)
+	}
+	generation.Sharings = append(slices.Clip(generation.Sharings), LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry})
+	return s.noteWatermark(&v, outcome)
+}
+
+func (s *State) addWatermark(outcome Outcome) error {
+	v, err := s.edit(outcome.Ticket, outcome.PublicKey)
+	if err != nil {
+		return err
+	}
+	if uint64(outcome.Generation) >= uint64(len(v.Generations)) {
+		return fmt.Errorf("validator %v: %w", v.PublicKey, ErrNotLogged)
+	}
+	if outcome.Generation == 0 && !v.Imported() {
+		return errors.New("a new key has no watermark")
+	}
+	v.Generations = slices.Clone(v.Generations)
+	generation := &v.Generations[outcome.Generation]
+	generation.Sharings = slices.Clone(generation.Sharings)
+	return s.noteWatermark(v, outcome)
+}
+
+// noteWatermark adds a watermark to a sharing. The caller has copied the lists that lead to that sharing.
+func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
+	generation := &v.Generations[outcome.Generation]
+	logged := generation.Sharing(outcome.Sharing)
+	if logged == nil {
+		return fmt.Errorf("validator %v: %w", v.PublicKey, ErrNotLogged)
+	}
+	watermark := outcome.Watermark
+	if err := s.checkWatermark(v, logged, outcome); err != nil {
+		return fmt.Errorf("validator %v: %w", v.PublicKey, err)
+	}
+	if outcome.Generation > 0 {
+		v.lastEpoch = watermark.Target
+	}
+	generation.FirstEpoch = min(generation.FirstEpoch, watermark.Target)
+	logged.Watermarks = append(slices.Clip(logged.Watermarks), watermark)
+	return nil
+}
+
+// ErrEpochUsed says that a validator has a watermark for this epoch already, so the next must wait for a later one.
+var ErrEpochUsed = errors.New("the epoch of its watermark is not after the last one's")
+
+// checkWatermark leaves an import's watermark alone, since that counts only with the proof of the key's owner.
+func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outcome) error {
+	watermark := outcome.Watermark
+	switch {
+	case outcome.Generation == 0 && !v.Imported() && watermark != duty.Watermark{}:
+		return errors.New("a new key has no watermark")
+	case outcome.Generation == 0 && len(logged.Watermarks) >= maxImportWatermarks:
+		return errors.New("its sharing has too many watermarks: import it anew")
+	case outcome.Generation == 0:
+		return nil
+	case watermark.Target <= v.lastEpoch:
+		return ErrEpochUsed
+	case watermark.Source >= watermark.Target || watermark.Slot != s.Chain().FirstSlot(watermark.Target):
+		return errors.New("its watermark does not lie at the start of an epoch, with an earlier source")
+	}
+	return nil
+}
+
+// LastEpoch returns the epoch of the last watermark of any resharing. The next watermark must have a later epoch.
+func (v *Validator) LastEpoch() duty.Epoch { return v.lastEpoch }

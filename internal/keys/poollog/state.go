@@ -1,0 +1,272 @@
+package poollog
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// State is what the entries up to Height fold to. Nothing in it ever changes: each entry makes a new State.
+type State struct {
+	Definition *manifest.PoolDefinition
+	Pool       manifest.Digest // the pool's id
+
+	Height      uint64
+	Entry       manifest.Digest // the digest of the entry at Height
+	Takeover    Moment          // the number of the last takeover, or zero
+	LastMandate manifest.Digest
+
+	Guardian  manifest.Guardian
+	HotKey    HotKey // as far as the entries say; Log.HotKey also knows the notices
+	Witnesses manifest.Committee
+	Delay     time.Duration
+	Operators manifest.Roster // all that were ever admitted
+	Retired   map[cluster.OperatorID]bool
+	Waiting   []Waiting // oldest first; a cancelled one stays here, since a cancellation has no entry
+
+	Policies   []PoolPolicy                   // by epoch; the first is from epoch 0
+	Vouched    duty.Epoch                     // the latest epoch that a vouch has named
+	Validators map[manifest.Digest]*Validator // by ticket
+	tickets    int                            // how many tickets the log has had
+}
+
+// Waiting is a mandate that is in the log, and holds only from its second entry.
+type Waiting struct {
+	Digest  manifest.Digest
+	Mandate *Mandate
+	Delay   time.Duration // the pool's delay at the first entry
+}
+
+// Validator is all that the log says of one ticket.
+type Validator struct {
+	manifest.ValidatorParameters
+	Ticket      manifest.Digest
+	Position    int            // orders the validators as their first mandates named them
+	PublicKey   tbls.PublicKey // zero until a new key has a sharing
+	Open        *OpenMove      // nil unless a mandate waits to be carried out
+	Generations []Generation   // by number; each has its list of members for good
+	GivenUp     bool
+
+	own       []ownPolicyChange // by epoch
+	lastEpoch duty.Epoch        // of the last watermark of any resharing
+	takeover  Moment            // the log's last takeover when the newest generation got its list
+}
+
+// OpenMove is a move that has no sharing in the log yet.
+type OpenMove struct {
+	Mandate    manifest.Digest
+	Generation uint32
+	Members    []cluster.OperatorID
+}
+
+// Generation is one generation of a key. Several sharings may have been dealt to its members.
+type Generation struct {
+	Members  []cluster.OperatorID
+	Sharings []LoggedSharing // oldest first
+	// FirstEpoch is the earliest epoch in any of its watermarks. No share of the generation can have signed before.
+	FirstEpoch duty.Epoch
+	// AfterTakeover says that dropped entries may have given the generation an earlier watermark than FirstEpoch.
+	AfterTakeover bool
+}
+
+// LoggedSharing is a sharing that an entry has named.
+type LoggedSharing struct {
+	Digest     manifest.Digest
+	Entry      manifest.Digest  // the entry that named it, which a proof of a share signs
+	Watermarks []duty.Watermark // oldest first
+}
+
+type ownPolicyChange struct {
+	from duty.Epoch
+	own  manifest.OwnPolicy
+}
+
+// NewState returns the state after entry 0. The definition must have been verified.
+func NewState(definition manifest.PoolDefinition) *State {
+	id := definition.ID()
+	s := &State{
+		Definition:  &definition,
+		Pool:        id,
+		Entry:       id,
+		LastMandate: id,
+		Guardian:    definition.Guardian,
+		HotKey:      HotKey{Key: definition.HotKey},
+		Delay:       definition.Delay,
+		Operators:   manifest.Roster{},
+		Retired:     map[cluster.OperatorID]bool{},
+		Policies:    []PoolPolicy{{Policy: definition.Policy}},
+		Validators:  map[manifest.Digest]*Validator{},
+	}
+	for _, record := range definition.Operators {
+		s.Operators[record.ID] = record
+	}
+	s.Witnesses, _ = s.Operators.Committee(definition.Witnesses) // Verify has checked them
+	return s
+}
+
+// clone returns a state that apply may change. The validators are shared, so apply replaces those that it changes.
+func (s *State) clone() *State {
+	next := *s
+	next.Operators = maps.Clone(s.Operators)
+	next.Retired = maps.Clone(s.Retired)
+	next.Waiting = slices.Clone(s.Waiting)
+	next.Policies = slices.Clone(s.Policies)
+	next.Validators = maps.Clone(s.Validators)
+	return &next
+}
+
+// Chain returns the pool's chain, which counts slots and epochs. It has no forks.
+func (s *State) Chain() *duty.Chain {
+	return duty.NewChain(s.Definition.Network, s.Definition.ChainSpec)
+}
+
+// EpochAt returns the epoch at a time. Before genesis that is zero.
+func (s *State) EpochAt(now time.Time) duty.Epoch {
+	chain := s.Chain()
+	slot, _ := chain.SlotAt(now)
+	return chain.EpochOf(slot)
+}
+
+// Admitted reports whether an operator may get new seats, or become a witness.
+func (s *State) Admitted(id cluster.OperatorID) bool {
+	_, known := s.Operators[id]
+	return known && !s.Retired[id]
+}
+
+// InOrder returns the validators in the order of their first mandates.
+func (s *State) InOrder() []*Validator {
+	return slices.SortedFunc(maps.Values(s.Validators), func(a, b *Validator) int { return a.Position - b.Position })
+}
+
+// Newest returns the newest generation that has a list of members, or nil.
+func (v *Validator) Newest() *Generation {
+	if len(v.Generations) == 0 {
+		return nil
+	}
+	return &v.Generations[len(v.Generations)-1]
+}
+
+// Seats yields the validators whose newest generation lists an operator.
+func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
+	return func(yield func(*Validator) bool) {
+		for _, v := range s.Validators {
+			seated := !v.GivenUp && v.Newest() != nil && slices.Contains(v.Newest().Members, id)
+			if seated && !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+// Sharing returns the generation's sharing with this digest, or nil.
+func (g *Generation) Sharing(digest manifest.Digest) *LoggedSharing {
+	for i := range g.Sharings {
+		if g.Sharings[i].Digest == digest {
+			return &g.Sharings[i]
+		}
+	}
+	return nil
+}
+
+// ErrNotLogged says that the log does not have a sharing, or not with a certain watermark. The log may be behind.
+var ErrNotLogged = errors.New("the pool's log does not have it")
+
+// Find returns what the log says of a sharing. The log holds only the sharing's digest, and whoever has the hot key
+// can log any digest. So Find also compares the sharing itself with what the guardian has mandated.
+func (s *State) Find(sharing *manifest.Sharing) (*Generation, *LoggedSharing, error) {
+	v := s.Validators[sharing.Ticket]
+	if v == nil || uint64(sharing.Generation) >= uint64(len(v.Generations)) {
+		return nil, nil, ErrNotLogged
+	}
+	generation := &v.Generations[sharing.Generation]
+	logged := generation.Sharing(sharing.Digest())
+	if logged == nil {
+		return nil, nil, ErrNotLogged
+	}
+	var former []cluster.OperatorID
+	if sharing.Generation > 0 {
+		former = v.Generations[sharing.Generation-1].Members
+	}
+	sameValidator := sharing.ValidatorParameters == v.ValidatorParameters && sharing.PublicKey == v.PublicKey
+	if !sameValidator || !s.Lists(sharing.Members, generation.Members) || !s.Lists(sharing.Former, former) {
+		return nil, nil, errors.New("the sharing is not what the guardian has mandated")
+	}
+	return generation, logged, nil
+}
+
+// Lists reports whether a committee is exactly these of the pool's operators, with their identities.
+func (s *State) Lists(committee manifest.Committee, ids []cluster.OperatorID) bool {
+	return slices.EqualFunc(committee, ids, func(m manifest.Member, id cluster.OperatorID) bool {
+		return m == s.Operators[id].Member()
+	})
+}
+
+// Backs fails unless the log has a certificate's sharing with its watermark. It checks no signature.
+func (s *State) Backs(certificate *manifest.Certificate) error {
+	_, logged, err := s.Find(&certificate.Sharing)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(logged.Watermarks, certificate.LowWatermark) {
+		return fmt.Errorf("its watermark: %w", ErrNotLogged)
+	}
+	return nil
+}
+
+// CheckExit fails unless the guardian has signed this mandate, and it orders exits.
+func (s *State) CheckExit(mandate *Mandate) error {
+	if len(mandate.Exit) == 0 {
+		return errors.New("the mandate orders no exit")
+	}
+	return mandate.Verify(s.Pool, s.Guardian)
+}
+
+// PolicyAt returns a validator's policy in an epoch. For an unknown ticket it returns the pool's.
+func (s *State) PolicyAt(ticket manifest.Digest, epoch duty.Epoch) manifest.Policy {
+	var policy manifest.Policy
+	for _, change := range s.Policies {
+		if change.From <= epoch {
+			policy = change.Policy
+		}
+	}
+	var own manifest.OwnPolicy
+	for _, change := range s.ownPolicies(ticket) {
+		if change.from <= epoch {
+			own = change.own
+		}
+	}
+	return policy.With(own)
+}
+
+// PolicyChanges returns each policy that a validator has had or will have, by epoch. The first is from epoch 0.
+func (s *State) PolicyChanges(ticket manifest.Digest) []PoolPolicy {
+	var epochs []duty.Epoch
+	for _, change := range s.Policies {
+		epochs = append(epochs, change.From)
+	}
+	for _, change := range s.ownPolicies(ticket) {
+		epochs = append(epochs, change.from)
+	}
+	slices.Sort(epochs)
+	var changes []PoolPolicy
+	for _, epoch := range slices.Compact(epochs) {
+		changes = append(changes, PoolPolicy{epoch, s.PolicyAt(ticket, epoch)})
+	}
+	return changes
+}
+
+func (s *State) ownPolicies(ticket manifest.Digest) []ownPolicyChange {
+	v := s.Validators[ticket]
+	if v == nil {
+		return nil
+	}
+	return v.own
+}

@@ -1,0 +1,246 @@
+package poollog
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// PolicyLead is how many epochs ahead a change of policy must begin, so that every member has it in time.
+const PolicyLead = 2
+
+// Proposal asks a witness to prepare an entry.
+type Proposal struct {
+	Round    Moment  `codec:"1,round"`
+	Entry    Entry   `codec:"2,entry"`
+	Prepares *Quorum `codec:"3,earlier_prepares"` // of an earlier round, if the writer finishes a lock
+}
+
+// Lock is an entry that 2f+1 witnesses have prepared in one round.
+type Lock struct {
+	Entry    Entry  `codec:"1,entry"`
+	Prepares Quorum `codec:"2,prepares"`
+}
+
+// ballot is how a witness has voted on the entry that follows a head.
+type ballot struct {
+	Head     Head            `codec:"1,head"`
+	Round    Moment          `codec:"2,round"`    // the latest in which the witness has acted
+	Prepared manifest.Digest `codec:"3,prepared"` // the entry that it has prepared or committed in that round
+	Lock     *Lock           `codec:"4,lock"`
+}
+
+// Standing is what an operator says of its copy of the log.
+type Standing struct {
+	Head    Head              `codec:"1,head"`
+	Round   Moment            `codec:"2,round"` // with Lock, its vote on the next entry
+	Lock    *Lock             `codec:"3,lock"`
+	Notices []manifest.Digest `codec:"4,notice_digests"`
+	Waits   []Wait            `codec:"5,waits"`
+	Unknown codec.Unknown
+}
+
+// maxListed bounds the lists in a Standing, and in a message between operators.
+const maxListed = 1024
+
+// NoticeDigests names the notices that we hold. If they are too many, it names the latest.
+func (l *Log) NoticeDigests() []manifest.Digest {
+	notices := l.Notices()
+	var digests []manifest.Digest
+	for _, notice := range notices[max(0, len(notices)-maxListed):] {
+		digests = append(digests, notice.Digest())
+	}
+	return digests
+}
+
+// Standing returns the standing of this copy. If too many mandates wait, it lists the latest.
+func (l *Log) Standing() Standing {
+	waits := l.Waits()
+	standing := Standing{Head: l.Head(), Notices: l.NoticeDigests(), Waits: waits[max(0, len(waits)-maxListed):]}
+	if l.notes.Ballot.Head.Entry == l.state.Entry {
+		standing.Round = l.notes.Ballot.Round
+		standing.Lock = l.notes.Ballot.Lock
+	}
+	return standing
+}
+
+// Witness votes for one operator, on its copy of the log. The caller makes sure that only the hot key asks it to
+// prepare or commit.
+type Witness struct {
+	Log      *Log
+	Self     manifest.Member
+	Identity ed25519.PrivateKey
+}
+
+// ballotFor returns the witness's ballot on the next entry, if it may act in this round.
+func (w Witness) ballotFor(round Moment) (ballot, error) {
+	l := w.Log
+	if !slices.Contains(l.state.Witnesses, w.Self) {
+		return ballot{}, errors.New("we are no witness of this pool")
+	}
+	if l.WaitingTakeover() != nil {
+		return ballot{}, errors.New("a takeover waits, so we do not vote: finish it, or cancel it")
+	}
+	if err := round.checkNotAhead("the round", l.now()); err != nil {
+		return ballot{}, err
+	}
+	head := Head{Takeover: l.state.Takeover, Height: l.state.Height, Entry: l.state.Entry}
+	stored := l.notes.Ballot
+	switch {
+	case stored.Head.AheadOf(head):
+		return ballot{}, errors.New("our log has lost entries, so we do not vote until we have them again")
+	case stored.Head != head:
+		return ballot{Head: head}, nil
+	case round < stored.Round:
+		// Rule 1: a witness never acts in an earlier round again.
+		return ballot{}, errors.New("we have voted in a later round")
+	}
+	return stored, nil
+}
+
+// Prepare is the first step of the vote.
+func (w Witness) Prepare(p Proposal) (Vote, error) {
+	b, err := w.ballotFor(p.Round)
+	if err != nil {
+		return Vote{}, err
+	}
+	digest := p.Entry.Digest()
+	// Rule 1: a witness prepares one entry in a round.
+	if p.Round == b.Round && b.Prepared != digest && b.Prepared != (manifest.Digest{}) {
+		return Vote{}, errors.New("we have voted for another entry in this round")
+	}
+	if err := w.checkFollows(&p.Entry); err != nil {
+		return Vote{}, err
+	}
+	if p.Prepares == nil {
+		err = w.Log.Judge(&p.Entry)
+	} else {
+		// Rule 6: f+1 honest witnesses have judged the entry. Judging it again could leave a lock that nobody can finish.
+		err = p.Prepares.Check(w.Log.state.Witnesses, Prepare, digest)
+	}
+	if err != nil {
+		return Vote{}, err
+	}
+	// Rule 3: only prepares from after its lock free a witness from that lock.
+	if b.Lock != nil && b.Lock.Entry.Digest() != digest {
+		if p.Prepares == nil || p.Prepares.Round <= b.Lock.Prepares.Round {
+			return Vote{}, errors.New("we are locked on another entry")
+		}
+	}
+	b.Round = p.Round
+	b.Prepared = digest
+	return w.vote(Prepare, b, &p.Entry)
+}
+
+// Commit is the second step of the vote.
+func (w Witness) Commit(lock Lock) (Vote, error) {
+	b, err := w.ballotFor(lock.Prepares.Round)
+	if err != nil {
+		return Vote{}, err
+	}
+	digest := lock.Entry.Digest()
+	// Rule 2: shown 2f+1 prepares of one round, a witness commits and locks.
+	if err := cmp.Or(lock.Prepares.Check(w.Log.state.Witnesses, Prepare, digest), w.checkFollows(&lock.Entry)); err != nil {
+		return Vote{}, err
+	}
+	b.Round = lock.Prepares.Round
+	b.Prepared = digest
+	b.Lock = &lock
+	return w.vote(Commit, b, &lock.Entry)
+}
+
+func (w Witness) checkFollows(entry *Entry) error {
+	if entry.Takeover() != nil {
+		return errors.New("a takeover is not voted on")
+	}
+	_, err := w.Log.state.Next(entry)
+	return err
+}
+
+// vote saves a ballot, and only then signs.
+func (w Witness) vote(phase Phase, b ballot, entry *Entry) (Vote, error) {
+	notes := w.Log.notes.clone()
+	notes.Ballot = b
+	if entry.Confirm != nil {
+		notes.markVoted(*entry.Confirm)
+	}
+	if err := w.Log.saveNotes(notes); err != nil {
+		return Vote{}, err
+	}
+	return SignVote(w.Self.ID, w.Identity, phase, b.Round, b.Prepared), nil
+}
+
+func (n *Notes) markVoted(mandate manifest.Digest) {
+	if at := n.holdOf(mandate); at >= 0 {
+		n.Holds[at].Voted = true
+	}
+}
+
+// Endorse signs the takeover that we have held for the whole delay, if it names us as a witness.
+func (w Witness) Endorse(mandate manifest.Digest) (Vote, error) {
+	l := w.Log
+	if err := l.checkRipe(mandate); err != nil {
+		return Vote{}, err
+	}
+	notice := l.WaitingTakeover()
+	if notice == nil || notice.Digest() != mandate || !slices.Contains(notice.Takeover.Witnesses, w.Self.ID) {
+		return Vote{}, errors.New("we are no witness of this takeover")
+	}
+	notes := l.notes.clone()
+	notes.markVoted(mandate)
+	if err := l.saveNotes(notes); err != nil {
+		return Vote{}, err
+	}
+	return SignVote(w.Self.ID, w.Identity, Endorse, 0, mandate), nil
+}
+
+// Judge applies the rules that depend on our clock and our notices, to an entry that State.Next has accepted.
+func (l *Log) Judge(entry *Entry) error {
+	named := l.state.HotKey
+	if entry.HotKey != nil {
+		named = *entry.HotKey.HotKey
+	}
+	if named != l.HotKey() {
+		return errors.New("the entry does not name the hot key that we know")
+	}
+	if entry.Confirm != nil {
+		return l.checkRipe(*entry.Confirm)
+	}
+	return checkTimely(&entry.Change, l.state.EpochAt(l.now()))
+}
+
+// checkTimely fails if the epochs that a change names do not suit the present one.
+func checkTimely(change *Change, present duty.Epoch) error {
+	for _, outcome := range slices.Concat(change.Sharings, change.Watermarks) {
+		if outcome.Generation > 0 && outcome.Watermark.Target > present+1 {
+			return fmt.Errorf("a watermark for epoch %d lies beyond the next epoch, which is %d: check the clocks",
+				outcome.Watermark.Target, present+1)
+		}
+	}
+	mandate := change.Mandate
+	switch {
+	case mandate == nil:
+		return nil
+	case mandate.Vouch != nil && mandate.Vouch.Epoch > present:
+		return fmt.Errorf("the vouch names epoch %d, which has not begun", mandate.Vouch.Epoch)
+	case mandate.Policy != nil:
+		return checkPolicyLead(mandate.Policy.From, present)
+	case mandate.OwnPolicy != nil:
+		return checkPolicyLead(mandate.OwnPolicy.From, present)
+	}
+	return nil
+}
+
+func checkPolicyLead(from, present duty.Epoch) error {
+	if from < present+PolicyLead {
+		return fmt.Errorf("a policy for epoch %d comes too late: in epoch %d it can begin in epoch %d at the earliest",
+			from, present, present+PolicyLead)
+	}
+	return nil
+}
