@@ -14,7 +14,7 @@ export CGO_ENABLED := 1
 
 .PHONY: build help demo test scenarios virtual-scenarios day race endurance absences stops lint bench interop key-faults seeds soak model mutants fuzz clean
 
-build: ## bin/splitkey and bin/devnet
+build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
 
 help: ## this list

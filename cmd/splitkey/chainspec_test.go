@@ -13,7 +13,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // nodeWithGenesis returns the URL of a node that names another genesis, and is otherwise the shell's own.
@@ -77,27 +76,13 @@ func TestFoldersWithNoChainSpecGetOne(t *testing.T) {
 		return true
 	}))
 	s.must(manifest.Save("alice/record.json", record))
-	s.ok(initPool("pool"), "")
-	pool, err := coordinator.Open("pool", password)
-	s.must(err)
-	s.must(pool.UnlockGuardian("pool.guardian", vault.PasswordOf("second"+secret)))
-	s.must(pool.ConfirmChainSpec(duty.ChainSpec{}))
-	s.must(pool.Close())
 
-	const withGuardian = " --dir pool --guardian pool.guardian --guardian-password-file second"
-	s.ok("serve --dir alice pool/definition.json", "")
-	s.ok("pool add --dir pool alice/record.json", "")
 	s.fails("doctor --dir alice", "splitkey chain-spec confirm")
 	s.fails("slashing export --dir alice history.json", "splitkey chain-spec confirm")
-	s.fails("pool refresh --all"+withGuardian, "splitkey pool confirm-chain-spec")
 
 	fingerprint := manifest.Fingerprint(record.Network, spec)
 	s.ok("chain-spec confirm --dir alice", "has chain spec "+fingerprint)
-	s.ok("pool confirm-chain-spec"+withGuardian, "chain spec          "+fingerprint)
 	s.ok("slashing export --dir alice history.json", "Wrote")
-	s.ok("pool refresh --all"+withGuardian, "")
-	s.ok("serve --dir alice pool/definition.json", "serves tidewell already")
-	s.ok("verify pool/cluster.json", "valid")
 
 	s.ok("record --dir alice --capacity 9", "")
 	record, err = manifest.LoadOperatorRecord("alice/record.json")

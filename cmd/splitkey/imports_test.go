@@ -35,17 +35,21 @@ func TestImportsPointDownTheArchitecturesList(t *testing.T) {
 	}
 }
 
-// mayImport says what each folder may import besides itself. Neither node nor pool knows the other, and cmd/splitkey links none of the lab.
+// mayImport says what each folder may import besides itself. Neither node nor pool knows the other.
+// cmd/splitkey links none of the lab, and none of the pool: so an operator's memory does not pay for SQLite.
 var mayImport = map[string][]string{
-	"cmd/devnet":   {"lab", "node", "pool", "keys", "core", "eth", "base"},
-	"cmd/splitkey": {"node", "pool", "keys", "core", "eth", "base"},
-	"lab":          {"node", "pool", "keys", "core", "eth", "base"},
-	"node":         {"keys", "core", "eth", "base"},
-	"pool":         {"keys", "core", "eth", "base"},
-	"keys":         {"core", "eth", "base"},
-	"core":         {"eth", "base"},
-	"eth":          {"base"},
-	"base":         {},
+	"cmd/devnet":           {"lab", "node", "pool", "keys", "core", "eth", "base"},
+	"cmd/splitkey":         {"cmd/internal/cli", "node", "keys", "core", "eth", "base"},
+	"cmd/splitkey-pool":    {"cmd/internal/poolcli", "cmd/internal/cli"},
+	"cmd/internal/poolcli": {"cmd/internal/cli", "pool", "keys", "core", "eth", "base"},
+	"cmd/internal/cli":     {"keys", "core", "eth", "base"},
+	"lab":                  {"node", "pool", "keys", "core", "eth", "base"},
+	"node":                 {"keys", "core", "eth", "base"},
+	"pool":                 {"keys", "core", "eth", "base"},
+	"keys":                 {"core", "eth", "base"},
+	"core":                 {"eth", "base"},
+	"eth":                  {"base"},
+	"base":                 {},
 }
 
 func TestImportsKeepToTheFolders(t *testing.T) {
@@ -99,8 +103,8 @@ func importsByPackage(t *testing.T) map[string][]string {
 		name := strings.TrimPrefix(path.Dir(file), "internal/")
 		ours := imports[name]
 		for _, spec := range parsed.Imports {
-			if other, ok := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "github.com/splitkey/splitkey/internal/"); ok {
-				ours = append(ours, other)
+			if other, ok := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "github.com/splitkey/splitkey/"); ok {
+				ours = append(ours, strings.TrimPrefix(other, "internal/"))
 			}
 		}
 		imports[name] = ours

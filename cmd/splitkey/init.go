@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -30,10 +31,10 @@ The settings that are given here, by flag or variable, are written to config.yam
 	recordFlags(cmd, &record)
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, which must differ from those of all its peers (default: derived from its identity key)")
-	chainSpecFlag(cmd)
+	cli.ChainSpecFlag(cmd)
 	settingFlags(cmd)
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
-	requireFlags(cmd, "name", "address", "capacity")
+	cli.RequireFlags(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir)); err != nil {
 			return err
@@ -42,7 +43,7 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err != nil {
 			return err
 		}
-		record.Network, record.ConfirmedSpec, err = learnNetwork(cmd, config.Beacon)
+		record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, config.Beacon)
 		if err != nil {
 			return err
 		}
@@ -56,8 +57,8 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err := o.createOperator(sharedb.NewContents(identity, record), config); err != nil {
 			return err
 		}
-		say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
-		say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.RecordFile), o.path(sharedb.File))
+		cli.Say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
+		cli.Say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.RecordFile), o.path(sharedb.File))
 		return nil
 	}
 	return cmd

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
@@ -28,12 +29,12 @@ func TestNoStoredOrSentNumberComesFromIota(t *testing.T) {
 		addTypes(held, reflect.TypeOf(frame))
 	}
 	counted := typesCountedByIota(t)
-	if !counted["internal/eth/duty.phase"] {
+	if !cli.Counted["internal/eth/duty.phase"] {
 		t.Fatal("the search for iota misses duty.phase, and so may miss others")
 	}
 	for inFormat := range held {
 		name := strings.TrimPrefix(inFormat.PkgPath(), "github.com/splitkey/splitkey/") + "." + inFormat.Name()
-		if counted[name] {
+		if cli.Counted[name] {
 			t.Errorf("%s is stored or sent, so write out the number of each of its constants", name)
 		}
 	}
@@ -75,7 +76,7 @@ func typesCountedByIota(t *testing.T) map[string]bool {
 				continue
 			}
 			if typeName, named := constant.Type.(*ast.Ident); named {
-				counted[path.Dir(file)+"."+typeName.Name] = true
+				cli.Counted[path.Dir(file)+"."+typeName.Name] = true
 			}
 		}
 		return nil

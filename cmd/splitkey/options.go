@@ -2,17 +2,11 @@ package main
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/vault"
-)
-
-const (
-	dirVariable      = "SPLITKEY_DIR"
-	passwordVariable = "SPLITKEY_PASSWORD_FILE"
 )
 
 // options are the flags that every command has.
@@ -30,24 +24,13 @@ func (o *options) has(name string) bool {
 
 // password returns the folder's password, from the first file that is named or else from the terminal.
 func (o *options) password(configured string) (vault.Password, error) {
-	return askPassword(vault.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
+	return cli.AskPassword(vault.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
 }
 
 func (o *options) newPassword() (vault.Password, error) {
-	return askPassword(vault.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
+	return cli.AskPassword(vault.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
 }
 
 func (o *options) namedPasswordFile() string {
-	return cmp.Or(o.passwordFile, os.Getenv(passwordVariable))
-}
-
-// passwordReader is vault.ReadPassword or vault.ChoosePassword.
-type passwordReader func(path, what string) (vault.Password, error)
-
-func askPassword(read passwordReader, path, what, flag string) (vault.Password, error) {
-	password, err := read(path, what)
-	if errors.Is(err, vault.ErrNoTerminal) {
-		err = fmt.Errorf("%w: name a file that holds it with --%s", err, flag)
-	}
-	return password, err
+	return cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable))
 }

@@ -1,170 +1,52 @@
 package main
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"os"
-	"os/signal"
+	"os/exec"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v3"
-
-	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// poolConfigFile names the pool's beacon nodes, so that commands need no --beacon.
-const poolConfigFile = "pool.yaml"
+// poolProgram has the pool's commands. It is a program of its own so that an operator does not link SQLite.
+const poolProgram = "splitkey-pool"
 
-type poolConfig struct {
-	Beacon operator.URLs `yaml:"beacon"`
-}
-
-// poolOptions are the flags that the pool's commands share.
-type poolOptions struct {
-	*options
-	beacons              []string
-	timeout              time.Duration
-	without              []string
-	guardian             string
-	guardianPasswordFile string
-}
-
-func poolCommand(common *options) *cobra.Command {
-	o := &poolOptions{options: common}
-	cmd := commandGroup("pool", "For a pool or a staker: create, import, move and exit validators",
-		poolInitCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o), poolStatusCommand(o),
-		scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o),
-		poolConfirmChainSpecCommand(o))
-	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil, "a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
-	cmd.PersistentPreRun = func(*cobra.Command, []string) {
-		if len(o.beacons) == 0 {
-			o.beacons = fromEnvironment("beacon", operator.URLList)
+// poolCommand replaces this process with the pool's program, which gets the whole command line.
+func poolCommand() *cobra.Command {
+	become := func() error {
+		path, err := findPoolProgram()
+		if err != nil {
+			return err
 		}
+		return syscall.Exec(path, append([]string{path}, os.Args[1:]...), os.Environ())
 	}
-	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout, "how long an operator may take over a small request")
+	cmd := &cobra.Command{
+		Use:                "pool",
+		Short:              "For a pool or a staker: create, import, move and exit validators",
+		DisableFlagParsing: true,
+		RunE:               func(*cobra.Command, []string) error { return become() },
+		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+			_ = become() // returns only if it failed
+			return nil, cobra.ShellCompDirectiveError
+		},
+	}
+	cmd.SetHelpFunc(func(cmd *cobra.Command, _ []string) { cmd.PrintErrln(become()) })
 	return cmd
 }
 
-func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&o.guardian, "guardian", "", "the `FILE` with the guardian key, which is kept apart from the pool's folder")
-	cmd.Flags().StringVar(&o.guardianPasswordFile, "guardian-password-file", "", "a private `FILE` with its password (default: ask)")
-	requireFlags(cmd, "guardian")
-}
-
-func (o *poolOptions) guardianPassword(read passwordReader) (vault.Password, error) {
-	return askPassword(read, o.guardianPasswordFile, "guardian's password", "guardian-password-file")
-}
-
-// node returns a client of the pool's beacon nodes.
-func (o *poolOptions) node() (*beacon.Client, error) {
-	urls, err := o.beaconURLs()
+// findPoolProgram looks beside this program, and then on the PATH.
+func findPoolProgram() (string, error) {
+	if self, err := os.Executable(); err == nil {
+		if path, err := exec.LookPath(filepath.Join(filepath.Dir(self), poolProgram)); err == nil {
+			return path, nil
+		}
+	}
+	path, err := exec.LookPath(poolProgram)
 	if err != nil {
-		return nil, err
+		return "", fmt.Errorf("the pool's commands are in the program %s, which `make build` makes too: "+
+			"put it beside splitkey, or on the PATH", poolProgram)
 	}
-	return beacon.New(urls...)
-}
-
-// beaconURLs returns the beacon nodes that the flags name, or else pool.yaml.
-func (o *poolOptions) beaconURLs() ([]string, error) {
-	config := poolConfig{o.beacons}
-	if len(o.beacons) == 0 {
-		data, err := os.ReadFile(o.path(poolConfigFile))
-		if err == nil {
-			decoder := yaml.NewDecoder(bytes.NewReader(data))
-			decoder.KnownFields(true)
-			err = decoder.Decode(&config)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w; mend it, or name a beacon node with --beacon", poolConfigFile, err)
-		}
-	}
-	return config.Beacon, nil
-}
-
-// openPool is an unlocked pool, with the command that uses it and a client of its beacon nodes.
-type openPool struct {
-	*coordinator.Pool
-	cmd  *cobra.Command
-	node *beacon.Client
-}
-
-// withPool unlocks the pool for some work. The first interrupt lets that work save what it has done.
-func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, openPool) error) (err error) {
-	if err := coordinator.CheckOldNames(o.dir); err != nil {
-		return err
-	}
-	if !o.has(coordinator.DefinitionFile) {
-		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`", filepath.Clean(o.dir))
-	}
-	p := openPool{cmd: cmd}
-	if p.node, err = o.node(); err != nil {
-		return err
-	}
-	password, err := o.password("")
-	if err != nil {
-		return err
-	}
-	if p.Pool, err = coordinator.Open(o.dir, password); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, p.Close()) }()
-	if o.guardian != "" {
-		if password, err = o.guardianPassword(vault.ReadPassword); err != nil {
-			return err
-		}
-		if err := p.UnlockGuardian(o.guardian, password); err != nil {
-			return err
-		}
-	}
-	if p.Without, err = p.operatorIDs(o.without); err != nil {
-		return err
-	}
-	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
-	shown := startProgress(cmd)
-	defer shown.end()
-	if spec := p.Definition().ChainSpec(); !spec.IsZero() {
-		p.node.Require(p.Definition().Network, spec)
-	}
-	p.Beacon, p.Timeout, p.Progress = p.node, o.timeout, shown.show
-	return work(ctx, p)
-}
-
-func (p openPool) operatorIDs(names []string) (ids []cluster.OperatorID, _ error) {
-	for _, name := range names {
-		record, err := p.Operator(name)
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, record.ID)
-	}
-	return ids, nil
-}
-
-// report prints the outcome of a command that works on validators.
-// It calls done if any validator succeeded, and prints idle if there was nothing to do.
-func (p openPool) report(outcome *coordinator.Outcome, err error, done func(validators string), idle string) error {
-	if outcome == nil {
-		return err
-	}
-	if outcome.Done > 0 {
-		done(counted(outcome.Done, "validator"))
-	} else if len(outcome.Failed) == 0 {
-		say(p.cmd, "%s", idle)
-	}
-	if outcome.Deposits != "" {
-		say(p.cmd, "The new deposits are in %s. Check them with `splitkey verify`, and send each one once.", outcome.Deposits)
-	}
-	p.cmd.PrintErr(outcome)
-	return errors.Join(err, outcome.Err())
+	return path, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -53,7 +54,7 @@ Hand the new file to your pools. A label with no value is removed. With no flag,
 		return o.whileStopped(func() error {
 			record, err := o.reissueRecord(config, amend)
 			if err == nil {
-				say(cmd, "Wrote sequence number %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
+				cli.Say(cmd, "Wrote sequence number %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
 					record.Sequence, o.path(operator.RecordFile), record.Address, record.Capacity, config.Listen, operator.ConfigFile)
 			}
 			return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -22,7 +23,7 @@ Beacon nodes, and most other settings, change at once or with the next slot. If 
 Only listen, password_file, max_clock_skew and deadline need a restart.`,
 		Args: cobra.NoArgs,
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON := cli.JSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := monitor.Find(o.path(operator.StatusFile))
 		if err != nil {
@@ -34,21 +35,21 @@ Only listen, password_file, max_clock_skew and deadline need a restart.`,
 		if err != nil {
 			return err
 		}
-		return show(cmd, *asJSON, outcome, printReloaded)
+		return cli.Show(cmd, *asJSON, outcome, printReloaded)
 	}
 	return cmd
 }
 
 func printReloaded(cmd *cobra.Command, r monitor.Reloaded) {
 	if len(r.Changed) > 0 {
-		say(cmd, "Changed: %s.", strings.Join(r.Changed, ", "))
+		cli.Say(cmd, "Changed: %s.", strings.Join(r.Changed, ", "))
 	} else {
-		say(cmd, "No setting in force has changed.")
+		cli.Say(cmd, "No setting in force has changed.")
 	}
 	if len(r.NeedRestart) > 0 {
-		say(cmd, "Not changed until the next restart: %s.", strings.Join(r.NeedRestart, ", "))
+		cli.Say(cmd, "Not changed until the next restart: %s.", strings.Join(r.NeedRestart, ", "))
 	}
 	for _, note := range r.Notes {
-		say(cmd, "Note: %s.", printable(note))
+		cli.Say(cmd, "Note: %s.", cli.Printable(note))
 	}
 }

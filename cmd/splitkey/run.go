@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -37,8 +38,8 @@ func runCommand(o *options) *cobra.Command {
 			log := config.OpenLog(cmd.ErrOrStderr())
 			defer log.Close()
 			if err := operator.Run(ctx, o.dir, config, o.password, log, controls, operator.Seams{}); err != nil {
-				printError(log, err) // through the buffer, so that a full pipe cannot keep the process from ending
-				return printedError{err}
+				cli.PrintError(log, err) // through the buffer, so that a full pipe cannot keep the process from ending
+				return cli.PrintedError{Err: err}
 			}
 			return nil
 		},

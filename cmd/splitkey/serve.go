@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -23,7 +24,7 @@ Anybody can make a pool definition with any name: check its keys and its withdra
 After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
 validators that it has, until the pool replaces it.`,
 		Example: "  splitkey serve --dir alice definition.json\n  splitkey serve --dir alice --stop tidewell",
-		Args:    withUsage(cobra.MaximumNArgs(1)),
+		Args:    cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
 	stop := cmd.Flags().String("stop", "", "stop serving the pool with this `NAME`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -43,9 +44,9 @@ validators that it has, until the pool replaces it.`,
 		if len(args) > 0 {
 			return o.serve(cmd, record, served, args[0])
 		}
-		say(cmd, "%s serves %s.", record.Name, counted(len(served), "pool"))
+		cli.Say(cmd, "%s serves %s.", record.Name, cli.Counted(len(served), "pool"))
 		for _, definition := range served {
-			describeDefinition(cmd, definition)
+			cli.DescribeDefinition(cmd, definition)
 		}
 		return nil
 	}
@@ -76,7 +77,7 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 	}
 	for _, other := range served {
 		if other.SameButForChainSpec(definition) {
-			say(cmd, "%s serves %s already.", record.Name, definition.Name)
+			cli.Say(cmd, "%s serves %s already.", record.Name, definition.Name)
 			return nil
 		}
 		// A thief of the pool key would offer just such a definition, which names the thief's own guardian key.
@@ -88,8 +89,8 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 	if err := manifest.Save(filepath.Join(o.path(operator.PoolsDir), definition.Name+".json"), definition); err != nil {
 		return err
 	}
-	say(cmd, "%s now serves:", record.Name)
-	describeDefinition(cmd, definition)
+	cli.Say(cmd, "%s now serves:", record.Name)
+	cli.DescribeDefinition(cmd, definition)
 	return nil
 }
 
@@ -103,15 +104,7 @@ func (o *options) stopServing(cmd *cobra.Command, name string) error {
 		err = errors.Join(fs.Remove(file), fs.SyncDir())
 	}
 	if err == nil {
-		say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, until it replaces this operator.", name)
+		cli.Say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, until it replaces this operator.", name)
 	}
 	return err
-}
-
-func describeDefinition(cmd *cobra.Command, c manifest.PoolDefinition) {
-	say(cmd, "pool %s\n  pool key            %v\n  guardian key        %v\n  withdrawal address  %v\n  fee recipient       %v\n  network             %v",
-		c.Name, c.Key, c.Guardian, c.Withdrawal, c.FeeRecipient, c.Network.GenesisValidatorsRoot)
-	if !c.ChainSpec().IsZero() {
-		say(cmd, "  chain spec          %s", manifest.Fingerprint(c.Network, c.ChainSpec()))
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -73,7 +74,7 @@ func TestEveryKeyOfTheFileIsASettingAndIsDocumented(t *testing.T) {
 		if key == "" {
 			continue
 		}
-		if variableName(key) != passwordVariable && !slices.ContainsFunc(operator.Settings, func(s operator.Setting) bool { return s.Key == key }) {
+		if variableName(key) != cli.PasswordVariable && !slices.ContainsFunc(operator.Settings, func(s operator.Setting) bool { return s.Key == key }) {
 			t.Errorf("add %s to operator.Settings", key)
 		}
 		if !strings.Contains(string(runbook), "`"+key+"`") {
@@ -101,7 +102,7 @@ func TestABadSettingNamesItsSource(t *testing.T) {
 	if file := s.read("a/config.yaml"); !strings.Contains(file, "log_level: WARN") || strings.Contains(file, "max_clock_skew") {
 		t.Errorf("init must write what it was given, and no default:\n%s", file)
 	}
-	t.Setenv(dirVariable, "a")
+	t.Setenv(cli.DirVariable, "a")
 	s.refuses("run", []mistake{
 		{"--deadline soon", `--deadline: "soon" is no DURATION`},
 		{"--log-level loud", "--log-level: "},

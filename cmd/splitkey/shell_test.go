@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/cmd/internal/poolcli"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
@@ -31,7 +33,7 @@ func newShell(t *testing.T) *shell { return newShellWithSlots(t, 10*time.Second)
 
 func newShellWithSlots(t *testing.T, slot time.Duration) *shell {
 	t.Chdir(t.TempDir())
-	t.Setenv(passwordVariable, "password")
+	t.Setenv(cli.PasswordVariable, "password")
 	strong := vault.Strong
 	vault.Strong = vault.Light
 	s := &shell{T: t}
@@ -75,6 +77,9 @@ func (s *shell) run(line, want string, fails bool) {
 	s.Helper()
 	var out bytes.Buffer
 	cmd := newCommand()
+	if strings.HasPrefix(line, "pool ") {
+		cmd = poolcli.Root()
+	}
 	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
 	cmd.SetIn(strings.NewReader("yes\n"))
 	cmd.SetOut(&out)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/recovery"
@@ -23,7 +24,7 @@ import (
 type watermarks = map[tbls.PublicKey]duty.Watermark
 
 func slashingCommand(o *options) *cobra.Command {
-	return commandGroup("slashing", "Import or export slashing protection history, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
+	return cli.Group("slashing", "Import or export slashing protection history, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
 }
 
 func slashingImportCommand(o *options) *cobra.Command {
@@ -32,7 +33,7 @@ func slashingImportCommand(o *options) *cobra.Command {
 		Short: "From now on, refuse to sign anything that could conflict with a history",
 		Long: `Add a history to the slashing store, while the operator is stopped. An import can only raise low watermarks, and cannot be undone.
 So the command asks first if the history reaches into the future, or if no beacon node can say what the present slot is.`,
-		Args: withUsage(cobra.ExactArgs(1)),
+		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not compare the history with the present, and do not ask")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -40,7 +41,7 @@ So the command asks first if the history reaches into the future, or if no beaco
 		if err != nil {
 			return err
 		}
-		history, err := readHistory(args[0], record.Network)
+		history, err := cli.ReadHistory(args[0], record.Network)
 		if err != nil {
 			return err
 		}
@@ -79,19 +80,7 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, record manifest.OperatorRe
 	default:
 		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.Target-1, now.Slot-1)
 	}
-	return confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
-}
-
-func readHistory(path string, network duty.Network) (watermarks, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	history, err := migrate.ParseInterchange(data, network.GenesisValidatorsRoot)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return history, nil
+	return cli.Confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
 }
 
 func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, history watermarks) error {
@@ -113,7 +102,7 @@ func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, histor
 		return err
 	}
 	highest := highestOf(history)
-	say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.", counted(len(history), "validator"), highest.Target, highest.Slot)
+	cli.Say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.", cli.Counted(len(history), "validator"), highest.Target, highest.Slot)
 	return nil
 }
 
@@ -124,7 +113,7 @@ func slashingExportCommand(o *options) *cobra.Command {
 		Long: `Write a history for another client. The disk may be old, and a committee can sign without one member, so each
 validator is taken to have signed all that it could up to this moment, or what the disk says if that is more.
 It covers nothing later: stop the committee, not only this operator, before another client takes over.`,
-		Args: withUsage(cobra.ExactArgs(1)),
+		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	diskOnly := cmd.Flags().Bool("disk-only", false, "write only what the disk says, with no beacon node; that can be too little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -147,7 +136,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	// The file may be an earlier export, whose watermarks must not be lowered. Or the user may have named another file by mistake.
 	history := watermarks{}
 	if _, err := os.Stat(path); err == nil {
-		if history, err = readHistory(path, network); err != nil {
+		if history, err = cli.ReadHistory(path, network); err != nil {
 			return fmt.Errorf("%w; it was left as it is", err)
 		}
 	}
@@ -173,7 +162,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 		err = disk.Save(path, data)
 	}
 	if err == nil {
-		say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.", counted(len(history), "validator"), path)
+		cli.Say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.", cli.Counted(len(history), "validator"), path)
 	}
 	return err
 }
@@ -201,7 +190,7 @@ func fenceNow(ctx context.Context, config operator.Config, record manifest.Opera
 		return duty.Watermark{}, err
 	}
 	node.Require(record.Network, record.ChainSpec())
-	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cli.ChainTimeout)
 	defer cancel()
 	chain, err := node.Chain(ctx)
 	if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
@@ -31,7 +32,7 @@ func TestAnExportCoversTheDiskAndThePresent(t *testing.T) {
 	}
 	s.ok("slashing export --dir a all.json", "2 validators")
 	s.ok("slashing export --dir a all.json --disk-only", "2 validators")
-	got, err := readHistory("all.json", record.Network)
+	got, err := cli.ReadHistory("all.json", record.Network)
 	s.must(err)
 	// The chain began in epoch 1000.
 	present := duty.Watermark{Source: 999, Target: 1001, Slot: 2001}

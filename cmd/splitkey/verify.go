@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -20,7 +21,7 @@ func verifyCommand() *cobra.Command {
 		Long: `Check that the pool and the members signed each validator, and that its share keys are a sharing of its key.
 The file proves only who signed it: compare the keys and the withdrawal address that are printed with those that you know.`,
 		Example: "  splitkey verify cluster.json --deposits deposit_data.json",
-		Args:    withUsage(cobra.ExactArgs(1)),
+		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -28,14 +29,14 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 		if err != nil {
 			return err
 		}
-		shown := startProgress(cmd)
-		err = file.Verify(shown.counter("checking validators", len(file.Validators)))
-		shown.end()
+		shown := cli.StartProgress(cmd)
+		err = file.Verify(shown.Counter("checking validators", len(file.Validators)))
+		shown.End()
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		describeDefinition(cmd, file.Definition)
-		say(cmd, "The cluster file is valid: %s, %s.", counted(len(file.Validators), "validator"), counted(len(file.Operators), "operator"))
+		cli.DescribeDefinition(cmd, file.Definition)
+		cli.Say(cmd, "The cluster file is valid: %s, %s.", cli.Counted(len(file.Validators), "validator"), cli.Counted(len(file.Operators), "operator"))
 		if *deposits == "" {
 			return nil
 		}
@@ -73,9 +74,9 @@ func verifyDeposits(cmd *cobra.Command, file *manifest.ClusterFile, path string)
 		}
 		delete(unused, d.PublicKey)
 	}
-	if err := inParallel(cmd, "checking deposits", len(deposits), len(deposits), func(i int) error { return deposits[i].Verify() }); err != nil {
+	if err := cli.InParallel(cmd, "checking deposits", len(deposits), len(deposits), func(i int) error { return deposits[i].Verify() }); err != nil {
 		return err
 	}
-	say(cmd, "The deposit data is valid: %s, with withdrawals to %v.", counted(len(deposits), "deposit"), file.Definition.Withdrawal)
+	cli.Say(cmd, "The deposit data is valid: %s, with withdrawals to %v.", cli.Counted(len(deposits), "deposit"), file.Definition.Withdrawal)
 	return nil
 }

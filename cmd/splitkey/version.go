@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/p2p"
@@ -22,14 +23,14 @@ A build refuses any version that it does not list.
 Two builds that print the same formats can run side by side, and take over each other's folders.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
-			say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
-			say(cmd, "records:")
+			cli.Say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			cli.Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
+			cli.Say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
+			cli.Say(cmd, "records:")
 			for _, format := range codec.Schemas() {
-				say(cmd, "  %s %d", format.Kind, format.Version)
+				cli.Say(cmd, "  %s %d", format.Kind, format.Version)
 				for _, earlier := range format.EarlierVersions() {
-					say(cmd, "  %s %d (read only)", format.Kind, earlier)
+					cli.Say(cmd, "  %s %d (read only)", format.Kind, earlier)
 				}
 			}
 		},

@@ -70,6 +70,22 @@ func createPool(ctx context.Context, job Job, network duty.Network) (_ *coordina
 	return p, nil
 }
 
+// OpenPool unlocks the pool of a run, and its guardian's key.
+func OpenPool(dir string) (*coordinator.Pool, error) {
+	password, err := readPassword(filepath.Join(dir, passwordFile))
+	if err != nil {
+		return nil, err
+	}
+	p, err := coordinator.Open(dir, password)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.UnlockGuardian(filepath.Join(dir, guardianFile), password); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
 func createKeys(ctx context.Context, job Job, network duty.Network, over sockets.Network) (err error) {
 	began := time.Now()

@@ -2,10 +2,8 @@ package devnet
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
@@ -17,7 +15,6 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // Stage is a prepared folder whose chain, pool and operators the caller runs in its own process. Package virtual does
@@ -81,27 +78,6 @@ func (s *Stage) ConfirmChainSpec(ctx context.Context, over sockets.Network) erro
 
 // PoolDir returns the pool's folder.
 func (s *Stage) PoolDir() string { return s.host.path(poolDir) }
-
-// OpenPool unlocks the pool and its guardian's key.
-func (s *Stage) OpenPool() (*coordinator.Pool, error) {
-	password, err := readPassword(filepath.Join(s.PoolDir(), passwordFile))
-	if err != nil {
-		return nil, err
-	}
-	p, err := coordinator.Open(s.PoolDir(), password)
-	if err != nil {
-		return nil, err
-	}
-	if err := p.UnlockGuardian(filepath.Join(s.PoolDir(), guardianFile), password); err != nil {
-		return nil, errors.Join(err, p.Close())
-	}
-	return p, nil
-}
-
-// Successors returns the newest shares of each of the scenario's validators that the pool has reshared.
-func (s *Stage) Successors() ([]record.Successor, error) {
-	return successorsIn(s.job.Dir, s.job.Plan.Validators)
-}
 
 // Shares returns what an operator's vault holds now.
 func (s *Stage) Shares(id uint32) (*sharedb.Contents, error) {

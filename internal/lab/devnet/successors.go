@@ -13,7 +13,7 @@ import (
 
 // writeSuccessors records the newest shares of each of the scenario's validators that the run's pool has reshared.
 func writeSuccessors(dir string, founders int) error {
-	successors, err := successorsIn(dir, founders)
+	successors, err := Successors(filepath.Join(dir, poolDir), founders)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // a dealer made the keys
 	} else if err != nil {
@@ -22,8 +22,9 @@ func writeSuccessors(dir string, founders int) error {
 	return record.Successors.Save(dir, successors)
 }
 
-func successorsIn(dir string, founders int) ([]record.Successor, error) {
-	public, err := manifest.LoadClusterFile(filepath.Join(dir, poolDir, coordinator.ClusterFile))
+// Successors returns the newest shares of each of a pool's first validators that was reshared.
+func Successors(dir string, founders int) ([]record.Successor, error) {
+	public, err := manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
 	if err != nil {
 		return nil, err
 	}

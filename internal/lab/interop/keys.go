@@ -25,8 +25,8 @@ func genesisKey(i index) (*tbls.SecretKey, error) {
 	return tbls.SecretKeyFromBytes(n.Mod(n, blsOrder).FillBytes(hash[:]))
 }
 
-// keystoreOf returns a key as EIP-2335 has it, ready for JSON. Its key is no secret, so the derivation is cheap.
-func keystoreOf(key *tbls.SecretKey, password string) (any, error) {
+// KeystoreOf returns a key as EIP-2335 has it, ready for JSON. Its key is no secret, so the derivation is cheap.
+func KeystoreOf(key *tbls.SecretKey, password string) (any, error) {
 	const rounds = 1000
 	random := make([]byte, 64)
 	_, _ = rand.Read(random) // never fails

@@ -127,7 +127,7 @@ func (o *operators) importKeys(ctx context.Context, first, end index, flags ...s
 		if err != nil {
 			return err
 		}
-		keystore, err := keystoreOf(key, password)
+		keystore, err := KeystoreOf(key, password)
 		if err != nil {
 			return err
 		}

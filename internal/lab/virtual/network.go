@@ -61,6 +61,8 @@ type Network struct {
 	faults  []*scenario.Fault
 	stores  []record.Store
 	crashes []string
+
+	successors []record.Successor // every generation after the first, for the audit
 }
 
 // Operator returns the operator with an id.
@@ -237,7 +239,7 @@ func (n *Network) finish() {
 	stats, err := n.Lab.Finish(n.ctx)
 	n.must(err)
 	n.shutDown()
-	n.must(record.Successors.Save(n.Dir, n.Pool.successors))
+	n.must(record.Successors.Save(n.Dir, n.successors))
 	run := record.Run{Crashes: n.crashes, BaitsServed: uint64(stats.BaitsServed)}
 	n.must(n.stage.Complete(n.carriedOut(), n.stores, run))
 }

@@ -2,10 +2,14 @@ package virtual
 
 import (
 	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -16,10 +20,9 @@ type Pool struct {
 	Dir  string
 	Node *Node // no fault of the scenario touches it
 
-	network    *Network
-	nodeURLs   []string
-	host       *memnet.Host
-	successors []record.Successor // every generation after the first, for the audit
+	network  *Network
+	nodeURLs []string
+	host     *memnet.Host
 }
 
 // Command is what one `splitkey pool` command does with the open pool.
@@ -43,12 +46,23 @@ func (pool *Pool) AddSpare() *Node {
 	return spare
 }
 
+// Copy returns the pool as a second machine has it, with a copy of the folder as it is now.
+func (pool *Pool) Copy() *Pool {
+	second := *pool
+	second.Dir = filepath.Join(pool.network.T.TempDir(), "pool")
+	pool.network.must(os.CopyFS(second.Dir, os.DirFS(pool.Dir)))
+	pool.network.must(filepath.WalkDir(second.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		return os.Chmod(path, 0o700) // a vault or a password that others can read is refused
+	}))
+	return &second
+}
+
 // Try opens the pool with its guardian's key and its beacon node, runs a command, and closes the pool.
 // Time passes meanwhile. The error is the command's own, and Outcome.Err tells of validators that failed.
 func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	n := pool.network
 	n.T.Helper()
-	p, err := n.stage.OpenPool()
+	p, err := devnet.OpenPool(pool.Dir)
 	n.must(err)
 	defer func() { n.must(p.Close()) }()
 	p.Sockets = pool.host
@@ -87,12 +101,15 @@ func (pool *Pool) Keys() (keys []tbls.PublicKey) {
 
 // noteSuccessors keeps each new generation, since the pool's own files list only the newest.
 func (pool *Pool) noteSuccessors() {
-	newest, err := pool.network.stage.Successors()
-	pool.network.must(err)
+	n := pool.network
+	newest, err := devnet.Successors(pool.Dir, n.Plan.Validators)
+	n.must(err)
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	for _, successor := range newest {
 		same := func(known record.Successor) bool { return slices.Equal(known.Shares, successor.Shares) }
-		if !slices.ContainsFunc(pool.successors, same) {
-			pool.successors = append(pool.successors, successor)
+		if !slices.ContainsFunc(n.successors, same) {
+			n.successors = append(n.successors, successor)
 		}
 	}
 }

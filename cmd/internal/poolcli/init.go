@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -32,23 +33,27 @@ so keep that on another disk, under another password. The withdrawal address can
 	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
 	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
 	cmd.Flags().StringVar(&f.Definition.Graffiti, "graffiti", "", "the graffiti of blocks")
-	chainSpecFlag(cmd)
+	cli.ChainSpecFlag(cmd)
 	o.guardianFlags(cmd)
-	requireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
+	cli.RequireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := cmp.Or(coordinator.CheckOldNames(o.dir), o.checkUnused(coordinator.DefinitionFile), o.checkNewGuardian()); err != nil {
+		if o.has(coordinator.DefinitionFile) {
+			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
+				o.path(coordinator.DefinitionFile))
+		}
+		if err := cmp.Or(coordinator.CheckOldNames(o.dir), o.checkNewGuardian()); err != nil {
 			return err
 		}
 		if len(o.beacons) == 0 {
 			return errors.New("name a beacon node with --beacon, so that the pool knows its network")
 		}
 		var err error
-		f.Definition.Network, f.Definition.ConfirmedSpec, err = learnNetwork(cmd, o.beacons)
+		f.Definition.Network, f.Definition.ConfirmedSpec, err = cli.LearnNetwork(cmd, o.beacons)
 		if err != nil {
 			return err
 		}
 		f.GuardianFile = o.guardian
-		if f.Password, err = o.newPassword(); err != nil {
+		if f.Password, err = o.password(vault.ChoosePassword); err != nil {
 			return err
 		}
 		if f.GuardianPassword, err = o.guardianPassword(vault.ChoosePassword); err != nil {
@@ -61,8 +66,8 @@ so keep that on another disk, under another password. The withdrawal address can
 		if err != nil {
 			return err
 		}
-		describeDefinition(cmd, definition)
-		say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(coordinator.DefinitionFile), o.guardian)
+		cli.DescribeDefinition(cmd, definition)
+		cli.Say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(coordinator.DefinitionFile), o.guardian)
 		config, err := yaml.Marshal(poolConfig{o.beacons})
 		return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
 	}

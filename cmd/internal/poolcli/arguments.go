@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"encoding/hex"
@@ -13,23 +13,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
-
-func requireFlags(cmd *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		cmd.Flags().Lookup(name).Usage += " (required)"
-		_ = cmd.MarkFlagRequired(name) // fails only if there is no such flag
-	}
-}
-
-// withUsage makes the error of an argument check show which arguments are wanted, and not only how many.
-func withUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if check(cmd, args) != nil {
-			return fmt.Errorf("usage: %s", cmd.UseLine())
-		}
-		return nil
-	}
-}
 
 // validatorArgs adds --all to a command whose arguments are validators' public keys.
 // The returned list is filled when the arguments are parsed, and is empty with --all.

@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -37,7 +38,7 @@ func poolStatusCommand(o *poolOptions) *cobra.Command {
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}
-			return show(cmd, *asJSON, status, p.printStatus)
+			return cli.Show(cmd, *asJSON, status, p.printStatus)
 		})
 	}
 	return cmd
@@ -84,17 +85,17 @@ func (p openPool) printStatus(cmd *cobra.Command, status coordinator.Summary) {
 			ready++
 		}
 		if len(status.Validators) <= mostListed {
-			say(cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(v.Members), names.list(v.Members))
+			cli.Say(cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s", v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(v.Members), names.list(v.Members))
 		}
 	}
-	say(cmd, "%d of %s can sign, and %d more are planned.", ready, counted(len(status.Validators), "validator"), status.Planned)
+	cli.Say(cmd, "%d of %s can sign, and %d more are planned.", ready, cli.Counted(len(status.Validators), "validator"), status.Planned)
 	for _, note := range slices.Sorted(maps.Keys(notes)) {
-		say(cmd, "%s: %s", counted(notes[note], "validator"), note)
+		cli.Say(cmd, "%s: %s", cli.Counted(notes[note], "validator"), note)
 	}
 	if slices.ContainsFunc(status.Validators, func(v coordinator.ValidatorSummary) bool { return len(v.DoppelgangerBlocked) > 0 }) {
-		say(cmd, "%s", aboutBlockedChecks)
+		cli.Say(cmd, "%s", aboutBlockedChecks)
 	}
 	if len(notes) == 0 && len(status.Validators) > 0 {
-		say(cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
+		cli.Say(cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
 }

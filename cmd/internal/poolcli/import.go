@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -28,7 +29,7 @@ A key that runs in two places gets slashed. Before they sign, the operators run 
 that they see live on the chain. The check is a last defence, not a sure one.
 If the operators have refused the key, stop the other client and import the key again.`,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json",
-		Args:    withUsage(cobra.MinimumNArgs(1)),
+		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
 	var options coordinator.ValidatorOptions
 	passwordFile := cmd.Flags().String("keystore-password-file", "", "a private `FILE` with the keystores' password (default: ask)")
@@ -45,7 +46,7 @@ If the operators have refused the key, stop the other client and import the key 
 			return errors.New("name the keys' history with --history")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			password, err := askPassword(vault.ReadPassword, *passwordFile, "keystores' password", "keystore-password-file")
+			password, err := cli.AskPassword(vault.ReadPassword, *passwordFile, "keystores' password", "keystore-password-file")
 			if err != nil {
 				return err
 			}
@@ -56,11 +57,11 @@ If the operators have refused the key, stop the other client and import the key 
 			p.FirstTime = *firstTime
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
-				say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
+				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
 				p.sayMembers(keys)
-				say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
+				cli.Say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
 				if blocked := p.BlockedMembers(ctx, keys); len(blocked) > 0 {
-					say(cmd, "WARNING: These members cannot run the doppelganger check: %s. %s", p.names().list(blocked), aboutBlockedChecks)
+					cli.Say(cmd, "WARNING: These members cannot run the doppelganger check: %s. %s", p.names().list(blocked), aboutBlockedChecks)
 				}
 			}, "")
 		})
@@ -71,7 +72,7 @@ If the operators have refused the key, stop the other client and import the key 
 // sayMembers shows who got the shares. The members come from the registry, which a thief with the pool key and the folder can change.
 func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	if len(keys) > mostListed {
-		say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
+		cli.Say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
 		return
 	}
 	given := map[tbls.PublicKey]bool{}
@@ -81,22 +82,22 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	names := p.names()
 	for _, v := range p.Validators() {
 		if given[v.PublicKey] {
-			say(p.cmd, "%v\n  its shares are with %s", v.PublicKey, names.list(v.Members.IDs()))
+			cli.Say(p.cmd, "%v\n  its shares are with %s", v.PublicKey, names.list(v.Members.IDs()))
 		}
 	}
 }
 
 // decrypt opens keystores. If a history file is named, each key gets its watermark from that file.
 func (p openPool) decrypt(ctx context.Context, paths []string, password vault.Password, historyFile string) (_ []coordinator.WholeKey, err error) {
-	var history watermarks
+	var history map[tbls.PublicKey]duty.Watermark
 	if historyFile != "" {
-		if history, err = readHistory(historyFile, p.Definition().Network); err != nil {
+		if history, err = cli.ReadHistory(historyFile, p.Definition().Network); err != nil {
 			return nil, err
 		}
 	}
 	keys := make([]coordinator.WholeKey, len(paths))
 	const atOnce = 4 // each takes 256 MiB
-	return keys, inParallel(p.cmd, "opening keystores", atOnce, len(paths), func(i int) error {
+	return keys, cli.InParallel(p.cmd, "opening keystores", atOnce, len(paths), func(i int) error {
 		data, err := os.ReadFile(paths[i])
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err

@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -23,7 +24,7 @@ func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 
 func (p openPool) reportResharing(outcome *coordinator.Outcome, err error, idle string) error {
 	return p.report(outcome, err, func(validators string) {
-		say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, `splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
+		cli.Say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, `splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
 	}, idle)
 }
 
@@ -33,7 +34,7 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 		Short:   "Take an operator out of all of its committees",
 		Long:    "Give an operator's seats to others. The operator may be offline. It gets no new seats until its record is added again." + aboutResharing,
 		Example: "  splitkey pool replace dave --guardian /media/usb/guardian.vault",
-		Args:    withUsage(cobra.ExactArgs(1)),
+		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
 	o.resharingFlags(cmd)
@@ -45,7 +46,7 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 			}
 			outcome, err := p.Replace(ctx, ids[0], ids[1:]...)
 			if outcome != nil {
-				defer say(cmd, "%s gets no new seats, unless you add its record again.", args[0])
+				defer cli.Say(cmd, "%s gets no new seats, unless you add its record again.", args[0])
 			}
 			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
 		})
@@ -61,7 +62,7 @@ func resizeCommand(o *poolOptions) *cobra.Command {
 		Example: "  splitkey pool resize --all --size 7 --guardian /media/usb/guardian.vault",
 	}
 	keys, size := validatorArgs(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
-	requireFlags(cmd, "size")
+	cli.RequireFlags(cmd, "size")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {

@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -13,7 +14,7 @@ func addCommand(o *poolOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "add RECORD.json...",
 		Short: "Add operator records to the pool's registry, or replace them with newer ones",
-		Args:  withUsage(cobra.MinimumNArgs(1)),
+		Args:  cli.WithUsage(cobra.MinimumNArgs(1)),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			records := make([]manifest.OperatorRecord, len(paths))
 			for i, path := range paths {
@@ -30,7 +31,7 @@ func addCommand(o *poolOptions) *cobra.Command {
 					return err
 				}
 				after := len(p.Operators())
-				say(cmd, "Read %s. The pool has %s, %d of them new.", counted(len(records), "operator record"), counted(after, "operator"), after-before)
+				cli.Say(cmd, "Read %s. The pool has %s, %d of them new.", cli.Counted(len(records), "operator record"), cli.Counted(after, "operator"), after-before)
 				return nil
 			})
 		},

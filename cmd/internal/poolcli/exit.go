@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -35,7 +36,7 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 		if *save == "" && !*yes {
 			which := "ALL of the pool's validators"
 			if len(*keys) > 0 {
-				which = counted(len(*keys), "validator")
+				which = cli.Counted(len(*keys), "validator")
 			}
 			if err := confirmExits(cmd, which); err != nil {
 				return err
@@ -53,7 +54,7 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 				if err := manifest.Save(*save, exits); err != nil {
 					return err
 				}
-				say(cmd, "Saved %s in %s. Keep it private: whoever has it can send them.", counted(len(exits), "exit"), *save)
+				cli.Say(cmd, "Saved %s in %s. Keep it private: whoever has it can send them.", cli.Counted(len(exits), "exit"), *save)
 			}
 			return p.report(outcome, err, func(string) {}, "")
 		})
@@ -62,7 +63,7 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 }
 
 func confirmExits(cmd *cobra.Command, which string) error {
-	return confirm(cmd, "end "+which+", which cannot be undone", "exit for good")
+	return cli.Confirm(cmd, "end "+which+", which cannot be undone", "exit for good")
 }
 
 // staying returns the given validators that have not begun to exit. With no keys, it looks at all of the pool's validators.
@@ -85,7 +86,7 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 	}
 	staying := slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return onChain[key].Status.Leaving() })
 	if leaving := len(keys) - len(staying); leaving > 0 || len(keys) == 0 {
-		say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", counted(leaving, "validator"))
+		cli.Say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", cli.Counted(leaving, "validator"))
 	}
 	return staying, nil
 }
@@ -94,7 +95,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "broadcast EXITS.json",
 		Short: "Send saved exits; it needs a beacon node, and no key or operator",
-		Args:  withUsage(cobra.ExactArgs(1)),
+		Args:  cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -115,7 +116,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		// The exits are signed already, and only their own network takes them. So the node's word is enough.
 		err = node.TakeNodesWord(cmd.Context())
 		if err == nil && !*yes {
-			err = confirmExits(cmd, counted(len(exits), "validator"))
+			err = confirmExits(cmd, cli.Counted(len(exits), "validator"))
 		}
 		if err != nil {
 			return err
@@ -128,7 +129,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 // broadcast sends every exit, even after the beacon node has refused one: the node refuses an exit that an earlier run has sent.
 func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
 	refused := 0
-	err := inParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
+	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
 		e := exits[i]
 		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
 			if refused++; refused <= mostListed {
@@ -140,7 +141,7 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	if err != nil {
 		return fmt.Errorf("not all exits were sent; run this again: %w", err)
 	}
-	say(cmd, "The beacon node took %s.", counted(len(exits)-refused, "exit"))
+	cli.Say(cmd, "The beacon node took %s.", cli.Counted(len(exits)-refused, "exit"))
 	if refused > 0 {
 		return fmt.Errorf("the beacon node refused %d; a validator must have been active for some time, and not be leaving already", refused)
 	}

@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -34,7 +35,7 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
 	cmd.Flags().BoolVar(&options.Compounding, "compounding", false, "withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
 	validatorOptionFlags(cmd, &options)
-	requireFlags(cmd, "validators")
+	cli.RequireFlags(cmd, "validators")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*counts) != len(*sizes) || slices.Min(*counts) < 1 || slices.Max(*counts) > mostPlanned || *ether == 0 {
 			return fmt.Errorf("give --validators a number from 1 to %d for each --size, and an --amount above zero", mostPlanned)
@@ -52,7 +53,7 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 			if err != nil {
 				return err
 			}
-			say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.", p.Assess(), counted(len(wanted), "validator"), *ether)
+			cli.Say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.", p.Assess(), cli.Counted(len(wanted), "validator"), *ether)
 			if *ether < deposit.EtherToActivate {
 				cmd.PrintErrf("WARNING: a validator never starts, and cannot exit, until further deposits have brought it to %d ETH.\n", deposit.EtherToActivate)
 			}
@@ -73,7 +74,7 @@ A deposit is written only once every member has its share on disk. After any fai
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 				outcome, err := p.Create(ctx)
-				return p.report(outcome, err, func(validators string) { say(cmd, "Made %s.", validators) },
+				return p.report(outcome, err, func(validators string) { cli.Say(cmd, "Made %s.", validators) },
 					"No planned validator is left to make. `splitkey pool plan` plans more.")
 			})
 		},
@@ -89,7 +90,7 @@ func discardCommand(o *poolOptions) *cobra.Command {
 			return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 				count, err := p.Discard(ctx)
 				if err == nil {
-					say(cmd, "Gave up %s.", counted(count, "planned validator"))
+					cli.Say(cmd, "Gave up %s.", cli.Counted(count, "planned validator"))
 				}
 				return err
 			})

@@ -1,4 +1,4 @@
-package main
+package poolcli
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -15,7 +16,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 		Short: "Rank the operators by what their fellow members have seen, and name the one to replace",
 		Args:  cobra.NoArgs,
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON := cli.JSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			p.Progress("asking the operators", 0, len(p.Operators()))
@@ -23,7 +24,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return show(cmd, *asJSON, scorecard, printScorecard)
+			return cli.Show(cmd, *asJSON, scorecard, printScorecard)
 		})
 	}
 	return cmd
@@ -46,16 +47,16 @@ func printScorecard(cmd *cobra.Command, scorecard coordinator.Scorecard) {
 			rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s", s.Name, s.Seats, failed, note))
 		}
 	}
-	table(cmd, rows)
+	cli.Table(cmd, rows)
 	if rest := len(scorecard.Operators) + 1 - len(rows); rest > 0 {
-		say(cmd, "and %d that did no worse; --json lists all.", rest)
+		cli.Say(cmd, "and %d that did no worse; --json lists all.", rest)
 	}
 	switch {
 	case scorecard.Replace != "":
-		say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", scorecard.Replace)
+		cli.Say(cmd, "\nThe one to replace is %s: `splitkey pool replace %[1]s`.", scorecard.Replace)
 	case unknown > 0:
-		say(cmd, "\nNo operator is shown to be faulty, but too few members have reported on %d of them.", unknown)
+		cli.Say(cmd, "\nNo operator is shown to be faulty, but too few members have reported on %d of them.", unknown)
 	default:
-		say(cmd, "\nNo operator needs replacing.")
+		cli.Say(cmd, "\nNo operator needs replacing.")
 	}
 }

@@ -1,0 +1,104 @@
+// Package cli has what the operator's commands and the pool's have in common: flags, passwords, output, and the
+// confirmation of a chain spec.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/vault"
+)
+
+// The environment variables that stand in for the flags which every command has.
+const (
+	DirVariable      = "SPLITKEY_DIR"
+	PasswordVariable = "SPLITKEY_PASSWORD_FILE"
+)
+
+// Main runs a program's command line, and exits with 1 if the command fails.
+func Main(root *cobra.Command) {
+	err := root.ExecuteContext(context.Background())
+	if err == nil {
+		return
+	}
+	if !errors.As(err, new(PrintedError)) {
+		PrintError(os.Stderr, err)
+	}
+	os.Exit(1)
+}
+
+// PrintError prints why a command failed.
+func PrintError(w io.Writer, err error) { fmt.Fprintln(w, "splitkey:", err) }
+
+// PrintedError is an error that its command has printed already.
+type PrintedError struct{ Err error }
+
+func (e PrintedError) Error() string { return e.Err.Error() }
+
+// Root returns the command `splitkey` with no subcommand yet. Its flags fill dir and passwordFile.
+func Root(dir, passwordFile *string) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "splitkey",
+		Short:         "Run Ethereum validators so that no machine holds a key or can sign alone",
+		Version:       buildinfo.Version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(dir, "dir", cmp.Or(os.Getenv(DirVariable), "."),
+		"the operator's or the pool's `FOLDER`, or $"+DirVariable)
+	flags.StringVar(passwordFile, "password-file", "",
+		"a private `FILE` with that folder's password (default: $"+PasswordVariable+", or ask)")
+	_ = root.MarkPersistentFlagDirname("dir") // for completion; fails only if there is no such flag
+	cobra.EnableCommandSorting = false
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	return root
+}
+
+// Group returns a command that only holds subcommands.
+// The group has an action of its own, or else cobra would answer a misspelt subcommand with help and exit 0.
+func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// RequireFlags makes a command fail without these flags, and says so in its help.
+func RequireFlags(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cmd.Flags().Lookup(name).Usage += " (required)"
+		_ = cmd.MarkFlagRequired(name) // fails only if there is no such flag
+	}
+}
+
+// WithUsage makes the error of an argument check show which arguments are wanted, and not only how many.
+func WithUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if check(cmd, args) != nil {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+// PasswordReader is vault.ReadPassword or vault.ChoosePassword.
+type PasswordReader func(path, what string) (vault.Password, error)
+
+// AskPassword reads a password from a file, or from the terminal if path is empty. flag is how to name such a file.
+func AskPassword(read PasswordReader, path, what, flag string) (vault.Password, error) {
+	password, err := read(path, what)
+	if errors.Is(err, vault.ErrNoTerminal) {
+		err = fmt.Errorf("%w: name a file that holds it with --%s", err, flag)
+	}
+	return password, err
+}

@@ -1,0 +1,190 @@
+// Package poolcli has the commands under `splitkey pool`.
+package poolcli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// poolConfigFile names the pool's beacon nodes, so that commands need no --beacon.
+const poolConfigFile = "pool.yaml"
+
+type poolConfig struct {
+	Beacon []string `yaml:"beacon"`
+}
+
+// poolOptions are the flags that the pool's commands share.
+type poolOptions struct {
+	dir, passwordFile    string
+	beacons              []string
+	timeout              time.Duration
+	without              []string
+	guardian             string
+	guardianPasswordFile string
+}
+
+// Root returns the command `splitkey` with the pool's commands and no others.
+func Root() *cobra.Command {
+	o := new(poolOptions)
+	root := cli.Root(&o.dir, &o.passwordFile)
+	root.AddCommand(poolCommand(o))
+	return root
+}
+
+func (o *poolOptions) path(name string) string { return filepath.Join(o.dir, name) }
+
+func (o *poolOptions) has(name string) bool {
+	_, err := os.Stat(o.path(name))
+	return err == nil
+}
+
+func (o *poolOptions) password(read cli.PasswordReader) (vault.Password, error) {
+	return cli.AskPassword(read, cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable)), "password", "password-file")
+}
+
+func poolCommand(o *poolOptions) *cobra.Command {
+	cmd := cli.Group("pool", "For a pool or a staker: create, import, move and exit validators",
+		poolInitCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o), poolStatusCommand(o),
+		scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o))
+	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil, "a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
+	cmd.PersistentPreRun = func(*cobra.Command, []string) {
+		if len(o.beacons) == 0 {
+			o.beacons = strings.FieldsFunc(os.Getenv("SPLITKEY_BEACON"), func(r rune) bool { return r == ',' })
+		}
+	}
+	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout, "how long an operator may take over a small request")
+	return cmd
+}
+
+func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.guardian, "guardian", "", "the `FILE` with the guardian key, which is kept apart from the pool's folder")
+	cmd.Flags().StringVar(&o.guardianPasswordFile, "guardian-password-file", "", "a private `FILE` with its password (default: ask)")
+	cli.RequireFlags(cmd, "guardian")
+}
+
+func (o *poolOptions) guardianPassword(read cli.PasswordReader) (vault.Password, error) {
+	return cli.AskPassword(read, o.guardianPasswordFile, "guardian's password", "guardian-password-file")
+}
+
+// node returns a client of the pool's beacon nodes.
+func (o *poolOptions) node() (*beacon.Client, error) {
+	urls, err := o.beaconURLs()
+	if err != nil {
+		return nil, err
+	}
+	return beacon.New(urls...)
+}
+
+// beaconURLs returns the beacon nodes that the flags name, or else pool.yaml.
+func (o *poolOptions) beaconURLs() ([]string, error) {
+	config := poolConfig{o.beacons}
+	if len(o.beacons) == 0 {
+		data, err := os.ReadFile(o.path(poolConfigFile))
+		if err == nil {
+			decoder := yaml.NewDecoder(bytes.NewReader(data))
+			decoder.KnownFields(true)
+			err = decoder.Decode(&config)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w; mend it, or name a beacon node with --beacon", poolConfigFile, err)
+		}
+	}
+	return config.Beacon, nil
+}
+
+// openPool is an unlocked pool, with the command that uses it and a client of its beacon nodes.
+type openPool struct {
+	*coordinator.Pool
+	cmd  *cobra.Command
+	node *beacon.Client
+}
+
+// withPool unlocks the pool for some work. The first interrupt lets that work save what it has done.
+func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, openPool) error) (err error) {
+	if err := coordinator.CheckOldNames(o.dir); err != nil {
+		return err
+	}
+	if !o.has(coordinator.DefinitionFile) {
+		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`", filepath.Clean(o.dir))
+	}
+	p := openPool{cmd: cmd}
+	if p.node, err = o.node(); err != nil {
+		return err
+	}
+	password, err := o.password(vault.ReadPassword)
+	if err != nil {
+		return err
+	}
+	if p.Pool, err = coordinator.Open(o.dir, password); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.Close()) }()
+	if o.guardian != "" {
+		if password, err = o.guardianPassword(vault.ReadPassword); err != nil {
+			return err
+		}
+		if err := p.UnlockGuardian(o.guardian, password); err != nil {
+			return err
+		}
+	}
+	if p.Without, err = p.operatorIDs(o.without); err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
+	shown := cli.StartProgress(cmd)
+	defer shown.End()
+	if spec := p.Definition().ChainSpec(); !spec.IsZero() {
+		p.node.Require(p.Definition().Network, spec)
+	}
+	p.Beacon, p.Timeout, p.Progress = p.node, o.timeout, shown.Show
+	return work(ctx, p)
+}
+
+func (p openPool) operatorIDs(names []string) (ids []cluster.OperatorID, _ error) {
+	for _, name := range names {
+		record, err := p.Operator(name)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, record.ID)
+	}
+	return ids, nil
+}
+
+// report prints the outcome of a command that works on validators.
+// It calls done if any validator succeeded, and prints idle if there was nothing to do.
+func (p openPool) report(outcome *coordinator.Outcome, err error, done func(validators string), idle string) error {
+	if outcome == nil {
+		return err
+	}
+	if outcome.Done > 0 {
+		done(cli.Counted(outcome.Done, "validator"))
+	} else if len(outcome.Failed) == 0 {
+		cli.Say(p.cmd, "%s", idle)
+	}
+	if outcome.Deposits != "" {
+		cli.Say(p.cmd, "The new deposits are in %s. Check them with `splitkey verify`, and send each one once.", outcome.Deposits)
+	}
+	p.cmd.PrintErr(outcome)
+	return errors.Join(err, outcome.Err())
+}
