@@ -16,6 +16,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [main-job](decisions/main-job.md) | the job, its number, its target, and the baseline |
 | **Safety** | |
 | [epoch-plan](decisions/epoch-plan.md) | what a restarted operator may sign, against a rival rule |
+| [lowest-source](decisions/lowest-source.md) | a way back from a plan that was never used: reports, confirmations that bind, and the vouch |
 | [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
 | [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
@@ -44,6 +45,9 @@ One entry for each design decision: the problem, every option tried with its num
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
 | [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
+| [late-events](decisions/late-events.md) | seeing blocks promptly behind a proxy that buffers; gzip from a shared cache |
+| [planned-work](decisions/planned-work.md) | a stop that picks its moment, and settings that change with no restart |
+| [right-votes](decisions/right-votes.md) | holding our votes and proposals against the chain |
 | [outcomes](decisions/outcomes.md) | why a duty was missed and through whose fault, and a scorecard that Byzantine members cannot bend |
 | [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
