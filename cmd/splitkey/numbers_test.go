@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
@@ -29,12 +28,12 @@ func TestNoStoredOrSentNumberComesFromIota(t *testing.T) {
 		addTypes(held, reflect.TypeOf(frame))
 	}
 	counted := typesCountedByIota(t)
-	if !cli.Counted["internal/eth/duty.phase"] {
+	if !counted["internal/eth/duty.phase"] {
 		t.Fatal("the search for iota misses duty.phase, and so may miss others")
 	}
 	for inFormat := range held {
 		name := strings.TrimPrefix(inFormat.PkgPath(), "github.com/splitkey/splitkey/") + "." + inFormat.Name()
-		if cli.Counted[name] {
+		if counted[name] {
 			t.Errorf("%s is stored or sent, so write out the number of each of its constants", name)
 		}
 	}
@@ -76,7 +75,7 @@ func typesCountedByIota(t *testing.T) map[string]bool {
 				continue
 			}
 			if typeName, named := constant.Type.(*ast.Ident); named {
-				cli.Counted[path.Dir(file)+"."+typeName.Name] = true
+				counted[path.Dir(file)+"."+typeName.Name] = true
 			}
 		}
 		return nil
