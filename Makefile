@@ -15,7 +15,7 @@ export CGO_ENABLED := 1
 
 .PHONY: build help demo test scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults seeds wrong-fields soak model mutants fuzz clean
 
-build: ## bin/splitkey and bin/devnet
+build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
 
 help: ## this list
