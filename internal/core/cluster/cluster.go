@@ -35,17 +35,35 @@ type Operator struct {
 // Validator is one generation of one key, with the holders of its shares. Operators[k] holds the share whose public key is Shares[k].
 // During a resharing, a cluster has one Validator for each generation of the key.
 type Validator struct {
-	Pool             [32]byte `json:"-"` // the key of the pool that chose the committee
+	Pool             [32]byte `json:"-"` // the id of the pool that chose the committee
 	GenerationBounds `json:"-"`
+	// Vouched is the latest epoch that a vouch of the pool has named, or zero.
+	Vouched duty.Epoch `json:"-"`
 
-	Index        duty.ValidatorIndex `json:"index"`
-	PublicKey    tbls.PublicKey      `json:"pubkey"`
-	FeeRecipient duty.Address        `json:"fee_recipient"`
-	Graffiti     string              `json:"graffiti,omitempty"` // set by the pool; overrides the operators' own
-	Operators    []OperatorID        `json:"operators"`
-	Shares       []tbls.PublicKey    `json:"shares"`
+	Index     duty.ValidatorIndex `json:"index"`
+	PublicKey tbls.PublicKey      `json:"pubkey"`
+
+	duty.Policy                       // the first; for a duty, see PolicyAt
+	PolicyChanges []duty.PolicyChange `json:"-"` // by epoch
+
+	// Operators are local ids, which can differ from one operator to the next.
+	Operators []OperatorID `json:"operators"`
+	// Numbers are the same members' ids in their pool, on which all of them agree. Nil stands for Operators.
+	Numbers []OperatorID     `json:"-"`
+	Shares  []tbls.PublicKey `json:"shares"`
 
 	committee *Committee
+}
+
+// PolicyAt returns the policy that holds in an epoch.
+func (v *Validator) PolicyAt(epoch duty.Epoch) duty.Policy {
+	policy := v.Policy
+	for _, change := range v.PolicyChanges {
+		if change.From <= epoch {
+			policy = change.Policy
+		}
+	}
+	return policy
 }
 
 // X returns the point at which an operator's share lies on the polynomial, or 0 if it holds none.

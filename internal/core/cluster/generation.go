@@ -12,6 +12,9 @@ type GenerationBounds struct {
 	Generation   uint32         // how often the key had been reshared
 	LowWatermark duty.Watermark // all that the generation signs lies over this
 	SigningLimit duty.Watermark // and under this, if HasSigningLimit
+	// FirstEpoch is the earliest epoch in any watermark that the generation was ever given, or zero if that is not
+	// known. Another image of this operator may have had another watermark than LowWatermark.
+	FirstEpoch duty.Epoch
 }
 
 // HasSigningLimit reports whether a handover has given the generation an end.

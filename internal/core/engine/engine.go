@@ -130,8 +130,9 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case ExpectHandovers:
 		e.recovery.ExpectHandovers()
 	case SetSigningLimit:
-		limit, err := e.recovery.SetSigningLimit(event.Validator, event.Asked)
-		e.do(SigningLimitSet{limit, err})
+		e.do(LimitAnswer{e.recovery.SetSigningLimit(event.Validator, event.Limit)})
+	case CheckSigningLimit:
+		e.do(LimitAnswer{e.recovery.CheckSigningLimit(event.Validator, event.Limit)})
 	case Vouch:
 		e.recovery.Vouch()
 	}

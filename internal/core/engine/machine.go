@@ -50,10 +50,13 @@ type (
 	// ExpectHandovers says that a pool has asked for handovers. It comes before that request's SetSigningLimit events.
 	ExpectHandovers struct{}
 
-	// SetSigningLimit ends a generation, for a handover. The engine answers with a SigningLimitSet.
+	// CheckSigningLimit asks whether a SetSigningLimit would succeed, and changes nothing.
+	CheckSigningLimit SetSigningLimit
+
+	// SetSigningLimit ends a generation at exactly Limit, for a handover. The engine gives a LimitAnswer.
 	SetSigningLimit struct {
 		Validator *cluster.Validator
-		Asked     duty.Watermark
+		Limit     duty.Watermark
 	}
 	// Duties replaces an epoch's duties of one kind.
 	Duties struct {
@@ -80,20 +83,21 @@ type (
 	Vouch struct{}
 )
 
-func (Tick) isEvent()            {}
-func (Received) isEvent()        {}
-func (Head) isEvent()            {}
-func (ClocksRead) isEvent()      {}
-func (PlansSaved) isEvent()      {}
-func (ExpectHandovers) isEvent() {}
-func (SetSigningLimit) isEvent() {}
-func (Duties) isEvent()          {}
-func (Fetched) isEvent()         {}
-func (Signed) isEvent()          {}
-func (Combined) isEvent()        {}
-func (Reseat) isEvent()          {}
-func (Reconfigure) isEvent()     {}
-func (Vouch) isEvent()           {}
+func (Tick) isEvent()              {}
+func (Received) isEvent()          {}
+func (Head) isEvent()              {}
+func (ClocksRead) isEvent()        {}
+func (PlansSaved) isEvent()        {}
+func (ExpectHandovers) isEvent()   {}
+func (SetSigningLimit) isEvent()   {}
+func (CheckSigningLimit) isEvent() {}
+func (Duties) isEvent()            {}
+func (Fetched) isEvent()           {}
+func (Signed) isEvent()            {}
+func (Combined) isEvent()          {}
+func (Reseat) isEvent()            {}
+func (Reconfigure) isEvent()       {}
+func (Vouch) isEvent()             {}
 
 // Action is something for the driver to do, without making the machine wait.
 type Action interface{ isAction() }
@@ -110,10 +114,9 @@ type (
 	ReadClocks struct{}
 	// SavePlans asks for the slashing store to be committed, as a Sign does.
 	SavePlans struct{ Number uint64 }
-	// SigningLimitSet answers the SetSigningLimit of the same Step.
-	SigningLimitSet struct {
-		Limit duty.Watermark
-		Err   error
+	// LimitAnswer answers the SetSigningLimit or CheckSigningLimit of the same Step.
+	LimitAnswer struct {
+		Err error
 	}
 	// Sign asks the signer for partials.
 	Sign struct{ Requests []slashing.SignRequest }
@@ -138,16 +141,16 @@ type (
 	}
 )
 
-func (Send) isAction()            {}
-func (Fetch) isAction()           {}
-func (ReadClocks) isAction()      {}
-func (SavePlans) isAction()       {}
-func (SigningLimitSet) isAction() {}
-func (Sign) isAction()            {}
-func (Combine) isAction()         {}
-func (Submit) isAction()          {}
-func (Subscribe) isAction()       {}
-func (ExpectBlocks) isAction()    {}
-func (Settled) isAction()         {}
-func (Caught) isAction()          {}
-func (Notice) isAction()          {}
+func (Send) isAction()         {}
+func (Fetch) isAction()        {}
+func (ReadClocks) isAction()   {}
+func (SavePlans) isAction()    {}
+func (LimitAnswer) isAction()  {}
+func (Sign) isAction()         {}
+func (Combine) isAction()      {}
+func (Submit) isAction()       {}
+func (Subscribe) isAction()    {}
+func (ExpectBlocks) isAction() {}
+func (Settled) isAction()      {}
+func (Caught) isAction()       {}
+func (Notice) isAction()       {}

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -18,30 +20,48 @@ var ErrUnplaced = errors.New(
 // with its clocks standing where they stood. So no earlier reading of the nodes' clocks counts for a signing limit.
 func (m *Machine) ExpectHandovers() { m.time.handoverAt = m.Clock.now.Mono }
 
-// SetSigningLimit ends a generation for a handover. It returns a limit over every signature of that generation that
-// any image of this operator has backed. The limit is the one asked for, if that is high enough, and never cuts the
-// present epoch short.
+// CheckSigningLimit fails unless a limit lies over every signature of a generation that any image of this operator
+// has backed. We need hold no share of the generation: an earlier image may have had one.
 //
 // A limit needs a reading of the nodes' clocks that is under a second old, and no older than the last ExpectHandovers.
-// If there is no such reading, SetSigningLimit orders one, and the caller should ask again.
-func (m *Machine) SetSigningLimit(v *cluster.Validator, asked duty.Watermark) (duty.Watermark, error) {
+// If there is no such reading, CheckSigningLimit orders one and returns ErrUnplaced, and the caller should ask again.
+func (m *Machine) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
 	if !m.since.placed || m.time.wrong {
-		return duty.Watermark{}, ErrUnplaced
+		return ErrUnplaced
 	}
 	if m.Clock.now.Mono-m.Clock.lastAsked > stallLimit || m.Clock.lastAsked < m.time.handoverAt {
 		if !m.time.reading {
 			m.readClocks()
 		}
-		return duty.Watermark{}, ErrUnplaced
+		return ErrUnplaced
 	}
-	return m.Guard.SetSigningLimit(v, asked.Max(m.lowestLimit(v))), nil
+	lowest := m.lowestLimit(v)
+	if limit.Source < lowest.Source {
+		return fmt.Errorf("%w: its source is %d, and we cannot rule out a vote with source %d; "+
+			"wait for finality, or see `splitkey pool vouch`", slashing.ErrLimitTooLow, limit.Source, lowest.Source)
+	}
+	if !limit.Covers(lowest) {
+		return fmt.Errorf("%w: by our clock, it must lie in epoch %d or later", slashing.ErrLimitTooLow, lowest.Target)
+	}
+	return m.Guard.CheckSigningLimit(v, limit)
 }
 
-// lowestLimit returns the lowest signing limit that rule 6 allows.
+// SetSigningLimit ends a generation at exactly this limit, or fails as CheckSigningLimit does.
+func (m *Machine) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
+	if err := m.CheckSigningLimit(v, limit); err != nil {
+		return err
+	}
+	return m.Guard.SetSigningLimit(v, limit)
+}
+
+// lowestLimit returns the lowest signing limit that rule 6 allows. It changes nothing, since any pool that we serve can
+// make us ask about any key.
 func (m *Machine) lowestLimit(v *cluster.Validator) duty.Watermark {
-	limit := duty.Watermark{
-		Source: m.lowestSource(v).Source,
-		Target: max(m.since.epoch, m.Chain.EpochOf(m.wallSlot())) + 1,
+	nextEpoch := max(m.since.epoch, m.Chain.EpochOf(m.wallSlot())) + 1
+	limit := duty.Watermark{Source: m.lowestSourceAtStart(v), Target: nextEpoch, Slot: m.Chain.FirstSlot(nextEpoch)}
+	lowest, known := m.Guard.LowestSource(v)
+	if known {
+		limit.Source = lowest.Source
 	}
 	// The latest epoch's plan may not have set the lowest source yet, and we may still sign under that plan.
 	plan, planned := m.Guard.Plan(v, m.since.epoch)

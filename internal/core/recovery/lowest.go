@@ -37,8 +37,8 @@ func (m *Machine) lowestSourceAtStart(v *cluster.Validator) duty.Epoch {
 
 	// No source in the start epoch or before can exceed the start epoch less one.
 	lowest := max(startEpoch, 1) - 1
-	if v.LowWatermark.Target > startEpoch {
-		lowest = 0 // the generation takes office after the start, so no earlier image has planned for it
+	if v.FirstEpoch > startEpoch {
+		lowest = 0 // under any of its watermarks, the generation takes office after the start
 	}
 	// A plan from after the start means that every clock was wrong. The disk is then the second line of defence.
 	if written && planEpoch > startEpoch {

@@ -51,13 +51,16 @@ type sinceStart struct {
 	tallies map[cluster.GenerationID]*tally
 	answers answers
 	vouch   *vouch // nil unless a person has vouched
+	// poolVouches has the epoch of the last vouch of its pool that each generation has taken or refused.
+	poolVouches map[cluster.GenerationID]duty.Epoch
 }
 
 func newSinceStart() sinceStart {
 	return sinceStart{
-		catchUp: newCatchUp(),
-		tallies: map[cluster.GenerationID]*tally{},
-		answers: answers{allowances: map[cluster.OperatorID]*allowance{}},
+		catchUp:     newCatchUp(),
+		tallies:     map[cluster.GenerationID]*tally{},
+		answers:     answers{allowances: map[cluster.OperatorID]*allowance{}},
+		poolVouches: map[cluster.GenerationID]duty.Epoch{},
 	}
 }
 

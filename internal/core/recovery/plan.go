@@ -123,6 +123,7 @@ func (m *Machine) review() {
 		return
 	}
 	m.applyVouch()
+	m.applyPoolVouches()
 	list := m.attesters[s.epoch]
 	if list == nil || list.withdrawn {
 		return

@@ -1,29 +1,40 @@
 package slashing
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// SetSigningLimit ends a generation, and returns its signing limit. The limit is atLeast, or the store's low watermark where that
-// is higher. atLeast must cover what the store may have lost: package recovery works that out.
-// A generation's first signing limit stays, since it may have been promised.
+// ErrLimitTooLow says that something may have been signed over a proposed signing limit.
+var ErrLimitTooLow = errors.New("we may have signed over that watermark")
+
+// CheckSigningLimit fails unless a limit lies over all that the store has seen of a validator.
+// What the store may have lost is the concern of package recovery.
+func (g *Guard) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
+	signed := g.store.Watermark(v.PublicKey)
+	if !limit.Covers(signed) {
+		return fmt.Errorf("%w: our slashing store has %+v", ErrLimitTooLow, signed)
+	}
+	return nil
+}
+
+// SetSigningLimit ends a generation at exactly this limit, or fails as CheckSigningLimit does. A limit never rises.
 // The guard forgets the limit at a restart, so it must be in the share database before anyone else hears of it.
-func (g *Guard) SetSigningLimit(v *cluster.Validator, atLeast duty.Watermark) duty.Watermark {
+func (g *Guard) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if promised, limited := g.limits[v.GenerationID()]; limited {
-		return promised
+	if err := g.CheckSigningLimit(v, limit); err != nil {
+		return err
 	}
-	if v.HasSigningLimit() {
-		return v.SigningLimit
+	earlier, limited := g.limits[v.GenerationID()]
+	if limited {
+		limit = limit.Min(earlier)
 	}
-	limit := atLeast.Max(g.store.Watermark(v.PublicKey)).Max(v.LowWatermark)
-	// It is put at an epoch's start, so that each epoch's duties of every kind have one committee.
-	limit.Target = max(limit.Target, g.chain.EpochOf(max(limit.Slot, 1)-1)+1)
-	limit.Slot = max(limit.Slot, g.chain.FirstSlot(limit.Target))
 	g.limits[v.GenerationID()] = limit
-	return limit
+	return nil
 }
 
 // inGeneration holds a message to the generation's bounds, and to the limit from SetSigningLimit, which v may not show yet.

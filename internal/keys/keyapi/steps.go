@@ -166,6 +166,7 @@ type ExitOrder struct {
 	Generation uint32              `codec:"2,generation"`
 	Index      duty.ValidatorIndex `codec:"3,validator_index"`
 	Epoch      duty.Epoch          `codec:"4,epoch"`
+	Sharing    manifest.Digest     `codec:"5,sharing_digest"` // zero stands for the generation's latest certified one
 	Unknown    codec.Unknown
 }
 

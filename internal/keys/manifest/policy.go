@@ -3,7 +3,6 @@ package manifest
 import (
 	"errors"
 	"fmt"
-	"time"
 	"unicode/utf8"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -11,15 +10,8 @@ import (
 
 const maxGraffiti = 32
 
-// Policy is what all members of a pool must set alike. A zero gas limit or time stands for the chain's usual one.
-type Policy struct {
-	FeeRecipient    duty.Address  `codec:"1,fee_recipient"`
-	Graffiti        string        `codec:"2,graffiti"`
-	Builder         bool          `codec:"3,builder"`
-	GasLimit        uint64        `codec:"4,gas_limit"`
-	Deadline        time.Duration `codec:"5,deadline_ns"`
-	AttestationWait time.Duration `codec:"6,attestation_wait_ns"`
-}
+// Policy is what all members of a pool must set alike. The deadlines are not in it: the pool's chain spec gives those.
+type Policy duty.Policy
 
 // OwnPolicy is where one validator departs from its pool's policy. A zero field follows the pool.
 type OwnPolicy struct {
@@ -40,18 +32,12 @@ func (p Policy) With(own OwnPolicy) Policy {
 
 // Check returns why no validator on a chain with this spec can have the policy.
 func (p Policy) Check(spec duty.ChainSpec) error {
-	slot := time.Duration(spec.SlotMS) * time.Millisecond
-	deadline := p.Deadline
-	if deadline == 0 {
-		deadline = duty.NewChain(duty.Network{}, spec).Deadline
-	}
+	deadline := duty.NewChain(duty.Network{}, spec).Deadline
 	switch {
 	case p.FeeRecipient == duty.Address{}:
 		return errors.New("the fee recipient is zero, which would burn the fees")
 	case len(p.Graffiti) > maxGraffiti || !utf8.ValidString(p.Graffiti):
 		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
-	case deadline <= 0 || deadline > slot:
-		return fmt.Errorf("the deadline of %v does not lie within a slot of %v", deadline, slot)
 	case p.AttestationWait < 0 || p.AttestationWait >= deadline:
 		return fmt.Errorf("the attestation wait of %v does not end before the deadline of %v", p.AttestationWait, deadline)
 	}

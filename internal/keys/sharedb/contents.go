@@ -1,7 +1,9 @@
 package sharedb
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -16,55 +18,94 @@ import (
 //
 // Every field is stored. A new one needs a place in a record of encoding.go, and the build fails until it has one.
 type Contents struct {
-	Identity   ed25519.PrivateKey
-	Record     manifest.OperatorRecord
-	Peers      map[cluster.OperatorID]manifest.OperatorRecord // every operator that is, or was, in a committee with us
+	Identity ed25519.PrivateKey
+	Record   manifest.OperatorRecord
+	// Peers has every operator that is, or was, in a committee with us, by its local id: see AddPeers.
+	Peers      map[cluster.OperatorID]manifest.OperatorRecord
 	Validators map[tbls.PublicKey]ValidatorShares
 	Pending    map[manifest.Digest]PendingShare // by the sharing's digest
+	Limits     map[GenerationName]Limit         // kept for good, with or without a share
+	Pools      map[manifest.Digest]PoolMark     // by the pool's id
 	Unknown    codec.Unknown                    // of the first record in the vault
+}
+
+// Clone returns a copy that an Update may change.
+func (c *Contents) Clone() *Contents {
+	clone := *c
+	clone.Peers = maps.Clone(c.Peers)
+	clone.Validators = maps.Clone(c.Validators)
+	clone.Pending = maps.Clone(c.Pending)
+	clone.Limits = maps.Clone(c.Limits)
+	clone.Pools = maps.Clone(c.Pools)
+	return &clone
 }
 
 // PendingShare is a share for which we have signed a receipt. Its certificate may exist, but has not reached us.
 type PendingShare struct {
 	manifest.Sharing `codec:"1,sharing"`
 	Share            *tbls.SecretKey `codec:"2,share"`
-	Attempt          int             `codec:"3,attempt"` // orders the pending shares of one validator
+	Attempt          int             `codec:"3,attempt"`        // orders the pending shares of one validator
+	Mandate          manifest.Digest `codec:"4,mandate_digest"` // for which the share was dealt
+	DealtAt          LogPosition     `codec:"5,dealt_at"`       // where our log stood, with that mandate's move open
 	Unknown          codec.Unknown
 }
 
 // ValidatorShares is a validator that we serve, or have served.
 type ValidatorShares struct {
-	// Generations are oldest first. The last is the newest that we know of. Each of the others stays only until its share is erased.
-	Generations  []CertifiedShare     `codec:"1,generations"`
-	Former       []cluster.OperatorID `codec:"2,former_members"` // all members that have left: one may come back from a backup, and must be told of the resharing
-	Index        duty.ValidatorIndex  `codec:"3,validator_index"`
-	Indexed      bool                 `codec:"4,index_known"` // Index is known
-	Doppelganger DoppelgangerCheck    `codec:"5,doppelganger_check"`
+	// Generations has the certified sharings, oldest first. The last is the newest that we know of. Each of the others
+	// stays only until its share is erased. A generation that was dealt again is here more than once.
+	Generations []CertifiedShare `codec:"1,generations"`
+	// Former has all members that have left. One may come back from a backup, and must be told of the resharing.
+	Former       []manifest.Key      `codec:"2,former_members"`
+	Index        duty.ValidatorIndex `codec:"3,validator_index"`
+	Indexed      bool                `codec:"4,index_known"` // Index is known
+	Doppelganger DoppelgangerCheck   `codec:"5,doppelganger_check"`
+	Policies     []duty.PolicyChange `codec:"6,policies"` // from the pool's log, by epoch; the first is from epoch 0
 	Unknown      codec.Unknown
 }
 
-// Newest returns the newest generation that we know of.
+// Newest returns the newest sharing that we know to be certified.
 func (v ValidatorShares) Newest() *CertifiedShare { return &v.Generations[len(v.Generations)-1] }
 
-// Held reports whether we have a share of it, of any generation.
+// Held reports whether we have a certified share of it, of any generation.
 func (v ValidatorShares) Held() bool { return v.Generations[0].Share != nil }
 
-// CertifiedShare is one generation of a validator: its certificate, and our share if we have one. The share may sign
-// only over the certificate's LowWatermark, and under SigningLimit.
-type CertifiedShare struct {
-	manifest.Certificate `codec:"1,certificate"`
-	Share                *tbls.SecretKey          `codec:"2,share"`           // nil if we have none
-	SigningLimit         *duty.Watermark          `codec:"3,signing_limit"`   // nil until we hand over, or learn of a later generation's certificate
-	PendingReshare       *manifest.PendingReshare `codec:"4,pending_reshare"` // the one that we have handed over to
-	Unknown              codec.Unknown
+// Latest returns a generation's latest certified sharing, which is the one that signs, or nil.
+func (v ValidatorShares) Latest(generation uint32) *CertifiedShare {
+	for i := len(v.Generations) - 1; i >= 0; i-- {
+		if v.Generations[i].Generation == generation {
+			return &v.Generations[i]
+		}
+	}
+	return nil
 }
 
-// LowerSigningLimit sets the signing limit, but never raises it: we may have promised the old limit in a handover.
-func (s *CertifiedShare) LowerSigningLimit(limit duty.Watermark) {
-	if old := s.SigningLimit; old != nil {
-		limit = limit.Min(*old)
+// Find returns the certified sharing with this digest, or nil.
+func (v ValidatorShares) Find(sharing manifest.Digest) *CertifiedShare {
+	for i := range v.Generations {
+		if v.Generations[i].Digest() == sharing {
+			return &v.Generations[i]
+		}
 	}
-	s.SigningLimit = &limit
+	return nil
+}
+
+// CertifiedShare is one sharing of a validator: its certificate, what the pool's log says of it, and our share if we
+// have one. The share may sign only over the certificate's LowWatermark, and under its generation's Limit.
+type CertifiedShare struct {
+	manifest.Certificate `codec:"1,certificate"`
+	Share                *tbls.SecretKey `codec:"2,share"` // nil if we have none
+
+	Entry manifest.Digest `codec:"3,entry_digest"` // the entry that named the sharing
+	// Rank counts the generation's sharings in the log, from 1. It is zero if a takeover has dropped the entry.
+	Rank int `codec:"4,rank"`
+	// FirstEpoch is as in cluster.GenerationBounds.
+	FirstEpoch duty.Epoch `codec:"5,first_epoch"`
+	Unknown    codec.Unknown
+}
+
+func oldestFirst(a, b CertifiedShare) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Rank, b.Rank))
 }
 
 // DoppelgangerCheck keeps an imported key from signing until the chain has shown that it runs nowhere else. Zero lets it sign.
@@ -91,23 +132,10 @@ const (
 // Change replaces a validator by what change makes of a copy of it.
 func (c *Contents) Change(key tbls.PublicKey, change func(*ValidatorShares)) {
 	v := c.Validators[key]
-	v.Generations, v.Former = slices.Clone(v.Generations), slices.Clone(v.Former)
+	v.Generations = slices.Clone(v.Generations)
+	v.Former = slices.Clone(v.Former)
 	change(&v)
 	c.Validators[key] = v
-}
-
-// HasReplacedShare reports whether we still hold a share whose next generation has begun by this epoch.
-func (v ValidatorShares) HasReplacedShare(epoch duty.Epoch) bool {
-	return len(v.Generations) > 1 && v.Generations[1].LowWatermark.Target <= epoch
-}
-
-// Erase drops every share whose next generation has begun by this epoch.
-func (c *Contents) Erase(epoch duty.Epoch) {
-	for key, v := range c.Validators {
-		for ; v.HasReplacedShare(epoch); v = c.Validators[key] {
-			c.Change(key, func(v *ValidatorShares) { v.Generations = slices.Delete(v.Generations, 0, 1) })
-		}
-	}
 }
 
 // ForgetIndices marks these validators' indices as unknown, and reports whether any was known.
@@ -119,4 +147,26 @@ func (c *Contents) ForgetIndices(keys []tbls.PublicKey) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// ShareOf returns a sharing with our share of it, certified or pending. Both are nil if we have no such share.
+func (c *Contents) ShareOf(key tbls.PublicKey, sharing manifest.Digest) (*manifest.Sharing, *tbls.SecretKey) {
+	pending, found := c.Pending[sharing]
+	if found && pending.PublicKey == key {
+		return &pending.Sharing, pending.Share
+	}
+	certified := c.Validators[key].Find(sharing)
+	if certified == nil || certified.Share == nil {
+		return nil, nil
+	}
+	return &certified.Sharing, certified.Share
+}
+
+// PendingByKey returns the digests of each validator's pending shares.
+func (c *Contents) PendingByKey() map[tbls.PublicKey][]manifest.Digest {
+	byKey := map[tbls.PublicKey][]manifest.Digest{}
+	for digest, p := range c.Pending {
+		byKey[p.PublicKey] = append(byKey[p.PublicKey], digest)
+	}
+	return byKey
 }

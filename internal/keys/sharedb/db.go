@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
-	"maps"
 	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -42,6 +41,8 @@ func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *C
 		Peers:      map[cluster.OperatorID]manifest.OperatorRecord{},
 		Validators: map[tbls.PublicKey]ValidatorShares{},
 		Pending:    map[manifest.Digest]PendingShare{},
+		Limits:     map[GenerationName]Limit{},
+		Pools:      map[manifest.Digest]PoolMark{},
 	}
 }
 
@@ -90,15 +91,14 @@ func (db *DB) Changed() <-chan struct{} { return db.changed }
 func (db *DB) Update(change func(*Contents) bool) error {
 	db.updating <- struct{}{}
 	defer func() { <-db.updating }()
-	c := *db.Contents()
-	c.Peers, c.Validators, c.Pending = maps.Clone(c.Peers), maps.Clone(c.Validators), maps.Clone(c.Pending)
-	if !change(&c) {
+	c := db.Contents().Clone()
+	if !change(c) {
 		return nil
 	}
 	if err := db.file.SaveFrom(c.size(), c.encode); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
-	db.contents.Store(&c)
+	db.contents.Store(c)
 	wait.Signal(db.changed)
 	return nil
 }

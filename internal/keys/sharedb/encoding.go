@@ -2,6 +2,7 @@ package sharedb
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -15,21 +16,24 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// The vault holds a sequence of records: the head, an entry for each validator, and then each pending share.
+// The vault holds a sequence of records: the head, an entry for each validator, each pending share, and each limit.
 // As one record, a large share database would be in memory twice at each save.
 var (
-	headFormat    = codec.Define[head]("share database", 1)
-	entryFormat   = codec.Define[entry]("share database entry", 1)
-	pendingFormat = codec.Define[PendingShare]("pending share", 1)
+	headFormat    = codec.Define[head]("share database", 2)
+	entryFormat   = codec.Define[entry]("share database entry", 2)
+	pendingFormat = codec.Define[PendingShare]("pending share", 2)
+	limitFormat   = codec.Define[limitEntry]("signing limit", 1)
 )
 
-// head is all but the validators and the pending shares, and says how many of each follow.
+// head is all but the validators, the pending shares and the limits, and says how many of each follow.
 type head struct {
 	Identity   ed25519.PrivateKey                             `codec:"1,identity"`
 	Self       manifest.OperatorRecord                        `codec:"2,operator_record"`
 	Peers      map[cluster.OperatorID]manifest.OperatorRecord `codec:"3,peers"`
 	Validators int                                            `codec:"4,entry_count"`
 	Pending    int                                            `codec:"5,pending_share_count"`
+	Limits     int                                            `codec:"6,limit_count"`
+	Pools      map[manifest.Digest]PoolMark                   `codec:"7,pools"`
 	Unknown    codec.Unknown
 }
 
@@ -38,10 +42,19 @@ type entry struct {
 	Validator ValidatorShares `codec:"2,validator"`
 }
 
+type limitEntry struct {
+	Name  GenerationName `codec:"1,generation"`
+	Limit Limit          `codec:"2,limit"`
+}
+
 // size is, as a rule, a little more than encode writes.
 func (c *Contents) size() int {
-	const entrySize, memberSize = 768, 160
-	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending))
+	const (
+		entrySize  = 896
+		memberSize = 160
+		limitSize  = 192
+	)
+	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending)) + limitSize*len(c.Limits)
 	for _, members := range c.SharedSeats() {
 		size += memberSize * members
 	}
@@ -50,7 +63,8 @@ func (c *Contents) size() int {
 
 // encode writes the same bytes for the same contents.
 func (c *Contents) encode(w io.Writer) error {
-	record := headFormat.Append(make([]byte, 0, 32<<10), &head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), c.Unknown})
+	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), c.Pools, c.Unknown}
+	record := headFormat.Append(make([]byte, 0, 32<<10), &h)
 	_, err := w.Write(record)
 	defer func() { clear(record[:cap(record)]) }()
 	var e entry
@@ -67,7 +81,21 @@ func (c *Contents) encode(w io.Writer) error {
 			_, err = w.Write(record)
 		}
 	}
+	for _, name := range slices.SortedFunc(maps.Keys(c.Limits), compareNames) {
+		if err == nil {
+			record = limitFormat.Append(record[:0], &limitEntry{name, c.Limits[name]})
+			_, err = w.Write(record)
+		}
+	}
 	return err
+}
+
+func compareNames(a, b GenerationName) int {
+	return cmp.Or(
+		bytes.Compare(a.PublicKey[:], b.PublicKey[:]),
+		cmp.Compare(a.Generation, b.Generation),
+		bytes.Compare(a.Pool[:], b.Pool[:]),
+	)
 }
 
 func decode(data []byte) (*Contents, error) {
@@ -82,9 +110,12 @@ func decode(data []byte) (*Contents, error) {
 		map[cluster.OperatorID]manifest.OperatorRecord{},
 		map[tbls.PublicKey]ValidatorShares{},
 		map[manifest.Digest]PendingShare{},
+		map[GenerationName]Limit{},
+		map[manifest.Digest]PoolMark{},
 		h.Unknown,
 	}
 	maps.Copy(c.Peers, h.Peers)
+	maps.Copy(c.Pools, h.Pools)
 	for i := range h.Validators {
 		var e *entry
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
@@ -99,7 +130,14 @@ func decode(data []byte) (*Contents, error) {
 		}
 		c.Pending[p.Digest()] = *p
 	}
-	if len(data) > 0 || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
+	for i := range h.Limits {
+		var l *limitEntry
+		if l, data, err = limitFormat.DecodeFirst(data); err != nil {
+			return nil, fmt.Errorf("signing limit %d of %d: %w", i+1, h.Limits, err)
+		}
+		c.Limits[l.Name] = l.Limit
+	}
+	if len(data) > 0 || len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
 		return nil, errors.New("the share database does not hold the records that its head counts: restore it from a backup")
 	}
 	return c, nil

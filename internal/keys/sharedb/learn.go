@@ -1,155 +1,166 @@
 package sharedb
 
 import (
+	"bytes"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // DoppelgangerEpochs is how many quiet epochs in a row clear an imported key.
 const DoppelgangerEpochs = 2
 
-// Ticket names a validator from its plan onwards, before it has a key.
+// Ticket names a validator from its mandate onwards, before it has a key.
 type Ticket struct {
-	Pool   manifest.Key
+	Pool   manifest.Digest
 	Number manifest.Digest
 }
 
 // TicketOf returns a sharing's ticket.
-func TicketOf(r *manifest.Sharing) Ticket { return Ticket{r.Pool, r.Ticket} }
+func TicketOf(s *manifest.Sharing) Ticket { return Ticket{s.Pool, s.Ticket} }
 
-// Certified returns the newest generation of every validator, by its ticket.
-func (c *Contents) Certified() map[Ticket]*CertifiedShare {
-	newest := make(map[Ticket]*CertifiedShare, len(c.Validators))
-	for _, v := range c.Validators {
-		newest[TicketOf(&v.Newest().Sharing)] = v.Newest()
-	}
-	return newest
-}
-
-// Taken returns the validators that count against our capacity: those of which we hold a share or a pending share. Each
-// ticket maps to the validator's key. The key is zero for an attempt at a new key, since the next attempt would make
-// another.
-func (c *Contents) Taken() map[Ticket]tbls.PublicKey {
-	taken := map[Ticket]tbls.PublicKey{}
+// Taken returns the validators that count against our capacity: those of which we hold the newest share, or a pending
+// share.
+func (c *Contents) Taken() map[Ticket]bool {
+	taken := map[Ticket]bool{}
 	for _, p := range c.Pending {
-		if ticket := TicketOf(&p.Sharing); p.Generation > 0 {
-			taken[ticket] = p.PublicKey
-		} else if _, listed := taken[ticket]; !listed {
-			taken[ticket] = tbls.PublicKey{}
-		}
+		taken[TicketOf(&p.Sharing)] = true
 	}
-	for key, v := range c.Validators {
+	for _, v := range c.Validators {
 		if v.Newest().Share != nil {
-			taken[TicketOf(&v.Newest().Sharing)] = key
+			taken[TicketOf(&v.Newest().Sharing)] = true
 		}
 	}
 	return taken
 }
 
-// ForgetUnusedPeers drops the record of each operator that no validator or pending share names, which frees that operator's id.
-func (c *Contents) ForgetUnusedPeers() {
-	named := map[cluster.OperatorID]bool{}
-	name := func(lists ...[]cluster.OperatorID) {
-		for _, id := range slices.Concat(lists...) {
-			named[id] = true
-		}
-	}
-	for _, v := range c.Validators {
-		name(v.Former, v.Newest().Members.IDs())
-	}
-	for _, p := range c.Pending {
-		name(p.Members.IDs(), p.Former.IDs())
-	}
-	maps.DeleteFunc(c.Peers, func(id cluster.OperatorID, _ manifest.OperatorRecord) bool { return !named[id] })
-}
-
 // ErrUnknown says that we have nothing to do with a validator.
 var ErrUnknown = errors.New("we have no share of it")
 
-// awaits reports whether a certificate decides a pending share: it either certifies that share, or makes it obsolete.
-func (c *Contents) awaits(cert *manifest.Certificate) bool {
-	if _, signed := c.Pending[cert.Digest()]; signed {
+// Backed is a verified certificate, with what its pool's log says of it.
+type Backed struct {
+	*manifest.Certificate
+	Logged   *poollog.Generation
+	Policies []duty.PolicyChange
+	Records  []manifest.OperatorRecord // of its members and former members
+}
+
+// Back returns what a pool's log says of a verified certificate, or fails if the log does not back it.
+func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
+	if err := log.Backs(cert); err != nil {
+		return Backed{}, err
+	}
+	backed := Backed{
+		Certificate: cert,
+		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
+		Policies:    policiesOf(log, cert.Ticket),
+	}
+	for _, member := range slices.Concat(cert.Members, cert.Former) {
+		backed.Records = append(backed.Records, log.Operators[member.ID])
+	}
+	return backed, nil
+}
+
+// CheckFits fails if we know a sharing's key as another validator, or its generation as other members'.
+func (c *Contents) CheckFits(s *manifest.Sharing) error {
+	v, known := c.Validators[s.PublicKey]
+	if !known {
+		return nil
+	}
+	if s.ValidatorParameters != v.Newest().ValidatorParameters || s.Ticket != v.Newest().Ticket {
+		return errors.New("we serve this key as another validator")
+	}
+	same := v.Latest(s.Generation)
+	if same != nil && !same.Members.Equal(s.Members) {
+		return errors.New("we have a certificate that gives this generation to other members")
+	}
+	return nil
+}
+
+// Concerns reports whether we have, or have had, a share of a certificate's validator. Only a dealing proves that a
+// pool has a key, so we store no other certificate: any pool could otherwise claim a key before its owner does.
+func (c *Contents) Concerns(cert *manifest.Certificate) bool {
+	_, known := c.Validators[cert.PublicKey]
+	_, awaited := c.Pending[cert.Digest()]
+	if known || awaited {
 		return true
 	}
 	for _, p := range c.Pending {
-		if p.PublicKey == cert.PublicKey && p.ValidatorParameters == cert.ValidatorParameters && p.Generation <= cert.Generation {
+		if p.PublicKey == cert.PublicKey && TicketOf(&p.Sharing) == TicketOf(&cert.Sharing) {
 			return true
 		}
 	}
 	return false
 }
 
-// IsNews reports whether a certificate would change our state. It fails if the certificate does not concern us, or
-// conflicts with the one that we have. It does not check the signatures.
-func (c *Contents) IsNews(cert *manifest.Certificate) (news bool, err error) {
+// IsNews reports whether Learn may have a use for a certificate. It checks neither the signatures nor the log.
+func (c *Contents) IsNews(cert *manifest.Certificate) bool {
+	if !c.Concerns(cert) || c.CheckFits(&cert.Sharing) != nil {
+		return false
+	}
 	v, known := c.Validators[cert.PublicKey]
 	if !known {
-		if !c.awaits(cert) {
-			return false, ErrUnknown
-		}
-		return true, nil
+		return true
 	}
-	switch ours := v.Newest(); {
-	case cert.ValidatorParameters != ours.ValidatorParameters:
-		return false, errors.New("we serve this key with other validator parameters")
-	case cert.Generation != ours.Generation:
-		return cert.Generation > ours.Generation, nil
-	case cert.Digest() != ours.Digest():
-		return false, errors.New("we have another certificate for this generation")
-	default: // an import may be certified again with a higher low watermark, as long as we have signed nothing
-		return v.Doppelganger.State != DoppelgangerCleared && cert.LowWatermark != ours.LowWatermark && cert.LowWatermark.Covers(ours.LowWatermark), nil
+	digest := cert.Digest()
+	if held := v.Find(digest); held != nil {
+		// An import may be certified again with a higher low watermark, as long as we have signed nothing.
+		higher := cert.LowWatermark != held.LowWatermark && cert.LowWatermark.Covers(held.LowWatermark)
+		return higher && cert.Generation == 0 && v.Doppelganger.State != DoppelgangerCleared
 	}
+	_, awaited := c.Pending[digest]
+	return awaited || cert.Generation >= v.Newest().Generation
 }
 
-// Learn stores verified certificates, and reports whether any was new. A matching pending share becomes the generation's
-// share, and obsolete pending shares are dropped. An imported key begins its doppelganger check here.
-func (c *Contents) Learn(certificates []*manifest.Certificate, beforeGenesis bool) (changed bool) {
-	var added []tbls.PublicKey
-	for _, cert := range certificates {
-		if news, _ := c.IsNews(cert); !news {
-			continue
-		}
-		if _, known := c.Validators[cert.PublicKey]; !known {
-			added = append(added, cert.PublicKey)
-		}
-		changed = true
-		c.Change(cert.PublicKey, func(v *ValidatorShares) {
-			v.addGeneration(CertifiedShare{Certificate: *cert, Share: c.Pending[cert.Digest()].Share})
-			fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
-			if cert.Imported() && cert.Generation == 0 && !fromGenesis {
-				v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs}
-			}
-		})
+// Learn stores a certificate, and reports whether that changed anything. A matching pending share becomes a certified
+// share, and each earlier generation gets its limit. An imported key begins its doppelganger check here.
+func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
+	if !c.IsNews(cert.Certificate) {
+		return c.EndBefore(cert.Certificate)
 	}
-	certified := c.Certified()
-	maps.DeleteFunc(c.Pending, func(_ manifest.Digest, p PendingShare) bool {
-		held := certified[TicketOf(&p.Sharing)]
-		return held != nil && held.Generation >= p.Generation
+	digest := cert.Digest()
+	share := c.Pending[digest].Share
+	delete(c.Pending, digest)
+	c.AddPeers(cert.Records...)
+	c.Change(cert.PublicKey, func(v *ValidatorShares) {
+		if len(v.Generations) == 0 {
+			v.Policies = cert.Policies
+		}
+		v.add(cert, share)
+		fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
+		if cert.Imported() && cert.Generation == 0 && v.Newest().Digest() == digest && !fromGenesis {
+			first := max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs
+			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
+		}
 	})
-	for _, key := range added {
-		if v, kept := c.Validators[key]; kept && !v.Held() {
-			delete(c.Validators, key) // we hold no share: the certificate only made a pending share obsolete
-		}
-	}
-	return changed
+	c.EndBefore(cert.Certificate)
+	// The certificate may be older than our newest, and then its own generation has ended.
+	c.EndBefore(&c.Validators[cert.PublicKey].Newest().Certificate)
+	return true
 }
 
-// addGeneration makes next the newest generation, and limits each older share to signing under next's low watermark. If
-// next is the same generation as the newest, only the certificate is replaced, which brings a higher low watermark.
-func (v *ValidatorShares) addGeneration(next CertifiedShare) {
-	if len(v.Generations) > 0 && v.Newest().Generation == next.Generation {
-		v.Newest().Certificate = next.Certificate
-		return
+// add puts a certificate in its place. It drops each certificate but the newest that has no share of ours.
+func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
+	if held := v.Find(cert.Digest()); held != nil {
+		held.Certificate = *cert.Certificate
+	} else {
+		firstEpoch := firstEpochOf(cert.Logged)
+		v.Generations = append(v.Generations, CertifiedShare{Certificate: *cert.Certificate, Share: share, FirstEpoch: firstEpoch})
 	}
-	for i := range v.Generations {
-		v.Former = append(v.Former, v.Generations[i].Members.IDs()...)
-		v.Generations[i].LowerSigningLimit(next.LowWatermark)
+	v.follow(cert.Generation, cert.Logged)
+
+	newest := *v.Newest()
+	for _, s := range v.Generations {
+		v.Former = append(v.Former, identities(slices.Concat(s.Members, s.Former))...)
 	}
-	v.Generations = append(slices.DeleteFunc(v.Generations, func(s CertifiedShare) bool { return s.Share == nil }), next)
-	v.Former = slices.DeleteFunc(cluster.Union(v.Former, next.Former.IDs()), next.Members.Has)
+	slices.SortFunc(v.Former, func(a, b manifest.Key) int { return bytes.Compare(a[:], b[:]) })
+	members := identities(newest.Members)
+	v.Former = slices.DeleteFunc(slices.Compact(v.Former), func(k manifest.Key) bool { return slices.Contains(members, k) })
+
+	older := slices.DeleteFunc(v.Generations[:len(v.Generations)-1], func(s CertifiedShare) bool { return s.Share == nil })
+	v.Generations = append(older, newest)
 }

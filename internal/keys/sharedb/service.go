@@ -7,19 +7,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
-
-// ValidatorWithLimit returns the generation as package cluster needs it, with its signing limit.
-func (s *CertifiedShare) ValidatorWithLimit(index duty.ValidatorIndex) cluster.Validator {
-	validator := s.Validator(index)
-	if s.SigningLimit != nil {
-		validator.SigningLimit = *s.SigningLimit
-		validator.SigningLimit.Target = max(validator.SigningLimit.Target, 1) // zero would mean no limit
-	}
-	return validator
-}
 
 // InService returns the generations with which we sign, now or later, and our share of each. It leaves out validators
 // that the chain does not know, or that the doppelganger check has not cleared. It also leaves out malformed ones, and
@@ -28,51 +17,78 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 	operators := []cluster.Operator{c.Record.Operator()}
 	for id, record := range c.Peers {
 		if id != c.Record.ID {
-			operators = append(operators, record.Operator())
+			peer := record.Operator()
+			peer.ID = id
+			operators = append(operators, peer)
 		}
 	}
 	var mismatch error
-	validators, shares := make([]cluster.Validator, 0, len(c.Validators)), make(map[cluster.GenerationID]*tbls.SecretKey, len(c.Validators))
+	ids := c.LocalIDs()
+	validators := make([]cluster.Validator, 0, len(c.Validators))
+	shares := make(map[cluster.GenerationID]*tbls.SecretKey, len(c.Validators))
 	for _, v := range c.Validators {
+		if !v.Indexed || v.Doppelganger.State != DoppelgangerCleared {
+			continue
+		}
 		for i := range v.Generations {
-			switch s := &v.Generations[i]; {
-			case s.Share == nil || !v.Indexed || v.Doppelganger.State != DoppelgangerCleared:
-			case !s.Members.Has(c.Record.ID) || slices.ContainsFunc(s.Members, c.lacksRecord):
-				mismatch = fmt.Errorf("validator %d: its members are not the operators whose records we have", v.Index)
-			default:
-				validator := s.ValidatorWithLimit(v.Index)
-				validators, shares[validator.GenerationID()] = append(validators, validator), s.Share
+			s := &v.Generations[i]
+			if s.Share == nil || s != v.Latest(s.Generation) {
+				continue
 			}
+			validator := c.Describe(v, s.Generation)
+			validator.Operators = localIDsOf(s.Members, ids)
+			if validator.X(c.Record.ID) == 0 || slices.Contains(validator.Operators, 0) {
+				mismatch = fmt.Errorf("validator %d: its members are not the operators whose records we have", v.Index)
+				continue
+			}
+			validators = append(validators, validator)
+			shares[validator.GenerationID()] = s.Share
 		}
 	}
 	served, err := cluster.Sift(c.Record.Network, operators, validators)
 	return served, shares, errors.Join(mismatch, err)
 }
 
-// lacksRecord reports whether a member is neither us nor a peer whose record we have.
-func (c *Contents) lacksRecord(m manifest.Member) bool {
-	return m != c.Record.Member() && (m.ID == c.Record.ID || m.Identity != c.Peers[m.ID].Identity)
+// localIDsOf gives zero for a member whose record we lack.
+func localIDsOf(members manifest.Committee, ids map[manifest.Key]cluster.OperatorID) []cluster.OperatorID {
+	local := make([]cluster.OperatorID, len(members))
+	for place, m := range members {
+		local[place] = ids[m.Identity]
+	}
+	return local
 }
 
-// SharedSeats counts, for each operator, how many of our shares and pending shares have that operator in their committee.
-func (c *Contents) SharedSeats() map[cluster.OperatorID]int {
-	seats := map[cluster.OperatorID]int{}
-	count := func(members manifest.Committee) {
-		for _, m := range members {
-			seats[m.ID]++
+// Describe returns a generation for which we have a certificate, as package cluster needs it, but with no local ids.
+func (c *Contents) Describe(v ValidatorShares, generation uint32) cluster.Validator {
+	latest := v.Latest(generation)
+	validator := latest.Validator(v.Index)
+	validator.Numbers = validator.Operators
+	validator.Operators = nil
+	validator.Vouched = c.Pools[latest.Pool].Vouched
+	validator.FirstEpoch = latest.FirstEpoch
+	for i := range v.Generations {
+		other := &v.Generations[i]
+		if other.Generation != generation {
+			continue
+		}
+		validator.FirstEpoch = min(validator.FirstEpoch, other.FirstEpoch)
+		if generation == 0 {
+			// Each watermark of an import is a part of the key's history.
+			validator.LowWatermark = validator.LowWatermark.Max(other.LowWatermark)
+		} else if other.LowWatermark.Target < validator.LowWatermark.Target {
+			// Each watermark of a resharing lies over all that the former members have signed, so the earliest will do.
+			validator.LowWatermark = other.LowWatermark
 		}
 	}
-	for _, v := range c.Validators {
-		for i := range v.Generations {
-			if v.Generations[i].Share != nil {
-				count(v.Generations[i].Members)
-			}
-		}
+	if limit, stored := c.Limit(NameOf(&latest.Sharing)); stored {
+		validator.SigningLimit = limit.Watermark
+		validator.SigningLimit.Target = max(limit.Watermark.Target, 1) // zero would mean no limit
 	}
-	for _, p := range c.Pending {
-		count(p.Members)
+	if len(v.Policies) > 0 {
+		validator.Policy = v.Policies[0].Policy
+		validator.PolicyChanges = v.Policies[1:]
 	}
-	return seats
+	return validator
 }
 
 // Count is how many validators we hold a share of, and how many of those do not sign as usual.
@@ -91,10 +107,11 @@ func (c *Contents) Count() (n Count) {
 			continue
 		}
 		n.Validators++
+		_, limited := c.Limit(NameOf(&v.Generations[0].Sharing))
 		switch {
 		case v.Doppelganger.State == DoppelgangerDetected:
 			n.DoppelgangerDetected++
-		case v.Generations[0].SigningLimit != nil:
+		case limited:
 			n.HandingOver++
 		case !v.Indexed:
 			n.Undeposited++

@@ -63,7 +63,7 @@ type Driver struct {
 	signer  Signer
 	duties  *tracker.Tracker
 	tick    func()
-	limit   engine.SigningLimitSet // the engine's last answer
+	limit   engine.LimitAnswer // the engine's last answer
 	queues
 
 	running      atomic.Bool // once it is set, chain and duties may be read anywhere
@@ -119,7 +119,7 @@ func (d *Driver) perform(action engine.Action) {
 		d.submits.add(a.Signed)
 	case engine.Subscribe:
 		d.subscriptions.add(a.Duty)
-	case engine.SigningLimitSet:
+	case engine.LimitAnswer:
 		d.limit = a
 	case engine.ExpectBlocks:
 		d.blockSenders.Store(&a)

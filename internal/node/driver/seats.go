@@ -1,18 +1,14 @@
 package driver
 
 import (
-	"fmt"
-	"slices"
+	"errors"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // The engine gives a signing limit only on a fresh reading of the beacon nodes' clocks, which the first question orders.
@@ -43,7 +39,7 @@ func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	var followed []beacon.FollowedValidator
 	for key, v := range contents.Validators {
 		if v.Indexed && v.Held() {
-			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, FeeRecipient: v.Newest().FeeRecipient})
+			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, FeeRecipient: v.Policies[len(v.Policies)-1].Policy.FeeRecipient})
 		}
 	}
 	d.cfg.Beacon.SetValidators(followed)
@@ -65,28 +61,23 @@ func (d *Driver) ExpectHandovers() {
 	}
 }
 
-// SetSigningLimit ends a generation, for a handover. The loop calls answer within about a second, with a limit that is no lower
-// than the one asked for. The question is an event like any other, so the engine first looks whether the process has stood still.
-func (d *Driver) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark, answer func(engine.SigningLimitSet)) {
+// AskAboutLimit puts an engine.SetSigningLimit or an engine.CheckSigningLimit to the engine. The loop calls answer
+// within about a second. The question is an event like any other, so the engine first looks whether the process has
+// stood still.
+func (d *Driver) AskAboutLimit(question engine.Event, answer func(error)) {
 	if !d.Running() {
-		answer(engine.SigningLimitSet{Err: recovery.ErrUnplaced})
+		answer(recovery.ErrUnplaced)
 		return
 	}
-	v := d.folder.ShareDB.Contents().Validators[key]
-	i := slices.IndexFunc(v.Generations, func(s sharedb.CertifiedShare) bool { return s.Generation == generation && s.Share != nil })
-	if i < 0 {
-		answer(engine.SigningLimitSet{Err: fmt.Errorf("we hold no share of generation %d of %v", generation, key)})
-		return
-	}
-	validator := v.Generations[i].ValidatorWithLimit(v.Index)
-	d.askForLimit(engine.SetSigningLimit{Validator: &validator, Asked: asked}, d.platform.Now().Mono+limitTimeout, answer)
+	d.askUntil(question, d.platform.Now().Mono+limitTimeout, answer)
 }
 
-// askForLimit repeats the question until the engine grants it, or the monotonic clock passes giveUp.
-func (d *Driver) askForLimit(question engine.SetSigningLimit, giveUp time.Duration, answer func(engine.SigningLimitSet)) {
-	if d.step(question); d.limit.Err == nil || d.platform.Now().Mono > giveUp {
-		answer(d.limit)
+// askUntil repeats the question until the engine can tell, or the monotonic clock passes giveUp.
+func (d *Driver) askUntil(question engine.Event, giveUp time.Duration, answer func(error)) {
+	d.step(question)
+	if !errors.Is(d.limit.Err, recovery.ErrUnplaced) || d.platform.Now().Mono > giveUp {
+		answer(d.limit.Err)
 		return
 	}
-	d.platform.After(limitPause, func() { d.askForLimit(question, giveUp, answer) })
+	d.platform.After(limitPause, func() { d.askUntil(question, giveUp, answer) })
 }

@@ -1,9 +1,8 @@
 package keymanager
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -15,50 +14,55 @@ import (
 // commit serves the Commit step: it verifies and saves certificates. A certificate turns our pending share into one that
 // may sign, and gives any older share a signing limit.
 func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.Committed, []error) {
-	verified, refusals := inParallel(pc.Manager, certificates, func(cert manifest.Certificate) (*manifest.Certificate, error) {
-		if err := pc.pool.Allows(cert.ValidatorParameters); err != nil {
-			return nil, err
+	_, refusals := inParallel(pc.Manager, certificates, func(cert manifest.Certificate) (keyapi.None, error) {
+		if cert.Pool != pc.pool {
+			return keyapi.None{}, fmt.Errorf("it is a certificate of the pool %v", cert.Pool)
 		}
-		if err := cert.Verify(); err != nil {
-			return nil, err
-		}
-		// With no chain we cannot tell, and must still learn of the resharing, so that our old share gets its limit.
-		if cert.Generation > 0 && pc.Host.Chain() != nil {
-			if err := pc.checkLimit(cert.LowWatermark); err != nil {
-				return nil, err
-			}
-		}
-		return &cert, nil
+		return keyapi.None{}, cert.Verify()
 	})
-	refuseAll(refusals, pc.learn(slices.DeleteFunc(slices.Clone(verified), func(c *manifest.Certificate) bool { return c == nil })))
+	var verified []*manifest.Certificate
+	for i := range certificates {
+		if refusals[i] == nil {
+			verified = append(verified, &certificates[i])
+		}
+	}
+	refuseAll(refusals, pc.learnFromPool(verified))
 
 	c := pc.ShareDB.Contents()
-	answers, more := inParallel(pc.Manager, verified, func(cert *manifest.Certificate) (keyapi.Committed, error) {
-		if cert == nil {
-			return keyapi.Committed{}, nil // refused above
+	var accepted []int
+	for i := range certificates {
+		if refusals[i] == nil {
+			accepted = append(accepted, i)
 		}
-		return pc.confirm(c, cert)
-	})
-	for i := range refusals {
-		refusals[i] = errors.Join(refusals[i], more[i])
 	}
+	answers := make([]keyapi.Committed, len(certificates))
+	inParallel(pc.Manager, accepted, func(i int) (none keyapi.None, _ error) {
+		answers[i], refusals[i] = pc.confirm(c, &certificates[i])
+		return none, nil
+	})
 	return answers, refusals
 }
 
-// confirm answers for one certificate: it says whether our disk holds that certificate with a share. Only then do we
-// sign the deposit, and only if every member has signed a receipt.
+// learnFromPool is learn, with the later records that the pool has shown us.
+func (pc *poolConnection) learnFromPool(certificates []*manifest.Certificate) error {
+	return pc.learn(certificates, pc.recordsOf)
+}
+
+// confirm answers for one certificate: it says whether our disk holds that sharing as certified, with a share. Only then
+// do we sign the deposit, and only if every member has signed a receipt.
 func (pc *poolConnection) confirm(c *sharedb.Contents, cert *manifest.Certificate) (a keyapi.Committed, _ error) {
-	if unsaved, err := c.IsNews(cert); err != nil || unsaved {
+	if err := cmp.Or(pc.log.Backs(cert), c.CheckFits(&cert.Sharing)); err != nil {
 		return a, err
 	}
-	held := c.Validators[cert.PublicKey].Newest()
-	if held.Generation != cert.Generation {
-		return a, errReshared
+	held := c.Validators[cert.PublicKey].Find(cert.Digest())
+	if held == nil || held.Share == nil {
+		return a, nil
 	}
-	if !held.LowWatermark.Covers(cert.LowWatermark) {
+	if cert.Generation == 0 && !held.LowWatermark.Covers(cert.LowWatermark) {
 		return a, fmt.Errorf("we sign with it from epoch %d already", held.LowWatermark.Target)
 	}
-	if a.Holds = held.Share != nil; a.Holds && !cert.Imported() && cert.FullyHeld() {
+	a.Holds = true
+	if !cert.Imported() && cert.FullyHeld() && !pc.log.Validators[cert.Ticket].GivenUp {
 		a.Deposit = signPartial(held.Share, cert.Deposit().SigningRoot(pc.self.Network.GenesisForkVersion))
 	}
 	return a, nil

@@ -6,40 +6,54 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 const (
 	// connectionTimeout is how long a pool may stay silent on a connection. A pool is silent while it waits for its
 	// slowest operator.
 	connectionTimeout = 30 * time.Minute
-	mostConnections   = 4 // open at once, for each pool
+	mostConnections   = 16 // open at once, for each key
 )
-
-var errNoGuardian = errors.New("moving a share takes the pool's guardian key as well")
 
 // poolConnection is one connection from a pool, with the sessions that the pool has opened on it. Each step of package
 // keyapi is a method.
 type poolConnection struct {
 	*Manager
-	conn     *keyapi.Conn
-	key      manifest.Key
-	pool     manifest.PoolDefinition
-	greeted  bool
-	guardian bool // the pool's guardian has signed for this connection
+	conn *keyapi.Conn
+	key  manifest.Key
+	pool manifest.Digest // zero until the greeting
+	log  *poollog.State  // as of the request that is being served, and nil between requests
 
-	met     map[cluster.OperatorID]manifest.OperatorRecord // the records from the Meet step; other connections read them, under Manager.mu
-	unlinks []func()                                       // each ends the links that one Meet step made
-	open    map[manifest.Digest]*participant
+	met   map[cluster.OperatorID]manifest.OperatorRecord // later records than the log's, by the pool's ids
+	open  map[manifest.Digest]*openSession
+	exits map[tbls.PublicKey]bool // the validators whose exit the guardian has mandated
 }
 
-// ServePool answers a pool's requests until the pool hangs up, or the operator stops serving that pool. The caller has
-// checked that the other end holds the pool's key.
-func (m *Manager) ServePool(conn *keyapi.Conn, pool manifest.Key) error {
-	pc := &poolConnection{Manager: m, conn: conn, key: pool, met: map[cluster.OperatorID]manifest.OperatorRecord{}, open: map[manifest.Digest]*participant{}}
+// openSession is our side of a session.
+type openSession struct {
+	*dkg.Participant
+	openedAt sharedb.LogPosition
+}
+
+// ServePool answers a pool's requests until the pool hangs up, or the key no longer counts for that pool. The caller
+// has checked that the other end holds the key.
+func (m *Manager) ServePool(conn *keyapi.Conn, key manifest.Key) error {
+	pc := &poolConnection{
+		Manager: m,
+		conn:    conn,
+		key:     key,
+		met:     map[cluster.OperatorID]manifest.OperatorRecord{},
+		open:    map[manifest.Digest]*openSession{},
+		exits:   map[tbls.PublicKey]bool{},
+	}
 	pc.begin()
 	defer pc.end()
 	for {
@@ -47,18 +61,13 @@ func (m *Manager) ServePool(conn *keyapi.Conn, pool manifest.Key) error {
 		if err != nil {
 			return err
 		}
-		definition, served := m.definition(pool)
-		if !served || pc.greeted && definition.Guardian != pc.pool.Guardian {
-			return errors.New("we do not serve it")
-		}
-		pc.pool = definition
 		if err := pc.serve(r); err != nil {
 			return err
 		}
 	}
 }
 
-// begin registers the connection. If the pool now has too many, begin closes the oldest, which may come from a machine
+// begin registers the connection. If its key now has too many, begin closes the oldest, which may come from a machine
 // that has died.
 func (pc *poolConnection) begin() {
 	pc.mu.Lock()
@@ -72,67 +81,63 @@ func (pc *poolConnection) begin() {
 
 func (pc *poolConnection) end() {
 	pc.mu.Lock()
-	for name := range pc.open {
-		delete(pc.participants, name)
-	}
-	pc.mu.Unlock()
-	for _, unlink := range pc.unlinks {
-		unlink()
-	}
-	// The links are gone, so another connection may now use these operator ids for other identities.
-	pc.mu.Lock()
+	defer pc.mu.Unlock()
 	pc.connections = slices.DeleteFunc(pc.connections, func(other *poolConnection) bool { return other == pc })
-	pc.mu.Unlock()
 }
 
 func (pc *poolConnection) serve(r keyapi.Request) error {
-	if r.Step == keyapi.Greet.Name {
-		return keyapi.Greet.Serve(pc.conn, r, inTurn(pc.greet))
+	if pc.pool == (manifest.Digest{}) {
+		if r.Step != keyapi.Greet.Name {
+			return errors.New("it did not greet us")
+		}
+		return keyapi.Greet.Serve(pc.conn, r, keyapi.InTurn(pc.greet))
 	}
-	if !pc.greeted {
-		return errors.New("it did not greet us")
+	handled, err := pc.Logs.Serve(pc.conn, r, pc.pool, pc.key)
+	if handled {
+		return err
 	}
+	// The guardian may have named another hot key since the last request.
+	if pc.Logs.Access(pc.pool, pc.key) != logkeeper.Hot {
+		return fmt.Errorf("it asked for the step %.40q, and does not hold the pool's hot key", r.Step)
+	}
+	pc.log = pc.Logs.State(pc.pool)
+	defer func() { pc.log = nil }()
+	if pc.log == nil {
+		return errNotServed
+	}
+	return pc.serveHotKey(r)
+}
+
+func (pc *poolConnection) serveHotKey(r keyapi.Request) error {
 	switch r.Step {
 	case keyapi.Meet.Name:
 		return keyapi.Meet.Serve(pc.conn, r, pc.meet)
 	case keyapi.Open.Name:
 		return keyapi.Open.Serve(pc.conn, r, pc.openSessions)
-	case keyapi.Exchange.Name:
-		return keyapi.Exchange.Serve(pc.conn, r, pc.exchange(min(r.Wait, connectionTimeout/2)))
-	case keyapi.Justify.Name:
-		return keyapi.Justify.Serve(pc.conn, r, inTurn(pc.justify))
-	case keyapi.OpenJustification.Name:
-		return keyapi.OpenJustification.Serve(pc.conn, r, inTurn(pc.openJustification))
+	case keyapi.Deal.Name:
+		return keyapi.Deal.Serve(pc.conn, r, pc.deal)
+	case keyapi.Receive.Name:
+		return keyapi.Receive.Serve(pc.conn, r, pc.receive)
 	case keyapi.Store.Name:
 		return keyapi.Store.Serve(pc.conn, r, pc.store)
+	case keyapi.Prove.Name:
+		return keyapi.Prove.Serve(pc.conn, r, pc.prove)
 	case keyapi.Handover.Name:
 		return keyapi.Handover.Serve(pc.conn, r, pc.handOver)
 	case keyapi.Commit.Name:
 		return keyapi.Commit.Serve(pc.conn, r, pc.commit)
-	case keyapi.List.Name:
-		return keyapi.List.Serve(pc.conn, r, pc.list)
 	case keyapi.Survey.Name:
 		return keyapi.Survey.Serve(pc.conn, r, pc.survey)
+	case keyapi.Show.Name:
+		return keyapi.Show.Serve(pc.conn, r, pc.show)
 	case keyapi.ListPeerStats.Name:
-		seen := pc.Host.PeerStats(pc.pool.Key)
-		return keyapi.ListPeerStats.Serve(pc.conn, r, inTurn(func(of cluster.OperatorID) (keyapi.PeerStats, error) { return seen[of], nil }))
+		return keyapi.ListPeerStats.Serve(pc.conn, r, pc.peerStats)
+	case keyapi.ShowExits.Name:
+		return keyapi.ShowExits.Serve(pc.conn, r, keyapi.InTurn(pc.showExits))
 	case keyapi.Exit.Name:
 		return keyapi.Exit.Serve(pc.conn, r, pc.exit)
-	case keyapi.Discard.Name:
-		return keyapi.Discard.Serve(pc.conn, r, pc.discard)
 	}
 	return fmt.Errorf("it asked for the unknown step %.40q", r.Step)
-}
-
-// inTurn makes a handler for a whole request from a handler for one question. The questions are answered one after another.
-func inTurn[Q, A any](answer func(Q) (A, error)) func([]Q) ([]A, []error) {
-	return func(questions []Q) ([]A, []error) {
-		answers, refusals := make([]A, len(questions)), make([]error, len(questions))
-		for i, q := range questions {
-			answers[i], refusals[i] = answer(q)
-		}
-		return answers, refusals
-	}
 }
 
 // updateEach calls change for each question that is not refused yet, all in one update of the share database. An error
@@ -145,7 +150,6 @@ func (pc *poolConnection) updateEach(refusals []error, change func(c *sharedb.Co
 				changed = changed || refusals[i] == nil
 			}
 		}
-		c.ForgetUnusedPeers()
 		return changed
 	}))
 }
@@ -159,69 +163,85 @@ func refuseAll(refusals []error, err error) {
 	}
 }
 
+var errNotServed = errors.New("we do not serve this pool")
+
 func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.None, _ error) {
 	if g.Version != keyapi.Version {
 		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", keyapi.Version, g.Version)
 	}
-	pc.greeted, pc.guardian = true, pc.pool.Guardian.Signed(pc.conn.Binding, g.Guardian)
+	if pc.Logs.Access(g.Pool, pc.key) == logkeeper.None {
+		return none, errors.New("we do not serve this pool, or this is not its hot key")
+	}
+	pc.pool = g.Pool
 	return none, nil
 }
 
-// meet serves the Meet step: it checks the records of the operators that the pool's sessions will name, and links to
-// those operators.
+// meet serves the Meet step. One of the pool's operators may have moved, and signed a later record than the log has.
 func (pc *poolConnection) meet(records []manifest.OperatorRecord) ([]keyapi.None, []error) {
 	nones, refusals := inParallel(pc.Manager, records, func(record manifest.OperatorRecord) (none keyapi.None, _ error) {
-		if record.Network != pc.self.Network {
-			return none, errors.New("that operator is on another network")
+		if pc.log.Operators[record.ID].Member() != record.Member() || record.Network != pc.self.Network {
+			return none, errors.New("the pool has not admitted that operator")
 		}
 		return none, record.Verify()
 	})
-	admitted := pc.admitRecords(records, refusals)
-	pc.unlinks = append(pc.unlinks, pc.Host.Meet(admitted))
-	// A known peer may have moved, so a record with a higher sequence number replaces the stored one.
-	refuseAll(refusals, pc.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
-		for _, record := range admitted {
-			if old, kept := c.Peers[record.ID]; kept && record.Sequence > old.Sequence {
-				c.Peers[record.ID], changed = record, true
+	for i, record := range records {
+		if refusals[i] == nil && record.Sequence > pc.recordOf(record.ID).Sequence {
+			pc.met[record.ID] = record
+		}
+	}
+	refuseAll(refusals, pc.ShareDB.Update(func(c *sharedb.Contents) bool {
+		peers := c.LocalIDs()
+		var moved []manifest.OperatorRecord
+		for _, record := range pc.met {
+			if peers[record.Identity] != 0 {
+				moved = append(moved, record)
 			}
 		}
-		return changed
+		return c.AddPeers(moved...)
 	}))
 	return nones, refusals
 }
 
-// admitRecords returns the records that we may link to. It refuses a record whose id or identity we know as another
-// operator's. Links are addressed by id, so such a record could send a deal to the wrong party.
-func (pc *poolConnection) admitRecords(records []manifest.OperatorRecord, refusals []error) (admitted []manifest.OperatorRecord) {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	byID, identities := map[cluster.OperatorID]manifest.OperatorRecord{}, map[manifest.Key]bool{}
-	know := func(record manifest.OperatorRecord) {
-		if known, ok := byID[record.ID]; !ok || record.Sequence > known.Sequence {
-			byID[record.ID], identities[record.Identity] = record, true
-		}
+// recordOf returns the latest record that we know of one of the pool's operators.
+func (pc *poolConnection) recordOf(id cluster.OperatorID) manifest.OperatorRecord {
+	record, met := pc.met[id]
+	if met && record.Member() == pc.log.Operators[id].Member() {
+		return record
 	}
-	know(pc.self)
-	for _, record := range pc.ShareDB.Contents().Peers {
-		know(record)
+	return pc.log.Operators[id]
+}
+
+// recordsOf returns the records of a sharing's members and former members.
+func (pc *poolConnection) recordsOf(s *manifest.Sharing) (records []manifest.OperatorRecord) {
+	for _, member := range slices.Concat(s.Members, s.Former) {
+		records = append(records, pc.recordOf(member.ID))
 	}
-	for _, other := range pc.connections {
-		for _, record := range other.met {
-			know(record)
-		}
+	return records
+}
+
+// peerStats serves the ListPeerStats step. The pool asks by its own ids, and the host answers by local ones.
+func (pc *poolConnection) peerStats(ids []cluster.OperatorID) ([]keyapi.PeerStats, []error) {
+	seen := pc.Host.PeerStats(pc.pool)
+	local := pc.ShareDB.Contents().LocalIDs()
+	return keyapi.InTurn(func(id cluster.OperatorID) (keyapi.PeerStats, error) {
+		return seen[local[pc.log.Operators[id].Identity]], nil
+	})(ids)
+}
+
+// validator returns one of this pool's validators. Another pool's validator counts as unknown.
+func (pc *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (_ sharedb.ValidatorShares, known bool) {
+	validator, known := c.Validators[key]
+	if !known || validator.Newest().Pool != pc.pool {
+		return sharedb.ValidatorShares{}, false
 	}
-	for i, record := range records {
-		known, idTaken := byID[record.ID]
-		switch {
-		case refusals[i] != nil || record.Member() == pc.self.Member():
-		case len(pc.met) >= keyapi.MaxQuestions:
-			refusals[i] = errors.New("too many operator records")
-		case (idTaken || identities[record.Identity]) && known.Member() != record.Member():
-			refusals[i] = fmt.Errorf("the id or identity of %s is another operator's, as we know them", record.Name)
-		default:
-			know(record)
-			pc.met[record.ID], admitted = byID[record.ID], append(admitted, byID[record.ID])
-		}
+	return validator, true
+}
+
+// shareOf returns one of this pool's sharings with our share of it, certified or pending.
+func (pc *poolConnection) shareOf(c *sharedb.Contents, name keyapi.SharingName) (*manifest.Sharing, *tbls.SecretKey, error) {
+	sharing, share := c.ShareOf(name.PublicKey, name.Digest)
+	if share == nil || sharing.Pool != pc.pool {
+		return nil, nil, sharedb.ErrUnknown
 	}
-	return admitted
+	return sharing, share, nil
 }

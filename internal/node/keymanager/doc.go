@@ -1,23 +1,39 @@
 // Package keymanager is an operator's side of a validator's life outside its duties. It signs deposits and exits, and
-// nothing that could be slashed. It has two independent parts, which both work on the share database.
+// nothing that could be slashed. It has two parts, which both work on the share database.
 //
-// A [Manager] answers the pools that the operator serves, and exchanges deals and certificates with its peers. Package
-// pool/coordinator leads each DKG and resharing, and its package comment explains them step by step. The operator's half
-// of each step is here:
+// A [Manager] answers the pools that the operator serves, and exchanges certificates and proofs with its peers. It does
+// only what a pool's log says: package node/logkeeper keeps that log. Package pool/coordinator leads each DKG and
+// resharing, and its package comment explains them step by step. The operator's half of each step is here:
 //
 //   - connection.go: a pool's connection, and the steps Greet, Meet and ListPeerStats.
-//   - dealing.go: Open, Exchange, Justify and OpenJustification, in which the members get their deals.
-//   - store.go: Store, which saves the new share as a pending share, and Discard.
-//   - handover.go: Handover, in which a former member accepts a signing limit.
+//   - dealing.go: Open, Deal and Receive, in which the members get their deals.
+//   - store.go: Store, which saves the new share as a pending share.
+//   - handover.go: Prove, and Handover, in which a former member accepts a signing limit.
 //   - commit.go: Commit, which saves the certificate.
-//   - queries.go: List, Survey and Exit, which change nothing.
+//   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
 //   - peers.go: the messages between operators, by which a member gets a certificate that it missed.
+//   - proofs.go: the proofs for which an old share waits before it is erased.
 //
 // A [ChainFollower] (follower.go) keeps the share database in step with the chain. It looks up the indices of new
-// validators, and erases an old share once the next generation has begun.
+// validators, and erases old shares.
 //
-// The doppelganger check is in doppelganger.go: see ChainFollower.checkDoppelgangers. The check begins when
-// sharedb.Contents.Learn stores an imported key's certificate. Until the check clears the key,
-// sharedb.Contents.InService keeps the key from the signer. A member that was down during the check takes the word of
-// f+1 other members instead: see Manager.countCleared.
+// # The rules of a resharing
+//
+//  1. A member deals only for a move that is open in its own copy of the log.
+//  2. An entry names the new sharing and a watermark.
+//  3. A former member signs exactly that watermark, or refuses. Its own clock and beacon node must agree with the
+//     watermark. If it has stored a limit, the watermark must lie at or over that limit, which never rises. If not, the
+//     watermark must pass rule 6 of package recovery, and the member stores it as its limit before it signs. All this
+//     holds with or without a share. A member that would refuse does not deal.
+//  4. It signs only once 2f+1 new members have proved their shares in the present epoch.
+//  5. It hands a generation over to one list of members, for good.
+//  6. 2f+1 handovers for one watermark are the certificate. A new share goes into service only if the log backs it.
+//  7. Lost shares are dealt again to the same members. So limits go by key and generation, never by sharing.
+//  8. An old share is erased only once every new member has proved its share in the present epoch.
+//
+// # The doppelganger check
+//
+// See ChainFollower.checkDoppelgangers. The check begins when sharedb.Contents.Learn stores an imported key's
+// certificate. Until the check clears the key, sharedb.Contents.InService keeps the key from the signer. A member that
+// was down during the check takes the word of f+1 other members instead: see Manager.countCleared.
 package keymanager

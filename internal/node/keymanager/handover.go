@@ -2,8 +2,8 @@ package keymanager
 
 import (
 	"errors"
+	"fmt"
 	"slices"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -12,91 +12,80 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// validator returns one of this pool's validators. Another pool's validator counts as unknown.
-func (pc *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (sharedb.ValidatorShares, error) {
-	validator, known := c.Validators[key]
-	if !known || pc.pool.Allows(validator.Newest().ValidatorParameters) != nil {
-		return sharedb.ValidatorShares{}, sharedb.ErrUnknown
-	}
-	return validator, nil
-}
-
-// handOver serves the Handover step, in which we are a former member. For each pending reshare, we promise that our old
-// share signs only under a signing limit. The limit is enforced and saved before the promise is signed. We hand each
-// generation over to only one pending reshare, so two new committees cannot both get a threshold of handovers.
-func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
-	signedHandovers, refusals := inParallel(pc.Manager, requests, func(h keyapi.HandoverRequest) (manifest.Handover, error) {
-		if !pc.guardian {
-			return manifest.Handover{}, errNoGuardian
-		}
-		return manifest.Handover{From: pc.self.ID}, h.Verify()
-	})
-	if slices.Contains(refusals, nil) {
-		pc.awaitPlacing()
-	}
-	pc.Host.ExpectHandovers()
-	var unable error // the host may take a second to fail, so the first failure answers for the rest
-	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
-		next, limit := &requests[i].Sharing, requests[i].SigningLimit
-		validator, err := pc.validator(c, next.PublicKey)
+// prove serves the Prove step, in which we are a new member.
+func (pc *poolConnection) prove(requests []keyapi.ProofRequest) ([]tbls.Signature, []error) {
+	c := pc.ShareDB.Contents()
+	return inParallel(pc.Manager, requests, func(r keyapi.ProofRequest) (tbls.Signature, error) {
+		sharing, share, err := pc.shareOf(c, r.SharingName)
 		if err != nil {
-			return err
+			return tbls.Signature{}, err
 		}
-		held := validator.Newest()
-		switch {
-		case !next.Follows(&held.Certificate):
-			return errors.New("this sharing does not follow the generation that we have")
-		case held.PendingReshare != nil && held.PendingReshare.Sharing.Digest() != next.Digest():
-			return errors.New("we have handed it over to other members")
-		case validator.Doppelganger.State != sharedb.DoppelgangerCleared:
-			return errDoppelgangerCheck
+		_, logged, err := pc.log.Find(sharing)
+		if err != nil {
+			return tbls.Signature{}, err
 		}
-		if err := pc.checkLimit(limit); err != nil {
-			return err
+		// A proof for a later epoch would outlive the share.
+		if err := pc.checkPresent(r.Epoch); err != nil {
+			return tbls.Signature{}, err
 		}
-		limit = limit.Max(held.LowWatermark)
-		if held.Share != nil {
-			if unable == nil {
-				limit, unable = pc.Host.SetSigningLimit(next.PublicKey, held.Generation, limit)
-			}
-			if unable != nil {
-				return unable
-			}
-		}
-		c.Change(next.PublicKey, func(validator *sharedb.ValidatorShares) {
-			held := validator.Newest()
-			held.LowerSigningLimit(limit)
-			held.PendingReshare, signedHandovers[i].SigningLimit = &requests[i].PendingReshare, *held.SigningLimit
-		})
-		return nil
+		return sharing.ProveShare(share, logged.Entry, r.Epoch), nil
 	})
-	for i := range signedHandovers {
-		if refusals[i] == nil {
-			signedHandovers[i].Signature = manifest.Sign(pc.identity, signedHandovers[i].Digest(requests[i].Sharing.Digest()))
+}
+
+func (m *Manager) checkPresent(epoch duty.Epoch) error {
+	present, _, err := m.epoch()
+	if err == nil && epoch != present {
+		return fmt.Errorf("by our clock this is epoch %d, and not %d", present, epoch)
+	}
+	return err
+}
+
+// handOver serves the Handover step, in which we are a former member. We promise that our old share signs only under
+// the watermark. The limit is enforced and saved before the promise is signed.
+func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
+	handovers, refusals := inParallel(pc.Manager, requests, func(r keyapi.HandoverRequest) (manifest.Handover, error) {
+		return manifest.Handover{}, pc.checkHandoverRequest(&r)
+	})
+	judge := pc.newJudge()
+	if slices.Contains(refusals, nil) {
+		judge.prepare() // before the share database is locked
+	}
+	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
+		r := &requests[i]
+		if err := pc.checkPresent(r.Epoch); err != nil {
+			return fmt.Errorf("its proofs are stale: %w", err)
 		}
+		return judge.accept(c, &r.Sharing, r.Watermark)
+	})
+	for i, r := range requests {
+		if refusals[i] != nil {
+			continue
+		}
+		pc.Log.Info("we hand a validator over", "pool", pc.log.Definition.Name, "key", r.Sharing.PublicKey,
+			"generation", r.Sharing.Generation, "members", pc.namesOf(r.Sharing.Members), "epoch", r.Watermark.Target)
+		handovers[i] = r.Sharing.SignHandover(pc.self.ID, pc.identity, r.Watermark)
 	}
-	return signedHandovers, refusals
+	return handovers, refusals
 }
 
-// checkLimit returns an error if a signing limit, or the low watermark made from it, lies too far ahead of our clock.
-func (m *Manager) checkLimit(limit duty.Watermark) error {
-	chain := m.Host.Chain()
-	if chain == nil {
-		return errNoChain
+// checkHandoverRequest checks all that needs neither our disk nor our clock.
+func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error {
+	_, logged, err := pc.log.Find(&r.Sharing)
+	if err != nil {
+		return err
 	}
-	return keyapi.CheckLimit(chain, m.Host.Now(), limit)
-}
-
-var (
-	errDoppelgangerCheck = errors.New("the key is still under its doppelganger check, or has failed it")
-	errReshared          = errors.New("it has been reshared since")
-)
-
-// awaitPlacing gives an operator that has just started the second or so that it needs to read its beacon nodes' clocks.
-// The wait comes before the share database is locked, and once for a whole request.
-func (pc *poolConnection) awaitPlacing() {
-	const longest, pause = 3 * time.Second, 20 * time.Millisecond
-	for end := time.Now().Add(longest); !pc.Host.Placed() && time.Now().Before(end); {
-		time.Sleep(pause)
+	if !slices.Contains(r.Sharing.Former, pc.self.Member()) {
+		return errors.New("we are none of its former members")
 	}
+	// Rule 2: an entry names the watermark.
+	if !slices.Contains(logged.Watermarks, r.Watermark) {
+		return errors.New("the pool's log does not have this watermark")
+	}
+	// Rule 4: 2f+1 new members have proved their shares.
+	proved := r.Sharing.CountProofs(r.Proofs, logged.Entry, r.Epoch)
+	if len(r.Sharing.Shares) != len(r.Sharing.Members) || proved < r.Sharing.Members.Threshold() {
+		return fmt.Errorf("only %d of its %d new members have proved their shares", proved, len(r.Sharing.Members))
+	}
+	// A thief of the hot key can log made-up share keys, and sign proofs with them. Only the members can sign receipts.
+	return r.Sharing.CheckReceipts(r.Receipts)
 }

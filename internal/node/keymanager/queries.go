@@ -1,87 +1,106 @@
 package keymanager
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// list serves the List step. Its pages name this pool's validators of which we hold a share, and this pool's new keys of
-// which we hold a pending share.
-func (pc *poolConnection) list(numbers []int) ([]keyapi.Page, []error) {
-	var keys []keyapi.Inquiry
+// survey serves the Survey step: it says what we hold of each validator.
+func (pc *poolConnection) survey(keys []tbls.PublicKey) ([]keyapi.Holding, []error) {
 	c := pc.ShareDB.Contents()
-	for _, validator := range c.Validators {
-		if validator.Held() && validator.Newest().Pool == pc.pool.Key {
-			keys = append(keys, keyapi.Listed(&validator.Newest().Sharing))
+	pending := c.PendingByKey()
+	fenced := pc.Host.Fenced()
+	return keyapi.InTurn(func(key tbls.PublicKey) (h keyapi.Holding, _ error) {
+		for _, digest := range pending[key] {
+			if c.Pending[digest].Pool == pc.pool {
+				h.Pending = append(h.Pending, digest)
+			}
 		}
-	}
-	for _, p := range c.Pending {
-		if p.Pool == pc.pool.Key && p.Generation == 0 {
-			keys = append(keys, keyapi.Inquiry{PublicKey: p.PublicKey})
+		validator, known := pc.validator(c, key)
+		if !known {
+			return h, nil
 		}
-	}
-	slices.SortFunc(keys, func(a, b keyapi.Inquiry) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
-	pages := slices.Collect(slices.Chunk(keys, keyapi.PageSize))
-	return inTurn(func(number int) (keyapi.Page, error) {
-		if number < 0 || number >= len(pages) {
-			return keyapi.Page{Pages: len(pages)}, nil
+		for _, held := range validator.Generations {
+			digest := held.Digest()
+			h.Certified = append(h.Certified, digest)
+			if held.Share != nil {
+				h.Shares = append(h.Shares, digest)
+			}
 		}
-		return keyapi.Page{Pages: len(pages), Keys: pages[number]}, nil
-	})(numbers)
+		if limit, stored := c.Limit(sharedb.NameOf(&validator.Newest().Sharing)); stored {
+			h.SigningLimit = &limit.Watermark
+		}
+		h.DoppelgangerChecking = validator.Doppelganger.State == sharedb.DoppelgangerChecking
+		h.DoppelgangerDetected = validator.Doppelganger.State == sharedb.DoppelgangerDetected
+		h.DoppelgangerBlocked = h.DoppelgangerChecking && pc.Host.NoLiveness()
+		_, waits := slices.BinarySearch(fenced, validator.Index)
+		h.Fenced = validator.Indexed && waits
+		return h, nil
+	})(keys)
 }
 
-// survey serves the Survey step: it says which shares we hold of each validator. It adds any certificate that is newer
-// than the pool's, and any pending reshare, since the pool's registry may be an old backup.
-func (pc *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, []error) {
+// show serves the Show step, by which a pool gets back what its store has lost.
+func (pc *poolConnection) show(names []keyapi.SharingName) ([]keyapi.Shown, []error) {
 	c := pc.ShareDB.Contents()
-	pending := map[tbls.PublicKey][]uint32{}
-	for _, p := range c.Pending {
-		if p.Pool == pc.pool.Key {
-			pending[p.PublicKey] = append(pending[p.PublicKey], p.Generation)
+	return keyapi.InTurn(func(name keyapi.SharingName) (shown keyapi.Shown, _ error) {
+		validator, _ := pc.validator(c, name.PublicKey)
+		if certified := validator.Find(name.Digest); certified != nil {
+			shown.Certificate = &certified.Certificate
+		} else if sharing, _, err := pc.shareOf(c, name); err == nil {
+			shown.Receipt = new(pc.receiptFor(sharing))
+		}
+		return shown, nil
+	})(names)
+}
+
+// showExits serves the ShowExits step. We note only keys of which we have a share, which bounds the memory.
+func (pc *poolConnection) showExits(mandate poollog.Mandate) (none keyapi.None, _ error) {
+	if err := pc.log.CheckExit(&mandate); err != nil {
+		return none, err
+	}
+	c := pc.ShareDB.Contents()
+	for _, key := range mandate.Exit {
+		if _, known := pc.validator(c, key); known {
+			pc.exits[key] = true
 		}
 	}
-	return inTurn(func(q keyapi.Inquiry) (keyapi.Holding, error) {
-		validator, unknown := pc.validator(c, q.PublicKey)
-		h := keyapi.Holding{Pending: pending[q.PublicKey], DoppelgangerChecking: validator.Doppelganger.State == sharedb.DoppelgangerChecking, DoppelgangerDetected: validator.Doppelganger.State == sharedb.DoppelgangerDetected}
-		h.DoppelgangerBlocked = h.DoppelgangerChecking && pc.Host.NoLiveness()
-		for _, held := range validator.Generations {
-			if held.Share != nil {
-				h.Generations = append(h.Generations, held.Generation)
-			}
-		}
-		if unknown == nil {
-			if h.PendingReshare = validator.Newest().PendingReshare; validator.Newest().Generation >= q.Generations {
-				h.Newer = &validator.Newest().Certificate
-			}
-		}
-		return h, nil
-	})(inquiries)
+	return none, nil
 }
 
 // exit serves the Exit step with our partial signatures. The chain rejects an exit with another validator's index, but a
 // pool may save an exit and find that out years later. So the pool's index must be the one that we have, if we have one.
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
-	c, chain := pc.ShareDB.Contents(), pc.Host.Chain()
-	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.pool.Name, "validators", len(orders))
+	c := pc.ShareDB.Contents()
+	chain := pc.Host.Chain()
+	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.log.Definition.Name, "validators", len(orders))
 	return inParallel(pc.Manager, orders, func(o keyapi.ExitOrder) (keyapi.ExitPartial, error) {
 		if chain == nil {
 			return nil, errNoChain
 		}
-		validator, err := pc.validator(c, o.PublicKey)
-		if err != nil {
-			return nil, err
+		validator, known := pc.validator(c, o.PublicKey)
+		if !known {
+			return nil, sharedb.ErrUnknown
+		}
+		if !pc.exits[o.PublicKey] {
+			return nil, errors.New("an exit takes a mandate of the pool's guardian")
 		}
 		if validator.Indexed && validator.Index != o.Index {
 			return nil, fmt.Errorf("its index is %d by our beacon node, and %d by the pool's", validator.Index, o.Index)
 		}
-		if held := validator.Newest(); held.Generation == o.Generation && held.Share != nil {
-			return signPartial(held.Share, chain.ExitRoot(o.Epoch, o.Index)), nil
+		held := validator.Latest(o.Generation)
+		if o.Sharing != (manifest.Digest{}) {
+			held = validator.Find(o.Sharing)
 		}
-		return nil, fmt.Errorf("we have no share of generation %d", o.Generation)
+		if held == nil || held.Share == nil {
+			return nil, fmt.Errorf("we have no share of generation %d", o.Generation)
+		}
+		return signPartial(held.Share, chain.ExitRoot(o.Epoch, o.Index)), nil
 	})
 }

@@ -1,15 +1,13 @@
 package keymanager
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -17,132 +15,113 @@ import (
 // It signs the receipt only once the share is on disk.
 func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []error) {
 	pending, refusals := inParallel(pc.Manager, choices, func(choice keyapi.Choice) (p sharedb.PendingShare, err error) {
-		if pc.open[choice.Session] == nil {
+		session := pc.open[choice.Session]
+		if session == nil {
 			return p, errNotOpen
 		}
-		p.Sharing, p.Share, err = pc.open[choice.Session].Finish(choice.Dealers)
-		return p, err
+		p.Mandate = session.Mandate
+		p.DealtAt = session.openedAt
+		p.Sharing, p.Share, err = session.Finish(choice.Dealers)
+		if err != nil {
+			return p, err
+		}
+		return p, manifest.CheckTicket(p.Ticket, p.PublicKey, p.Imported())
 	})
 	var seats *seatCounter // made inside the update, so that no other update can make it stale
 	var attempts attempts
+	var log *poollog.State
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		if seats == nil {
-			seats, attempts = newSeatCounter(c), attemptsOf(c)
+			seats = newSeatCounter(c)
+			attempts = attemptsOf(c)
+			log = pc.Logs.State(pc.pool) // it may have named one of our pending shares since this request came
 		}
-		session, p := &pc.open[choices[i].Session].Session, pending[i]
-		if _, served := c.Validators[p.PublicKey]; seats.alreadyCertified(session) != nil || served && session.Previous == nil {
-			return errors.New("we serve this validator already")
+		if log == nil {
+			return errNotServed
 		}
-		if err := seats.reserve(session); err != nil {
+		p := pending[i]
+		if err := c.CheckFits(&p.Sharing); err != nil {
 			return err
 		}
-		attempts.add(c, p)
-		for _, member := range session.Parties() {
-			if record, met := pc.met[member.ID]; met && record.Sequence >= c.Peers[member.ID].Sequence {
-				c.Peers[member.ID] = record
-			}
+		if err := seats.reserve(sharedb.TicketOf(&p.Sharing)); err != nil {
+			return err
 		}
+		attempts.add(c, log, p)
+		c.AddPeers(pc.recordsOf(&p.Sharing)...)
 		return nil
 	})
 	receipts := make([]keyapi.Receipt, len(choices))
 	for i, p := range pending {
 		if refusals[i] == nil {
-			receipts[i] = keyapi.Receipt{Sharing: p.Sharing, Signature: manifest.Sign(pc.identity, p.Digest())}
+			receipts[i] = pc.receiptFor(&p.Sharing)
 		}
 	}
 	return receipts, refusals
 }
 
-// mostAttempts is how many pending shares we keep from the resharings of one validator.
+func (m *Manager) receiptFor(s *manifest.Sharing) keyapi.Receipt {
+	return keyapi.Receipt{Sharing: *s, Signature: manifest.Sign(m.identity, s.Digest())}
+}
+
+// mostAttempts is how many pending shares we keep of one validator, beside those whose sharings are in the log.
+// Several copies of a pool may race, and the log may yet name any of their sharings.
 const mostAttempts = 8
 
 // attempts lists the digests of each validator's pending shares, oldest first.
 type attempts map[sharedb.Ticket][]manifest.Digest
 
 func attemptsOf(c *sharedb.Contents) attempts {
+	oldestFirst := func(x, y manifest.Digest) int { return c.Pending[x].Attempt - c.Pending[y].Attempt }
 	a := attempts{}
-	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(x, y manifest.Digest) int { return c.Pending[x].Attempt - c.Pending[y].Attempt }) {
+	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), oldestFirst) {
 		p := c.Pending[digest]
-		a[sharedb.TicketOf(&p.Sharing)] = append(a[sharedb.TicketOf(&p.Sharing)], digest)
+		ticket := sharedb.TicketOf(&p.Sharing)
+		a[ticket] = append(a[ticket], digest)
 	}
 	return a
 }
 
-// add stores a pending share, and drops those of earlier attempts that are safe to drop.
-//
-// An earlier attempt at a new key is always dropped: the pool gives out no deposit until we have confirmed the
-// certificate. The last few attempts at a resharing are kept. A resharing can be certified without asking us again, and
-// a pool that restores an old registry may still finish one of them.
-func (a attempts) add(c *sharedb.Contents, p sharedb.PendingShare) {
-	ticket, digest, keep := sharedb.TicketOf(&p.Sharing), p.Digest(), 0
-	if p.Generation > 0 {
-		keep = mostAttempts - 1
+// add stores a pending share, and drops the oldest attempt if there are too many. It never drops a share that the log
+// names, or that a takeover may have dropped from the log.
+func (a attempts) add(c *sharedb.Contents, log *poollog.State, p sharedb.PendingShare) {
+	digest := p.Digest()
+	if _, share := c.ShareOf(p.PublicKey, digest); share != nil {
+		return
 	}
-	earlier := slices.DeleteFunc(a[ticket], func(d manifest.Digest) bool { return d == digest })
-	for ; len(earlier) > keep || len(earlier) > 0 && c.Pending[earlier[0]].Generation == 0; earlier = earlier[1:] {
-		delete(c.Pending, earlier[0])
-	}
-	if len(earlier) > 0 {
-		p.Attempt = c.Pending[earlier[len(earlier)-1]].Attempt + 1
-	}
-	c.Pending[digest], a[ticket] = p, append(earlier, digest)
-}
-
-// discard serves the Discard step: it drops the pending shares of new keys, by their tickets. The pending shares of a
-// resharing stay.
-func (pc *poolConnection) discard(tickets []manifest.Digest) ([]keyapi.None, []error) {
-	refusals := make([]error, len(tickets))
-	var attempts attempts
-	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
-		if attempts == nil {
-			attempts = attemptsOf(c)
+	ticket := sharedb.TicketOf(&p.Sharing)
+	var unlogged []manifest.Digest
+	for _, earlier := range a[ticket] {
+		other, kept := c.Pending[earlier]
+		if !kept {
+			continue
 		}
-		for _, digest := range attempts[sharedb.Ticket{Pool: pc.pool.Key, Number: tickets[i]}] {
-			if c.Pending[digest].Generation == 0 {
-				delete(c.Pending, digest)
-			}
+		p.Attempt = other.Attempt + 1
+		if other.DealtAt.Takeover == log.Takeover && !other.IsLogged(log) {
+			unlogged = append(unlogged, earlier)
 		}
-		return nil
-	})
-	return make([]keyapi.None, len(tickets)), refusals
+	}
+	if len(unlogged) >= mostAttempts {
+		delete(c.Pending, unlogged[0])
+	}
+	c.Pending[digest] = p
+	a[ticket] = append(a[ticket], digest)
 }
 
 // seatCounter counts our seats against our capacity while one request is served.
 type seatCounter struct {
-	capacity  int
-	taken     map[sharedb.Ticket]tbls.PublicKey
-	certified map[sharedb.Ticket]*sharedb.CertifiedShare
+	capacity int
+	taken    map[sharedb.Ticket]bool
 }
 
 func newSeatCounter(c *sharedb.Contents) *seatCounter {
-	return &seatCounter{c.Record.Capacity, c.Taken(), c.Certified()}
+	return &seatCounter{c.Record.Capacity, c.Taken()}
 }
 
-func ticketOf(session *dkg.Session) sharedb.Ticket {
-	return sharedb.Ticket{Pool: session.Pool, Number: session.Ticket}
-}
-
-// alreadyCertified returns our newest generation of the session's validator if that generation makes the session
-// needless, and otherwise nil.
-func (seats *seatCounter) alreadyCertified(session *dkg.Session) *sharedb.CertifiedShare {
-	if held := seats.certified[ticketOf(session)]; held != nil && (session.Previous == nil || held.Generation > session.Previous.Generation) {
-		return held
-	}
-	return nil
-}
-
-// reserve takes a seat for the session's validator, unless that validator has one already.
-func (seats *seatCounter) reserve(session *dkg.Session) error {
-	var key tbls.PublicKey
-	if session.Previous != nil {
-		key = session.Previous.PublicKey
-	}
-	switch other, taken := seats.taken[ticketOf(session)]; {
-	case taken && other != key && other != tbls.PublicKey{}: // a zero key is only an attempt at a new key, and does not block a resharing
-		return errors.New("its ticket is another validator's")
-	case !taken && len(seats.taken) >= seats.capacity:
+// reserve takes a seat for a validator, unless that validator has one already.
+func (seats *seatCounter) reserve(ticket sharedb.Ticket) error {
+	if !seats.taken[ticket] && len(seats.taken) >= seats.capacity {
 		return fmt.Errorf("our capacity of %d validators is used up", seats.capacity)
 	}
-	seats.taken[ticketOf(session)] = key
+	seats.taken[ticket] = true
 	return nil
 }

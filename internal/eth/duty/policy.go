@@ -1,0 +1,22 @@
+package duty
+
+import "time"
+
+// Policy is what a validator's pool decides for it, so that the members of its committee cannot differ.
+type Policy struct {
+	FeeRecipient Address `codec:"1,fee_recipient" json:"fee_recipient"`
+	// Graffiti goes before an operator's own, unless it is empty.
+	Graffiti string `codec:"2,graffiti" json:"graffiti,omitempty"`
+	// Builder has the validator register with builders, and take their blinded blocks.
+	Builder bool `codec:"3,builder" json:"builder,omitempty"`
+	// GasLimit is what the validator asks builders for. Zero stands for the usual limit.
+	GasLimit uint64 `codec:"4,gas_limit" json:"gas_limit,omitempty"`
+	// AttestationWait is how long into a slot the members wait for its block. Zero leaves that to each operator.
+	AttestationWait time.Duration `codec:"5,attestation_wait_ns" json:"attestation_wait_ns,omitempty"`
+}
+
+// PolicyChange is a policy that holds from an epoch, until the next change.
+type PolicyChange struct {
+	From   Epoch  `codec:"1,from_epoch"`
+	Policy Policy `codec:"2,policy"`
+}

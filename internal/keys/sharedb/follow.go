@@ -1,0 +1,161 @@
+package sharedb
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// The share database copies from each pool's log all that duties need. So duties go on if the log is lost.
+
+// LogPosition says how far our copy of a pool's log had come.
+type LogPosition struct {
+	Takeover poollog.Moment `codec:"1,takeover"`
+	Height   uint64         `codec:"2,height"`
+}
+
+// PositionOf returns how far a log has come.
+func PositionOf(log *poollog.State) LogPosition { return LogPosition{log.Takeover, log.Height} }
+
+func (p LogPosition) before(other LogPosition) bool {
+	return p.Takeover < other.Takeover || p.Takeover == other.Takeover && p.Height < other.Height
+}
+
+// PoolMark is what we have copied from a pool's log for all of its validators.
+type PoolMark struct {
+	Copied  LogPosition `codec:"1,copied_at"` // we copy nothing from a log that is behind this
+	Vouched duty.Epoch  `codec:"2,vouched_epoch"`
+	Unknown codec.Unknown
+}
+
+// Follow copies what has changed in a pool's log, and drops the pending shares that can no longer be certified.
+// It reports whether the contents have changed.
+func (c *Contents) Follow(log *poollog.State) (changed bool) {
+	mark := c.Pools[log.Pool]
+	if PositionOf(log).before(mark.Copied) {
+		return false
+	}
+	for key, v := range c.Validators {
+		if v.Newest().Pool == log.Pool {
+			changed = c.followValidator(key, log) || changed
+		}
+	}
+	pending := len(c.Pending)
+	maps.DeleteFunc(c.Pending, func(_ manifest.Digest, p PendingShare) bool { return p.hasLost(log) })
+	if !changed && len(c.Pending) == pending && mark.Vouched == log.Vouched {
+		return false
+	}
+	c.ForgetUnusedPeers()
+	mark.Copied = PositionOf(log)
+	mark.Vouched = log.Vouched
+	c.Pools[log.Pool] = mark
+	return true
+}
+
+func (c *Contents) followValidator(key tbls.PublicKey, log *poollog.State) (changed bool) {
+	ticket := c.Validators[key].Newest().Ticket
+	logged := log.Validators[ticket]
+	if logged == nil {
+		return false // the log is behind, or a takeover has dropped the validator's entries
+	}
+	c.Change(key, func(v *ValidatorShares) {
+		policies := policiesOf(log, ticket)
+		changed = !slices.Equal(v.Policies, policies)
+		v.Policies = policies
+		for generation := range logged.Generations {
+			// A log that lacks a generation's latest sharing is behind, or has dropped it. It tells us nothing.
+			latest := v.Latest(uint32(generation))
+			if latest != nil && logged.Generations[generation].Sharing(latest.Digest()) != nil {
+				changed = v.follow(uint32(generation), &logged.Generations[generation]) || changed
+			}
+		}
+	})
+	return changed
+}
+
+// follow copies what the log says of one generation's sharings, and puts them in the log's order.
+func (v *ValidatorShares) follow(generation uint32, logged *poollog.Generation) (changed bool) {
+	for i := range v.Generations {
+		s := &v.Generations[i]
+		if s.Generation != generation {
+			continue
+		}
+		digest := s.Digest()
+		rank := 1 + slices.IndexFunc(logged.Sharings, func(l poollog.LoggedSharing) bool { return l.Digest == digest })
+		entry := s.Entry
+		if rank > 0 {
+			entry = logged.Sharings[rank-1].Entry
+		}
+		firstEpoch := min(s.FirstEpoch, firstEpochOf(logged))
+		changed = changed || rank != s.Rank || entry != s.Entry || firstEpoch != s.FirstEpoch
+		s.Rank = rank
+		s.Entry = entry
+		s.FirstEpoch = firstEpoch
+	}
+	slices.SortStableFunc(v.Generations, oldestFirst)
+	return changed
+}
+
+// firstEpochOf returns zero after a takeover, which may have dropped the generation's first watermark.
+func firstEpochOf(logged *poollog.Generation) duty.Epoch {
+	if logged.AfterTakeover {
+		return 0
+	}
+	return logged.FirstEpoch
+}
+
+func policiesOf(log *poollog.State, ticket manifest.Digest) []duty.PolicyChange {
+	var policies []duty.PolicyChange
+	for _, change := range log.PolicyChanges(ticket) {
+		policies = append(policies, duty.PolicyChange{From: change.From, Policy: duty.Policy(change.Policy)})
+	}
+	return policies
+}
+
+// hasLost reports whether the log has closed the share's move without the share's sharing. A share from before a
+// takeover has never lost: the dropped entries may have named it.
+func (p *PendingShare) hasLost(log *poollog.State) bool {
+	if p.Pool != log.Pool || p.DealtAt.Takeover != log.Takeover || log.Height <= p.DealtAt.Height {
+		return false
+	}
+	validator := log.Validators[p.Ticket]
+	stillOpen := validator != nil && validator.Open != nil && validator.Open.Mandate == p.Mandate
+	return !stillOpen && !p.IsLogged(log)
+}
+
+// IsLogged reports whether a pool's log names the share's sharing.
+func (p *PendingShare) IsLogged(log *poollog.State) bool {
+	_, _, err := log.Find(&p.Sharing)
+	return err == nil
+}
+
+// Lacking counts the validators that a pool's log gives us a seat for, and of which we have no share to sign with.
+func (c *Contents) Lacking(log *poollog.State) (lacking int) {
+	if log.Operators[c.Record.ID].Identity != c.Record.Identity {
+		return 0
+	}
+	for seat := range log.Seats(c.Record.ID) {
+		if !c.holdsSeat(seat) {
+			lacking++
+		}
+	}
+	return lacking
+}
+
+// holdsSeat goes by the latest sharing of which we know anything.
+func (c *Contents) holdsSeat(seat *poollog.Validator) bool {
+	for _, sharing := range slices.Backward(seat.Newest().Sharings) {
+		if _, pending := c.Pending[sharing.Digest]; pending {
+			return true
+		}
+		if certified := c.Validators[seat.PublicKey].Find(sharing.Digest); certified != nil {
+			return certified.Share != nil
+		}
+	}
+	return false
+}

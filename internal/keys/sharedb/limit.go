@@ -1,0 +1,82 @@
+package sharedb
+
+import (
+	"crypto/sha256"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// GenerationName names one generation of one key. It names the pool too, because any pool's log can claim any key, and
+// no pool may stop another's validator.
+type GenerationName struct {
+	Pool       manifest.Digest `codec:"1,pool_id"`
+	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
+	Generation uint32          `codec:"3,generation"`
+}
+
+// NameOf returns the name of a sharing's generation.
+func NameOf(s *manifest.Sharing) GenerationName {
+	return GenerationName{s.Pool, s.PublicKey, s.Generation}
+}
+
+// NameBefore returns the name of the generation that a resharing replaces.
+func NameBefore(next *manifest.Sharing) GenerationName {
+	return GenerationName{next.Pool, next.PublicKey, next.Generation - 1}
+}
+
+// Limit is the end of one generation, whichever of its sharings we hold now or get later.
+type Limit struct {
+	Watermark duty.Watermark `codec:"1,watermark"` // the signing limit
+	// Successors is the digest of the one list of members that the generation goes to. It is zero if we know only of a
+	// generation after theirs.
+	Successors manifest.Digest `codec:"2,successors_digest"`
+	Unknown    codec.Unknown
+}
+
+// Allows reports whether the generation may be handed over to these members.
+func (l Limit) Allows(members manifest.Committee) bool {
+	return l.Successors == manifest.Digest{} || l.Successors == digestOf(members)
+}
+
+func digestOf(members manifest.Committee) manifest.Digest {
+	return sha256.Sum256(codec.Marshal(members))
+}
+
+// Limit returns a generation's limit, if we have handed it over or have seen a later generation's certificate.
+func (c *Contents) Limit(name GenerationName) (_ Limit, stored bool) {
+	limit, stored := c.Limits[name]
+	return limit, stored
+}
+
+// End gives a generation a signing limit, and names its successors if they are known. It reports whether that changed
+// anything. A limit never rises and its successors never change, since we may have promised both in a handover.
+func (c *Contents) End(name GenerationName, watermark duty.Watermark, successors manifest.Committee) (changed bool) {
+	old, stored := c.Limits[name]
+	limit := old
+	limit.Watermark = watermark
+	if stored {
+		limit.Watermark = watermark.Min(old.Watermark)
+	}
+	if successors != nil && old.Successors == (manifest.Digest{}) {
+		limit.Successors = digestOf(successors)
+	}
+	c.Limits[name] = limit
+	return !stored || limit != old
+}
+
+// EndBefore ends each generation before a certificate's of which we are, or were, a member. It reports whether that
+// changed anything. The caller has verified the certificate, and knows its former members to be the true ones.
+func (c *Contents) EndBefore(cert *manifest.Certificate) (changed bool) {
+	if cert.Former.Has(c.Record.ID) {
+		changed = c.End(NameBefore(&cert.Sharing), cert.LowWatermark, cert.Members)
+	}
+	for _, held := range c.Validators[cert.PublicKey].Generations {
+		if held.Pool == cert.Pool && held.Generation+1 < cert.Generation {
+			changed = c.End(NameOf(&held.Sharing), cert.LowWatermark, nil) || changed
+		}
+	}
+	return changed
+}

@@ -1,0 +1,144 @@
+package keymanager
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// judge decides, for the validators of one request, whether we may hand over at a watermark: rules 3 and 5.
+type judge struct {
+	pc       *poolConnection
+	prepared bool
+	epoch    duty.Epoch // the present one, by our clock and by our beacon node's
+	source   duty.Epoch // what our node names for that epoch
+	unable   error      // the host may take a second to fail, so the first failure answers for the rest
+}
+
+func (pc *poolConnection) newJudge() *judge { return &judge{pc: pc} }
+
+// prepare asks our beacon node where the chain stands. It may take seconds.
+func (j *judge) prepare() {
+	if j.prepared {
+		return
+	}
+	j.prepared = true
+	host := j.pc.Host
+	// An operator that has just started needs a second or so to read its beacon nodes' clocks.
+	const (
+		longest = 3 * time.Second
+		pause   = 20 * time.Millisecond
+	)
+	for end := time.Now().Add(longest); !host.Placed() && time.Now().Before(end); {
+		time.Sleep(pause)
+	}
+	host.ExpectHandovers()
+	j.epoch, j.source, j.unable = host.NodeSource()
+	if j.unable != nil {
+		j.unable = fmt.Errorf("our beacon node cannot tell us the present source: %w", j.unable)
+		return
+	}
+	if err := j.pc.checkPresent(j.epoch); err != nil {
+		j.unable = fmt.Errorf("our clock and our beacon node's disagree: %w", err)
+	}
+}
+
+// check returns why we would not hand over to a sharing's members at this watermark. It changes nothing.
+func (j *judge) check(c *sharedb.Contents, next *manifest.Sharing, watermark duty.Watermark) error {
+	return j.decide(c, next, watermark, j.pc.Host.CheckSigningLimit)
+}
+
+// accept ends the generation before a sharing's, or fails as check does.
+func (j *judge) accept(c *sharedb.Contents, next *manifest.Sharing, watermark duty.Watermark) error {
+	rule6 := j.pc.Host.SetSigningLimit
+	if _, known := j.pc.validator(c, next.PublicKey); !known {
+		// We have nothing in service to stop, and the key may be in service for another pool.
+		rule6 = j.pc.Host.CheckSigningLimit
+	}
+	if err := j.decide(c, next, watermark, rule6); err != nil {
+		return err
+	}
+	c.End(sharedb.NameBefore(next), watermark, next.Members)
+	return nil
+}
+
+var errDoppelgangerCheck = errors.New("the key is still under its doppelganger check, or has failed it")
+
+func (j *judge) decide(
+	c *sharedb.Contents, next *manifest.Sharing, watermark duty.Watermark,
+	rule6 func(*cluster.Validator, duty.Watermark) error,
+) error {
+	j.prepare()
+	if j.unable != nil {
+		return j.unable
+	}
+	if err := j.checkAgainstChain(watermark); err != nil {
+		return err
+	}
+	validator, _ := j.pc.validator(c, next.PublicKey)
+	if validator.Doppelganger.State != sharedb.DoppelgangerCleared {
+		return errDoppelgangerCheck
+	}
+	former := j.formerGeneration(c, validator, next)
+	if former.LowWatermark.Target > j.epoch {
+		return fmt.Errorf("its last change takes effect only in epoch %d", former.LowWatermark.Target)
+	}
+	// The generations before the former one have signed under that one's watermark.
+	if !watermark.Covers(former.LowWatermark) {
+		return fmt.Errorf("the watermark lies under that of the present generation, %+v", former.LowWatermark)
+	}
+
+	limit, stored := c.Limit(sharedb.NameBefore(next))
+	if !stored {
+		err := rule6(&former, watermark)
+		if errors.Is(err, recovery.ErrUnplaced) {
+			j.unable = err
+		}
+		return err
+	}
+	// Rule 5: one list of members.
+	if !limit.Allows(next.Members) {
+		return errors.New("we have handed it over to other members")
+	}
+	if !watermark.Covers(limit.Watermark) {
+		return fmt.Errorf("the watermark lies under the signing limit that we have stored, %+v", limit.Watermark)
+	}
+	return nil
+}
+
+// checkAgainstChain refuses a watermark that the new members could not soon sign over. A low watermark never comes
+// down, so one in the far future would stop the validator for good.
+func (j *judge) checkAgainstChain(watermark duty.Watermark) error {
+	if watermark.Target > j.epoch+1 || watermark.Slot != j.pc.Host.Chain().FirstSlot(watermark.Target) {
+		return fmt.Errorf("the watermark lies in epoch %d, at slot %d, and we are in epoch %d: check the clocks",
+			watermark.Target, watermark.Slot, j.epoch)
+	}
+	if watermark.Source > j.source {
+		return fmt.Errorf("the watermark has source %d, and our beacon node names %d: compare the nodes",
+			watermark.Source, j.source)
+	}
+	return nil
+}
+
+// formerGeneration describes the generation before a sharing's. Our log has that generation.
+func (j *judge) formerGeneration(c *sharedb.Contents, v sharedb.ValidatorShares, next *manifest.Sharing) cluster.Validator {
+	generation := next.Generation - 1
+	if v.Latest(generation) != nil && v.Newest().Ticket == next.Ticket {
+		return c.Describe(v, generation)
+	}
+	// With no certificate we cannot tell which of the log's watermarks counts, and so we take them all.
+	former := cluster.Validator{PublicKey: next.PublicKey}
+	former.Generation = generation
+	for _, sharing := range j.pc.log.Validators[next.Ticket].Generations[generation].Sharings {
+		for _, watermark := range sharing.Watermarks {
+			former.LowWatermark = former.LowWatermark.Max(watermark)
+		}
+	}
+	return former
+}

@@ -1,0 +1,147 @@
+package keymanager
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// This file has rule 8: the holder of an old share asks every new member for this epoch's proof.
+
+const proofsInFrame = 128
+
+// shareProof is a member's proof that it holds its share of a certified sharing.
+type shareProof struct {
+	keyapi.ProofRequest `codec:"1,request"`
+	Signature           tbls.Signature `codec:"2,signature"`
+}
+
+// proofBook has one epoch's proofs.
+type proofBook struct {
+	mu    sync.Mutex
+	epoch duty.Epoch
+	// awaited has the new members' proofs by place, for each sharing that we ask about. It has nil after a false proof.
+	awaited map[manifest.Digest][]tbls.Signature
+	ours    map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
+}
+
+// turnTo forgets another epoch's proofs. The caller holds mu.
+func (b *proofBook) turnTo(epoch duty.Epoch) {
+	if b.awaited == nil || b.epoch != epoch {
+		b.epoch = epoch
+		b.awaited = map[manifest.Digest][]tbls.Signature{}
+		b.ours = map[manifest.Digest]tbls.Signature{}
+	}
+}
+
+// ourProof returns our own proof for a sharing of which we hold a share.
+func (b *proofBook) ourProof(s *sharedb.CertifiedShare, epoch duty.Epoch) tbls.Signature {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.turnTo(epoch)
+	digest := s.Digest()
+	proof, signed := b.ours[digest]
+	if !signed {
+		proof = s.ProveShare(s.Share, s.Entry, epoch)
+		b.ours[digest] = proof
+	}
+	return proof
+}
+
+// await returns a copy of the proofs that have come for a sharing, or nil if we have given up for this epoch.
+func (b *proofBook) await(s *sharedb.CertifiedShare, epoch duty.Epoch) []tbls.Signature {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.turnTo(epoch)
+	digest := s.Digest()
+	if _, asked := b.awaited[digest]; !asked {
+		b.awaited[digest] = make([]tbls.Signature, len(s.Members))
+	}
+	return slices.Clone(b.awaited[digest])
+}
+
+func (b *proofBook) giveUp(s *sharedb.CertifiedShare) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.awaited[s.Digest()] = nil
+}
+
+func (b *proofBook) note(proof shareProof, place int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	proofs := b.awaited[proof.Digest]
+	if proof.Epoch == b.epoch && place < len(proofs) {
+		proofs[place] = proof.Signature
+	}
+}
+
+// Proved implements Proofs. It asks the members whose proofs are missing, so a later call may return more.
+func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) (proved []*sharedb.CertifiedShare) {
+	ids := m.ShareDB.Contents().LocalIDs()
+	requests := map[cluster.OperatorID][]keyapi.ProofRequest{}
+	for _, s := range sharings {
+		proofs := m.proofs.await(s, epoch)
+		ourPlace := slices.Index(s.Members, m.self.Member())
+		if proofs == nil || ourPlace >= 0 && s.Share == nil {
+			continue
+		}
+		request := keyapi.ProofRequest{SharingName: keyapi.SharingName{PublicKey: s.PublicKey, Digest: s.Digest()}, Epoch: epoch}
+		complete := true
+		for place, member := range s.Members {
+			if place != ourPlace && proofs[place] == (tbls.Signature{}) {
+				requests[ids[member.Identity]] = append(requests[ids[member.Identity]], request)
+				complete = false
+			}
+		}
+		if !complete {
+			continue
+		}
+		if ourPlace >= 0 {
+			proofs[ourPlace] = m.proofs.ourProof(s, epoch)
+		}
+		if s.CountProofs(proofs, s.Entry, epoch) == len(s.Members) {
+			proved = append(proved, s)
+		} else {
+			m.proofs.giveUp(s)
+		}
+	}
+	for id, wanted := range requests {
+		for chunk := range slices.Chunk(wanted, proofsInFrame) {
+			m.send(id, message{WantedProofs: chunk})
+		}
+	}
+	return proved
+}
+
+// exchangeProofs answers a peer's requests for proofs, and notes the proofs that the peer brings.
+func (m *Manager) exchangeProofs(c *sharedb.Contents, from cluster.OperatorID, msg *message) {
+	identity := c.Peers[from].Identity
+	for _, proof := range atMost(msg.Proofs, proofsInFrame) {
+		s := c.Validators[proof.PublicKey].Find(proof.Digest)
+		if s != nil && placeOf(s.Members, identity) >= 0 {
+			m.proofs.note(proof, placeOf(s.Members, identity))
+		}
+	}
+	var reply message
+	for _, request := range atMost(msg.WantedProofs, proofsInFrame) {
+		s := c.Validators[request.PublicKey].Find(request.Digest)
+		if s != nil && s.Share != nil && m.checkPresent(request.Epoch) == nil {
+			request = keyapi.ProofRequest{SharingName: request.SharingName, Epoch: request.Epoch} // with no unknown field
+			reply.Proofs = append(reply.Proofs, shareProof{request, m.proofs.ourProof(s, request.Epoch)})
+		}
+	}
+	if len(reply.Proofs) > 0 {
+		m.send(from, reply)
+	}
+}
+
+// placeOf returns the place of the member with this identity, or -1.
+func placeOf(members manifest.Committee, identity manifest.Key) int {
+	return slices.IndexFunc(members, func(member manifest.Member) bool { return member.Identity == identity })
+}
