@@ -218,3 +218,10 @@ func (l *Log) continueFrom(state *State, entries []Decided) error {
 	}
 	return l.tidyNotes()
 }
+
+// HasMandate reports whether an entry holds the chained mandate with this digest.
+func (l *Log) HasMandate(digest manifest.Digest) bool {
+	// Each mandate names the one before, so none has to be hashed.
+	namesIt := func(entry Decided) bool { return entry.Mandate != nil && entry.Mandate.Previous == digest }
+	return digest == l.state.LastMandate || slices.ContainsFunc(l.entries, namesIt)
+}

@@ -244,3 +244,6 @@ func (l *Log) checkRipe(mandate manifest.Digest) error {
 	}
 	return errors.New("no such mandate waits here")
 }
+
+// Waiting returns the mandates that wait for the delay, in the order of Waits. Cancelled ones are among them.
+func (l *Log) Waiting() []Waiting { return waitingIn(l.state, &l.notes) }

@@ -212,11 +212,11 @@ func (l *Log) Judge(entry *Entry) error {
 	if entry.Confirm != nil {
 		return l.checkRipe(*entry.Confirm)
 	}
-	return checkTimely(&entry.Change, l.state.EpochAt(l.now()))
+	return CheckTimely(&entry.Change, l.state.EpochAt(l.now()))
 }
 
-// checkTimely fails if the epochs that a change names do not suit the present one.
-func checkTimely(change *Change, present duty.Epoch) error {
+// CheckTimely fails if the epochs that a change names do not suit the present one.
+func CheckTimely(change *Change, present duty.Epoch) error {
 	for _, outcome := range slices.Concat(change.Sharings, change.Watermarks) {
 		if outcome.Generation > 0 && outcome.Watermark.Target > present+1 {
 			return fmt.Errorf("a watermark for epoch %d lies beyond the next epoch, which is %d: check the clocks",

@@ -1,0 +1,157 @@
+package logkeeper
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// files is the poollog.Storage of one pool: a file of entries, and a file of notes. In both, each record lies between
+// its length and a checksum.
+type files struct {
+	folder      disk.FS
+	entriesName string
+	notesName   string
+	log         *slog.Logger
+
+	ends    []int // by height: where that entry ends in the file; ends[0] is zero
+	canGrow bool  // the file of entries exists, and holds nothing after the last entry
+}
+
+func openFiles(dir string, pool manifest.Digest, log *slog.Logger) (*files, error) {
+	folder, err := disk.OS(dir)
+	name := fmt.Sprintf("%x", pool[:])
+	return &files{folder: folder, entriesName: name + ".log", notesName: name + ".notes", log: log, ends: []int{0}}, err
+}
+
+var checksums = crc32.MakeTable(crc32.Castagnoli)
+
+const lengthSize, checksumSize = 4, 4
+
+func appendFramed(b, record []byte) []byte {
+	start := len(b)
+	b = binary.BigEndian.AppendUint32(b, uint32(len(record)))
+	b = append(b, record...)
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], checksums))
+}
+
+// firstFramed returns the record at the start of some data, and the size of its frame. The size is zero if the frame
+// is cut short or damaged.
+func firstFramed(data []byte) (record []byte, size int) {
+	if len(data) < lengthSize+checksumSize {
+		return nil, 0
+	}
+	length := uint64(binary.BigEndian.Uint32(data))
+	if length > uint64(len(data)-lengthSize-checksumSize) {
+		return nil, 0
+	}
+	end := lengthSize + int(length)
+	if crc32.Checksum(data[:end], checksums) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, 0
+	}
+	return data[lengthSize:end], end + checksumSize
+}
+
+// readEntries returns the entries up to the first damaged one. The peers and the pool have the rest.
+func (f *files) readEntries() ([]poollog.Decided, error) {
+	data, err := f.folder.ReadFile(f.entriesName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var entries []poollog.Decided
+	for at := 0; at < len(data); {
+		record, size := firstFramed(data[at:])
+		if size == 0 {
+			f.log.Warn("the end of our copy of the pool's log is damaged, and we fetch it again", "kept", len(entries))
+			return entries, nil
+		}
+		entry, err := poollog.DecidedFormat.Decode(record)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", f.entriesName, err)
+		}
+		entries = append(entries, *entry)
+		at += size
+		f.ends = append(f.ends, at)
+	}
+	f.canGrow = true
+	return entries, nil
+}
+
+// readNotes returns empty notes if the file is damaged. The witness has then lost its vote, as after a restore.
+func (f *files) readNotes() (poollog.Notes, error) {
+	data, err := f.folder.ReadFile(f.notesName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return poollog.Notes{}, nil
+	}
+	if err != nil {
+		return poollog.Notes{}, err
+	}
+	record, size := firstFramed(data)
+	if size == 0 || size != len(data) {
+		f.log.Error("our notes on the pool's log are damaged, and were set aside; check the disk", "file", f.notesName)
+		return poollog.Notes{}, f.folder.Rename(f.notesName, f.notesName+".damaged")
+	}
+	notes, err := poollog.NotesFormat.Decode(record)
+	if err != nil {
+		return poollog.Notes{}, fmt.Errorf("%s: %w", f.notesName, err)
+	}
+	return *notes, nil
+}
+
+// SaveNotes implements poollog.Storage.
+func (f *files) SaveNotes(notes *poollog.Notes) error {
+	return disk.Replace(f.folder, f.notesName, appendFramed(nil, poollog.NotesFormat.Encode(notes)))
+}
+
+// SaveEntries implements poollog.Storage.
+func (f *files) SaveEntries(entries []poollog.Decided) error {
+	first := int(entries[0].Height)
+	kept := f.ends[first-1]
+	var added []byte
+	var ends []int
+	for i := range entries {
+		added = appendFramed(added, poollog.DecidedFormat.Encode(&entries[i]))
+		ends = append(ends, kept+len(added))
+	}
+	var err error
+	if f.canGrow && first == len(f.ends) {
+		err = f.grow(added)
+	} else {
+		err = f.rewrite(kept, added)
+	}
+	f.canGrow = err == nil
+	if err == nil {
+		f.ends = append(f.ends[:first], ends...)
+	}
+	return err
+}
+
+func (f *files) grow(added []byte) error {
+	file, err := f.folder.Append(f.entriesName)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.WriteSynced(file, added), file.Close())
+}
+
+// rewrite replaces all but the first bytes of the file of entries, atomically.
+func (f *files) rewrite(kept int, added []byte) error {
+	old, err := f.folder.ReadFile(f.entriesName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(old) < kept {
+		return fmt.Errorf("%s has shrunk while this operator ran", f.entriesName)
+	}
+	return disk.Replace(f.folder, f.entriesName, append(old[:kept], added...))
+}

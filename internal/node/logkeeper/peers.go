@@ -1,0 +1,300 @@
+package logkeeper
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/badframes"
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// An operator tells its peers how far its log has come: when a link comes up, after each change, and now and then.
+// A peer that is behind asks for what it lacks. The pace is low, since duties share each link.
+const (
+	askEvery      = 250 * time.Millisecond // over all peers
+	askAgain      = time.Second            // one peer
+	announcePause = time.Second
+	announceAgain = time.Minute
+	vainAsks      = 2 // after so many asks that brought nothing, we wait for the peer's next announcement
+	queuedFrames  = 8 // from each peer
+)
+
+// Tag is the first byte of every frame of a Keeper. No other frame starts with it.
+const Tag = 0x81
+
+// MessageFormat is that of a frame, after its Tag.
+var MessageFormat = codec.Define[message]("log message", 1)
+
+// message is a frame about one pool's log. It says what the sender holds, or brings entries, or brings notices.
+type message struct {
+	Pool    manifest.Digest   `codec:"1,pool_id"`
+	Holds   *holding          `codec:"2,holds"`
+	Entries []poollog.Decided `codec:"3,entries"`
+	Notices []poollog.Mandate `codec:"4,notices"`
+	Unknown codec.Unknown
+}
+
+type holding struct {
+	Head    poollog.Head      `codec:"1,head"`
+	Notices []manifest.Digest `codec:"2,notice_digests"`
+	Asks    bool              `codec:"3,asks"` // for all that the receiver has beyond this
+}
+
+// Peers is the operator's links.
+type Peers interface {
+	Send(to cluster.OperatorID, frame []byte)
+	// Identities returns the operators that we link to.
+	Identities() map[cluster.OperatorID]manifest.Key
+}
+
+// source is one peer's copy of one pool's log.
+type source struct {
+	peer cluster.OperatorID
+	pool manifest.Digest
+}
+
+// claim is a peer's word that it holds more than we do.
+type claim struct {
+	holding
+	askedAt  time.Time
+	vainAsks int
+}
+
+type gossip struct {
+	changed   chan struct{}
+	filled    chan struct{}
+	malformed badframes.Count
+
+	mu    sync.Mutex
+	inbox map[cluster.OperatorID][][]byte // a nil frame stands for a new link
+
+	// Only Run uses these.
+	claims     map[source]*claim
+	answeredAt map[source]time.Time
+}
+
+func newGossip() gossip {
+	return gossip{
+		changed:    make(chan struct{}, 1),
+		filled:     make(chan struct{}, 1),
+		inbox:      map[cluster.OperatorID][][]byte{},
+		claims:     map[source]*claim{},
+		answeredAt: map[source]time.Time{},
+	}
+}
+
+// Frame queues a frame that starts with Tag. It never blocks: a peer with too many frames waiting loses its oldest.
+func (k *Keeper) Frame(from cluster.OperatorID, frame []byte) {
+	g := &k.gossip
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	queue := append(g.inbox[from], frame)
+	g.inbox[from] = slices.Delete(queue, 0, max(0, len(queue)-queuedFrames))
+	wait.Signal(g.filled)
+}
+
+// Linked is called for each new link. The peer may be back from an old backup.
+func (k *Keeper) Linked(peer cluster.OperatorID) { k.Frame(peer, nil) }
+
+func (g *gossip) drain() map[cluster.OperatorID][][]byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	inbox := g.inbox
+	g.inbox = map[cluster.OperatorID][][]byte{}
+	return inbox
+}
+
+// Run passes the logs between us and our peers, and frees the memory of idle logs, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	again := time.NewTicker(announceAgain)
+	defer again.Stop()
+	var askNext, announceNext <-chan time.Time
+	k.pools() // the first scan signals Changed
+	for {
+		select {
+		case <-k.gossip.filled:
+			for from, frames := range k.gossip.drain() {
+				k.handleFrames(from, frames)
+			}
+		case <-k.gossip.changed:
+			if announceNext == nil {
+				announceNext = time.After(announcePause)
+			}
+		case <-announceNext:
+			announceNext = nil
+			k.announce(k.identities())
+		case <-again.C:
+			k.announce(k.identities())
+			for _, p := range k.pools() {
+				p.dropIfIdle()
+			}
+		case <-askNext:
+			askNext = nil
+		case <-ctx.Done():
+			return
+		}
+		if askNext == nil && len(k.gossip.claims) > 0 {
+			k.askOne()
+			askNext = time.After(askEvery)
+		}
+	}
+}
+
+func (k *Keeper) identities() map[cluster.OperatorID]manifest.Key {
+	if k.Peers == nil {
+		return nil
+	}
+	return k.Peers.Identities()
+}
+
+func (k *Keeper) send(to cluster.OperatorID, msg message) {
+	k.Peers.Send(to, MessageFormat.Append([]byte{Tag}, &msg))
+}
+
+// announce tells some peers what we hold of each pool that they are in. No other peer learns a pool's id from us.
+func (k *Keeper) announce(peers map[cluster.OperatorID]manifest.Key) {
+	for id, p := range k.pools() {
+		ours := p.brief()
+		for peer, identity := range peers {
+			if ours != nil && ours.operators[identity] {
+				k.send(peer, message{Pool: id, Holds: &holding{Head: ours.head, Notices: ours.notices}})
+			}
+		}
+	}
+}
+
+func (k *Keeper) handleFrames(from cluster.OperatorID, frames [][]byte) {
+	for _, frame := range frames {
+		if frame == nil {
+			k.announce(map[cluster.OperatorID]manifest.Key{from: k.identities()[from]})
+			continue
+		}
+		msg, err := MessageFormat.Decode(frame[1:])
+		if err == nil {
+			err = k.handle(source{from, msg.Pool}, msg)
+		}
+		if err == nil {
+			continue
+		}
+		line, due := k.gossip.malformed.Add(uint32(from), err)
+		if due {
+			k.Log.Warn(line)
+		}
+	}
+}
+
+// handle fails only for a message that no honest peer sends.
+func (k *Keeper) handle(from source, msg *message) error {
+	p := k.pools()[msg.Pool]
+	if p == nil || p.brief() == nil {
+		return nil
+	}
+	switch {
+	case msg.Holds == nil:
+		return k.take(p, from, msg)
+	case msg.Holds.Asks:
+		k.answer(p, from, msg.Holds)
+	case !msg.Holds.exceeds(p.brief()):
+		delete(k.gossip.claims, from)
+	case k.gossip.claims[from] == nil:
+		k.gossip.claims[from] = &claim{holding: *msg.Holds}
+	default:
+		k.gossip.claims[from].holding = *msg.Holds
+	}
+	return nil
+}
+
+func (h *holding) exceeds(ours *summary) bool {
+	lacking := func(digest manifest.Digest) bool { return !slices.Contains(ours.notices, digest) }
+	return h.Head.AheadOf(ours.head) || slices.ContainsFunc(h.Notices, lacking)
+}
+
+// askOne asks the peer that has waited longest, of those that claim to hold more than we do.
+func (k *Keeper) askOne() {
+	claims := k.gossip.claims
+	pools := k.pools()
+	maps.DeleteFunc(claims, func(from source, c *claim) bool {
+		givenUp := c.vainAsks >= vainAsks && time.Since(c.askedAt) >= askAgain
+		return pools[from.pool] == nil || !c.exceeds(pools[from.pool].brief()) || givenUp
+	})
+	if len(claims) == 0 {
+		return
+	}
+	next := slices.MinFunc(slices.Collect(maps.Keys(claims)), func(a, b source) int {
+		return claims[a].askedAt.Compare(claims[b].askedAt)
+	})
+	c := claims[next]
+	if time.Since(c.askedAt) < askAgain {
+		return
+	}
+	c.askedAt = time.Now()
+	c.vainAsks++
+	ours := pools[next.pool].brief()
+	k.send(next.peer, message{Pool: next.pool, Holds: &holding{Head: ours.head, Notices: ours.notices, Asks: true}})
+}
+
+// answer sends a peer a frame of the entries that it lacks, and a frame of the notices.
+func (k *Keeper) answer(p *pool, to source, theirs *holding) {
+	if time.Since(k.gossip.answeredAt[to]) < askAgain/2 {
+		return
+	}
+	k.gossip.answeredAt[to] = time.Now()
+	var entries []poollog.Decided
+	var notices []poollog.Mandate
+	_ = p.with(func(log *poollog.Log) error { // with has logged any failure
+		entries = log.After(theirs.Head, poollog.MaxEntry)
+		notices = lackedNotices(log, theirs)
+		return nil
+	})
+	if len(entries) > 0 {
+		k.send(to.peer, message{Pool: to.pool, Entries: entries})
+	}
+	if len(notices) > 0 {
+		k.send(to.peer, message{Pool: to.pool, Notices: notices})
+	}
+}
+
+// lackedNotices returns as many as fit a frame. They are drawn at random, so that none keeps another out for good.
+func lackedNotices(log *poollog.Log, theirs *holding) []poollog.Mandate {
+	const fitInFrame = 4
+	notices := slices.DeleteFunc(log.Notices(), func(m poollog.Mandate) bool {
+		return slices.Contains(theirs.Notices, m.Digest())
+	})
+	for len(notices) > fitInFrame {
+		at := rand.IntN(len(notices))
+		notices = slices.Delete(notices, at, at+1)
+	}
+	return notices
+}
+
+// take offers a peer's entries and notices to our log. An honest peer's notice may be refused: ours may be later.
+func (k *Keeper) take(p *pool, from source, msg *message) error {
+	before := p.brief()
+	err := p.with(func(log *poollog.Log) error {
+		for _, notice := range msg.Notices {
+			if err := log.Hear(notice); err != nil {
+				k.Log.Debug("we refuse a peer's notice", "peer", from.peer, "error", err)
+			}
+		}
+		return log.Offer(msg.Entries)
+	})
+	after := p.brief()
+	gained := after.head != before.head || !slices.Equal(after.notices, before.notices)
+	if c := k.gossip.claims[from]; c != nil && gained {
+		c.vainAsks = 0
+	}
+	if err == nil || errors.Is(err, poollog.ErrForged) {
+		return err
+	}
+	k.Log.Error("a peer's entries are not saved", "pool", p.definition.Name, "error", err)
+	return nil
+}

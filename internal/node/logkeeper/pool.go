@@ -1,0 +1,155 @@
+package logkeeper
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// idleLife is how long a log stays in memory after its last use. Duties need none of it.
+const idleLife = time.Minute
+
+// pool is our copy of one pool's log.
+type pool struct {
+	keeper     *Keeper
+	id         manifest.Digest
+	definition manifest.PoolDefinition
+	readerKey  manifest.Key
+	summary    atomic.Pointer[summary] // nil until the log has been read once
+
+	mu      sync.Mutex
+	log     *poollog.Log // nil while it is only on disk
+	usedAt  time.Time
+	failure error // why the log could not be read at usedAt
+}
+
+// summary is all that stays in memory of an idle log. It never changes.
+type summary struct {
+	head      poollog.Head
+	hotKey    manifest.Key
+	notices   []manifest.Digest
+	operators map[manifest.Key]bool
+}
+
+func newPool(k *Keeper, definition manifest.PoolDefinition) *pool {
+	id := definition.ID()
+	return &pool{keeper: k, id: id, definition: definition, readerKey: manifest.KeyOf(manifest.ReaderKey(id))}
+}
+
+// with calls use with the log, and then tells the operator of any change.
+func (p *pool) with(use func(*poollog.Log) error) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.load(); err != nil {
+		return err
+	}
+	before := p.log.State()
+	noticesBefore := p.summary.Load().notices
+	err := use(p.log)
+	now := p.summarise()
+	if p.log.State() != before || !slices.Equal(now.notices, noticesBefore) {
+		p.report(before, noticesBefore)
+		p.keeper.announceChange()
+	}
+	return err
+}
+
+// load reads the log if it is not in memory. A log that cannot be read is tried again after idleLife.
+func (p *pool) load() error {
+	if p.failure != nil && time.Since(p.usedAt) < idleLife {
+		return p.failure
+	}
+	p.usedAt = time.Now()
+	if p.log != nil {
+		return nil
+	}
+	p.log, p.failure = p.read()
+	if p.failure != nil {
+		p.log = nil
+		p.keeper.Log.Error("we cannot read a pool's log, so that pool can change nothing here; duties go on",
+			"pool", p.definition.Name, "error", p.failure)
+		return p.failure
+	}
+	p.summarise()
+	return nil
+}
+
+func (p *pool) read() (*poollog.Log, error) {
+	files, err := openFiles(p.keeper.Folder, p.id, p.keeper.Log.With("pool", p.definition.Name))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := files.readEntries()
+	if err != nil {
+		return nil, err
+	}
+	notes, err := files.readNotes()
+	if err != nil {
+		return nil, err
+	}
+	return poollog.Open(p.definition, entries, notes, files, p.keeper.Now)
+}
+
+func (p *pool) summarise() *summary {
+	s := &summary{head: p.log.Head(), hotKey: p.log.HotKey().Key, notices: p.log.NoticeDigests()}
+	if old := p.summary.Load(); old != nil && old.head == s.head {
+		s.operators = old.operators
+	} else {
+		s.operators = map[manifest.Key]bool{}
+		for _, record := range p.log.State().Operators {
+			s.operators[record.Identity] = true
+		}
+	}
+	p.summary.Store(s)
+	return s
+}
+
+// report writes a line for each new entry and notice, so that an operator can see what its pool does.
+func (p *pool) report(before *poollog.State, noticesBefore []manifest.Digest) {
+	log := p.keeper.Log.With("pool", p.definition.Name)
+	first := before.Height
+	if !p.log.Has(before.Height, before.Entry) {
+		log.Warn("a takeover has dropped entries of the pool's log; we keep our shares and limits")
+		first = p.log.State().Height - 1
+	}
+	for _, entry := range p.log.Entries()[first:] {
+		log.Info("the pool's log has a new entry", "height", entry.Height, "entry", entry.Change.Summary())
+	}
+	for _, notice := range p.log.Notices() {
+		if !slices.Contains(noticesBefore, notice.Digest()) {
+			log.Warn("the pool's guardian has signed a notice", "order", notice.Summary())
+		}
+	}
+}
+
+// brief returns the summary, or nil if the log cannot be read.
+func (p *pool) brief() *summary {
+	if p.summary.Load() == nil {
+		_ = p.with(func(*poollog.Log) error { return nil })
+	}
+	return p.summary.Load()
+}
+
+func (p *pool) access(key manifest.Key) Access {
+	s := p.brief()
+	switch {
+	case s != nil && key == s.hotKey:
+		return Hot
+	case key == p.readerKey:
+		return Reader
+	}
+	return None
+}
+
+// dropIfIdle frees the memory of a log that nobody has used for a while.
+func (p *pool) dropIfIdle() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.usedAt) >= idleLife {
+		p.log = nil
+	}
+}

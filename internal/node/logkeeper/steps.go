@@ -1,0 +1,109 @@
+package logkeeper
+
+import (
+	"errors"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// call is one request of a pool, from the holder of a key.
+type call struct {
+	*Keeper
+	conn    *keyapi.Conn
+	request keyapi.Request
+	pool    manifest.Digest
+	caller  manifest.Key
+}
+
+// Serve answers a request if it is one of the log's steps, and reports whether it was. The caller has checked that the
+// other end holds the key. An error ends the connection.
+func (k *Keeper) Serve(conn *keyapi.Conn, r keyapi.Request, pool manifest.Digest, key manifest.Key) (bool, error) {
+	c := call{k, conn, r, pool, key}
+	switch r.Step {
+	case keyapi.Standing.Name:
+		return true, answer(c, keyapi.Standing, standing)
+	case keyapi.Fetch.Name:
+		return true, answer(c, keyapi.Fetch, fetch)
+	case keyapi.Offer.Name:
+		return true, answer(c, keyapi.Offer, offer)
+	case keyapi.FetchNotice.Name:
+		return true, answer(c, keyapi.FetchNotice, fetchNotice)
+	case keyapi.Notify.Name:
+		return true, answer(c, keyapi.Notify, notify)
+	case keyapi.Endorse.Name:
+		return true, answer(c, keyapi.Endorse, c.endorse)
+	case keyapi.PrepareEntry.Name:
+		return true, answer(c, keyapi.PrepareEntry, c.prepare)
+	case keyapi.CommitEntry.Name:
+		return true, answer(c, keyapi.CommitEntry, c.commit)
+	}
+	return false, nil
+}
+
+// answer serves one step. An answer can be large, so a request may have only one question.
+func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (A, error)) error {
+	if len(c.request.Questions) != 1 {
+		return errors.New("a step of the log takes one question")
+	}
+	if c.Access(c.pool, c.caller) == None {
+		return errors.New("its key is not the pool's")
+	}
+	return step.Serve(c.conn, c.request, keyapi.InTurn(func(question Q) (A, error) {
+		var result A
+		err := c.with(c.pool, func(log *poollog.Log) (err error) {
+			result, err = do(log, question)
+			return err
+		})
+		return result, err
+	}))
+}
+
+func standing(log *poollog.Log, _ keyapi.None) (poollog.Standing, error) { return log.Standing(), nil }
+
+func fetch(log *poollog.Log, theirs poollog.Head) ([]poollog.Decided, error) {
+	return log.After(theirs, keyapi.OfferBytes), nil
+}
+
+func offer(log *poollog.Log, entries []poollog.Decided) (poollog.Head, error) {
+	err := log.Offer(entries)
+	return log.Head(), err
+}
+
+func fetchNotice(log *poollog.Log, digest manifest.Digest) (poollog.Mandate, error) {
+	for _, notice := range log.Notices() {
+		if notice.Digest() == digest {
+			return notice, nil
+		}
+	}
+	return poollog.Mandate{}, errors.New("we hold no such notice")
+}
+
+func notify(log *poollog.Log, notice poollog.Mandate) (keyapi.None, error) {
+	return keyapi.None{}, log.Hear(notice)
+}
+
+func (c call) witness(log *poollog.Log) poollog.Witness {
+	return poollog.Witness{Log: log, Self: c.Self.Member(), Identity: c.Identity}
+}
+
+func (c call) endorse(log *poollog.Log, takeover manifest.Digest) (poollog.Vote, error) {
+	return c.witness(log).Endorse(takeover)
+}
+
+var errNotHot = errors.New("only the pool's hot key may ask for a vote")
+
+func (c call) prepare(log *poollog.Log, proposal poollog.Proposal) (poollog.Vote, error) {
+	if c.caller != log.HotKey().Key {
+		return poollog.Vote{}, errNotHot
+	}
+	return c.witness(log).Prepare(proposal)
+}
+
+func (c call) commit(log *poollog.Log, lock poollog.Lock) (poollog.Vote, error) {
+	if c.caller != log.HotKey().Key {
+		return poollog.Vote{}, errNotHot
+	}
+	return c.witness(log).Commit(lock)
+}

@@ -1,0 +1,125 @@
+package logwriter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// NextNumber returns the number for a new hot key or takeover: the present time, or else the next that is unused.
+func (w *Writer) NextNumber() poollog.Moment {
+	used := max(w.Log.HotKey().Number, w.Log.State().Takeover)
+	for _, waiting := range w.Log.Waiting() {
+		if takeover := waiting.Mandate.Takeover; takeover != nil {
+			used = max(used, takeover.Number)
+		}
+	}
+	return max(poollog.MomentOf(w.now()), used+1)
+}
+
+// Announce gives a notice to every admitted operator that it reaches. It succeeds once 2f+1 witnesses hold the notice.
+// For a takeover, and for a takeover's cancellation, those are the takeover's own witnesses.
+func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
+	if report := w.Sync(ctx); report.Unsaved != nil {
+		return report.Unsaved
+	}
+	// Only what waits can be cancelled. An operator that is behind would refuse a takeover that the others have followed.
+	if _, err := w.targetsOf(notice); err != nil {
+		return err
+	}
+	if err := w.Log.Hear(notice); err != nil {
+		return err
+	}
+	refusals := w.Spread(ctx)
+	report := w.Sync(ctx)
+	targets, err := w.targetsOf(notice)
+	if err != nil {
+		return err
+	}
+	failures := map[cluster.OperatorID]error{}
+	for _, id := range w.admitted() {
+		if err := w.linkTo(id).checkHolds(&notice, w.Log); err != nil {
+			failures[id] = cmp.Or(report.Silent[id], refusals[id], err)
+		}
+	}
+	if len(targets) == 0 {
+		return w.tooFew(w.witnessesOf(&notice), failures)
+	}
+	for _, target := range targets {
+		if err := w.tooFew(w.witnessesOf(target), failures); err != nil {
+			return fmt.Errorf("the mandate to %s may still be carried out: %w", target.Summary(), err)
+		}
+	}
+	return nil
+}
+
+// targetsOf returns the mandates that a notice cancels.
+func (w *Writer) targetsOf(notice poollog.Mandate) ([]*poollog.Mandate, error) {
+	waiting := w.Log.Waiting()
+	var targets []*poollog.Mandate
+	for _, digest := range notice.Cancel {
+		at := slices.IndexFunc(waiting, func(w poollog.Waiting) bool { return w.Digest == digest })
+		if at < 0 {
+			return nil, fmt.Errorf("mandate %x does not wait any more, so it is too late to cancel it", digest[:6])
+		}
+		targets = append(targets, waiting[at].Mandate)
+	}
+	return targets, nil
+}
+
+// checkHolds fails unless the operator's last standing shows a notice at work.
+func (l *link) checkHolds(notice *poollog.Mandate, ours *poollog.Log) error {
+	if l.standing == nil {
+		return l.whySilent()
+	}
+	// Once an entry has carried a hot key's notice, the operator no longer lists that notice.
+	logged := notice.HotKey != nil && *notice.HotKey == ours.State().HotKey && l.standing.Head == ours.Head()
+	if !logged && !slices.Contains(l.standing.Notices, notice.Digest()) {
+		return errors.New("it does not hold the notice")
+	}
+	votedFor := func(target manifest.Digest) bool {
+		wait, _ := l.waitFor(target)
+		return wait.Voted
+	}
+	if slices.ContainsFunc(notice.Cancel, votedFor) {
+		return errors.New("it had voted for the mandate before the cancellation came")
+	}
+	return nil
+}
+
+// TakeOver finishes the takeover that waits, once its witnesses have held it for the whole delay. It returns the
+// entries of our copy that the takeover has dropped.
+func (w *Writer) TakeOver(ctx context.Context) (dropped []poollog.Decided, _ error) {
+	if report := w.Sync(ctx); report.Unsaved != nil {
+		return nil, report.Unsaved
+	}
+	notice := w.Log.WaitingTakeover()
+	if notice == nil {
+		return nil, errors.New("no takeover waits")
+	}
+	takeover := notice.Takeover
+	if !w.Log.Has(takeover.KeptHeight, takeover.Kept) {
+		return nil, errors.New("the takeover keeps another branch of the log than ours: finish it where it was drafted")
+	}
+	w.Spread(ctx) // a witness that has only now heard of it begins its delay
+	digest := notice.Digest()
+	endorsements, err := collect(ctx, w, w.witnessesOf(notice), keyapi.Endorse, digest, ballot{poollog.Endorse, 0, digest})
+	if err != nil {
+		return nil, err
+	}
+	dropped = w.Log.Entries()[takeover.KeptHeight:]
+	if err := w.Log.Offer([]poollog.Decided{{Entry: poollog.TakeoverEntry(*notice), Quorum: endorsements}}); err != nil {
+		return nil, err
+	}
+	if w.Log.State().Takeover != takeover.Number {
+		return nil, errors.New("the takeover does not fit the entries that it keeps: sign another")
+	}
+	return dropped, w.tooFew(w.Log.State().Witnesses, w.Spread(ctx))
+}

@@ -1,0 +1,293 @@
+package logwriter
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// Report is what the admitted operators say of their copies of the log.
+type Report struct {
+	Heads  map[cluster.OperatorID]poollog.Head
+	Silent map[cluster.OperatorID]error
+	// Forked lists the operators whose entries do not fit ours. That is their word, and a takeover ends a real fork.
+	Forked  []cluster.OperatorID
+	Waiting []Waiting
+	// CanDecide says that 2f+1 witnesses answer with our branch of the log, and that no takeover has stopped them.
+	CanDecide bool
+	// Unsaved is set if our own copy could not be saved, and so is behind.
+	Unsaved error
+}
+
+// Waiting is a mandate that waits for the delay, and that the guardian can still cancel.
+type Waiting struct {
+	poollog.Waiting
+	// Left is how long it takes until 2f+1 witnesses have held it for the whole delay. A silent witness counts as one
+	// that has yet to begin.
+	Left time.Duration
+}
+
+// Sync takes from the admitted operators every entry and notice that our copy lacks. It changes no operator.
+func (w *Writer) Sync(ctx context.Context) Report {
+	w.forgive(w.admitted())
+	report := Report{Heads: map[cluster.OperatorID]poollog.Head{}, Silent: map[cluster.OperatorID]error{}}
+	asked := map[cluster.OperatorID]bool{}
+	for {
+		// The entries that we fetch may admit more operators, who may have more entries.
+		fresh := slices.DeleteFunc(w.admitted(), func(id cluster.OperatorID) bool { return asked[id] })
+		if len(fresh) == 0 {
+			break
+		}
+		for _, id := range fresh {
+			asked[id] = true
+		}
+		w.askEach(ctx, fresh, len(fresh), askStanding)
+		report.Unsaved = errors.Join(report.Unsaved, w.pull(ctx, slices.Sorted(maps.Keys(asked))))
+	}
+	for _, id := range w.admitted() {
+		l := w.linkTo(id)
+		if l.standing == nil {
+			report.Silent[id] = l.whySilent()
+			continue
+		}
+		report.Heads[id] = l.standing.Head
+		if w.isForked(l.standing.Head) {
+			report.Forked = append(report.Forked, id)
+		}
+	}
+	report.Waiting = w.waiting()
+	witnesses := w.Log.State().Witnesses
+	able := slices.DeleteFunc(witnesses.IDs(), func(id cluster.OperatorID) bool {
+		return report.Silent[id] != nil || slices.Contains(report.Forked, id)
+	})
+	report.CanDecide = len(able) >= witnesses.Threshold() && w.Log.WaitingTakeover() == nil
+	return report
+}
+
+// isForked is for the head of an operator from which we have just fetched all that we could.
+func (w *Writer) isForked(head poollog.Head) bool {
+	return w.Log.ForksFrom(head) || head.AheadOf(w.Log.Head())
+}
+
+func (l *link) whySilent() error {
+	if l.err != nil {
+		return l.err
+	}
+	return errors.New("it cannot read its copy of the log")
+}
+
+func askStanding(ctx context.Context, l *link) error {
+	standing, err := ask(ctx, l, keyapi.Standing, keyapi.None{})
+	l.standing = nil
+	if err == nil {
+		l.standing = &standing
+	}
+	return err
+}
+
+// pull fetches what these operators have claimed in their standings. It fails only if our copy cannot be saved.
+func (w *Writer) pull(ctx context.Context, ids []cluster.OperatorID) error {
+	for _, id := range ids {
+		if err := w.pullEntries(ctx, w.linkTo(id), w.Log); err != nil {
+			return err
+		}
+	}
+	for _, id := range ids {
+		w.pullNotices(ctx, w.linkTo(id))
+	}
+	return nil
+}
+
+// pullEntries goes on for as long as the operator's answers move a log on.
+func (w *Writer) pullEntries(ctx context.Context, l *link, log *poollog.Log) error {
+	for l.standing != nil && l.standing.Head.AheadOf(log.Head()) {
+		before := log.Head()
+		entries, refused := ask(ctx, l, keyapi.Fetch, before)
+		if refused != nil {
+			break
+		}
+		err := log.Offer(entries)
+		if errors.Is(err, poollog.ErrForged) {
+			l.hangUp()
+			l.err = err
+		} else if err != nil {
+			return err
+		}
+		if log.Head() == before {
+			break
+		}
+	}
+	return nil
+}
+
+// pullNotices stops after a few notices that we refuse, since a Byzantine operator could list any number.
+func (w *Writer) pullNotices(ctx context.Context, l *link) {
+	const mostRefused = 3
+	if l.standing == nil {
+		return
+	}
+	held := w.Log.NoticeDigests()
+	refused := 0
+	for _, digest := range l.standing.Notices {
+		if slices.Contains(held, digest) || refused == mostRefused {
+			continue
+		}
+		notice, err := ask(ctx, l, keyapi.FetchNotice, digest)
+		if err != nil || notice.Digest() != digest || w.Log.Hear(notice) != nil {
+			refused++
+			continue
+		}
+		held = append(held, digest)
+	}
+}
+
+// waiting returns the mandates that wait and are not cancelled, by the witnesses' last standings.
+func (w *Writer) waiting() []Waiting {
+	var all []Waiting
+	ours := w.Log.Waits()
+	for i, mandate := range w.Log.Waiting() {
+		if ours[i].Cancelled {
+			continue
+		}
+		witnesses := w.witnessesOf(mandate.Mandate)
+		var left []time.Duration
+		for _, id := range witnesses.IDs() {
+			wait, holds := w.linkTo(id).waitFor(mandate.Digest)
+			if !holds {
+				wait.Left = max(mandate.Delay, w.Log.State().Delay)
+			}
+			left = append(left, max(wait.Left, 0))
+		}
+		slices.Sort(left)
+		all = append(all, Waiting{mandate, left[witnesses.Threshold()-1]})
+	}
+	return all
+}
+
+// witnessesOf returns the witnesses whose word a mandate needs. A takeover names its own.
+func (w *Writer) witnessesOf(mandate *poollog.Mandate) manifest.Committee {
+	state := w.Log.State()
+	if mandate.Takeover == nil {
+		return state.Witnesses
+	}
+	witnesses, err := state.Operators.Committee(mandate.Takeover.Witnesses)
+	if err != nil {
+		return state.Witnesses // another takeover has dropped their admission, so this one can never be finished
+	}
+	return witnesses
+}
+
+func (l *link) waitFor(mandate manifest.Digest) (poollog.Wait, bool) {
+	if l.standing != nil {
+		for _, wait := range l.standing.Waits {
+			if wait.Mandate == mandate {
+				return wait, true
+			}
+		}
+	}
+	return poollog.Wait{}, false
+}
+
+// Spread gives these operators, or all admitted ones, every entry and notice of ours that they lack. It returns the
+// error of each operator that still lacks any.
+func (w *Writer) Spread(ctx context.Context, ids ...cluster.OperatorID) map[cluster.OperatorID]error {
+	if len(ids) == 0 {
+		ids = w.admitted()
+	}
+	ids = cluster.Union(ids)
+	return w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) error {
+		if err := askStanding(ctx, l); err != nil {
+			return err
+		}
+		return w.push(ctx, l)
+	})
+}
+
+// push brings an operator up to date, from its last standing.
+func (w *Writer) push(ctx context.Context, l *link) error {
+	if l.standing == nil {
+		return l.whySilent()
+	}
+	theirs := l.standing.Notices
+	if err := w.pushEntries(ctx, l); err != nil {
+		// A forked operator must still hear of a takeover, or of a cancellation.
+		return errors.Join(err, w.pushNotices(ctx, l, theirs))
+	}
+	return w.pushNotices(ctx, l, theirs)
+}
+
+var errOtherBranch = errors.New("its log does not take our entries: it may have forked, or may hold a cancellation")
+
+func (w *Writer) pushEntries(ctx context.Context, l *link) error {
+	standing := *l.standing
+	// Each offer brings at least one entry, so an operator that asks for more offers than that is lying.
+	for offers := 0; w.Log.Head().AheadOf(standing.Head); offers++ {
+		entries := w.Log.After(standing.Head, keyapi.OfferBytes)
+		if len(entries) == 0 || offers > len(w.Log.Entries()) {
+			return errOtherBranch
+		}
+		head, err := ask(ctx, l, keyapi.Offer, entries)
+		if err != nil {
+			return err
+		}
+		if head == standing.Head {
+			return errOtherBranch
+		}
+		standing = poollog.Standing{Head: head, Notices: standing.Notices} // its vote was on an earlier entry
+		l.standing = &standing
+	}
+	if w.Log.ForksFrom(standing.Head) {
+		return errOtherBranch
+	}
+	return nil
+}
+
+func (w *Writer) pushNotices(ctx context.Context, l *link, theirs []manifest.Digest) error {
+	var firstErr error
+	for _, notice := range w.Log.Notices() {
+		if slices.Contains(theirs, notice.Digest()) {
+			continue
+		}
+		_, err := ask(ctx, l, keyapi.Notify, notice)
+		if firstErr == nil {
+			firstErr = err
+		}
+	}
+	return firstErr
+}
+
+// noStorage is for a log that lives only in memory.
+type noStorage struct{}
+
+func (noStorage) SaveEntries([]poollog.Decided) error { return nil }
+func (noStorage) SaveNotes(*poollog.Notes) error      { return nil }
+
+// Rivals fetches the logs of the operators that Sync found forked, and returns their decided entries that ours lacks.
+// A takeover that keeps our branch drops these.
+func (w *Writer) Rivals(ctx context.Context, report Report) []poollog.Decided {
+	var rivals []poollog.Decided
+	seen := map[manifest.Digest]bool{}
+	for _, id := range report.Forked {
+		if seen[report.Heads[id].Entry] {
+			continue
+		}
+		// With no storage, neither call can fail.
+		theirs, _ := poollog.Open(*w.Log.State().Definition, nil, poollog.Notes{}, noStorage{}, w.now)
+		_ = w.pullEntries(ctx, w.linkTo(id), theirs)
+		for _, entry := range theirs.Entries() {
+			digest := entry.Digest()
+			if !w.Log.Has(entry.Height, digest) && !seen[digest] {
+				rivals = append(rivals, entry)
+			}
+			seen[digest] = true
+		}
+	}
+	return rivals
+}

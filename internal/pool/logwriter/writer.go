@@ -1,0 +1,225 @@
+// Package logwriter is a command's side of a pool's log. It brings the command's copy and the operators' copies into
+// step (sync.go), leads the witnesses' vote (append.go), and hands out the guardian's notices (notices.go).
+//
+// Package keys/poollog has the rules. Any number of writers may run at once, each on a copy of its own.
+package logwriter
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// Writer works on one copy of a pool's log. It is not safe for concurrent use.
+type Writer struct {
+	Log *poollog.Log
+	Key ed25519.PrivateKey // the hot key; without it, the Writer can do all but Append
+	// Dial connects to an operator, as the holder of a key. The record is the log's, and the caller may know a later one.
+	Dial    func(context.Context, manifest.OperatorRecord, ed25519.PrivateKey) (*keyapi.Conn, error)
+	Timeout time.Duration    // for one request
+	Now     func() time.Time // nil for time.Now
+
+	links map[cluster.OperatorID]*link
+}
+
+// link is the connection to one operator, with the last that we have heard on it.
+type link struct {
+	writer *Writer
+	record manifest.OperatorRecord
+	conn   *keyapi.Conn
+	hot    bool  // the connection is the hot key's
+	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
+
+	standing *poollog.Standing
+}
+
+func (w *Writer) now() time.Time {
+	if w.Now == nil {
+		return time.Now()
+	}
+	return w.Now()
+}
+
+// Close ends the connections. The Writer can still be used.
+func (w *Writer) Close() {
+	for _, l := range w.links {
+		l.hangUp()
+	}
+	w.links = nil
+}
+
+func (w *Writer) linkTo(id cluster.OperatorID) *link {
+	if w.links == nil {
+		w.links = map[cluster.OperatorID]*link{}
+	}
+	if w.links[id] == nil {
+		w.links[id] = &link{writer: w}
+	}
+	w.links[id].record = w.Log.State().Operators[id]
+	return w.links[id]
+}
+
+// forgive lets these operators be dialled again.
+func (w *Writer) forgive(ids []cluster.OperatorID) {
+	for _, id := range ids {
+		w.linkTo(id).err = nil
+	}
+}
+
+// admitted returns the operators that are not retired.
+func (w *Writer) admitted() []cluster.OperatorID {
+	state := w.Log.State()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(state.Operators)), func(id cluster.OperatorID) bool {
+		return state.Retired[id]
+	})
+}
+
+func (l *link) hangUp() {
+	if l.conn != nil {
+		_ = l.conn.Close()
+	}
+	l.conn = nil
+	l.standing = nil
+}
+
+// connect prefers the hot key, since any stranger can crowd out the reader key's connections. An operator may not know
+// our hot key yet, so unless needsHot is set, connect then tries the reader key.
+func (l *link) connect(ctx context.Context, needsHot bool) error {
+	if l.conn != nil && (l.hot || !needsHot) {
+		return nil
+	}
+	l.hangUp()
+	w := l.writer
+	if w.Key != nil {
+		err := l.greet(ctx, w.Key)
+		if err == nil || needsHot || isTimeout(err) {
+			return err
+		}
+	}
+	return l.greet(ctx, manifest.ReaderKey(w.Log.State().Pool))
+}
+
+func (l *link) greet(ctx context.Context, key ed25519.PrivateKey) error {
+	w := l.writer
+	dialling, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	conn, err := w.Dial(dialling, l.record, key)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	result, err := keyapi.Greet.AskOne(conn, keyapi.Greeting{Version: keyapi.Version, Pool: w.Log.State().Pool}, w.Timeout)
+	if err := cmp.Or(err, result.Err()); err != nil {
+		_ = conn.Close()
+		return err
+	}
+	l.conn = conn
+	l.hot = key.Equal(w.Key)
+	return nil
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// ask puts one question to an operator. Every step of the log may be repeated, so a connection that had grown stale
+// is dialled once more. If that fails too, the operator counts as silent.
+func ask[Q, A any](ctx context.Context, l *link, step keyapi.Step[Q, A], question Q) (A, error) {
+	var none A
+	if l.err != nil {
+		return none, l.err
+	}
+	wasOpen := l.conn != nil
+	result, err := exchange(ctx, l, step, question)
+	if err != nil && wasOpen && !isTimeout(err) && ctx.Err() == nil {
+		l.hangUp()
+		result, err = exchange(ctx, l, step, question)
+	}
+	if err == nil {
+		return result.Answer, result.Err()
+	}
+	l.hangUp()
+	l.err = fmt.Errorf("the connection to it failed: %w", err)
+	if isTimeout(err) || ctx.Err() != nil {
+		l.err = errors.New("it did not answer in time")
+	}
+	return none, l.err
+}
+
+func exchange[Q, A any](ctx context.Context, l *link, step keyapi.Step[Q, A], question Q) (keyapi.Result[A], error) {
+	needsHot := step.Name == keyapi.PrepareEntry.Name || step.Name == keyapi.CommitEntry.Name
+	if err := cmp.Or(ctx.Err(), l.connect(ctx, needsHot)); err != nil {
+		return keyapi.Result[A]{}, err
+	}
+	conn := l.conn
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return step.AskOne(conn, question, l.writer.Timeout)
+}
+
+// stragglerWait is how long the other witnesses still get, once 2f+1 have answered. One that takes longer counts as
+// silent, so that a slow witness costs this once, and not for every entry.
+const stragglerWait = 2 * time.Second
+
+// askEach calls do for all of some operators at once, and returns the errors by operator. Once enough calls have
+// succeeded, the rest get stragglerWait. The calls may read the log, and must not change it.
+func (w *Writer) askEach(
+	ctx context.Context, ids []cluster.OperatorID, enough int, do func(context.Context, *link) error,
+) map[cluster.OperatorID]error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	links := make([]*link, len(ids))
+	for i, id := range ids {
+		links[i] = w.linkTo(id)
+	}
+	errs := make([]error, len(ids))
+	var succeeded atomic.Int64
+	var cutOff *time.Timer
+	fanout.Over(len(ids), len(ids), func(i int) {
+		errs[i] = do(ctx, links[i])
+		if errs[i] == nil && succeeded.Add(1) == int64(enough) {
+			cutOff = time.AfterFunc(stragglerWait, cancel)
+		}
+	})
+	if cutOff != nil {
+		cutOff.Stop()
+	}
+	failures := map[cluster.OperatorID]error{}
+	for i, id := range ids {
+		if errs[i] != nil {
+			failures[id] = errs[i]
+		}
+	}
+	return failures
+}
+
+// ErrTooFewWitnesses says that 2f+1 witnesses did not do what was asked. Changes wait, and duties go on.
+var ErrTooFewWitnesses = errors.New("too few of the pool's witnesses agree")
+
+// tooFew returns an ErrTooFewWitnesses that names each witness that failed, or nil if 2f+1 did not fail.
+func (w *Writer) tooFew(witnesses manifest.Committee, failures map[cluster.OperatorID]error) error {
+	var reasons []string
+	for _, id := range witnesses.IDs() {
+		if failures[id] != nil {
+			reasons = append(reasons, fmt.Sprintf("%s: %v", w.Log.State().Operators[id].Name, failures[id]))
+		}
+	}
+	if len(witnesses)-len(reasons) >= witnesses.Threshold() {
+		return nil
+	}
+	return fmt.Errorf("%w, and it takes %d of the %d (%s)",
+		ErrTooFewWitnesses, witnesses.Threshold(), len(witnesses), strings.Join(reasons, "; "))
+}
