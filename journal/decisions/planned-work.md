@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit 130e57d · holds**
 
-**Result:** SIGTERM waits for the slot's duties, and near an epoch's edge for the next plans. Beacon nodes and most settings change with no restart.
+**Result:** SIGTERM waits for the slot's duties, and near an epoch's edge for the next plans. In 896 runs, a committee that stopped and started lost only the slots of its absence and the next. Beacon nodes and most settings change with no restart.
 
 **The problem.** A process does not own the epoch in which it starts, and follows only the plans on its disk ([epoch-plan](epoch-plan.md)).
 All four members, restarted 0.9 s before an epoch's edge, landed 0 of 31 attestations, where a plain client lost none. Without finality they then land nothing until a person vouches.
@@ -21,7 +21,9 @@ It wants every duty, but those of the slots of the absence and the next. These r
 | Write the next epoch's plans before leaving | | Its source is not known yet, and rule 1 allows a plan only during its epoch. Not built |
 | Leave a note of a clean stop, and trust the disk after it | | A backup would hold the note too. Not built |
 
-The first two are the third with one condition in `driver/stop.go` changed, so they have no commit of their own.
+`make stops` runs the chosen rule at 224 phases, with and without finality, and with absences of 0.1 and 5 s. All 896 runs passed at `130e57d`.
+
+The first two options are the third with one condition in `driver/stop.go` changed, so they have no commit of their own.
 
 - **Why two slots, and four.** Plans are written in an epoch's first slot, or in its second if the source is in doubt. From the start of the last slot but one, that is four slots.
   A stop that begins any earlier leaves 24 s before the edge. Where two slots last under 7 s, as on test chains, the last three slots count as near.
