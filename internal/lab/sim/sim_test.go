@@ -108,6 +108,34 @@ func TestABlockThatComesAfterTheWaitStillCounts(t *testing.T) {
 	reportViolations(t, Run(firstTargetSeed+5785, nil))
 }
 
+func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstEthereumSeed, 10, 1)
+	for _, fault := range []string{"orphaned first slot", "empty first slot", "kill stale", "clock", "no_finality"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+	if total.RightHead == 0 || total.Behind == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
+// In these seeds a member whose clock was far ahead once asked a caching node too early. The node kept that answer.
+func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{128, 138, 472} {
+		runSeeds(t, firstEthereumSeed+seed, 1, 1)
+	}
+}
+
+// In this seed two members decide in an epoch's second slot, a moment before their nodes repeat the source that their
+// plans wait for. The signer once refused, and was never asked again.
+func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstFinalitySeed+304, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
@@ -122,7 +150,10 @@ func TestTheRangesTakeTurns(t *testing.T) {
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
-	for _, seed := range []uint64{0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1, firstTargetSeed + 1} {
+	for _, seed := range []uint64{
+		0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1,
+		firstTargetSeed + 1, firstEthereumSeed + 1,
+	} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
 		Run(seed, &second)
@@ -158,9 +189,10 @@ func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
 
 // In the first seed, a healthy clock and a cached Date header once stopped the signing.
 // In the second, a clock that caught up in small steps once had every later slot wait for too long.
+// In the third, a second start once forgot a block from the future.
 func TestSeedsThatTheClockOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{9001, 174} {
+	for _, seed := range []uint64{9001, 174, 3091} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
 	}
 }
