@@ -7,13 +7,13 @@ import (
 )
 
 // The seeds from firstClockSeed on give the beacon nodes wrong clocks, the operator's own clock, a stale Date header or none, or silence.
-// They also resume snapshots whose wall clock has stood still. Each operator always has one right witness:
+// They also resume snapshots whose wall clock has stood still. Each operator always has one clock that is right:
 // its own clock, a node's, or in one plot a block.
 const firstClockSeed = 3_000_000_000
 
 func (a *scriptWriter) writeClocks(set []uint32) {
 	if a.oneIn(6) && !a.plan.EthereumTimes { // a block may be the one sign of time, and so must come in time
-		pick(a.Rand, a.plotSilentWitness, a.plotOneSignOfTime)(set)
+		pick(a.Rand, a.plotSilentNode, a.plotOneSignOfTime)(set)
 		a.scatterLies()
 		return
 	}
@@ -33,8 +33,8 @@ func (a *scriptWriter) writeClocks(set []uint32) {
 	}
 }
 
-// spoilNodes makes an operator's nodes useless as witnesses, or worse. One of them always answers.
-// That one also keeps the right time, unless the operator's own clock is the witness.
+// spoilNodes makes an operator's nodes' clocks useless, or worse. One of them always answers.
+// That one also keeps the right time, unless the operator's own clock does.
 func (a *scriptWriter) spoilNodes(id uint32, ownClockIsRight, troubled bool) {
 	nodes := a.nodes[id]
 	steady := a.IntN(len(nodes))
@@ -104,10 +104,10 @@ func (a *scriptWriter) plotRestartAtTheEdge(set []uint32) {
 	a.add(a.bait(with, max(restartAt, 0), a.epochMS()), set...)
 }
 
-// plotSilentWitness sets a committee's machines ahead, each with a node on it. Each member's other node shows that the clock is
+// plotSilentNode sets a committee's machines ahead, each with a node on it. Each member's other node shows that the clock is
 // wrong, and then falls silent. Once the clocks are right again, the disks go back, and the slots truly come.
-// No other fault may restart a member meanwhile: a node that has not answered since the start is no witness.
-func (a *scriptWriter) plotSilentWitness(set []uint32) {
+// No other fault may restart a member meanwhile: a node that has not answered since the start has no say.
+func (a *scriptWriter) plotSilentNode(set []uint32) {
 	slot := a.plan.SlotMS
 	ahead := a.during(scenario.Clock, a.moment()/3, 4*slot+a.Int64N(4*slot))
 	ahead.OffsetMS = 2*slot + a.Int64N(6*slot)

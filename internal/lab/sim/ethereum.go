@@ -18,7 +18,7 @@ func drawsFrom(seed, first uint64) bool {
 	if inRange(seed, firstEthereumSeed) {
 		return borrowedFaults[seed%uint64(len(borrowedFaults))] == first
 	}
-	return inRange(seed, first)
+	return inRange(seed, first) || first == firstClockSeed && inRange(seed, firstUptimeSeed)
 }
 
 // addEthereum draws when blocks come and how nodes take them. It has a stream of its own.

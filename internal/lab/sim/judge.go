@@ -26,6 +26,7 @@ const (
 	SecondPlan    Check = "second-plan"     // two images of an honest operator wrote different plans for one validator and epoch
 	BeforeItsSlot Check = "before-its-slot" // a partial left more than a skew before its slot truly began
 	EarlyStart    Check = "early-start"     // a process placed its start before the slot that held its true launch plus a skew
+	Unnoticed     Check = "unnoticed"       // a resumed snapshot began a slot, though it was old enough that it had to notice
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
 	WrongSource   Check = "wrong-source"    // likewise, another source epoch
 	WrongHead     Check = "wrong-head"      // an untroubled committee named another head than all its nodes had
@@ -37,7 +38,7 @@ const (
 // Checks lists them all.
 var Checks = []Check{
 	Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
-	WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Crash,
+	Unnoticed, WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Crash,
 }
 
 // Violation is a failed check.
@@ -71,7 +72,8 @@ func (s *simulation) judge() {
 }
 
 // byzantineSet holds the operators that lie or have a twin at any time. One that loses its disk under a wrong
-// clock is not among them, since slots are whole seconds and each operator always has one witness whose clock is right.
+// clock is not among them, since slots are whole seconds and each operator always has one clock that is right.
+// A process that carried on and was rolled back joins the set if it acts before it notices.
 type byzantineSet map[uint32]bool
 
 func (t byzantineSet) among(ids []cluster.OperatorID) (n int) {

@@ -24,6 +24,7 @@ type machine struct {
 	volume     *volume
 	backups    []backup // one from before each write
 	main, twin *process
+	standIn    *process // waits to carry on when the next snapshot is taken
 	suspended  *process // the snapshot that will be resumed
 
 	active  []*fault
@@ -59,7 +60,9 @@ func (m *machine) trigger(moment ambush, within time.Duration) {
 func (m *machine) begin(f *fault) {
 	f.FromMS, f.ToMS = m.now.Milliseconds(), m.now.Milliseconds()+f.ToMS-f.FromMS
 	// A snapshot needs a process to take, and must stand still for longer than a healthy clock may be off.
-	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
+	// One whose process carries on may be of any age, since it counts as Byzantine if it acts unnoticed.
+	longEnough := f.carriesOn || f.ToMS-f.FromMS > 2*maxSkew.Milliseconds()
+	f.snapshot = f.snapshot && m.main != nil && m.suspended == nil && longEnough
 	m.log("operator %d: %s until %.3f %+v", m.id, f.name(), milliseconds(f.ToMS).Seconds(), f.Details)
 	m.counts.Faults.add(f.name(), 1)
 	if f.ambush == inDiskOperation {
@@ -76,6 +79,10 @@ func (m *machine) begin(f *fault) {
 	case f.snapshot:
 		m.suspended, m.main, m.volume = m.main, nil, m.volume.fork()
 		m.suspended.suspend()
+		m.suspended.rollback = m.suspended.describeRollback(f)
+		if f.carriesOn {
+			m.carryOn()
+		}
 		m.revive()
 	case f.Do == scenario.Kill:
 		m.main.kill()
@@ -155,6 +162,7 @@ func (m *machine) shutDown() {
 	m.main.kill()
 	m.twin.kill()
 	m.suspended.kill()
+	m.standIn.kill()
 }
 
 func (m *machine) damageDisk(d scenario.Details) {

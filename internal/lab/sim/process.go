@@ -47,6 +47,10 @@ type process struct {
 	running     *thread // the one that was last resumed
 	writing     bool    // a thread is at work on the disk
 
+	rollback          *rollback // set from when a snapshot of it is taken until it notices
+	lastVoteSlot      duty.Slot
+	inheritedVoteSlot duty.Slot // of a stand-in: the lastVoteSlot of the process that it stands in for
+
 	lastSave uint64 // the number of its last SavePlans
 	vouched  bool   // a person has vouched for its disk
 }
@@ -78,7 +82,12 @@ func (p *process) run() {
 		ChainTimeout: p.chain.Deadline, OnChain: func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
+	if p.volume != nil { // a stand-in gets its folder later
+		p.openFolder()
+	}
+}
 
+func (p *process) openFolder() {
 	identity := p.keys.Secrets[p.id].Identity.Public().(ed25519.PublicKey)
 	owner := slashing.Owner{Network: p.chain.GenesisValidatorsRoot, Identity: [32]byte(identity)}
 	var store *slashing.Store
@@ -129,6 +138,7 @@ func (w watchedMachine) Step(now engine.Instant, event engine.Event) []engine.Ac
 		p.witnessSaved()
 	}
 	actions := w.Machine.Step(now, event)
+	p.watchRollback(actions)
 	p.witnessStart()
 	for _, action := range actions {
 		switch a := action.(type) {
@@ -178,6 +188,9 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	frame, _, _ := wire.Decode(encoded) // the adversary's frames need not decode
 	if partials, ok := frame.(*wire.Partials); ok && !p.lies {
 		p.witnessRelease(partials)
+	}
+	if vote, ok := frame.(*wire.Consensus); ok && !p.lies && !p.mayVote(vote) {
+		return
 	}
 	p.send(engine.Send{To: to, Frame: encoded}, frame)
 }

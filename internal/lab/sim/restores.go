@@ -140,7 +140,8 @@ func (a *scriptWriter) plotSnapshots(set []uint32) {
 func (a *scriptWriter) snapshot(takenMS, resumedMS int64) fault {
 	f := a.during(scenario.Kill, takenMS, resumedMS-takenMS)
 	f.Disk, f.StaleSlots, f.snapshot = scenario.DiskStale, 1, true
-	if inRange(a.plan.Seed, firstClockSeed) && !a.oneIn(4) {
+	keepsOldTime := inRange(a.plan.Seed, firstClockSeed) || inRange(a.plan.Seed, firstUptimeSeed)
+	if keepsOldTime && !a.oneIn(4) {
 		f.oldTimeMS, f.slewed = 1+a.Int64N(pick(a.Rand, a.plan.SlotMS, 2*a.epochMS())), a.oneIn(2)
 	}
 	return f

@@ -29,6 +29,7 @@ type fault struct {
 	snapshot bool   // of a kill: another process runs meanwhile, and then this one carries on as it was
 	// oldTimeMS is for how long a resumed snapshot goes on from the wall time at which it was taken. Zero: its clock is set at once.
 	oldTimeMS int64
+	carriesOn bool // the process that runs meanwhile has not restarted
 	slewed    bool // its clock then catches up in steps too small to notice
 	shift     int  // of a redraw: by how many slots the attesters move
 }
@@ -87,6 +88,8 @@ func drawScript(seed uint64) *script {
 		}
 	}
 	switch {
+	case inRange(seed, firstUptimeSeed) && seed%2 == 0:
+		a.writeRollbacks(target)
 	case inRange(seed, firstFinalitySeed):
 		a.writeFinality(target)
 	case drawsFrom(seed, firstClockSeed):
@@ -111,7 +114,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstFinalitySeed/rangeLength + 1
+	ranges      = firstUptimeSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -149,6 +152,9 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 	s.Validators = 12 + a.IntN(20)
 	s.SlotsPerEpoch = pick(a.Rand, 2, 3, 4, 4, 6, 8)
 	s.Slots = s.SlotsPerEpoch * (4 + a.IntN(3))
+	if inRange(seed, firstUptimeSeed) {
+		s.Slots *= uptimeFactor
+	}
 	s.SlotMS = pick[int64](a.Rand, 12000, 12000, 6000, s.DeadlineMS)
 	s.BlockMS[1] = pick(a.Rand, 0, s.DeadlineMS/8, s.DeadlineMS/2)
 	s.ProposalShare = pick(a.Rand, 0.1, 0.25, 0.5)

@@ -122,6 +122,9 @@ func (s *simulation) setUp(seed uint64) {
 	}
 	for _, f := range s.faults {
 		s.at(milliseconds(f.FromMS), func() { s.inject(f) })
+		if f.carriesOn {
+			s.prepareStandIn(f)
+		}
 	}
 }
 
