@@ -1,6 +1,6 @@
-# What time it is: two kinds of witness
+# What time it is: our clock, and the nodes'
 
-**2027-01-04 · commit 6921a7e · holds**
+**2027-01-04 · commit 6921a7e · which clocks count holds. How a node's is read, and all about snapshots, is replaced by [date-header](date-header.md)**
 
 **Result:** An operator goes by its own clock and by each beacon node's Date header, and one of them must be right. Peers' clocks and `sync_distance` no longer decide anything. slow-restart-late-head.yaml, which got 19 of 80 validators slashed in Teku's dialect, is safe in both.
 

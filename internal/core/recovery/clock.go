@@ -50,7 +50,8 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //     and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot.
 //  4. A node has a veto while it is over a second ahead of our wall clock, or over two seconds behind.
 //     Nothing is signed meanwhile. A node that falls silent keeps its veto for 32 slots.
-//  5. The wait for a slot's block runs from the moment at which the nodes reached the slot, within one skew of our clock.
+//  5. The wait for a slot's block runs from the moment at which the nodes reached the slot.
+//     Nodes that are ahead of our wall clock can shorten the wait by one skew at most.
 //
 // Rules 1 and 2 give what the rules need, and model/clock.pml checks that.
 //
@@ -70,7 +71,7 @@ type Clock struct {
 	nodes     []*nodeClock
 	lastAsked time.Duration // when the latest request that a node has answered since the start was sent
 	slot      openSlot
-	// nodesOrigin is the expected origin of the slowest node that confirmed the last slot. Zero: no such node had a say.
+	// nodesOrigin is the origin of the slowest node that confirmed the last slot. Zero: no such node had a say.
 	nodesOrigin time.Time
 }
 
@@ -116,13 +117,12 @@ func (c *Clock) Now() Instant { return c.now }
 // MaxSkew returns how far a healthy operator's wall clock may be from true time.
 func (c *Clock) MaxSkew() time.Duration { return c.maxSkew }
 
-// Lead returns how far our wall clock is ahead of the slowest node's, for rule 5. The result is within one skew of zero.
+// Lead returns how far our wall clock is ahead of the slowest node's, for rule 5. It is negative if ours is behind.
 func (c *Clock) Lead() time.Duration {
 	if c.nodesOrigin.IsZero() {
 		return 0
 	}
-	lead := c.now.origin().Sub(c.nodesOrigin)
-	return max(-c.maxSkew, min(lead, c.maxSkew))
+	return max(c.now.origin().Sub(c.nodesOrigin), -c.maxSkew)
 }
 
 // Restart says that another process of this operator may have run until the last Look.
@@ -254,12 +254,12 @@ func (c *Clock) confirm() bool {
 		} else {
 			n.delay = 0
 		}
+		if dated && n.last.hasSay() && (c.nodesOrigin.IsZero() || n.expectedOrigin.Before(c.nodesOrigin)) {
+			c.nodesOrigin = n.expectedOrigin
+		}
 		if !n.expectedOrigin.IsZero() {
 			// No healthy node is further behind, and the next slot must not wait long for one that is.
 			n.expectedOrigin = later(n.expectedOrigin, c.now.origin().Add(-c.maxSkew))
-		}
-		if dated && n.last.hasSay() && (c.nodesOrigin.IsZero() || n.expectedOrigin.Before(c.nodesOrigin)) {
-			c.nodesOrigin = n.expectedOrigin
 		}
 	}
 	return true

@@ -172,7 +172,7 @@ func (n *nodeClock) checkAt(slot openSlot) time.Duration {
 
 // settle notes when the node reached the open slot, which has just been confirmed.
 func (n *nodeClock) settle(slot openSlot, now Instant) {
-	if !slot.measurable || !n.inSlot.onTime {
+	if !slot.measurable || !n.inSlot.onTime && !n.inSlot.lagged {
 		if n.expectedOrigin.IsZero() {
 			n.expectedOrigin = now.origin()
 		}

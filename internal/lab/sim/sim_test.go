@@ -187,6 +187,22 @@ func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
 	}
 }
 
+// Clocks that were 950 and 1,600 ms ahead once ended the wait for the block too soon, and voted for an orphaned target.
+func TestTheWaitRunsFromTheNodesSecondHoweverFarAheadWeAre(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2258, 123} {
+		runSeeds(t, firstEthereumSeed+seed, 1, 1)
+	}
+}
+
+func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstUptimeSeed, 1, 1)
+	if total.Faults["snapshot noticed"] == 0 {
+		t.Errorf("this seed tests too little:\n%v", total)
+	}
+}
+
 // In the first seed, a healthy clock and a cached Date header once stopped the signing.
 // In the second, a clock that caught up in small steps once had every later slot wait for too long.
 // In the third, a second start once forgot a block from the future.
