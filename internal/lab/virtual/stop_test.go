@@ -23,7 +23,7 @@ const stalledChain = busyChain + "events:\n  - {at: 0, do: no_finality}\n"
 // stopPhases returns the moments for a signal, in slots. Epochs begin at 32 and 64.
 func stopPhases() []float64 {
 	if !*everyPhase {
-		return []float64{61.95, 62.01, 63.925, 64.05}
+		return []float64{62.01, 63.925} // the longest wait, and 0.9 s before the edge
 	}
 	var phases []float64
 	for slot := 34.0; slot < 66; slot++ {
