@@ -229,7 +229,7 @@ func (l lie) allowed() []audit.Rule {
 		rules = append(rules, audit.WrongHead) // a node that is late, or shows an old head, gets an old head signed
 	}
 	if !l.spare && l.to == allMembers {
-		rules = append(rules, audit.WrongTarget)
+		rules = append(rules, audit.WrongTarget, audit.WrongSource) // wrong votes that are not slashable
 	}
 	return rules
 }

@@ -21,10 +21,11 @@ type observation struct {
 	until  duty.Epoch          // the epoch after the last of them
 }
 
-// continuedFor keeps the observation if it belongs to this check. A key that was imported again has a new check, and starts afresh.
-func (o observation) continuedFor(check sharedb.DoppelgangerCheck) observation {
-	if o.of != check {
-		return observation{of: check}
+// continuedFor keeps the observation if it belongs to the validator's present check and index.
+// A key that was imported again has a new check, and starts afresh. So does a key whose index has turned out wrong.
+func (o observation) continuedFor(v sharedb.ValidatorShares) observation {
+	if o.of != v.Doppelganger || v.Indexed && v.Index != o.index {
+		return observation{of: v.Doppelganger}
 	}
 	return o
 }

@@ -92,7 +92,7 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	for key, v := range f.ShareDB.Contents().Validators {
 		checking := v.Held() && v.Doppelganger.State == sharedb.DoppelgangerChecking
 		if checking {
-			observations[key] = f.observations[key].continuedFor(v.Doppelganger)
+			observations[key] = f.observations[key].continuedFor(v)
 		}
 		unindexed := v.Held() && !v.Indexed
 		// An index that has turned out wrong is sought again at once. That happens once in an epoch at most,
@@ -162,14 +162,18 @@ func (f *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey, inSte
 	for _, key := range keys {
 		seen, checking := f.observations[key]
 		f.asked[key] = inStep || !checking
-		if checking && inStep && found[key].Status.Active() {
+		// The index is not stored if another of our validators has it, and that one must not be observed.
+		v := f.ShareDB.Contents().Validators[key]
+		stored := v.Indexed && v.Index == found[key].Index
+		if checking && inStep && stored && found[key].Status.Active() {
 			f.observations[key] = seen.begun(f.epoch, found[key].Index)
 		}
 	}
 	return clash
 }
 
-// assignIndices stores the indices that were found. It refuses an index that another of our validators has.
+// assignIndices stores the indices that were found, in place of any earlier ones.
+// It refuses an index that another of our validators has.
 func assignIndices(c *sharedb.Contents, found map[tbls.PublicKey]beacon.ValidatorState) (added int, clash error) {
 	taken := map[duty.ValidatorIndex]bool{}
 	for _, v := range c.Validators {
@@ -179,12 +183,15 @@ func assignIndices(c *sharedb.Contents, found map[tbls.PublicKey]beacon.Validato
 	}
 	for key, state := range found {
 		switch v, ours := c.Validators[key]; {
-		case !ours || v.Indexed:
+		case !ours || v.Indexed && v.Index == state.Index:
 		case taken[state.Index]:
 			clash = fmt.Errorf("the beacon node gives index %d to two of our validators", state.Index)
 		default:
-			v.Index, v.Indexed = state.Index, true
-			c.Validators[key], taken[v.Index], added = v, true, added+1
+			v.Index = state.Index
+			v.Indexed = true
+			c.Validators[key] = v
+			taken[v.Index] = true
+			added++
 		}
 	}
 	return added, clash

@@ -257,3 +257,19 @@ func TestQuietEpochsOfAWrongIndexClearNoKey(t *testing.T) {
 	r.registry[key] = beacon.ValidatorState{Index: 78, Status: "active_ongoing"}
 	r.verdictIn(90, sharedb.DoppelgangerCheck{})
 }
+
+func TestAnotherOfOurValidatorsIsNotTakenForADoppelganger(t *testing.T) {
+	checking := sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5}
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{
+		key: {Generations: []sharedb.CertifiedShare{held(t, 0, 7)}, Doppelganger: checking},
+		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
+	})
+	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
+	r.liveIn[5] = true
+	for r.slot = 50; r.slot < 70; r.slot++ {
+		_, _ = r.follower.Poll(t.Context()) // it reports the clash once in each epoch
+	}
+	if got := r.validator().Doppelganger; got != checking {
+		t.Errorf("the doppelganger check is %+v", got)
+	}
+}
