@@ -19,14 +19,14 @@ const (
 	chainSpecVariable = "SPLITKEY_CHAIN_SPEC"
 	chainTimeout      = 10 * time.Second
 
-	chainSpecHelp = `A chain spec holds a network's genesis time, the lengths of its slots and epochs, and its deadlines.
+	chainSpecHelp = `A chain spec holds a network's genesis time, the lengths of slots and epochs, and the deadlines.
 A wrong one can get validators slashed, so Splitkey does not take it on a beacon node's word.
 Those of mainnet, Sepolia and Hoodi are built in. For any other network you confirm it once.
 Compare its fingerprint with that of a beacon node which somebody else runs, or with the pool's.`
 )
 
 func chainSpecCommand(o *options) *cobra.Command {
-	cmd := commandGroup("chain-spec", "Show or confirm the genesis time and slot length of a network that is not built in",
+	cmd := commandGroup("chain-spec", "Show or confirm the genesis time and slot length of a network",
 		showChainSpecCommand(), confirmChainSpecCommand(o))
 	cmd.Long = chainSpecHelp
 	return cmd
@@ -54,7 +54,7 @@ func confirmChainSpecCommand(o *options) *cobra.Command {
 		Short: "Sign the chain spec into the operator record",
 		Long: chainSpecHelp + `
 
-` + "`splitkey init`" + ` does this for a new operator. This command is for a folder from an earlier build, or to mend a mistake.
+A new operator gets it from "splitkey init". This command is for a folder from an earlier build, or to mend a mistake.
 An operator that waits for its chain spec takes it up at once. One that had another must be restarted.`,
 		Args: cobra.NoArgs,
 	}
@@ -92,7 +92,7 @@ func poolConfirmChainSpecCommand(o *poolOptions) *cobra.Command {
 		Short: "Sign the chain spec into the pool definition",
 		Long: chainSpecHelp + `
 
-` + "`splitkey pool init`" + ` does this for a new pool. This command is for a folder from an earlier build, or to mend a mistake.
+A new pool gets it from "splitkey pool init". This command is for a folder from an earlier build, or to mend a mistake.
 Operators that serve the pool need not take the new definition.`,
 		Args: cobra.NoArgs,
 	}
@@ -154,7 +154,7 @@ func confirmChainSpecOf(cmd *cobra.Command, network duty.Network, urls []string)
 		return duty.ChainSpec{}, err
 	}
 	if claim.Network != network {
-		return duty.ChainSpec{}, fmt.Errorf("the beacon node is on network %v, and this folder on %v: nothing was changed",
+		return duty.ChainSpec{}, fmt.Errorf("the beacon node is on network %v, and this folder on %v",
 			claim.Network.GenesisValidatorsRoot, network.GenesisValidatorsRoot)
 	}
 	return confirmClaim(cmd, claim)
@@ -177,8 +177,8 @@ func confirmClaim(cmd *cobra.Command, claim beacon.Claim) (duty.ChainSpec, error
 		return claim.Spec, nil
 	}
 	if given != "" {
-		return duty.ChainSpec{}, fmt.Errorf("the beacon node's chain spec is not %.40q, so nothing was changed. It says:\n%s",
-			given, description)
+		return duty.ChainSpec{}, fmt.Errorf("the beacon node's chain spec is not %.40q, so nothing was changed. "+
+			"It says:\n%s", given, description)
 	}
 	cmd.PrintErrf("This network is not built in. The beacon node says:\n%s\n", description)
 	cmd.PrintErrln("A wrong chain spec can get validators slashed. Compare it with a source other than this node.")

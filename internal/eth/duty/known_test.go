@@ -12,7 +12,8 @@ import (
 
 func TestMainnetIsAsItsSpecificationSays(t *testing.T) {
 	var published []byte
-	for _, name := range []string{"configs/mainnet.yaml", "presets/mainnet/phase0.yaml", "presets/mainnet/altair.yaml"} {
+	files := []string{"configs/mainnet.yaml", "presets/mainnet/phase0.yaml", "presets/mainnet/altair.yaml"}
+	for _, name := range files {
 		published = append(published, must(os.ReadFile(filepath.Join(vectors.Dir(t, "consensus-config"), name)))...)
 	}
 	mainnet := knownNetworks[0]

@@ -49,7 +49,8 @@ func (h *host) confirmChainSpec(ctx context.Context, identities []*sharedb.Conte
 
 // readClaim asks the chain's node 0, which no fault touches.
 func readClaim(ctx context.Context, over sockets.Network, chainAddress string) (beacon.Claim, error) {
-	node, err := beacon.NewWith(beacon.Seams{Sockets: over, Monotonic: monotonic.Now}, chain.NewClient(chainAddress).BeaconURL(0))
+	seams := beacon.Seams{Sockets: over, Monotonic: monotonic.Now}
+	node, err := beacon.NewWith(seams, chain.NewClient(chainAddress).BeaconURL(0))
 	if err != nil {
 		return beacon.Claim{}, err
 	}

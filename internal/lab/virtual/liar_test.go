@@ -227,7 +227,9 @@ func (how wrongness) spoil(f field, truth any, valid []any) any {
 
 func (how wrongness) spoilText(text string) any {
 	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
-		wrong := map[wrongness]uint64{farTooLow: number / 2, tooLow: number - 1, tooHigh: number + 1, farTooHigh: 2*number + 5000}
+		wrong := map[wrongness]uint64{
+			farTooLow: number / 2, tooLow: number - 1, tooHigh: number + 1, farTooHigh: 2*number + 5000,
+		}
 		return strconv.FormatUint(wrong[how], 10)
 	}
 	if date, err := http.ParseTime(text); err == nil {

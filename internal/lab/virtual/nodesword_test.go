@@ -41,7 +41,9 @@ func shiftGenesis(n *virtual.Network, node *virtual.Node, slots int64) (undo fun
 		node.Use(virtual.Edit("/beacon/genesis", func(answer virtual.Object) {
 			addTo(dataOf(answer), "genesis_time", slots*int64(n.Chain.SlotLength/time.Second))
 		})),
-		node.Use(virtual.Edit("/node/syncing", func(answer virtual.Object) { addTo(dataOf(answer), "head_slot", -slots) })),
+		node.Use(virtual.Edit("/node/syncing", func(answer virtual.Object) {
+			addTo(dataOf(answer), "head_slot", -slots)
+		})),
 		node.Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
 			dataOf(answer)["beacon_block_root"] = duty.Root{0xba, 0xd}.String()
 		})),

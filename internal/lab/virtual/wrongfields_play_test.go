@@ -287,8 +287,10 @@ func (p *play) expectImportToSign(t *testing.T, from float64) {
 	signsFrom := epochSlots * (int(math.Ceil(checkBegins/epochSlots)) + sharedb.DoppelgangerEpochs)
 	before := p.importScores[signsFrom-1].Attestations
 	after := p.importScores[len(p.importScores)-1].Attestations
-	if owed := after.Owed - before.Owed; owed == 0 || after.Landed-before.Landed < owed {
-		t.Errorf("from slot %d on, the imported key landed %d of %d attestations", signsFrom, after.Landed-before.Landed, owed)
+	owed := after.Owed - before.Owed
+	landed := after.Landed - before.Landed
+	if owed == 0 || landed < owed {
+		t.Errorf("from slot %d on, the imported key landed %d of %d attestations", signsFrom, landed, owed)
 	}
 }
 

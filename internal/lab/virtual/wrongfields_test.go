@@ -192,7 +192,7 @@ func TestWrongFields(t *testing.T) {
 	}
 	total := len(all)
 	chosen := chooseLies(t, all)
-	t.Logf("%d fields of answers make %d cases, of which %d are run", len(calm[everyDuty].valid.values), total, len(chosen))
+	t.Logf("%d fields make %d cases, of which %d are run", len(calm[everyDuty].valid.values), total, len(chosen))
 	for _, l := range chosen {
 		t.Run(l.String(), func(t *testing.T) {
 			t.Parallel()

@@ -15,7 +15,7 @@ import (
 // shows no activity of the validator in it. Observations are not saved, so a restart begins the count again.
 type observation struct {
 	of     sharedb.DoppelgangerCheck
-	active bool                // the validator has duties; before that, every epoch is quiet even if the key runs elsewhere
+	active bool                // the validator has duties. With none, it is quiet wherever its key runs
 	index  duty.ValidatorIndex // the one that is observed
 	from   duty.Epoch          // the first of the quiet epochs in a row
 	until  duty.Epoch          // the epoch after the last of them

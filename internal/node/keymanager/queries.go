@@ -63,8 +63,9 @@ func (pc *poolConnection) survey(inquiries []keyapi.Inquiry) ([]keyapi.Holding, 
 	})(inquiries)
 }
 
-// exit serves the Exit step with our partial signatures. The chain rejects an exit with another validator's index, but a
-// pool may save an exit and find that out years later. So the pool's index must be the one that we have, if we have one.
+// exit serves the Exit step with our partial signatures.
+// The chain rejects an exit with another validator's index, but a pool may save an exit and find that out years later.
+// So the pool's index must be the one that we have, if we have one.
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
 	c, chain := pc.ShareDB.Contents(), pc.Host.Chain()
 	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.pool.Name, "validators", len(orders))

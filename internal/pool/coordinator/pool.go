@@ -200,8 +200,8 @@ func (p *Pool) Close() error { return p.lock.Close() }
 // Definition returns what the pool hands to its operators.
 func (p *Pool) Definition() manifest.PoolDefinition { return p.definition }
 
-// ConfirmChainSpec signs the definition again, with a chain spec that a person has confirmed. That takes the guardian key.
-// Operators need not take the new definition: they know a pool by its keys.
+// ConfirmChainSpec signs the definition again, with a chain spec that a person has confirmed.
+// That takes the guardian key. Operators need not take the new definition: they know a pool by its keys.
 func (p *Pool) ConfirmChainSpec(spec duty.ChainSpec) error {
 	if p.guardian == nil {
 		return errNoGuardian
@@ -266,7 +266,8 @@ func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
 		return nil, fmt.Errorf("the beacon node: %w", err)
 	}
 	if want := p.definition.Network.GenesisValidatorsRoot; chain.GenesisValidatorsRoot != want {
-		return nil, fmt.Errorf("the beacon node is on network %v, and the pool on %v", chain.GenesisValidatorsRoot, want)
+		return nil, fmt.Errorf("the beacon node is on network %v, and the pool on %v",
+			chain.GenesisValidatorsRoot, want)
 	}
 	return chain, nil
 }
