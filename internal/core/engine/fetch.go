@@ -37,7 +37,8 @@ func (e *Engine) fetchFor(t *task) *fetch {
 }
 
 // fetchAhead asks for attestation data even if no task needs it: for the plans' source, or to carry it over.
-// The source is asked for after the deadline too. A member that has started late in a slot can then adopt before the next.
+// The source is asked for after the deadline too.
+// A member that has started late in a slot can then adopt before the next.
 func (e *Engine) fetchAhead() {
 	wanted := e.recovery.WantsSource() || e.slot.attestsNext && !e.slot.over
 	if !wanted || !e.slot.waitOver {
@@ -101,8 +102,9 @@ func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
 		return
 	}
 	if data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
-		f.view.LacksFirstBlock = !f.hadBlock && data.Head == data.Target.Root
 		f.view.Parent = e.heads.before(data.Slot)
+		stale := data.Head == f.view.Parent // as from a node that keeps its answer to another client
+		f.view.LacksFirstBlock = (!f.hadBlock || stale) && data.Head == data.Target.Root
 	}
 	e.lastData = data
 	e.recovery.HearSource(data)

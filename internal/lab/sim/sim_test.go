@@ -129,6 +129,13 @@ func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	}
 }
 
+// In this seed two members decide in an epoch's second slot, a moment before their nodes repeat the source that their
+// plans wait for. The signer once refused, and was never asked again.
+func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstFinalitySeed+304, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
@@ -182,9 +189,10 @@ func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
 
 // In the first seed, a healthy clock and a cached Date header once stopped the signing.
 // In the second, a clock that caught up in small steps once had every later slot wait for too long.
+// In the third, a second start once forgot a block from the future.
 func TestSeedsThatTheClockOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{9001, 174} {
+	for _, seed := range []uint64{9001, 174, 3091} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
 	}
 }
