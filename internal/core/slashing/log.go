@@ -22,6 +22,7 @@ const StoreVersion = 3
 //	        has a plan (1), its generation (4), slot (8) and source (8),
 //	        confirmed source (8), is complete (1), from which generation (4), settled (4), CRC (4), mark
 //
+// Version 2 had no confirmed source and no history. We still read it, as a store whose history is not complete.
 // A later version must keep the header's size and checksum, or this one would take it for damage.
 //
 // Two things tell a torn write from corruption. "Settled" counts the entries that were durable
@@ -34,6 +35,10 @@ const (
 	headerSize = 84
 	entrySize  = 116
 	entryMark  = 0xA5
+
+	oldestVersion   = 2
+	oldestEntrySize = 103
+	entryTailSize   = 9 // settled, the CRC and the mark
 )
 
 // ErrCorrupt says that a store has damage that no power cut explains.
@@ -93,8 +98,9 @@ func decodeOwner(log []byte) (Owner, error) {
 	if len(log) < headerSize || !endsInChecksum(log[:headerSize]) || string(log[:8]) != logMagic {
 		return Owner{}, fmt.Errorf("%w: its header is damaged", ErrCorrupt)
 	}
-	if version := order.Uint32(log[8:]); version != StoreVersion {
-		return Owner{}, fmt.Errorf("the slashing store has version %d, and this build reads only version %d: run the build that wrote it", version, StoreVersion)
+	if version := order.Uint32(log[8:]); version < oldestVersion || version > StoreVersion {
+		return Owner{}, fmt.Errorf("the slashing store has version %d, and this build reads version %d to version %d: "+
+			"run the build that wrote it", version, oldestVersion, StoreVersion)
 	}
 	return Owner{duty.Root(log[12:]), [32]byte(log[44:])}, nil
 }
@@ -104,14 +110,18 @@ func decodeOwner(log []byte) (Owner, error) {
 func decodeEntries(log []byte) (table, error) {
 	var watermarks table
 	settled, body := order.Uint32(log[76:]), log[headerSize:]
-	count := len(body) / entrySize
+	size := entrySize
+	if order.Uint32(log[8:]) == oldestVersion {
+		size = oldestEntrySize
+	}
+	count := len(body) / size
 	firstTorn := count
 	for i := range count {
-		b := body[i*entrySize:][:entrySize]
-		switch first, last := b[0], b[entrySize-1]; {
-		case last == entryMark && endsInChecksum(b[:entrySize-1]):
+		b := body[i*size:][:size]
+		switch first, last := b[0], b[size-1]; {
+		case last == entryMark && endsInChecksum(b[:size-1]):
 			watermarks.merge(decodeEntry(b))
-			settled = max(settled, order.Uint32(b[107:]))
+			settled = max(settled, order.Uint32(b[size-entryTailSize:]))
 		case first == 0 || last == 0:
 			firstTorn = min(firstTorn, i)
 		default:
@@ -127,7 +137,7 @@ func decodeEntries(log []byte) (table, error) {
 func decodeEntry(b []byte) entry {
 	epoch := func(at int) duty.Epoch { return duty.Epoch(order.Uint64(b[at:])) }
 	slot := func(at int) duty.Slot { return duty.Slot(order.Uint64(b[at:])) }
-	return entry{
+	e := entry{
 		validator: tbls.PublicKey(b[1:]),
 		watermark: duty.Watermark{Source: epoch(49), Target: epoch(57), Slot: slot(65)},
 		plan: storedPlan{
@@ -135,7 +145,10 @@ func decodeEntry(b []byte) entry {
 			generation: order.Uint32(b[74:]),
 			Plan:       Plan{Slot: slot(78), Source: epoch(86)},
 		},
-		confirmedSource: epoch(94),
-		history:         history{complete: b[102] != 0, fromGeneration: order.Uint32(b[103:])},
 	}
+	if len(b) == entrySize {
+		e.confirmedSource = epoch(94)
+		e.history = history{complete: b[102] != 0, fromGeneration: order.Uint32(b[103:])}
+	}
+	return e
 }
