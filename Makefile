@@ -66,7 +66,7 @@ endurance: ## a rolling restart under load, and 2,048 slots of faults that must 
 absences: ## stop and restart whole committees by signal, for every length and at every phase of a slot: 48 chains at once, for eight minutes
 	go test -count=1 -timeout 2h -parallel 64 -v ./e2e/ -run ShortAbsences -every-absence
 
-stops: ## stop and start a whole committee at every phase of an epoch, in virtual time: 896 runs, ten minutes of one core
+stops: ## stop and start a whole committee at every phase of an epoch, in virtual time: 896 runs, nine minutes on five cores
 	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
 lint: ## golangci-lint
