@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	chainSpecHelp = `A chain spec holds a network's genesis time, the lengths of its slots and epochs, and its deadlines.
+	chainSpecHelp = `A chain spec holds a network's genesis time, the lengths of slots and epochs, and the deadlines.
 A wrong one can get validators slashed, so Splitkey does not take it on a beacon node's word.
 Those of mainnet, Sepolia and Hoodi are built in. For any other network you confirm it once.
 Compare its fingerprint with that of a beacon node which somebody else runs, or with the pool's.`
 )
 
 func chainSpecCommand(o *options) *cobra.Command {
-	cmd := cli.Group("chain-spec", "Show or confirm the genesis time and slot length of a network that is not built in",
+	cmd := cli.Group("chain-spec", "Show or confirm the genesis time and slot length of a network",
 		showChainSpecCommand(), confirmChainSpecCommand(o))
 	cmd.Long = chainSpecHelp
 	return cmd
@@ -44,7 +44,7 @@ func confirmChainSpecCommand(o *options) *cobra.Command {
 		Short: "Sign the chain spec into the operator record",
 		Long: chainSpecHelp + `
 
-` + "`splitkey init`" + ` does this for a new operator. This command is for a folder from an earlier build, or to mend a mistake.
+A new operator gets it from "splitkey init". This command is for a folder from an earlier build, or to mend a mistake.
 An operator that waits for its chain spec takes it up at once. One that had another must be restarted.`,
 		Args: cobra.NoArgs,
 	}

@@ -62,7 +62,7 @@ func CheckDelay(delay time.Duration) error {
 type PoolDefinition struct {
 	Name       string         `codec:"1,name"`
 	Network    duty.Network   `codec:"2,network"`
-	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"`
+	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"` // see SpecWithGenesis
 	Withdrawal duty.Address   `codec:"5,withdrawal_address"`
 
 	HotKey    Key                  `codec:"11,hot_key"`
@@ -79,6 +79,14 @@ type PoolDefinition struct {
 
 // ID returns the pool's id. It hashes every operator's record, so keep the result.
 func (d PoolDefinition) ID() Digest { return SignedDigest(poolDefinitionFormat, d) }
+
+// SpecWithGenesis returns the pool's chain spec. A pool that makes a test network's first validators is older than that
+// network's genesis time, and its definition has none. Each operator then goes by the time that it has confirmed itself.
+func (d PoolDefinition) SpecWithGenesis(confirmed uint32) duty.ChainSpec {
+	spec := d.ChainSpec
+	spec.GenesisTime = cmp.Or(spec.GenesisTime, confirmed)
+	return spec
+}
 
 // ReaderKey returns the key with which anybody who knows a pool's id may call its operators. Such a caller can read the
 // log, and pass on what the guardian or the witnesses have signed.
@@ -103,7 +111,7 @@ func (d PoolDefinition) Verify() error {
 	if d.Withdrawal == (duty.Address{}) {
 		return errors.New("the withdrawal address is zero, which would burn the stake")
 	}
-	if err := d.ChainSpec.Check(); err != nil {
+	if err := d.SpecWithGenesis(1).Check(); err != nil {
 		return err
 	}
 	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {

@@ -123,16 +123,13 @@ func (s *State) clone() *State {
 	return &next
 }
 
-// Chain returns the pool's chain, which counts slots and epochs. It has no forks.
+// Chain returns the pool's chain, which counts slots and epochs and has no forks. It returns nil if the definition has
+// no genesis time.
 func (s *State) Chain() *duty.Chain {
+	if s.Definition.ChainSpec.GenesisTime == 0 {
+		return nil
+	}
 	return duty.NewChain(s.Definition.Network, s.Definition.ChainSpec)
-}
-
-// EpochAt returns the epoch at a time. Before genesis that is zero.
-func (s *State) EpochAt(now time.Time) duty.Epoch {
-	chain := s.Chain()
-	slot, _ := chain.SlotAt(now)
-	return chain.EpochOf(slot)
 }
 
 // Admitted reports whether an operator may get new seats, or become a witness.

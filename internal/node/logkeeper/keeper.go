@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -30,6 +31,7 @@ type Config struct {
 	Self     manifest.OperatorRecord
 	Identity ed25519.PrivateKey
 	Now      func() time.Time
+	Chain    func() *duty.Chain // the operator's, which is nil until it has reached its beacon node
 	Log      *slog.Logger
 	Peers    Peers // nil for an operator with no links
 }
@@ -60,6 +62,9 @@ func New(cfg Config) *Keeper {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.Chain == nil {
+		cfg.Chain = func() *duty.Chain { return nil }
 	}
 	return &Keeper{Config: cfg, changed: make(chan struct{}, 1), gossip: newGossip(), known: map[manifest.Digest]*pool{}}
 }

@@ -85,7 +85,7 @@ func notify(log *poollog.Log, notice poollog.Mandate) (keyapi.None, error) {
 }
 
 func (c call) witness(log *poollog.Log) poollog.Witness {
-	return poollog.Witness{Log: log, Self: c.Self.Member(), Identity: c.Identity}
+	return poollog.Witness{Log: log, Self: c.Self.Member(), Identity: c.Identity, Chain: c.Chain()}
 }
 
 func (c call) endorse(log *poollog.Log, takeover manifest.Digest) (poollog.Vote, error) {

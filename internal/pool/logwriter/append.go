@@ -110,8 +110,10 @@ func (a *appending) round(ctx context.Context) (finished bool, _ error) {
 	if _, err := state.Next(&entry); err != nil {
 		return true, err
 	}
-	if err := poollog.CheckTimely(change, state.EpochAt(a.now())); err != nil {
-		return true, err
+	if chain := state.Chain(); chain != nil {
+		if err := poollog.CheckTimely(change, chain, a.now()); err != nil {
+			return true, err
+		}
 	}
 	a.proposed = append(a.proposed, poollog.Head{Height: entry.Height, Entry: entry.Digest()})
 	return false, a.decide(ctx, poollog.Proposal{Entry: entry})
