@@ -34,7 +34,8 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 // # What is assumed
 //
 // One clock is right, and it need not be known which. Our wall clock is right if it is within one skew of true time.
-// A node's clock is right if it has been within half a skew since the start, and the node answers each request promptly.
+// A node's clock is right if it has been within half a skew since the start, and the node answers each request
+// promptly.
 //
 // The Beacon API has no clock, so a node's clock is read from HTTP's Date header. That header is cut to the second, and
 // some servers keep it for a second. Readings are therefore never joined into a finer clock.
@@ -46,8 +47,8 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //     node that has answered has reached the slot's first second. If a node has not, we ask again shortly.
 //  2. A start is placed by the latest clock: our wall clock plus one skew, or a node's plus half a skew.
 //     LargestSkew is added to that.
-//  3. These count as a start: a new process, a stall of over a second, a block from the future, a jump of a node's clock,
-//     and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot.
+//  3. These count as a start: a new process, a stall of over a second, a block from the future, a jump of a node's
+//     clock, and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot.
 //  4. A node has a veto while it is over a second ahead of our wall clock, or over two seconds behind.
 //     Nothing is signed meanwhile. A node that falls silent keeps its veto for 32 slots.
 //  5. The wait for a slot's block runs from the moment at which the nodes reached the slot.
@@ -57,15 +58,18 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //
 // # Snapshots
 //
-// A snapshot may be resumed with its monotonic clock standing where it stood. Only a node can then show that time has passed.
-// So a slot also waits for a request that is sent no sooner than the nodes reached the last slot, by the monotonic clock.
+// A snapshot may be resumed with its monotonic clock standing where it stood.
+// Only a node can then show that time has passed.
+// So a slot also waits for a request that is sent no sooner than the nodes reached the last slot, by the
+// monotonic clock.
 // A steady node answers that request with the slot's first second. After a snapshot of over a second, it names a later
 // second, which is a jump. A node that caches its Date header can hide a snapshot of up to three seconds.
 type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
-	// confirmedOrigin is our wall clock's origin at the start, or when the nodes last confirmed a slot that began after it.
+	// confirmedOrigin is our wall clock's origin at the start, or when the nodes last confirmed a slot that
+	// began after it.
 	confirmedOrigin time.Time
 
 	nodes     []*nodeClock
@@ -270,7 +274,8 @@ func (c *Clock) judgeVetoes() (vetoing *nodeClock) {
 	for _, n := range c.nodes {
 		n.veto = n.vetoBy(n.vetoReading, c.now)
 		if n.veto < 0 && !n.heardSinceStart {
-			n.veto = 0 // the monotonic clock may have stood still since that reading, so the node may be any time further
+			// The monotonic clock may have stood still since that reading, so the node may be any time further.
+			n.veto = 0
 		}
 		if vetoing == nil && n.veto != 0 {
 			vetoing = n
@@ -279,7 +284,8 @@ func (c *Clock) judgeVetoes() (vetoing *nodeClock) {
 	return vetoing
 }
 
-// inBurst reports whether some node is still read in quick succession, as each is after its first answer since the start.
+// inBurst reports whether some node is still read in quick succession, as each is after its first answer since
+// the start.
 func (c *Clock) inBurst() bool {
 	return slices.ContainsFunc(c.nodes, func(n *nodeClock) bool { return n.inBurst(c.now) })
 }

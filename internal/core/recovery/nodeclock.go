@@ -22,7 +22,8 @@ const (
 	// leastJump is the least by which a node must be further ahead than expected, for that to count as a jump.
 	leastJump = time.Second - healthyGap
 
-	// burstLength is for how long a node is read in quick succession. Its Date header is sure to change within that time.
+	// burstLength is for how long a node is read in quick succession.
+	// Its Date header is sure to change within that time.
 	burstLength = 1250 * time.Millisecond
 	// onTime is how soon in a slot a request must be sent, for its answer to say how our clock stands to the node's.
 	onTime = 100 * time.Millisecond
@@ -66,8 +67,9 @@ func (r Reading) rulesOutVeto(now Instant) bool {
 // nodeClock is what is known of one beacon node's clock.
 type nodeClock struct {
 	last Reading
-	// vetoReading is the reading by which rule 4 judges the node. That is the last one, or an earlier one that gave a veto
-	// which no reading since has ruled out. Otherwise a clock near a bound would gain and lose its veto by turns.
+	// vetoReading is the reading by which rule 4 judges the node.
+	// That is the last one, or an earlier one that gave a veto which no reading since has ruled out.
+	// Otherwise a clock near a bound would gain and lose its veto by turns.
 	vetoReading Reading
 	veto        time.Duration // what vetoBy last said of vetoReading
 
@@ -141,7 +143,8 @@ func (n *nodeClock) noteInSlot(r Reading, slot openSlot, now Instant) {
 		n.delay = 0
 		return
 	}
-	// The request that ends the lag marks the moment: a request for the slot's data will take as long to reach the node.
+	// The request that ends the lag marks the moment: a request for the slot's data will take as long to reach
+	// the node.
 	answers.origin = later(answers.origin, r.Date.Add(-r.Asked))
 	switch {
 	case !r.hasSay():
@@ -180,7 +183,8 @@ func (n *nodeClock) settle(slot openSlot, now Instant) {
 	}
 	n.measuredOrigin = n.inSlot.origin
 	if !n.inSlot.lagged {
-		// The node was there when we first asked. So it is in step with our clock, unless we asked late, and it was behind before.
+		// The node was there when we first asked.
+		// So it is in step with our clock, unless we asked late, and it was behind before.
 		inStep := now.origin()
 		if !n.expectedOrigin.IsZero() {
 			whenAsked := slot.start.Add(-slot.openedAt)
@@ -201,7 +205,8 @@ func (n *nodeClock) hasJumped(r Reading, slot openSlot, now Instant, checksSlot 
 		return false
 	}
 	if checksSlot {
-		// A request that is sent on time should be answered with the slot's first second, and this one names a later second.
+		// A request that is sent on time should be answered with the slot's first second, and this one names a
+		// later second.
 		dueAt := max(n.checkAt(slot), slot.start.Sub(now.origin()))
 		if r.Asked <= dueAt+leastJump {
 			return true

@@ -15,7 +15,8 @@ import (
 const (
 	// silentSlots is for how long a beacon node that has fallen silent keeps its veto.
 	silentSlots = 32
-	// earlyBlock is how long before its slot a node may accept a block: the specification's MAXIMUM_GOSSIP_CLOCK_DISPARITY.
+	// earlyBlock is how long before its slot a node may accept a block: the specification's
+	// MAXIMUM_GOSSIP_CLOCK_DISPARITY.
 	earlyBlock = 500 * time.Millisecond
 
 	// burstPause spaces the requests that place a start. The rest of a burst goes at half that pace.
@@ -176,7 +177,8 @@ func (m *Machine) startSlot() (slot duty.Slot, afterGenesis, ok bool) {
 		return 0, false, false
 	}
 	if m.since.headAhead && m.time.head > slot {
-		return m.time.head, true, true // the clocks were behind, and an earlier image may have acted in that block's slot
+		// The clocks were behind, and an earlier image may have acted in that block's slot.
+		return m.time.head, true, true
 	}
 	return slot, afterGenesis, true
 }
@@ -342,7 +344,8 @@ func (m *Machine) describeClocks() {
 			continue
 		}
 		if m.time.firstUnopenedSlot >= n.quietUntil {
-			m.notice(slog.LevelWarn, "the clock of beacon node %s is behind ours, and holds up each slot by %v or more. %s",
+			m.notice(slog.LevelWarn,
+				"the clock of beacon node %s is behind ours, and holds up each slot by %v or more. %s",
 				clock.Node, n.delay.Round(time.Millisecond), ClockAdvice)
 		}
 		n.quietUntil = m.time.firstUnopenedSlot + silentSlots

@@ -135,16 +135,19 @@ func TestTheStateSaysHowEachNodesClockStands(t *testing.T) {
 	o.runTo(53, midSlot)
 	clocks := o.State().Clocks
 	expect(t, "the true node", clocks[0], recovery.NodeClock{Node: "node0"})
-	if slow := clocks[1]; !slow.Delays || slow.Vetoes || slow.OffsetMS/100 != -19 || slow.DelayMS < 1900 || slow.DelayMS > 2100 {
+	slow := clocks[1]
+	if !slow.Delays || slow.Vetoes || slow.OffsetMS/100 != -19 || slow.DelayMS < 1900 || slow.DelayMS > 2100 {
 		t.Errorf("the slow node: got %+v", slow)
 	}
 	expect(t, "the undated node", clocks[2], recovery.NodeClock{ID: 2, Node: "node2", Undated: true})
-	expect(t, "the untrusted node", clocks[3], recovery.NodeClock{ID: 3, Node: "node3", OffsetMS: 3_600_000, Untrusted: true})
+	expect(t, "the untrusted node", clocks[3],
+		recovery.NodeClock{ID: 3, Node: "node3", OffsetMS: 3_600_000, Untrusted: true})
 	o.expectSaidOnce("node1 is behind ours, and holds up")
 
 	o.nodes[1].ahead = 5 * time.Second
 	o.runTo(55, midSlot)
-	expect(t, "the fast node", o.State().Clocks[1], recovery.NodeClock{ID: 1, Node: "node1", OffsetMS: 5000, Vetoes: true})
+	expect(t, "the fast node", o.State().Clocks[1],
+		recovery.NodeClock{ID: 1, Node: "node1", OffsetMS: 5000, Vetoes: true})
 	o.expectSaidOnce("signing has stopped: the clock of beacon node node1 is at least 5s ahead of ours")
 }
 
@@ -174,7 +177,8 @@ func TestAStepJustAsASlotBeginsCountsForThatSlotsWait(t *testing.T) {
 	}
 }
 
-// The first node was frozen with the snapshot, and is put right with our clock. The second node gives the snapshot away.
+// The first node was frozen with the snapshot, and is put right with our clock.
+// The second node gives the snapshot away.
 func TestAClockThatCatchesUpInSmallStepsSignsAgain(t *testing.T) {
 	o := newOperator(t, 45, midSlot)
 	o.nodes = []*node{{}, {}}

@@ -20,7 +20,8 @@ const (
 
 	ReplacedDateCause = "is behind an nginx on this machine, which puts this machine's time in the Date header, " +
 		"so the node cannot check our clock"
-	ReplacedDateCure = "In nginx, set `proxy_pass_header Date;`. Over https we cannot see that setting, so the warning stays."
+	ReplacedDateCure = "In nginx, set `proxy_pass_header Date;`. " +
+		"Over https we cannot see that setting, so the warning stays."
 )
 
 // isCached reports whether an answer has come from a cache.

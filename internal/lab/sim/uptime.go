@@ -73,8 +73,9 @@ func (a *scriptWriter) writeRollbacks(set []uint32) {
 
 // prepareStandIn launches the process that will carry on while a snapshot lies suspended.
 //
-// The memory of a process cannot be copied, so the snapshot is the process itself, and a stand-in plays the part that is
-// rolled back. The stand-in starts over an epoch early, and waits for its folder until the snapshot is taken.
+// The memory of a process cannot be copied, so the snapshot is the process itself, and a stand-in plays the
+// part that is rolled back.
+// The stand-in starts over an epoch early, and waits for its folder until the snapshot is taken.
 // So it owns the present epoch and may sign in the present slot, like the process that it stands in for.
 func (s *simulation) prepareStandIn(f fault) {
 	m := s.machines[f.Operator-1]
@@ -128,7 +129,8 @@ func (p *process) describeRollback(f *fault) *rollback {
 	return r
 }
 
-// watchRollback holds a resumed snapshot to the promised bound, and counts it as Byzantine if it acts before it notices.
+// watchRollback holds a resumed snapshot to the promised bound, and counts it as Byzantine if it acts before it
+// notices.
 func (p *process) watchRollback(actions []engine.Action) {
 	r := p.rollback
 	if r == nil || p.lies {

@@ -23,10 +23,14 @@ func DescribeOffset(clock recovery.NodeClock) string {
 	return "in step"
 }
 
-// wrongClockConcern names the nodes whose clocks have a veto. If none has, a block from the future has stopped the signing.
+// wrongClockConcern names the nodes whose clocks have a veto.
+// If none has, a block from the future has stopped the signing.
 func (s Snapshot) wrongClockConcern() Concern {
 	concern := Concern{
-		Name: ClockWrong, Text: "its clock and a beacon node's disagree", Fix: tracker.ClockWrong.Advice().Fix, Halts: true,
+		Name:  ClockWrong,
+		Text:  "its clock and a beacon node's disagree",
+		Fix:   tracker.ClockWrong.Advice().Fix,
+		Halts: true,
 	}
 	var vetoes []string
 	for _, clock := range s.Clocks {
@@ -49,10 +53,12 @@ func (s Snapshot) clockWarnings() (warnings []Concern) {
 	for _, clock := range s.Clocks {
 		if clock.Delays && !clock.Vetoes {
 			delay := time.Duration(clock.DelayMS) * time.Millisecond
-			warn(SlowNodeClock, clock.Node, fmt.Sprintf("holds up each slot by %v: its clock is behind", delay), recovery.ClockAdvice+".")
+			what := fmt.Sprintf("holds up each slot by %v: its clock is behind", delay)
+			warn(SlowNodeClock, clock.Node, what, recovery.ClockAdvice+".")
 		}
 		if clock.Undated && !clock.Untrusted {
-			warn(NodeClockUnread, clock.Node, "sends no Date header, so it cannot check our clock", "Let the header through any proxy.")
+			warn(NodeClockUnread, clock.Node, "sends no Date header, so it cannot check our clock",
+				"Let the header through any proxy.")
 		}
 	}
 	for _, node := range s.Beacons {
@@ -66,7 +72,8 @@ func (s Snapshot) clockWarnings() (warnings []Concern) {
 	return warnings
 }
 
-// ClockOf returns how a node's clock stands to the operator's. found is false if the node has not lately sent a Date header.
+// ClockOf returns how a node's clock stands to the operator's.
+// found is false if the node has not lately sent a Date header.
 func (s Status) ClockOf(node beacon.Health) (clock recovery.NodeClock, found bool) {
 	i := slices.IndexFunc(s.Clocks, func(c recovery.NodeClock) bool { return c.ID == node.ID && !c.Undated })
 	if i < 0 {
