@@ -31,7 +31,7 @@ func checkConfirmedSpec(spec duty.ChainSpec) error {
 
 // CheckSameSpec returns an error if an operator and a pool have confirmed different chain specs for their network.
 func CheckSameSpec(r OperatorRecord, d PoolDefinition) error {
-	if !r.ChainSpec().Contradicts(d.ChainSpec) {
+	if !r.ChainSpec().Contradicts(d.SpecWithGenesis(r.ChainSpec().GenesisTime)) {
 		return nil
 	}
 	return fmt.Errorf("operator %s has chain spec %s and pool %s has %s, so a beacon node has misled one of them: "+

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -76,6 +77,7 @@ type Witness struct {
 	Log      *Log
 	Self     manifest.Member
 	Identity ed25519.PrivateKey
+	Chain    *duty.Chain // the operator's own, or nil; it counts only if the definition has no genesis time
 }
 
 // ballotFor returns the witness's ballot on the next entry, if it may act in this round.
@@ -119,7 +121,7 @@ func (w Witness) Prepare(p Proposal) (Vote, error) {
 		return Vote{}, err
 	}
 	if p.Prepares == nil {
-		err = w.Log.Judge(&p.Entry)
+		err = w.judge(&p.Entry)
 	} else {
 		// Rule 6: f+1 honest witnesses have judged the entry. Judging it again could leave a lock that nobody can finish.
 		err = p.Prepares.Check(w.Log.state.Witnesses, Prepare, digest)
@@ -200,8 +202,9 @@ func (w Witness) Endorse(mandate manifest.Digest) (Vote, error) {
 	return SignVote(w.Self.ID, w.Identity, Endorse, 0, mandate), nil
 }
 
-// Judge applies the rules that depend on our clock and our notices, to an entry that State.Next has accepted.
-func (l *Log) Judge(entry *Entry) error {
+// judge applies the rules that depend on our clock and our notices, to an entry that State.Next has accepted.
+func (w Witness) judge(entry *Entry) error {
+	l := w.Log
 	named := l.state.HotKey
 	if entry.HotKey != nil {
 		named = *entry.HotKey.HotKey
@@ -212,18 +215,27 @@ func (l *Log) Judge(entry *Entry) error {
 	if entry.Confirm != nil {
 		return l.checkRipe(*entry.Confirm)
 	}
-	return checkTimely(&entry.Change, l.state.EpochAt(l.now()))
+	return CheckTimely(&entry.Change, cmp.Or(l.state.Chain(), w.Chain), l.now())
 }
 
-// checkTimely fails if the epochs that a change names do not suit the present one.
-func checkTimely(change *Change, present duty.Epoch) error {
+// CheckTimely fails if the epochs that a change names do not suit the present one. With no chain, the present is
+// before genesis, which passes only the changes that can do no harm at any time.
+func CheckTimely(change *Change, chain *duty.Chain, now time.Time) error {
+	mandate := change.Mandate
+	if chain == nil && mandate != nil && (mandate.Policy != nil || mandate.OwnPolicy != nil) {
+		return errors.New("we do not know the present epoch yet")
+	}
+	var present duty.Epoch
+	if chain != nil {
+		slot, _ := chain.SlotAt(now)
+		present = chain.EpochOf(slot)
+	}
 	for _, outcome := range slices.Concat(change.Sharings, change.Watermarks) {
 		if outcome.Generation > 0 && outcome.Watermark.Target > present+1 {
 			return fmt.Errorf("a watermark for epoch %d lies beyond the next epoch, which is %d: check the clocks",
 				outcome.Watermark.Target, present+1)
 		}
 	}
-	mandate := change.Mandate
 	switch {
 	case mandate == nil:
 		return nil

@@ -140,7 +140,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed,
+		firstFinalitySeed, firstUptimeSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
@@ -184,6 +184,22 @@ func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{144, 229, 156, 345} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
+	}
+}
+
+// Clocks that were 950 and 1,600 ms ahead once ended the wait for the block too soon, and voted for an orphaned target.
+func TestTheWaitRunsFromTheNodesSecondHoweverFarAheadWeAre(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2258, 123} {
+		runSeeds(t, firstEthereumSeed+seed, 1, 1)
+	}
+}
+
+func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstUptimeSeed, 1, 1)
+	if total.Faults["snapshot noticed"] == 0 {
+		t.Errorf("this seed tests too little:\n%v", total)
 	}
 }
 

@@ -74,8 +74,9 @@ func (pc *poolConnection) showExits(mandate poollog.Mandate) (none keyapi.None, 
 	return none, nil
 }
 
-// exit serves the Exit step with our partial signatures. The chain rejects an exit with another validator's index, but a
-// pool may save an exit and find that out years later. So the pool's index must be the one that we have, if we have one.
+// exit serves the Exit step with our partial signatures.
+// The chain rejects an exit with another validator's index, but a pool may save an exit and find that out years later.
+// So the pool's index must be the one that we have, if we have one.
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
 	c := pc.ShareDB.Contents()
 	chain := pc.Host.Chain()
