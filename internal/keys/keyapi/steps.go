@@ -114,11 +114,14 @@ type ProofRequest struct {
 
 // HandoverRequest asks a former member to stop signing at exactly Watermark, in favour of a sharing's members.
 type HandoverRequest struct {
-	Sharing   manifest.Sharing `codec:"1,sharing"`
-	Watermark duty.Watermark   `codec:"2,watermark"`
-	Epoch     duty.Epoch       `codec:"3,epoch"`  // of the proofs
-	Proofs    []tbls.Signature `codec:"4,proofs"` // by the new members' places; zero is none
-	Unknown   codec.Unknown
+	Sharing   manifest.Sharing     `codec:"1,sharing"`
+	Watermark duty.Watermark       `codec:"2,watermark"`
+	Epoch     duty.Epoch           `codec:"3,epoch"`    // of the proofs
+	Proofs    []tbls.Signature     `codec:"4,proofs"`   // by the new members' places; zero is none
+	Receipts  []manifest.Signature `codec:"5,receipts"` // as in a certificate
+	// Previous is a certificate of the former generation, for a member that has lost its own.
+	Previous *manifest.Certificate `codec:"6,previous"`
+	Unknown  codec.Unknown
 }
 
 // Committed says that a certificate is on disk.

@@ -33,13 +33,18 @@ type head struct {
 	Validators int                                            `codec:"4,entry_count"`
 	Pending    int                                            `codec:"5,pending_share_count"`
 	Limits     int                                            `codec:"6,limit_count"`
-	Pools      map[manifest.Digest]PoolMark                   `codec:"7,pools"`
+	Pools      []poolEntry                                    `codec:"7,pools"`
 	Unknown    codec.Unknown
 }
 
 type entry struct {
 	Key       tbls.PublicKey  `codec:"1,pubkey"`
 	Validator ValidatorShares `codec:"2,validator"`
+}
+
+type poolEntry struct {
+	ID   manifest.Digest `codec:"1,pool_id"`
+	Mark PoolMark        `codec:"2,mark"`
 }
 
 type limitEntry struct {
@@ -63,7 +68,10 @@ func (c *Contents) size() int {
 
 // encode writes the same bytes for the same contents.
 func (c *Contents) encode(w io.Writer) error {
-	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), c.Pools, c.Unknown}
+	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, c.Unknown}
+	for _, id := range slices.SortedFunc(maps.Keys(c.Pools), compareDigests) {
+		h.Pools = append(h.Pools, poolEntry{id, c.Pools[id]})
+	}
 	record := headFormat.Append(make([]byte, 0, 32<<10), &h)
 	_, err := w.Write(record)
 	defer func() { clear(record[:cap(record)]) }()
@@ -75,7 +83,7 @@ func (c *Contents) encode(w io.Writer) error {
 		}
 	}
 	var p PendingShare
-	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), compareDigests) {
 		if p = c.Pending[digest]; err == nil {
 			record = pendingFormat.Append(record[:0], &p)
 			_, err = w.Write(record)
@@ -89,6 +97,8 @@ func (c *Contents) encode(w io.Writer) error {
 	}
 	return err
 }
+
+func compareDigests(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 
 func compareNames(a, b GenerationName) int {
 	return cmp.Or(
@@ -115,7 +125,9 @@ func decode(data []byte) (*Contents, error) {
 		h.Unknown,
 	}
 	maps.Copy(c.Peers, h.Peers)
-	maps.Copy(c.Pools, h.Pools)
+	for _, pool := range h.Pools {
+		c.Pools[pool.ID] = pool.Mark
+	}
 	for i := range h.Validators {
 		var e *entry
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {

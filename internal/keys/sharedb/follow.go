@@ -91,22 +91,21 @@ func (v *ValidatorShares) follow(generation uint32, logged *poollog.Generation) 
 		if rank > 0 {
 			entry = logged.Sharings[rank-1].Entry
 		}
-		firstEpoch := min(s.FirstEpoch, firstEpochOf(logged))
-		changed = changed || rank != s.Rank || entry != s.Entry || firstEpoch != s.FirstEpoch
+		changed = changed || rank != s.Rank || entry != s.Entry
 		s.Rank = rank
 		s.Entry = entry
-		s.FirstEpoch = firstEpoch
 	}
 	slices.SortStableFunc(v.Generations, oldestFirst)
 	return changed
 }
 
-// firstEpochOf returns zero after a takeover, which may have dropped the generation's first watermark.
-func firstEpochOf(logged *poollog.Generation) duty.Epoch {
-	if logged.AfterTakeover {
+// firstEpochOf returns the earliest epoch in any watermark of a generation, or zero if the log cannot tell. A takeover
+// may have dropped an earlier watermark. And an import's watermarks need not rise, so an earlier one may yet come.
+func firstEpochOf(log *poollog.State, s *manifest.Sharing) duty.Epoch {
+	if log.Takeover != 0 || s.Generation == 0 {
 		return 0
 	}
-	return logged.FirstEpoch
+	return log.Validators[s.Ticket].Generations[s.Generation].FirstEpoch
 }
 
 func policiesOf(log *poollog.State, ticket manifest.Digest) []duty.PolicyChange {

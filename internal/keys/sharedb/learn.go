@@ -44,9 +44,10 @@ var ErrUnknown = errors.New("we have no share of it")
 // Backed is a verified certificate, with what its pool's log says of it.
 type Backed struct {
 	*manifest.Certificate
-	Logged   *poollog.Generation
-	Policies []duty.PolicyChange
-	Records  []manifest.OperatorRecord // of its members and former members
+	Logged     *poollog.Generation
+	FirstEpoch duty.Epoch
+	Policies   []duty.PolicyChange
+	Records    []manifest.OperatorRecord // of its members and former members
 }
 
 // Back returns what a pool's log says of a verified certificate, or fails if the log does not back it.
@@ -57,6 +58,7 @@ func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
 	backed := Backed{
 		Certificate: cert,
 		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
+		FirstEpoch:  firstEpochOf(log, &cert.Sharing),
 		Policies:    policiesOf(log, cert.Ticket),
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {
@@ -148,8 +150,7 @@ func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
 	if held := v.Find(cert.Digest()); held != nil {
 		held.Certificate = *cert.Certificate
 	} else {
-		firstEpoch := firstEpochOf(cert.Logged)
-		v.Generations = append(v.Generations, CertifiedShare{Certificate: *cert.Certificate, Share: share, FirstEpoch: firstEpoch})
+		v.Generations = append(v.Generations, CertifiedShare{Certificate: *cert.Certificate, Share: share, FirstEpoch: cert.FirstEpoch})
 	}
 	v.follow(cert.Generation, cert.Logged)
 

@@ -2,6 +2,7 @@ package sharedb
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -70,7 +71,7 @@ func (c *Contents) End(name GenerationName, watermark duty.Watermark, successors
 // EndBefore ends each generation before a certificate's of which we are, or were, a member. It reports whether that
 // changed anything. The caller has verified the certificate, and knows its former members to be the true ones.
 func (c *Contents) EndBefore(cert *manifest.Certificate) (changed bool) {
-	if cert.Former.Has(c.Record.ID) {
+	if slices.Contains(cert.Former, c.Record.Member()) {
 		changed = c.End(NameBefore(&cert.Sharing), cert.LowWatermark, cert.Members)
 	}
 	for _, held := range c.Validators[cert.PublicKey].Generations {

@@ -167,7 +167,7 @@ func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire
 	}
 	for _, action := range a.honest.Step(now, event) {
 		switch action.(type) {
-		case engine.ExpectBlocks, engine.ReadClocks, engine.SavePlans, engine.SigningLimitSet:
+		case engine.ExpectBlocks, engine.ReadClocks, engine.SavePlans, engine.LimitAnswer:
 			a.actions = append(a.actions, action)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -32,15 +33,23 @@ func (k *Keys) ShareDB(id cluster.OperatorID, records map[cluster.OperatorID]man
 				c.Peers[member] = records[member]
 			}
 		}
-		c.Validators[v.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}, Index: v.Index, Indexed: true}
+		c.Validators[v.PublicKey] = sharedb.ValidatorShares{
+			Generations: []sharedb.CertifiedShare{held}, Index: v.Index, Indexed: true,
+			Policies: PoliciesOf(v),
+		}
 	}
 	return c
+}
+
+// PoliciesOf returns a validator's one policy, as a vault holds it.
+func PoliciesOf(v *cluster.Validator) []duty.PolicyChange {
+	return []duty.PolicyChange{{Policy: v.Policy}}
 }
 
 // Sharing describes one generation of a validator.
 func (k *Keys) Sharing(v *cluster.Validator, records map[cluster.OperatorID]manifest.OperatorRecord) manifest.Sharing {
 	r := manifest.Sharing{
-		ValidatorParameters: manifest.ValidatorParameters{Network: k.Cluster.Network.GenesisValidatorsRoot, FeeRecipient: v.FeeRecipient},
+		ValidatorParameters: manifest.ValidatorParameters{Network: k.Cluster.Network.GenesisValidatorsRoot},
 		Ticket:              manifest.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
 	}
 	for _, member := range v.Operators {

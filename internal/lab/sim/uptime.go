@@ -168,7 +168,7 @@ func asksToSign(a engine.Action) bool {
 // leavesAMark reports whether an action binds the operator, or tells a peer anything.
 func leavesAMark(a engine.Action) bool {
 	switch a.(type) {
-	case engine.Send, engine.Sign, engine.SavePlans, engine.SigningLimitSet:
+	case engine.Send, engine.Sign, engine.SavePlans, engine.LimitAnswer:
 		return true
 	}
 	return false

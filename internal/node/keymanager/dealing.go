@@ -74,7 +74,7 @@ func (pc *poolConnection) shareToDeal(c *sharedb.Contents, judge *judge, o *keya
 		Generation:          o.Generation(),
 		Members:             o.Members,
 	}
-	if err := judge.check(c, &next, o.Watermark); err != nil {
+	if err := judge.check(c, handover{next: &next, watermark: o.Watermark}); err != nil {
 		return nil, err
 	}
 	return held.Share, nil

@@ -26,11 +26,18 @@ type ShareDB interface {
 	Update(func(*sharedb.Contents) bool) error
 }
 
+// Proofs is where a ChainFollower gets the new members' proofs. A *Manager is one.
+type Proofs interface {
+	// Proved returns those sharings of which every member has proved its share in this epoch.
+	Proved([]*sharedb.CertifiedShare, duty.Epoch) []*sharedb.CertifiedShare
+}
+
 // ChainFollower keeps one share database in step with the chain. It looks up the indices of new validators, erases
 // shares that a later generation has replaced, and runs the doppelganger check. Its exported fields must be set.
 type ChainFollower struct {
 	ShareDB ShareDB
 	Node    BeaconNode
+	Proofs  Proofs
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger
@@ -87,7 +94,6 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 		f.indexed = map[tbls.PublicKey]bool{}
 	}
 	var unknown []tbls.PublicKey
-	var replaced bool
 	observations := map[tbls.PublicKey]observation{}
 	for key, v := range f.ShareDB.Contents().Validators {
 		checking := v.Held() && v.Doppelganger.State == sharedb.DoppelgangerChecking
@@ -105,14 +111,20 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 		if !f.asked[key] && (unindexed || checking && !observations[key].active) {
 			unknown = append(unknown, key)
 		}
-		replaced = replaced || v.HasReplacedShare(f.epoch)
-		waiting = waiting || checking || unindexed || len(v.Generations) > 1
+		waiting = waiting || checking || unindexed
 	}
 	f.observations = observations
+	var replaced []*sharedb.CertifiedShare // the sharings that have taken office, and replace a share of ours
+	for _, newest := range f.ShareDB.Contents().Replaced() {
+		waiting = true
+		if newest.LowWatermark.Target <= f.epoch {
+			replaced = append(replaced, newest)
+		}
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, 4*f.Chain.SlotLength)
 	defer cancel()
-	if replaced || len(observations) > 0 {
+	if len(replaced) > 0 || len(observations) > 0 {
 		// Go on only if the beacon node is in the same epoch as our clock. A clock that runs ahead would erase a share
 		// that is still needed, and would take a future epoch for a quiet one.
 		reached, err := f.Node.CurrentSlot(ctx)
@@ -120,19 +132,22 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 			return true, errors.Join(err, f.lookUp(ctx, unknown, false))
 		}
 	}
-	if replaced {
-		err = f.erase()
-	}
+	err = f.erase(f.Proofs.Proved(replaced, f.epoch))
 	return waiting, errors.Join(err, f.lookUp(ctx, unknown, true), f.checkDoppelgangers(ctx))
 }
 
-func (f *ChainFollower) erase() error {
+func (f *ChainFollower) erase(proved []*sharedb.CertifiedShare) error {
+	if len(proved) == 0 {
+		return nil
+	}
+	erased := 0
 	err := f.ShareDB.Update(func(c *sharedb.Contents) bool {
-		c.Erase(f.epoch)
-		return true
+		erased = c.Erase(proved)
+		return erased > 0
 	})
-	if err == nil {
-		f.Log.Info("erased the shares that new ones have replaced; destroy older backups of "+sharedb.File, "epoch", f.epoch)
+	if err == nil && erased > 0 {
+		f.Log.Info("erased the shares that new ones have replaced; destroy older backups of "+sharedb.File,
+			"validators", erased, "epoch", f.epoch)
 	}
 	return err
 }

@@ -55,7 +55,7 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		if err := pc.checkPresent(r.Epoch); err != nil {
 			return fmt.Errorf("its proofs are stale: %w", err)
 		}
-		return judge.accept(c, &r.Sharing, r.Watermark)
+		return judge.accept(c, handover{next: &r.Sharing, previous: r.Previous, watermark: r.Watermark})
 	})
 	for i, r := range requests {
 		if refusals[i] != nil {

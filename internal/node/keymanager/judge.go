@@ -1,6 +1,7 @@
 package keymanager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -38,6 +39,10 @@ func (j *judge) prepare() {
 	for end := time.Now().Add(longest); !host.Placed() && time.Now().Before(end); {
 		time.Sleep(pause)
 	}
+	if !host.Placed() {
+		j.unable = recovery.ErrUnplaced
+		return
+	}
 	host.ExpectHandovers()
 	j.epoch, j.source, j.unable = host.NodeSource()
 	if j.unable != nil {
@@ -49,31 +54,35 @@ func (j *judge) prepare() {
 	}
 }
 
-// check returns why we would not hand over to a sharing's members at this watermark. It changes nothing.
-func (j *judge) check(c *sharedb.Contents, next *manifest.Sharing, watermark duty.Watermark) error {
-	return j.decide(c, next, watermark, j.pc.Host.CheckSigningLimit)
+// handover is what a judge decides on.
+type handover struct {
+	next      *manifest.Sharing
+	previous  *manifest.Certificate // the pool's, or nil
+	watermark duty.Watermark
 }
 
-// accept ends the generation before a sharing's, or fails as check does.
-func (j *judge) accept(c *sharedb.Contents, next *manifest.Sharing, watermark duty.Watermark) error {
+// check returns why we would not hand over. It changes nothing.
+func (j *judge) check(c *sharedb.Contents, h handover) error {
+	return j.decide(c, h, j.pc.Host.CheckSigningLimit)
+}
+
+// accept ends the former generation, or fails as check does.
+func (j *judge) accept(c *sharedb.Contents, h handover) error {
 	rule6 := j.pc.Host.SetSigningLimit
-	if _, known := j.pc.validator(c, next.PublicKey); !known {
-		// We have nothing in service to stop, and the key may be in service for another pool.
+	if _, known := j.pc.validator(c, h.next.PublicKey); !known {
+		// We have nothing in service to stop, and another pool may yet give us a share of this key.
 		rule6 = j.pc.Host.CheckSigningLimit
 	}
-	if err := j.decide(c, next, watermark, rule6); err != nil {
+	if err := j.decide(c, h, rule6); err != nil {
 		return err
 	}
-	c.End(sharedb.NameBefore(next), watermark, next.Members)
+	c.End(sharedb.NameBefore(h.next), h.watermark, h.next.Members)
 	return nil
 }
 
-var errDoppelgangerCheck = errors.New("the key is still under its doppelganger check, or has failed it")
-
-func (j *judge) decide(
-	c *sharedb.Contents, next *manifest.Sharing, watermark duty.Watermark,
-	rule6 func(*cluster.Validator, duty.Watermark) error,
-) error {
+func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Validator, duty.Watermark) error) error {
+	next := h.next
+	watermark := h.watermark
 	j.prepare()
 	if j.unable != nil {
 		return j.unable
@@ -81,11 +90,10 @@ func (j *judge) decide(
 	if err := j.checkAgainstChain(watermark); err != nil {
 		return err
 	}
-	validator, _ := j.pc.validator(c, next.PublicKey)
-	if validator.Doppelganger.State != sharedb.DoppelgangerCleared {
-		return errDoppelgangerCheck
+	former, err := j.formerGeneration(c, h)
+	if err != nil {
+		return err
 	}
-	former := j.formerGeneration(c, validator, next)
 	if former.LowWatermark.Target > j.epoch {
 		return fmt.Errorf("its last change takes effect only in epoch %d", former.LowWatermark.Target)
 	}
@@ -126,19 +134,20 @@ func (j *judge) checkAgainstChain(watermark duty.Watermark) error {
 	return nil
 }
 
-// formerGeneration describes the generation before a sharing's. Our log has that generation.
-func (j *judge) formerGeneration(c *sharedb.Contents, v sharedb.ValidatorShares, next *manifest.Sharing) cluster.Validator {
-	generation := next.Generation - 1
-	if v.Latest(generation) != nil && v.Newest().Ticket == next.Ticket {
-		return c.Describe(v, generation)
+// formerGeneration describes the generation that is to end, by our own certificate or else by the pool's.
+func (j *judge) formerGeneration(c *sharedb.Contents, h handover) (cluster.Validator, error) {
+	if err := c.CheckFits(h.next); err != nil {
+		return cluster.Validator{}, err
 	}
-	// With no certificate we cannot tell which of the log's watermarks counts, and so we take them all.
-	former := cluster.Validator{PublicKey: next.PublicKey}
-	former.Generation = generation
-	for _, sharing := range j.pc.log.Validators[next.Ticket].Generations[generation].Sharings {
-		for _, watermark := range sharing.Watermarks {
-			former.LowWatermark = former.LowWatermark.Max(watermark)
-		}
+	validator := c.Validators[h.next.PublicKey]
+	if validator.Doppelganger.State != sharedb.DoppelgangerCleared {
+		return cluster.Validator{}, errors.New("the key is still under its doppelganger check, or has failed it")
 	}
-	return former
+	if validator.Latest(h.next.Generation-1) != nil {
+		return c.Describe(validator, h.next.Generation-1), nil
+	}
+	if h.previous == nil || !h.next.Follows(&h.previous.Sharing) {
+		return cluster.Validator{}, errors.New("we have no certificate of the generation that is to end")
+	}
+	return h.previous.Validator(0), cmp.Or(j.pc.log.Backs(h.previous), h.previous.Verify())
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/badframes"
@@ -20,33 +21,39 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 // Host is what a Manager needs from the running operator.
 type Host interface {
+	// Send takes a local id.
 	Send(to cluster.OperatorID, frame []byte)
-	// Meet keeps links to these operators too, until unlink is called.
-	Meet(records []manifest.OperatorRecord) (unlink func())
 	// Chain is nil until the operator has reached its beacon node.
 	Chain() *duty.Chain
 	Now() time.Time
 	// NoLiveness reports whether the beacon nodes refuse the requests that a doppelganger check needs.
 	NoLiveness() bool
-	// Placed reports whether the operator knows when it last started. Until it does, SetSigningLimit fails.
+	// Fenced returns, in order, the validators that wait behind the fence.
+	Fenced() []duty.ValidatorIndex
+	// PeerStats says, by local id, how the other members have done in one pool's duties.
+	PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats
+
+	// Placed reports whether the operator knows when it last started, and its clock agrees with its beacon nodes'.
 	Placed() bool
-	// ExpectHandovers comes before each request's calls of SetSigningLimit, so that the operator checks its clock anew.
+	// ExpectHandovers comes before each request's questions about limits, so that the operator checks its clock anew.
 	ExpectHandovers()
-	// SetSigningLimit forbids one generation's share to sign over a limit, and returns that limit. The limit is the one
-	// asked for, unless the share may already have signed over it.
-	SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error)
-	// PeerStats says how the other members have done in one pool's duties.
-	PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats
+	// NodeSource returns the epoch that the beacon node is in, and the source that the node names for votes in it.
+	NodeSource() (epoch, source duty.Epoch, err error)
+	// CheckSigningLimit fails if any image of the operator may have signed over a limit: rule 6 of package recovery.
+	CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error
+	// SetSigningLimit forbids a generation to sign over a limit, or fails as CheckSigningLimit does.
+	SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error
 }
 
 // Config is what a Manager works with.
 type Config struct {
 	ShareDB *sharedb.DB
-	Pools   string // the folder with the definitions of the pools that we serve; it may change at any time
+	Logs    *logkeeper.Keeper // the Manager is the one receiver of its Changed
 	Host    Host
 	Log     *slog.Logger
 }
@@ -57,16 +64,18 @@ type Manager struct {
 	self     manifest.OperatorRecord
 	identity ed25519.PrivateKey
 
-	poolKeys  poolKeys
+	learned chan struct{} // signalled after a certificate, which may change what we lack
+	lacking atomic.Int64
+	proofs  proofBook
+
 	inbox     inbox
 	malformed badframes.Count                                // frames that no honest peer sends
 	crowded   badframes.Count                                // frames over their sender's allowance in the inbox
 	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
-	mu           sync.Mutex
-	participants map[manifest.Digest]*participant // the open sessions of all connections
-	dealt        map[manifest.Digest]bool         // recent sessions, which may not be opened again: two dealings in one session would look Byzantine
-	connections  []*poolConnection                // oldest first
+	mu          sync.Mutex
+	dealt       map[manifest.Digest]bool // recent sessions, which may not be opened again: two dealings in one session would look Byzantine
+	connections []*poolConnection        // oldest first
 }
 
 // New returns a Manager. It handles no frame from a peer until Run is called.
@@ -75,51 +84,42 @@ func New(cfg Config) *Manager {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Manager{
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
-		clearedBy:    map[tbls.PublicKey]map[cluster.OperatorID]bool{},
-		participants: map[manifest.Digest]*participant{},
-		dealt:        map[manifest.Digest]bool{},
+		clearedBy: map[tbls.PublicKey]map[cluster.OperatorID]bool{},
+		learned:   make(chan struct{}, 1),
+		dealt:     map[manifest.Digest]bool{},
 	}
-}
-
-// definition returns the definition of the pool with this key, and whether we serve that pool.
-func (m *Manager) definition(key manifest.Key) (manifest.PoolDefinition, bool) {
-	for _, path := range manifest.Files(m.Pools) {
-		if c, err := manifest.PeekPoolDefinition(path); err == nil && c.Key == key && c.Network == m.self.Network && c.Verify() == nil {
-			return *c, true
-		}
-	}
-	return manifest.PoolDefinition{}, false
 }
 
 // Admits implements p2p.ClientHandler.
-func (m *Manager) Admits(key ed25519.PublicKey) bool {
-	if !m.poolKeys.has(m.Pools, manifest.Key(key)) {
-		return false
-	}
-	_, served := m.definition(manifest.Key(key))
-	return served
-}
+func (m *Manager) Admits(key ed25519.PublicKey) bool { return m.Logs.Admits(manifest.Key(key)) }
 
 // Serve implements p2p.ClientHandler.
 func (m *Manager) Serve(conn *tls.Conn, key ed25519.PublicKey) {
-	c, err := keyapi.Over(conn)
-	if err == nil {
-		err = m.ServePool(c, manifest.Key(key))
-	}
+	err := m.ServePool(&keyapi.Conn{Conn: conn}, manifest.Key(key))
 	if !errors.Is(err, io.EOF) {
-		m.Log.Info("a pool's connection ended early", "pool", manifest.Key(key), "error", err)
+		m.Log.Info("a pool's connection ended early", "key", manifest.Key(key), "error", err)
 	}
 }
 
-// Run handles the peers' frames, and periodically asks the peers for missed certificates, until ctx ends.
+// Run handles the peers' frames, follows the pools' logs, and periodically asks the peers for missed certificates,
+// until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
 	again := time.NewTimer(time.Second)
 	defer again.Stop()
+	unfollowed := m.followLogs()
 	for {
 		select {
 		case <-m.inbox.filled:
 			m.handlePeerEvents(m.inbox.drain())
+		case <-m.Logs.Changed():
+			unfollowed = m.followLogs()
+		case <-m.learned:
+			unfollowed = m.followLogs()
 		case <-again.C:
+			if unfollowed != nil {
+				m.Log.Error("a change of a pool's log is not in force here yet; we try again", "error", unfollowed)
+				unfollowed = m.followLogs()
+			}
 			m.syncWithPeers()
 			again.Reset(m.syncInterval())
 		case <-ctx.Done():
@@ -139,29 +139,6 @@ func (m *Manager) epoch() (_ duty.Epoch, begun bool, _ error) {
 }
 
 var errNoChain = errors.New("we have not reached our beacon node yet")
-
-// learn saves certificates, which the caller has verified. If one shows a resharing that is new to us, learn tells that
-// validator's past and present members.
-func (m *Manager) learn(certificates []*manifest.Certificate) error {
-	if len(certificates) == 0 {
-		return nil
-	}
-	_, begun, noChain := m.epoch()
-	var news []tbls.PublicKey
-	err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
-		for _, cert := range certificates {
-			if fresh, _ := c.IsNews(cert); fresh && cert.Generation > 0 {
-				news = append(news, cert.PublicKey)
-			}
-		}
-		return c.Learn(certificates, noChain == nil && !begun)
-	})
-	if err == nil && len(news) > 0 {
-		m.Log.Info("validators were reshared", "count", len(news))
-		m.announce(news)
-	}
-	return err
-}
 
 // inParallel answers questions on several goroutines, for work that takes curve arithmetic. Duties come first: once the
 // operator knows the chain, one processor stays free, and no question is begun while attestations are being made.

@@ -1,6 +1,7 @@
 package keymanager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -26,15 +27,15 @@ const (
 )
 
 // MessageFormat is that of a frame, after its Tag.
-var MessageFormat = codec.Define[message]("key manager message", 1)
+var MessageFormat = codec.Define[message]("key manager message", 2)
 
 // message is a frame between the key managers of two operators.
 type message struct {
-	Want             []manifest.Digest       `codec:"1,wanted_deals"` // the sessions for which the sender asks for its deal
-	Deals            []dkg.Deal              `codec:"2,deals"`
 	GenerationCounts []generationCount       `codec:"3,generation_counts"`
 	Certificates     []*manifest.Certificate `codec:"4,certificates"`
 	Cleared          []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // imported keys that have passed the sender's doppelganger check
+	WantedProofs     []keyapi.ProofRequest   `codec:"6,wanted_proofs"`
+	Proofs           []shareProof            `codec:"7,proofs"`
 	Unknown          codec.Unknown
 }
 
@@ -44,14 +45,22 @@ type generationCount struct {
 	Key                  tbls.PublicKey `codec:"1,pubkey"`
 	Generations          uint32         `codec:"2,generations"` // the newest generation plus one, or zero for an unknown validator
 	DoppelgangerChecking bool           `codec:"3,doppelganger_check_open"`
+	Rank                 int            `codec:"4,rank"` // of its newest sharing, within the generation
 	Unknown              codec.Unknown
 }
 
 func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount {
+	count := generationCount{Key: key}
 	if v, known := c.Validators[key]; known {
-		return generationCount{Key: key, Generations: v.Newest().Generation + 1, DoppelgangerChecking: v.Doppelganger.State != sharedb.DoppelgangerCleared}
+		count.Generations = v.Newest().Generation + 1
+		count.Rank = v.Newest().Rank
+		count.DoppelgangerChecking = v.Doppelganger.State != sharedb.DoppelgangerCleared
 	}
-	return generationCount{Key: key}
+	return count
+}
+
+func (g generationCount) compare(other generationCount) int {
+	return cmp.Or(cmp.Compare(g.Generations, other.Generations), cmp.Compare(g.Rank, other.Rank))
 }
 
 func (m *Manager) send(to cluster.OperatorID, msg message) {
@@ -153,7 +162,7 @@ func (m *Manager) handlePeerEvents(events []peerEvent) {
 			m.dropMalformed(event.from, err)
 			continue
 		}
-		m.exchangeDeals(event.from, msg)
+		m.exchangeProofs(c, event.from, msg)
 		m.compareGenerations(c, event.from, msg.GenerationCounts)
 		verified, err := verifiedNews(c, msg.Certificates)
 		if err != nil {
@@ -165,7 +174,7 @@ func (m *Manager) handlePeerEvents(events []peerEvent) {
 	if len(linked) > 0 {
 		m.sendGenerationCounts(c, m.validatorsToSync(c, true), linked)
 	}
-	if err := m.learn(news); err != nil {
+	if err := m.learn(news, nil); err != nil {
 		m.Log.Error("a peer's certificate is not saved", "error", err)
 	}
 	m.endDoppelgangerCheck(cleared)
@@ -178,11 +187,10 @@ func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (ne
 		if cert == nil {
 			return news, errors.New("it has a blank certificate")
 		}
-		if fresh, _ := c.IsNews(cert); !fresh {
+		if !c.IsNews(cert) {
 			continue
 		}
-		// Verify trusts the pool and guardian keys that the certificate names. IsNews has checked that we know the
-		// validator under those same keys.
+		// Verify trusts the members that the certificate names. Manager.learn compares those with the log.
 		if err := cert.Verify(); err != nil {
 			return news, fmt.Errorf("its certificate of validator %v is forged: %w", cert.PublicKey, err)
 		}
@@ -194,24 +202,19 @@ func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (ne
 // atMost returns the first n elements of a list that came from a peer.
 func atMost[T any](list []T, n int) []T { return list[:min(len(list), n)] }
 
-// pastAndPresentMembers returns every operator that may hold, or have held, a share of a validator.
-func pastAndPresentMembers(v sharedb.ValidatorShares) []cluster.OperatorID {
-	return append(v.Newest().Members.IDs(), v.Former...)
-}
-
 // compareGenerations answers a peer's generation counts. If the peer is behind, we send our newest certificate. If we
 // are behind, we send our own count, which makes the peer send its certificate. If only the peer's doppelganger check is
 // still open, we say that ours has cleared the key.
 func (m *Manager) compareGenerations(c *sharedb.Contents, from cluster.OperatorID, counts []generationCount) {
 	var reply message
 	var newer []*manifest.Certificate
-	var awaited map[tbls.PublicKey][]cluster.OperatorID
+	var awaited map[tbls.PublicKey][]manifest.Key
 	for _, theirs := range atMost(counts, generationCountsInFrame) {
 		v, known := c.Validators[theirs.Key]
 		switch ours := generationCountOf(c, theirs.Key); {
-		case ours.Generations > theirs.Generations:
+		case ours.compare(theirs) > 0:
 			newer = append(newer, &v.Newest().Certificate)
-		case ours.Generations < theirs.Generations:
+		case ours.compare(theirs) < 0:
 			if awaited == nil {
 				awaited = partiesOfPendingShares(c)
 			}
@@ -231,10 +234,10 @@ func (m *Manager) compareGenerations(c *sharedb.Contents, from cluster.OperatorI
 }
 
 // partiesOfPendingShares returns, for each validator with a pending share, the operators that may have its certificate.
-func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]cluster.OperatorID {
-	with := map[tbls.PublicKey][]cluster.OperatorID{}
+func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]manifest.Key {
+	with := map[tbls.PublicKey][]manifest.Key{}
 	for _, p := range c.Pending {
-		with[p.PublicKey] = slices.Concat(with[p.PublicKey], p.Members.IDs(), p.Former.IDs())
+		with[p.PublicKey] = append(with[p.PublicKey], p.Parties()...)
 	}
 	return with
 }
@@ -242,13 +245,16 @@ func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]cluster.Op
 // validatorsToSync returns the validators whose generation counts we should send, each with the operators to send them
 // to. These are the validators for which we await news: of a certificate, or of the end of a doppelganger check. With
 // reshared set, it adds every validator that was ever reshared, since a peer may have missed that resharing.
-func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.PublicKey][]cluster.OperatorID {
+func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.PublicKey][]manifest.Key {
 	whom := partiesOfPendingShares(c)
 	epoch, _, _ := m.epoch()
 	for key, v := range c.Validators {
 		held := v.Newest()
-		if reshared && held.Generation > 0 || held.PendingReshare != nil || v.Doppelganger.State != sharedb.DoppelgangerCleared && epoch >= held.LowWatermark.Target {
-			whom[key] = append(whom[key], pastAndPresentMembers(v)...)
+		_, handedOver := c.Limit(sharedb.NameOf(&held.Sharing))
+		dealtAgain := held.Generation > 0 || held.Rank > 1
+		checkOverdue := v.Doppelganger.State != sharedb.DoppelgangerCleared && epoch >= held.LowWatermark.Target
+		if reshared && dealtAgain || handedOver || checkOverdue {
+			whom[key] = append(whom[key], v.Parties()...)
 		}
 	}
 	return whom
@@ -256,11 +262,16 @@ func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.
 
 // sendGenerationCounts sends our count for each validator to the operators that whom lists for it. If only is not nil,
 // it skips the operators that are not in only.
-func (m *Manager) sendGenerationCounts(c *sharedb.Contents, whom map[tbls.PublicKey][]cluster.OperatorID, only map[cluster.OperatorID]bool) {
+func (m *Manager) sendGenerationCounts(c *sharedb.Contents, whom map[tbls.PublicKey][]manifest.Key, only map[cluster.OperatorID]bool) {
 	byPeer := map[cluster.OperatorID][]generationCount{}
-	for key, ids := range whom {
+	local := c.LocalIDs()
+	for key, parties := range whom {
+		var ids []cluster.OperatorID
+		for _, identity := range parties {
+			ids = append(ids, local[identity])
+		}
 		for _, id := range cluster.Union(ids) {
-			if id != m.self.ID && (only == nil || only[id]) {
+			if id != 0 && id != m.self.ID && (only == nil || only[id]) {
 				byPeer[id] = append(byPeer[id], generationCountOf(c, key))
 			}
 		}
@@ -274,10 +285,10 @@ func (m *Manager) sendGenerationCounts(c *sharedb.Contents, whom map[tbls.Public
 
 // announce sends our generation counts for these validators to their past and present members.
 func (m *Manager) announce(keys []tbls.PublicKey) {
-	c, whom := m.ShareDB.Contents(), map[tbls.PublicKey][]cluster.OperatorID{}
+	c, whom := m.ShareDB.Contents(), map[tbls.PublicKey][]manifest.Key{}
 	for _, key := range keys {
 		if v, known := c.Validators[key]; known {
-			whom[key] = pastAndPresentMembers(v)
+			whom[key] = v.Parties()
 		}
 	}
 	m.sendGenerationCounts(c, whom, nil)
@@ -303,7 +314,7 @@ func (m *Manager) syncInterval() time.Duration {
 func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, keys []tbls.PublicKey) (cleared []tbls.PublicKey) {
 	for _, key := range keys {
 		v, known := c.Validators[key]
-		if !known || v.Doppelganger.State == sharedb.DoppelgangerCleared || !v.Newest().Members.Has(from) {
+		if !known || v.Doppelganger.State == sharedb.DoppelgangerCleared || placeOf(v.Newest().Members, c.Peers[from].Identity) < 0 {
 			continue
 		}
 		if m.clearedBy[key] == nil {

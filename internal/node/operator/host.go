@@ -1,12 +1,12 @@
 package operator
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -22,20 +22,13 @@ func (o *operator) Send(to cluster.OperatorID, frame []byte) {
 	links.Send(p2p.ID(to), frame)
 }
 
-// Meet implements keymanager.Host.
-func (o *operator) Meet(records []manifest.OperatorRecord) (leave func()) {
-	l := &o.peerList
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.sessions = append(l.sessions, &records)
-	o.relink()
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.load(o.shareDB.Contents()) // a peer that the session has just made a fellow member must not lose its link meanwhile
-		l.sessions = slices.DeleteFunc(l.sessions, func(m *[]manifest.OperatorRecord) bool { return m == &records })
-		o.relink()
+// Identities implements logkeeper.Peers.
+func (o *operator) Identities() map[cluster.OperatorID]manifest.Key {
+	identities := map[cluster.OperatorID]manifest.Key{}
+	for id, record := range o.shareDB.Contents().Peers {
+		identities[id] = record.Identity
 	}
+	return identities
 }
 
 // Chain implements keymanager.Host.
@@ -48,27 +41,60 @@ func (o *operator) NoLiveness() bool { return o.node.NoLiveness() }
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
 // Placed implements keymanager.Host.
-func (o *operator) Placed() bool { return o.driver.State().Placed }
+func (o *operator) Placed() bool {
+	state := o.driver.State()
+	return state.Placed && !state.ClockWrong
+}
 
 // ExpectHandovers implements keymanager.Host.
 func (o *operator) ExpectHandovers() { o.platform.Post(o.driver.ExpectHandovers) }
 
-// SetSigningLimit implements keymanager.Host. The limit never cuts the current epoch short.
-func (o *operator) SetSigningLimit(key tbls.PublicKey, generation uint32, asked duty.Watermark) (duty.Watermark, error) {
-	answer := make(chan engine.SigningLimitSet, 1)
-	o.platform.Post(func() {
-		o.driver.SetSigningLimit(key, generation, asked, func(set engine.SigningLimitSet) { answer <- set })
-	})
+// Fenced implements keymanager.Host.
+func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }
+
+// NodeSource implements keymanager.Host. The node's attestation data says in which epoch the node is.
+func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
+	chain := o.Chain()
+	if chain == nil {
+		return 0, 0, errors.New("we have not reached it yet")
+	}
+	slot, begun := chain.SlotAt(o.Now())
+	if !begun {
+		return 0, 0, nil
+	}
+	ctx, cancel := context.WithTimeout(o.platform.ctx, chain.SlotLength)
+	defer cancel()
+	value, err := o.node.Fetch(ctx, duty.Query{Kind: duty.KindAttestation, Slot: slot})
+	data, isData := value.(duty.Attestation)
+	if err != nil || !isData {
+		return 0, 0, cmp.Or(err, errors.New("it gave no attestation data"))
+	}
+	return data.Target.Epoch, data.Source.Epoch, nil
+}
+
+// CheckSigningLimit implements keymanager.Host.
+func (o *operator) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
+	return o.askAboutLimit(engine.CheckSigningLimit{Validator: v, Limit: limit})
+}
+
+// SetSigningLimit implements keymanager.Host.
+func (o *operator) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
+	return o.askAboutLimit(engine.SetSigningLimit{Validator: v, Limit: limit})
+}
+
+func (o *operator) askAboutLimit(question engine.Event) error {
+	answer := make(chan error, 1)
+	o.platform.Post(func() { o.driver.AskAboutLimit(question, func(err error) { answer <- err }) })
 	select {
-	case set := <-answer:
-		return set.Limit, set.Err
+	case err := <-answer:
+		return err
 	case <-o.platform.ctx.Done():
-		return duty.Watermark{}, errors.New("this operator is stopping")
+		return errors.New("this operator is stopping")
 	}
 }
 
 // PeerStats implements keymanager.Host.
-func (o *operator) PeerStats(pool manifest.Key) map[cluster.OperatorID]keyapi.PeerStats {
+func (o *operator) PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
 	for id, s := range o.driver.Outcomes().Peers((*[32]byte)(&pool)) {
 		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Faults: uint32(s.Lies)}

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 // openLinks holds the peer list's lock, so that a client who calls at once waits until there are links.
@@ -16,7 +17,16 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 	defer o.peerList.mu.Unlock()
 	contents := o.shareDB.Contents()
 	o.peerList.load(contents)
-	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Pools: filepath.Join(o.dir, PoolsDir), Host: o, Log: o.log.Logger})
+	o.logs = logkeeper.New(logkeeper.Config{
+		Folder:   filepath.Join(o.dir, PoolsDir),
+		Self:     o.record,
+		Identity: contents.Identity,
+		Now:      o.seams.Now,
+		Chain:    o.Chain,
+		Log:      o.log.Logger,
+		Peers:    o,
+	})
+	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger})
 	o.links, err = o.seams.Links(p2p.Config{
 		Self:     p2p.ID(o.record.ID),
 		Identity: contents.Identity,
@@ -51,9 +61,12 @@ func (o *operator) budget(seats int) p2p.Budget {
 
 // Frame implements p2p.Handler.
 func (o *operator) Frame(from p2p.ID, frame []byte) {
-	if len(frame) > 0 && frame[0] == keymanager.Tag {
+	switch {
+	case len(frame) > 0 && frame[0] == keymanager.Tag:
 		o.keyManager.Frame(cluster.OperatorID(from), frame)
-	} else {
+	case len(frame) > 0 && frame[0] == logkeeper.Tag:
+		o.logs.Frame(cluster.OperatorID(from), frame)
+	default:
 		o.driver.Receive(cluster.OperatorID(from), frame)
 	}
 }
@@ -69,5 +82,6 @@ func (o *operator) MaxFrame(from p2p.ID) int {
 // Linked implements p2p.Handler.
 func (o *operator) Linked(peer p2p.ID) {
 	o.log.Debug("linked", "peer", peer)
+	o.logs.Linked(cluster.OperatorID(peer))
 	o.keyManager.Linked(cluster.OperatorID(peer))
 }

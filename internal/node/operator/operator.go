@@ -24,6 +24,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
@@ -63,6 +64,7 @@ type operator struct {
 	controls   Controls
 	record     manifest.OperatorRecord
 	shareDB    *sharedb.DB
+	logs       *logkeeper.Keeper
 	keyManager *keymanager.Manager
 	peerList   peerList
 	seams      Seams
@@ -140,6 +142,7 @@ func Run(
 	o.inForce <- config // a reload waits for this, since it needs the parts that were just opened
 	background.Go(func() { o.awaitStop(ctx) })
 	background.Go(func() { o.awaitReloads(ctx) })
+	background.Go(func() { o.logs.Run(ctx) })
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
 	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)

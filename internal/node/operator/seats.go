@@ -27,7 +27,15 @@ func (o *operator) onChain(chain *duty.Chain) error {
 	if err := o.config.SetDeadlines(chain); err != nil {
 		return err
 	}
-	follower := &keymanager.ChainFollower{ShareDB: o.shareDB, Node: o.node, Chain: chain, Now: o.seams.Now, Log: o.log.Logger, Trouble: o.driver.Trouble}
+	follower := &keymanager.ChainFollower{
+		ShareDB: o.shareDB,
+		Node:    o.node,
+		Proofs:  o.keyManager,
+		Chain:   chain,
+		Now:     o.seams.Now,
+		Log:     o.log.Logger,
+		Trouble: o.driver.Trouble,
+	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
 	o.platform.Go(driver.Forever, func(ctx context.Context) { o.judgeByChain(ctx, chain) }, nil)
 	return nil
