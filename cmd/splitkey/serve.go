@@ -19,7 +19,7 @@ func serveCommand(o *options) *cobra.Command {
 		Use:   "serve [DEFINITION.json]",
 		Short: "Accept a pool definition, stop serving a pool, or list the pools served",
 		Long: `Let a pool give this operator seats, up to the operator's capacity. The change takes effect at once, even while the operator runs.
-Anybody can make a pool definition with any name: check its keys and its withdrawal address with the pool, by another route.
+Anybody can make a pool definition with any name: check its id and its withdrawal address with the pool, by another route.
 
 After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
 validators that it has, until the pool replaces it.`,
@@ -76,12 +76,12 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 		return err
 	}
 	for _, other := range served {
-		if other.SameButForChainSpec(definition) {
+		if other.ID() == definition.ID() {
 			cli.Say(cmd, "%s serves %s already.", record.Name, definition.Name)
 			return nil
 		}
-		// A thief of the pool key would offer just such a definition, which names the thief's own guardian key.
-		if strings.EqualFold(other.Name, definition.Name) || other.Key == definition.Key {
+		// A thief of the hot key would offer just such a definition, which names the thief's own guardian key.
+		if strings.EqualFold(other.Name, definition.Name) || other.HotKey == definition.HotKey {
 			return fmt.Errorf("this pool definition has the name or the key of %s, which is served already, but is not the same: "+
 				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
 		}

@@ -69,14 +69,14 @@ func (n *network) answer(s *socket) error {
 	if claimed.isClient() {
 		return n.receiveClient(s, exchange)
 	}
-	p := n.peers()[claimed.id]
+	p := n.list.Load().byKey[claimed.key]
+	if namesake := n.peers()[claimed.id]; p == nil && namesake != nil {
+		return namesake.checkKey(claimed)
+	}
 	if p == nil {
 		// No cause for a warning: in every DKG or resharing, some members learn of the others first.
 		err := fmt.Errorf("operator %d is not among our peers", claimed.id)
 		n.log.Debug("refused a caller", "from", s.RemoteAddr(), "error", err)
-		return err
-	}
-	if err := p.checkKey(claimed); err != nil {
 		return err
 	}
 	return p.receive(s, exchange)

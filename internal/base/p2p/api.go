@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
-// ID names an operator.
+// ID is our own name for an operator. Others may know that operator by another, so a link goes by identity keys alone.
 type ID uint32
 
 // Peer is an operator that we link to.

@@ -70,7 +70,7 @@ func (n *network) prepareHandshake(s *socket) error {
 	)
 }
 
-// turn is the one handshake that may run with one incarnation of a peer. The side with the lower id chooses it.
+// turn is the one handshake that may run with one incarnation of a peer. The side with the lower key chooses it.
 // On a busy machine both sides often dial at once, and the second handshake would be wasted.
 type turn struct {
 	holder      *socket
@@ -96,10 +96,11 @@ func (p *peer) endTurn(s *socket) {
 	}
 }
 
-// checkKey refuses a hello in p's name that has another key than p's.
+// checkKey refuses a hello that we took for p's, if it has another key than p's.
 func (p *peer) checkKey(claimed hello) error {
 	if !claimed.names(p.Identity) {
-		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; our copy of its operator record may be old", errRefused, p.ID)
+		return fmt.Errorf("%w: the other side calls itself operator %d, and does not hold the identity key of operator %d; "+
+			"our copy of the operator record may be old", errRefused, claimed.id, p.ID)
 	}
 	return nil
 }

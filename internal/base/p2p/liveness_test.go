@@ -17,7 +17,7 @@ func joinByProxy(t *testing.T, a, b *node) *proxy {
 
 func TestHalfOpenLinkIsReplaced(t *testing.T) {
 	t.Parallel()
-	for name, ids := range map[string][2]ID{"by the lower id": {1, 2}, "by the higher id": {2, 1}} {
+	for name, ids := range map[string][2]ID{"by one side": {1, 2}, "by the other side": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, b := newNode(t, ids[0]), newNode(t, ids[1])

@@ -19,6 +19,11 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
+type peerList struct {
+	byID  map[ID]*peer
+	byKey map[[ed25519.PublicKeySize]byte]*peer
+}
+
 type network struct {
 	self     hello
 	identity ed25519.PrivateKey
@@ -30,8 +35,8 @@ type network struct {
 	sockets  sockets.Network
 	listener net.Listener
 
-	listMu sync.Mutex                   // held while the list is replaced
-	list   atomic.Pointer[map[ID]*peer] // never changed in place, so Send needs no lock
+	listMu sync.Mutex               // held while the list is replaced
+	list   atomic.Pointer[peerList] // never changed in place, so Send needs no lock
 
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
@@ -114,7 +119,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		refusals:       sparing{lines: lines},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.list.Store(&map[ID]*peer{})
+	n.list.Store(&peerList{})
 	if err := n.SetPeers(cfg.Peers); err != nil {
 		n.stop()
 		return nil, err
@@ -123,7 +128,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 	return n, nil
 }
 
-func (n *network) peers() map[ID]*peer { return *n.list.Load() }
+func (n *network) peers() map[ID]*peer { return n.list.Load().byID }
 
 func (n *network) SetPeers(list []Peer) error {
 	if err := checkPeers(list); err != nil {
@@ -131,7 +136,9 @@ func (n *network) SetPeers(list []Peer) error {
 	}
 	n.listMu.Lock()
 	defer n.listMu.Unlock()
-	before, after := n.peers(), make(map[ID]*peer, len(list))
+	before := n.peers()
+	after := make(map[ID]*peer, len(list))
+	byKey := make(map[[ed25519.PublicKeySize]byte]*peer, len(list))
 	for _, listed := range list {
 		if listed.ID == n.self.id {
 			continue
@@ -142,8 +149,9 @@ func (n *network) SetPeers(list []Peer) error {
 		}
 		p.update(listed)
 		after[p.ID] = p
+		byKey[[ed25519.PublicKeySize]byte(p.Identity)] = p
 	}
-	n.list.Store(&after)
+	n.list.Store(&peerList{after, byKey})
 	n.strangers.resize(len(list) + sparePlaces)
 	for id, p := range before {
 		if after[id] != p {

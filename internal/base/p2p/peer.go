@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -120,9 +121,9 @@ func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
 }
 
 // weChoose reports whether we choose between two links to p, or p does.
-// The two sides may see the links come up in different orders, so only the side with the lower id chooses.
+// The two sides may see the links come up in different orders, so only the side with the lower key chooses.
 // The other side keeps both links until one is retired or proves dead.
-func (p *peer) weChoose() bool { return p.network.self.id < p.ID }
+func (p *peer) weChoose() bool { return bytes.Compare(p.network.self.key[:], p.Identity) < 0 }
 
 // makeRoom drops links so that one more fits, with two incarnations at most.
 func (p *peer) makeRoom(incarnation uint64) {

@@ -78,7 +78,7 @@ func (c *Cluster) checkValidator(v *Validator) error {
 		return CheckSize(n)
 	case len(v.Shares) != n:
 		return fmt.Errorf("it has %d share keys for %d operators", len(v.Shares), n)
-	case !slices.Equal(v.committee.Members, slices.Sorted(slices.Values(v.Operators))):
+	case !slices.Equal(Union(v.committee.Members), Union(v.Operators)):
 		return fmt.Errorf("operators %v and %v hash to the same committee id: change a member", v.Operators, v.committee.Members)
 	}
 	for k, id := range v.Operators {

@@ -67,7 +67,7 @@ func (id CommitteeID) String() string { return fmt.Sprintf("%x", id[:]) }
 // Committee is a set of 3f+1 operators, with all the validators that just this set holds.
 type Committee struct {
 	ID         CommitteeID
-	Members    []OperatorID // sorted
+	Members    []OperatorID // local ids, in the order of their ids in the pool
 	Validators []*Validator // by index
 }
 
@@ -80,13 +80,29 @@ func (c *Committee) Threshold() int { return 2*c.F() + 1 }
 // Position returns an operator's place in Members, or -1.
 func (c *Committee) Position(id OperatorID) int { return slices.Index(c.Members, id) }
 
-func committeeID(members []OperatorID) CommitteeID {
-	b := []byte("splitkey committee")
-	for _, id := range members {
-		b = binary.BigEndian.AppendUint32(b, uint32(id))
+// ordered returns v's operators in the order of their ids in the pool, and the id of their committee. Operators of two
+// pools can have the same id, so the committee's id covers the identities too.
+func (c *Cluster) ordered(v *Validator) ([]OperatorID, CommitteeID) {
+	type seat struct{ number, local OperatorID }
+	seats := make([]seat, len(v.Operators))
+	for k, local := range v.Operators {
+		seats[k] = seat{local, local}
+		if k < len(v.Numbers) {
+			seats[k].number = v.Numbers[k]
+		}
 	}
-	sum := sha256.Sum256(b)
-	return CommitteeID(sum[:])
+	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.number, b.number) })
+	members := make([]OperatorID, len(seats))
+	hashed := append(make([]byte, 0, 512), "splitkey committee"...)
+	for k, s := range seats {
+		members[k] = s.local
+		hashed = binary.BigEndian.AppendUint32(hashed, uint32(s.number))
+		if operator := c.Operator(s.local); operator != nil {
+			hashed = append(hashed, operator.Identity...)
+		}
+	}
+	sum := sha256.Sum256(hashed)
+	return members, CommitteeID(sum[:])
 }
 
 // Cluster is a checked set of operators and validators. What its methods return must not be changed.
@@ -142,8 +158,7 @@ func assemble(network duty.Network, operators []Operator, validators []Validator
 }
 
 func (c *Cluster) committeeOf(v *Validator) *Committee {
-	members := slices.Sorted(slices.Values(v.Operators))
-	id := committeeID(members)
+	members, id := c.ordered(v)
 	if known := c.byID[id]; known != nil {
 		return known
 	}

@@ -178,12 +178,7 @@ func (s *State) addSharing(outcome Outcome) error {
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
-		v.Generations = append(v.Generations, Generation{
-			Members:       v.Open.Members,
-			FirstEpoch:    outcome.Watermark.Target,
-			AfterTakeover: v.takeover != s.Takeover && hasKey,
-		})
-		v.takeover = s.Takeover
+		v.Generations = append(v.Generations, Generation{Members: v.Open.Members})
 	}
 	v.Open = nil
 	generation := &v.Generations[outcome.Generation]
@@ -225,7 +220,6 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 	if outcome.Generation > 0 {
 		v.lastEpoch = watermark.Target
 	}
-	generation.FirstEpoch = min(generation.FirstEpoch, watermark.Target)
 	logged.Watermarks = append(slices.Clip(logged.Watermarks), watermark)
 	return nil
 }

@@ -57,7 +57,6 @@ type Validator struct {
 
 	own       []ownPolicyChange // by epoch
 	lastEpoch duty.Epoch        // of the last watermark of any resharing
-	takeover  Moment            // the log's last takeover when the newest generation got its list
 }
 
 // OpenMove is a move that has no sharing in the log yet.
@@ -71,10 +70,6 @@ type OpenMove struct {
 type Generation struct {
 	Members  []cluster.OperatorID
 	Sharings []LoggedSharing // oldest first
-	// FirstEpoch is the earliest epoch in any of its watermarks. No share of the generation can have signed before.
-	FirstEpoch duty.Epoch
-	// AfterTakeover says that dropped entries may have given the generation an earlier watermark than FirstEpoch.
-	AfterTakeover bool
 }
 
 // LoggedSharing is a sharing that an entry has named.
@@ -161,6 +156,17 @@ func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
 			}
 		}
 	}
+}
+
+// FirstEpoch returns the epoch of the first watermark of a sharing's generation, before which no share of that
+// generation can have signed. It returns zero where the log cannot tell: the watermarks of an import need not rise,
+// and any takeover may have dropped an earlier watermark.
+func (s *State) FirstEpoch(sharing *manifest.Sharing) duty.Epoch {
+	generation, _, err := s.Find(sharing)
+	if err != nil || sharing.Generation == 0 || s.Takeover != 0 {
+		return 0
+	}
+	return generation.Sharings[0].Watermarks[0].Target
 }
 
 // Sharing returns the generation's sharing with this digest, or nil.
