@@ -145,6 +145,10 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	if err != nil {
 		return err
 	}
+	if claimed.id != p.ID && !claimed.names(p.Identity) {
+		return fmt.Errorf("%w: operator %d answers at this address; the operator record that gave the address may be old",
+			errRefused, claimed.id)
+	}
 	if err := errors.Join(p.checkKey(claimed), n.prepareHandshake(s)); err != nil {
 		return err
 	}

@@ -99,8 +99,8 @@ func (p *peer) endTurn(s *socket) {
 // checkKey refuses a hello that we took for p's, if it has another key than p's.
 func (p *peer) checkKey(claimed hello) error {
 	if !claimed.names(p.Identity) {
-		return fmt.Errorf("%w: the other side calls itself operator %d, and does not hold the identity key of operator %d; "+
-			"our copy of the operator record may be old", errRefused, claimed.id, p.ID)
+		return fmt.Errorf("%w: the other side does not hold the identity key of operator %d; "+
+			"our copy of the operator record may be old", errRefused, p.ID)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -52,5 +53,25 @@ func TestPassivePeerIsDialledOnlyForAFrame(t *testing.T) {
 	a.reach(b, "news")
 	if s := a.Stats(); s.Peers != 0 || s.Linked != 0 {
 		t.Errorf("passive peers are counted: %+v", s)
+	}
+}
+
+// Operators of two pools can have the same id. We then give one of them another, which that one never learns.
+func TestTwoPeersThatClaimOneIDAreBothLinked(t *testing.T) {
+	const alias = 1000
+	we, first, second := newNode(t, 1), newNode(t, 2), newNode(t, 3)
+	second.cfg.Self = 2
+	var senders sync.Map
+	we.onFrame = func(from ID, frame []byte) { senders.Store(string(frame), from) }
+	we.run(first.entry(), Peer{ID: alias, Address: second.address(), Identity: listed(3, "").Identity})
+	first.run(we.entry())
+	second.run(we.entry())
+	for name, want := range map[string]ID{"first": 2, "second": alias} {
+		eventually(t, "the "+name+" peer's frame arrives", func() bool {
+			first.Send(1, []byte("first"))
+			second.Send(1, []byte("second"))
+			from, arrived := senders.Load(name)
+			return arrived && from == want
+		})
 	}
 }

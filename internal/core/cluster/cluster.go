@@ -43,7 +43,9 @@ type Validator struct {
 	FeeRecipient duty.Address        `json:"fee_recipient"`
 	Graffiti     string              `json:"graffiti,omitempty"` // set by the pool; overrides the operators' own
 	Operators    []OperatorID        `json:"operators"`
-	Shares       []tbls.PublicKey    `json:"shares"`
+	// Numbers are the same members' ids in their pool, on which all of them agree. Nil stands for Operators.
+	Numbers []OperatorID     `json:"-"`
+	Shares  []tbls.PublicKey `json:"shares"`
 
 	committee *Committee
 }
