@@ -19,6 +19,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [lowest-source](decisions/lowest-source.md) | a way back from a plan that was never used: reports, confirmations that bind, and the vouch |
 | [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
 | [date-header](decisions/date-header.md) | why we no longer estimate a clock from that header; spares' vetoes; what is promised of snapshots |
+| [a-nodes-word](decisions/a-nodes-word.md) | the chain spec, forks, indices, limits and spares: nothing is kept for good on a beacon node's word |
 | [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
 | [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch: the first rule, and why it was withdrawn |

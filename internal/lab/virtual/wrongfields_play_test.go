@@ -34,7 +34,7 @@ const (
 
 var plotScenarios = map[plot]string{
 	everyDuty: `{validators: 2, slots: 28, slots_per_epoch: 4, block_ms: [500, 500], proposal_share: 0.5,
-		aggregation: true, sync_committee: 1, preparation: true, builder_share: 0.5}`,
+		aggregation: true, sync_committee: 2, preparation: true, builder_share: 0.5}`,
 	anImport: `{validators: 2, slots: 36, slots_per_epoch: 4, block_ms: [500, 500], proposal_share: 0}`,
 }
 
