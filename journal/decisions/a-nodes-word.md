@@ -80,8 +80,9 @@ And a key with no history took its lowest source from the pool's node, so nodes 
 
 With the lookup of indices taken out, 4 of the 5 cases that we tried fail. With genesis taken from the first answer again, 4 of 4 do.
 
-The whole sweep has not been run for this entry. We ran about 2,250 cases: the harshest situations for the fields that the client reads, and one sixty-fourth of all.
-Five failed. Four were the fourth hole above. In the fifth, all four nodes named an old source and the committee signed it, which is allowed, and the test now says so.
+The whole sweep ran once, at `d8e8cb5`, on 20 machines: 32,361 cases, with nothing slashable. 24 failed. Fifteen were the fourth hole above, which `ab7141e` mends.
+In the other nine, all four nodes named an old source and the committee signed it. That is a wrong vote which is not slashable, so the test was too strict, and now allows it where all members' nodes lie.
+All 24 pass since. The whole sweep has not been run again.
 
 ## Wrong guesses
 

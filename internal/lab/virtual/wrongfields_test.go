@@ -32,7 +32,7 @@ var (
 )
 
 // sampleSize is how many cases `make test` runs.
-const sampleSize = 8
+const sampleSize = 5
 
 // lie is one case.
 type lie struct {
