@@ -99,15 +99,6 @@ func (v *ValidatorShares) follow(generation uint32, logged *poollog.Generation) 
 	return changed
 }
 
-// firstEpochOf returns the earliest epoch in any watermark of a generation, or zero if the log cannot tell. A takeover
-// may have dropped an earlier watermark. And an import's watermarks need not rise, so an earlier one may yet come.
-func firstEpochOf(log *poollog.State, s *manifest.Sharing) duty.Epoch {
-	if log.Takeover != 0 || s.Generation == 0 {
-		return 0
-	}
-	return log.Validators[s.Ticket].Generations[s.Generation].FirstEpoch
-}
-
 func policiesOf(log *poollog.State, ticket manifest.Digest) []duty.PolicyChange {
 	var policies []duty.PolicyChange
 	for _, change := range log.PolicyChanges(ticket) {

@@ -58,7 +58,7 @@ func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
 	backed := Backed{
 		Certificate: cert,
 		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
-		FirstEpoch:  firstEpochOf(log, &cert.Sharing),
+		FirstEpoch:  log.FirstEpoch(&cert.Sharing),
 		Policies:    policiesOf(log, cert.Ticket),
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {

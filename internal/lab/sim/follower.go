@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // followChain has the key manager's own ChainFollower look up new validators and erase replaced shares.
@@ -17,6 +18,13 @@ func (p *process) followChain() {
 	if _, err := p.follower.Poll(context.Background()); err != nil {
 		panic(err) // neither followedNode nor a simulated vault fails
 	}
+}
+
+// everyProof is a keymanager.Proofs. In the simulation every new member holds its share from the beginning.
+type everyProof struct{}
+
+func (everyProof) Proved(sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare {
+	return sharings
 }
 
 // followedNode is a keymanager.BeaconNode that answers at once, and truly.

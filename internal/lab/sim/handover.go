@@ -1,18 +1,19 @@
 package sim
 
 import (
-	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -82,6 +83,7 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 			sharing:  s.keys.Sharing(&successor, records),
 			releases: map[cluster.OperatorID]duty.Watermark{}, heard: map[cluster.OperatorID]time.Duration{},
 		}
+		c.sharing.Former = s.keys.Sharing(old, records).Members
 		c.generations = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{successor})).Validators()[0]}
 		s.successions[old.Index] = c
 		for _, id := range successor.Operators {
@@ -144,15 +146,46 @@ func (p *process) release() {
 			p.promise(limits)
 			return
 		}
-		p.driver.SetSigningLimit(open[i].sharing.PublicKey, 0, p.asked, func(set engine.SigningLimitSet) {
-			if !errors.Is(set.Err, recovery.ErrUnplaced) {
-				limits[open[i]] = must(set.Limit, set.Err)
-				askNext()
-			}
+		p.setLowestLimit(open[i].sharing.PublicKey, func(limit duty.Watermark) {
+			limits[open[i]] = limit
+			askNext()
 		})
 	}
 	p.driver.ExpectHandovers()
 	askNext()
+}
+
+// setLowestLimit plays the worst pool that there can be. That pool tries every watermark from the one that it wants
+// upwards, so each member stores the lowest limit that it would accept. A member then signs any watermark over its limit.
+func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) {
+	const farAhead = 1 << 20
+	vault := p.Contents()
+	if stored, found := vault.Limit(sharedb.GenerationName{PublicKey: key}); found {
+		done(stored.Watermark)
+		return
+	}
+	former := vault.Describe(vault.Validators[key], 0)
+	at := func(source, target int) duty.Watermark {
+		epoch := duty.Epoch(max(target, 1))
+		return p.asked.Max(duty.Watermark{Source: duty.Epoch(source), Target: epoch, Slot: p.chain.FirstSlot(epoch)})
+	}
+	accepts := func(limit duty.Watermark) (accepted bool) {
+		p.driver.AskAboutLimit(engine.CheckSigningLimit{Validator: &former, Limit: limit}, func(err error) { accepted = err == nil })
+		return accepted
+	}
+	// The first question may wait for a reading of the clocks. The rest are answered at once.
+	p.driver.AskAboutLimit(engine.CheckSigningLimit{Validator: &former, Limit: at(farAhead, farAhead)}, func(err error) {
+		if err != nil {
+			return
+		}
+		target := sort.Search(farAhead, func(target int) bool { return accepts(at(farAhead, target)) })
+		source := sort.Search(farAhead, func(source int) bool { return accepts(at(source, target)) })
+		p.driver.AskAboutLimit(engine.SetSigningLimit{Validator: &former, Limit: at(source, target)}, func(err error) {
+			if err == nil {
+				done(at(source, target))
+			}
+		})
+	})
 }
 
 // uncertified returns the handovers that still lack a certificate.
@@ -172,7 +205,7 @@ func (p *process) promise(limits map[*succession]duty.Watermark) {
 	p.update(func(vault *sharedb.Contents) {
 		for _, c := range p.uncertified() {
 			if c.releases[p.id] = limits[c]; !p.lies {
-				vault.Change(c.sharing.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(limits[c]) })
+				vault.End(sharedb.NameBefore(&c.sharing), limits[c], c.sharing.Members)
 			}
 			if len(c.releases) == c.generations[0].Committee().Threshold() {
 				certified = append(certified, c)
@@ -208,7 +241,7 @@ func (p *process) learn() {
 	p.update(func(vault *sharedb.Contents) {
 		for _, index := range p.handover.Validators {
 			c := p.successions[duty.ValidatorIndex(index)]
-			if c.watermark != nil && vault.Learn([]*manifest.Certificate{{Sharing: c.sharing, LowWatermark: *c.watermark}}, false) {
+			if c.watermark != nil && vault.Learn(c.certificate(), false) {
 				c.heard[p.id] = p.now
 			}
 		}
@@ -216,15 +249,24 @@ func (p *process) learn() {
 	p.followChain()
 }
 
+// certificate returns the certificate as the pool's log would back it.
+func (c *succession) certificate() sharedb.Backed {
+	return sharedb.Backed{
+		Certificate: &manifest.Certificate{Sharing: c.sharing, LowWatermark: *c.watermark},
+		Logged:      &poollog.Generation{Sharings: []poollog.LoggedSharing{{Digest: c.sharing.Digest()}}},
+		FirstEpoch:  c.watermark.Target,
+		Policies:    dealer.PoliciesOf(c.generations[1]),
+	}
+}
+
 // Contents implements driver.ShareDB.
 func (p *process) Contents() *sharedb.Contents { return p.volume.vault }
 
 // Update implements driver.ShareDB. It changes a copy of the vault, and has the running operator follow.
 func (p *process) Update(change func(*sharedb.Contents) bool) error {
-	vault := *p.volume.vault
-	vault.Validators, vault.Pending = maps.Clone(vault.Validators), maps.Clone(vault.Pending)
-	if change(&vault) {
-		p.volume.vault = &vault
+	vault := p.volume.vault.Clone()
+	if change(vault) {
+		p.volume.vault = vault
 		p.After(0, p.driver.Reseat)
 	}
 	return nil

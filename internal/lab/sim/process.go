@@ -59,7 +59,7 @@ func (m *machine) launch(v *volume) *process {
 	p := &process{machine: m, volume: v, launched: m.now, born: m.now - time.Hour, lies: m.isByzantine(uint32(m.id))}
 	p.client = newClient(p)
 	p.follower = &keymanager.ChainFollower{
-		ShareDB: p, Node: followedNode{p}, Chain: m.chain, Now: p.wall, Log: p.logger(),
+		ShareDB: p, Node: followedNode{p}, Proofs: everyProof{}, Chain: m.chain, Now: p.wall, Log: p.logger(),
 	}
 	p.After(0, p.run)
 	return p

@@ -137,7 +137,7 @@ func (p *process) witnessSigning(seats *cluster.Cluster, vault *sharedb.Contents
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
 		p.genuine[tbls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
-		limited := slices.ContainsFunc(vault.Validators[v.PublicKey].Generations, func(g sharedb.CertifiedShare) bool { return g.SigningLimit != nil })
+		_, limited := vault.Limit(sharedb.GenerationName{PublicKey: v.PublicKey})
 		p.partials[r.Partial] = signerState{v, v.Generation == 0 && promised && !limited && !v.HasSigningLimit()}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
