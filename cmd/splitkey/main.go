@@ -13,7 +13,7 @@ func newCommand() *cobra.Command {
 	o := new(options)
 	root := cli.Root(&o.dir, &o.passwordFile)
 	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o), statusCommand(o), doctorCommand(o),
-		recordCommand(o), chainSpecCommand(o), slashingCommand(o), vouchCommand(o), poolCommand(),
+		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
 		verifyCommand(), versionCommand())
 	return root
 }

@@ -32,19 +32,12 @@ func (f *flagValues) Set(value string) error {
 	return nil
 }
 
-func (f *flagValues) Type() string {
-	if f.form == operator.Switch {
-		return "bool" // the name by which the help knows a flag that needs no value
-	}
-	return string(f.form)
-}
+func (f *flagValues) Type() string { return string(f.form) }
 
 // settingFlags gives a command a flag for each setting.
 func settingFlags(cmd *cobra.Command) {
 	for _, s := range operator.Settings {
-		if flag := cmd.Flags().VarPF(&flagValues{form: s.Form}, flagName(s.Key), "", s.Help); s.Form == operator.Switch {
-			flag.NoOptDefVal = "true"
-		}
+		cmd.Flags().Var(&flagValues{form: s.Form}, flagName(s.Key), s.Help)
 	}
 }
 

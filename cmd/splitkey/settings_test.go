@@ -38,8 +38,6 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 	}{
 		operator.Address:  {`":7"`, []string{":7"}},
 		operator.Duration: {"450ms", []string{"450ms"}},
-		operator.Number:   {"7", []string{"7"}},
-		operator.Switch:   {"true", []string{"true"}},
 		operator.URLList:  {"[http://a, http://b]", []string{"http://a", "http://b"}},
 		operator.NameList: {"[a, b]", []string{"a", "b"}},
 		operator.Pairs:    {fmt.Sprintf("{%v: a=b}", key), []string{fmt.Sprint(key, "=a=b")}},
@@ -84,13 +82,13 @@ func TestEveryKeyOfTheFileIsASettingAndIsDocumented(t *testing.T) {
 }
 
 func TestAFlagBeatsAVariableWhichBeatsTheFile(t *testing.T) {
-	const file = "beacon: [http://file, http://spare]\nbuilder: true"
+	const file = "beacon: [http://file, http://spare]\nlog_format: json"
 	t.Setenv("SPLITKEY_BEACON", "http://variable")
-	t.Setenv("SPLITKEY_BUILDER", "false")
-	if c := configOf(t, file); !slices.Equal(c.Beacon, operator.URLs{"http://variable"}) || c.Builder {
+	t.Setenv("SPLITKEY_LOG_FORMAT", "text")
+	if c := configOf(t, file); !slices.Equal(c.Beacon, operator.URLs{"http://variable"}) || c.LogFormat != "text" {
 		t.Errorf("%+v", c)
 	}
-	if c := configOf(t, file, "--beacon", "http://flag", "--builder"); !slices.Equal(c.Beacon, operator.URLs{"http://flag"}) || !c.Builder {
+	if c := configOf(t, file, "--beacon", "http://flag", "--log-format", "json"); !slices.Equal(c.Beacon, operator.URLs{"http://flag"}) || c.LogFormat != "json" {
 		t.Errorf("%+v", c)
 	}
 }

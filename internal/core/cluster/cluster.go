@@ -55,15 +55,13 @@ type Validator struct {
 	committee *Committee
 }
 
-// PolicyAt returns the policy that holds in an epoch.
-func (v *Validator) PolicyAt(epoch duty.Epoch) duty.Policy {
-	policy := v.Policy
-	for _, change := range v.PolicyChanges {
-		if change.From <= epoch {
-			policy = change.Policy
-		}
+// PolicyAt returns the policy that holds in an epoch, and since when it does.
+func (v *Validator) PolicyAt(epoch duty.Epoch) duty.PolicyChange {
+	change, changed := duty.PolicyAt(v.PolicyChanges, epoch)
+	if !changed {
+		return duty.PolicyChange{Policy: v.Policy}
 	}
-	return policy
+	return change
 }
 
 // X returns the point at which an operator's share lies on the polynomial, or 0 if it holds none.

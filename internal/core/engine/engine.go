@@ -11,6 +11,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -44,6 +45,7 @@ type Engine struct {
 
 	nextCluster  *cluster.Cluster // takes the place of Cluster once there is no task
 	nextSettings *Reconfigure     // take effect with the next slot
+	ownWait      time.Duration    // the operator's own AttestationWait, for slots in which no pool has set one
 	peers        []*peer
 	peerByID     map[cluster.OperatorID]*peer
 
@@ -80,6 +82,7 @@ type peer struct {
 func New(cfg Config, clock *recovery.Clock) *Engine {
 	e := &Engine{
 		Config:  cfg,
+		ownWait: cfg.AttestationWait,
 		stepper: stepper{self: cfg.Self, chain: cfg.Chain, now: clock.Now()},
 		wake:    clock.Now().Wall,
 		duties:  map[duty.Slot][]duty.Duty{},
@@ -146,15 +149,28 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 // askAfter is when recovery asks the other members for plans: halfway from the wait's end to the deadline.
 func (c Config) askAfter() time.Duration { return (c.AttestationWait + c.Chain.Deadline) / 2 }
 
-// takeUpSettings puts in force what the last Reconfigure brought. It is called between two slots.
-func (e *Engine) takeUpSettings() {
-	if e.nextSettings == nil {
-		return
+// takeUpSettings puts in force what the last Reconfigure brought, and the pools' timing for a slot. It is called just
+// before that slot.
+func (e *Engine) takeUpSettings(s duty.Slot) {
+	if e.nextSettings != nil {
+		e.ownWait = e.nextSettings.AttestationWait
+		e.Preferences = e.nextSettings.Preferences
+		e.nextSettings = nil
 	}
-	e.AttestationWait = e.nextSettings.AttestationWait
-	e.Preferences = e.nextSettings.Preferences
+	e.AttestationWait = cmp.Or(e.poolsWait(s), e.ownWait)
 	e.recovery.AskAfter = e.askAfter()
-	e.nextSettings = nil
+}
+
+// poolsWait returns how long the pools of a slot's duties want us to wait for its block, or zero if none has said.
+// All of a slot's votes share one answer of the beacon node, so of two pools the one with the longer wait prevails.
+func (e *Engine) poolsWait(s duty.Slot) (longest time.Duration) {
+	for _, d := range e.duties[s] {
+		wait := e.policyOf(d).AttestationWait
+		if d.Kind.WaitsForHead() && wait < e.Chain.Deadline {
+			longest = max(longest, wait)
+		}
+	}
+	return longest
 }
 
 // Wake implements Machine.

@@ -49,7 +49,7 @@ func newBusyNetwork(t *testing.T, aggregators uint64) *busyNetwork {
 		AggregatorsPerCommittee: aggregators, AggregatorsPerSyncSubnet: 128, SyncCommitteeSize: 512,
 	}
 	b.attestationWait = 4 * time.Second
-	b.preferences.Builder = true
+	b.policies = []duty.PolicyChange{{Policy: duty.Policy{Builder: true}}}
 	b.intercept = b.serve
 	b.now = chain.Start(firstSlot - 3)
 	for _, id := range b.committee().Members {

@@ -46,13 +46,17 @@ func (n *network) boot(id cluster.OperatorID, m *member, disk *memdisk.Disk) {
 		n.t.Fatal(err)
 	}
 	p := &process{network: n, member: m, shares: n.keys.ShareDB(id, n.records)}
+	for key := range p.shares.Validators {
+		if n.policies != nil {
+			p.shares.Change(key, func(v *sharedb.ValidatorShares) { v.Policies = n.policies })
+		}
+	}
 	m.process = p
 	p.driver = driver.New(driver.Config{
 		Self: id, Platform: p, Beacon: p, Log: slog.New(slog.DiscardHandler),
 		Seams:           driver.Seams{Machine: p.watchMachine, Signer: p.keepSigner},
 		MaxClockSkew:    maxSkew,
 		AttestationWait: n.attestationWait,
-		Preferences:     n.preferences,
 		OnChain:         func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()

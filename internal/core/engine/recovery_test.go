@@ -291,9 +291,9 @@ func TestNoBlockIsBegunWhileEveryBeaconNodeIsOutOfSync(t *testing.T) {
 func TestASigningLimitAskedForJustAfterAStallCoversTheStall(t *testing.T) {
 	n := newNetwork(t, 4)
 	m := n.members[1]
-	var answer engine.SigningLimitSet
+	var answer engine.LimitAnswer
 	n.intercept = func(_ *member, action engine.Action) bool {
-		if set, ok := action.(engine.SigningLimitSet); ok {
+		if set, ok := action.(engine.LimitAnswer); ok {
 			answer = set
 		}
 		return false
@@ -302,14 +302,23 @@ func TestASigningLimitAskedForJustAfterAStallCoversTheStall(t *testing.T) {
 	m.paused = true
 	n.runTo(firstSlot+2*slotsPerEpoch, 5*time.Second)
 	m.paused = false
-	ask := engine.SetSigningLimit{Validator: m.Cluster.Validator(0)}
+	want := duty.Watermark{Source: 11, Target: 13, Slot: firstSlot + 3*slotsPerEpoch}
+	ask := engine.SetSigningLimit{Validator: m.Cluster.Validator(0), Limit: want}
 	n.post(1, ask)
 	if n.drain(); !errors.Is(answer.Err, recovery.ErrUnplaced) {
 		t.Fatalf("before the start was placed, the answer was %+v", answer)
 	}
+	for _, tooLow := range []duty.Watermark{
+		{Source: 10, Target: 13, Slot: want.Slot},
+		{Source: 11, Target: 12, Slot: want.Slot - slotsPerEpoch},
+	} {
+		n.post(1, engine.SetSigningLimit{Validator: ask.Validator, Limit: tooLow})
+		if n.drain(); !errors.Is(answer.Err, slashing.ErrLimitTooLow) {
+			t.Fatalf("the answer to %+v was %+v", tooLow, answer)
+		}
+	}
 	n.post(1, ask)
-	want := duty.Watermark{Source: 11, Target: 13, Slot: firstSlot + 3*slotsPerEpoch}
-	if n.drain(); answer.Err != nil || answer.Limit != want {
+	if n.drain(); answer.Err != nil {
 		t.Fatalf("got %+v, want %+v", answer, want)
 	}
 	if err := m.Guard.Allows(ask.Validator, want.Slot, duty.Header{Slot: want.Slot}); !errors.Is(err, slashing.ErrOutsideGeneration) {

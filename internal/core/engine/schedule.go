@@ -56,7 +56,8 @@ func (s *slot) addMilestone(moment time.Time) {
 // agenda returns a slot's duties.
 // It leaves out those of validators whose seats we have not taken up yet, or have just left.
 func (e *Engine) agenda(s duty.Slot) []duty.Duty {
-	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], e.Preferences.Builder)
+	registers := func(d duty.Duty) bool { return e.policyOf(d).Builder }
+	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], registers)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 

@@ -10,6 +10,15 @@ func (e *Engine) validatorOf(d duty.Duty) *cluster.Validator {
 	return e.Cluster.During(d.Validator, e.Chain.EpochOf(d.Slot))
 }
 
+// policyOf returns the policy under which a duty is done. It is zero if the duty is not ours.
+func (e *Engine) policyOf(d duty.Duty) duty.Policy {
+	v := e.validatorOf(d)
+	if v == nil {
+		return duty.Policy{}
+	}
+	return v.PolicyAt(e.Chain.EpochOf(d.Slot)).Policy
+}
+
 // reseat switches to the next cluster, if there is one.
 // The switch waits until there is no task, at the latest until the slot ends.
 // So no task ever sees its committee change. What we know of a peer that stays is kept.

@@ -85,7 +85,7 @@ func (e *Engine) waitEnds() time.Time {
 }
 
 func (e *Engine) beginSlot(number duty.Slot) {
-	e.takeUpSettings()
+	e.takeUpSettings(number)
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		number:        number,

@@ -127,12 +127,8 @@ func (e *Engine) prepareQuery(t *task) {
 
 func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	v := e.validatorOf(d)
-	proposer := e.Preferences.For(v.PublicKey, v.FeeRecipient)
-	if v.Graffiti != "" {
-		proposer.Graffiti = duty.Graffiti{}
-		copy(proposer.Graffiti[:], v.Graffiti)
-	}
-	return proposer
+	epoch := e.Chain.EpochOf(d.Slot)
+	return e.Preferences.For(v.PublicKey, v.PolicyAt(epoch), epoch)
 }
 
 // agree joins consensus once we can judge a value, and offers our own value once we have one.

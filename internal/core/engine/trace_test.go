@@ -132,7 +132,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 		},
 		"a conflict": func(r roles) (*member, string) {
 			v := r.third.Cluster.Validator(0)
-			r.third.Guard.SetSigningLimit(v, duty.Watermark{})
+			_ = r.third.Guard.SetSigningLimit(v, duty.Watermark{Target: 1}) // an empty store accepts any
 			return r.third, "refused, with a detail"
 		},
 		"a wrong clock": func(r roles) (*member, string) {

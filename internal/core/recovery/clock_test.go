@@ -107,10 +107,10 @@ func TestASnapshotWithFrozenClocksBeginsNoSlotOnOldReadings(t *testing.T) {
 func TestASigningLimitWaitsForAFreshReading(t *testing.T) {
 	o := owner(t, 50)
 	var err error
-	o.do(func() { _, err = o.SetSigningLimit(o.validator(0), duty.Watermark{}) })
+	o.do(func() { _, err = o.setLowestLimit(duty.Watermark{}) })
 	expect(t, "half a slot after a reading", err, recovery.ErrUnplaced)
 	o.run(0)
-	_, err = o.SetSigningLimit(o.validator(0), duty.Watermark{})
+	_, err = o.setLowestLimit(duty.Watermark{})
 	expect(t, "after the reading that it ordered", err, nil)
 }
 
@@ -120,11 +120,11 @@ func TestAReadingFromBeforeThePoolAskedGivesNoSigningLimit(t *testing.T) {
 	var err error
 	o.do(func() {
 		o.ExpectHandovers()
-		_, err = o.SetSigningLimit(o.validator(0), duty.Watermark{})
+		_, err = o.setLowestLimit(duty.Watermark{})
 	})
 	expect(t, "just after a slot's reading", err, recovery.ErrUnplaced)
 	o.run(0)
-	_, err = o.SetSigningLimit(o.validator(0), duty.Watermark{})
+	_, err = o.setLowestLimit(duty.Watermark{})
 	expect(t, "after the reading that it ordered", err, nil)
 }
 

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"errors"
+	"sort"
 	"testing"
 	"time"
 
@@ -132,12 +133,31 @@ func TestAPlanFromAfterTheStartRaisesTheLowestSource(t *testing.T) {
 	o.plans(95, 7)
 }
 
+func (o *operator) limitAt(source, target duty.Epoch) duty.Watermark {
+	return duty.Watermark{Source: source, Target: target, Slot: o.chain.FirstSlot(target)}
+}
+
+// setLowestLimit has the operator accept the lowest signing limit that it will, at or over the one asked for.
+func (o *operator) setLowestLimit(asked duty.Watermark) (duty.Watermark, error) {
+	const farAhead = 1 << 20
+	v := o.validator(0)
+	at := func(source, target int) duty.Watermark {
+		return asked.Max(o.limitAt(duty.Epoch(source), duty.Epoch(target)))
+	}
+	target := sort.Search(farAhead, func(target int) bool { return o.CheckSigningLimit(v, at(farAhead, target)) == nil })
+	source := sort.Search(farAhead, func(source int) bool { return o.CheckSigningLimit(v, at(source, target)) == nil })
+	return at(source, target), o.SetSigningLimit(v, at(source, target))
+}
+
 func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {
 	o.t.Helper()
 	o.do(func() { o.HearClocks(o.readClocks()) })
-	got, err := o.SetSigningLimit(o.validator(0), asked)
+	if tooLow := o.limitAt(source, target-1); asked.Target < target {
+		expect(o.t, "a limit an epoch sooner is refused", errors.Is(o.SetSigningLimit(o.validator(0), tooLow), slashing.ErrLimitTooLow), true)
+	}
+	got, err := o.setLowestLimit(asked)
 	expect(o.t, "the error", err, nil)
-	expect(o.t, "the signing limit", got, duty.Watermark{Source: source, Target: target, Slot: o.chain.FirstSlot(target)})
+	expect(o.t, "the signing limit", got, o.limitAt(source, target))
 }
 
 func TestASigningLimitCoversThePlansAndThisEpoch(t *testing.T) {
@@ -152,7 +172,7 @@ func TestASigningLimitCoversThePlansAndThisEpoch(t *testing.T) {
 
 func TestNoPlanIsWrittenWithASourceOverTheSigningLimit(t *testing.T) {
 	o := owner(t, 50)
-	o.limitsAt(duty.Watermark{Source: 3, Target: 8}, 3, 8)
+	o.limitsAt(o.limitAt(3, 8), 3, 8)
 	o.sees(55, 4)
 	expect(t, "a plan over the limit", o.hasPlan(5), false)
 	o.plans(55, 3)
@@ -171,7 +191,7 @@ func TestNoSigningLimitIsGivenWhileTheTimeIsInDoubt(t *testing.T) {
 	} {
 		o := owner(t, 50)
 		doubt(o)
-		if limit, err := o.SetSigningLimit(o.validator(0), duty.Watermark{}); !errors.Is(err, recovery.ErrUnplaced) {
+		if limit, err := o.setLowestLimit(duty.Watermark{}); !errors.Is(err, recovery.ErrUnplaced) {
 			t.Errorf("%s: got %+v and %v", name, limit, err)
 		}
 	}
@@ -189,6 +209,7 @@ func (o *operator) handOver(source, target duty.Epoch) *cluster.Validator {
 	before, after := *o.validator(0), *o.validator(0)
 	before.SigningLimit = duty.Watermark{Source: source, Target: target, Slot: o.chain.FirstSlot(target)}
 	after.Generation, after.LowWatermark = before.Generation+1, before.SigningLimit
+	after.FirstEpoch = target
 	c, err := cluster.New(o.cluster.Network, o.cluster.Operators(), []cluster.Validator{before, after})
 	expect(o.t, "the error", err, nil)
 	o.cluster = c

@@ -286,7 +286,7 @@ func (h *history) complete(vote duty.Attestation) {
 // limit checks that a member's signing limit covers each chosen plan that it backed.
 func (h *history) limit(o *operator) {
 	o.do(func() { o.HearClocks(o.readClocks()) })
-	limit, err := o.SetSigningLimit(o.validator(0), duty.Watermark{})
+	limit, err := o.setLowestLimit(duty.Watermark{})
 	for plan, backers := range h.backers {
 		if err == nil && h.chosen(plan) && slices.Contains(backers, o) && (plan.Source > limit.Source || plan.Slot >= limit.Slot) {
 			h.t.Fatalf("operator %d gave the limit %+v after it wrote %+v", o.self, limit, plan)

@@ -1,6 +1,7 @@
 package slashing_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -8,10 +9,14 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-func (g guardRig) capsAt(asked duty.Watermark, source, target duty.Epoch) {
+func limitAt(source, target duty.Epoch) duty.Watermark {
+	return duty.Watermark{Source: source, Target: target, Slot: decimalChain.FirstSlot(target)}
+}
+
+func (g guardRig) caps(source, target duty.Epoch, want error) {
 	g.t.Helper()
-	if got, want := g.SetSigningLimit(g.validator, asked), (duty.Watermark{Source: source, Target: target, Slot: decimalChain.FirstSlot(target)}); got != want {
-		g.t.Fatalf("signing limit %+v, want %+v", got, want)
+	if err := g.SetSigningLimit(g.validator, limitAt(source, target)); !errors.Is(err, want) {
+		g.t.Fatalf("a limit with source %d and target %d: got %v, want %v", source, target, err, want)
 	}
 }
 
@@ -33,26 +38,19 @@ func TestGenerationSignsOnlyBetweenItsWatermarkAndItsLimit(t *testing.T) {
 }
 
 func TestLimitCoversAllThatTheStoreHolds(t *testing.T) {
-	low := duty.Watermark{Source: 1, Target: 2}
-	for _, test := range []struct {
-		before         func(guardRig)
-		source, target duty.Epoch
-	}{
-		{func(guardRig) {}, 1, 2},
-		{func(g guardRig) { g.votes(53, 3, nil) }, 3, 6},
-		{func(g guardRig) { g.proposes(60, nil) }, 1, 7},
-		{func(g guardRig) { g.validator.LowWatermark = duty.Watermark{Source: 7, Target: 9, Slot: 90} }, 7, 9},
-	} {
-		g := newGuardRig(t)
-		test.before(g)
-		g.capsAt(low, test.source, test.target)
-	}
+	g := newGuardRig(t)
+	g.votes(53, 3, nil)
+	g.caps(2, 6, slashing.ErrLimitTooLow)
+	g.caps(3, 5, slashing.ErrLimitTooLow)
+	g.proposes(60, nil) // so a limit that was refused has stopped nothing
+	g.caps(3, 6, slashing.ErrLimitTooLow)
+	g.caps(3, 7, nil)
 }
 
 func TestSigningLimitHoldsAtOnceAndForGood(t *testing.T) {
 	g := newGuardRig(t)
-	g.capsAt(duty.Watermark{Source: 4, Target: 6}, 4, 6)
-	g.capsAt(duty.Watermark{Source: 8, Target: 10}, 4, 6)
+	g.caps(4, 6, nil)
+	g.caps(8, 10, nil)
 	g.Close()
 	g.OpenFrom(54)
 	g.votes(59, 4, nil)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -25,7 +26,38 @@ func (f *follower) prepare(ctx context.Context) error {
 	if len(set.validators) == 0 {
 		return nil
 	}
-	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation})
+	body := set.preparation(f.nextBlocksEpoch())
+	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: body})
+}
+
+// nextBlocksEpoch returns the epoch of the first block that is not yet past its deadline.
+func (f *follower) nextBlocksEpoch() duty.Epoch {
+	now := f.now()
+	slot, begun := f.chain.SlotAt(now)
+	_, due := f.chain.Window(duty.KindProposal, slot)
+	if begun && !now.Before(due) {
+		slot++
+	}
+	return f.chain.EpochOf(slot)
+}
+
+// followPolicies has the fee recipients sent again when a policy changes. A node knows only one recipient for each
+// validator. So it must hear the new one after the old epoch's last block, and before the new epoch's first.
+func (f *follower) followPolicies(ctx context.Context) {
+	for epoch := f.nextBlocksEpoch(); ; {
+		_, due := f.chain.Window(duty.KindProposal, f.chain.FirstSlot(epoch+1)-1)
+		select {
+		case <-time.After(min(due.Sub(f.now()), f.chain.SlotLength)): // the clock may be set meanwhile
+		case <-ctx.Done():
+			return
+		}
+		before := epoch
+		epoch = f.nextBlocksEpoch()
+		clockWasSet := epoch < before || epoch > before+1
+		if clockWasSet || epoch != before && f.client.validators.Load().changesIn(epoch) {
+			wait.Signal(f.prepareAgain)
+		}
+	}
 }
 
 // repeat runs a periodic job: now, on each signal, and every so many slots once the slot's attestations are out of the way.

@@ -165,7 +165,7 @@ func TestPrysmDuties(t *testing.T) {
 // capturedValidators returns the four whose requests were captured.
 func capturedValidators(t *testing.T) (validators []FollowedValidator) {
 	for _, a := range ok(parseData[[]assignment](capturedExchange(t, "POST_eth_v1_validator_duties_sync").Resp)) {
-		validators = append(validators, FollowedValidator{a.Validator, a.PublicKey, duty.Address{1}})
+		validators = append(validators, FollowedValidator{a.Validator, a.PublicKey, []duty.PolicyChange{{Policy: duty.Policy{FeeRecipient: duty.Address{1}}}}})
 	}
 	return validators
 }

@@ -11,16 +11,19 @@ import (
 
 // FollowedValidator is a validator whose duties Follow reports.
 type FollowedValidator struct {
-	Index        duty.ValidatorIndex
-	PublicKey    tbls.PublicKey
-	FeeRecipient duty.Address
+	Index     duty.ValidatorIndex
+	PublicKey tbls.PublicKey
+	Policies  []duty.PolicyChange // by epoch; the nodes are told their fee recipients
+}
+
+func (v FollowedValidator) equal(other FollowedValidator) bool {
+	return v.Index == other.Index && v.PublicKey == other.PublicKey && slices.Equal(v.Policies, other.Policies)
 }
 
 // validatorSet never changes.
 type validatorSet struct {
-	validators  map[duty.ValidatorIndex]FollowedValidator
-	indices     []byte // the body of a request for their duties
-	preparation []byte // and of one that names their fee recipients
+	validators map[duty.ValidatorIndex]FollowedValidator
+	indices    []byte // the body of a request for their duties
 }
 
 func newValidatorSet(validators []FollowedValidator) *validatorSet {
@@ -28,20 +31,35 @@ func newValidatorSet(validators []FollowedValidator) *validatorSet {
 	for _, v := range validators {
 		s.validators[v.Index] = v
 	}
-	indices := slices.Sorted(maps.Keys(s.validators))
-	recipients := make([]object, len(indices))
-	for i, index := range indices {
-		recipients[i] = object{"validator_index": number(index), "fee_recipient": s.validators[index].FeeRecipient}
-	}
-	s.indices, s.preparation = encode(numbers(indices)), encode(recipients)
+	s.indices = encode(numbers(slices.Sorted(maps.Keys(s.validators))))
 	return s
+}
+
+// preparation returns the body of a request that names the validators' fee recipients for an epoch.
+func (s *validatorSet) preparation(epoch duty.Epoch) []byte {
+	var recipients []object
+	for _, index := range slices.Sorted(maps.Keys(s.validators)) {
+		inForce, _ := duty.PolicyAt(s.validators[index].Policies, epoch)
+		recipients = append(recipients, object{"validator_index": number(index), "fee_recipient": inForce.Policy.FeeRecipient})
+	}
+	return encode(recipients)
+}
+
+// changesIn reports whether any validator's policy changes at the start of an epoch.
+func (s *validatorSet) changesIn(epoch duty.Epoch) bool {
+	for _, v := range s.validators {
+		if slices.ContainsFunc(v.Policies, func(change duty.PolicyChange) bool { return change.From == epoch }) {
+			return true
+		}
+	}
+	return false
 }
 
 // SetValidators says whose duties Follow reports, before it starts or while it runs. It does not wait.
 // After a change every list is fetched again, and until then the listener's lists stand.
 func (c *Client) SetValidators(validators []FollowedValidator) {
 	set := newValidatorSet(validators)
-	if maps.Equal(set.validators, c.validators.Load().validators) {
+	if maps.EqualFunc(set.validators, c.validators.Load().validators, FollowedValidator.equal) {
 		return
 	}
 	c.validators.Store(set)

@@ -2,7 +2,7 @@ package duty
 
 // Agenda returns all that may be done in a slot, given the duties that the beacon node issued for it and for
 // the slot SelectionLead later. A duty comes after the one that it needs. Most aggregates on it will not be selected.
-func (c *Chain) Agenda(issued, ahead []Duty, builder bool) (agenda []Duty) {
+func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda []Duty) {
 	add := func(d Duty) {
 		if needed, ok := d.Kind.Needs(); ok {
 			agenda = append(agenda, d.As(needed))
@@ -14,7 +14,7 @@ func (c *Chain) Agenda(issued, ahead []Duty, builder bool) (agenda []Duty) {
 		if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 {
 			add(d.As(KindAggregate))
 		}
-		if d.Kind == KindAttestation && builder {
+		if d.Kind == KindAttestation && registers(d) {
 			add(d.As(KindRegistration)) // which makes it once an epoch, and spreads them evenly
 		}
 		for subnet := range uint64(SyncSubnets) {

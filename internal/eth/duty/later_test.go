@@ -129,7 +129,7 @@ func TestTheAgenda(t *testing.T) {
 	issued := []Duty{aggregator.As(KindAttestation), {Kind: KindSyncMessage, Slot: 100, Subnets: 0b0100}}
 	ahead := []Duty{{Kind: KindAttestation, Slot: 102}, {Kind: KindProposal, Slot: 102}}
 	var got []string
-	for _, d := range mainnet.Agenda(issued, ahead, true) {
+	for _, d := range mainnet.Agenda(issued, ahead, func(Duty) bool { return true }) {
 		if got = append(got, d.Kind.String()); d.Slot != 100 {
 			t.Errorf("%+v is not for the slot", d)
 		}
@@ -137,13 +137,13 @@ func TestTheAgenda(t *testing.T) {
 	if want := "attestation,selection,aggregate,registration,sync message,sync selection,contribution,early selection"; strings.Join(got, ",") != want {
 		t.Errorf("got %q", got)
 	}
-	if plain := chain.Agenda(issued, ahead, false); !slices.Equal(plain, issued) {
+	if plain := chain.Agenda(issued, ahead, func(Duty) bool { return false }); !slices.Equal(plain, issued) {
 		t.Errorf("with no aggregators and no builder: %+v", plain)
 	}
 }
 
 func TestARegistrationIsWhatBuildersExpect(t *testing.T) {
-	proposer := Preferences{}.For(tbls.PublicKey{1, 47: 2}, Address{3})
+	proposer := Preferences{}.For(tbls.PublicKey{1, 47: 2}, PolicyChange{Policy: Policy{FeeRecipient: Address{3}}}, 0)
 	at := func(s Slot) Registration {
 		return Duty{Kind: KindRegistration, Slot: s}.OnlyMessage(mainnet, proposer).(Registration)
 	}
@@ -163,13 +163,31 @@ func TestARegistrationIsWhatBuildersExpect(t *testing.T) {
 	}
 }
 
+func TestAChangeOfPolicyIsRegisteredAtOnceAndPausesTheBuilders(t *testing.T) {
+	change := PolicyChange{From: 19, Policy: Policy{FeeRecipient: Address{4}, Builder: true}}
+	d := Duty{Kind: KindRegistration, Slot: mainnet.FirstSlot(19) + 3}
+	before := d.OnlyMessage(mainnet, ProposerConfig{}).(Registration)
+	after := d.OnlyMessage(mainnet, Preferences{}.For(tbls.PublicKey{}, change, 19)).(Registration)
+	noError(t, after.Check(mainnet, d))
+	if after.Timestamp <= before.Timestamp {
+		t.Errorf("a relay would pass over %+v, after %+v", after, before)
+	}
+	after.Timestamp++
+	checkVerdict(t, "a timestamp after the epoch's start", after.Check(mainnet, d), "timestamp")
+	for epoch, want := range map[Epoch]bool{19: false, 20: false, 21: true} {
+		if got := (Preferences{}).For(tbls.PublicKey{}, change, epoch).Builder; got != want {
+			t.Errorf("epoch %d takes a builder's block: %v", epoch, got)
+		}
+	}
+}
+
 func TestGraffiti(t *testing.T) {
 	var g Graffiti
 	checkVerdict(t, "33 bytes", g.UnmarshalText(make([]byte, 33)), "shorten")
 	noError(t, g.UnmarshalText([]byte("all")))
 	p := Preferences{Graffiti: &g, GraffitiOf: map[tbls.PublicKey]Graffiti{{1}: {'1'}}}
 	for key, want := range map[tbls.PublicKey]string{{1}: "1", {2}: "all"} {
-		if got := must(chain.NewQuery(Duty{Kind: KindProposal}, p.For(key, Address{}), tbls.Signature{}, Root{}).Graffiti.MarshalText()); string(got) != want {
+		if got := must(chain.NewQuery(Duty{Kind: KindProposal}, p.For(key, PolicyChange{}, 0), tbls.Signature{}, Root{}).Graffiti.MarshalText()); string(got) != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

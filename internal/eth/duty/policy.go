@@ -1,6 +1,9 @@
 package duty
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Policy is what a validator's pool decides for it, so that the members of its committee cannot differ.
 type Policy struct {
@@ -19,4 +22,14 @@ type Policy struct {
 type PolicyChange struct {
 	From   Epoch  `codec:"1,from_epoch"`
 	Policy Policy `codec:"2,policy"`
+}
+
+// PolicyAt returns the last of some changes that has come into force by an epoch. The changes are in order.
+func PolicyAt(changes []PolicyChange, epoch Epoch) (_ PolicyChange, found bool) {
+	for _, change := range slices.Backward(changes) {
+		if change.From <= epoch {
+			return change, true
+		}
+	}
+	return PolicyChange{}, false
 }

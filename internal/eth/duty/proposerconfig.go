@@ -31,10 +31,6 @@ func (g *Graffiti) UnmarshalText(text []byte) error {
 type Preferences struct {
 	Graffiti   *Graffiti                   `yaml:"graffiti,omitempty"`
 	GraffitiOf map[tbls.PublicKey]Graffiti `yaml:"graffiti_of,omitempty"`
-	// Builder has the validators register with builders, and take their blinded blocks.
-	// It and GasLimit count only if a threshold of a committee's members set them alike.
-	Builder  bool   `yaml:"builder,omitempty"`
-	GasLimit uint64 `yaml:"gas_limit,omitempty"`
 }
 
 // ProposerConfig is what one validator wants of its blocks.
@@ -44,13 +40,31 @@ type ProposerConfig struct {
 	Graffiti     Graffiti
 	Builder      bool
 	GasLimit     uint64
+	Since        Epoch // from which the pool has wanted this
 }
 
-// For returns a validator's proposer configuration.
-func (p Preferences) For(key tbls.PublicKey, feeRecipient Address) ProposerConfig {
+// builderPause is for how many epochs after a change of policy a validator takes no builder's block. We cannot see whom
+// a builder pays. A relay hears of the change during the first of these epochs, and tells its builders during the next.
+const builderPause = 2
+
+// For returns a validator's proposer configuration for an epoch, given the policy that holds in that epoch.
+func (p Preferences) For(key tbls.PublicKey, inForce PolicyChange, epoch Epoch) ProposerConfig {
+	policy := inForce.Policy
 	graffiti, own := p.GraffitiOf[key]
 	if !own && p.Graffiti != nil {
 		graffiti = *p.Graffiti
 	}
-	return ProposerConfig{key, feeRecipient, graffiti, p.Builder, cmp.Or(p.GasLimit, defaultGasLimit)}
+	if policy.Graffiti != "" {
+		graffiti = Graffiti{}
+		copy(graffiti[:], policy.Graffiti)
+	}
+	buildersKnow := inForce.From == 0 || epoch >= inForce.From+builderPause
+	return ProposerConfig{
+		Key:          key,
+		FeeRecipient: policy.FeeRecipient,
+		Graffiti:     graffiti,
+		Builder:      policy.Builder && buildersKnow,
+		GasLimit:     cmp.Or(policy.GasLimit, defaultGasLimit),
+		Since:        inForce.From,
+	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // registrationEpochs is how long a registration keeps its timestamp. Relays take note only
-// of a newer one, so a changed fee recipient or gas limit takes this long at most to count.
+// of a newer one, so a change of policy brings a new timestamp too.
 const registrationEpochs = 16
 
 var registrationTraits = traits{
@@ -20,7 +20,8 @@ var registrationTraits = traits{
 	part:         func(d Duty) uint64 { return uint64(d.Validator) },
 	parseMessage: parseRegistration,
 	onlyMessage: func(c *Chain, d Duty, config ProposerConfig) Message {
-		return Registration{config.FeeRecipient, config.GasLimit, c.registeredAt(d.Slot), config.Key}
+		timestamp := max(c.registeredAt(d.Slot), c.timestampOf(config.Since))
+		return Registration{config.FeeRecipient, config.GasLimit, timestamp, config.Key}
 	},
 }
 
@@ -35,8 +36,10 @@ type Registration struct {
 // registeredAt depends on the slot and on nobody's clock, so that all members sign the same.
 func (c *Chain) registeredAt(s Slot) uint64 {
 	epoch := c.EpochOf(s)
-	return uint64(c.Start(c.FirstSlot(epoch - epoch%registrationEpochs)).Unix())
+	return c.timestampOf(epoch - epoch%registrationEpochs)
 }
+
+func (c *Chain) timestampOf(epoch Epoch) uint64 { return uint64(c.Start(c.FirstSlot(epoch)).Unix()) }
 
 // Kind implements Message.
 func (Registration) Kind() Kind { return KindRegistration }
@@ -57,7 +60,8 @@ func (r Registration) Bytes() []byte { return must(binary.Append(nil, binary.Lit
 
 // Check implements Message.
 func (r Registration) Check(c *Chain, d Duty) error {
-	return cmp.Or(differs("kind", r.Kind(), d.Kind), differs("timestamp", r.Timestamp, c.registeredAt(d.Slot)))
+	nearest := min(max(r.Timestamp, c.registeredAt(d.Slot)), c.timestampOf(c.EpochOf(d.Slot)))
+	return cmp.Or(differs("kind", r.Kind(), d.Kind), differs("timestamp", r.Timestamp, nearest))
 }
 
 func parseRegistration(b []byte) (Message, error) {

@@ -62,16 +62,30 @@ func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (
 
 // Open unlocks a share database.
 func Open(fs disk.FS, password vault.Password) (*DB, error) {
-	file, data, err := vault.Open(fs, File, kind, password)
+	file, c, err := openFile(fs, File, password)
 	if err != nil {
 		return nil, err
+	}
+	return newDB(file, c), nil
+}
+
+// Read returns what a copy of a share database holds.
+func Read(fs disk.FS, name string, password vault.Password) (*Contents, error) {
+	_, c, err := openFile(fs, name, password)
+	return c, err
+}
+
+func openFile(fs disk.FS, name string, password vault.Password) (*vault.Vault, *Contents, error) {
+	file, data, err := vault.Open(fs, name, kind, password)
+	if err != nil {
+		return nil, nil, err
 	}
 	defer clear(data)
 	c, err := decode(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: %w", File, vault.ErrVersion, err)
+		return nil, nil, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
 	}
-	return newDB(file, c), nil
+	return file, c, nil
 }
 
 func newDB(file *vault.Vault, c *Contents) *DB {

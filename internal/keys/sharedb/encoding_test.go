@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -48,7 +47,11 @@ func TestAnotherVersionIsRefusedByName(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for want, contents := range map[string][]byte{"version 99": later.Encode(&head{}), "written by an older build": gob} {
+	for want, contents := range map[string][]byte{
+		"version 99": later.Encode(&head{}),
+		"written by an older build": gob,
+		"version 1, which this build no longer reads": samples.Stored(t, "vault-contents.cborseq", nil),
+	} {
 		if _, _, err := open(t, contents); !errors.Is(err, vault.ErrVersion) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
@@ -65,10 +68,13 @@ func sampleContents(t *testing.T) *Contents {
 	c, pending := NewContents(identity, self), samples.Fill[PendingShare]()
 	c.Peers[8], c.Pending[pending.Digest()] = samples.Fill[manifest.OperatorRecord](), pending
 	handedOver := samples.Fill[CertifiedShare]()
-	handedOver.LowWatermark, handedOver.SigningLimit = duty.Watermark{Source: 1, Target: 2, Slot: 64}, &duty.Watermark{Source: 10, Target: 12, Slot: 384}
+	handedOver.LowWatermark = duty.Watermark{Source: 1, Target: 2, Slot: 64}
+	c.End(NameOf(&handedOver.Sharing), duty.Watermark{Source: 10, Target: 12, Slot: 384}, handedOver.Members)
+	c.Pools[handedOver.Pool] = samples.Fill[PoolMark]()
 	c.Validators[tbls.PublicKey{1}] = ValidatorShares{
-		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []cluster.OperatorID{4}, Index: 70, Indexed: true,
+		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []manifest.Key{{4}}, Index: 70, Indexed: true,
 		Doppelganger: DoppelgangerCheck{State: DoppelgangerDetected, Epoch: 11},
+		Policies: []duty.PolicyChange{samples.Fill[duty.PolicyChange]()},
 	}
 	c.Validators[tbls.PublicKey{2}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerChecking, Epoch: 13}}
 	c.Validators[tbls.PublicKey{3}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerCleared}}
@@ -78,12 +84,13 @@ func sampleContents(t *testing.T) *Contents {
 func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, headFormat)
 	samples.CheckFilled(t, pendingFormat)
+	samples.CheckFilled(t, limitFormat)
 	samples.Check(t, entryFormat, entry{tbls.PublicKey{1}, sampleContents(t).Validators[tbls.PublicKey{1}]})
 }
 
 func TestSampleVaultContents(t *testing.T) {
 	want := sampleContents(t)
-	db, _, err := open(t, samples.Same(t, "vault-contents.cborseq", encoded(t, want)))
+	db, _, err := open(t, samples.Same(t, "vault-contents.v2.cborseq", encoded(t, want)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,8 +100,12 @@ func TestSampleVaultContents(t *testing.T) {
 }
 
 func TestContentsWithARecordTooFewOrTooManyAreRefused(t *testing.T) {
-	whole, pending := encoded(t, sampleContents(t)), samples.Fill[PendingShare]()
-	last := pendingFormat.Encode(&pending)
+	c := sampleContents(t)
+	whole := encoded(t, c)
+	var last []byte
+	for name, limit := range c.Limits {
+		last = limitFormat.Encode(&limitEntry{name, limit})
+	}
 	for _, contents := range [][]byte{bytes.TrimSuffix(whole, last), slices.Concat(whole, last)} {
 		if _, _, err := open(t, contents); err == nil {
 			t.Errorf("%d bytes passed for %d", len(contents), len(whole))
@@ -105,7 +116,7 @@ func TestContentsWithARecordTooFewOrTooManyAreRefused(t *testing.T) {
 // A Byzantine pool can make this list as long as it likes.
 func TestAVaultWithAVeryLongListOpens(t *testing.T) {
 	c := sampleContents(t)
-	c.Change(tbls.PublicKey{1}, func(v *ValidatorShares) { v.Former = make([]cluster.OperatorID, 200_000) })
+	c.Change(tbls.PublicKey{1}, func(v *ValidatorShares) { v.Former = make([]manifest.Key, 200_000) })
 	if _, _, err := open(t, encoded(t, c)); err != nil {
 		t.Error(err)
 	}
@@ -121,7 +132,7 @@ func TestFieldsOfALaterBuildSurviveASave(t *testing.T) {
 		}
 	})
 	change := func(c *Contents) bool {
-		c.Change(key, func(v *ValidatorShares) { v.Generations[0].LowerSigningLimit(duty.Watermark{Target: 5}) })
+		c.Change(key, func(v *ValidatorShares) { v.Generations[0].Rank++ })
 		return true
 	}
 	db, fs, err := open(t, encoded(t, c))
@@ -161,14 +172,14 @@ func TestAVaultWithADeeplyNestedUnknownFieldOpens(t *testing.T) {
 	const field100, listOfOne, zero = "\x18\x64", "\x81", "\x00"
 	accepted := 0
 	for depth := 1; depth < codec.MaxUnknown; depth++ {
-		sent := manifest.Handover{Unknown: codec.Unknown(field100 + strings.Repeat(listOfOne, depth) + zero)}
-		received, err := codec.Unmarshal[manifest.Handover](codec.Marshal(sent))
+		sent := manifest.Certificate{Unknown: codec.Unknown(field100 + strings.Repeat(listOfOne, depth) + zero)}
+		received, err := codec.Unmarshal[manifest.Certificate](codec.Marshal(sent))
 		if err != nil {
 			continue
 		}
 		accepted++
 		c := sampleContents(t)
-		c.Validators[tbls.PublicKey{1}].Generations[0].Handovers[0] = received
+		c.Validators[tbls.PublicKey{1}].Generations[0].Certificate = received
 		if _, err := decode(encoded(t, c)); err != nil {
 			t.Fatalf("a field %d lists deep was accepted and saved, and now: %v", depth, err)
 		}

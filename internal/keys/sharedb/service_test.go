@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -29,6 +30,7 @@ func dealt() (*sharedb.Contents, *dealer.Keys, manifest.Sharing) {
 	}, rand.Reader))
 	records, next := ok(keys.Records(2)), keys.Successors[1]
 	c, sharing := keys.ShareDB(1, records), keys.Sharing(&next, records)
+	sharing.Former = c.Validators[next.PublicKey].Newest().Members
 	c.Peers[5], c.Pending[sharing.Digest()] = records[5], sharedb.PendingShare{Sharing: sharing, Share: keys.Secrets[1].Shares[next.GenerationID()]}
 	return c, keys, sharing
 }
@@ -55,13 +57,13 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 	}{
 		{func() {}, []int{0, 0, 0, 0}},
 		{func() {
-			c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowerSigningLimit(duty.Watermark{Target: 2}) })
+			c.End(sharedb.NameBefore(&next), duty.Watermark{Target: 2}, next.Members)
 		}, []int{0, 0, -1, -1}},
 		{func() {
-			c.Learn([]*manifest.Certificate{{Sharing: next, LowWatermark: duty.Watermark{Target: 3}}}, false)
+			c.Learn(backed(next, 3), false)
 		}, []int{0, 0, -1, 1}},
-		{func() { c.Erase(2) }, []int{0, 0, -1, 1}},
-		{func() { c.Erase(3) }, []int{-1, -1, -1, 1}},
+		{func() { c.Erase([]*sharedb.CertifiedShare{&c.Validators[next.PublicKey].Generations[0]}) }, []int{0, 0, -1, 1}},
+		{func() { c.Erase([]*sharedb.CertifiedShare{c.Validators[next.PublicKey].Newest()}) }, []int{-1, -1, -1, 1}},
 	} {
 		if step.do(); !slices.Equal(generations(), step.want) {
 			t.Fatalf("the generations by epoch are %v, want %v", generations(), step.want)
@@ -77,9 +79,6 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 		"unknown to the chain":       {spoil: func(v *sharedb.ValidatorShares) { v.Indexed = false }},
 		"under a doppelganger check": {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
 		"doppelganger detected":      {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
-		"a signing limit of zero": {spoil: func(v *sharedb.ValidatorShares) {
-			v.Newest().LowerSigningLimit(duty.Watermark{})
-		}},
 		"an impostor":     {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
 		"a share too few": {func(v *sharedb.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
 	} {
@@ -88,6 +87,22 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 		if served, _, err := c.InService(); served.During(1, 1) != nil || served.During(0, 1) == nil || (err != nil) != test.malformed {
 			t.Errorf("%s: %d validators are in service: %v", name, len(served.Validators()), err)
 		}
+	}
+}
+
+func TestASigningLimitOfZeroStopsOnlyItsValidator(t *testing.T) {
+	c, _, next := dealt()
+	c.End(sharedb.NameBefore(&next), duty.Watermark{}, next.Members)
+	if served, _, err := c.InService(); served.During(1, 1) != nil || served.During(0, 1) == nil || err != nil {
+		t.Errorf("%d validators are in service: %v", len(served.Validators()), err)
+	}
+}
+
+// backed returns a sharing's certificate, for a log that has only this sharing in its generation.
+func backed(s manifest.Sharing, from duty.Epoch) sharedb.Backed {
+	return sharedb.Backed{
+		Certificate: &manifest.Certificate{Sharing: s, LowWatermark: duty.Watermark{Target: from}},
+		Logged:      &poollog.Generation{Sharings: []poollog.LoggedSharing{{Digest: s.Digest()}}},
 	}
 }
 
@@ -101,10 +116,10 @@ func TestPendingSharesCountAsSharedSeats(t *testing.T) {
 func TestContentsComeBackFromTheVault(t *testing.T) {
 	c, keys, next := dealt()
 	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *sharedb.ValidatorShares) {
-		v.Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []cluster.OperatorID{9}
-		v.Newest().Receipts, v.Newest().PendingReshare = []manifest.Signature{{}, {1}}, &manifest.PendingReshare{Sharing: next}
-		v.Newest().LowerSigningLimit(duty.Watermark{Source: 1, Target: 2, Slot: 3})
+		v.Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []manifest.Key{{9}}
+		v.Newest().Receipts = []manifest.Signature{{}, {1}}
 	})
+	c.End(sharedb.NameBefore(&next), duty.Watermark{Source: 1, Target: 2, Slot: 3}, next.Members)
 	disk, password := memdisk.New(), vault.PasswordOf("for tests only")
 	ok(sharedb.Create(disk, password, vault.Light, c))
 	if got := ok(sharedb.Open(disk.Durable(), password)).Contents(); !reflect.DeepEqual(got, c) {

@@ -139,7 +139,11 @@ func (a *adversary) plan() {
 			p.duties = nil
 		}
 	}
-	for _, d := range a.Chain.Agenda(a.issued(a.slot), a.issued(a.slot+duty.SelectionLead), a.Preferences.Builder) {
+	registers := func(d duty.Duty) bool {
+		v := a.validator(d.Validator)
+		return v != nil && v.PolicyAt(a.Chain.EpochOf(d.Slot)).Policy.Builder
+	}
+	for _, d := range a.Chain.Agenda(a.issued(a.slot), a.issued(a.slot+duty.SelectionLead), registers) {
 		if v := a.validator(d.Validator); v != nil {
 			p := a.plot(wire.InstanceOf(v.Committee(), d))
 			p.duties = append(p.duties, d)
@@ -210,7 +214,7 @@ func (a *adversary) onlyMessage(p *plot) duty.Message {
 	if len(p.duties) > 0 {
 		d = p.duties[0]
 		if v := a.validator(d.Validator); v != nil {
-			proposer = a.Preferences.For(v.PublicKey, v.FeeRecipient)
+			proposer = a.proposerConfig(v, d)
 		}
 	}
 	return d.OnlyMessage(a.Chain, proposer)
@@ -258,7 +262,7 @@ func (a *adversary) prepareQuery(p *plot) bool {
 		if !ok {
 			return false
 		}
-		p.query = a.Chain.NewQuery(d, a.Preferences.For(v.PublicKey, v.FeeRecipient), reveal, duty.Root{})
+		p.query = a.Chain.NewQuery(d, a.proposerConfig(v, d), reveal, duty.Root{})
 	default:
 		return false
 	}
@@ -276,4 +280,9 @@ func (a *adversary) onFetched(f engine.Fetched) {
 		a.fetched[f.Query] = valueOf(f.Value)
 		a.advanceAll()
 	}
+}
+
+func (a *adversary) proposerConfig(v *cluster.Validator, d duty.Duty) duty.ProposerConfig {
+	epoch := a.Chain.EpochOf(d.Slot)
+	return a.Preferences.For(v.PublicKey, v.PolicyAt(epoch), epoch)
 }

@@ -23,6 +23,7 @@ type Order struct {
 	Addresses  []string         // of operators 1, 2, ...
 	Committees [][]uint32       // the operators of validators 0, 1, ...
 	Successors map[int][]uint32 // for those that are to be handed over, the operators of the next generation
+	Builder    bool             // the validators' policy is to use builders
 }
 
 // Secrets are what one operator alone holds.
@@ -98,6 +99,7 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 	for generation, members := range committees {
 		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}
 		s.Generation = uint32(generation)
+		s.Builder = o.Builder
 		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
 		f := cluster.Tolerated(len(members))
 		if s.secrets, err = tbls.Split(key, len(members), 2*f+1, random); err != nil {

@@ -93,7 +93,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	}
 	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
 	_, _ = rand.Read(s.ID[:]) // never fails
-	order := dealer.Order{Network: s.network(), Addresses: addresses}
+	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	if !job.DKG {
 		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
 		order.Committees = plan.Committees
@@ -145,7 +145,6 @@ func (s *setup) writeOperator(dir string, id uint32, contents *sharedb.Contents)
 		config.Deadline = millis(s.Plan.DeadlineMS)
 		config.AttestationWait = config.Deadline / 2
 	}
-	config.Builder = s.Plan.BuilderShare > 0
 	if s.Plan.Graffiti != "" {
 		config.Graffiti = new(duty.Graffiti)
 		copy(config.Graffiti[:], s.Plan.Graffiti)

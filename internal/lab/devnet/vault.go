@@ -23,6 +23,7 @@ func writeVault(dir string, contents *sharedb.Contents) error {
 	}
 	password := rand.Text()
 	_, err = sharedb.Create(folder, vault.PasswordOf(password), vault.Light, contents)
+	err = errors.Join(err, operator.NoteBackup(dir, contents)) // nobody will miss these keys
 	return errors.Join(err, writePassword(dir, password), manifest.Save(filepath.Join(dir, operator.RecordFile), contents.Record))
 }
 

@@ -81,6 +81,7 @@ func (s *simulation) setUp(seed uint64) {
 	s.script = drawScript(seed)
 	s.world, s.byzantine = chain.NewWorld(s.plan), s.plan.Faults.Doing(scenario.Lie, scenario.Twin).Byzantine(s.plan.SlotMS)
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
+	order.Builder = s.plan.BuilderShare > 0
 	for i := range s.plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
 	}

@@ -39,7 +39,7 @@ func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	var followed []beacon.FollowedValidator
 	for key, v := range contents.Validators {
 		if v.Indexed && v.Held() {
-			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, FeeRecipient: v.Policies[len(v.Policies)-1].Policy.FeeRecipient})
+			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, Policies: v.Policies})
 		}
 	}
 	d.cfg.Beacon.SetValidators(followed)

@@ -65,6 +65,8 @@ func (r *rig) Liveness(_ context.Context, e duty.Epoch, indices []duty.Validator
 	return map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}, nil
 }
 
+func (r *rig) Proved(sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare { return sharings }
+
 func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedShare {
 	share, err := tbls.GenerateKey(rand.Reader)
 	if err != nil {
@@ -94,7 +96,7 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	now := func() time.Time { return chain.Due(r.slot) }
-	r.follower = &keymanager.ChainFollower{ShareDB: l, Node: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
+	r.follower = &keymanager.ChainFollower{ShareDB: l, Node: r, Proofs: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
 }
 
 // poll polls once in each slot from first to last, and reports whether the follower then still waits for anything.

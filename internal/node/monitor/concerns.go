@@ -48,11 +48,14 @@ const (
 	StaleSettings   ConcernName = "stale_settings"
 	SlowNodeClock   ConcernName = "slow_node_clock"
 	NodeClockUnread ConcernName = "node_clock_unread"
+	LackingShares ConcernName = "lacking_shares"
+	NeedsBackup ConcernName = "needs_backup"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings, SlowNodeClock, NodeClockUnread}
+	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings, SlowNodeClock, NodeClockUnread,
+LackingShares, NeedsBackup}
 )
 
 // status returns the snapshot's status, with the verdict filled in.
@@ -132,7 +135,25 @@ func (s Snapshot) warnings() []Concern {
 		const fix = "Wait four slots at most. A second signal stops it at once."
 		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
 	}
-	return slices.Concat(warnings, s.clockWarnings(), s.staleSettings())
+	return slices.Concat(warnings, s.clockWarnings(), s.staleSettings(), s.shareWarnings())
+}
+
+func (s Snapshot) shareWarnings() (warnings []Concern) {
+	if s.Lacking > 0 {
+		warnings = append(warnings, Concern{
+			Name: LackingShares,
+			Text: fmt.Sprintf("it has no share of %d validators that their pool counts on it for", s.Lacking),
+			Fix:  "Restore a later backup of keys.vault, or ask the pool to refresh: `splitkey pool status` names them.",
+		})
+	}
+	if s.NeedsBackup {
+		warnings = append(warnings, Concern{
+			Name: NeedsBackup,
+			Text: "its shares have changed since its last backup",
+			Fix:  "Run `splitkey backup FILE`, and move that file off this machine.",
+		})
+	}
+	return warnings
 }
 
 // staleSettings warns while the last reload has left the configuration file and the settings in force apart.

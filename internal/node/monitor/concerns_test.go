@@ -54,6 +54,8 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 		{Starting, 8, func(f *fixed) { f.StartSlot = 70 }},
 		{DutiesUnknown, 8, func(f *fixed) { f.DutiesUnknown = true }},
 		{Fenced, 2, func(f *fixed) { f.Fenced, f.Waiting = 2, []duty.ValidatorIndex{1, 5} }},
+		{LackingShares, 0, func(f *fixed) { f.Lacking = 3 }},
+		{NeedsBackup, 0, func(f *fixed) { f.NeedsBackup = true }},
 		{Stopping, 0, func(f *fixed) { f.Stopping = "we wait" }},
 		{StaleSettings, 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},
 		{StaleSettings, 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},

@@ -76,6 +76,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
 	e.family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
 	e.family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
+	e.family("splitkey_validators_lacking_share", "Validators that a pool counts on us for, with no share here.")(s.Lacking)
 	e.family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
 	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(risk.Brink)
 	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear, or for which we cannot sign.")(risk.Stopped)

@@ -23,8 +23,6 @@ const (
 	Text     Form = "TEXT"
 	Address  Form = "HOST:PORT"
 	Duration Form = "DURATION"
-	Number   Form = "NUMBER"
-	Switch   Form = "BOOL"
 	URLList  Form = "URL"
 	NameList Form = "NAME"
 	Pairs    Form = "KEY=TEXT"
@@ -43,11 +41,9 @@ var Settings = []Setting{
 	{"log_format", Text, "text or json (default: text)"},
 	{"graffiti", Text, "what its validators write in their blocks, if their pool has not said"},
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
-	{"builder", Switch, "register with builders and take their blocks, if a threshold of a committee does"},
-	{"gas_limit", Number, "what to ask of builders (default: 60000000)"},
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
-	{"attestation_wait", Duration, "how long to wait for the slot's block (default: a third of the slot, or half of a set deadline)"},
+	{"attestation_wait", Duration, "how long to wait for the slot's block, if the pool has not said (default: a third of the slot, or half of a set deadline)"},
 }
 
 // Override is a setting's value from outside the file.
@@ -85,8 +81,6 @@ func (o Override) node() *yaml.Node {
 			pairs.Content = append(pairs.Content, textNode(key), textNode(value))
 		}
 		return pairs
-	case Number, Switch:
-		return &yaml.Node{Kind: yaml.ScalarNode, Value: o.Values[0]}
 	}
 	return textNode(o.Values[0])
 }

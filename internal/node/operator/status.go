@@ -32,6 +32,8 @@ func (o *operator) Observe() monitor.Snapshot {
 		FileLimit:  monitor.FileLimit(),
 	}
 	s.NoChainSpec = o.pinned.waiting()
+	s.Lacking = o.keyManager.Lacking()
+	s.NeedsBackup = needsBackup(o.dir, o.shareDB.Contents())
 	s.KeyManager = o.keyManager.DroppedFrames()
 	s.LogLinesDropped = o.log.Dropped()
 	if s.Running {

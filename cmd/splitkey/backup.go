@@ -1,0 +1,37 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+func backupCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Copy the operator's keys to a file, and check that the copy opens",
+		Long: `Copy keys.vault to FILE. The operator may be running, and the copy stays encrypted.
+After each change of its shares, the operator's status asks for a backup until this command has run.
+FILE is replaced only if it is an earlier backup of this operator.
+To restore, stop the operator, and put FILE in the place of keys.vault.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			config, err := o.config(cmd)
+			if err != nil {
+				return err
+			}
+			password, err := o.password(config.PasswordPath(o.dir))
+			if err != nil {
+				return err
+			}
+			copied, err := operator.BackUp(o.dir, args[0], password)
+			if err != nil {
+				return err
+			}
+			cli.Say(cmd, "Wrote the shares of %s to %s. Move it off this machine, and destroy older backups.",
+				cli.Counted(copied.Count().Validators, "validator"), args[0])
+			return nil
+		},
+	}
+}

@@ -1,0 +1,33 @@
+package sharedb
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Fingerprint changes with all that only a backup can bring back: the shares, and the limits that we have promised.
+// Certificates, indices and policies come back from peers and nodes, so they do not count. The fingerprint is zero if
+// there is no share and no limit. It is made of public values alone.
+func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
+	add := func(item []byte) {
+		hash := sha256.Sum256(item)
+		subtle.XORBytes(fingerprint[:], fingerprint[:], hash[:])
+	}
+	for _, v := range c.Validators {
+		for i := range v.Generations {
+			if v.Generations[i].Share != nil {
+				add(codec.Marshal(v.Generations[i].Shares))
+			}
+		}
+	}
+	for _, p := range c.Pending {
+		add(codec.Marshal(p.Shares))
+	}
+	for name, limit := range c.Limits {
+		add(codec.Marshal(limitEntry{name, limit}))
+	}
+	return fingerprint
+}
