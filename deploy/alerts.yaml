@@ -96,6 +96,16 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "A beacon node's clock holds up each slot, or cannot be read. splitkey status names the node."}
+      - alert: SplitkeyLacksShares
+        expr: splitkey_warning{warning="lacking_shares"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A pool counts on this operator for shares that it does not have. Restore a later backup, or ask the pool to refresh."}
+      - alert: SplitkeyNeedsBackup
+        expr: splitkey_warning{warning="needs_backup"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The shares have changed since the last backup. Run splitkey backup FILE."}
       - alert: SplitkeyOneFailureFromStopping
         expr: splitkey_validators_brink > 0
         for: 30m

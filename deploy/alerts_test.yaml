@@ -125,6 +125,8 @@ tests:
       - {series: splitkey_unknown_fork_in_seconds, values: 900000-60x40}
       - {series: 'splitkey_warning{warning="peer_clocks"}', values: 1x40}
       - {series: 'splitkey_warning{warning="late_events"}', values: 1x40}
+      - {series: 'splitkey_warning{warning="lacking_shares"}', values: 1x40}
+      - {series: 'splitkey_warning{warning="needs_backup"}', values: 1x40}
       - {series: 'splitkey_warning{warning="slow_node_clock"}', values: 1x40}
       - {series: 'splitkey_peer_faults_total{conduct="lying"}', values: 0x19 1x20}
       - {series: splitkey_peers_twinned, values: 1x40}
@@ -141,6 +143,8 @@ tests:
           - {labels: '{alertname="SplitkeyUnknownForkAhead",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyPeersClocksDiffer",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyLateEvents",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyLacksShares",severity="ticket"}', value: 1}
+          - {labels: '{alertname="SplitkeyNeedsBackup",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyNodeClock",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyOneFailureFromStopping",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyPeerLies",severity="ticket"}', value: 1}

@@ -47,7 +47,7 @@ type network struct {
 	// These are for the members that start from now on.
 	chain           *duty.Chain
 	attestationWait time.Duration
-	policies []duty.PolicyChange // of every validator; nil leaves the dealer's
+	policies        []duty.PolicyChange // of every validator; nil leaves the dealer's
 
 	intercept func(*member, engine.Action) (handled bool)
 

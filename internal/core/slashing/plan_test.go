@@ -91,7 +91,7 @@ func TestNoPlanIsWrittenOutsideItsGeneration(t *testing.T) {
 	g.validator.LowWatermark = duty.Watermark{Source: 3, Target: 5, Slot: 50}
 	g.writes(49, 3, false)
 	g.writes(50, 2, false)
-	g.capsAt(duty.Watermark{Source: 4, Target: 7}, 4, 7)
+	g.caps(4, 7, nil)
 	g.writes(70, 4, false)
 	g.writes(69, 5, false)
 	g.writes(69, 4, true)

@@ -48,7 +48,7 @@ func TestAnotherVersionIsRefusedByName(t *testing.T) {
 		t.Fatal(err)
 	}
 	for want, contents := range map[string][]byte{
-		"version 99": later.Encode(&head{}),
+		"version 99":                later.Encode(&head{}),
 		"written by an older build": gob,
 		"version 1, which this build no longer reads": samples.Stored(t, "vault-contents.cborseq", nil),
 	} {
@@ -74,7 +74,7 @@ func sampleContents(t *testing.T) *Contents {
 	c.Validators[tbls.PublicKey{1}] = ValidatorShares{
 		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []manifest.Key{{4}}, Index: 70, Indexed: true,
 		Doppelganger: DoppelgangerCheck{State: DoppelgangerDetected, Epoch: 11},
-		Policies: []duty.PolicyChange{samples.Fill[duty.PolicyChange]()},
+		Policies:     []duty.PolicyChange{samples.Fill[duty.PolicyChange]()},
 	}
 	c.Validators[tbls.PublicKey{2}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerChecking, Epoch: 13}}
 	c.Validators[tbls.PublicKey{3}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerCleared}}

@@ -2,6 +2,7 @@ package keymanager
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -16,7 +17,7 @@ import (
 func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.Committed, []error) {
 	_, refusals := inParallel(pc.Manager, certificates, func(cert manifest.Certificate) (keyapi.None, error) {
 		if cert.Pool != pc.pool {
-			return keyapi.None{}, fmt.Errorf("it is a certificate of the pool %v", cert.Pool)
+			return keyapi.None{}, errors.New("it is another pool's certificate")
 		}
 		return keyapi.None{}, cert.Verify()
 	})

@@ -65,7 +65,9 @@ func (r *rig) Liveness(_ context.Context, e duty.Epoch, indices []duty.Validator
 	return map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}, nil
 }
 
-func (r *rig) Proved(sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare { return sharings }
+func (r *rig) Proved(sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare {
+	return sharings
+}
 
 func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedShare {
 	share, err := tbls.GenerateKey(rand.Reader)
@@ -73,6 +75,7 @@ func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedSha
 		t.Fatal(err)
 	}
 	s := sharedb.CertifiedShare{Share: share}
+	s.PublicKey = key
 	s.Generation, s.LowWatermark = generation, duty.Watermark{Target: from}
 	return s
 }

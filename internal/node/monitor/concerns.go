@@ -48,14 +48,14 @@ const (
 	StaleSettings   ConcernName = "stale_settings"
 	SlowNodeClock   ConcernName = "slow_node_clock"
 	NodeClockUnread ConcernName = "node_clock_unread"
-	LackingShares ConcernName = "lacking_shares"
-	NeedsBackup ConcernName = "needs_backup"
+	LackingShares   ConcernName = "lacking_shares"
+	NeedsBackup     ConcernName = "needs_backup"
 )
 
 var (
 	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
 	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings, SlowNodeClock, NodeClockUnread,
-LackingShares, NeedsBackup}
+		LackingShares, NeedsBackup}
 )
 
 // status returns the snapshot's status, with the verdict filled in.

@@ -28,7 +28,7 @@ type Status struct {
 	FileLimit uint64          `json:"file_limit"`
 
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
-	Lacking int `json:"validators_lacking_share"`
+	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`

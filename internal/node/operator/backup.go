@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -70,12 +71,14 @@ func readBackup(path string, password vault.Password) (*sharedb.Contents, error)
 
 // NoteBackup notes that a backup holds these contents.
 func NoteBackup(dir string, contents *sharedb.Contents) error {
-	return disk.Save(filepath.Join(dir, BackupNoteFile), []byte(contents.Fingerprint().String()))
+	return disk.Save(filepath.Join(dir, BackupNoteFile), noteOf(contents.Fingerprint()))
 }
 
 // needsBackup reports whether the shares or the limits have changed since the last backup.
 func needsBackup(dir string, contents *sharedb.Contents) bool {
 	fingerprint := contents.Fingerprint()
 	noted, _ := os.ReadFile(filepath.Join(dir, BackupNoteFile)) // with no note, there is no backup that we know of
-	return fingerprint != manifest.Digest{} && string(noted) != fingerprint.String()
+	return fingerprint != manifest.Digest{} && !bytes.Equal(noted, noteOf(fingerprint))
 }
+
+func noteOf(fingerprint manifest.Digest) []byte { return fmt.Appendf(nil, "%x\n", fingerprint[:]) }
