@@ -176,7 +176,7 @@ func TestPrysmSubscriptionsAndPreparation(t *testing.T) {
 	c := replay(t, subscriptions, capturedExchange(t, "POST_eth_v1_validator_duties_sync"), capturedExchange(t, "POST_eth_v1_validator_duties_attester"),
 		capturedExchange(t, "POST_eth_v1_validator_beacon_committee_subscriptions"), capturedExchange(t, "POST_eth_v1_validator_prepare_beacon_proposer"))
 	c.SetValidators(capturedValidators(t))
-	f := follower{dutySource: dutySource{c, ok(c.Chain(t.Context())), c.validators.Load()}}
+	f := follower{dutySource: dutySource{c, ok(c.Chain(t.Context())), c.validators.Load()}, now: time.Now}
 
 	members := ok(f.fetch(t.Context(), listID{duty.KindSyncMessage, 0}, 0))
 	if last := (duty.Duty{Kind: duty.KindSyncMessage, Slot: 31, Validator: 59, Subnets: 0b1101}); len(members.duties) != 4*32 || members.duties[4*32-1] != last {

@@ -18,10 +18,11 @@ func BenchmarkLargeVault(b *testing.B) {
 	key := keys.Cluster.Validator(0).PublicKey
 	c.Change(key, func(v *sharedb.ValidatorShares) {
 		held := v.Newest()
-		for _, field := range [][]byte{held.Signature[:], held.Pool[:], held.Guardian[:], held.Transcript[:], held.Credentials[:], held.Network[:], held.FeeRecipient[:]} {
+		var receipt manifest.Signature
+		for _, field := range [][]byte{receipt[:], held.Pool[:], held.Entry[:], held.Transcript[:], held.Credentials[:], held.Network[:]} {
 			ok(rand.Read(field))
 		}
-		held.Gwei, held.Receipts = 32e9, slices.Repeat([]manifest.Signature{held.Signature}, 4)
+		held.Gwei, held.Receipts = 32e9, slices.Repeat([]manifest.Signature{receipt}, 4)
 	})
 	for v := c.Validators[key]; len(c.Validators) < 20_000; c.Validators[key] = v {
 		binary.BigEndian.PutUint32(key[:], uint32(len(c.Validators)))
