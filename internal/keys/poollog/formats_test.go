@@ -1,0 +1,16 @@
+package poollog
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/samples"
+)
+
+func TestSampleRecords(t *testing.T) {
+	samples.CheckFilled(t, mandateFormat)
+	samples.CheckText(t, mandateFileFormat, samples.Fill[MandateFile]())
+	samples.CheckFilled(t, entryFormat)
+	samples.CheckFilled(t, DecidedFormat)
+	samples.CheckFilled(t, voteFormat)
+	samples.CheckFilled(t, NotesFormat)
+}

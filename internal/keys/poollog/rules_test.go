@@ -1,0 +1,426 @@
+package poollog_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+)
+
+type ids = []cluster.OperatorID
+
+var (
+	firstFour = ids{1, 2, 3, 4}
+	otherFour = ids{1, 2, 3, 5}
+	theKey    = tbls.PublicKey{0xaa}
+	theTicket = manifest.ImportTicket(theKey)
+)
+
+// replica is one copy of the log of a pool of eight operators, with its own disk and clock.
+type replica struct {
+	*Log
+	t          *testing.T
+	definition manifest.PoolDefinition
+	disk       *testpool.Disk
+	now        time.Time
+}
+
+var usualDefinition = testpool.Definition(8)
+
+func newReplica(t *testing.T, changes ...func(*manifest.PoolDefinition)) *replica {
+	r := &replica{t: t, definition: usualDefinition, disk: new(testpool.Disk), now: testpool.Genesis.Add(10 * testpool.Epoch)}
+	if len(changes) > 0 {
+		r.definition = testpool.Definition(8, changes...)
+	}
+	r.restart()
+	return r
+}
+
+func (r *replica) restart() { r.Log = r.disk.Open(r.definition, func() time.Time { return r.now }) }
+
+func (r *replica) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *replica) order(order Order) manifest.Digest {
+	r.t.Helper()
+	r.must(testpool.Order(r.Log, order))
+	return r.State().LastMandate
+}
+
+func (r *replica) change(change Change) {
+	r.t.Helper()
+	r.must(testpool.Append(r.Log, change))
+}
+
+func (r *replica) mandate(order Order, keys ...ed25519.PrivateKey) Change {
+	return Change{Mandate: testpool.Mandate(r.State(), order, keys...)}
+}
+
+// refuses checks that the log takes no such change, even with the witnesses' votes, and stays as it was.
+func (r *replica) refuses(change Change, want string) {
+	r.t.Helper()
+	before := r.State()
+	expect(r.t, testpool.Append(r.Log, change), want)
+	if r.State() != before || uint64(len(r.disk.Entries)) != before.Height {
+		r.t.Error("a refused entry has changed the log")
+	}
+}
+
+func expect(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got the error %v, want %q", err, want)
+	}
+}
+
+func reshare(generation uint32, members ids) Order {
+	return Order{Reshare: []Move{{theTicket, theKey, generation, members}}}
+}
+
+func outcome(generation uint32, sharing byte, epoch duty.Epoch) []Outcome {
+	return []Outcome{{theTicket, theKey, generation, manifest.Digest{sharing}, testpool.Watermark(epoch)}}
+}
+
+// withKey returns a replica in which theKey has generation 0, with the first four operators.
+func withKey(t *testing.T) *replica {
+	r := newReplica(t)
+	r.order(testpool.Import(theKey, firstFour))
+	r.change(Change{Sharings: outcome(0, 1, 3)})
+	return r
+}
+
+func TestEachGenerationHasOneListOfMembers(t *testing.T) {
+	r := withKey(t)
+	r.refuses(r.mandate(testpool.Import(theKey, otherFour)), "belongs to other members")
+	r.refuses(r.mandate(testpool.Import(theKey, ids{2, 1, 3, 4})), "belongs to other members")
+
+	// Until a sharing is logged, a later mandate replaces the list.
+	r.order(reshare(1, ids{5, 6, 7, 8}))
+	r.order(reshare(1, otherFour))
+	r.change(Change{Sharings: outcome(1, 2, 5)})
+	r.refuses(r.mandate(reshare(1, ids{5, 6, 7, 8})), "belongs to other members")
+	r.refuses(r.mandate(testpool.Import(theKey, firstFour)), "cannot be imported again")
+
+	// Lost shares are dealt again to the same members, under a new mandate.
+	r.refuses(Change{Sharings: outcome(1, 3, 6)}, "no mandate for it is open")
+	r.order(reshare(1, otherFour))
+	r.refuses(Change{Sharings: outcome(1, 2, 6)}, "has this sharing")
+	r.change(Change{Sharings: outcome(1, 3, 6)})
+	generation := r.State().Validators[theTicket].Generations[1]
+	if !slices.Equal(generation.Members, otherFour) || len(generation.Sharings) != 2 {
+		t.Errorf("generation 1 is %+v", generation)
+	}
+}
+
+func TestOnlyTheNextGenerationAndTheTwoNewestAreDealt(t *testing.T) {
+	r := withKey(t)
+	for generation := uint32(1); generation <= 3; generation++ {
+		r.order(reshare(generation, firstFour))
+		r.change(Change{Sharings: outcome(generation, 1, duty.Epoch(4+generation))})
+	}
+	for _, generation := range []uint32{0, 1, 5, 1<<32 - 1} {
+		r.refuses(r.mandate(reshare(generation, firstFour)), "cannot be dealt")
+	}
+	for _, generation := range []uint32{2, 3, 4} {
+		r.order(reshare(generation, firstFour))
+	}
+	r.refuses(Change{Sharings: outcome(3, 9, 20)}, "no mandate for it is open")
+}
+
+func TestAWatermarkComesAfterTheLastAndLiesAtAnEpochsStart(t *testing.T) {
+	r := withKey(t)
+	r.order(reshare(1, otherFour))
+	r.change(Change{Sharings: outcome(1, 2, 5)})
+	r.refuses(Change{Watermarks: outcome(1, 2, 5)}, ErrEpochUsed.Error())
+	r.refuses(Change{Watermarks: outcome(1, 2, 4)}, ErrEpochUsed.Error())
+	r.refuses(Change{Watermarks: outcome(1, 9, 6)}, ErrNotLogged.Error())
+	r.refuses(Change{Watermarks: outcome(2, 2, 6)}, ErrNotLogged.Error())
+	for _, bend := range []func(*duty.Watermark){
+		func(w *duty.Watermark) { w.Slot++ },
+		func(w *duty.Watermark) { w.Source = w.Target },
+	} {
+		bent := outcome(1, 2, 6)
+		bend(&bent[0].Watermark)
+		r.refuses(Change{Watermarks: bent}, "start of an epoch")
+	}
+	r.change(Change{Watermarks: outcome(1, 2, 6)})
+}
+
+// logSharing logs a sharing of generation 1 for otherFour, as change leaves it, with watermarks for epochs 5 and 6.
+func (r *replica) logSharing(change func(*manifest.Sharing)) *manifest.Certificate {
+	state := r.State()
+	sharing := manifest.Sharing{
+		ValidatorParameters: state.Validators[theTicket].ValidatorParameters,
+		Ticket:              theTicket,
+		PublicKey:           theKey,
+		Generation:          1,
+		Members:             testpool.Must(state.Operators.Committee(otherFour)),
+		Former:              testpool.Must(state.Operators.Committee(firstFour)),
+	}
+	change(&sharing)
+	r.order(reshare(1, otherFour))
+	logged := Outcome{theTicket, theKey, 1, sharing.Digest(), testpool.Watermark(5)}
+	r.change(Change{Sharings: []Outcome{logged}})
+	logged.Watermark = testpool.Watermark(6)
+	r.change(Change{Watermarks: []Outcome{logged}})
+	return &manifest.Certificate{Sharing: sharing, LowWatermark: logged.Watermark}
+}
+
+// The hot key can log the digest of any sharing.
+func TestTheLogBacksOnlyWhatTheGuardianMandated(t *testing.T) {
+	thief := manifest.KeyOf(testpool.Key("thief"))
+	for name, forge := range map[string]func(*manifest.Sharing){
+		"another member":        func(s *manifest.Sharing) { s.Members[3] = testpool.Record(6).Member() },
+		"another identity":      func(s *manifest.Sharing) { s.Members[3].Identity = thief },
+		"another former member": func(s *manifest.Sharing) { s.Former[0].Identity = thief },
+		"another key":           func(s *manifest.Sharing) { s.PublicKey[1]++ },
+		"a deposit":             func(s *manifest.Sharing) { s.Gwei = 32e9 },
+	} {
+		r := withKey(t)
+		forged := r.logSharing(forge)
+		if r.State().Backs(forged) == nil {
+			t.Errorf("the log backs a sharing with %s", name)
+		}
+	}
+	r := withKey(t)
+	certificate := r.logSharing(func(*manifest.Sharing) {})
+	r.must(r.State().Backs(certificate))
+	certificate.LowWatermark.Source--
+	expect(t, r.State().Backs(certificate), ErrNotLogged.Error())
+}
+
+func TestTheFirstEpochIsKnownOnlyWhereNoEarlierWatermarkCanExist(t *testing.T) {
+	r := withKey(t)
+	certificate := r.logSharing(func(*manifest.Sharing) {})
+	if got := r.State().FirstEpoch(&certificate.Sharing); got != 5 {
+		t.Errorf("the first epoch is %d, and the first watermark's is 5", got)
+	}
+	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, firstFour), 1, 2, 3)}))
+	if got := r.State().FirstEpoch(&certificate.Sharing); got != 0 {
+		t.Errorf("after a takeover the first epoch is %d", got)
+	}
+
+	r = newReplica(t)
+	r.order(testpool.Import(theKey, firstFour))
+	imported := manifest.Sharing{
+		ValidatorParameters: r.State().Validators[theTicket].ValidatorParameters,
+		Ticket:              theTicket,
+		PublicKey:           theKey,
+		Members:             testpool.Must(r.State().Operators.Committee(firstFour)),
+	}
+	r.change(Change{Sharings: []Outcome{OutcomeOf(&imported, testpool.Watermark(9))}})
+	if got := r.State().FirstEpoch(&imported); got != 0 {
+		t.Errorf("an import's first epoch is %d, though a later entry may give it an earlier one", got)
+	}
+}
+
+func TestAMadeUpNewKeyDoesNotBlockThatKeysImport(t *testing.T) {
+	r := newReplica(t)
+	ticket := manifest.Digest{1}
+	r.order(testpool.Create(otherFour, ticket))
+	r.change(Change{Sharings: []Outcome{{Ticket: ticket, PublicKey: theKey}}})
+	r.order(testpool.Import(theKey, firstFour))
+	r.refuses(r.mandate(testpool.Create(firstFour, ticket)), "has a key for this ticket")
+	r.order(Order{GiveUp: []manifest.Digest{ticket}})
+	for v := range r.State().Seats(5) {
+		t.Errorf("operator 5 still has a seat in %v", v.PublicKey)
+	}
+}
+
+func TestWhatTheLogRefuses(t *testing.T) {
+	second := time.Second
+	toThief := testpool.Create(firstFour, manifest.Digest{1})
+	toThief.Create.Credentials[31]++
+	misnamed := testpool.Import(tbls.PublicKey{9}, firstFour)
+	misnamed.Import.Moves[0].Ticket = theTicket
+	namesake := testpool.Record(9)
+	namesake.ID = 1
+	forged := testpool.Record(9)
+	forged.Address = "thief:1"
+	for want, order := range map[string]Order{
+		"has one order":                    {Vouch: &Vouch{}, Delay: &second},
+		"at most 256":                      {Retire: slices.Repeat(ids{8}, MaxItems+1)},
+		"takes no entry":                   {Exit: []tbls.PublicKey{theKey}},
+		"address in the pool's definition": toThief,
+		"its ticket is an import's":        testpool.Create(firstFour, theTicket),
+		"not the imported key's":           misnamed,
+		"has not admitted operator 9":      reshare(1, ids{1, 2, 3, 9}),
+		"two seats":                        reshare(1, ids{1, 2, 3, 3}),
+		"size of a committee":              reshare(1, ids{1, 2, 3}),
+		"gets no new seat":                 reshare(1, ids{1, 2, 3, 7}),
+		"no validator of this pool":        {Reshare: []Move{{theTicket, tbls.PublicKey{9}, 1, firstFour}}},
+		"no mandate for it is open":        {Withdraw: []manifest.Digest{theTicket}},
+		"can be given up":                  {GiveUp: []manifest.Digest{theTicket}},
+		"burn the fees":                    {Policy: &PoolPolicy{From: 20}},
+		"graffiti":                         {OwnPolicy: &ValidatorsPolicy{Own: manifest.OwnPolicy{Graffiti: "\xff"}}},
+		"name other witnesses first":       {Retire: ids{1}},
+		"cannot be a witness":              {Witnesses: ids{1, 2, 3, 7}},
+		"name, id or identity":             {Admit: []manifest.OperatorRecord{testpool.Must(namesake.Sign(testpool.Identity(9)))}},
+		"not as its operator signed":       {Admit: []manifest.OperatorRecord{forged}},
+		"is impossible":                    {Guardian: &manifest.Guardian{Threshold: 0}},
+		"does not lie between":             {Delay: new(manifest.MaxDelay + 1)},
+	} {
+		r := withKey(t)
+		r.order(Order{Retire: ids{7}})
+		r.refuses(r.mandate(order), want)
+	}
+	r := withKey(t)
+	r.refuses(Change{}, "has one change")
+	r.refuses(Change{Confirm: &manifest.Digest{1}}, "no such mandate waits")
+	r.order(reshare(1, otherFour))
+	ofAnotherKey := outcome(1, 2, 5)
+	ofAnotherKey[0].PublicKey[1]++
+	r.refuses(Change{Sharings: ofAnotherKey}, "is not of validator")
+	r.order(Order{Withdraw: []manifest.Digest{theTicket}})
+	r.refuses(Change{Sharings: outcome(1, 2, 5)}, "no mandate for it is open")
+}
+
+func TestAMandateIsCarriedOutOnceAndOnlyInItsPool(t *testing.T) {
+	r := withKey(t)
+	once := r.mandate(reshare(1, otherFour))
+	rival := r.mandate(reshare(1, ids{5, 6, 7, 8}))
+	r.change(once)
+	r.change(Change{Sharings: outcome(1, 2, 5)})
+	r.refuses(once, ErrStale.Error())
+	r.refuses(rival, ErrStale.Error())
+	if !r.HasMandate(once.Mandate.Digest()) || r.HasMandate(rival.Mandate.Digest()) {
+		t.Error("the log is wrong about which mandate it has")
+	}
+
+	other := newReplica(t, func(d *manifest.PoolDefinition) { d.Name = "other" })
+	exit := testpool.Mandate(r.State(), Order{Exit: []tbls.PublicKey{theKey}})
+	r.must(r.State().CheckExit(exit))
+	expect(t, other.State().CheckExit(exit), "another pool")
+	expect(t, r.State().CheckExit(once.Mandate), "orders no exit")
+}
+
+func TestTheGuardianIsKOfN(t *testing.T) {
+	a, b, c := testpool.Key("a"), testpool.Key("b"), testpool.Key("c")
+	r := newReplica(t, func(d *manifest.PoolDefinition) {
+		d.Guardian = manifest.Guardian{Threshold: 2, Keys: []manifest.Key{manifest.KeyOf(a), manifest.KeyOf(b), manifest.KeyOf(c)}}
+	})
+	order := testpool.Import(theKey, firstFour)
+	r.refuses(r.mandate(order, a), "1 of the 2")
+	r.refuses(r.mandate(order, a, testpool.HotKey, testpool.GuardianKey), "1 of the 2")
+	doubled := r.mandate(order, a)
+	doubled.Mandate.Signatures = slices.Repeat(doubled.Mandate.Signatures, 2)
+	r.refuses(doubled, "1 of the 2")
+	altered := r.mandate(testpool.Import(theKey, firstFour), a, b)
+	altered.Mandate.Import.Moves[0].Members = otherFour
+	r.refuses(altered, "0 of the 2")
+	r.change(r.mandate(order, c, a))
+}
+
+func TestOnlyAQuorumOfTheWitnessesDecides(t *testing.T) {
+	r := newReplica(t)
+	entry := testpool.Next(r.State(), r.mandate(Order{Witnesses: ids{5, 6, 7, 8}}))
+	mixed := testpool.Votes(Commit, 1, entry, 1, 2)
+	mixed.Votes = append(mixed.Votes, testpool.Votes(Commit, 2, entry, 3).Votes...)
+	for name, quorum := range map[string]Quorum{
+		"two":               testpool.Votes(Commit, 1, entry, 1, 2),
+		"one twice":         testpool.Votes(Commit, 1, entry, 1, 2, 2),
+		"prepares":          testpool.Votes(Prepare, 1, entry, 1, 2, 3),
+		"the new witnesses": testpool.Votes(Commit, 1, entry, 5, 6, 7),
+		"two rounds":        mixed,
+	} {
+		if err := r.Offer([]Decided{{entry, quorum}}); !errors.Is(err, ErrForged) {
+			t.Errorf("the votes of %s: %v", name, err)
+		}
+	}
+	r.must(r.Offer([]Decided{{entry, testpool.Votes(Commit, 1, entry, 1, 2, 3)}}))
+	if !slices.Equal(r.State().Witnesses.IDs(), ids{5, 6, 7, 8}) {
+		t.Error("the witnesses have not changed")
+	}
+}
+
+func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
+	r := withKey(t)
+	pool := func(from duty.Epoch, fees byte) Order {
+		return Order{Policy: &PoolPolicy{from, manifest.Policy{FeeRecipient: duty.Address{fees}, Builder: true}}}
+	}
+	own := func(from duty.Epoch, fees byte) Order {
+		return Order{OwnPolicy: &ValidatorsPolicy{from, manifest.OwnPolicy{FeeRecipient: duty.Address{fees}}, []Named{{theTicket, theKey}}}}
+	}
+	r.order(pool(9000, 66)) // a mistake, which the next one mends
+	r.order(pool(20, 3))
+	r.order(own(30, 4))
+	r.order(own(40, 0))
+	for epoch, want := range map[duty.Epoch]byte{19: 2, 20: 3, 29: 3, 30: 4, 39: 4, 40: 3, 9000: 3} {
+		got := r.State().PolicyAt(theTicket, epoch)
+		if got.FeeRecipient[0] != want || got.Builder != (epoch >= 20) {
+			t.Errorf("epoch %d has %+v, want fee recipient %d", epoch, got, want)
+		}
+	}
+	if got := r.State().PolicyAt(manifest.Digest{}, 30); got.FeeRecipient[0] != 3 {
+		t.Errorf("another validator has %+v", got)
+	}
+	if changes := r.State().PolicyChanges(theTicket); len(changes) != 4 {
+		t.Errorf("the changes are %+v", changes)
+	}
+}
+
+func TestAnEarlierStateNeverChanges(t *testing.T) {
+	r := withKey(t)
+	r.order(reshare(1, otherFour))
+	r.change(Change{Sharings: outcome(1, 2, 5)})
+	base := r.State()
+	next := func(epoch duty.Epoch) *State {
+		return testpool.Must(base.Next(new(testpool.Next(base, Change{Watermarks: outcome(1, 2, epoch)}))))
+	}
+	for want, state := range map[duty.Epoch]*State{5: base, 6: next(6), 7: next(7)} {
+		watermarks := state.Validators[theTicket].Newest().Sharings[0].Watermarks
+		if got := watermarks[len(watermarks)-1].Target; got != want {
+			t.Errorf("the last watermark is for epoch %d, want %d", got, want)
+		}
+	}
+}
+
+func TestTheLargestOrdersAreSplitIntoEntriesThatFit(t *testing.T) {
+	const firstID = 1 << 31
+	label := strings.Repeat("x", 63)
+	var records []manifest.OperatorRecord
+	for _, id := range testpool.IDs(firstID, firstID+2*MaxAdmitted) {
+		record := testpool.Record(id)
+		record.Address = strings.Repeat("h", 250) + ":1"
+		record.Labels = map[string]string{}
+		for i := range byte(16) {
+			record.Labels[string('a'+i)+label] = "y" + label
+		}
+		records = append(records, testpool.Must(record.Sign(testpool.Identity(id))))
+	}
+	var tickets []manifest.Digest
+	for i := range 2*MaxItems + 1 {
+		tickets = append(tickets, manifest.Digest{byte(i), byte(i >> 8)})
+	}
+	r := newReplica(t, func(d *manifest.PoolDefinition) { d.Operators = append(d.Operators, records[:13]...) })
+	orders := []Order{{Admit: records}, {}, testpool.Create(testpool.IDs(firstID, firstID+12), tickets...)}
+	mandates := testpool.Must(Draft(r.State(), orders...))
+	if len(mandates) != 6 {
+		t.Fatalf("%d mandates", len(mandates))
+	}
+	SignAll(mandates, testpool.GuardianKey)
+	for i := range byte(2*manifest.MaxGuardianKeys - 1) {
+		SignAll(mandates, testpool.Key(string(i)))
+	}
+	for i := range mandates {
+		r.change(Change{Mandate: &mandates[i]})
+	}
+	if len(r.State().InOrder()) != len(tickets) || r.State().InOrder()[300].Ticket != tickets[300] {
+		t.Error("the log does not have the validators in their order")
+	}
+	_, err := Draft(r.State(), reshare(1, firstFour))
+	expect(t, err, "no validator of this pool")
+}
