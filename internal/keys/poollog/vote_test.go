@@ -187,7 +187,7 @@ func (h *history) prepares(round Moment, entry int) *Quorum {
 func (h *history) step(latest Moment) {
 	round := max(1, latest-Moment(h.rng.IntN(2)))
 	entry := h.rng.IntN(len(h.entries))
-	earlier := h.prepares(1+h.rng.N(round), entry)
+	earlier := h.prepares(1+Moment(h.rng.Uint64N(uint64(round))), entry)
 	present := h.prepares(round, entry)
 	for id := range cluster.OperatorID(8) {
 		r := h.honest[id]

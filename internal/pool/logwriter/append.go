@@ -290,7 +290,7 @@ func (w *Writer) firstRipe(state *poollog.State) *manifest.Digest {
 		return nil
 	}
 	for _, waiting := range w.waiting() {
-		if waiting.Left > 0 {
+		if waiting.Left > 0 || waiting.Cancelled {
 			continue
 		}
 		entry := poollog.Entry{Height: state.Height + 1, Previous: state.Entry}

@@ -60,21 +60,6 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 	return nil
 }
 
-// Doubtful returns the witnesses that could still vote for what a cancellation names, by their last standings.
-// Announce allows f of them. A thief of the guardian can seat two witnesses of its own among four, and then one is too many.
-func (w *Writer) Doubtful(cancellation poollog.Mandate) []cluster.OperatorID {
-	targets, _ := w.targetsOf(cancellation)
-	var doubtful []cluster.OperatorID
-	for _, target := range targets {
-		for _, id := range w.witnessesOf(target).IDs() {
-			if w.linkTo(id).checkHolds(&cancellation, w.Log) != nil {
-				doubtful = append(doubtful, id)
-			}
-		}
-	}
-	return cluster.Union(doubtful)
-}
-
 // targetsOf returns the mandates that a notice cancels.
 func (w *Writer) targetsOf(notice poollog.Mandate) ([]*poollog.Mandate, error) {
 	waiting := w.Log.Waiting()

@@ -20,6 +20,8 @@ type Report struct {
 	// Forked lists the operators whose entries do not fit ours. That is their word, and a takeover ends a real fork.
 	Forked  []cluster.OperatorID
 	Waiting []Waiting
+	// Strange lists the operators at which a mandate waits that our copy has never seen. That too is their word.
+	Strange []cluster.OperatorID
 	// CanDecide says that 2f+1 witnesses answer with our branch of the log, and that no takeover has stopped them.
 	CanDecide bool
 	// Unsaved is set if our own copy could not be saved, and so is behind.
@@ -32,7 +34,14 @@ type Waiting struct {
 	// Left is how long it takes until 2f+1 witnesses have held it for the whole delay. A silent witness counts as one
 	// that has yet to begin.
 	Left time.Duration
+	// Cancelled says that we hold a cancellation, but that the Doubtful witnesses could still carry the mandate out.
+	Cancelled bool
+	Doubtful  []cluster.OperatorID
 }
+
+// ownWitnesses is how many witnesses a thief of the guardian may have of its own. Such a thief chooses the witnesses,
+// so this holds even among four. With three admitted operators of its own, the thief would not have to wait at all.
+const ownWitnesses = 2
 
 // Sync takes from the admitted operators every entry and notice that our copy lacks. It changes no operator.
 func (w *Writer) Sync(ctx context.Context) Report {
@@ -61,6 +70,9 @@ func (w *Writer) Sync(ctx context.Context) Report {
 		if w.isForked(l.standing.Head) {
 			report.Forked = append(report.Forked, id)
 		}
+		if !w.Log.Head().AheadOf(l.standing.Head) && slices.ContainsFunc(l.standing.Waits, w.isStrange) {
+			report.Strange = append(report.Strange, id)
+		}
 	}
 	report.Waiting = w.waiting()
 	witnesses := w.Log.State().Witnesses
@@ -69,6 +81,11 @@ func (w *Writer) Sync(ctx context.Context) Report {
 	})
 	report.CanDecide = len(able) >= witnesses.Threshold() && w.Log.WaitingTakeover() == nil
 	return report
+}
+
+func (w *Writer) isStrange(wait poollog.Wait) bool {
+	same := func(ours poollog.Waiting) bool { return ours.Digest == wait.Mandate }
+	return !wait.Cancelled && !slices.ContainsFunc(w.Log.Waiting(), same)
 }
 
 // isForked is for the head of an operator from which we have just fetched all that we could.
@@ -148,25 +165,29 @@ func (w *Writer) pullNotices(ctx context.Context, l *link) {
 	}
 }
 
-// waiting returns the mandates that wait and are not cancelled, by the witnesses' last standings.
+// waiting returns the mandates that wait and are not cancelled for good, by the witnesses' last standings.
 func (w *Writer) waiting() []Waiting {
 	var all []Waiting
 	ours := w.Log.Waits()
 	for i, mandate := range w.Log.Waiting() {
-		if ours[i].Cancelled {
-			continue
-		}
 		witnesses := w.witnessesOf(mandate.Mandate)
 		var left []time.Duration
+		var doubtful []cluster.OperatorID
 		for _, id := range witnesses.IDs() {
 			wait, holds := w.linkTo(id).waitFor(mandate.Digest)
 			if !holds {
 				wait.Left = max(mandate.Delay, w.Log.State().Delay)
 			}
 			left = append(left, max(wait.Left, 0))
+			if ours[i].Cancelled && (!wait.Cancelled || wait.Voted) {
+				doubtful = append(doubtful, id)
+			}
+		}
+		if ours[i].Cancelled && len(doubtful)+max(ownWitnesses, witnesses.F()) < witnesses.Threshold() {
+			continue
 		}
 		slices.Sort(left)
-		all = append(all, Waiting{mandate, left[witnesses.Threshold()-1]})
+		all = append(all, Waiting{mandate, left[witnesses.Threshold()-1], ours[i].Cancelled, doubtful})
 	}
 	return all
 }
