@@ -77,7 +77,7 @@ func (s *shell) run(line, want string, fails bool) {
 	s.Helper()
 	var out bytes.Buffer
 	cmd := newCommand()
-	if strings.HasPrefix(line, "pool ") {
+	if strings.HasPrefix(strings.TrimPrefix(line, "__complete "), "pool ") {
 		cmd = poolcli.Root()
 	}
 	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
