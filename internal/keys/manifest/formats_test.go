@@ -67,7 +67,7 @@ func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	file, reshare := signedSamples("")
 	for i, err := range []error{
-		samples.CheckText(t, operatorRecordFormat, file.Operators[0]).Verify(),
+		samples.CheckText(t, OperatorRecordFormat, file.Operators[0]).Verify(),
 		samples.CheckText(t, poolDefinitionFormat, file.Definition).Verify(),
 		samples.CheckText(t, clusterFormat, *file).Verify(func() {}),
 		samples.Check(t, certificateFormat, *file.Validators[0]).Verify(),
@@ -88,7 +88,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
 	file, _ := signedSamples(samples.LaterField)
 	record := file.Operators[0]
-	digest := sha256.Sum256(bytes.Replace(operatorRecordFormat.Encode(&record), record.Signature[:], make([]byte, ed25519.SignatureSize), 1))
+	digest := sha256.Sum256(bytes.Replace(OperatorRecordFormat.Encode(&record), record.Signature[:], make([]byte, ed25519.SignatureSize), 1))
 	if !ed25519.Verify(record.Identity[:], digest[:], record.Signature[:]) {
 		t.Error("the signature covers other bytes")
 	}
@@ -129,7 +129,7 @@ func TestSignaturesOverUnknownFieldsSurviveThisBuild(t *testing.T) {
 
 // Samples are never replaced, so this test holds every later build to what the earlier ones signed.
 func TestEveryStoredStatementStillVerifies(t *testing.T) {
-	verifyEach(t, operatorRecordFormat, (*OperatorRecord).Verify)
+	verifyEach(t, OperatorRecordFormat, (*OperatorRecord).Verify)
 	verifyEach(t, poolDefinitionFormat, (*PoolDefinition).Verify)
 	verifyEach(t, certificateFormat, (*Certificate).Verify)
 	verifyEach(t, pendingReshareFormat, (*PendingReshare).Verify)

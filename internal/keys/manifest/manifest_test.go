@@ -99,7 +99,7 @@ func TestAForeignFileIsNamed(t *testing.T) {
 		`{"splitkey_format": "operator record", "version": 2, "x": 1}`: "version 2",
 		`{"splitkey_format": "operator record", "version": 1, "x": 1}`: "damaged",
 	} {
-		if _, err := operatorRecordFormat.DecodeText([]byte(data)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := OperatorRecordFormat.DecodeText([]byte(data)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", data, err, want)
 		}
 	}

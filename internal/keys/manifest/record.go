@@ -15,7 +15,7 @@ import (
 
 const maxLabels = 16
 
-var operatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1)
+var OperatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1)
 
 // Names and labels come from strangers, and end up in terminals and file names.
 var (
@@ -59,7 +59,7 @@ func (r OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error
 	return r, r.Verify()
 }
 
-func (r OperatorRecord) digest() Digest { return SignedDigest(operatorRecordFormat, r) }
+func (r OperatorRecord) digest() Digest { return SignedDigest(OperatorRecordFormat, r) }
 
 // Verify returns why a record is malformed, or not as its operator signed it.
 func (r OperatorRecord) Verify() error {
@@ -98,8 +98,8 @@ func (r OperatorRecord) Operator() cluster.Operator {
 
 // LoadOperatorRecord reads and verifies a record.
 func LoadOperatorRecord(path string) (OperatorRecord, error) {
-	return loadVerified(path, operatorRecordFormat)
+	return loadVerified(path, OperatorRecordFormat)
 }
 
 // Text returns the text form, which Save writes.
-func (r OperatorRecord) Text() []byte { return operatorRecordFormat.EncodeText(&r) }
+func (r OperatorRecord) Text() []byte { return OperatorRecordFormat.EncodeText(&r) }

@@ -16,7 +16,7 @@ import (
 func (conns *connections) commit(jobs []*job) {
 	answers := map[*job][]keyapi.Committed{}
 	askAll(conns, keyapi.Commit, jobs, func(j *job, ask asker[manifest.Certificate, keyapi.Committed]) {
-		c := j.Certificate
+		c := j.certificate
 		got := make([]keyapi.Committed, len(c.Members))
 		answers[j] = got
 		for place, m := range c.Members {
@@ -24,7 +24,8 @@ func (conns *connections) commit(jobs []*job) {
 				if err == nil && !a.Holds {
 					err = errors.New("it holds no share")
 				}
-				if got[place] = a; err != nil {
+				got[place] = a
+				if err != nil {
 					j.blame(m.ID, err)
 				}
 			})
@@ -38,35 +39,37 @@ func (conns *connections) commit(jobs []*job) {
 	fanout.Cores(len(jobs), func(i int) { jobs[i].err = conns.confirm(jobs[i], answers[jobs[i]]) })
 }
 
-// confirm marks a certificate as in force if enough members hold their shares: all for generation 0, and a threshold
-// after a resharing. The answers are by place. If the validator lacks its deposit, confirm also combines the deposit's
-// signature.
-func (conns *connections) confirm(j *job, answers []keyapi.Committed) error {
-	c, holders, partials := j.Certificate, 0, make([][]byte, len(answers))
+// confirm fails unless enough members hold their shares: all for generation 0, and a threshold after a resharing.
+// The answers are by place. If the validator lacks its deposit, confirm also combines the deposit's signature.
+func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error) {
+	c := j.certificate
+	holders := 0
+	partials := make([][]byte, len(answers))
 	for place, a := range answers {
-		if partials[place] = a.Deposit; a.Holds {
+		partials[place] = a.Deposit
+		if a.Holds {
 			holders++
 		}
 	}
 	if holders < c.Members.Threshold() || holders < len(c.Members) && c.Generation == 0 {
 		return errors.New("too few of its members have confirmed that they hold a share")
 	}
-	j.InForce = true
-	if !j.lacksDeposit() {
+	if !conns.lacksDeposit(conns.validatorOf(j)) {
 		return nil
 	}
-	if holders < len(c.Members) {
-		return errors.New("it has no deposit yet, and gets none until every member holds a share: bring them back, and run `splitkey pool refresh`")
+	if holders < len(c.Members) || !c.FullyHeld() {
+		return errors.New("it has no deposit here, and gets none until every member holds a share: " +
+			"bring them back, and run `splitkey pool refresh`")
 	}
-	signature, err := j.combine(c.Deposit().SigningRoot(conns.definition.Network.GenesisForkVersion), partials)
-	j.Deposit = signature
+	j.deposit, err = j.combine(c.Deposit().SigningRoot(conns.Definition().Network.GenesisForkVersion), partials)
 	return err
 }
 
 // combine makes the validator's signature from its members' partial signatures, which are by place, and verifies it. If
 // the first try fails, combine blames the members whose partials are invalid.
 func (j *job) combine(root duty.Root, encoded [][]byte) (tbls.Signature, error) {
-	c, digest := j.Certificate, tbls.Hash(root[:])
+	c := j.certificate
+	digest := tbls.Hash(root[:])
 	var partials []tbls.Partial
 	for place, b := range encoded {
 		if len(b) == len(tbls.Point{}) {

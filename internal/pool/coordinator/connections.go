@@ -25,7 +25,6 @@ type connections struct {
 	ctx        context.Context
 	closeAll   context.CancelFunc
 	byOperator map[cluster.OperatorID]*connection
-	askRetired bool // the inventory asks retired operators too, though most of them are gone
 }
 
 type connection struct {
@@ -39,24 +38,30 @@ func (p *Pool) newConnections(ctx context.Context) *connections {
 	return conns
 }
 
+// connectToAnswering is newConnections for a question that is not worth a second wait for a silent operator.
+func (p *Pool) connectToAnswering(ctx context.Context) *connections {
+	conns := p.newConnections(ctx)
+	for id, err := range p.report.Silent {
+		conns.byOperator[id] = &connection{err: explain(err)}
+	}
+	return conns
+}
+
 func (conns *connections) connect(link *connection, record manifest.OperatorRecord) error {
 	ctx, cancel := context.WithTimeout(conns.ctx, conns.Timeout)
 	defer cancel()
-	conn, err := conns.Dial(ctx, record)
+	conn, err := conns.Dial(ctx, record, conns.key)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(conns.ctx, func() { _ = conn.Close() })
 	link.conn = conn
-	greeting := keyapi.Greeting{Version: keyapi.Version}
-	if conns.guardian != nil {
-		greeting.Guardian = manifest.Sign(conns.guardian, conn.Binding)
-	}
-	results, err := keyapi.Greet.Ask(conn, []keyapi.Greeting{greeting}, conns.Timeout, 0)
+	greeting := keyapi.Greeting{Version: keyapi.Version, Pool: conns.State().Pool}
+	result, err := keyapi.Greet.AskOne(conn, greeting, conns.Timeout)
 	if err != nil {
 		return err
 	}
-	return results[0].Err()
+	return result.Err()
 }
 
 // reachable reports whether an operator's connection has not failed. An operator that was never dialled counts as reachable.
@@ -67,18 +72,6 @@ func (conns *connections) reachable(id cluster.OperatorID) bool {
 // timeFor returns how long an operator may work on so many questions.
 func (p *Pool) timeFor(questions int) time.Duration {
 	return p.Timeout + time.Duration(questions)*timeoutEach
-}
-
-// timeLimits returns how long an operator may work on its questions of a step, and how long it may wait for other
-// operators. The argument busiest is the most questions that any operator has in this step.
-func (p *Pool) timeLimits(step string, questions, busiest int) (work, wait time.Duration) {
-	switch step {
-	case keyapi.Exchange.Name:
-		wait = p.timeFor(busiest) // the busiest dealer may need that long
-	case keyapi.List.Name, keyapi.Survey.Name:
-		questions /= 100 // these take no curve arithmetic
-	}
-	return p.timeFor(questions), wait
 }
 
 // asker queues a question for an operator, with the callback that gets the answer or the error.
@@ -96,7 +89,8 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 		questions []Q
 		results   []keyapi.Result[A]
 	}
-	requests, callbacks := map[cluster.OperatorID]*request{}, make([][]func(), len(subjects))
+	requests := map[cluster.OperatorID]*request{}
+	callbacks := make([][]func(), len(subjects))
 	for i, subject := range subjects {
 		questions(subject, func(to cluster.OperatorID, question Q, hear func(A, error)) {
 			if requests[to] == nil {
@@ -105,7 +99,9 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 			if conns.byOperator[to] == nil {
 				conns.byOperator[to] = new(connection)
 			}
-			r, link, at := requests[to], conns.byOperator[to], len(requests[to].questions)
+			r := requests[to]
+			link := conns.byOperator[to]
+			at := len(r.questions)
 			r.questions = append(r.questions, question)
 			callbacks[i] = append(callbacks[i], func() {
 				if link.err != nil {
@@ -116,19 +112,21 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 			})
 		})
 	}
-	ids, busiest := slices.Collect(maps.Keys(requests)), 0
-	for _, r := range requests {
-		busiest = max(busiest, len(r.questions))
-	}
+	ids := slices.Collect(maps.Keys(requests))
 	fanout.Over(len(ids), len(ids), func(i int) {
-		r, link := requests[ids[i]], conns.byOperator[ids[i]]
+		r := requests[ids[i]]
+		link := conns.byOperator[ids[i]]
 		if link.conn == nil && link.err == nil {
-			link.err = explain(conns.connect(link, conns.registry.Operators[ids[i]]))
+			link.err = explain(conns.connect(link, conns.record(ids[i])))
 		}
 		if link.err == nil {
-			work, wait := conns.timeLimits(step.Name, len(r.questions), busiest)
-			results, err := step.Ask(link.conn, r.questions, work, wait)
-			r.results, link.err = results, explain(err)
+			costly := len(r.questions)
+			if step.Name == keyapi.Survey.Name || step.Name == keyapi.Show.Name {
+				costly /= 100 // these take no curve arithmetic
+			}
+			results, err := step.Ask(link.conn, r.questions, conns.timeFor(costly))
+			r.results = results
+			link.err = explain(err)
 		}
 	})
 	fanout.Cores(len(subjects), func(i int) {

@@ -1,91 +1,188 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// limitToRequest returns the signing limit to propose to the former members. The busiest of them must hand over the
-// given number of validators. The target is the first epoch that starts after they can all have answered. The source is
-// the highest that they will need before then. If the chain keeps finalising, it will have justified that source when
-// the new members begin.
-func (conns *connections) limitToRequest(now chainState, validators int) duty.Watermark {
-	slots := duty.Slot(min(conns.timeFor(validators), keyapi.MaxHandoverTime)/now.SlotLength) + 2
-	epoch := now.EpochOf(now.slot+slots) + 1
-	watermark := duty.Watermark{Source: now.justified, Target: epoch, Slot: now.FirstSlot(epoch)}
-	if now.justified+1 >= now.epoch() {
-		watermark.Source = max(watermark.Source, max(epoch, 2)-2)
-	}
-	return watermark
+func epochLength(chain *duty.Chain) time.Duration {
+	return time.Duration(chain.SlotsPerEpoch) * chain.SlotLength
 }
 
-// collectHandovers is the Handover step. It asks the former members of each pending reshare to accept a signing limit.
-// From a threshold of their handovers, those with the earliest limits, it makes and signs the certificate.
-func (conns *connections) collectHandovers(jobs []*job) {
-	now, err := conns.now(conns.ctx)
-	if conns.guardian == nil {
-		err = errNoGuardian
-	}
+// chooseWatermark returns the watermark for a resharing: this epoch's source, and the next epoch.
+//
+// The members must have their certificates before that epoch begins, or the validators miss duties. So late in an epoch
+// chooseWatermark waits for the next. It also lets an epoch's first block arrive, which may bring a new source.
+func (a *attempt) chooseWatermark(jobs []*job) (_ duty.Watermark, err error) {
+	chain, err := a.Chain(a.ctx)
 	if err != nil {
-		for _, j := range jobs {
-			j.err = err
+		return duty.Watermark{}, err
+	}
+	settling := min(chain.SlotLength*3/2, epochLength(chain)/4)
+	needed := min(a.timeFor(a.busiest(jobs)), epochLength(chain)*2/5)
+	slot, begun := chain.SlotAt(time.Now())
+	start := chain.Start(chain.FirstSlot(chain.EpochOf(slot)))
+	if time.Since(start) > epochLength(chain)-needed {
+		start = start.Add(epochLength(chain))
+	}
+	if left := time.Until(start.Add(settling)); left > 0 && begun {
+		a.step("waiting for an epoch to begin")
+		wait.Sleep(a.ctx, left)
+	}
+	a.chain, err = a.now(a.ctx)
+	if err != nil {
+		return duty.Watermark{}, err
+	}
+	next := a.chain.epoch() + 1
+	return duty.Watermark{Source: a.chain.justified, Target: next, Slot: chain.FirstSlot(next)}, nil
+}
+
+// busiest returns the most of these jobs in which one operator takes part.
+func (a *attempt) busiest(jobs []*job) (most int) {
+	seats := map[cluster.OperatorID]int{}
+	for _, j := range jobs {
+		for _, id := range a.parties(j) {
+			seats[id]++
+			most = max(most, seats[id])
 		}
+	}
+	return most
+}
+
+// epochEnded reports whether the epoch in which the attempt chose a watermark has ended.
+func (a *attempt) epochEnded() bool {
+	if a.chain.Chain == nil {
+		return false
+	}
+	slot, _ := a.chain.SlotAt(time.Now())
+	return a.chain.EpochOf(slot) > a.chain.epoch()
+}
+
+// handing is one resharing on its way from a logged sharing to a certificate.
+type handing struct {
+	*job
+	request   keyapi.HandoverRequest
+	handovers []manifest.Handover
+}
+
+// handOver takes resharings through the Prove and Handover steps, and makes their certificates.
+func (a *attempt) handOver(jobs []*job) {
+	if len(jobs) == 0 {
 		return
 	}
-	seats := map[cluster.OperatorID]int{}
-	handovers, most := map[*job]*[]manifest.Handover{}, 0
-	for _, j := range jobs {
-		handovers[j] = new([]manifest.Handover)
-		for _, m := range j.PendingReshare.Sharing.Former {
-			seats[m.ID]++
-			most = max(most, seats[m.ID])
+	a.step("handing over")
+	a.renewWatermarks(jobs)
+	var all []*handing
+	for _, j := range filter(jobs, func(j *job) bool { return j.err == nil }) {
+		_, logged, err := a.State().Find(&j.dealt.Sharing)
+		if err != nil {
+			j.err = err
+			continue
 		}
-	}
-	asked := conns.limitToRequest(now, most)
-	delay := func(handover manifest.Handover) uint64 { // how many epochs later than asked the limit is
-		c := handover.SigningLimit.Max(asked)
-		return max(uint64(c.Source-asked.Source), uint64(c.Target-asked.Target), uint64(now.EpochOf(c.Slot)-asked.Target))
-	}
-	askAll(conns, keyapi.Handover, jobs, func(j *job, ask asker[keyapi.HandoverRequest, manifest.Handover]) {
-		for _, m := range j.PendingReshare.Sharing.Former {
-			ask(m.ID, keyapi.HandoverRequest{PendingReshare: *j.PendingReshare, SigningLimit: asked}, func(handover manifest.Handover, err error) {
-				switch {
-				case err != nil:
-					j.blame(m.ID, err)
-				case handover.From != m.ID || !m.Identity.Signed(handover.Digest(j.PendingReshare.Sharing.Digest()), handover.Signature):
-					j.blame(m.ID, errors.New("it did not sign its handover"))
-				case delay(handover) > keyapi.MaxLimitDelay || keyapi.CheckLimit(now.Chain, time.Now(), handover.SigningLimit) != nil:
-					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", handover.SigningLimit.Target, handover.SigningLimit.Source))
-				default:
-					*handovers[j] = append(*handovers[j], handover)
-				}
-			})
+		request := keyapi.HandoverRequest{
+			Sharing:   j.dealt.Sharing,
+			Watermark: logged.Watermarks[len(logged.Watermarks)-1],
+			Epoch:     a.chain.epoch(),
+			Proofs:    make([]tbls.Signature, len(j.dealt.Members)),
 		}
-	})
-	fanout.Cores(len(jobs), func(i int) {
-		j := jobs[i]
-		got, needed := *handovers[j], j.PendingReshare.Sharing.Former.Threshold()
-		if len(got) < needed {
-			j.err = fmt.Errorf("too few of its former members handed it over, and those that did stop signing in epoch %d or before: run this again soon", asked.Target)
+		all = append(all, &handing{job: j, request: request})
+	}
+	a.spreadTo(jobs)
+
+	askAll(a.conns, keyapi.Prove, all, (*handing).prove)
+	for _, h := range all {
+		h.countProofs()
+	}
+	all = filter(all, func(h *handing) bool { return h.err == nil })
+	askAll(a.conns, keyapi.Handover, all, (*handing).askFormerMembers)
+	for _, h := range all {
+		h.certify()
+	}
+}
+
+// renewWatermarks appends a watermark for each sharing whose last one is for an epoch that has begun.
+func (a *attempt) renewWatermarks(jobs []*job) {
+	isStale := func(j *job, next duty.Epoch) bool {
+		_, logged, err := a.State().Find(&j.dealt.Sharing)
+		return err == nil && logged.Watermarks[len(logged.Watermarks)-1].Target < next
+	}
+	if a.chain.Chain != nil && !a.epochEnded() {
+		if !slices.ContainsFunc(jobs, func(j *job) bool { return isStale(j, a.chain.epoch()+1) }) {
 			return
 		}
-		slices.SortStableFunc(got, func(a, b manifest.Handover) int {
-			return cmp.Or(cmp.Compare(delay(a), delay(b)), cmp.Compare(a.SigningLimit.Slot, b.SigningLimit.Slot))
-		})
-		c := &manifest.Certificate{Sharing: j.PendingReshare.Sharing, Receipts: j.PendingReshare.Receipts, Handovers: got[:needed]}
-		for _, handover := range c.Handovers {
-			c.LowWatermark = c.LowWatermark.Max(handover.SigningLimit)
-		}
-		c.Sign(conns.key, conns.guardian)
-		j.certify(c)
+	}
+	next, err := a.chooseWatermark(jobs)
+	if err != nil {
+		failAll(jobs, err)
+		return
+	}
+	a.appendWatermarks(jobs, func(j *job, v *validator) (poollog.Outcome, bool) {
+		return poollog.OutcomeOf(&j.dealt.Sharing, next), isStale(j, next.Target) && next.Target > v.LastEpoch()
 	})
+	for _, j := range jobs {
+		if j.err == nil && isStale(j, next.Target) {
+			j.fail(errTooSoon(a.validatorOf(j).LastEpoch()))
+		}
+	}
+}
+
+func (h *handing) prove(ask asker[keyapi.ProofRequest, tbls.Signature]) {
+	name := keyapi.SharingName{PublicKey: h.dealt.PublicKey, Digest: h.dealt.Digest()}
+	for place, m := range h.dealt.Members {
+		ask(m.ID, keyapi.ProofRequest{SharingName: name, Epoch: h.request.Epoch}, func(proof tbls.Signature, err error) {
+			if err != nil {
+				h.blame(m.ID, err)
+				return
+			}
+			h.request.Proofs[place] = proof
+		})
+	}
+}
+
+// countProofs verifies nothing. Each former member verifies the proofs before it stores a limit.
+func (h *handing) countProofs() {
+	given := filter(h.request.Proofs, func(proof tbls.Signature) bool { return proof != tbls.Signature{} })
+	if len(given) < h.dealt.Members.Threshold() {
+		h.err = errors.New("too few of its new members have proved that they hold a share, so nobody was asked to hand it over")
+	}
+}
+
+func (h *handing) askFormerMembers(ask asker[keyapi.HandoverRequest, manifest.Handover]) {
+	for _, m := range h.dealt.Former {
+		ask(m.ID, h.request, func(handover manifest.Handover, err error) {
+			switch {
+			case err != nil:
+				h.blame(m.ID, err)
+			case handover.From != m.ID || h.dealt.CheckHandover(handover, h.request.Watermark) != nil:
+				h.blame(m.ID, errors.New("it did not sign its handover"))
+			default:
+				h.handovers = append(h.handovers, handover)
+			}
+		})
+	}
+}
+
+func (h *handing) certify() {
+	needed := h.dealt.Former.Threshold()
+	if len(h.handovers) < needed {
+		h.err = fmt.Errorf("too few of its former members handed it over, and those that did stop signing in epoch %d "+
+			"or before: run this again soon", h.request.Watermark.Target)
+		return
+	}
+	h.certificate = &manifest.Certificate{
+		Sharing:      h.dealt.Sharing,
+		Receipts:     h.dealt.Receipts,
+		Handovers:    h.handovers[:needed],
+		LowWatermark: h.request.Watermark,
+	}
 }

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/dkg"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -25,107 +22,50 @@ type WholeKey struct {
 // Import splits whole keys on this machine, and deals them to committees of the given size. The committees sign from the
 // epoch first. If first is zero, they sign as soon as the doppelganger check can have ended. Importing a key again
 // restarts its doppelganger check, if a member has seen that key running elsewhere.
-func (p *Pool) Import(ctx context.Context, keys []WholeKey, size int, first duty.Epoch, options ValidatorOptions) (*Outcome, error) {
+//
+// A key that the log has already goes to the members that the log names, whichever copy of the pool has chosen them.
+func (p *Pool) Import(
+	ctx context.Context, keys []WholeKey, size int, first duty.Epoch, options ValidatorOptions,
+) (*Outcome, error) {
 	now, err := p.now(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found := p.discardEarlierAttempts(ctx, keys)
-	jobs, err := p.importJobs(keys, now, first)
+	jobs, err := importJobs(keys, now, first)
 	if err != nil {
 		return nil, err
 	}
-	uncertified := func(j *job) bool { return j.entry == nil || onlyPlanned(j.entry) }
-	if found.unanswered != nil && slices.ContainsFunc(jobs, uncertified) {
-		return nil, found.unanswered
-	}
-	if err := p.planImports(filter(jobs, func(j *job) bool { return j.entry == nil }), size, options); err != nil {
+	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}
+	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftImports(jobs, size, options) })
+	if err != nil {
+		return nil, err
+	}
+
 	for i, j := range jobs {
-		switch c := j.Certificate; {
-		case c == nil:
-			j.members = j.Plan.Members
-		case sharesLost(c, found.summaries[c.PublicKey]):
-			j.dealAgain(found)
-		default:
-			p.renew(j, found.summaries[c.PublicKey], keys[i].History.Max(duty.Watermark{Target: first}))
+		v := p.validatorOf(j)
+		if v == nil {
+			j.fail(errWithdrawn)
+			continue
+		}
+		j.deals = v.Open != nil && v.Open.Generation == 0
+		c := p.current(v)
+		if c == nil {
+			continue
+		}
+		j.generation = c.Generation
+		j.watermark = j.watermark.Max(c.LowWatermark)
+		if !j.deals {
+			p.considerRenewal(j, keys[i].History.Max(duty.Watermark{Target: first}))
 		}
 	}
-	return p.run(ctx, jobs)
+	r := p.newRunner(ctx)
+	return r.finish(r.run(jobs))
 }
 
-// findings is what the operators have said before an import.
-type findings struct {
-	summaries  map[tbls.PublicKey]ValidatorSummary
-	holders    map[tbls.PublicKey][]cluster.OperatorID // for each key, the operators that listed a share before any was discarded
-	unanswered error                                   // not nil if no key may be dealt: operators that did not answer may hold it already
-}
-
-// discardEarlierAttempts makes sure that an earlier import of these keys cannot become a second committee. First the
-// operators drop their pending shares of each key for which the registry has no certificate. Only then does the registry
-// catch up. So each earlier share is either dropped or found, and none is left for a certificate that turns up later.
-func (p *Pool) discardEarlierAttempts(ctx context.Context, keys []WholeKey) findings {
-	conns := p.newConnections(ctx)
-	defer conns.closeAll()
-	conns.askRetired = true
-	lists := conns.takeInventory()
-	conns.dropUncertified(keys, lists)
-	found := findings{summaries: map[tbls.PublicKey]ValidatorSummary{}, holders: map[tbls.PublicKey][]cluster.OperatorID{}}
-	for _, s := range conns.updateRegistry() {
-		found.summaries[s.PublicKey] = s
-	}
-	for _, l := range lists {
-		for _, listed := range l.keys {
-			found.holders[listed.PublicKey] = append(found.holders[listed.PublicKey], l.operator)
-		}
-	}
-	found.unanswered = conns.checkAllAnswered(lists) // last, so that a connection that failed at any step counts
-	return found
-}
-
-// dropUncertified has the operators discard their pending shares of those keys for which the registry has no
-// certificate. If an operator does not confirm that, its list counts as incomplete.
-func (conns *connections) dropUncertified(keys []WholeKey, lists []*keyList) {
-	uncertified := map[tbls.PublicKey]bool{}
-	for _, key := range keys {
-		uncertified[key.Secret.PublicKey()] = true
-	}
-	for _, c := range conns.Validators() {
-		delete(uncertified, c.PublicKey)
-	}
-	askAll(conns, keyapi.Discard, lists, func(l *keyList, ask asker[manifest.Digest, keyapi.None]) {
-		for _, listed := range l.keys {
-			if uncertified[listed.PublicKey] {
-				ask(l.operator, dkg.ImportTicket(listed.PublicKey), func(_ keyapi.None, err error) { l.incomplete = l.incomplete || err != nil })
-			}
-		}
-	})
-}
-
-// checkAllAnswered fails if two or more operators gave no complete list. Those two and one Byzantine operator could be
-// the threshold of an earlier committee. FirstTime, the staker's word that there was no earlier import, skips the check.
-func (conns *connections) checkAllAnswered(lists []*keyList) error {
-	var unheard []string
-	for _, l := range lists {
-		if l.incomplete || !conns.reachable(l.operator) {
-			unheard = append(unheard, conns.registry.Operators[l.operator].Name)
-		}
-	}
-	if len(unheard) < 2 || conns.FirstTime {
-		return nil
-	}
-	slices.Sort(unheard)
-	return fmt.Errorf("%d operators do not answer, or hold more than their records allow (%.200s), so we cannot rule out that they have these keys already, "+
-		"which would get them slashed. If no copy of this pool has ever begun to import them, say so with --first-time", len(unheard), strings.Join(unheard, ", "))
-}
-
-// importJobs returns a job for each key, in the same order. If the registry lacks a key, the job has no entry yet.
-func (p *Pool) importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jobs []*job, _ error) {
-	byTicket := map[manifest.Digest]*entry{}
-	for _, e := range p.registry.Validators {
-		byTicket[e.ticket()] = e
-	}
+// importJobs returns a job for each key, in the same order.
+func importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jobs []*job, _ error) {
 	given := map[tbls.PublicKey]bool{}
 	for _, key := range keys {
 		public := key.Secret.PublicKey()
@@ -137,39 +77,43 @@ func (p *Pool) importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jo
 		if err != nil {
 			return nil, fmt.Errorf("validator %v: %w", public, err)
 		}
-		jobs = append(jobs, &job{entry: byTicket[dkg.ImportTicket(public)], secret: key.Secret, watermark: watermark})
+		jobs = append(jobs, &job{ticket: manifest.ImportTicket(public), secret: key.Secret, watermark: watermark})
 	}
 	return jobs, nil
 }
 
-// planImports gives each job a committee and a registry entry, and saves the registry. If one job cannot be planned, none is.
-func (p *Pool) planImports(jobs []*job, size int, options ValidatorOptions) error {
-	committees, err := p.ChooseCommittees(slices.Repeat([]int{size}, len(jobs)))
+// draftImports orders committees for the keys that the log lacks, and a second dealing of those whose shares are lost.
+func (p *Pool) draftImports(jobs []*job, size int, options ValidatorOptions) ([]poollog.Order, error) {
+	unknown := filter(jobs, func(j *job) bool { return p.validatorOf(j) == nil })
+	committees, err := p.ChooseCommittees(slices.Repeat([]int{size}, len(unknown)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var entries []*entry
-	for i, j := range jobs {
-		if j.entry, err = p.plan(p.parametersFor(options), dkg.ImportTicket(j.secret.PublicKey()), committees[i]); err != nil {
-			return err
+	var moves []poollog.Move
+	for i, j := range unknown {
+		moves = append(moves, poollog.Move{Ticket: j.ticket, PublicKey: j.secret.PublicKey(), Members: committees[i]})
+	}
+	for _, j := range jobs {
+		v := p.validatorOf(j)
+		if v != nil && p.firstSharesLost(v) {
+			moves = append(moves, poollog.Move{Ticket: j.ticket, PublicKey: v.PublicKey, Members: v.Newest().Members})
 		}
-		entries = append(entries, j.entry)
 	}
-	p.registry.Validators = append(p.registry.Validators, entries...)
-	return p.save()
+	return []poollog.Order{{Import: &poollog.Import{Own: options.OwnPolicy, Moves: moves}}}, nil
 }
 
-// dealAgain prepares a second dealing of an import whose shares were lost. A threshold of the old shares might still
-// turn up. So the key goes to the same members, and the old certificate stays in the registry until there is a new one.
-func (j *job) dealAgain(found findings) {
-	c := j.Certificate
-	j.members, j.watermark = c.Members.IDs(), j.watermark.Max(c.LowWatermark)
-	outsider := func(id cluster.OperatorID) bool { return !c.Members.Has(id) }
-	if slices.ContainsFunc(found.holders[c.PublicKey], outsider) {
-		j.err = errors.New("its members have lost their shares, and other operators hold some: a copy of this pool has imported it too")
-	} else {
-		j.err = found.unanswered
+// firstSharesLost reports whether a key that was never reshared cannot sign, as its members tell it. A sharing with a
+// certificate can spare f members. A sharing without one needs every member's receipt.
+func (p *Pool) firstSharesLost(v *validator) bool {
+	if len(v.Generations) != 1 || v.Open != nil || p.heldCertificate(v, 0) != nil {
+		return false
 	}
+	last := lastSharing(v, 0)
+	shareless := len(p.holdings[v.Ticket].shareless(v.Newest().Members, last.Digest))
+	if c := p.certificateOf(last); c != nil {
+		return shareless > c.Members.F()
+	}
+	return shareless > 0
 }
 
 // mostLead is how many epochs ahead an import may begin: some nine days. It catches mistakes, since a low watermark
@@ -202,17 +146,21 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 	return history.Max(duty.Watermark{Source: source, Target: first, Slot: now.FirstSlot(first)}), nil
 }
 
-// renew issues an import's certificate again with a higher low watermark, which restarts the doppelganger check. It does
-// so if a member has detected a doppelganger, or the staker asks for a later start. It fails if the committee may be
-// signing already.
-func (p *Pool) renew(j *job, s ValidatorSummary, asked duty.Watermark) {
-	c := j.Certificate
-	if c.LowWatermark.Covers(asked) && len(s.DoppelgangerDetected) == 0 {
+// considerRenewal has a job issue an import's certificate again with a higher low watermark, which restarts the
+// doppelganger check. It does so if a member has detected a doppelganger, or the staker asks for a later start.
+// The job fails if the committee may be signing already.
+func (p *Pool) considerRenewal(j *job, asked duty.Watermark) {
+	v := p.validatorOf(j)
+	c := p.current(v)
+	summary := p.summariseValidator(v, c)
+	if c.LowWatermark.Covers(asked) && len(summary.DoppelgangerDetected) == 0 {
 		return
 	}
-	if maySign := s.Signing + len(s.Silent); c.Generation > 0 || maySign > c.Members.F() {
-		j.err = errors.New("some members do not answer, or sign already, and those take no later start; if the key still runs elsewhere, stop that at once")
+	maySign := summary.Signing + len(summary.Silent) + len(summary.Fenced) + len(summary.Stopping)
+	if c.Generation > 0 || maySign > c.Members.F() {
+		j.fail(errors.New("some members do not answer, or sign already, and those take no later start; " +
+			"if the key still runs elsewhere, stop that at once"))
 		return
 	}
-	p.issue(j, *c)
+	j.renews = true
 }

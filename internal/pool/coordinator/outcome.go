@@ -21,7 +21,7 @@ type Outcome struct {
 	Failed    map[string]int // how many validators failed, by reason
 	Blamed    []Blame        // sorted by operator; a resharing can succeed in spite of them
 	Deposits  string         // the path of the new deposit data, if there is any
-	Recovered string         // the path of deposit data that an earlier command may have given out already
+	Recovered []string       // the paths of deposit data that an earlier command may have given out already
 	Resumed   bool           // an earlier command made some of the validators in Deposits
 	Epoch     duty.Epoch     // the epoch by which all of the changes are in effect
 }
@@ -50,10 +50,12 @@ func (o *Outcome) Err() error {
 func (o *Outcome) String() string {
 	var b strings.Builder
 	if o.Resumed && o.Deposits != "" {
-		b.WriteString("An earlier command began some of these. If this folder was restored from a backup since, their deposits may have been sent already.\n")
+		b.WriteString("An earlier command began some of these. If this folder was copied, or restored from a backup, " +
+			"their deposits may have been sent already.\n")
 	}
-	if o.Recovered != "" {
-		fmt.Fprintf(&b, "The registry was behind. The deposits in %s may have been sent already: look each key up on the chain, and in its queue of deposits, first.\n", o.Recovered)
+	for _, path := range o.Recovered {
+		fmt.Fprintf(&b, "The deposits in %s may have been sent already: "+
+			"look each key up on the chain, and in its queue of deposits, first.\n", path)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
@@ -61,7 +63,8 @@ func (o *Outcome) String() string {
 	for _, blame := range o.Blamed {
 		fmt.Fprintf(&b, "operator %s, in %d validators: %s\n", blame.Operator.Name, blame.Validators, blame.Reason)
 		if blame.Evidence != "" {
-			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that; it keeps its seats, and gets new ones, until you replace it\n", blame.Evidence)
+			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that; "+
+				"it keeps its seats, and gets new ones, until you replace it\n", blame.Evidence)
 		}
 	}
 	return b.String()
@@ -69,26 +72,31 @@ func (o *Outcome) String() string {
 
 // summarise returns the outcome of jobs. It saves one evidence file for each operator that was proved Byzantine.
 func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
-	o, blamed := &Outcome{Failed: map[string]int{}}, map[cluster.OperatorID]*Blame{}
+	o := &Outcome{Failed: map[string]int{}}
+	blamed := map[cluster.OperatorID]*Blame{}
 	for _, j := range jobs {
 		if j.err != nil {
 			o.Failed[j.err.Error()]++
 		} else {
-			o.Done, o.Epoch = o.Done+1, max(o.Epoch, j.Certificate.LowWatermark.Target)
+			o.Done++
+			o.Epoch = max(o.Epoch, j.certificate.LowWatermark.Target)
 		}
 		counted := map[cluster.OperatorID]bool{}
 		for _, f := range j.faults {
 			b := blamed[f.Operator]
 			if b == nil {
-				b = &Blame{Operator: p.registry.Operators[f.Operator], Reason: f.Err.Error()}
+				b = &Blame{Operator: p.record(f.Operator), Reason: f.Err.Error()}
 				blamed[f.Operator] = b
 			}
 			if !counted[f.Operator] {
-				b.Validators, counted[f.Operator] = b.Validators+1, true
+				b.Validators++
+				counted[f.Operator] = true
 			}
 			if f.Evidence != nil && b.Evidence == "" {
 				file := evidenceFile{Operator: b.Operator, Fault: f.Err.Error(), Evidence: *f.Evidence}
-				b.Reason, b.Evidence = f.Err.Error(), p.path(EvidenceDir, fmt.Sprintf("%s-%.4x.json", b.Operator.Name, [32]byte(manifest.Hash(evidenceFormat, file))))
+				digest := manifest.Hash(evidenceFormat, file)
+				b.Reason = f.Err.Error()
+				b.Evidence = p.path(EvidenceDir, fmt.Sprintf("%s-%x.json", b.Operator.Name, digest[:4]))
 				if err := disk.Save(b.Evidence, evidenceFormat.EncodeText(&file)); err != nil {
 					return o, err
 				}
@@ -102,7 +110,7 @@ func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 	return o, nil
 }
 
-var evidenceFormat = codec.Define[evidenceFile]("evidence file", 1)
+var evidenceFormat = codec.Define[evidenceFile]("evidence file", 2)
 
 // evidenceFile keeps what a Byzantine operator has signed, for a person to read.
 type evidenceFile struct {

@@ -4,44 +4,83 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-// ValidatorOptions are the staker's choices for new validators. A zero field takes its default, or the pool definition's value.
+// ValidatorOptions are the staker's choices for new validators. A zero field takes its default, or follows the pool.
 type ValidatorOptions struct {
-	Compounding  bool   // credentials of type 0x02, not 0x01
-	Gwei         uint64 // the deposit; 32 ETH by default
-	FeeRecipient duty.Address
-	Graffiti     string
+	Compounding bool   // credentials of type 0x02, not 0x01
+	Gwei        uint64 // the deposit; 32 ETH by default
+	manifest.OwnPolicy
 }
 
-func (p *Pool) parametersFor(options ValidatorOptions) manifest.ValidatorParameters {
-	parameters := p.definition.DefaultParameters()
-	parameters.FeeRecipient, parameters.Graffiti = cmp.Or(options.FeeRecipient, parameters.FeeRecipient), cmp.Or(options.Graffiti, parameters.Graffiti)
-	return parameters
+var planFormat = codec.Define[plan]("pool plan", 1)
+
+// plan is an order for new validators that has no mandate yet. Only the store has it.
+type plan struct {
+	Order poollog.Create `codec:"1,order"`
+	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not choose it.
+	Signature manifest.Signature `codec:"2,signature,unsigned"`
+	Unknown   codec.Unknown
+	Original  codec.Original
+}
+
+// loadPlan returns the stored plan, less the validators that the log has.
+func (p *Pool) loadPlan() (poollog.Create, error) {
+	stored, err := store.Document(p.store, planFormat)
+	if stored == nil {
+		return poollog.Create{}, err
+	}
+	order := stored.Order
+	order.Moves = filter(order.Moves, func(move poollog.Move) bool { return p.State().Validators[move.Ticket] == nil })
+	if len(order.Moves) > 0 && !p.log.HotKey().Key.Signed(manifest.SignedDigest(planFormat, *stored), stored.Signature) {
+		return order, errors.New("the plan was edited, or is from before the present hot key: " +
+			"give it up with `splitkey pool discard`")
+	}
+	return order, err
 }
 
 // candidates returns the operators as package placement needs them, each with its count of this pool's seats. A retired
 // operator has no capacity.
 func (p *Pool) candidates() []placement.Operator {
-	seats := p.seats()
-	var operators []placement.Operator
-	for _, record := range p.Operators() {
-		if p.registry.Retired[record.ID] {
-			record.Capacity = 0
+	seats := map[cluster.OperatorID]int{}
+	for _, members := range p.committees() {
+		for _, id := range members {
+			seats[id]++
 		}
-		operators = append(operators, placement.Operator{ID: record.ID, Name: record.Name, Capacity: record.Capacity, Seats: seats[record.ID], Labels: record.Labels})
+	}
+	var operators []placement.Operator
+	for _, r := range p.Operators() {
+		operator := placement.Operator{ID: r.ID, Name: r.Name, Seats: seats[r.ID], Labels: r.Labels}
+		if p.State().Admitted(r.ID) {
+			operator.Capacity = r.Capacity
+		}
+		operators = append(operators, operator)
 	}
 	return operators
+}
+
+// committees returns the members that each validator has or is to get, planned ones too.
+func (p *Pool) committees() (all [][]cluster.OperatorID) {
+	for _, v := range p.validators() {
+		all = append(all, intended(v))
+	}
+	planned, _ := p.loadPlan() // Create says what is wrong with a plan
+	for _, move := range planned.Moves {
+		all = append(all, move.Members)
+	}
+	return all
 }
 
 func newRand() *rand.Rand { return rand.New(rand.NewChaCha8(randomDigest())) }
@@ -62,74 +101,136 @@ func (p *Pool) Assess() placement.Assessment {
 	for i := range operators {
 		operators[i].Seats = 0
 	}
-	var committees [][]cluster.OperatorID
-	for _, e := range p.registry.Validators {
-		committees = append(committees, e.seated())
-	}
-	return placement.Assess(operators, committees)
+	return placement.Assess(operators, p.committees())
 }
 
-func toCreate(e *entry) bool { return e.Plan != nil && !e.Plan.Imported() }
+// ReadLog brings our copy of the log up to date, as every command does first. It is for Plan and Assess, which ask nobody.
+func (p *Pool) ReadLog(ctx context.Context) error { return p.readLog(ctx) }
 
-// Plan adds one planned validator to the registry for each committee. Create then makes their keys.
-func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) (err error) {
-	if waiting := len(p.entries(toCreate)); waiting > 0 {
-		return fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, or give them up with `splitkey pool discard`", waiting)
+// awaitsKey reports whether a mandate has ordered a new key, which is yet to be made.
+func awaitsKey(v *validator) bool { return !v.Imported() && len(v.Generations) == 0 }
+
+// Plan stores a plan with one new validator for each committee. Create then has it mandated, and makes the keys.
+func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) error {
+	earlier, err := p.loadPlan()
+	if err := cmp.Or(p.checkHot(), err); err != nil {
+		return err
 	}
-	parameters, prefix := p.parametersFor(options), byte(deposit.Execution)
+	if waiting := len(earlier.Moves) + len(filter(p.validators(), awaitsKey)); waiting > 0 {
+		return fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, "+
+			"or give them up with `splitkey pool discard`", waiting)
+	}
+	prefix := byte(deposit.Execution)
 	if options.Compounding {
 		prefix = deposit.Compounding
 	}
-	parameters.Gwei = cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
-	if parameters.Credentials, err = deposit.NewCredentials(prefix, p.definition.Withdrawal); err != nil {
+	order := poollog.Create{Gwei: cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther), Own: options.OwnPolicy}
+	order.Credentials, err = deposit.NewCredentials(prefix, p.Definition().Withdrawal)
+	if err != nil {
 		return err
 	}
-	entries := make([]*entry, len(committees))
+	tickets := make([]manifest.Digest, len(committees))
 	for i, members := range committees {
-		if entries[i], err = p.plan(parameters, randomDigest(), members); err != nil {
-			return err
+		tickets[i] = randomDigest()
+		order.Moves = append(order.Moves, poollog.Move{Ticket: tickets[i], Members: members})
+	}
+	if _, err := poollog.Draft(p.State(), poollog.Order{Create: &order}); err != nil {
+		return err
+	}
+	if err := p.store.AddPlannedHere(tickets); err != nil {
+		return err
+	}
+	signed := plan{Order: order}
+	signed.Signature = manifest.Sign(p.key, manifest.SignedDigest(planFormat, signed))
+	return store.SaveDocument(p.store, planFormat, &signed)
+}
+
+// Create has the plan mandated, and runs the DKG for each new key that the log has open. It also finishes any
+// validator whose deposit is still missing.
+func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
+	if err := p.beginWithSurvey(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.orderAfresh(ctx, p.draftPlan); err != nil {
+		return nil, err
+	}
+	if err := store.SaveDocument(p.store, planFormat, nil); err != nil {
+		return nil, err
+	}
+	r := p.newRunner(ctx)
+	return r.finish(r.run(p.creationJobs()))
+}
+
+// draftPlan returns the order for the stored plan. An operator that was retired since the plan loses its seats in it.
+func (p *Pool) draftPlan() ([]poollog.Order, error) {
+	order, err := p.loadPlan()
+	if err != nil {
+		return nil, err
+	}
+	operators := p.candidates()
+	rng := newRand()
+	for i, move := range order.Moves {
+		staying := filter(move.Members, p.State().Admitted)
+		if len(staying) == len(move.Members) {
+			continue
+		}
+		order.Moves[i].Members, err = placement.Refit(operators, staying, len(move.Members), nil, rng)
+		if err != nil {
+			return nil, fmt.Errorf("the plan has an operator that has left: %w; or give it up with `splitkey pool discard`", err)
 		}
 	}
-	p.registry.Validators = append(p.registry.Validators, entries...)
-	return p.save()
+	return []poollog.Order{{Create: &order}}, nil
 }
 
-func (p *Pool) plan(parameters manifest.ValidatorParameters, ticket manifest.Digest, members []cluster.OperatorID) (*entry, error) {
-	_, err := p.committee(members)
-	return &entry{Plan: &planned{ValidatorParameters: parameters, Ticket: ticket, Members: members}}, cmp.Or(err, p.definition.Allows(parameters))
-}
-
-func (p *Pool) committee(ids []cluster.OperatorID) (c manifest.Committee, _ error) {
-	for _, id := range ids {
-		record, known := p.registry.Operators[id]
-		if !known {
-			return nil, fmt.Errorf("the pool has no operator %d", id)
+func (p *Pool) creationJobs() (jobs []*job) {
+	for _, v := range filter(p.validators(), p.lacksDeposit) {
+		if awaitsKey(v) {
+			jobs = append(jobs, dealingJob(v))
+		} else if newest(v) == 0 || !p.lacksCertificate(v) {
+			jobs = append(jobs, finishingJob(v))
 		}
-		c = append(c, record.Member())
 	}
-	return c, c.Check()
+	return jobs
 }
 
-// Discard gives up the planned validators that have no certificate, and frees their seats at the operators that it
-// reaches. It also gives up each new key that was never in force and has lost too many shares to sign.
-func (p *Pool) Discard(ctx context.Context) (count int, err error) {
-	summaries := p.updateRegistry(ctx)
-	entries := p.entries(onlyPlanned)
-	conns := p.newConnections(ctx)
-	defer conns.closeAll()
-	for batch := range slices.Chunk(entries, keyapi.MaxQuestions) {
-		askAll(conns, keyapi.Discard, batch, func(e *entry, ask asker[manifest.Digest, keyapi.None]) {
-			for _, id := range e.Plan.Members {
-				ask(id, e.Plan.Ticket, ignore)
+// Discard gives up all that is ordered and not dealt yet: the plan, and each open move. It also gives up each new key
+// that has lost its shares before any member had its certificate. It returns how many validators that concerns.
+func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
+	if err := p.beginWithSurvey(ctx); err != nil {
+		return 0, err
+	}
+	err := p.orderAfresh(ctx, func() ([]poollog.Order, error) {
+		var open, lost []manifest.Digest
+		for _, v := range p.validators() {
+			if v.Open != nil {
+				open = append(open, v.Ticket)
+			} else if p.lacksDeposit(v) && p.firstSharesLost(v) && !p.inService(v) {
+				lost = append(lost, v.Ticket)
 			}
-		})
-	}
-	lost := map[*entry]bool{}
-	for i, e := range p.entries(certified) {
-		if c := e.Certificate; !e.InForce && !e.Recovered && !c.Imported() && sharesLost(c, summaries[i]) {
-			lost[e] = true
 		}
+		count = len(open) + len(lost)
+		return []poollog.Order{{Withdraw: open}, {GiveUp: lost}}, p.dropPlanIfMandated()
+	})
+	if err != nil {
+		return 0, err
 	}
-	p.registry.Validators = p.entries(func(e *entry) bool { return certified(e) && !lost[e] })
-	return len(entries) + len(lost), p.saveWithCluster()
+	planned, _ := p.loadPlan() // a plan that cannot be used is given up too
+	return count + len(planned.Moves), cmp.Or(store.SaveDocument(p.store, planFormat, nil), p.saveClusterFile())
+}
+
+// dropPlanIfMandated removes a plan that is all in the log. It would look like a new plan once its moves are withdrawn.
+func (p *Pool) dropPlanIfMandated() error {
+	planned, _ := p.loadPlan()
+	if len(planned.Moves) > 0 {
+		return nil
+	}
+	return store.SaveDocument(p.store, planFormat, nil)
+}
+
+// inService reports whether any member says that it holds a certified share. The validator may then have a deposit.
+func (p *Pool) inService(v *validator) bool {
+	return slices.ContainsFunc(v.Newest().Members, func(id cluster.OperatorID) bool {
+		h := p.holdings[v.Ticket][id]
+		return h != nil && len(h.Shares) > 0
+	})
 }

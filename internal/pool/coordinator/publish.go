@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -11,87 +10,138 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// depositFiles has the paths of the deposit batches that one command wrote. An empty path means no such batch.
-type depositFiles struct {
-	fresh     string
-	resumed   bool   // an earlier command made some of the keys in fresh
-	recovered string // these deposits may have been sent already
-}
-
-// publish writes the new deposit batches, saves the registry, and writes the cluster file.
-func (p *Pool) publish() (depositFiles, error) {
-	files, err := p.writeDeposits()
-	if err != nil {
-		return depositFiles{}, err
-	}
-	return files, p.saveWithCluster()
-}
-
-func (p *Pool) saveWithCluster() error {
-	if err := p.save(); err != nil {
-		return err
-	}
-	// A validator that the inventory found may have a member whose record the registry lacks. The cluster file would not
-	// verify with that validator.
-	lacksRecords := func(c *manifest.Certificate) bool { return !p.hasRecords(c) }
-	file := manifest.ClusterFile{Definition: p.definition, Operators: p.Operators(), Validators: slices.DeleteFunc(p.Validators(), lacksRecords)}
-	file.Sign(p.key)
+func (p *Pool) saveClusterFile() error {
+	file := clusterfile.File{Definition: p.Definition(), Entries: p.log.Entries(), Validators: p.Validators()}
 	return manifest.Save(p.path(ClusterFile), file)
 }
 
-// writeDeposits writes the deposits that are in no batch yet to new batches. No batch is ever extended or written again,
-// because its deposits could then be sent to the launchpad twice.
-func (p *Pool) writeDeposits() (files depositFiles, err error) {
-	for err == nil {
-		waiting := p.entries(func(e *entry) bool { return e.Deposit != tbls.Signature{} && e.DepositBatch == 0 })
-		if len(waiting) == 0 {
-			break
+// loadDeposits learns which deposits were written: from the store, and from each batch that the store does not know.
+// Such a batch is from an interrupted command, or from after the store's backup.
+func (p *Pool) loadDeposits() (err error) {
+	p.deposits, err = p.store.Deposits()
+	if err != nil {
+		return err
+	}
+	known := map[int]bool{}
+	for _, batch := range p.deposits {
+		known[batch] = true
+		p.lastBatch = max(p.lastBatch, batch)
+	}
+	folders, _ := os.ReadDir(p.path(DepositsDir)) // there is none before the first deposit
+	for _, folder := range folders {
+		batch, err := strconv.Atoi(folder.Name())
+		if err != nil || batch < 1 || known[batch] {
+			continue
 		}
-		p.registry.DepositBatches++
-		folder := p.path(DepositsDir, strconv.Itoa(p.registry.DepositBatches))
-		existing := manifest.Files(folder)
-		switch fresh := filter(waiting, func(e *entry) bool { return !e.Recovered }); {
-		case len(existing) > 0: // from an interrupted command, or from after the registry's backup: either way it may have been sent
-			files.recovered = existing[0]
-			err = p.noteDepositBatch(files.recovered)
-		case len(fresh) > 0:
-			files.fresh = filepath.Join(folder, "deposit_data.json")
-			files.resumed = slices.ContainsFunc(fresh, func(e *entry) bool { return !e.madeNow })
-			err = p.writeDepositBatch(files.fresh, fresh)
-		default:
-			files.recovered = filepath.Join(folder, "perhaps_sent_already.json")
-			err = p.writeDepositBatch(files.recovered, waiting)
+		for _, path := range manifest.Files(p.path(DepositsDir, folder.Name())) {
+			p.unannounced = append(p.unannounced, depositBatch{batch, path})
+			p.lastBatch = max(p.lastBatch, batch)
+			deposits, err := readDeposits(path)
+			if err != nil {
+				return err
+			}
+			for _, d := range deposits {
+				p.deposits[d.PublicKey] = batch
+			}
 		}
-	}
-	return files, err
-}
-
-// writeDepositBatch writes these validators' deposits as the latest batch.
-func (p *Pool) writeDepositBatch(path string, entries []*entry) error {
-	deposits := make([]deposit.Data, len(entries))
-	for i, e := range entries {
-		e.DepositBatch = p.registry.DepositBatches
-		deposits[i] = deposit.Data{Message: e.Certificate.Deposit(), Signature: e.Deposit, GenesisForkVersion: p.definition.Network.GenesisForkVersion}
-	}
-	return manifest.Save(path, deposits)
-}
-
-// noteDepositBatch records an existing file as the latest batch.
-func (p *Pool) noteDepositBatch(path string) error {
-	var deposits []deposit.Data
-	written, err := os.ReadFile(path)
-	if err = cmp.Or(err, json.Unmarshal(written, &deposits)); err != nil {
-		return fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
-	}
-	listed := map[tbls.PublicKey]bool{}
-	for _, d := range deposits {
-		listed[d.PublicKey] = true
-	}
-	for _, e := range p.entries(func(e *entry) bool { return certified(e) && e.DepositBatch == 0 && listed[e.Certificate.PublicKey] }) {
-		e.DepositBatch = p.registry.DepositBatches
 	}
 	return nil
+}
+
+// depositBatch is a file of deposits.
+type depositBatch struct {
+	number int
+	path   string
+}
+
+func readDeposits(path string) ([]deposit.Data, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var deposits []deposit.Data
+	if err := json.Unmarshal(text, &deposits); err != nil {
+		return nil, fmt.Errorf("%s is damaged; move it away if it was never sent: %w", path, err)
+	}
+	return deposits, nil
+}
+
+// writeDeposits writes the deposits that these jobs have signed, and names the files in the outcome. No batch is ever
+// extended or written again, because its deposits could then be sent to the launchpad twice.
+func (p *Pool) writeDeposits(jobs []*job, outcome *Outcome) error {
+	if err := p.announceFoundBatches(outcome); err != nil {
+		return err
+	}
+	signed := filter(jobs, func(j *job) bool { return j.deposit != tbls.Signature{} })
+	if len(signed) == 0 {
+		return nil
+	}
+	plannedHere, err := p.store.PlannedHere()
+	if err != nil {
+		return err
+	}
+	var ours, others []*job
+	for _, j := range signed {
+		if j.madeNow || plannedHere[j.ticket] {
+			ours = append(ours, j)
+		} else {
+			others = append(others, j) // the copy that planned it may have written this deposit too
+		}
+	}
+	if len(ours) > 0 {
+		outcome.Resumed = slices.ContainsFunc(ours, func(j *job) bool { return !j.madeNow })
+		outcome.Deposits, err = p.writeBatch("deposit_data.json", ours)
+		if err != nil {
+			return err
+		}
+	}
+	if len(others) > 0 {
+		path, err := p.writeBatch("perhaps_sent_already.json", others)
+		if err != nil {
+			return err
+		}
+		outcome.Recovered = append(outcome.Recovered, path)
+	}
+	return nil
+}
+
+// announceFoundBatches names the batches that the store did not know, once. Nobody may have heard of them yet.
+func (p *Pool) announceFoundBatches(outcome *Outcome) error {
+	for _, batch := range p.unannounced {
+		var keys []tbls.PublicKey
+		for key, number := range p.deposits {
+			if number == batch.number {
+				keys = append(keys, key)
+			}
+		}
+		if err := p.store.AddDeposits(batch.number, keys); err != nil {
+			return err
+		}
+		outcome.Recovered = append(outcome.Recovered, batch.path)
+	}
+	p.unannounced = nil
+	return nil
+}
+
+func (p *Pool) writeBatch(name string, jobs []*job) (path string, _ error) {
+	p.lastBatch++
+	path = filepath.Join(p.path(DepositsDir, strconv.Itoa(p.lastBatch)), name)
+	fork := p.Definition().Network.GenesisForkVersion
+	var deposits []deposit.Data
+	var keys []tbls.PublicKey
+	for _, j := range jobs {
+		deposits = append(deposits, deposit.Data{Message: j.certificate.Deposit(), Signature: j.deposit, GenesisForkVersion: fork})
+		keys = append(keys, j.certificate.PublicKey)
+	}
+	if err := manifest.Save(path, deposits); err != nil {
+		return "", err
+	}
+	for _, key := range keys {
+		p.deposits[key] = p.lastBatch
+	}
+	return path, p.store.AddDeposits(p.lastBatch, keys)
 }

@@ -8,134 +8,345 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/placement"
 )
 
-var errNoGuardian = errors.New("moving shares takes the guardian key too: name it with --guardian")
-
-// Replace reshares every validator of one operator to a committee without that operator, which need not be running. Its
-// seats go to the operators in with. If with is empty, they go to whichever operators fit best.
-func (p *Pool) Replace(ctx context.Context, old cluster.OperatorID, with ...cluster.OperatorID) (*Outcome, error) {
-	if slices.Contains(with, old) {
+// Replace retires an operator, and reshares each of its validators to a committee without it. The operator need not be
+// running. Its seats go to the operators in with. If with is empty, they go to whichever operators fit best.
+func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...cluster.OperatorID) (*Outcome, error) {
+	if slices.Contains(with, leaver) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
 	}
-	p.updateRegistry(ctx)
-	p.retire(old)
-	operators, rng := p.candidates(), newRand()
-	for i, o := range operators {
-		if len(with) > 0 && !slices.Contains(with, o.ID) {
-			operators[i].Capacity = 0
-		}
+	if err := p.beginWithSurvey(ctx); err != nil {
+		return nil, err
 	}
-	without := func(members []cluster.OperatorID) ([]cluster.OperatorID, error) {
-		if !slices.Contains(members, old) {
+	m := p.newMover(ctx, p.validators())
+	m.eligible = func(id cluster.OperatorID) bool { return id != leaver && (len(with) == 0 || slices.Contains(with, id)) }
+	m.choose = func(v *validator) ([]cluster.OperatorID, error) {
+		members := intended(v)
+		if !slices.Contains(members, leaver) {
 			return nil, nil
 		}
-		staying := filter(members, func(id cluster.OperatorID) bool { return id != old })
-		return placement.Refit(operators, staying, len(members), with, rng)
+		return m.refit(filter(members, func(id cluster.OperatorID) bool { return id != leaver }), len(members))
 	}
-	for _, e := range p.entries(onlyPlanned) {
-		if members, err := without(e.Plan.Members); err != nil {
-			return nil, fmt.Errorf("a validator that is only planned: %w; or give the plan up with `splitkey pool discard`", err)
-		} else if members != nil {
-			e.Plan.Members = members
+	m.before = func() ([]poollog.Order, error) { return m.draftLeaving(leaver) }
+	return m.finish(m.move())
+}
+
+// draftLeaving takes an operator off the witnesses, retires it, and takes it out of the keys that are not dealt yet.
+func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order, _ error) {
+	state := m.State()
+	if state.Witnesses.Has(leaver) {
+		others := filter(m.answering(), func(r manifest.OperatorRecord) bool { return r.ID != leaver })
+		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs())
+		if err != nil {
+			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, and see that it runs",
+				m.record(leaver).Name, err)
+		}
+		orders = append(orders, poollog.Order{Witnesses: witnesses})
+	}
+	if !state.Retired[leaver] {
+		orders = append(orders, poollog.Order{Retire: []cluster.OperatorID{leaver}})
+	}
+
+	var imports poollog.Import
+	for _, v := range filter(m.validators(), func(v *validator) bool { return len(v.Generations) == 0 }) {
+		members, err := m.choose(v)
+		if err != nil {
+			return nil, fmt.Errorf("a validator that has no shares yet: %w; or give it up with `splitkey pool discard`", err)
+		}
+		if members == nil {
+			continue
+		}
+		move := poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Members: members}
+		if v.Imported() {
+			imports.Moves = append(imports.Moves, move)
+		} else {
+			orders = withCreation(orders, poollog.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: m.ownPolicy(v)}, move)
 		}
 	}
-	return p.reshare(ctx, p.entries(certified), operators, func(e *entry, _ chainState) ([]cluster.OperatorID, error) {
-		return without(e.seated())
-	})
+	return append(orders, poollog.Order{Import: &imports}), nil
+}
+
+// withCreation adds a move to the last order if that has the same terms, and otherwise adds an order.
+func withCreation(orders []poollog.Order, terms poollog.Create, move poollog.Move) []poollog.Order {
+	if len(orders) > 0 {
+		last := orders[len(orders)-1].Create
+		if last != nil && last.Credentials == terms.Credentials && last.Gwei == terms.Gwei && last.Own == terms.Own {
+			last.Moves = append(last.Moves, move)
+			return orders
+		}
+	}
+	terms.Moves = []poollog.Move{move}
+	return append(orders, poollog.Order{Create: &terms})
 }
 
 // Resize reshares these validators, or all if keys is empty, to committees of the given size.
 func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*Outcome, error) {
-	p.updateRegistry(ctx)
-	entries, err := p.find(keys)
-	if err = errors.Join(err, cluster.CheckSize(size)); err != nil {
+	if err := cluster.CheckSize(size); err != nil {
 		return nil, err
 	}
-	operators, rng := p.candidates(), newRand()
-	return p.reshare(ctx, entries, operators, func(e *entry, _ chainState) ([]cluster.OperatorID, error) {
-		if len(e.seated()) == size {
+	m, err := p.beginMoving(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	m.choose = func(v *validator) ([]cluster.OperatorID, error) {
+		if len(intended(v)) == size {
 			return nil, nil
 		}
-		return placement.Refit(operators, e.seated(), size, nil, rng)
-	})
+		return m.refit(v.Newest().Members, size)
+	}
+	return m.finish(m.move())
 }
 
 // Refresh reshares these validators, or all if keys is empty, to the same members. The old shares do not combine with
 // the new ones. Refresh skips a validator whose last resharing is yet to take effect and gave every member a share, so
 // the command can be run again.
 func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, error) {
-	p.updateRegistry(ctx)
-	entries, err := p.find(keys)
+	m, err := p.beginMoving(ctx, keys)
 	if err != nil {
 		return nil, err
-	}
-	return p.reshare(ctx, entries, nil, func(e *entry, now chainState) ([]cluster.OperatorID, error) {
-		if c := e.Certificate; c.Generation > 0 && c.LowWatermark.Target > now.epoch() && c.FullyHeld() {
-			return nil, nil
-		}
-		return e.seated(), nil
-	})
-}
-
-// chooser returns the members of a validator's next generation, or nil if the validator needs no resharing.
-type chooser func(*entry, chainState) ([]cluster.OperatorID, error)
-
-// reshare moves each validator to the members that choose returns. The package comment explains the steps. Any resharing
-// that an earlier command left unfinished is finished first. The candidates are the slice from which choose takes its
-// newcomers: reshare zeroes a faulty one's capacity there, and calls choose again.
-func (p *Pool) reshare(ctx context.Context, entries []*entry, candidates []placement.Operator, choose chooser) (*Outcome, error) {
-	if p.guardian == nil {
-		return nil, errNoGuardian
 	}
 	now, err := p.now(ctx)
 	if err != nil {
 		return nil, err
 	}
+	m.choose = func(v *validator) ([]cluster.OperatorID, error) {
+		if v.Open != nil || m.dealtNow[v.Ticket] {
+			return nil, nil
+		}
+		c := p.current(v)
+		if c.Generation > 0 && c.LowWatermark.Target > now.epoch() && c.FullyHeld() {
+			return nil, nil
+		}
+		return v.Newest().Members, nil
+	}
+	return m.finish(m.move())
+}
+
+// Resume carries out all that the log has open, as far as that takes no further mandate and no whole key. It also
+// finishes a takeover, and confirms the mandates, whose delay has passed.
+func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
+	if err := p.readLog(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := p.finishTakeover(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.checkHot(); err != nil {
+		return nil, err
+	}
+	if err := p.confirmSoon(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.survey(ctx, p.validators()); err != nil {
+		return nil, err
+	}
+	m := p.newMover(ctx, p.validators())
+	m.choose = func(*validator) ([]cluster.OperatorID, error) { return nil, nil }
+	unmade := filter(p.creationJobs(), func(j *job) bool {
+		v := p.validatorOf(j)
+		return j.generation == 0 && (j.deals || p.lacksCertificate(v) || p.lacksCommit(v))
+	})
+	if err := m.run(unmade); err != nil {
+		return m.finish(err)
+	}
+	return m.finish(m.move())
+}
+
+// mover is a command that reshares validators.
+type mover struct {
+	*runner
+	scope map[manifest.Digest]bool // the validators for which the command may draft a mandate
+
+	// choose returns the members of a validator's next generation, or nil if the log has what the command asks for.
+	choose   func(*validator) ([]cluster.OperatorID, error)
+	eligible func(cluster.OperatorID) bool   // who may be a newcomer
+	before   func() ([]poollog.Order, error) // the orders that come before the moves
+
+	operators []placement.Operator     // the candidates for the present draft
+	dealtNow  map[manifest.Digest]bool // the validators for which this command has had a dealing job
+	tried     map[manifest.Digest][]poollog.OpenMove
+}
+
+func (p *Pool) beginMoving(ctx context.Context, keys []tbls.PublicKey) (*mover, error) {
+	if err := p.beginWithSurvey(ctx); err != nil {
+		return nil, err
+	}
+	validators, err := p.find(keys)
+	return p.newMover(ctx, validators), err
+}
+
+func (p *Pool) newMover(ctx context.Context, scope []*validator) *mover {
+	m := &mover{
+		runner:   p.newRunner(ctx),
+		scope:    map[manifest.Digest]bool{},
+		eligible: func(cluster.OperatorID) bool { return true },
+		before:   func() ([]poollog.Order, error) { return nil, nil },
+		dealtNow: map[manifest.Digest]bool{},
+		tried:    map[manifest.Digest][]poollog.OpenMove{},
+	}
+	for _, v := range scope {
+		m.scope[v.Ticket] = true
+	}
+	return m
+}
+
+// move reshares the validators. The package comment explains the steps.
+//
+// It first finishes each sharing that is in the log, because former members may have stopped for it. That takes no
+// guardian. Then it orders moves and deals them, for as long as a failed move can be mended by another.
+func (m *mover) move() error {
+	unfinished := filter(m.validators(), func(v *validator) bool {
+		needsWholeKey := v.Imported() && len(v.Generations) == 1 && m.lacksCertificate(v)
+		return !needsWholeKey && m.lastJob(v.Ticket) == nil && (m.lacksCertificate(v) || m.lacksCommit(v))
+	})
 	var jobs []*job
-	begun := func(e *entry) bool {
-		return certified(e) && !e.settled() && (e.PendingReshare != nil || e.Certificate.Generation > 0)
+	for _, v := range unfinished {
+		jobs = append(jobs, finishingJob(v))
 	}
-	for _, e := range p.entries(begun) {
-		jobs = append(jobs, &job{entry: e})
-	}
-	resumed := len(jobs)
-	for _, e := range entries {
-		if begun(e) {
-			continue
+	for m.ctx.Err() == nil {
+		if err := m.runAndSurvey(jobs); err != nil {
+			return err
 		}
-		j := &job{entry: e, chooseAgain: func(atFault map[cluster.OperatorID]bool) ([]cluster.OperatorID, error) {
-			for i, o := range candidates {
-				if atFault[o.ID] {
-					candidates[i].Capacity = 0
-				}
-			}
-			return choose(e, now)
-		}}
-		j.members, j.err = choose(e, now)
-		if from := e.Certificate.LowWatermark.Target; j.members != nil && from > now.epoch() {
-			j.err = fmt.Errorf("its last change takes effect only in epoch %d", from)
+		var refused []*job
+		unordered := m.orderAfresh(m.ctx, func() (orders []poollog.Order, err error) {
+			orders, refused, err = m.draftMoves()
+			return orders, err
+		})
+		if err := errors.Join(m.run(refused), unordered); err != nil {
+			return err
 		}
-		if j.members != nil || j.err != nil {
-			jobs = append(jobs, j)
+		jobs = m.untriedMoves()
+		if len(jobs) == 0 {
+			break
 		}
 	}
-	outcome, err := p.run(ctx, jobs)
+	return nil
+}
+
+// runAndSurvey runs jobs, and asks the members of those that failed what they hold now.
+func (m *mover) runAndSurvey(jobs []*job) error {
+	if err := m.run(jobs); err != nil {
+		return err
+	}
+	var failed []*validator
+	for _, j := range jobs {
+		v := m.validatorOf(j)
+		if j.err != nil && v != nil {
+			failed = append(failed, v)
+		}
+	}
+	if len(failed) == 0 || m.ctx.Err() != nil {
+		return nil
+	}
+	return m.survey(m.ctx, failed)
+}
+
+// untriedMoves returns a job for each open resharing that this command has not tried to deal.
+func (m *mover) untriedMoves() (jobs []*job) {
+	for _, v := range m.validators() {
+		if v.Open != nil && v.Open.Generation > 0 && !m.hasTried(v, v.Open.Generation, v.Open.Members) {
+			m.tried[v.Ticket] = append(m.tried[v.Ticket], *v.Open)
+			m.dealtNow[v.Ticket] = true
+			jobs = append(jobs, dealingJob(v))
+		}
+	}
+	return jobs
+}
+
+func (m *mover) hasTried(v *validator, generation uint32, members []cluster.OperatorID) bool {
+	return slices.ContainsFunc(m.tried[v.Ticket], func(move poollog.OpenMove) bool {
+		return move.Generation == generation && slices.Equal(move.Members, members)
+	})
+}
+
+// draftMoves returns the orders that the command still needs, and a failed job for each validator that cannot be moved.
+func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error) {
+	m.operators = m.candidates()
+	for i, o := range m.operators {
+		if !m.eligible(o.ID) || m.atFault[o.ID] {
+			m.operators[i].Capacity = 0
+		}
+	}
+	orders, err = m.before()
 	if err != nil {
-		return outcome, err
+		return nil, nil, err
 	}
-	// A resharing that we only finished may differ from the one that is asked for now. If so, count that validator as not done.
-	for _, j := range jobs[:resumed] {
-		if j.err != nil || !slices.Contains(entries, j.entry) {
+	var moves []poollog.Move
+	for _, v := range m.validators() {
+		if !m.scope[v.Ticket] || len(v.Generations) == 0 {
 			continue
 		}
-		members, err := choose(j.entry, now)
-		justDone := slices.Equal(members, j.seated()) && j.Certificate.LowWatermark.Target > now.epoch()
-		if err != nil || members != nil && !justDone {
-			outcome.Done--
-			outcome.Failed["an earlier change had to be finished first"]++
+		generation, members, err := m.nextMove(v)
+		last := m.lastJob(v.Ticket)
+		if err != nil && (last == nil || last.err == nil) {
+			refused = append(refused, &job{ticket: v.Ticket, err: err})
+		}
+		isOpen := v.Open != nil && v.Open.Generation == generation && slices.Equal(v.Open.Members, members)
+		if members != nil && !isOpen && !m.hasTried(v, generation, members) {
+			moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation, Members: members})
 		}
 	}
-	return outcome, nil
+	return append(orders, poollog.Order{Reshare: moves}), refused, nil
+}
+
+// nextMove returns the move that a validator needs next. It returns no members if the validator needs none.
+func (m *mover) nextMove(v *validator) (generation uint32, members []cluster.OperatorID, err error) {
+	last := m.lastJob(v.Ticket)
+	justDone := last != nil && last.err == nil && last.generation == newest(v)
+	if lost, found := m.generationToDealAgain(v); found && !justDone {
+		return lost, v.Generations[lost].Members, nil
+	}
+	if m.lacksCertificate(v) {
+		return 0, nil, m.whyNotCertified(v)
+	}
+	generation = newest(v) + 1
+	members, err = m.choose(v)
+	if members != nil || err != nil || !opensGeneration(v) || last == nil || last.err == nil {
+		return generation, members, err
+	}
+
+	// The open move has failed. A dead or Byzantine operator never gains a seat, so it stays the least loaded, and every
+	// command would choose it again.
+	staying := filter(v.Open.Members, func(id cluster.OperatorID) bool {
+		return !m.atFault[id] || slices.Contains(v.Newest().Members, id)
+	})
+	if len(staying) < len(v.Open.Members) {
+		members, _ = m.refit(staying, len(v.Open.Members)) // if nobody fits, the job's own error stands
+	}
+	return generation, members, nil
+}
+
+func (m *mover) whyNotCertified(v *validator) error {
+	if v.Imported() && newest(v) == 0 {
+		return errors.New("its import is unfinished: run `splitkey pool import` again")
+	}
+	return errors.New("another copy of the pool is resharing it: run the command again")
+}
+
+// generationToDealAgain finds a generation whose new shares are lost, and that the generation before can deal again.
+// Enough of its members must answer, so that shares which are only out of reach do not count as lost.
+func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found bool) {
+	said := p.holdings[v.Ticket]
+	for generation = newest(v); generation > 0 && generation+2 > newest(v); generation-- {
+		members := v.Generations[generation].Members
+		threshold := 2*cluster.Tolerated(len(members)) + 1
+		sharing := lastSharing(v, generation).Digest
+		holders := len(said.holders(members, sharing))
+		if holders >= threshold || p.heldCertificate(v, generation) != nil {
+			return 0, false
+		}
+		if p.heldCertificate(v, generation-1) != nil {
+			return generation, holders+len(said.shareless(members, sharing)) >= threshold
+		}
+	}
+	return 0, false
+}
+
+// refit returns a committee of a size, with as many of some members as fit.
+func (m *mover) refit(keep []cluster.OperatorID, size int) ([]cluster.OperatorID, error) {
+	return placement.Refit(m.operators, keep, size, nil, newRand())
 }

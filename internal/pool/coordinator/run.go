@@ -10,172 +10,285 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// job is what one command does for one validator.
+// job takes one generation of one validator from wherever the log has it to a committed certificate. It is the same for
+// a first run, a second run, another copy of the pool and a lost store.
 type job struct {
-	*entry
-	members   []cluster.OperatorID // the operators to deal shares to; nil once they have stored them
-	secret    *tbls.SecretKey      // an import's whole key
-	watermark duty.Watermark       // an import's low watermark
-	// chooseAgain chooses a resharing's members again, with none of the operators at fault as a newcomer. It is nil for other jobs.
-	chooseAgain func(atFault map[cluster.OperatorID]bool) ([]cluster.OperatorID, error)
+	ticket     manifest.Digest
+	generation uint32
+	deals      bool // the job carries out the generation's open move, for as long as there is one
+
+	secret    *tbls.SecretKey // an import's whole key
+	watermark duty.Watermark  // an import's low watermark
+	renews    bool            // the import has a certificate, and needs one with that watermark
+
+	dealt       *manifest.Certificate // a sharing and its receipts, with nothing else yet
+	mandate     manifest.Digest       // whose move we have dealt
+	madeNow     bool                  // this command made the key, so its deposit cannot have been sent
+	certificate *manifest.Certificate
+	deposit     tbls.Signature
 
 	err     error
 	noRetry bool // a second attempt would not help
 	faults  []dkg.Fault
 }
 
+func dealingJob(v *validator) *job {
+	return &job{ticket: v.Ticket, generation: v.Open.Generation, deals: true}
+}
+
+func finishingJob(v *validator) *job { return &job{ticket: v.Ticket, generation: newest(v)} }
+
 func (j *job) blame(id cluster.OperatorID, err error) {
 	j.faults = append(j.faults, dkg.Fault{Operator: id, Err: err})
 }
 
-// run carries out jobs, a batch at a time. It publishes the results even if it is interrupted.
-func (p *Pool) run(ctx context.Context, jobs []*job) (*Outcome, error) {
+// fail ends a job for this command.
+func (j *job) fail(err error) {
+	j.err = err
+	j.noRetry = true
+}
+
+func (p *Pool) validatorOf(j *job) *validator { return p.State().Validators[j.ticket] }
+
+// hasMove reports whether the log has a move open that the job is to deal.
+func (p *Pool) hasMove(j *job) bool {
+	v := p.validatorOf(j)
+	return j.deals && v != nil && v.Open != nil && v.Open.Generation == j.generation
+}
+
+// parties returns the members and former members of a job's generation.
+func (p *Pool) parties(j *job) (ids []cluster.OperatorID) {
+	v := p.validatorOf(j)
+	if v == nil {
+		return nil
+	}
+	if p.hasMove(j) {
+		ids = v.Open.Members
+	}
+	for number, generation := range v.Generations {
+		if uint32(number) == j.generation || uint32(number)+1 == j.generation {
+			ids = cluster.Union(ids, generation.Members)
+		}
+	}
+	return ids
+}
+
+var (
+	errInterrupted = errors.New("the command was interrupted")
+	errWithdrawn   = errors.New("another copy of the pool has withdrawn its mandate, or given it another")
+)
+
+// runner is what one command remembers from one attempt to the next.
+type runner struct {
+	*Pool
+	ctx         context.Context
+	done, total int
+	failures    map[cluster.OperatorID][]error // each operator's connection errors since its last good connection
+	atFault     map[cluster.OperatorID]bool    // the operators at fault in any job so far
+
+	jobs []*job                  // the last of each validator
+	at   map[manifest.Digest]int // where jobs has each ticket
+}
+
+func (p *Pool) newRunner(ctx context.Context) *runner {
+	r := &runner{Pool: p, ctx: ctx, at: map[manifest.Digest]int{}}
+	r.failures = map[cluster.OperatorID][]error{}
+	r.atFault = map[cluster.OperatorID]bool{}
+	for id, err := range p.report.Silent {
+		r.failures[id] = []error{explain(err)}
+	}
+	return r
+}
+
+// lastJob returns the command's last job for a validator, or nil.
+func (r *runner) lastJob(ticket manifest.Digest) *job {
+	at, known := r.at[ticket]
+	if !known {
+		return nil
+	}
+	return r.jobs[at]
+}
+
+// run carries out jobs, a batch at a time. It fails only if the store cannot be written.
+func (r *runner) run(jobs []*job) error {
+	for _, j := range jobs {
+		earlier := r.lastJob(j.ticket)
+		if earlier == nil {
+			r.at[j.ticket] = len(r.jobs)
+			r.jobs = append(r.jobs, j)
+			continue
+		}
+		j.faults = earlier.faults
+		j.deposit = earlier.deposit
+		r.jobs[r.at[j.ticket]] = j
+	}
 	todo := filter(jobs, func(j *job) bool { return j.err == nil })
-	r := &runner{Pool: p, total: len(todo), failures: map[cluster.OperatorID][]error{}, atFault: map[cluster.OperatorID]bool{}}
 	for _, j := range todo {
 		j.err = errInterrupted // until an attempt gives a result
 	}
-	for _, batch := range batches(todo) {
-		if err := r.runBatch(ctx, batch); err != nil {
-			return nil, err // the registry was not saved, but no operator has been told of the unsaved changes
+	r.total += len(todo)
+	for _, batch := range r.batches(todo) {
+		if err := r.runBatch(batch); err != nil {
+			return err
 		}
 		r.done += len(batch)
 	}
-	p.Progress("saving", r.done, r.total)
-	files, err := p.publish()
-	outcome, unsaved := p.summarise(jobs)
-	outcome.Deposits, outcome.Recovered, outcome.Resumed = files.fresh, files.recovered, files.resumed
-	return outcome, errors.Join(err, unsaved)
+	return nil
+}
+
+// finish publishes what the command has done, even if it was interrupted or ends in an error.
+func (r *runner) finish(err error) (*Outcome, error) {
+	r.Progress("saving", r.done, r.total)
+	outcome, unsaved := r.summarise(r.jobs)
+	err = errors.Join(err, unsaved, r.writeDeposits(r.jobs, outcome), r.saveClusterFile())
+	r.writer.Spread(r.ctx)
+	return outcome, err
 }
 
 // mostAtOnce is the most validators that one operator has in a batch. An operator holds all of their sessions in memory.
 const mostAtOnce = 2048
 
-func batches(jobs []*job) (all [][]*job) {
-	first, seats := 0, map[cluster.OperatorID]int{}
+func (r *runner) batches(jobs []*job) (all [][]*job) {
+	first := 0
+	seats := map[cluster.OperatorID]int{}
 	for i, j := range jobs {
-		if i-first == keyapi.MaxQuestions || slices.ContainsFunc(j.seated(), func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }) {
-			all, first = append(all, jobs[first:i]), i
+		parties := r.parties(j)
+		full := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }
+		if i-first == keyapi.MaxQuestions || slices.ContainsFunc(parties, full) {
+			all = append(all, jobs[first:i])
+			first = i
 			clear(seats)
 		}
-		for _, id := range j.seated() {
+		for _, id := range parties {
 			seats[id]++
 		}
 	}
 	return append(all, jobs[first:])
 }
 
-var errInterrupted = errors.New("the command was interrupted")
+// A failed job always gets a second attempt, so that a member that misses one attempt still gets a share. It gets more
+// only while the ground shifts: another copy of the pool has moved the validator on, or an epoch has ended midway.
+const (
+	leastAttempts = 2
+	mostAttempts  = 4
+)
 
-// runner is what one command remembers from one attempt to the next.
-type runner struct {
-	*Pool
-	done, total int
-	failures    map[cluster.OperatorID][]error // each operator's connection errors since its last good connection
-	atFault     map[cluster.OperatorID]bool    // the operators at fault in any job so far
-}
-
-// runBatch makes attempts at a batch of jobs. Failed jobs always get a second attempt, so that a member that misses one
-// attempt still gets a share. Further attempts follow as long as faulty newcomers can be replaced. runBatch fails only
-// if the registry cannot be saved.
-func (r *runner) runBatch(ctx context.Context, batch []*job) error {
-	for retry := false; ctx.Err() == nil; retry = true {
+func (r *runner) runBatch(batch []*job) error {
+	for attempts := 1; r.ctx.Err() == nil; attempts++ {
 		open := filter(batch, func(j *job) bool { return j.err != nil && !j.noRetry })
 		if len(open) == 0 {
 			break
 		}
-		if err := r.attempt(ctx, open, retry); err != nil {
+		a := &attempt{runner: r, retry: attempts > 1}
+		if err := a.run(open); err != nil {
 			return err
 		}
-		if changed := r.replaceFaultyNewcomers(open); retry && !changed {
+		failed := filter(open, func(j *job) bool { return j.err != nil && !j.noRetry })
+		if len(failed) == 0 || attempts == mostAttempts {
+			break
+		}
+		before := r.State()
+		if r.catchUp(r.ctx) != nil {
+			break // interrupted
+		}
+		movedOn := func(j *job) bool { return r.validatorOf(j) != before.Validators[j.ticket] }
+		if attempts >= leastAttempts && !a.epochEnded() && !slices.ContainsFunc(failed, movedOn) {
 			break
 		}
 	}
 	return nil
 }
 
-// replaceFaultyNewcomers chooses other members for each failed resharing that has a faulty newcomer, and reports whether
-// any job changed. A dead or Byzantine operator never gains a seat, so it stays the least loaded, and every command
-// would otherwise choose it again.
-func (r *runner) replaceFaultyNewcomers(jobs []*job) (found bool) {
-	for _, j := range jobs {
-		for _, f := range j.faults {
-			r.atFault[f.Operator] = true
-		}
-	}
-	for _, j := range jobs {
-		unwelcome := func(id cluster.OperatorID) bool { return r.atFault[id] && !j.Certificate.Members.Has(id) }
-		if j.err != nil && !j.noRetry && j.chooseAgain != nil && slices.ContainsFunc(j.members, unwelcome) {
-			if members, err := j.chooseAgain(r.atFault); err == nil {
-				j.members, found = members, true
-			}
-		}
-	}
-	return found
+// attempt is one pass through the stages, with connections of its own.
+type attempt struct {
+	*runner
+	conns *connections
+	retry bool       // the command has made an attempt at these jobs before
+	chain chainState // when the attempt last chose a watermark
 }
 
-// attempt takes each job through the stages that it still lacks: the session, the handover if it is a resharing, and the
-// commit. The registry is saved between the stages, so no operator acts on a result that the pool could lose.
-func (r *runner) attempt(ctx context.Context, jobs []*job, retry bool) error {
-	conns := r.newConnections(ctx)
-	defer conns.closeAll()
-	for id, failures := range r.failures {
-		if len(failures) >= 2 {
-			conns.byOperator[id] = &connection{err: failures[len(failures)-1]} // do not wait for this operator again in every batch
+// run takes each job through the stages that it still lacks.
+func (a *attempt) run(jobs []*job) error {
+	a.conns = a.newConnections(a.ctx)
+	defer a.conns.closeAll()
+	for id, failures := range a.failures {
+		if len(failures) >= leastAttempts { // do not wait for this operator again in every batch
+			a.conns.byOperator[id] = &connection{err: failures[len(failures)-1]}
 		}
 	}
 	for _, j := range jobs {
 		j.err = nil
 		j.faults = slices.DeleteFunc(j.faults, func(f dkg.Fault) bool { return f.Evidence == nil })
 	}
-	step := func(name string) { r.Progress(name, r.done, r.total) }
 	where := func(keep func(*job) bool) []*job {
 		return filter(jobs, func(j *job) bool { return j.err == nil && keep(j) })
 	}
+	all := func(*job) bool { return true }
+	uncertified := func(j *job) bool { return j.certificate == nil }
 
-	conns.runSessions(where(func(j *job) bool { return j.members != nil && j.PendingReshare == nil }), retry, step)
-	if err := r.save(); err != nil {
+	a.spreadTo(jobs)
+	dealing := where(a.hasMove)
+	a.runSessions(dealing)
+	a.logSharings(filter(dealing, func(j *job) bool { return j.err == nil }))
+	a.findSharings(where(all))
+	a.certifyFirst(where(func(j *job) bool { return uncertified(j) && j.generation == 0 }))
+	a.handOver(where(uncertified))
+	if err := a.keepNewCertificates(where(all)); err != nil {
 		return err
 	}
-	if reshares := where(func(j *job) bool { return j.PendingReshare != nil }); len(reshares) > 0 {
-		step("handing over")
-		conns.collectHandovers(reshares)
-		if err := r.save(); err != nil {
-			return err
-		}
-	}
-	step("confirming")
-	conns.commit(where(func(*job) bool { return true }))
-
-	for id, conn := range conns.byOperator {
-		if conn.err == nil {
-			delete(r.failures, id)
-		} else {
-			r.failures[id] = append(r.failures[id], conn.err)
-		}
-	}
-	if ctx.Err() != nil {
-		for _, j := range jobs {
-			if j.err != nil {
-				j.err, j.faults = errInterrupted, nil
-			}
-		}
-	}
+	a.step("confirming")
+	a.spreadTo(where(all))
+	a.conns.commit(where(all))
+	a.takeStock(jobs)
 	return nil
 }
 
-// Create runs the DKG for each planned validator. It also finishes any validator whose deposit is still missing.
-func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
-	p.updateRegistry(ctx)
-	var jobs []*job
-	for _, e := range p.entries(func(e *entry) bool { return e.lacksDeposit() && e.PendingReshare == nil }) {
-		j := &job{entry: e}
-		if e.Plan != nil {
-			j.members = e.Plan.Members
+func (a *attempt) step(name string) { a.Progress(name, a.done, a.total) }
+
+// spreadTo brings the logs of some jobs' parties up to date. An operator acts only on what its own log says.
+func (a *attempt) spreadTo(jobs []*job) {
+	parties := map[cluster.OperatorID]bool{}
+	for _, j := range jobs {
+		for _, id := range a.parties(j) {
+			parties[id] = true
 		}
-		jobs = append(jobs, j)
 	}
-	return p.run(ctx, jobs)
+	var ids []cluster.OperatorID
+	for id := range parties {
+		if a.conns.reachable(id) {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) > 0 {
+		a.writer.Spread(a.ctx, ids...)
+	}
+}
+
+// takeStock notes who has failed in this attempt.
+func (a *attempt) takeStock(jobs []*job) {
+	for id, conn := range a.conns.byOperator {
+		if conn.err == nil {
+			delete(a.failures, id)
+		} else {
+			a.failures[id] = append(a.failures[id], conn.err)
+		}
+	}
+	for _, j := range jobs {
+		if j.err != nil && a.ctx.Err() != nil {
+			j.err = errInterrupted
+			j.faults = nil
+		}
+		for _, fault := range j.faults {
+			a.atFault[fault.Operator] = true
+		}
+	}
+}
+
+func failAll(jobs []*job, err error) {
+	for _, j := range jobs {
+		j.fail(err)
+	}
 }

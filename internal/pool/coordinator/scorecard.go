@@ -35,7 +35,10 @@ type Score struct {
 type memberPair struct{ by, of cluster.OperatorID }
 
 // Scorecard asks every member about the other members of its committees.
-func (p *Pool) Scorecard(ctx context.Context) Scorecard {
+func (p *Pool) Scorecard(ctx context.Context) (Scorecard, error) {
+	if err := p.look(ctx); err != nil {
+		return Scorecard{}, err
+	}
 	var committees [][]cluster.OperatorID
 	pairs := map[memberPair]bool{}
 	for _, c := range p.Validators() {
@@ -49,7 +52,7 @@ func (p *Pool) Scorecard(ctx context.Context) Scorecard {
 			}
 		}
 	}
-	conns := p.newConnections(ctx)
+	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()
 	said := make(map[memberPair]*keyapi.PeerStats, len(pairs))
 	askAll(conns, keyapi.ListPeerStats, slices.Collect(maps.Keys(pairs)), func(pair memberPair, ask asker[cluster.OperatorID, keyapi.PeerStats]) {
@@ -61,12 +64,13 @@ func (p *Pool) Scorecard(ctx context.Context) Scorecard {
 	scorecard := Scorecard{Operators: scoreOperators(committees, said)}
 	for i := range scorecard.Operators {
 		s := &scorecard.Operators[i]
-		s.Name, s.Silent = p.registry.Operators[s.ID].Name, !conns.reachable(s.ID)
+		s.Name = p.record(s.ID).Name
+		s.Silent = !conns.reachable(s.ID)
 		if i == 0 && (s.Byzantine || s.Failed > replaceAbove) {
 			scorecard.Replace = s.Name
 		}
 	}
-	return scorecard
+	return scorecard, ctx.Err()
 }
 
 // scoreOperators scores each seat by the (f+1)th worst report of the other members. So f Byzantine members can neither

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -9,131 +10,241 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-// Summary is the state of the pool's validators, as their members report it.
+// Summary is the state of the pool's log and of its validators, as the operators report it.
 type Summary struct {
-	Planned    int                `json:"planned"` // how many validators have no key yet
+	Log LogSummary `json:"log"`
+	// Planned is how many validators have no shares yet. Mandated is how many of those the log has.
+	Planned    int                `json:"planned"`
+	Mandated   int                `json:"mandated"`
 	Validators []ValidatorSummary `json:"validators"`
 }
+
+// LogSummary is the state of the pool's log.
+type LogSummary struct {
+	Height    uint64               `json:"height"`
+	HotKey    manifest.Key         `json:"hot_key"`
+	HasHotKey bool                 `json:"has_hot_key"` // without it, the members say nothing of their validators
+	Witnesses []cluster.OperatorID `json:"witnesses"`
+	// CanDecide says that 2f+1 witnesses answer, and have our log. If not, changes wait and duties go on.
+	CanDecide bool                 `json:"can_decide"`
+	Silent    []cluster.OperatorID `json:"silent,omitempty"`
+	Forked    []cluster.OperatorID `json:"forked,omitempty"` // these have other entries in the place of ours
+	Waiting   []WaitingMandate     `json:"waiting,omitempty"`
+	Dropped   []uint64             `json:"dropped,omitempty"` // the heights of the entries that takeovers have dropped
+}
+
+// What a validator may be waiting for.
+const (
+	NeedsDealing     = "dealing"      // a mandate for it is open
+	NeedsCertificate = "certificate"  // its sharing is in the log
+	NeedsNewShares   = "new_shares"   // its newest shares are lost
+	NeedsCommit      = "confirmation" // a member lacks its certificate
+	NeedsDeposit     = "deposit"      // this folder has written none for it
+)
 
 // ValidatorSummary is the state of one validator.
 type ValidatorSummary struct {
 	PublicKey  tbls.PublicKey       `json:"pubkey"`
+	Imported   bool                 `json:"imported,omitempty"`
 	Generation uint32               `json:"generation"`
 	FromEpoch  duty.Epoch           `json:"from_epoch"`
 	Members    []cluster.OperatorID `json:"members"`
-	Unfinished bool                 `json:"unfinished,omitempty"` // the command that last changed it must be run again
-	Found      bool                 `json:"found,omitempty"`      // the operators hold it, but it matches no plan in the registry
-	Signing    int                  `json:"signing"`              // how many members hold a share and may use it from FromEpoch
+	Needs      string               `json:"needs,omitempty"`
+	// Signing is how many members hold a certified share, may use it from FromEpoch, and name nothing that stops them.
+	Signing int `json:"signing"`
 
-	Silent               []cluster.OperatorID `json:"silent,omitempty"`
-	Shareless            []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
+	Silent    []cluster.OperatorID `json:"silent,omitempty"`
+	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
+	Fenced    []cluster.OperatorID `json:"fenced,omitempty"`    // members that wait behind their fences, and do not attest
+	// Stopping lists the members that have handed the validator over to a generation which has no certificate.
+	// They stop at their signing limits. StopsAt is the earliest epoch of those.
+	Stopping []cluster.OperatorID `json:"stopping,omitempty"`
+	StopsAt  duty.Epoch           `json:"stops_at_epoch,omitempty"`
+
 	DoppelgangerChecking []cluster.OperatorID `json:"doppelganger_checking,omitempty"`
-	DoppelgangerBlocked  []cluster.OperatorID `json:"doppelganger_blocked,omitempty"`  // members whose beacon nodes refuse liveness requests
-	DoppelgangerDetected []cluster.OperatorID `json:"doppelganger_detected,omitempty"` // members that saw the key sign elsewhere, and refuse to use it
+	// DoppelgangerBlocked lists the members whose beacon nodes refuse liveness requests.
+	DoppelgangerBlocked []cluster.OperatorID `json:"doppelganger_blocked,omitempty"`
+	// DoppelgangerDetected lists the members that saw the key sign elsewhere, and refuse to use it.
+	DoppelgangerDetected []cluster.OperatorID `json:"doppelganger_detected,omitempty"`
 	// Unerased lists the operators that have not confirmed the erasure of their older shares. A threshold of one
 	// generation's shares could still sign.
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
 }
 
-// Summary asks every member and former member what it holds, and saves who has yet to confirm an erasure.
-func (p *Pool) Summary(ctx context.Context) (Summary, error) {
-	status := Summary{Validators: p.updateRegistry(ctx)}
-	entries := p.entries(certified)
-	status.Planned = len(p.registry.Validators) - len(entries)
-	for i, e := range entries {
-		e.Unerased = status.Validators[i].Unerased
+// CanSign reports whether a threshold of the members is ready.
+func (s *ValidatorSummary) CanSign() bool { return s.Signing > 2*cluster.Tolerated(len(s.Members)) }
+
+// Summary asks every operator for its log, and every member and former member what it holds. It changes nothing there.
+// Without the hot key it says nothing of validators.
+func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
+	if err := p.readLog(ctx); err != nil {
+		return summary, err
 	}
-	return status, p.save()
+	summary.Log, err = p.summariseLog()
+	if err != nil || !summary.Log.HasHotKey {
+		return summary, err
+	}
+	if err := p.survey(ctx, p.validators()); err != nil {
+		return summary, err
+	}
+	erasures, err := p.noteErasures()
+	if err != nil {
+		return summary, err
+	}
+	for _, v := range p.validators() {
+		if len(v.Generations) == 0 {
+			summary.Mandated++
+			continue
+		}
+		s := p.summariseValidator(v, p.current(v))
+		s.Unerased = p.unerased(v, s.Generation, erasures)
+		summary.Validators = append(summary.Validators, s)
+	}
+	planned, _ := p.loadPlan() // Create says what is wrong with a plan
+	summary.Planned = summary.Mandated + len(planned.Moves)
+	return summary, nil
 }
 
-// BlockedMembers asks the members of some imported keys, and returns those that cannot run a doppelganger check which is due.
-func (p *Pool) BlockedMembers(ctx context.Context, keys []WholeKey) (blocked []cluster.OperatorID) {
-	byKey := p.entriesByKey()
-	var entries []*entry
-	for _, key := range keys {
-		if e := byKey[key.Secret.PublicKey()]; e != nil {
-			entries = append(entries, e)
-		}
+func (p *Pool) summariseLog() (LogSummary, error) {
+	summary := LogSummary{
+		Height:    p.State().Height,
+		HotKey:    p.log.HotKey().Key,
+		HasHotKey: p.checkHot() == nil,
+		Witnesses: p.State().Witnesses.IDs(),
+		CanDecide: p.report.CanDecide,
+		Silent:    filter(slices.Sorted(maps.Keys(p.report.Silent)), p.State().Admitted),
+		Forked:    p.report.Forked,
+		Waiting:   p.Waiting(),
 	}
-	conns := p.newConnections(ctx)
-	defer conns.closeAll()
-	for _, s := range conns.survey(entries) {
-		blocked = cluster.Union(blocked, s.DoppelgangerBlocked)
+	dropped, err := p.Dropped()
+	for _, entry := range dropped {
+		summary.Dropped = append(summary.Dropped, entry.Height)
 	}
-	return blocked
+	return summary, err
 }
 
-// survey asks the members what they hold of these validators. If a member shows a newer certificate, the entry is
-// updated and the survey is repeated, so that the newer members are asked too.
-func (conns *connections) survey(entries []*entry) []ValidatorSummary {
-	for {
-		summaries, behind := conns.surveyOnce(entries), false
-		for i, e := range entries {
-			behind = behind || summaries[i].Generation != e.Certificate.Generation
-		}
-		if !behind {
-			return summaries
-		}
+// summariseValidator describes a validator that has a sharing. Its current certificate may be nil.
+func (p *Pool) summariseValidator(v *validator, c *manifest.Certificate) ValidatorSummary {
+	s := ValidatorSummary{PublicKey: v.PublicKey, Imported: v.Imported(), Generation: newest(v), Needs: p.needs(v)}
+	sharing := lastSharing(v, s.Generation).Digest
+	if c != nil {
+		s.Generation = c.Generation
+		s.FromEpoch = c.LowWatermark.Target
+		sharing = c.Digest()
 	}
+	s.Members = v.Generations[s.Generation].Members
+	for _, id := range s.Members {
+		s.note(id, sharing, p.holdings[v.Ticket][id])
+	}
+	return s
 }
 
-// restoreFrom takes from a member's answer what the registry has lost: a later certificate, or a pending reshare. Both
-// must carry the guardian's signature.
-func (e *entry) restoreFrom(h keyapi.Holding) {
-	if c := h.Newer; c != nil && c.Succeeds(e.Certificate) {
-		e.restoreCertificate(c)
-	}
-	if h.PendingReshare != nil && h.PendingReshare.Sharing.Follows(e.Certificate) && e.PendingReshare == nil && h.PendingReshare.Verify() == nil {
-		e.PendingReshare = h.PendingReshare
-	}
-}
-
-func (conns *connections) surveyOnce(entries []*entry) []ValidatorSummary {
-	summaries, at := make([]ValidatorSummary, len(entries)), 0
-	askAll(conns, keyapi.Survey, entries, func(e *entry, ask asker[keyapi.Inquiry, keyapi.Holding]) {
-		c, s := e.Certificate, &summaries[at]
-		at++
-		*s = ValidatorSummary{
-			PublicKey: c.PublicKey, Generation: c.Generation, FromEpoch: c.LowWatermark.Target, Members: c.Members.IDs(),
-			Found: e.Found, Unfinished: !e.settled() || e.lacksDeposit(),
-		}
-		// An operator that has confirmed its erasure is asked again, since it may have come back from a backup.
-		for _, id := range cluster.Union(s.Members, c.Former.IDs(), e.Unerased) {
-			ask(id, keyapi.Inquiry{PublicKey: c.PublicKey, Generations: c.Generation + 1}, func(h keyapi.Holding, err error) {
-				e.restoreFrom(h)
-				older := func(generation uint32) bool { return generation < c.Generation }
-				if err != nil && slices.Contains(e.Unerased, id) || slices.ContainsFunc(h.Generations, older) || slices.ContainsFunc(h.Pending, older) {
-					s.Unerased = append(s.Unerased, id)
-				}
-				if slices.Contains(s.Members, id) {
-					s.note(id, h, err)
-				}
-			})
-		}
-	})
-	return summaries
-}
-
-func (s *ValidatorSummary) note(member cluster.OperatorID, h keyapi.Holding, err error) {
+func (p *Pool) needs(v *validator) string {
+	_, lost := p.generationToDealAgain(v)
 	switch {
-	case err != nil:
+	case v.Open != nil:
+		return NeedsDealing
+	case lost || p.firstSharesLost(v):
+		return NeedsNewShares
+	case p.lacksCertificate(v):
+		return NeedsCertificate
+	case p.lacksCommit(v):
+		return NeedsCommit
+	case p.lacksDeposit(v):
+		return NeedsDeposit
+	}
+	return ""
+}
+
+func (s *ValidatorSummary) note(member cluster.OperatorID, sharing manifest.Digest, h *keyapi.Holding) {
+	switch {
+	case h == nil:
 		s.Silent = append(s.Silent, member)
-	case !slices.Contains(h.Generations, s.Generation) && !slices.Contains(h.Pending, s.Generation):
+	case !holds(h, sharing):
 		s.Shareless = append(s.Shareless, member)
+	case !slices.Contains(h.Shares, sharing):
+		// Its share has no certificate yet, which Needs says.
+	case h.SigningLimit != nil:
+		if len(s.Stopping) == 0 || h.SigningLimit.Target < s.StopsAt {
+			s.StopsAt = h.SigningLimit.Target
+		}
+		s.Stopping = append(s.Stopping, member)
 	case h.DoppelgangerDetected:
 		s.DoppelgangerDetected = append(s.DoppelgangerDetected, member)
 	case h.DoppelgangerBlocked:
 		s.DoppelgangerBlocked = append(s.DoppelgangerBlocked, member)
 	case h.DoppelgangerChecking:
 		s.DoppelgangerChecking = append(s.DoppelgangerChecking, member)
+	case h.Fenced:
+		s.Fenced = append(s.Fenced, member)
 	default:
 		s.Signing++
 	}
 }
 
-// sharesLost reports whether generation 0 of a key can no longer sign, because more than f members say that they have no share.
-func sharesLost(c *manifest.Certificate, s ValidatorSummary) bool {
-	return c.Generation == 0 && len(s.Shareless) > c.Members.F()
+// noteErasures stores what the former members have just said of their older shares, and returns all that is stored.
+// So an operator that has confirmed an erasure can leave for good.
+func (p *Pool) noteErasures() (store.Erasures, error) {
+	erasures, err := p.store.Erasures()
+	if err != nil {
+		return nil, err
+	}
+	changed := store.Erasures{}
+	for _, v := range p.validators() {
+		c := p.current(v)
+		if c == nil {
+			continue
+		}
+		for id, h := range p.holdings[v.Ticket] {
+			seat := store.Seat{Ticket: v.Ticket, Operator: id}
+			oldest := oldestHeld(v, h, c.Generation)
+			if oldest != erasures[seat] {
+				erasures[seat] = oldest
+				changed[seat] = oldest
+			}
+		}
+	}
+	return erasures, p.store.SaveErasures(changed)
+}
+
+// oldestHeld returns the first generation of which an operator holds a share, or the current one if it holds none before.
+func oldestHeld(v *validator, h *keyapi.Holding, current uint32) uint32 {
+	for number, generation := range v.Generations[:current] {
+		for _, logged := range generation.Sharings {
+			if holds(h, logged.Digest) {
+				return uint32(number)
+			}
+		}
+	}
+	return current
+}
+
+// unerased returns the members of earlier generations that have not said that those shares are erased.
+func (p *Pool) unerased(v *validator, current uint32, erasures store.Erasures) (ids []cluster.OperatorID) {
+	for number, generation := range v.Generations[:current] {
+		ids = cluster.Union(ids, filter(generation.Members, func(id cluster.OperatorID) bool {
+			return erasures[store.Seat{Ticket: v.Ticket, Operator: id}] <= uint32(number)
+		}))
+	}
+	return ids
+}
+
+// BlockedMembers asks the members of some imported keys, and returns those that cannot run a doppelganger check which
+// is due. It is for the end of an import.
+func (p *Pool) BlockedMembers(ctx context.Context, keys []WholeKey) (blocked []cluster.OperatorID, _ error) {
+	var validators []*validator
+	for _, key := range keys {
+		v := p.State().Validators[manifest.ImportTicket(key.Secret.PublicKey())]
+		if v != nil && len(v.Generations) > 0 {
+			validators = append(validators, v)
+		}
+	}
+	err := p.survey(ctx, validators)
+	for _, v := range validators {
+		blocked = cluster.Union(blocked, p.summariseValidator(v, p.current(v)).DoppelgangerBlocked)
+	}
+	return blocked, err
 }

@@ -1,0 +1,196 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// logOutcomes appends the outcomes of some jobs, in as many entries as they need. The function outcome says what an
+// entry is to name of a job, or returns false. It is called again after a rival's entry.
+func (a *attempt) logOutcomes(
+	jobs []*job, outcome func(*job, *validator) (poollog.Outcome, bool), change func([]poollog.Outcome) *poollog.Change,
+) {
+	for first := 0; first < len(jobs); first += poollog.MaxItems {
+		chunk := jobs[first:min(first+poollog.MaxItems, len(jobs))]
+		err := a.writer.Append(a.ctx, func(state *poollog.State) (*poollog.Change, error) {
+			var outcomes []poollog.Outcome
+			for _, j := range chunk {
+				v := state.Validators[j.ticket]
+				if v == nil {
+					continue
+				}
+				if one, wanted := outcome(j, v); wanted {
+					outcomes = append(outcomes, one)
+				}
+			}
+			if len(outcomes) == 0 {
+				return nil, nil
+			}
+			return change(outcomes), nil
+		})
+		if err != nil {
+			for _, j := range jobs[first:] {
+				j.err = fmt.Errorf("the pool's log: %w", err)
+			}
+			return
+		}
+	}
+}
+
+// logSharings appends the sharings that some jobs have dealt. It leaves out each whose move is no longer open: the job
+// then goes on with the rival's sharing that has closed the move.
+func (a *attempt) logSharings(jobs []*job) {
+	if len(jobs) == 0 {
+		return
+	}
+	var next duty.Watermark
+	resharings := filter(jobs, func(j *job) bool { return j.generation > 0 })
+	if len(resharings) > 0 {
+		var err error
+		next, err = a.chooseWatermark(resharings)
+		if err != nil {
+			failAll(jobs, err)
+			return
+		}
+	}
+	a.step("appending the sharings")
+	a.logOutcomes(jobs, func(j *job, v *validator) (poollog.Outcome, bool) {
+		stillOpen := v.Open != nil && v.Open.Mandate == j.mandate
+		if j.generation == 0 {
+			return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), stillOpen
+		}
+		return poollog.OutcomeOf(&j.dealt.Sharing, next), stillOpen && next.Target > v.LastEpoch()
+	}, func(outcomes []poollog.Outcome) *poollog.Change { return &poollog.Change{Sharings: outcomes} })
+
+	for _, j := range jobs {
+		if j.err == nil && a.hasMove(j) {
+			j.err = errWithdrawn
+		}
+	}
+}
+
+func (a *attempt) appendWatermarks(jobs []*job, outcome func(*job, *validator) (poollog.Outcome, bool)) {
+	a.logOutcomes(jobs, outcome, func(outcomes []poollog.Outcome) *poollog.Change {
+		return &poollog.Change{Watermarks: outcomes}
+	})
+}
+
+// findSharings gives each job the certificate of its generation's last sharing, or else that sharing with its receipts.
+// It asks the members for whatever another command has dealt.
+func (a *attempt) findSharings(jobs []*job) {
+	var unknown []*job
+	for _, j := range jobs {
+		v := a.validatorOf(j)
+		if v == nil || int(j.generation) >= len(v.Generations) {
+			j.fail(errWithdrawn)
+			continue
+		}
+		last := lastSharing(v, j.generation)
+		j.certificate = a.certificateOf(last)
+		isOurs := j.dealt != nil && j.dealt.Digest() == last.Digest
+		switch {
+		case j.renews:
+			j.dealt = a.current(v)
+			j.certificate = nil
+		case j.certificate == nil && !j.deals && a.heldCertificate(v, j.generation) != nil:
+			j.certificate = a.heldCertificate(v, j.generation)
+		case j.certificate == nil && !isOurs:
+			unknown = append(unknown, j)
+		case isOurs && j.generation == 0 && j.mandate != manifest.Digest{}:
+			j.madeNow = true
+		}
+	}
+	a.spreadTo(unknown)
+	askAll(a.conns, keyapi.Show, unknown, a.askForSharing)
+	fanout.Cores(len(unknown), func(i int) {
+		j := unknown[i]
+		if j.certificate == nil && (j.dealt == nil || j.dealt.CheckReceipts(j.dealt.Receipts) != nil) {
+			j.dealt = nil
+			j.err = errSharesLost
+		}
+	})
+}
+
+var errSharesLost = errors.New("too few of its members show a share of the sharing that the log names")
+
+func (a *attempt) askForSharing(j *job, ask asker[keyapi.SharingName, keyapi.Shown]) {
+	state := a.State()
+	v := state.Validators[j.ticket]
+	name := keyapi.SharingName{PublicKey: v.PublicKey, Digest: lastSharing(v, j.generation).Digest}
+	j.dealt = nil
+	j.mandate = manifest.Digest{}
+	for place, id := range v.Generations[j.generation].Members {
+		ask(id, name, func(shown keyapi.Shown, err error) {
+			switch {
+			case err != nil:
+				j.blame(id, err)
+			case shown.Certificate != nil && isCertificateOf(state, name.Digest, shown.Certificate):
+				j.certificate = shown.Certificate
+			case shown.Receipt != nil && isReceiptOf(state, name.Digest, place, shown.Receipt):
+				if j.dealt == nil {
+					sharing := shown.Receipt.Sharing
+					j.dealt = &manifest.Certificate{Sharing: sharing, Receipts: make([]manifest.Signature, len(sharing.Members))}
+				}
+				j.dealt.Receipts[place] = shown.Receipt.Signature
+			default:
+				j.blame(id, errors.New("it holds no share"))
+			}
+		})
+	}
+}
+
+// isReceiptOf checks a receipt that the member at a place has shown.
+func isReceiptOf(state *poollog.State, sharing manifest.Digest, place int, receipt *keyapi.Receipt) bool {
+	if receipt.Sharing.Digest() != sharing {
+		return false
+	}
+	_, _, err := state.Find(&receipt.Sharing)
+	return err == nil && place < len(receipt.Sharing.Members) &&
+		receipt.Sharing.Members[place].Identity.Signed(sharing, receipt.Signature)
+}
+
+// certifyFirst issues the certificates of generation 0. A new key needs only its receipts. An import gets the watermark
+// that this command has computed, and never one that somebody else has logged.
+func (a *attempt) certifyFirst(jobs []*job) {
+	imports := filter(jobs, func(j *job) bool { return j.secret != nil })
+	a.appendWatermarks(imports, func(j *job, _ *validator) (poollog.Outcome, bool) {
+		_, logged, err := a.State().Find(&j.dealt.Sharing)
+		return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), err == nil && !slices.Contains(logged.Watermarks, j.watermark)
+	})
+	state := a.State()
+	fanout.Cores(len(jobs), func(i int) {
+		j := jobs[i]
+		if j.err != nil {
+			return
+		}
+		c := manifest.Certificate{Sharing: j.dealt.Sharing, Receipts: j.dealt.Receipts}
+		if j.secret != nil {
+			j.err = c.SetLowWatermark(j.watermark, j.secret)
+		}
+		if j.err == nil {
+			j.err = state.Backs(&c)
+		}
+		if j.err == nil {
+			j.certificate = &c
+			j.renews = false
+		}
+	})
+}
+
+// keepNewCertificates stores the jobs' certificates before any member gets them.
+func (a *attempt) keepNewCertificates(jobs []*job) error {
+	var fresh []*manifest.Certificate
+	for _, j := range jobs {
+		if a.certificates[j.certificate.Digest()] != j.certificate {
+			fresh = append(fresh, j.certificate)
+		}
+	}
+	return a.keepCertificates(fresh)
+}

@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Beacon is what a pool asks of a beacon node.
+type Beacon interface {
+	Chain(context.Context) (*duty.Chain, error)
+	CurrentSlot(context.Context) (beacon.Slots, error)
+	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
+	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
+}
+
+// chainState is the chain's present slot by our clock, and the epoch that the beacon node reports as justified.
+type chainState struct {
+	*duty.Chain
+	begun     bool
+	slot      duty.Slot
+	justified duty.Epoch
+}
+
+func (state chainState) epoch() duty.Epoch { return state.EpochOf(state.slot) }
+
+// Chain returns the pool's chain, once a beacon node has agreed with it.
+func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
+	if p.Beacon == nil {
+		return nil, errors.New("this needs a beacon node: name one with --beacon")
+	}
+	chain, err := p.Beacon.Chain(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the beacon node: %w", err)
+	}
+	ours := p.Definition().Network.GenesisValidatorsRoot
+	if chain.GenesisValidatorsRoot != ours {
+		return nil, fmt.Errorf("the beacon node is on network %v, and the pool on %v", chain.GenesisValidatorsRoot, ours)
+	}
+	return chain, nil
+}
+
+func (p *Pool) now(ctx context.Context) (state chainState, err error) {
+	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
+	defer cancel()
+	state.Chain, err = p.Chain(ctx)
+	if err != nil {
+		return state, err
+	}
+	slots, err := p.Beacon.CurrentSlot(ctx)
+	if err != nil {
+		return state, fmt.Errorf("the beacon node: %w", err)
+	}
+	state.slot, state.begun = state.SlotAt(time.Now())
+	if state.slot > slots.Latest+1 || slots.Latest > state.slot+1 {
+		return state, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks",
+			slots.Latest, state.slot)
+	}
+	if !state.begun {
+		return state, nil
+	}
+	state.justified, err = p.Beacon.Justified(ctx, state.EpochOf(max(state.slot, slots.Latest)))
+	if err != nil {
+		return state, fmt.Errorf("the beacon node: %w", err)
+	}
+	return state, nil
+}

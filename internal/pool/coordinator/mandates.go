@@ -1,0 +1,206 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/logwriter"
+)
+
+// readLog brings our copy of the log up to date. Every command begins with it, because an old store looks just like a
+// current one. It needs no hot key.
+func (p *Pool) readLog(ctx context.Context) error {
+	p.hangUp()
+	p.holdings = map[manifest.Digest]holdings{}
+	p.surveyed = map[manifest.Digest]*validator{}
+	dial := func(ctx context.Context, logged manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+		return p.Dial(ctx, p.latest(logged), key)
+	}
+	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, Dial: dial, Timeout: p.Timeout}
+	return p.catchUp(ctx)
+}
+
+// catchUp fetches what the log has gained meanwhile.
+func (p *Pool) catchUp(ctx context.Context) error {
+	p.Progress("reading the pool's log", 0, len(p.State().Operators))
+	p.report = p.writer.Sync(ctx)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return p.promoteNextKey()
+}
+
+// hangUp ends the connections of the last command's writer.
+func (p *Pool) hangUp() {
+	if p.writer != nil {
+		p.writer.Close()
+	}
+}
+
+// begin is how a command that changes the pool begins. It also confirms the mandates that have waited out the delay.
+func (p *Pool) begin(ctx context.Context) error {
+	if err := p.readLog(ctx); err != nil {
+		return err
+	}
+	if err := p.checkHot(); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(p.Waiting(), WaitingMandate.ripe) {
+		return nil
+	}
+	// A failure here must not stop the command. The mandate stays in the status, and a command that needs it says so.
+	if p.writer.ConfirmRipe(ctx) == nil {
+		p.writer.Spread(ctx)
+	}
+	return p.catchUp(ctx)
+}
+
+// beginWithSurvey is how a command that works on validators begins.
+func (p *Pool) beginWithSurvey(ctx context.Context) error {
+	if err := p.begin(ctx); err != nil {
+		return err
+	}
+	return p.survey(ctx, p.validators())
+}
+
+// look is beginWithSurvey for a command that changes nothing.
+func (p *Pool) look(ctx context.Context) error {
+	if err := p.readLog(ctx); err != nil {
+		return err
+	}
+	if err := p.checkHot(); err != nil {
+		return err
+	}
+	return p.survey(ctx, p.validators())
+}
+
+// UnsignedError says that too few of the guardian's keys were at hand. The mandates can be signed on other machines,
+// and then given to Apply.
+type UnsignedError struct {
+	Mandates []poollog.Mandate
+	Missing  int // how many more of the guardian's keys must sign
+}
+
+func (e *UnsignedError) Error() string {
+	return fmt.Sprintf("this takes a mandate, which %d more of the guardian's keys must sign", e.Missing)
+}
+
+// HasQuorum reports whether enough of the guardian's keys are at hand to sign a mandate on the spot.
+func (p *Pool) HasQuorum() bool { return p.missingKeys() <= 0 }
+
+func (p *Pool) missingKeys() int {
+	guardian := p.State().Guardian
+	atHand := filter(guardian.Keys, func(public manifest.Key) bool {
+		return slices.ContainsFunc(p.guardians, func(key ed25519.PrivateKey) bool { return isKey(key, public) })
+	})
+	return guardian.Threshold - len(atHand)
+}
+
+// draft returns the mandates for some orders, signed with the guardian's keys that are at hand.
+func (p *Pool) draft(orders ...poollog.Order) ([]poollog.Mandate, error) {
+	mandates, err := poollog.Draft(p.State(), orders...)
+	if err != nil || len(mandates) == 0 {
+		return nil, err
+	}
+	return mandates, p.sign(mandates)
+}
+
+func (p *Pool) sign(mandates []poollog.Mandate) error {
+	for _, key := range p.guardians {
+		public := manifest.KeyOf(key)
+		if !slices.Contains(p.State().Guardian.Keys, public) {
+			return fmt.Errorf("the key %v is of another pool's guardian than %s's, or has been replaced",
+				public, p.Definition().Name)
+		}
+	}
+	poollog.SignAll(mandates, p.guardians...)
+	if !p.HasQuorum() {
+		return &UnsignedError{Mandates: mandates, Missing: p.missingKeys()}
+	}
+	return nil
+}
+
+// order has the guardian sign some orders, and puts them in force. An empty order is left out.
+func (p *Pool) order(ctx context.Context, orders ...poollog.Order) error {
+	return p.orderAfresh(ctx, func() ([]poollog.Order, error) { return orders, nil })
+}
+
+// mostDrafts is how often a command drafts its mandates, while other copies of the pool get theirs in first.
+const mostDrafts = 8
+
+// orderAfresh is order for orders that depend on the log. It calls compose again after a rival's mandate.
+func (p *Pool) orderAfresh(ctx context.Context, compose func() ([]poollog.Order, error)) error {
+	for drafts := 1; ; drafts++ {
+		orders, err := compose()
+		if err != nil {
+			return err
+		}
+		mandates, err := p.draft(orders...)
+		if err != nil {
+			return err
+		}
+		err = p.enact(ctx, mandates)
+		if !errors.Is(err, poollog.ErrStale) || drafts == mostDrafts {
+			return err
+		}
+		if err := p.survey(ctx, p.changedSinceSurvey()); err != nil {
+			return err
+		}
+	}
+}
+
+// enact announces the notices among some signed mandates, and appends the others to the log.
+func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
+	for _, notice := range filter(mandates, func(m poollog.Mandate) bool { return m.IsNotice() }) {
+		// The key is promoted even if too few operators have heard the notice, since those obey no other key.
+		if err := errors.Join(p.writer.Announce(ctx, notice), p.promoteNextKey()); err != nil {
+			return err
+		}
+	}
+	chained := filter(mandates, func(m poollog.Mandate) bool { return m.IsChained() })
+	if len(chained) == 0 {
+		return nil
+	}
+	if err := p.checkHot(); err != nil {
+		return err
+	}
+	p.Progress("appending the mandates", 0, len(chained))
+	defer p.writer.Spread(ctx)
+	return p.writer.AppendMandates(ctx, chained)
+}
+
+// Apply puts in force mandates that were signed on other machines. It passes over those that are in force already.
+// Resume then carries out the moves that they open.
+func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
+	if err := p.readLog(ctx); err != nil {
+		return err
+	}
+	logged := p.loggedMandates()
+	mandates = filter(mandates, func(m poollog.Mandate) bool { return !logged[m.Digest()] })
+	poollog.SignAll(mandates, p.guardians...)
+	for i := range mandates {
+		if err := mandates[i].Verify(p.State().Pool, p.State().Guardian); err != nil {
+			return fmt.Errorf("%w; nothing was changed", err)
+		}
+	}
+	if err := p.enact(ctx, mandates); err != nil {
+		return err
+	}
+	return p.catchUp(ctx)
+}
+
+func (p *Pool) loggedMandates() map[manifest.Digest]bool {
+	logged := map[manifest.Digest]bool{}
+	for _, entry := range p.log.Entries() {
+		if entry.Mandate != nil {
+			logged[entry.Mandate.Digest()] = true
+		}
+	}
+	return logged
+}

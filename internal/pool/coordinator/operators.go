@@ -1,0 +1,219 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+)
+
+func (p *Pool) loadLaterRecords() error {
+	records, err := p.store.Records()
+	p.laterRecords = manifest.Roster{}
+	for _, record := range records {
+		if err := record.Verify(); err != nil {
+			return p.store.Damaged(err)
+		}
+		p.laterRecords[record.ID] = record
+	}
+	return err
+}
+
+// latest returns an operator's newest record, given the one in the log.
+func (p *Pool) latest(logged manifest.OperatorRecord) manifest.OperatorRecord {
+	later, stored := p.laterRecords[logged.ID]
+	if stored && later.Member() == logged.Member() && later.Sequence > logged.Sequence {
+		return later
+	}
+	return logged
+}
+
+func (p *Pool) record(id cluster.OperatorID) manifest.OperatorRecord {
+	return p.latest(p.State().Operators[id])
+}
+
+// Operators returns the newest record of each operator that the pool has ever admitted, sorted by id.
+func (p *Pool) Operators() (records []manifest.OperatorRecord) {
+	for _, id := range slices.Sorted(maps.Keys(p.State().Operators)) {
+		records = append(records, p.record(id))
+	}
+	return records
+}
+
+// Operator finds an operator's record by its name or id.
+func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
+	records := p.Operators()
+	at := slices.IndexFunc(records, func(r manifest.OperatorRecord) bool { return r.Name == name })
+	if at < 0 {
+		at = slices.IndexFunc(records, func(r manifest.OperatorRecord) bool { return fmt.Sprint(r.ID) == name })
+	}
+	if at < 0 {
+		return manifest.OperatorRecord{},
+			fmt.Errorf("the pool has no operator %q; `splitkey pool add` admits one, after the pool's delay", name)
+	}
+	return records[at], nil
+}
+
+// Add takes operator records. An admitted operator's later record holds at once. Any other operator, even a retired
+// one, needs a mandate and waits for the delay: see Waiting.
+func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) error {
+	for _, record := range records {
+		if err := p.checkRecord(record); err != nil {
+			return err
+		}
+	}
+	// The later records come first, since they may hold the addresses at which the witnesses are now.
+	if err := p.keepLaterRecords(records); err != nil {
+		return err
+	}
+	if err := p.begin(ctx); err != nil {
+		return err
+	}
+	if err := p.keepLaterRecords(records); err != nil {
+		return err
+	}
+	p.introduce(ctx, filter(records, func(r manifest.OperatorRecord) bool { return p.laterRecords[r.ID].Signature == r.Signature }))
+
+	var strangers []manifest.OperatorRecord
+	roster := maps.Clone(p.State().Operators)
+	waiting := p.waitingForAdmission()
+	for _, record := range slices.Concat(waiting, records) {
+		if err := roster.CheckFree(record); err != nil {
+			return err
+		}
+		roster[record.ID] = record
+	}
+	for _, record := range records {
+		same := func(other manifest.OperatorRecord) bool { return other.ID == record.ID }
+		if !p.State().Admitted(record.ID) && !slices.ContainsFunc(slices.Concat(waiting, strangers), same) {
+			strangers = append(strangers, record)
+		}
+	}
+	if err := p.order(ctx, poollog.Order{Admit: strangers}); err != nil {
+		return err
+	}
+	return p.confirmSoon(ctx)
+}
+
+// checkRecord also refuses a record that differs from ours, unless its sequence number is higher.
+// The pool, or the operator's peers, would ignore such a record.
+func (p *Pool) checkRecord(record manifest.OperatorRecord) error {
+	if err := cmp.Or(p.Definition().CheckRecord(record), p.State().Operators.CheckFree(record)); err != nil {
+		return err
+	}
+	ours := p.record(record.ID)
+	if ours.Member() == record.Member() && ours.Sequence >= record.Sequence && ours.Signature != record.Signature {
+		return fmt.Errorf("this record of %s has sequence number %d, and the pool has a different one with %d, "+
+			"so no record was added; to replace the pool's, ask %[1]s to run `splitkey record --sequence %[4]d`",
+			record.Name, record.Sequence, ours.Sequence, ours.Sequence+1)
+	}
+	return nil
+}
+
+// keepLaterRecords stores those records that are later than the ones which we have of the same operators.
+func (p *Pool) keepLaterRecords(records []manifest.OperatorRecord) error {
+	var later []manifest.OperatorRecord
+	for _, record := range records {
+		ours := p.record(record.ID)
+		if ours.Member() == record.Member() && record.Sequence > ours.Sequence {
+			later = append(later, record)
+			p.laterRecords[record.ID] = record
+		}
+	}
+	return p.store.SaveRecords(later)
+}
+
+// introduce is the Meet step: it gives later records to every operator that answers. Sessions do so again.
+func (p *Pool) introduce(ctx context.Context, records []manifest.OperatorRecord) {
+	conns := p.connectToAnswering(ctx)
+	defer conns.closeAll()
+	askAll(conns, keyapi.Meet, records, func(record manifest.OperatorRecord, ask asker[manifest.OperatorRecord, keyapi.None]) {
+		for id := range p.State().Operators {
+			ask(id, record, ignore)
+		}
+	})
+}
+
+func (p *Pool) waitingForAdmission() (records []manifest.OperatorRecord) {
+	for _, waiting := range p.Waiting() {
+		if !waiting.Cancelled {
+			records = append(records, waiting.Mandate.Admit...)
+		}
+	}
+	return records
+}
+
+// answering returns the records of the operators that are not retired, and that answered when the command began.
+func (p *Pool) answering() []manifest.OperatorRecord {
+	return filter(p.Operators(), func(r manifest.OperatorRecord) bool {
+		return p.State().Admitted(r.ID) && p.report.Silent[r.ID] == nil
+	})
+}
+
+var errTooFewForWitnesses = errors.New("a pool needs four operators as the witnesses of its log")
+
+// chooseWitnesses chooses as many witnesses as it can, and keeps the present ones where they fit. It places them like a
+// committee. If the operators' labels allow no committee at all, it ignores the labels.
+func chooseWitnesses(records []manifest.OperatorRecord, present []cluster.OperatorID) ([]cluster.OperatorID, error) {
+	for _, withLabels := range []bool{true, false} {
+		for _, size := range []int{13, 10, 7, 4} {
+			var operators []placement.Operator
+			var keep []cluster.OperatorID
+			for _, record := range records {
+				operator := placement.Operator{ID: record.ID, Name: record.Name, Capacity: 1}
+				if withLabels {
+					operator.Labels = record.Labels
+				}
+				operators = append(operators, operator)
+				if slices.Contains(present, record.ID) {
+					keep = append(keep, record.ID)
+				}
+			}
+			witnesses, err := placement.Refit(operators, keep, size, nil, newRand())
+			if err == nil {
+				return witnesses, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%w, and only %d can be chosen", errTooFewForWitnesses, len(records))
+}
+
+// SetWitnesses names these witnesses. With none given, it chooses as many as it can of the operators that answer.
+func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID) (err error) {
+	if err := p.begin(ctx); err != nil {
+		return err
+	}
+	present := p.State().Witnesses.IDs()
+	if len(witnesses) == 0 {
+		witnesses, err = chooseWitnesses(p.answering(), present)
+		if err != nil {
+			return err
+		}
+	}
+	witnesses = slices.Sorted(slices.Values(witnesses))
+	if slices.Equal(witnesses, slices.Sorted(slices.Values(present))) {
+		return nil
+	}
+	if err := p.checkCouldVote(witnesses); err != nil {
+		return err
+	}
+	return p.order(ctx, poollog.Order{Witnesses: witnesses})
+}
+
+// checkCouldVote refuses witnesses of which too few answer. Only a takeover could replace those.
+func (p *Pool) checkCouldVote(witnesses []cluster.OperatorID) error {
+	silent := filter(witnesses, func(id cluster.OperatorID) bool { return p.report.Silent[id] != nil })
+	if len(silent) > cluster.Tolerated(len(witnesses)) {
+		return fmt.Errorf("%d of the %d new witnesses do not answer, so they could decide nothing; nothing was changed",
+			len(silent), len(witnesses))
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// signingTime is how long we leave a guardian that is offline to sign a policy, which must still lie ahead by then.
+const signingTime = 24 * time.Hour
+
+// SetPolicy changes the pool's policy. The function change gets the policy that is to hold last. If from is zero, the
+// new policy begins as soon as it safely can. SetPolicy returns the epoch from which the policy holds.
+func (p *Pool) SetPolicy(ctx context.Context, from duty.Epoch, change func(*manifest.Policy)) (duty.Epoch, error) {
+	if err := p.begin(ctx); err != nil {
+		return 0, err
+	}
+	var ordered poollog.PoolPolicy
+	err := p.orderAfresh(ctx, func() (_ []poollog.Order, err error) {
+		policies := p.State().Policies
+		last := policies[len(policies)-1]
+		ordered = last
+		change(&ordered.Policy)
+		if ordered == last && (from == 0 || from == last.From) {
+			return nil, nil
+		}
+		ordered.From, err = p.policyEpoch(ctx, from)
+		return []poollog.Order{{Policy: &ordered}}, err
+	})
+	return ordered.From, err
+}
+
+// SetOwnPolicy gives these validators, or all if keys is empty, a policy of their own in place of any that they had.
+// A zero field follows the pool's policy. SetOwnPolicy returns the epoch from which the policy holds for all of them.
+func (p *Pool) SetOwnPolicy(
+	ctx context.Context, keys []tbls.PublicKey, from duty.Epoch, own manifest.OwnPolicy,
+) (duty.Epoch, error) {
+	if err := p.beginWithSurvey(ctx); err != nil {
+		return 0, err
+	}
+	validators, err := p.find(keys)
+	if err != nil {
+		return 0, err
+	}
+	order := poollog.ValidatorsPolicy{Own: own}
+	order.From, err = p.policyEpoch(ctx, from)
+	if err != nil {
+		return 0, err
+	}
+	for _, v := range validators {
+		order.Validators = append(order.Validators, poollog.Named{Ticket: v.Ticket, PublicKey: v.PublicKey})
+	}
+	return order.From, p.order(ctx, poollog.Order{OwnPolicy: &order})
+}
+
+// policyEpoch returns the epoch that was asked for, or else chooses one.
+func (p *Pool) policyEpoch(ctx context.Context, asked duty.Epoch) (duty.Epoch, error) {
+	if asked != 0 {
+		return asked, nil
+	}
+	now, err := p.now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	lastVote := time.Now().Add(min(p.Timeout, epochLength(now.Chain)))
+	if !p.HasQuorum() {
+		lastVote = lastVote.Add(signingTime)
+	}
+	slot, _ := now.SlotAt(lastVote)
+	return now.EpochOf(slot) + poollog.PolicyLead, nil
+}
+
+// ownPolicy returns where a validator's last policy departs from the pool's.
+func (p *Pool) ownPolicy(v *validator) (own manifest.OwnPolicy) {
+	const last = math.MaxUint64
+	pools := p.State().PolicyAt(manifest.Digest{}, last)
+	its := p.State().PolicyAt(v.Ticket, last)
+	if its.FeeRecipient != pools.FeeRecipient {
+		own.FeeRecipient = its.FeeRecipient
+	}
+	if its.Graffiti != pools.Graffiti {
+		own.Graffiti = its.Graffiti
+	}
+	return own
+}
+
+// Vouch frees the pool's validators from the fence, in every operator's process that started before the present epoch.
+// It returns that epoch. If a member's disk is old, a vouch can get validators slashed.
+func (p *Pool) Vouch(ctx context.Context) (duty.Epoch, error) {
+	if err := p.begin(ctx); err != nil {
+		return 0, err
+	}
+	now, err := p.now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if p.State().Vouched >= now.epoch() {
+		return p.State().Vouched, nil
+	}
+	return now.epoch(), p.order(ctx, poollog.Order{Vouch: &poollog.Vouch{Epoch: now.epoch()}})
+}

@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// holdings is what the operators say that they have of one validator. An operator that did not answer is not in it.
+// None of it comes with a proof, so it decides only what the pool tries, and what the status says.
+type holdings map[cluster.OperatorID]*keyapi.Holding
+
+func holds(h *keyapi.Holding, sharing manifest.Digest) bool {
+	return h != nil && (slices.Contains(h.Shares, sharing) || slices.Contains(h.Pending, sharing))
+}
+
+// holders returns those of some members that hold a share of a sharing.
+func (all holdings) holders(members []cluster.OperatorID, sharing manifest.Digest) []cluster.OperatorID {
+	return filter(members, func(id cluster.OperatorID) bool { return holds(all[id], sharing) })
+}
+
+// shareless returns those of some members that answered, and hold no share of a sharing.
+func (all holdings) shareless(members []cluster.OperatorID, sharing manifest.Digest) []cluster.OperatorID {
+	return filter(members, func(id cluster.OperatorID) bool { return all[id] != nil && !holds(all[id], sharing) })
+}
+
+// everMembers returns the members of all of a validator's generations.
+func everMembers(v *validator) (ids []cluster.OperatorID) {
+	for _, generation := range v.Generations {
+		ids = cluster.Union(ids, generation.Members)
+	}
+	return ids
+}
+
+// survey asks every member and former member what it holds of these validators. It then fetches the certificates that
+// the log names and the store lacks.
+func (p *Pool) survey(ctx context.Context, validators []*validator) error {
+	p.Progress("asking the members", 0, len(validators))
+	conns := p.connectToAnswering(ctx)
+	defer conns.closeAll()
+	askAll(conns, keyapi.Survey, validators, func(v *validator, ask asker[tbls.PublicKey, keyapi.Holding]) {
+		said := holdings{}
+		p.holdings[v.Ticket] = said
+		p.surveyed[v.Ticket] = v
+		for _, id := range everMembers(v) {
+			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
+				if err == nil {
+					said[id] = &h
+				}
+			})
+		}
+	})
+	// One operator is enough for each certificate, unless that operator lies.
+	for _, askEvery := range []bool{false, true} {
+		if err := conns.fetchCertificates(validators, askEvery); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// changedSinceSurvey returns the validators that later entries have changed or added.
+func (p *Pool) changedSinceSurvey() []*validator {
+	return filter(p.validators(), func(v *validator) bool { return p.surveyed[v.Ticket] != v })
+}
+
+// wanted is a certificate that we ask for.
+type wanted struct {
+	name    keyapi.SharingName
+	claimed []cluster.OperatorID // the operators that say they have it
+	found   *manifest.Certificate
+}
+
+func (conns *connections) fetchCertificates(validators []*validator, askEvery bool) error {
+	var all []*wanted
+	for _, v := range validators {
+		for _, generation := range v.Generations[max(0, len(v.Generations)-store.KeptGenerations):] {
+			for i := range generation.Sharings {
+				if w := conns.want(v, &generation.Sharings[i]); w != nil {
+					all = append(all, w)
+				}
+			}
+		}
+	}
+	state := conns.State()
+	askAll(conns, keyapi.Show, all, func(w *wanted, ask asker[keyapi.SharingName, keyapi.Shown]) {
+		asked := w.claimed
+		if !askEvery {
+			asked = asked[int(w.name.Digest[0])%len(asked):][:1]
+		}
+		for _, id := range asked {
+			ask(id, w.name, func(shown keyapi.Shown, _ error) {
+				c := shown.Certificate
+				if c != nil && outranks(c, w.found) && isCertificateOf(state, w.name.Digest, c) {
+					w.found = c
+				}
+			})
+		}
+	})
+	var found []*manifest.Certificate
+	for _, w := range all {
+		if w.found != conns.certificates[w.name.Digest] && w.found != nil {
+			found = append(found, w.found)
+		}
+	}
+	return conns.keepCertificates(found)
+}
+
+// want returns nil unless an operator may have a better certificate of a sharing than we have.
+func (p *Pool) want(v *validator, logged *poollog.LoggedSharing) *wanted {
+	ours := p.certificateOf(logged)
+	if ours != nil {
+		mayBeRenewed := ours.Generation == 0 && ours.LowWatermark != logged.Watermarks[len(logged.Watermarks)-1]
+		if !mayBeRenewed {
+			return nil
+		}
+	}
+	w := &wanted{name: keyapi.SharingName{PublicKey: v.PublicKey, Digest: logged.Digest}, found: ours}
+	for id, h := range p.holdings[v.Ticket] {
+		if slices.Contains(h.Certified, logged.Digest) {
+			w.claimed = append(w.claimed, id)
+		}
+	}
+	if len(w.claimed) == 0 {
+		return nil
+	}
+	return w
+}
+
+// outranks reports whether a certificate should replace another of the same sharing, which may be nil.
+func outranks(c, other *manifest.Certificate) bool {
+	return other == nil || c.LowWatermark != other.LowWatermark && c.LowWatermark.Covers(other.LowWatermark)
+}
+
+// isCertificateOf checks a certificate that an operator has shown.
+func isCertificateOf(state *poollog.State, sharing manifest.Digest, c *manifest.Certificate) bool {
+	return c.Digest() == sharing && state.Backs(c) == nil && c.Verify() == nil
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// KeptGenerations is how many of a validator's generations have their certificates kept. The two newest can be dealt
+// again, and the one before them then deals.
+const KeptGenerations = 3
+
+// Certificates returns every stored certificate. The log need not back them all, since a takeover can drop entries.
+func (s *Store) Certificates() ([]manifest.Certificate, error) {
+	return records(s, manifest.CertificateFormat, do(`SELECT record FROM certificates`))
+}
+
+// SaveCertificates stores certificates, each in place of any other of its sharing.
+func (s *Store) SaveCertificates(certificates []*manifest.Certificate) error {
+	var statements []statement
+	for _, c := range certificates {
+		sharing := c.Digest()
+		lastUnused := int64(c.Generation) - KeptGenerations
+		statements = append(statements,
+			do(`DELETE FROM certificates WHERE ticket = $1 AND (sharing = $2 OR generation <= $3)`,
+				c.Ticket[:], sharing[:], lastUnused),
+			do(`INSERT INTO certificates VALUES ($1, $2, $3, $4)`,
+				c.Ticket[:], sharing[:], c.Generation, manifest.CertificateFormat.Encode(c)))
+	}
+	return s.change(statements...)
+}
+
+// Records returns the operator records that reached the pool outside its log.
+func (s *Store) Records() ([]manifest.OperatorRecord, error) {
+	return records(s, manifest.OperatorRecordFormat, do(`SELECT record FROM operators`))
+}
+
+// SaveRecords stores operator records, each in place of any other with its id.
+func (s *Store) SaveRecords(all []manifest.OperatorRecord) error {
+	var statements []statement
+	for _, record := range all {
+		statements = append(statements,
+			do(`DELETE FROM operators WHERE id = $1`, record.ID),
+			do(`INSERT INTO operators VALUES ($1, $2)`, record.ID, manifest.OperatorRecordFormat.Encode(&record)))
+	}
+	return s.change(statements...)
+}
+
+// Seat is one operator's place in one validator.
+type Seat struct {
+	Ticket   manifest.Digest
+	Operator cluster.OperatorID
+}
+
+// Erasures holds, for a seat, the operator's last word that it has no share from before a generation.
+type Erasures map[Seat]uint32
+
+// Erasures returns all that operators have said of their erasures.
+func (s *Store) Erasures() (Erasures, error) {
+	erasures := Erasures{}
+	var ticket []byte
+	var seat Seat
+	var generation uint32
+	columns := []any{&ticket, &seat.Operator, &generation}
+	err := s.eachRow(do(`SELECT ticket, operator, generation FROM erasures`), columns, func() error {
+		err := fill(seat.Ticket[:], ticket)
+		erasures[seat] = generation
+		return err
+	})
+	return erasures, err
+}
+
+// SaveErasures stores what some operators have said, in place of what they said before.
+func (s *Store) SaveErasures(erasures Erasures) error {
+	var statements []statement
+	for seat, generation := range erasures {
+		statements = append(statements, do(
+			`INSERT INTO erasures VALUES ($1, $2, $3) ON CONFLICT (ticket, operator) DO UPDATE SET generation = $3`,
+			seat.Ticket[:], seat.Operator, generation))
+	}
+	return s.change(statements...)
+}
+
+// PlannedHere returns the tickets of the validators that were planned with this store.
+func (s *Store) PlannedHere() (map[manifest.Digest]bool, error) {
+	tickets := map[manifest.Digest]bool{}
+	var column []byte
+	err := s.eachRow(do(`SELECT ticket FROM planned_here`), []any{&column}, func() error {
+		var ticket manifest.Digest
+		err := fill(ticket[:], column)
+		tickets[ticket] = true
+		return err
+	})
+	return tickets, err
+}
+
+// AddPlannedHere notes that validators were planned with this store.
+func (s *Store) AddPlannedHere(tickets []manifest.Digest) error {
+	var statements []statement
+	for _, ticket := range tickets {
+		statements = append(statements, do(`INSERT INTO planned_here VALUES ($1) ON CONFLICT DO NOTHING`, ticket[:]))
+	}
+	return s.change(statements...)
+}
+
+// Deposits returns, for each key whose deposit was written, the number of its deposit batch.
+func (s *Store) Deposits() (map[tbls.PublicKey]int, error) {
+	batches := map[tbls.PublicKey]int{}
+	var column []byte
+	var batch int
+	err := s.eachRow(do(`SELECT pubkey, batch FROM deposits`), []any{&column, &batch}, func() error {
+		var key tbls.PublicKey
+		err := fill(key[:], column)
+		batches[key] = batch
+		return err
+	})
+	return batches, err
+}
+
+// AddDeposits notes that the deposits of some keys were written, as a batch.
+func (s *Store) AddDeposits(batch int, keys []tbls.PublicKey) error {
+	var statements []statement
+	for _, key := range keys {
+		statements = append(statements, do(`INSERT INTO deposits VALUES ($1, $2) ON CONFLICT DO NOTHING`, key[:], batch))
+	}
+	return s.change(statements...)
+}
