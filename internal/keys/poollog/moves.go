@@ -236,6 +236,7 @@ var ErrEpochUsed = errors.New("the epoch of its watermark is not after the last 
 // checkWatermark leaves an import's watermark alone, since that counts only with the proof of the key's owner.
 func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outcome) error {
 	watermark := outcome.Watermark
+	firstSlot := duty.Slot(watermark.Target) * duty.Slot(s.Definition.ChainSpec.SlotsPerEpoch)
 	switch {
 	case outcome.Generation == 0 && !v.Imported() && watermark != duty.Watermark{}:
 		return errors.New("a new key has no watermark")
@@ -245,7 +246,7 @@ func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outc
 		return nil
 	case watermark.Target <= v.lastEpoch:
 		return ErrEpochUsed
-	case watermark.Source >= watermark.Target || watermark.Slot != s.Chain().FirstSlot(watermark.Target):
+	case watermark.Source >= watermark.Target || watermark.Slot != firstSlot:
 		return errors.New("its watermark does not lie at the start of an epoch, with an earlier source")
 	}
 	return nil

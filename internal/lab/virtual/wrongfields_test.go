@@ -192,7 +192,7 @@ func TestWrongFields(t *testing.T) {
 	}
 	total := len(all)
 	chosen := chooseLies(t, all)
-	t.Logf("%d fields of answers make %d cases, of which %d are run", len(calm[everyDuty].valid.values), total, len(chosen))
+	t.Logf("%d fields make %d cases, of which %d are run", len(calm[everyDuty].valid.values), total, len(chosen))
 	for _, l := range chosen {
 		t.Run(l.String(), func(t *testing.T) {
 			t.Parallel()
@@ -229,7 +229,7 @@ func (l lie) allowed() []audit.Rule {
 		rules = append(rules, audit.WrongHead) // a node that is late, or shows an old head, gets an old head signed
 	}
 	if !l.spare && l.to == allMembers {
-		rules = append(rules, audit.WrongTarget)
+		rules = append(rules, audit.WrongTarget, audit.WrongSource) // wrong votes that are not slashable
 	}
 	return rules
 }
