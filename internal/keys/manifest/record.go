@@ -15,6 +15,7 @@ import (
 
 const maxLabels = 16
 
+// OperatorRecordFormat is for whoever stores a record by itself.
 var OperatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1)
 
 // Names and labels come from strangers, and end up in terminals and file names.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -22,20 +21,17 @@ const longestWait = time.Minute
 // WaitingMandate is a mandate that waits for the delay, as the operators tell it.
 type WaitingMandate struct {
 	ID      string          `json:"id"` // the beginning of its digest, by which Cancel takes it
+	Order string `json:"order"`
 	Mandate poollog.Mandate `json:"-"`
 	// Left is how long it will be until 2f+1 of those who vote on it have held it for the whole delay.
 	Left time.Duration `json:"left_ns"`
-	// Cancelled says that 2f+1 of those who vote on it hold a cancellation, and had not voted for it.
-	Cancelled bool `json:"cancelled"`
 }
-
-func (w WaitingMandate) ripe() bool { return w.Left == 0 && !w.Cancelled }
 
 // Waiting returns what waited for the delay when the operators were last asked.
 func (p *Pool) Waiting() (all []WaitingMandate) {
 	for _, w := range p.report.Waiting {
-		digest := w.Mandate.Digest()
-		all = append(all, WaitingMandate{ID: fmt.Sprintf("%x", digest[:6]), Mandate: w.Mandate, Left: w.Left, Cancelled: w.Cancelled})
+		id := fmt.Sprintf("%x", w.Digest[:6])
+		all = append(all, WaitingMandate{ID: id, Order: w.Mandate.Summary(), Mandate: *w.Mandate, Left: w.Left})
 	}
 	return all
 }
@@ -46,7 +42,7 @@ func (p *Pool) confirmSoon(ctx context.Context) error {
 		return err
 	}
 	soon := filter(p.Waiting(), func(w WaitingMandate) bool {
-		return w.Mandate.IsChained() && !w.Cancelled && w.Left <= longestWait
+		return w.Mandate.IsChained() && w.Left <= longestWait
 	})
 	if len(soon) == 0 {
 		return nil
@@ -95,7 +91,7 @@ func (p *Pool) SetDelay(ctx context.Context, delay time.Duration) error {
 
 // orderDelayed gives an order that may have to wait for the delay, unless the same order waits already.
 func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
-	same := func(w WaitingMandate) bool { return !w.Cancelled && reflect.DeepEqual(w.Mandate.Order, order) }
+	same := func(w WaitingMandate) bool { return reflect.DeepEqual(w.Mandate.Order, order) }
 	if !slices.ContainsFunc(p.Waiting(), same) {
 		if err := p.order(ctx, order); err != nil {
 			return err
@@ -117,7 +113,7 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, erro
 	}
 	chosen := filter(p.Waiting(), func(w WaitingMandate) bool {
 		named := slices.ContainsFunc(ids, func(id string) bool { return strings.EqualFold(id, w.ID) })
-		return !w.Cancelled && (named || len(ids) == 0)
+		return named || len(ids) == 0
 	})
 	var digests []manifest.Digest
 	for _, w := range chosen {
@@ -134,9 +130,9 @@ type TakeoverOptions struct {
 	Keep      *uint64              // the height of the last entry to keep; nil keeps all that our copy has
 	Witnesses []cluster.OperatorID // nil for as many as possible of the operators that answer
 	Cost      vault.Cost           // for a new hot key, if this folder does not have the present one
-	// Confirm is called before the guardian signs. The takeover drops so many entries of our copy, and any entries that
-	// the forked operators have in the place of ours. An error stops the takeover.
-	Confirm func(dropped int, forked []cluster.OperatorID) error
+	// Confirm is called before the guardian signs. It gets the decided entries that the takeover would drop, of our
+	// copy and of every other that was in reach. An error stops the takeover.
+	Confirm func(dropped []poollog.Decided) error
 }
 
 // TakeOver begins a takeover, unless one of this folder's waits already. It finishes the takeover if its delay has
@@ -150,17 +146,11 @@ func (p *Pool) TakeOver(ctx context.Context, options TakeoverOptions) (finished 
 		if err != nil {
 			return false, err
 		}
-		if err := options.Confirm(int(p.State().Height-takeover.KeptHeight), p.report.Forked); err != nil {
+		dropped := slices.Concat(p.log.Entries()[takeover.KeptHeight:], p.writer.Rivals(ctx, p.report))
+		if err := options.Confirm(dropped); err != nil {
 			return false, err
 		}
-		mandates := []poollog.Mandate{{Pool: p.State().Pool, Order: poollog.Order{Takeover: takeover}}}
-		if _, err := poollog.Draft(p.State(), mandates[0].Order); err != nil {
-			return false, err
-		}
-		if err := p.sign(mandates); err != nil {
-			return false, err
-		}
-		if err := p.enact(ctx, mandates); err != nil {
+		if err := p.order(ctx, poollog.Order{Takeover: takeover}); err != nil {
 			return false, err
 		}
 		if err := p.catchUp(ctx); err != nil {
@@ -182,7 +172,7 @@ func (p *Pool) ownTakeover() *poollog.Mandate {
 func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err error) {
 	state := p.State()
 	takeover := &poollog.Takeover{
-		Number:     momentAfter(max(state.Takeover, p.log.HotKey().Number)),
+		Number:     p.writer.NextNumber(),
 		KeptHeight: state.Height,
 		Kept:       state.Pool,
 		Witnesses:  slices.Sorted(slices.Values(options.Witnesses)),
@@ -235,19 +225,21 @@ func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
 	if err := p.waitOut(ctx, soon); err != nil {
 		return false, err
 	}
-	dropped, err := p.writer.TakeOver(ctx)
-	if err := errors.Join(err, p.store.AddDropped(dropped)); err != nil {
+	// The store keeps the entries that our own copy drops.
+	if err := p.store.AddDropped(p.writer.Rivals(ctx, p.report)); err != nil {
 		return false, err
 	}
-	p.writer.Spread(ctx)
+	if _, err := p.writer.TakeOver(ctx); err != nil {
+		return false, err
+	}
 	return true, p.catchUp(ctx)
 }
 
 // Dropped returns the entries that takeovers have dropped, but for mandates that are in the log again.
 func (p *Pool) Dropped() ([]poollog.Decided, error) {
 	dropped, err := p.store.Dropped()
-	logged := p.loggedMandates()
-	return filter(dropped, func(d poollog.Decided) bool { return d.Mandate == nil || !logged[d.Mandate.Digest()] }), err
+	stillOut := func(d poollog.Decided) bool { return d.Mandate == nil || !p.log.HasMandate(d.Mandate.Digest()) }
+	return filter(dropped, stillOut), err
 }
 
 // DroppedMandates returns the dropped mandates that can still be appended, in their order. Those are the ones that

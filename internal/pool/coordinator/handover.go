@@ -92,6 +92,7 @@ func (a *attempt) handOver(jobs []*job) {
 <<<<<<< HEAD
 		request := keyapi.HandoverRequest{
 			Sharing:   j.dealt.Sharing,
+			Receipts: j.dealt.Receipts,
 			Watermark: logged.Watermarks[len(logged.Watermarks)-1],
 			Epoch:     a.chain.epoch(),
 			Proofs:    make([]tbls.Signature, len(j.dealt.Members)),

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -132,6 +131,7 @@ func (p *Pool) promoteNextKey() error {
 		return err
 	}
 	p.key = p.nextKey
+	p.writer.Key = p.nextKey
 	p.nextKey = nil
 	return folder.SyncDir()
 }
@@ -155,11 +155,6 @@ func (p *Pool) ReplaceHotKey(ctx context.Context, cost vault.Cost) (manifest.Key
 	if err != nil {
 		return key, err
 	}
-	order := poollog.HotKey{Number: momentAfter(p.log.HotKey().Number), Key: key}
+	order := poollog.HotKey{Number: p.writer.NextNumber(), Key: key}
 	return key, p.order(ctx, poollog.Order{HotKey: &order})
-}
-
-// momentAfter returns the present, or a later number if that is needed to overrule an earlier one.
-func momentAfter(earlier poollog.Moment) poollog.Moment {
-	return max(poollog.MomentOf(time.Now()), earlier+1)
 }

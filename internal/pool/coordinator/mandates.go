@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -30,7 +31,7 @@ func (p *Pool) readLog(ctx context.Context) error {
 func (p *Pool) catchUp(ctx context.Context) error {
 	p.Progress("reading the pool's log", 0, len(p.State().Operators))
 	p.report = p.writer.Sync(ctx)
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), p.report.Unsaved); err != nil {
 		return err
 	}
 	return p.promoteNextKey()
@@ -51,13 +52,14 @@ func (p *Pool) begin(ctx context.Context) error {
 	if err := p.checkHot(); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(p.Waiting(), WaitingMandate.ripe) {
-		return nil
+	// This also finishes an entry that an earlier command left undecided. A failure must not stop the command: what
+	// waits stays in the status, and a command that needs the witnesses says why they fail.
+	before := p.State()
+	_ = p.writer.ConfirmRipe(ctx)
+	if p.State() == before {
+		return ctx.Err()
 	}
-	// A failure here must not stop the command. The mandate stays in the status, and a command that needs it says so.
-	if p.writer.ConfirmRipe(ctx) == nil {
-		p.writer.Spread(ctx)
-	}
+	p.writer.Spread(ctx)
 	return p.catchUp(ctx)
 }
 
@@ -181,8 +183,7 @@ func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
 	if err := p.readLog(ctx); err != nil {
 		return err
 	}
-	logged := p.loggedMandates()
-	mandates = filter(mandates, func(m poollog.Mandate) bool { return !logged[m.Digest()] })
+	mandates = filter(mandates, func(m poollog.Mandate) bool { return !p.log.HasMandate(m.Digest()) })
 	poollog.SignAll(mandates, p.guardians...)
 	for i := range mandates {
 		if err := mandates[i].Verify(p.State().Pool, p.State().Guardian); err != nil {
@@ -193,14 +194,4 @@ func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
 		return err
 	}
 	return p.catchUp(ctx)
-}
-
-func (p *Pool) loggedMandates() map[manifest.Digest]bool {
-	logged := map[manifest.Digest]bool{}
-	for _, entry := range p.log.Entries() {
-		if entry.Mandate != nil {
-			logged[entry.Mandate.Digest()] = true
-		}
-	}
-	return logged
 }

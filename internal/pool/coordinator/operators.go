@@ -144,9 +144,7 @@ func (p *Pool) introduce(ctx context.Context, records []manifest.OperatorRecord)
 
 func (p *Pool) waitingForAdmission() (records []manifest.OperatorRecord) {
 	for _, waiting := range p.Waiting() {
-		if !waiting.Cancelled {
-			records = append(records, waiting.Mandate.Admit...)
-		}
+		records = append(records, waiting.Mandate.Admit...)
 	}
 	return records
 }

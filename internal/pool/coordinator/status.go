@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -33,7 +34,7 @@ type LogSummary struct {
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
 	Forked    []cluster.OperatorID `json:"forked,omitempty"` // these have other entries in the place of ours
 	Waiting   []WaitingMandate     `json:"waiting,omitempty"`
-	Dropped   []uint64             `json:"dropped,omitempty"` // the heights of the entries that takeovers have dropped
+	Dropped   []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
 }
 
 // What a validator may be waiting for.
@@ -121,7 +122,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 	}
 	dropped, err := p.Dropped()
 	for _, entry := range dropped {
-		summary.Dropped = append(summary.Dropped, entry.Height)
+		summary.Dropped = append(summary.Dropped, fmt.Sprintf("entry %d: %s", entry.Height, entry.Summary()))
 	}
 	return summary, err
 }
