@@ -35,17 +35,35 @@ type Operator struct {
 // Validator is one generation of one key, with the holders of its shares. Operators[k] holds the share whose public key is Shares[k].
 // During a resharing, a cluster has one Validator for each generation of the key.
 type Validator struct {
-	Pool             [32]byte `json:"-"` // the key of the pool that chose the committee
+	Pool             [32]byte `json:"-"` // the id of the pool that chose the committee
 	GenerationBounds `json:"-"`
+	// Vouched is the latest epoch that a vouch of the pool has named, or zero.
+	Vouched duty.Epoch `json:"-"`
 
-	Index        duty.ValidatorIndex `json:"index"`
-	PublicKey    tbls.PublicKey      `json:"pubkey"`
-	FeeRecipient duty.Address        `json:"fee_recipient"`
-	Graffiti     string              `json:"graffiti,omitempty"` // set by the pool; overrides the operators' own
-	Operators    []OperatorID        `json:"operators"`
-	Shares       []tbls.PublicKey    `json:"shares"`
+	Index     duty.ValidatorIndex `json:"index"`
+	PublicKey tbls.PublicKey      `json:"pubkey"`
+
+	duty.Policy                       // the first; for a duty, see PolicyAt
+	PolicyChanges []duty.PolicyChange `json:"-"` // by epoch
+
+	// Operators are local ids, which can differ from one operator to the next.
+	Operators []OperatorID `json:"operators"`
+	// Numbers are the same members' ids in their pool, on which all of them agree. Nil stands for Operators.
+	Numbers []OperatorID     `json:"-"`
+	Shares  []tbls.PublicKey `json:"shares"`
 
 	committee *Committee
+}
+
+// PolicyAt returns the policy that holds in an epoch.
+func (v *Validator) PolicyAt(epoch duty.Epoch) duty.Policy {
+	policy := v.Policy
+	for _, change := range v.PolicyChanges {
+		if change.From <= epoch {
+			policy = change.Policy
+		}
+	}
+	return policy
 }
 
 // X returns the point at which an operator's share lies on the polynomial, or 0 if it holds none.
@@ -67,7 +85,7 @@ func (id CommitteeID) String() string { return fmt.Sprintf("%x", id[:]) }
 // Committee is a set of 3f+1 operators, with all the validators that just this set holds.
 type Committee struct {
 	ID         CommitteeID
-	Members    []OperatorID // sorted
+	Members    []OperatorID // local ids, in the order of their ids in the pool
 	Validators []*Validator // by index
 }
 
@@ -80,13 +98,29 @@ func (c *Committee) Threshold() int { return 2*c.F() + 1 }
 // Position returns an operator's place in Members, or -1.
 func (c *Committee) Position(id OperatorID) int { return slices.Index(c.Members, id) }
 
-func committeeID(members []OperatorID) CommitteeID {
-	b := []byte("splitkey committee")
-	for _, id := range members {
-		b = binary.BigEndian.AppendUint32(b, uint32(id))
+// ordered returns v's operators in the order of their ids in the pool, and the id of their committee. Operators of two
+// pools can have the same id, so the committee's id covers the identities too.
+func (c *Cluster) ordered(v *Validator) ([]OperatorID, CommitteeID) {
+	type seat struct{ number, local OperatorID }
+	seats := make([]seat, len(v.Operators))
+	for k, local := range v.Operators {
+		seats[k] = seat{local, local}
+		if k < len(v.Numbers) {
+			seats[k].number = v.Numbers[k]
+		}
 	}
-	sum := sha256.Sum256(b)
-	return CommitteeID(sum[:])
+	slices.SortFunc(seats, func(a, b seat) int { return cmp.Compare(a.number, b.number) })
+	members := make([]OperatorID, len(seats))
+	hashed := append(make([]byte, 0, 512), "splitkey committee"...)
+	for k, s := range seats {
+		members[k] = s.local
+		hashed = binary.BigEndian.AppendUint32(hashed, uint32(s.number))
+		if operator := c.Operator(s.local); operator != nil {
+			hashed = append(hashed, operator.Identity...)
+		}
+	}
+	sum := sha256.Sum256(hashed)
+	return members, CommitteeID(sum[:])
 }
 
 // Cluster is a checked set of operators and validators. What its methods return must not be changed.
@@ -142,8 +176,7 @@ func assemble(network duty.Network, operators []Operator, validators []Validator
 }
 
 func (c *Cluster) committeeOf(v *Validator) *Committee {
-	members := slices.Sorted(slices.Values(v.Operators))
-	id := committeeID(members)
+	members, id := c.ordered(v)
 	if known := c.byID[id]; known != nil {
 		return known
 	}
