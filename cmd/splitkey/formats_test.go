@@ -155,7 +155,7 @@ func TestEveryFormatHasASampleAndIsListedWithItsVersion(t *testing.T) {
 		t.Fatal(err)
 	}
 	var printed strings.Builder
-	version := versionCommand()
+	version := cli.VersionCommand()
 	version.SetOut(&printed)
 	version.Run(version, nil)
 	for _, s := range codec.Schemas() {

@@ -18,25 +18,26 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify CLUSTER.json",
 		Short: "Check a pool's cluster file, and its deposits, offline",
-		Long: `Check that the pool and the members signed each validator, and that its share keys are a sharing of its key.
-The file proves only who signed it: compare the keys and the withdrawal address that are printed with those that you know.`,
+		Long: `Check the pool's log, that the guardian mandated and the members signed each validator,
+and that its share keys are a sharing of its key.
+The file proves only who signed it: compare the pool's id and the withdrawal address that are printed with those that you know.`,
 		Example: "  splitkey verify cluster.json --deposits deposit_data.json",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := manifest.LoadClusterFile(args[0])
+		file, err := clusterfile.Load(args[0])
 		if err != nil {
 			return err
 		}
 		shown := cli.StartProgress(cmd)
-		err = file.Verify(shown.Counter("checking validators", len(file.Validators)))
+		state, err := file.Verify(shown.Counter("checking validators", len(file.Validators)))
 		shown.End()
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		cli.DescribeDefinition(cmd, file.Definition)
-		cli.Say(cmd, "The cluster file is valid: %s, %s.", cli.Counted(len(file.Validators), "validator"), cli.Counted(len(file.Operators), "operator"))
+		cli.Say(cmd, "The cluster file is valid: %s, %s.", cli.Counted(len(file.Validators), "validator"), cli.Counted(len(state.Operators), "operator"))
 		if *deposits == "" {
 			return nil
 		}
@@ -48,7 +49,7 @@ The file proves only who signed it: compare the keys and the withdrawal address 
 	return cmd
 }
 
-func verifyDeposits(cmd *cobra.Command, file *manifest.ClusterFile, path string) error {
+func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err

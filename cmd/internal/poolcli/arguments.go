@@ -22,16 +22,22 @@ func validatorArgs(cmd *cobra.Command) *[]tbls.PublicKey {
 		if *all == (len(args) > 0) {
 			return errors.New("give either the validators' public keys or --all")
 		}
-		*keys = make([]tbls.PublicKey, len(args))
-		for i, arg := range args {
-			// The launchpad's files have no 0x.
-			if (*keys)[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(arg, "0x"))) != nil {
-				return fmt.Errorf("argument %d is no validator's public key, which has 96 hex digits", i+1)
-			}
-		}
-		return nil
+		var err error
+		*keys, err = parseKeys(args)
+		return err
 	}
 	return keys
+}
+
+func parseKeys(args []string) ([]tbls.PublicKey, error) {
+	keys := make([]tbls.PublicKey, len(args))
+	for i, arg := range args {
+		// The launchpad's files have no 0x.
+		if keys[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(arg, "0x"))) != nil {
+			return nil, fmt.Errorf("argument %d is no validator's public key, which has 96 hex digits", i+1)
+		}
+	}
+	return keys, nil
 }
 
 // addressFlag takes an execution-layer account.

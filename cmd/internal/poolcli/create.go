@@ -16,8 +16,8 @@ import (
 const mostPlanned = 1 << 20
 
 func validatorOptionFlags(cmd *cobra.Command, w *coordinator.ValidatorOptions) {
-	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the pool definition's)")
-	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "the graffiti of these validators' blocks (default: the pool definition's)")
+	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the pool's)")
+	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "the graffiti of these validators' blocks (default: the pool's)")
 }
 
 func planCommand(o *poolOptions) *cobra.Command {
@@ -25,7 +25,7 @@ func planCommand(o *poolOptions) *cobra.Command {
 		Use:   "plan",
 		Short: "Choose committees for new validators, and show the load and the worst correlated failure",
 		Long: `Choose a committee for each new validator: within each operator's capacity, evenly, and with no label on a third
-of a committee or more. No operator hears of the plan before "pool create"; "pool discard" gives it up.`,
+of a committee or more. The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
@@ -45,7 +45,10 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 			wanted = append(wanted, slices.Repeat([]int{(*sizes)[i]}, count)...)
 		}
 		options.Gwei = uint64(*ether) * deposit.GweiPerEther
-		return o.withPool(cmd, func(_ context.Context, p openPool) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if err := p.ReadLog(ctx); err != nil {
+				return err
+			}
 			committees, err := p.ChooseCommittees(wanted)
 			if err == nil {
 				err = p.Plan(committees, options)
@@ -64,36 +67,43 @@ of a committee or more. No operator hears of the plan before "pool create"; "poo
 }
 
 func createCommand(o *poolOptions) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "create",
 		Short: "Have the operators generate the planned keys by DKG, and write their deposits",
-		Long: `Lead the running operators through a distributed key generation (DKG) for each planned validator.
-No machine ever has a whole key.
-A deposit is written only once every member has its share on disk. After any failure, run it again: it goes on where it stopped.`,
+		Long: `Have the guardian mandate the plan, and lead the running operators through a distributed key generation (DKG)
+for each validator in it. No machine ever has a whole key.
+A deposit is written only once every member has its share on disk.
+After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-				outcome, err := p.Create(ctx)
-				return p.report(outcome, err, func(validators string) { cli.Say(cmd, "Made %s.", validators) },
-					"No planned validator is left to make. `splitkey pool plan` plans more.")
-			})
-		},
 	}
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			outcome, err := p.Create(ctx)
+			return p.report(outcome, err, func(validators string) { cli.Say(cmd, "Made %s.", validators) },
+				"No planned validator is left to make. `splitkey pool plan` plans more.")
+		})
+	}
+	return cmd
 }
 
 func discardCommand(o *poolOptions) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "discard",
-		Short: "Give up the planned validators that are not made yet",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-				count, err := p.Discard(ctx)
-				if err == nil {
-					cli.Say(cmd, "Gave up %s.", cli.Counted(count, "planned validator"))
-				}
-				return err
-			})
-		},
+		Short: "Give up the plan, and whatever is mandated but not dealt yet",
+		Long: `Give up the planned validators, and withdraw every mandate to create, import or reshare that has no shares yet.
+No share is erased. Only what the log has takes the guardian.`,
+		Args: cobra.NoArgs,
 	}
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			count, err := p.Discard(ctx)
+			if err == nil {
+				cli.Say(cmd, "Gave up what was planned for %s.", cli.Counted(count, "validator"))
+			}
+			return err
+		})
+	}
+	return cmd
 }

@@ -22,44 +22,71 @@ func exitCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "exit 0xKEY...|--all",
 		Short: "Have the members sign voluntary exits, and send them or save them",
-		Long: `End validators for good. A threshold of each committee signs. The operators must keep running until the validators have exited.
+		Long: `End validators for good. The guardian mandates the exits, and a threshold of each committee signs them.
+That needs no witness. The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
 	}
 	keys := validatorArgs(cmd)
-	save := cmd.Flags().String("save", "", "send nothing, and write the exits to this new `FILE` for pool broadcast")
-	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	options := exitFlags(cmd)
+	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if _, err := os.Stat(*save); err == nil {
-			return fmt.Errorf("%s exists already, and was left as it is: name another file", *save)
-		}
-		if *save == "" && !*yes {
-			which := "ALL of the pool's validators"
-			if len(*keys) > 0 {
-				which = cli.Counted(len(*keys), "validator")
-			}
-			if err := confirmExits(cmd, which); err != nil {
-				return err
-			}
+		if err := options.check(cmd, *keys); err != nil {
+			return err
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			staying, err := p.staying(ctx, *keys)
-			if err != nil || len(staying) == 0 {
-				return err
-			}
-			exits, outcome, err := p.SignExits(ctx, staying)
-			if len(exits) > 0 && *save == "" {
-				err = errors.Join(err, broadcast(ctx, cmd, p.node, exits))
-			} else if len(exits) > 0 {
-				if err := manifest.Save(*save, exits); err != nil {
-					return err
-				}
-				cli.Say(cmd, "Saved %s in %s. Keep it private: whoever has it can send them.", cli.Counted(len(exits), "exit"), *save)
-			}
-			return p.report(outcome, err, func(string) {}, "")
+			return p.exit(ctx, *keys, options, p.SignExits)
 		})
 	}
 	return cmd
+}
+
+// exitOptions say what becomes of signed exits.
+type exitOptions struct {
+	save string
+	yes  bool
+}
+
+func exitFlags(cmd *cobra.Command) *exitOptions {
+	options := new(exitOptions)
+	cmd.Flags().StringVar(&options.save, "save", "", "send no exit, and write them to this new `FILE` for pool broadcast")
+	cmd.Flags().BoolVar(&options.yes, "yes", false, "do not ask before sending exits")
+	return options
+}
+
+// check asks before exits are sent. No keys stands for all validators.
+func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) error {
+	if _, err := os.Stat(options.save); err == nil {
+		return fmt.Errorf("%s exists already, and was left as it is: name another file", options.save)
+	}
+	switch {
+	case options.save != "" || options.yes:
+		return nil
+	case len(keys) == 0:
+		return confirmExits(cmd, "ALL of the pool's validators")
+	}
+	return confirmExits(cmd, cli.Counted(len(keys), "validator"))
+}
+
+// exitSigner has the members sign the exits of some validators.
+type exitSigner func(context.Context, []tbls.PublicKey) ([]coordinator.Exit, *coordinator.Outcome, error)
+
+func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exitOptions, sign exitSigner) error {
+	staying, err := p.staying(ctx, keys)
+	if err != nil || len(staying) == 0 {
+		return err
+	}
+	exits, outcome, err := sign(ctx, staying)
+	if len(exits) > 0 && options.save == "" {
+		err = errors.Join(err, broadcast(ctx, p.cmd, p.node, exits))
+	} else if len(exits) > 0 {
+		if err := manifest.Save(options.save, exits); err != nil {
+			return err
+		}
+		cli.Say(p.cmd, "Saved %s in %s. Keep it private: whoever has it can send them.",
+			cli.Counted(len(exits), "exit"), options.save)
+	}
+	return p.report(outcome, err, func(string) {}, "")
 }
 
 func confirmExits(cmd *cobra.Command, which string) error {
@@ -69,12 +96,13 @@ func confirmExits(cmd *cobra.Command, which string) error {
 // staying returns the given validators that have not begun to exit. With no keys, it looks at all of the pool's validators.
 func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if len(keys) == 0 {
-		status, err := p.Summary(ctx) // the registry may be old, and lack some validators
-		if err != nil {
+		if err := p.ReadLog(ctx); err != nil { // our copy may be old, and lack some validators
 			return nil, err
 		}
-		for _, v := range status.Validators {
-			keys = append(keys, v.PublicKey)
+		for _, v := range p.State().InOrder() {
+			if len(v.Generations) > 0 && !v.GivenUp {
+				keys = append(keys, v.PublicKey)
+			}
 		}
 	}
 	if _, err := p.Chain(ctx); err != nil {

@@ -40,7 +40,7 @@ If the operators have refused the key, stop the other client and import the key 
 	validatorOptionFlags(cmd, &options)
 	cmd.MarkFlagsOneRequired("history", "no-history")
 	cmd.MarkFlagsMutuallyExclusive("history", "no-history")
-	firstTime := cmd.Flags().Bool("first-time", false, "go on though operators do not answer: no copy of this pool has ever begun to import these keys")
+	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if *history == "" && !*noHistory {
 			return errors.New("name the keys' history with --history")
@@ -54,14 +54,17 @@ If the operators have refused the key, stop the other client and import the key 
 			if err != nil {
 				return err
 			}
-			p.FirstTime = *firstTime
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
 				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
 				p.sayMembers(keys)
 				cli.Say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
-				if blocked := p.BlockedMembers(ctx, keys); len(blocked) > 0 {
-					cli.Say(cmd, "WARNING: These members cannot run the doppelganger check: %s. %s", p.names().list(blocked), aboutBlockedChecks)
+				blocked, err := p.BlockedMembers(ctx, keys)
+				if err != nil {
+					cli.Say(cmd, "The members could not be asked whether they can run the doppelganger check: %v", err)
+				} else if len(blocked) > 0 {
+					cli.Say(cmd, "WARNING: These members cannot run the doppelganger check: %s. %s",
+						p.names().list(blocked), aboutBlockedChecks)
 				}
 			}, "")
 		})
@@ -69,7 +72,7 @@ If the operators have refused the key, stop the other client and import the key 
 	return cmd
 }
 
-// sayMembers shows who got the shares. The members come from the registry, which a thief with the pool key and the folder can change.
+// sayMembers shows who got the shares. Another copy of the pool may have chosen them.
 func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	if len(keys) > mostListed {
 		cli.Say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")

@@ -1,91 +1,114 @@
 package poolcli
 
-import (
-	"bytes"
-	"cmp"
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
-
-	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v3"
-
-	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
-)
-
-func poolInitCommand(o *poolOptions) *cobra.Command {
+func initCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "init",
-		Short: "Make a pool: its two keys, and a pool definition to hand to operators",
-		Long: `Make a pool's folder. The pool key creates and exits validators. Moving shares takes the guardian key as well,
-so keep that on another disk, under another password. The withdrawal address can never be changed.`,
+		Use:   "init RECORD.json...",
+		Short: "Make a pool of four or more operators: its keys, and a pool definition to hand to them",
+		Long: `Make a pool's folder, from the records of its first operators. Later operators wait for the delay, so name spares now.
+The guardian signs a mandate for every change, and the hot key in the folder only carries mandates out.
+--guardian makes a guardian of one new file: keep it on another disk, under another password.
+For a guardian of several keys, make each with "pool guardian-key", and name them with --guardian-key.
+The withdrawal address can never be changed.`,
 		Example: `  splitkey pool init --dir tidewell --name tidewell --beacon http://localhost:5052 \
-    --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault`,
-		Args: cobra.NoArgs,
+    --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault records/*.json`,
+		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
-	f := coordinator.InitOptions{Cost: vault.Strong}
-	cmd.Flags().StringVar(&f.Definition.Name, "name", "", "what operators will call this pool")
-	cmd.Flags().Var(addressFlag{&f.Definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
-	cmd.Flags().Var(addressFlag{&f.Definition.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
-	cmd.Flags().StringVar(&f.Definition.Graffiti, "graffiti", "", "the graffiti of blocks")
+	options := coordinator.InitOptions{Cost: vault.Strong}
+	definition := &options.Definition
+	cmd.Flags().StringVar(&definition.Name, "name", "", "what operators will call this pool")
+	cmd.Flags().Var(addressFlag{&definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
+	cmd.Flags().DurationVar(&definition.Delay, "delay", manifest.DefaultDelay,
+		"how long a new operator, a new guardian or a takeover waits, so that you can cancel a thief's")
+	policyFlags(cmd, &definition.Policy)
 	cli.ChainSpecFlag(cmd)
 	o.guardianFlags(cmd)
+	namedGuardian := guardianKeyFlags(cmd, "guardian-key", "guardian-threshold")
 	cli.RequireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if o.has(coordinator.DefinitionFile) {
-			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
-				o.path(coordinator.DefinitionFile))
-		}
-		if err := cmp.Or(coordinator.CheckOldNames(o.dir), o.checkNewGuardian()); err != nil {
+	cmd.MarkFlagsOneRequired("guardian", "guardian-key")
+	cmd.MarkFlagsMutuallyExclusive("guardian", "guardian-key")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
+		if err := o.checkNewFolder(); err != nil {
 			return err
 		}
-		if len(o.beacons) == 0 {
-			return errors.New("name a beacon node with --beacon, so that the pool knows its network")
-		}
-		var err error
-		f.Definition.Network, f.Definition.ConfirmedSpec, err = cli.LearnNetwork(cmd, o.beacons)
+		definition.Operators, err = loadRecords(paths)
 		if err != nil {
 			return err
 		}
-		f.GuardianFile = o.guardian
-		if f.Password, err = o.password(vault.ChoosePassword); err != nil {
-			return err
+		if len(o.guardians) == 0 {
+			definition.Guardian, err = namedGuardian()
+			if err != nil {
+				return err
+			}
 		}
-		if f.GuardianPassword, err = o.guardianPassword(vault.ChoosePassword); err != nil {
-			return err
-		}
-		if bytes.Equal(f.Password.Plaintext(), f.GuardianPassword.Plaintext()) {
-			return errors.New("the guardian needs a password of its own, or whoever steals one key has both")
-		}
-		definition, err := coordinator.Init(o.dir, f)
+		definition.Network, definition.ChainSpec, err = cli.LearnNetwork(cmd, o.beacons)
 		if err != nil {
 			return err
 		}
-		cli.DescribeDefinition(cmd, definition)
-		cli.Say(cmd, "Hand %s to operators. Back up this folder, and keep %s apart from it.", o.path(coordinator.DefinitionFile), o.guardian)
-		config, err := yaml.Marshal(poolConfig{o.beacons})
-		return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
+		if err := o.choosePasswords(&options); err != nil {
+			return err
+		}
+		return o.makePool(cmd, options)
 	}
 	return cmd
 }
 
+func (o *poolOptions) checkNewFolder() error {
+	if err := coordinator.CheckFolder(o.dir); err != nil {
+		return err
+	}
+	switch {
+	case o.has(coordinator.DefinitionFile):
+		return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
+			o.path(coordinator.DefinitionFile))
+	case len(o.beacons) == 0:
+		return errors.New("name a beacon node with --beacon, so that the pool knows its network")
+	case len(o.guardians) > 1:
+		return errors.New("--guardian makes one key; make several with `splitkey pool guardian-key`, and name them with --guardian-key")
+	case len(o.guardians) == 1:
+		return o.checkNewGuardian(o.guardians[0])
+	}
+	return nil
+}
+
+func (o *poolOptions) choosePasswords(options *coordinator.InitOptions) (err error) {
+	options.Password, err = o.password(vault.ChoosePassword)
+	if err != nil {
+		return err
+	}
+	return o.eachGuardianFile(vault.ChoosePassword, func(path string, password vault.Password) error {
+		if bytes.Equal(options.Password.Plaintext(), password.Plaintext()) {
+			return errors.New("the guardian needs a password of its own, or whoever steals one key has both")
+		}
+		options.GuardianFile = path
+		options.GuardianPassword = password
+		return nil
+	})
+}
+
+func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptions) error {
+	definition, err := coordinator.Init(o.dir, options)
+	if err != nil {
+		return err
+	}
+	cli.DescribeDefinition(cmd, definition)
+	cli.Say(cmd, "Hand %s to the operators. Back up this folder, and keep the guardian apart from it.",
+		o.path(coordinator.DefinitionFile))
+	config, err := yaml.Marshal(poolConfig{o.beacons})
+	return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
+}
+
 // checkNewGuardian makes sure that the guardian key will be this pool's alone, and in no backup of its folder.
-func (o *poolOptions) checkNewGuardian() error {
+func (o *poolOptions) checkNewGuardian(path string) error {
 	dir, _ := filepath.Abs(o.dir)
-	file, _ := filepath.Abs(o.guardian)
+	file, _ := filepath.Abs(path)
 	within, _ := filepath.Rel(dir, file)
-	switch info, err := os.Stat(o.guardian); {
+	switch info, err := os.Stat(path); {
 	case filepath.IsLocal(within):
-		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: name a file elsewhere with --guardian", o.guardian)
-	case strings.HasSuffix(o.guardian, "/") || err == nil && info.IsDir():
-		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder", filepath.Join(o.guardian, "guardian.vault"))
+		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: name a file elsewhere with --guardian", path)
+	case strings.HasSuffix(path, "/") || err == nil && info.IsDir():
+		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder", filepath.Join(path, "guardian.vault"))
 	case err == nil:
-		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: name a new file with --guardian", o.guardian)
+		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: name a new file with --guardian", path)
 	}
 	return nil
 }

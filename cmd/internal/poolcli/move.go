@@ -12,13 +12,13 @@ import (
 
 const aboutResharing = `
 
-This is a resharing. The public keys stay, and the new shares take over at the start of an epoch.
-If the former members name different epochs, a validator can miss up to two epochs before then.
-A resharing needs a threshold of each committee, and the guardian key.
+This is a resharing. The public keys stay, and the new shares take over at the start of the next epoch.
+A resharing needs a threshold of each committee, the guardian's mandate, and the pool's witnesses.
+If it is interrupted, run it again soon: former members that have handed a validator over stop at that epoch.
 Until the old shares are erased, a threshold of them could still sign.`
 
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
-	o.guardianFlags(cmd)
+	o.mandateFlags(cmd)
 	cmd.Flags().StringSliceVar(&o.without, "without", nil, "`OPERATORS` that may be left with no share, even if a committee then has none to spare")
 }
 
@@ -32,21 +32,19 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "replace OPERATOR",
 		Short:   "Take an operator out of all of its committees",
-		Long:    "Give an operator's seats to others. The operator may be offline. It gets no new seats until its record is added again." + aboutResharing,
+		Long:    "Give an operator's seats to others. The operator may be offline. It gets no new seats until it is admitted again." + aboutResharing,
 		Example: "  splitkey pool replace dave --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			ids, err := p.operatorIDs(append(args, *names...))
-			if err != nil {
-				return err
-			}
-			outcome, err := p.Replace(ctx, ids[0], ids[1:]...)
-			if outcome != nil {
-				defer cli.Say(cmd, "%s gets no new seats, unless you add its record again.", args[0])
+		return o.withOperators(cmd, append(args, *names...), func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+			leaver := ids[0]
+			p.Without = append(p.Without, leaver) // it may be a member of a generation that has to be dealt again first
+			outcome, err := p.Replace(ctx, leaver, ids[1:]...)
+			if p.State().Retired[leaver] {
+				defer cli.Say(cmd, "%s gets no new seats, unless you admit it again.", args[0])
 			}
 			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
 		})
@@ -65,7 +63,7 @@ func resizeCommand(o *poolOptions) *cobra.Command {
 	cli.RequireFlags(cmd, "size")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			outcome, err := p.Resize(ctx, *keys, *size)
 			return p.reportResharing(outcome, err, fmt.Sprintf("Each has %d members already.", *size))
 		})
@@ -82,10 +80,38 @@ func refreshCommand(o *poolOptions) *cobra.Command {
 	keys := validatorArgs(cmd)
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			outcome, err := p.Refresh(ctx, *keys)
 			return p.reportResharing(outcome, err, "Nothing to refresh: each validator already has new shares that are about to take over.")
 		})
 	}
 	return cmd
+}
+
+func resumeCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resume",
+		Short: "Finish whatever the pool's log has open",
+		Long: `Carry out each mandate to create or reshare that is in the log, and finish what an interrupted command began.
+Confirm each admission, new guardian, shorter delay and takeover whose delay has passed.
+That takes no guardian, unless a resharing must be dealt again or needs other members.
+An import is finished by "pool import", which has the whole keys.`,
+		Args: cobra.NoArgs,
+	}
+	o.resharingFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
+			return p.resume(ctx)
+		})
+	}
+	return cmd
+}
+
+func (p openPool) resume(ctx context.Context) error {
+	outcome, err := p.Resume(ctx)
+	if outcome != nil {
+		p.sayWaiting(p.Waiting())
+	}
+	return p.report(outcome, err, func(validators string) { cli.Say(p.cmd, "Finished %s.", validators) },
+		"No validator is left to make or to reshare.")
 }

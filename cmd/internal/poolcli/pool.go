@@ -36,9 +36,10 @@ type poolOptions struct {
 	dir, passwordFile    string
 	beacons              []string
 	timeout              time.Duration
-	without              []string
-	guardian             string
-	guardianPasswordFile string
+	without []string
+	guardians []string
+	guardianPasswordFiles []string
+	draftFile string
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.
@@ -62,8 +63,12 @@ func (o *poolOptions) password(read cli.PasswordReader) (vault.Password, error) 
 
 func poolCommand(o *poolOptions) *cobra.Command {
 	cmd := cli.Group("pool", "For a pool or a staker: create, import, move and exit validators",
-		poolInitCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o), poolStatusCommand(o),
-		scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), exitCommand(o), broadcastCommand(o))
+		initCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
+		statusCommand(o), scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), resumeCommand(o),
+		policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		guardianKeyCommand(o), signCommand(o), applyCommand(o),
+		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o), takeoverCommand(o),
+		cli.VersionCommand())
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil, "a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
 	cmd.PersistentPreRun = func(*cobra.Command, []string) {
 		if len(o.beacons) == 0 {
@@ -72,16 +77,6 @@ func poolCommand(o *poolOptions) *cobra.Command {
 	}
 	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout, "how long an operator may take over a small request")
 	return cmd
-}
-
-func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&o.guardian, "guardian", "", "the `FILE` with the guardian key, which is kept apart from the pool's folder")
-	cmd.Flags().StringVar(&o.guardianPasswordFile, "guardian-password-file", "", "a private `FILE` with its password (default: ask)")
-	cli.RequireFlags(cmd, "guardian")
-}
-
-func (o *poolOptions) guardianPassword(read cli.PasswordReader) (vault.Password, error) {
-	return cli.AskPassword(read, o.guardianPasswordFile, "guardian's password", "guardian-password-file")
 }
 
 // node returns a client of the pool's beacon nodes.
@@ -119,7 +114,7 @@ type openPool struct {
 
 // withPool unlocks the pool for some work. The first interrupt lets that work save what it has done.
 func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, openPool) error) (err error) {
-	if err := coordinator.CheckOldNames(o.dir); err != nil {
+	if err := coordinator.CheckFolder(o.dir); err != nil {
 		return err
 	}
 	if !o.has(coordinator.DefinitionFile) {
@@ -137,15 +132,8 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
-	if o.guardian != "" {
-		if password, err = o.guardianPassword(vault.ReadPassword); err != nil {
-			return err
-		}
-		if err := p.UnlockGuardian(o.guardian, password); err != nil {
-			return err
-		}
-	}
-	if p.Without, err = p.operatorIDs(o.without); err != nil {
+	err = o.eachGuardianFile(vault.ReadPassword, p.UnlockGuardian)
+	if err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
@@ -153,11 +141,35 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
 	shown := cli.StartProgress(cmd)
 	defer shown.End()
-	if spec := p.Definition().ChainSpec(); !spec.IsZero() {
+	if spec, err := p.ChainSpec(); err == nil { // otherwise a command that needs the chain says why
 		p.node.Require(p.Definition().Network, spec)
 	}
-	p.Beacon, p.Timeout, p.Progress = p.node, o.timeout, shown.Show
-	return work(ctx, p)
+	p.Beacon = p.node
+	p.Timeout = o.timeout
+	p.Progress = shown.Show
+	return o.saveIfUnsigned(work(ctx, p))
+}
+
+// withOperators is withPool for work that names operators. It first reads the log, which may have admitted them.
+func (o *poolOptions) withOperators(
+	cmd *cobra.Command, names []string, work func(context.Context, openPool, []cluster.OperatorID) error,
+) error {
+	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		if _, unknown := p.operatorIDs(slices.Concat(names, o.without)); unknown != nil {
+			if err := p.ReadLog(ctx); err != nil {
+				return err
+			}
+		}
+		ids, err := p.operatorIDs(names)
+		if err != nil {
+			return err
+		}
+		p.Without, err = p.operatorIDs(o.without)
+		if err != nil {
+			return err
+		}
+		return work(ctx, p, ids)
+	})
 }
 
 func (p openPool) operatorIDs(names []string) (ids []cluster.OperatorID, _ error) {
@@ -179,7 +191,7 @@ func (p openPool) report(outcome *coordinator.Outcome, err error, done func(vali
 	}
 	if outcome.Done > 0 {
 		done(cli.Counted(outcome.Done, "validator"))
-	} else if len(outcome.Failed) == 0 {
+	} else if len(outcome.Failed) == 0 && err == nil {
 		cli.Say(p.cmd, "%s", idle)
 	}
 	if outcome.Deposits != "" {

@@ -19,9 +19,8 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	asJSON := cli.JSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			p.Progress("asking the operators", 0, len(p.Operators()))
-			scorecard := p.Scorecard(ctx)
-			if err := ctx.Err(); err != nil {
+			scorecard, err := p.Scorecard(ctx)
+			if err != nil {
 				return err
 			}
 			return cli.Show(cmd, *asJSON, scorecard, printScorecard)

@@ -26,14 +26,34 @@ const (
 )
 
 // spec is also how operators learn a scenario's timing, and which duties it leaves out.
-func (s *server) spec(c *call) error {
-	basisPoints := func(ms int64) int64 { return (ms*10_000 + s.Plan.SlotMS/2) / s.Plan.SlotMS }
-	wait := basisPoints(s.Plan.WaitMS())
-	deadline := basisPoints(s.Plan.DeadlineMS)
-	if s.Plan.EthereumTimes {
-		wait = ethereumWaitBPS
-		deadline = ethereumDeadlineBPS
+// SpecOf returns the chain spec that a plan's chain will have, less the genesis time.
+func SpecOf(plan *scenario.Plan) duty.ChainSpec {
+	world := NewWorld(plan)
+	chain := world.Chain(time.Time{}, duty.Network{})
+	wait, deadline := dueInBasisPoints(plan)
+	return duty.ChainSpec{
+		SlotMS:                   uint32(plan.SlotMS),
+		SlotsPerEpoch:            uint16(plan.SlotsPerEpoch),
+		AttestationDue:           uint16(wait),
+		AggregateDue:             uint16(deadline),
+		AggregatorsPerCommittee:  uint16(chain.AggregatorsPerCommittee),
+		AggregatorsPerSyncSubnet: uint16(chain.AggregatorsPerSyncSubnet),
+		SyncCommitteeSize:        uint16(chain.SyncCommitteeSize),
+		SyncPeriod:               uint16(world.syncPeriod()),
+		CapellaVersion:           chain.CapellaVersion,
 	}
+}
+
+func dueInBasisPoints(plan *scenario.Plan) (wait, deadline int64) {
+	if plan.EthereumTimes {
+		return ethereumWaitBPS, ethereumDeadlineBPS
+	}
+	basisPoints := func(ms int64) int64 { return (ms*10_000 + plan.SlotMS/2) / plan.SlotMS }
+	return basisPoints(plan.WaitMS()), basisPoints(plan.DeadlineMS)
+}
+
+func (s *server) spec(c *call) error {
+	wait, deadline := dueInBasisPoints(s.Plan)
 	spec := map[string]string{"CONFIG_NAME": "splitkey-devnet", "PRESET_BASE": "mainnet"}
 	for name, number := range map[string]int64{
 		"SLOT_DURATION_MS":                         s.Plan.SlotMS,

@@ -44,7 +44,7 @@ func (h *host) confirmChainSpec(ctx context.Context, identities []*sharedb.Conte
 	if err != nil || h.whenChainKnown == nil {
 		return err
 	}
-	return h.whenChainKnown(claim.Spec)
+	return h.whenChainKnown()
 }
 
 // readClaim asks the chain's node 0, which no fault touches.
@@ -59,20 +59,21 @@ func readClaim(ctx context.Context, over sockets.Network, chainAddress string) (
 	return node.ReadClaims(ctx)
 }
 
-// confirmPoolsChainSpec is `splitkey pool confirm-chain-spec` for the pool in a run's record.
-func confirmPoolsChainSpec(recordDir string, spec duty.ChainSpec) (err error) {
-	dir := filepath.Join(recordDir, poolDir)
-	password, err := readPassword(filepath.Join(dir, passwordFile))
-	if err != nil {
-		return err
-	}
-	p, err := coordinator.Open(dir, password)
+// giveGenesisToPool adds the witnesses' records to the pool of a run, once they have confirmed the chain spec.
+// The pool was made before the genesis time was fixed, and learns it from them.
+func giveGenesisToPool(recordDir string) (err error) {
+	p, err := OpenPool(filepath.Join(recordDir, poolDir))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
-	if err := p.UnlockGuardian(filepath.Join(dir, guardianFile), password); err != nil {
+	var witnesses []uint32
+	for _, witness := range p.State().Witnesses {
+		witnesses = append(witnesses, uint32(witness.ID))
+	}
+	records, err := loadRecords(recordDir, witnesses)
+	if err != nil {
 		return err
 	}
-	return p.ConfirmChainSpec(spec)
+	return p.UpdateRecords(records...)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -28,46 +29,59 @@ const (
 	poolTimeout = time.Minute
 )
 
-// createPool makes a pool, has every prepared operator serve it, and plans the scenario's committees.
-func createPool(ctx context.Context, job Job, network duty.Network) (_ *coordinator.Pool, err error) {
-	dir, password := filepath.Join(job.Dir, poolDir), rand.Text()
+// createPool makes a pool of every prepared operator, and has them serve it. The pool has no delay.
+func createPool(ctx context.Context, job Job, network duty.Network) error {
+	dir := filepath.Join(job.Dir, poolDir)
+	password := rand.Text()
 	if err := writePassword(dir, password); err != nil {
-		return nil, err
+		return err
+	}
+	records, err := loadRecords(job.Dir, job.Plan.OperatorIDs())
+	if err != nil {
+		return err
 	}
 	definition, err := coordinator.Init(dir, coordinator.InitOptions{
-		Definition:   manifest.PoolDefinition{Name: "devnet", Network: network, Withdrawal: duty.Address{0xde, 1}, FeeRecipient: duty.Address{0xde, 2}},
-		GuardianFile: filepath.Join(dir, guardianFile),
-		Password:     vault.PasswordOf(password), GuardianPassword: vault.PasswordOf(password), Cost: vault.Light,
+		Definition: manifest.PoolDefinition{
+			Name:       "devnet",
+			Network:    network,
+			ChainSpec:  chain.SpecOf(job.Plan),
+			Withdrawal: duty.Address{0xde, 1},
+			Operators:  records,
+			Policy:     manifest.Policy{FeeRecipient: duty.Address{0xde, 2}, Builder: job.Plan.BuilderShare > 0},
+		},
+		GuardianFile:     filepath.Join(dir, guardianFile),
+		Password:         vault.PasswordOf(password),
+		GuardianPassword: vault.PasswordOf(password),
+		Cost:             vault.Light,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	records := make([]manifest.OperatorRecord, job.Plan.Operators)
-	err = inParallel(ctx, everyone(job.Plan), func(id uint32) (err error) {
-		folder := record.OperatorDir(job.Dir, id)
-		records[id-1], err = manifest.LoadOperatorRecord(filepath.Join(folder, operator.RecordFile))
-		return errors.Join(err, manifest.Save(filepath.Join(folder, operator.PoolsDir, definition.Name+".json"), definition))
+	text := definition.Text()
+	return inParallel(ctx, everyone(job.Plan), func(id uint32) error {
+		return disk.Save(filepath.Join(record.OperatorDir(job.Dir, id), operator.PoolsDir, definition.Name+".json"), text)
 	})
-	if err != nil {
-		return nil, err
+}
+
+func loadRecords(recordDir string, ids []uint32) (records []manifest.OperatorRecord, _ error) {
+	for _, id := range ids {
+		one, err := manifest.LoadOperatorRecord(filepath.Join(record.OperatorDir(recordDir, id), operator.RecordFile))
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, one)
 	}
-	committees := make([][]cluster.OperatorID, len(job.Plan.Committees))
-	for i, members := range job.Plan.Committees {
+	return records, nil
+}
+
+func plannedCommittees(plan *scenario.Plan) [][]cluster.OperatorID {
+	committees := make([][]cluster.OperatorID, len(plan.Committees))
+	for i, members := range plan.Committees {
 		for _, id := range members {
 			committees[i] = append(committees[i], cluster.OperatorID(id))
 		}
 	}
-	p, err := coordinator.Open(dir, vault.PasswordOf(password))
-	if err != nil {
-		return nil, err
-	}
-	if err = p.Add(records...); err == nil {
-		err = p.Plan(committees, coordinator.ValidatorOptions{})
-	}
-	if err != nil {
-		return nil, errors.Join(err, p.Close())
-	}
-	return p, nil
+	return committees
 }
 
 // OpenPool unlocks the pool of a run, and its guardian's key.
@@ -89,11 +103,17 @@ func OpenPool(dir string) (*coordinator.Pool, error) {
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
 func createKeys(ctx context.Context, job Job, network duty.Network, over sockets.Network) (err error) {
 	began := time.Now()
-	p, err := createPool(ctx, job, network)
+	if err := createPool(ctx, job, network); err != nil {
+		return err
+	}
+	p, err := OpenPool(filepath.Join(job.Dir, poolDir))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
+	if err := p.Plan(plannedCommittees(job.Plan), coordinator.ValidatorOptions{}); err != nil {
+		return err
+	}
 	say(job.Out, "The operators are making %d validators together", job.Plan.Validators)
 	p.Sockets = over
 	p.Timeout = poolTimeout

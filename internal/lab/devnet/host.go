@@ -40,7 +40,7 @@ type HostConfig struct {
 	Out       io.Writer
 
 	whenAllUp      func(context.Context) error // if set, it runs when all operators do, and before their links are counted
-	whenChainKnown func(duty.ChainSpec) error  // if set, it runs when the chain has fixed its genesis
+	whenChainKnown func() error  // if set, it runs when the chain has fixed its genesis
 }
 
 // Programs are the paths of the two binaries.

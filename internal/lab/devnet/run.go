@@ -77,7 +77,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	}
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
 	if job.DKG {
-		cfg.whenChainKnown = func(spec duty.ChainSpec) error { return confirmPoolsChainSpec(job.Dir, spec) }
+		cfg.whenChainKnown = func() error { return giveGenesisToPool(job.Dir) }
 		cfg.whenAllUp = func(ctx context.Context) error {
 			if err := createKeys(ctx, job, s.network(), sockets.TCP); err != nil {
 				return err

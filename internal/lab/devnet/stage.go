@@ -73,7 +73,7 @@ func (s *Stage) ConfirmChainSpec(ctx context.Context, over sockets.Network) erro
 			return err
 		}
 	}
-	return confirmPoolsChainSpec(s.job.Dir, claim.Spec)
+	return giveGenesisToPool(s.job.Dir)
 }
 
 // PoolDir returns the pool's folder.

@@ -24,7 +24,7 @@ func writeSuccessors(dir string, founders int) error {
 
 // Successors returns the newest shares of each of a pool's first validators that was reshared.
 func Successors(dir string, founders int) ([]record.Successor, error) {
-	public, err := manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
+	public, err := clusterfile.Load(filepath.Join(dir, coordinator.ClusterFile))
 	if err != nil {
 		return nil, err
 	}

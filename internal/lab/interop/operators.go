@@ -89,21 +89,28 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 	if err != nil {
 		return err
 	}
-	err = o.command(ctx, poolDir, "pool", "init", "--name=interop", confirmed, poolsNodeFlag, "--withdrawal-address="+ourFeeRecipient,
-		"--fee-recipient="+ourFeeRecipient, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
-	if err != nil {
+	initPool := []string{
+		"pool", "init", "--name=interop", confirmed, poolsNodeFlag,
+		"--withdrawal-address=" + ourFeeRecipient, "--fee-recipient=" + ourFeeRecipient,
+	}
+	var making errgroup.Group
+	for i := range o.running {
+		dir := operatorDir(i)
+		address := o.site.nextPort().address()
+		initPool = append(initPool, filepath.Join(dir, operator.RecordFile))
+		create := []string{"init", confirmed, "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
+		making.Go(func() error { return o.command(ctx, dir, append(create, nodeFlags[i]...)...) })
+	}
+	if err := making.Wait(); err != nil {
 		return err
 	}
-	add := []string{"pool", "add"}
-	var group errgroup.Group
+	if err := o.mandate(ctx, initPool...); err != nil {
+		return err
+	}
+	var starting errgroup.Group
 	for i := range o.running {
-		dir, address := operatorDir(i), o.site.nextPort().address()
-		add = append(add, filepath.Join(dir, operator.RecordFile))
-		group.Go(func() error {
-			create := []string{"init", confirmed, "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
-			if err := o.command(ctx, dir, append(create, nodeFlags[i]...)...); err != nil {
-				return err
-			}
+		starting.Go(func() error {
+			dir := operatorDir(i)
 			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "definition.json")); err != nil {
 				return err
 			}
@@ -113,10 +120,12 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 			return await(ctx, o.genesis, dir, func() error { _, err := o.report(ctx, i); return err })
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return o.command(ctx, poolDir, add...)
+	return starting.Wait()
+}
+
+// mandate runs one of the pool's commands, with the guardian's key at hand.
+func (o *operators) mandate(ctx context.Context, args ...string) error {
+	return o.command(ctx, poolDir, append(args, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")...)
 }
 
 // importKeys moves the genesis validators from first up to end onto committees.
@@ -137,7 +146,7 @@ func (o *operators) importKeys(ctx context.Context, first, end index, flags ...s
 		}
 		args = append(args, name)
 	}
-	return o.command(ctx, poolDir, args...)
+	return o.mandate(ctx, args...)
 }
 
 func (o *operators) launch(i int) (err error) {
@@ -183,7 +192,7 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 			if err != nil {
 				return err
 			}
-			return o.command(ctx, poolDir, "pool", "exit", key.PublicKey().String(), "--yes")
+			return o.mandate(ctx, "pool", "exit", key.PublicKey().String(), "--yes")
 		}},
 		{11 * sixteenth, "kill " + operatorDir(restored), kill(restored)},
 		{12 * sixteenth, "start " + operatorDir(restored) + " from the copy", func(context.Context) error {

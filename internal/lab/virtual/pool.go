@@ -68,7 +68,9 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	p.Sockets = pool.host
 	node, err := beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.nodeURLs...)
 	n.must(err)
-	node.Require(p.Definition().Network, p.Definition().ChainSpec())
+	spec, err := p.ChainSpec()
+	n.must(err)
+	node.Require(p.Definition().Network, spec)
 	p.Beacon = node
 	defer pool.noteSuccessors()
 	ctx, cancel := context.WithCancel(n.ctx)

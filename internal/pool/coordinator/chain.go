@@ -29,10 +29,33 @@ type chainState struct {
 
 func (state chainState) epoch() duty.Epoch { return state.EpochOf(state.slot) }
 
+// ChainSpec returns the pool's chain spec. A pool that is older than its test network's genesis takes the genesis time
+// that 2f+1 of its witnesses have confirmed in their records. Until then it has none, and ChainSpec fails.
+func (p *Pool) ChainSpec() (duty.ChainSpec, error) {
+	definition := p.Definition()
+	if definition.ChainSpec.GenesisTime != 0 {
+		return definition.ChainSpec, nil
+	}
+	witnesses := p.State().Witnesses
+	confirmedBy := map[uint32]int{}
+	for _, witness := range witnesses {
+		genesis := p.record(witness.ID).ChainSpec().GenesisTime
+		confirmedBy[genesis]++
+		if genesis != 0 && confirmedBy[genesis] == witnesses.Threshold() {
+			return definition.SpecWithGenesis(genesis), nil
+		}
+	}
+	return duty.ChainSpec{}, errors.New("the pool is older than its network's genesis: " +
+		"have the witnesses confirm the chain spec, and add their new records with `splitkey pool add`")
+}
+
 // Chain returns the pool's chain, once a beacon node has agreed with it.
 func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
 	if p.Beacon == nil {
 		return nil, errors.New("this needs a beacon node: name one with --beacon")
+	}
+	if _, err := p.ChainSpec(); err != nil {
+		return nil, err
 	}
 	chain, err := p.Beacon.Chain(ctx)
 	if err != nil {

@@ -204,7 +204,7 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 		return nil, err
 	}
 	takeover.HotKey = p.log.HotKey().Key
-	if p.checkHot() != nil {
+	if p.CheckHotKey() != nil {
 		takeover.HotKey, err = p.makeNextKey(options.Cost)
 	}
 	return takeover, err

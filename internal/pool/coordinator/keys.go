@@ -108,8 +108,8 @@ func isKey(private ed25519.PrivateKey, public manifest.Key) bool {
 // ErrNotHot says that the folder's key may not carry out mandates.
 var ErrNotHot = errors.New("this folder does not have the hot key that the guardian has named last")
 
-// checkHot fails unless the operators obey this folder's key, as far as we know.
-func (p *Pool) checkHot() error {
+// CheckHotKey fails unless the operators obey this folder's key, as far as we know.
+func (p *Pool) CheckHotKey() error {
 	if isKey(p.key, p.log.HotKey().Key) {
 		return nil
 	}

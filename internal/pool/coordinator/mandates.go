@@ -49,7 +49,7 @@ func (p *Pool) begin(ctx context.Context) error {
 	if err := p.readLog(ctx); err != nil {
 		return err
 	}
-	if err := p.checkHot(); err != nil {
+	if err := p.CheckHotKey(); err != nil {
 		return err
 	}
 	// This also finishes an entry that an earlier command left undecided. A failure must not stop the command: what
@@ -76,7 +76,7 @@ func (p *Pool) look(ctx context.Context) error {
 	if err := p.readLog(ctx); err != nil {
 		return err
 	}
-	if err := p.checkHot(); err != nil {
+	if err := p.CheckHotKey(); err != nil {
 		return err
 	}
 	return p.survey(ctx, p.validators())
@@ -169,7 +169,7 @@ func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
 	if len(chained) == 0 {
 		return nil
 	}
-	if err := p.checkHot(); err != nil {
+	if err := p.CheckHotKey(); err != nil {
 		return err
 	}
 	p.Progress("appending the mandates", 0, len(chained))

@@ -65,22 +65,18 @@ func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
 // Add takes operator records. An admitted operator's later record holds at once. Any other operator, even a retired
 // one, needs a mandate and waits for the delay: see Waiting.
 func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) error {
-	for _, record := range records {
-		if err := p.checkRecord(record); err != nil {
-			return err
-		}
-	}
 	// The later records come first, since they may hold the addresses at which the witnesses are now.
-	if err := p.keepLaterRecords(records); err != nil {
+	if err := p.UpdateRecords(records...); err != nil {
 		return err
 	}
 	if err := p.begin(ctx); err != nil {
 		return err
 	}
-	if err := p.keepLaterRecords(records); err != nil {
+	if err := p.UpdateRecords(records...); err != nil {
 		return err
 	}
-	p.introduce(ctx, filter(records, func(r manifest.OperatorRecord) bool { return p.laterRecords[r.ID].Signature == r.Signature }))
+	isLater := func(r manifest.OperatorRecord) bool { return p.laterRecords[r.ID].Signature == r.Signature }
+	p.introduce(ctx, filter(records, isLater))
 
 	var strangers []manifest.OperatorRecord
 	roster := maps.Clone(p.State().Operators)
@@ -118,8 +114,14 @@ func (p *Pool) checkRecord(record manifest.OperatorRecord) error {
 	return nil
 }
 
-// keepLaterRecords stores those records that are later than the ones which we have of the same operators.
-func (p *Pool) keepLaterRecords(records []manifest.OperatorRecord) error {
+// UpdateRecords is the part of Add that asks nobody. It stores those records that are later than the ones which we have
+// of the same operators. If one record is bad, it stores none.
+func (p *Pool) UpdateRecords(records ...manifest.OperatorRecord) error {
+	for _, record := range records {
+		if err := p.checkRecord(record); err != nil {
+			return err
+		}
+	}
 	var later []manifest.OperatorRecord
 	for _, record := range records {
 		ours := p.record(record.ID)

@@ -113,7 +113,7 @@ func awaitsKey(v *validator) bool { return !v.Imported() && len(v.Generations) =
 // Plan stores a plan with one new validator for each committee. Create then has it mandated, and makes the keys.
 func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) error {
 	earlier, err := p.loadPlan()
-	if err := cmp.Or(p.checkHot(), err); err != nil {
+	if err := cmp.Or(p.CheckHotKey(), err); err != nil {
 		return err
 	}
 	if waiting := len(earlier.Moves) + len(filter(p.validators(), awaitsKey)); waiting > 0 {

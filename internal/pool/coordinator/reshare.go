@@ -135,7 +135,7 @@ func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
 	if _, err := p.finishTakeover(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.checkHot(); err != nil {
+	if err := p.CheckHotKey(); err != nil {
 		return nil, err
 	}
 	if err := p.confirmSoon(ctx); err != nil {

@@ -44,12 +44,13 @@ const (
 	NeedsNewShares   = "new_shares"   // its newest shares are lost
 	NeedsCommit      = "confirmation" // a member lacks its certificate
 	NeedsDeposit     = "deposit"      // this folder has written none for it
+	NeedsImport = "import" // only the whole key can finish it
+	NeedsDiscard = "discard" // it is a new key whose shares are lost
 )
 
 // ValidatorSummary is the state of one validator.
 type ValidatorSummary struct {
 	PublicKey  tbls.PublicKey       `json:"pubkey"`
-	Imported   bool                 `json:"imported,omitempty"`
 	Generation uint32               `json:"generation"`
 	FromEpoch  duty.Epoch           `json:"from_epoch"`
 	Members    []cluster.OperatorID `json:"members"`
@@ -113,7 +114,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 	summary := LogSummary{
 		Height:    p.State().Height,
 		HotKey:    p.log.HotKey().Key,
-		HasHotKey: p.checkHot() == nil,
+		HasHotKey: p.CheckHotKey() == nil,
 		Witnesses: p.State().Witnesses.IDs(),
 		CanDecide: p.report.CanDecide,
 		Silent:    filter(slices.Sorted(maps.Keys(p.report.Silent)), p.State().Admitted),
@@ -129,7 +130,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 
 // summariseValidator describes a validator that has a sharing. Its current certificate may be nil.
 func (p *Pool) summariseValidator(v *validator, c *manifest.Certificate) ValidatorSummary {
-	s := ValidatorSummary{PublicKey: v.PublicKey, Imported: v.Imported(), Generation: newest(v), Needs: p.needs(v)}
+	s := ValidatorSummary{PublicKey: v.PublicKey, Generation: newest(v), Needs: p.needs(v)}
 	sharing := lastSharing(v, s.Generation).Digest
 	if c != nil {
 		s.Generation = c.Generation
@@ -145,10 +146,15 @@ func (p *Pool) summariseValidator(v *validator, c *manifest.Certificate) Validat
 
 func (p *Pool) needs(v *validator) string {
 	_, lost := p.generationToDealAgain(v)
+	firstUnfinished := newest(v) == 0 && (p.lacksCertificate(v) || v.Open != nil && v.Open.Generation == 0)
 	switch {
+	case v.Imported() && (firstUnfinished || p.firstSharesLost(v)):
+		return NeedsImport
 	case v.Open != nil:
 		return NeedsDealing
-	case lost || p.firstSharesLost(v):
+	case p.firstSharesLost(v) && !p.inService(v):
+		return NeedsDiscard
+	case lost:
 		return NeedsNewShares
 	case p.lacksCertificate(v):
 		return NeedsCertificate

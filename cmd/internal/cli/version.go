@@ -1,11 +1,10 @@
-package main
+package cli
 
 import (
 	"runtime"
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/p2p"
@@ -14,7 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
-func versionCommand() *cobra.Command {
+// VersionCommand lists the formats that its program links.
+func VersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the build, and the versions of the formats that it speaks and stores",
@@ -23,14 +23,14 @@ A build refuses any version that it does not list.
 Two builds that print the same formats can run side by side, and take over each other's folders.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			cli.Say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			cli.Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
-			cli.Say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
-			cli.Say(cmd, "records:")
+			Say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
+			Say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
+			Say(cmd, "records:")
 			for _, format := range codec.Schemas() {
-				cli.Say(cmd, "  %s %d", format.Kind, format.Version)
+				Say(cmd, "  %s %d", format.Kind, format.Version)
 				for _, earlier := range format.EarlierVersions() {
-					cli.Say(cmd, "  %s %d (read only)", format.Kind, earlier)
+					Say(cmd, "  %s %d (read only)", format.Kind, earlier)
 				}
 			}
 		},

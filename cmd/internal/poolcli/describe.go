@@ -1,0 +1,95 @@
+package poolcli
+
+// describeMandates prints all that a guardian must know before it signs.
+func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate) {
+	cli.Say(cmd, "For the pool with the id %v:", mandates[0].Pool)
+	var moves []poollog.Move
+	for i := range mandates {
+		order := &mandates[i].Order
+		cli.Say(cmd, "%d. %s", i+1, cli.Printable(order.Summary()))
+		for _, line := range details(order) {
+			cli.Say(cmd, "     %s", cli.Printable(line))
+		}
+		moves = append(moves, order.Moves()...)
+	}
+	describeMoves(cmd, moves)
+}
+
+// details returns what an order says beyond its summary and its moves.
+func details(order *poollog.Order) (lines []string) {
+	switch {
+	case order.Create != nil:
+		terms := order.Create
+		deposit := fmt.Sprintf("deposits of %d gwei, with the withdrawal credentials %v", terms.Gwei, terms.Credentials)
+		return []string{deposit, describeOwnPolicy(terms.Own)}
+	case order.Import != nil:
+		return []string{describeOwnPolicy(order.Import.Own)}
+	case order.Policy != nil:
+		return []string{describePolicy(order.Policy.Policy)}
+	case order.OwnPolicy != nil:
+		lines = []string{describeOwnPolicy(order.OwnPolicy.Own)}
+		for _, named := range order.OwnPolicy.Validators {
+			lines = append(lines, named.PublicKey.String())
+		}
+	case order.Vouch != nil:
+		return strings.Split(aboutVouching, "\n")
+	case order.Takeover != nil:
+		return strings.Split(aboutDroppedEntries, "\n")
+	}
+	for _, record := range order.Admit {
+		lines = append(lines, fmt.Sprintf("%s: id %d, identity %v, at %s", record.Name, record.ID, record.Identity, record.Address))
+	}
+	for _, digest := range order.Cancel {
+		lines = append(lines, fmt.Sprintf("mandate %x", digest[:6]))
+	}
+	for _, key := range order.Exit {
+		lines = append(lines, key.String())
+	}
+	return lines
+}
+
+// describeMoves lists a few moves one by one. Of many it shows how many seats each operator gets.
+func describeMoves(cmd *cobra.Command, moves []poollog.Move) {
+	seats := map[cluster.OperatorID]int{}
+	for _, move := range moves {
+		for _, id := range move.Members {
+			seats[id]++
+		}
+		if len(moves) > mostListed {
+			continue
+		}
+		key := move.PublicKey.String()
+		if move.PublicKey == (tbls.PublicKey{}) {
+			key = "a new key"
+		}
+		cli.Say(cmd, "%s\n  generation %d goes to the operators %v", key, move.Generation, move.Members)
+	}
+	if len(moves) <= mostListed {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(seats)) {
+		cli.Say(cmd, "operator %d gets a share of %s", id, cli.Counted(seats[id], "validator"))
+	}
+}
+
+func describePolicy(policy manifest.Policy) string {
+	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v", policy.FeeRecipient, policy.Graffiti, policy.Builder)
+	if policy.GasLimit != 0 {
+		text += fmt.Sprintf(", gas limit %d", policy.GasLimit)
+	}
+	if policy.AttestationWait != 0 {
+		text += fmt.Sprintf(", attestation wait %v", policy.AttestationWait)
+	}
+	return text
+}
+
+func describeOwnPolicy(own manifest.OwnPolicy) string {
+	feeRecipient := "the pool's fee recipient"
+	if own.FeeRecipient != (duty.Address{}) {
+		feeRecipient = fmt.Sprintf("fee recipient %v", own.FeeRecipient)
+	}
+	if own.Graffiti == "" {
+		return feeRecipient + ", the pool's graffiti"
+	}
+	return fmt.Sprintf("%s, graffiti %q", feeRecipient, own.Graffiti)
+}

@@ -1,0 +1,95 @@
+package poolcli
+
+func guardianKeyCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "guardian-key",
+		Short: "Make one guardian key in a file, and print its public key; it needs no network and no folder",
+		Long: `Make a key for a guardian of several, or for a new guardian. If the file exists, print the key that it holds.
+Give the public key to "pool init" or to "pool guardian".`,
+		Example: "  splitkey pool guardian-key --guardian /media/usb/guardian.vault",
+		Args:    cobra.NoArgs,
+	}
+	o.guardianFlags(cmd)
+	cli.RequireFlags(cmd, "guardian")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.eachGuardianFile(vault.ChoosePassword, func(path string, password vault.Password) error {
+			key, err := coordinator.MakeGuardianKey(path, password, vault.Strong)
+			if err == nil {
+				cli.Say(cmd, "%v", key)
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+// guardianKeyFlags adds the flags that name a guardian by its public keys. The returned function reads them.
+func guardianKeyFlags(cmd *cobra.Command, keyFlag, thresholdFlag string) func() (manifest.Guardian, error) {
+	texts := cmd.Flags().StringSlice(keyFlag, nil, "the public `KEYS` of the guardian, from pool guardian-key")
+	threshold := cmd.Flags().Int(thresholdFlag, 0, "how many of them must sign a mandate (default: more than half)")
+	return func() (manifest.Guardian, error) {
+		guardian := manifest.Guardian{Threshold: *threshold, Keys: make([]manifest.Key, len(*texts))}
+		if !cmd.Flags().Changed(thresholdFlag) {
+			guardian.Threshold = len(*texts)/2 + 1
+		}
+		for i, text := range *texts {
+			if guardian.Keys[i].UnmarshalText([]byte(text)) != nil {
+				return guardian, fmt.Errorf("key %d of --%s is no public key, which has 0x and 64 hex digits", i+1, keyFlag)
+			}
+		}
+		return guardian, nil
+	}
+}
+
+func guardianCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "guardian",
+		Short: "Replace the guardian's keys, after the pool's delay",
+		Long: `The present guardian names the next. Keep the present keys until "pool status" shows that nothing waits.
+Check the new keys with care: a guardian whose keys nobody has can never be replaced, and no validator could exit.`,
+		Example: "  splitkey pool guardian --keys 0x...,0x...,0x... --threshold 2 --guardian /media/usb/guardian.vault",
+		Args:    cobra.NoArgs,
+	}
+	named := guardianKeyFlags(cmd, "keys", "threshold")
+	cli.RequireFlags(cmd, "keys")
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		guardian, err := named()
+		if err != nil {
+			return err
+		}
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if err := p.SetGuardian(ctx, guardian); err != nil {
+				return err
+			}
+			inForce := p.State().Guardian
+			cli.Say(cmd, "The guardian is %d of the keys %v.", inForce.Threshold, inForce.Keys)
+			p.sayWaiting(p.Waiting())
+			return nil
+		})
+	}
+	return cmd
+}
+
+func hotKeyCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "hot-key",
+		Short: "Replace the hot key, at once",
+		Long: `Make a new hot key in this folder, and have the guardian name it. Each operator refuses the old key as soon as it
+hears of the new one. This takes no vote, no delay and no old key: a folder with only definition.json will do.
+Other copies of the folder need the new pool.vault.`,
+		Args: cobra.NoArgs,
+	}
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			key, err := p.ReplaceHotKey(ctx, vault.Strong)
+			if err == nil {
+				cli.Say(cmd, "The hot key is now %v. Back up %s. If the old key was stolen, see `splitkey pool status`.",
+					key, o.path(coordinator.KeyFile))
+			}
+			return err
+		})
+	}
+	return cmd
+}

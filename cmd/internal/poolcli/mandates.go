@@ -1,0 +1,204 @@
+package poolcli
+
+func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&o.guardians, "guardian", nil,
+		"the `FILE` with a guardian key, which is kept apart from the pool's folder; repeat it for several")
+	cmd.Flags().StringArrayVar(&o.guardianPasswordFiles, "guardian-password-file", nil,
+		"a private `FILE` with its password; repeat it for each key (default: ask)")
+}
+
+// mandateFlags are for a command that may need a mandate.
+func (o *poolOptions) mandateFlags(cmd *cobra.Command) {
+	o.guardianFlags(cmd)
+	cmd.Flags().StringVar(&o.draftFile, "draft", "",
+		"the new `FILE` for the mandate, if too few guardian keys are at hand (default: in the folder's mandates/)")
+}
+
+// eachGuardianFile calls use with each file that --guardian names, and its password.
+func (o *poolOptions) eachGuardianFile(read cli.PasswordReader, use func(string, vault.Password) error) error {
+	if len(o.guardianPasswordFiles) > 0 && len(o.guardianPasswordFiles) != len(o.guardians) {
+		return errors.New("give one --guardian-password-file for each --guardian, in the same order")
+	}
+	for i, path := range o.guardians {
+		var passwordFile string
+		if len(o.guardianPasswordFiles) > 0 {
+			passwordFile = o.guardianPasswordFiles[i]
+		}
+		password, err := cli.AskPassword(read, passwordFile, "password of "+path, "guardian-password-file")
+		if err != nil {
+			return err
+		}
+		if err := use(path, password); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveIfUnsigned writes the mandates of a command that lacked the guardian's quorum, and says how to go on.
+// It returns any other error as it is.
+func (o *poolOptions) saveIfUnsigned(err error) error {
+	unsigned, isUnsigned := errors.AsType[*coordinator.UnsignedError](err)
+	if !isUnsigned {
+		return err
+	}
+	path := o.draftFile
+	if path == "" {
+		digest := unsigned.Mandates[len(unsigned.Mandates)-1].Digest()
+		path = filepath.Join(o.path("mandates"), fmt.Sprintf("%x.json", digest[:6]))
+	}
+	if _, statErr := os.Stat(path); statErr == nil {
+		// It may hold signatures that took days to gather.
+		return fmt.Errorf("%w. %s exists already, and was left as it is: "+
+			"go on with that file, or name another with --draft", err, path)
+	}
+	if saveErr := manifest.Save(path, poollog.MandateFile{Mandates: unsigned.Mandates}); saveErr != nil {
+		return errors.Join(err, saveErr)
+	}
+	return fmt.Errorf("%w. Run this again with --guardian, or:\n"+
+		"  1. on each guardian's machine:  splitkey pool sign %s --guardian FILE\n"+
+		"  2. here, with the signed file:  splitkey pool apply %[2]s", err, path)
+}
+
+func signCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign MANDATES.json",
+		Short: "Read a file of mandates, and sign it with a guardian key; it needs no network and no folder",
+		Long: `Show what the mandates order, and add the signature of each guardian key to the file.
+Whoever has the pool's folder can write such a file. Compare the pool's id, and the operators' ids, with your own notes.`,
+		Args: cli.WithUsage(cobra.ExactArgs(1)),
+	}
+	o.guardianFlags(cmd)
+	cli.RequireFlags(cmd, "guardian")
+	yes := cmd.Flags().Bool("yes", false, "do not ask before signing")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := loadMandates(args[0])
+		if err != nil {
+			return err
+		}
+		describeMandates(cmd, file.Mandates)
+		if !*yes {
+			if err := cli.Confirm(cmd, "sign "+cli.Counted(len(file.Mandates), "mandate"), "yes"); err != nil {
+				return err
+			}
+		}
+		err = o.eachGuardianFile(vault.ReadPassword, func(path string, password vault.Password) error {
+			key, err := coordinator.LoadGuardianKey(path, password)
+			if err == nil {
+				poollog.SignAll(file.Mandates, key)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if err := manifest.Save(args[0], file); err != nil {
+			return err
+		}
+		cli.Say(cmd, "%s now has %s.", args[0], cli.Counted(len(file.Mandates[0].Signatures), "signature"))
+		return nil
+	}
+	return cmd
+}
+
+// loadMandates reads a file that holds mandates for one pool. They are all exits, or none is.
+func loadMandates(path string) (*poollog.MandateFile, error) {
+	file, err := poollog.LoadMandateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(file.Mandates) == 0 {
+		return nil, fmt.Errorf("%s holds no mandate", path)
+	}
+	first := file.Mandates[0]
+	for _, mandate := range file.Mandates {
+		if mandate.Pool != first.Pool || (len(mandate.Exit) > 0) != (len(first.Exit) > 0) {
+			return nil, fmt.Errorf("%s mixes two pools, or exits and other orders; no command writes such a file", path)
+		}
+	}
+	return file, nil
+}
+
+func applyCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply MANDATES.json|--dropped",
+		Short: "Put signed mandates in force, and carry them out",
+		Long: `Hand mandates that "pool sign" has signed to the operators, and then do what "pool resume" does.
+A file can be applied any number of times: each mandate is carried out once.
+A file is stale once another mandate has entered the log since its draft. Then run the first command again.`,
+		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
+	}
+	dropped := cmd.Flags().Bool("dropped", false, "append again the mandates that a takeover has dropped")
+	exits := exitFlags(cmd)
+	o.resharingFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *dropped == (len(args) > 0) {
+			return errors.New("give either a file of mandates or --dropped")
+		}
+		if *dropped {
+			return o.applyDropped(cmd)
+		}
+		file, err := loadMandates(args[0])
+		if err != nil {
+			return err
+		}
+		if len(file.Mandates[0].Exit) > 0 {
+			return o.applyExits(cmd, file.Mandates, exits)
+		}
+		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
+			return p.apply(ctx, file.Mandates)
+		})
+	}
+	return cmd
+}
+
+func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
+	return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		mandates, err := p.DroppedMandates()
+		if err != nil {
+			return err
+		}
+		if len(mandates) == 0 {
+			return errors.New("this folder knows no dropped mandate that still follows the log's last one")
+		}
+		describeMandates(cmd, mandates)
+		cmd.PrintErrln(aboutDroppedEntries)
+		if err := cli.Confirm(cmd, "append them again", "yes"); err != nil {
+			return err
+		}
+		return p.apply(ctx, mandates)
+	})
+}
+
+func (o *poolOptions) applyExits(cmd *cobra.Command, mandates []poollog.Mandate, options *exitOptions) error {
+	var keys []tbls.PublicKey
+	for _, mandate := range mandates {
+		keys = append(keys, mandate.Exit...)
+	}
+	if err := options.check(cmd, keys); err != nil {
+		return err
+	}
+	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		sign := func(ctx context.Context, staying []tbls.PublicKey) ([]coordinator.Exit, *coordinator.Outcome, error) {
+			return p.SignMandatedExits(ctx, staying, mandates)
+		}
+		return p.exit(ctx, keys, options, sign)
+	})
+}
+
+func (p openPool) apply(ctx context.Context, mandates []poollog.Mandate) error {
+	if err := p.Apply(ctx, mandates); err != nil {
+		return err
+	}
+	cli.Say(p.cmd, "The operators have %s.", cli.Counted(len(mandates), "mandate"))
+	if slices.ContainsFunc(mandates, func(m poollog.Mandate) bool { return m.Import != nil }) {
+		cli.Say(p.cmd, "To deal the imported keys, run `splitkey pool import` again. It needs no guardian now.")
+	}
+	if len(mandates[0].Cancel) > 0 {
+		return nil // the folder need not have the hot key
+	}
+	return p.resume(ctx)
+}

@@ -1,0 +1,65 @@
+package poolcli
+
+func loadRecords(paths []string) (records []manifest.OperatorRecord, _ error) {
+	for _, path := range paths {
+		record, err := manifest.LoadOperatorRecord(path)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func addCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add RECORD.json...",
+		Short: "Admit operators after the pool's delay, or take the later records of admitted ones",
+		Long: `An operator that is new to the pool, or was replaced, needs the guardian's mandate. It can get seats once that
+mandate has waited for the pool's delay, and any later command has confirmed it. So admit spares early.
+An admitted operator's later record holds at once, and needs no guardian.`,
+		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
+	}
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		records, err := loadRecords(paths)
+		if err != nil {
+			return err
+		}
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if err := p.Add(ctx, records...); err != nil {
+				return err
+			}
+			admitted := 0
+			for _, record := range p.Operators() {
+				if p.State().Admitted(record.ID) {
+					admitted++
+				}
+			}
+			cli.Say(cmd, "Read %s. The pool has %s.", cli.Counted(len(records), "operator record"), cli.Counted(admitted, "operator"))
+			p.sayWaiting(p.Waiting())
+			return nil
+		})
+	}
+	return cmd
+}
+
+func witnessesCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "witnesses [OPERATOR...]",
+		Short: "Name the 4, 7, 10 or 13 operators that decide the entries of the pool's log",
+		Long: `Name the witnesses. With no name given, choose as many as possible of the operators that answer, placed like a
+committee. The present witnesses decide the change. If over a third of them are lost, see "pool takeover".`,
+	}
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		return o.withOperators(cmd, names, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+			if err := p.SetWitnesses(ctx, ids); err != nil {
+				return err
+			}
+			cli.Say(cmd, "The witnesses are %s.", p.names().list(p.State().Witnesses.IDs()))
+			return nil
+		})
+	}
+	return cmd
+}

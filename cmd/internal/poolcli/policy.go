@@ -1,0 +1,140 @@
+package poolcli
+
+func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
+	flags := cmd.Flags()
+	flags.Var(addressFlag{&policy.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
+	flags.StringVar(&policy.Graffiti, "graffiti", "", "the graffiti of blocks; if it is empty, each operator's own counts")
+	flags.BoolVar(&policy.Builder, "builder", false, "register with builders, and take their blinded blocks")
+	flags.Uint64Var(&policy.GasLimit, "gas-limit", 0, "the gas limit to ask builders for; 0 for the usual one")
+	flags.DurationVar(&policy.AttestationWait, "attestation-wait", 0,
+		"how long into a slot the members wait for its block; 0 leaves that to each operator")
+}
+
+// changePolicy copies into a policy those fields of another whose flags were given.
+func changePolicy(cmd *cobra.Command, policy *manifest.Policy, given manifest.Policy) {
+	changed := cmd.Flags().Changed
+	if changed("fee-recipient") {
+		policy.FeeRecipient = given.FeeRecipient
+	}
+	if changed("graffiti") {
+		policy.Graffiti = given.Graffiti
+	}
+	if changed("builder") {
+		policy.Builder = given.Builder
+	}
+	if changed("gas-limit") {
+		policy.GasLimit = given.GasLimit
+	}
+	if changed("attestation-wait") {
+		policy.AttestationWait = given.AttestationWait
+	}
+}
+
+func policyCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "policy [0xKEY...]",
+		Short: "Show or change the fee recipient, graffiti, builder use, gas limit and timing",
+		Long: `Change what the flags name, and leave the rest. Every member changes over at the start of the same epoch.
+With public keys, give those validators a fee recipient and graffiti of their own, in place of any that they had.
+What is not given then follows the pool again. With no flag, show the policy.`,
+		Example: "  splitkey pool policy --fee-recipient 0x... --guardian /media/usb/guardian.vault",
+	}
+	var given manifest.Policy
+	policyFlags(cmd, &given)
+	from := cmd.Flags().Uint64("from-epoch", 0,
+		"the first epoch of the new policy (default: two or three epochs ahead; a day ahead if the guardian is offline)")
+	followPool := cmd.Flags().Bool("follow-pool", false, "have these validators follow the pool's policy in everything")
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		keys, err := parseKeys(args)
+		if err != nil {
+			return err
+		}
+		anyChanged := func(names ...string) bool { return slices.ContainsFunc(names, cmd.Flags().Changed) }
+		ofValidators := anyChanged("fee-recipient", "graffiti")
+		ofPoolOnly := anyChanged("builder", "gas-limit", "attestation-wait")
+		switch {
+		case len(keys) > 0 && ofPoolOnly:
+			return errors.New("a validator can have only a fee recipient and graffiti of its own")
+		case *followPool && (len(keys) == 0 || ofValidators):
+			return errors.New("--follow-pool takes the public keys of validators, and no other change")
+		}
+		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
+			switch {
+			case !ofValidators && !ofPoolOnly && !*followPool:
+				err = p.ReadLog(ctx)
+			case len(keys) > 0:
+				own := manifest.OwnPolicy{FeeRecipient: given.FeeRecipient, Graffiti: given.Graffiti}
+				_, err = p.SetOwnPolicy(ctx, keys, duty.Epoch(*from), own)
+			default:
+				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) { changePolicy(cmd, policy, given) })
+			}
+			if err != nil {
+				return err
+			}
+			return p.sayPolicies(keys)
+		})
+	}
+	return cmd
+}
+
+// sayPolicies prints the last two policies of some validators, or else of the pool.
+func (p openPool) sayPolicies(keys []tbls.PublicKey) error {
+	say := func(changes []poollog.PoolPolicy) {
+		for _, change := range changes[max(0, len(changes)-2):] {
+			cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
+		}
+	}
+	if len(keys) == 0 {
+		say(p.State().Policies)
+		return nil
+	}
+	tickets := map[tbls.PublicKey]manifest.Digest{}
+	for _, v := range slices.Backward(p.State().InOrder()) {
+		tickets[v.PublicKey] = v.Ticket
+	}
+	for _, key := range keys[:min(len(keys), mostListed)] {
+		ticket, known := tickets[key]
+		if !known {
+			return fmt.Errorf("%v is no validator of this pool", key)
+		}
+		cli.Say(p.cmd, "%v", key)
+		say(p.State().PolicyChanges(ticket))
+	}
+	return nil
+}
+
+const aboutVouching = `WARNING: If any member's disk is older than its last signature, this can get validators SLASHED.
+Vouch only if no operator has restored a backup or a snapshot since the chain last finalised. Ask them all.`
+
+func vouchCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch",
+		Short: "Free the pool's validators from the fence while the chain does not finalise, at the risk of a slashing",
+		Long: `While the chain does not finalise, members that have restarted may wait behind their fences, and not attest.
+This tells every operator to trust its disk for this pool's validators. It frees only a process that started before the
+present epoch, and the validators attest from the next. A member whose store is newer than its share refuses.
+
+` + aboutVouching,
+		Args: cobra.NoArgs,
+	}
+	yes := cmd.Flags().Bool("yes", false, "do not ask")
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cmd.PrintErrln(aboutVouching)
+		if !*yes {
+			if err := cli.Confirm(cmd, "vouch for every member's disk", "no disk is old"); err != nil {
+				return err
+			}
+		}
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			epoch, err := p.Vouch(ctx)
+			if err == nil {
+				cli.Say(cmd, "Vouched for every process that started before epoch %d. "+
+					"From the next epoch, `splitkey pool status` shows who still waits.", epoch)
+			}
+			return err
+		})
+	}
+	return cmd
+}
