@@ -1,5 +1,20 @@
 package poolcli
 
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
 func (p openPool) sayWaiting(all []coordinator.WaitingMandate) {
 	for _, w := range all {
 		when := fmt.Sprintf("its delay ends in %v", w.Left.Round(time.Second))

@@ -1,5 +1,21 @@
 package poolcli
 
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
 // describeMandates prints all that a guardian must know before it signs.
 func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate) {
 	cli.Say(cmd, "For the pool with the id %v:", mandates[0].Pool)

@@ -1,5 +1,17 @@
 package poolcli
 
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
 func guardianKeyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "guardian-key",

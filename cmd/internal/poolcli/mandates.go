@@ -1,5 +1,24 @@
 package poolcli
 
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
 func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&o.guardians, "guardian", nil,
 		"the `FILE` with a guardian key, which is kept apart from the pool's folder; repeat it for several")

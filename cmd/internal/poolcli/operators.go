@@ -1,5 +1,15 @@
 package poolcli
 
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
 func loadRecords(paths []string) (records []manifest.OperatorRecord, _ error) {
 	for _, path := range paths {
 		record, err := manifest.LoadOperatorRecord(path)

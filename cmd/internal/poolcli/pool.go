@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,13 +34,13 @@ type poolConfig struct {
 
 // poolOptions are the flags that the pool's commands share.
 type poolOptions struct {
-	dir, passwordFile    string
-	beacons              []string
-	timeout              time.Duration
-	without []string
-	guardians []string
+	dir, passwordFile     string
+	beacons               []string
+	timeout               time.Duration
+	without               []string
+	guardians             []string
 	guardianPasswordFiles []string
-	draftFile string
+	draftFile             string
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.

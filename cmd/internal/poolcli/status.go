@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -113,14 +112,14 @@ var advice = map[string]string{
 func notesOn(v coordinator.ValidatorSummary, names operatorNames) (notes []string) {
 	stops := fmt.Sprintf("%%s has handed it over, and STOPS SIGNING in epoch %d until the resharing is finished", v.StopsAt)
 	for note, ids := range map[string][]cluster.OperatorID{
-		"%s does not answer": v.Silent,
+		"%s does not answer":                             v.Silent,
 		"%s has no share, which a refresh would give it": v.Shareless,
 		"%s waits behind its fence, and does not attest": v.Fenced,
 		stops: v.Stopping,
-		"%s is still running the doppelganger check": v.DoppelgangerChecking,
-		"%s cannot run the doppelganger check": v.DoppelgangerBlocked,
+		"%s is still running the doppelganger check":                                v.DoppelgangerChecking,
+		"%s cannot run the doppelganger check":                                      v.DoppelgangerBlocked,
 		"%s FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign": v.DoppelgangerDetected,
-		"%s has not confirmed that its old share is erased": v.Unerased,
+		"%s has not confirmed that its old share is erased":                         v.Unerased,
 	} {
 		for _, id := range ids {
 			notes = append(notes, fmt.Sprintf(note, names[id]))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/hextext"
 	"github.com/splitkey/splitkey/internal/eth/duty"

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -40,7 +39,7 @@ type HostConfig struct {
 	Out       io.Writer
 
 	whenAllUp      func(context.Context) error // if set, it runs when all operators do, and before their links are counted
-	whenChainKnown func() error  // if set, it runs when the chain has fixed its genesis
+	whenChainKnown func() error                // if set, it runs when the chain has fixed its genesis
 }
 
 // Programs are the paths of the two binaries.

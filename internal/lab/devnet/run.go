@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/monitor"

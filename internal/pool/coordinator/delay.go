@@ -21,7 +21,7 @@ const longestWait = time.Minute
 // WaitingMandate is a mandate that waits for the delay, as the operators tell it.
 type WaitingMandate struct {
 	ID      string          `json:"id"` // the beginning of its digest, by which Cancel takes it
-	Order string `json:"order"`
+	Order   string          `json:"order"`
 	Mandate poollog.Mandate `json:"-"`
 	// Left is how long it will be until 2f+1 of those who vote on it have held it for the whole delay.
 	Left time.Duration `json:"left_ns"`

@@ -89,39 +89,12 @@ func (a *attempt) handOver(jobs []*job) {
 			j.err = err
 			continue
 		}
-<<<<<<< HEAD
 		request := keyapi.HandoverRequest{
 			Sharing:   j.dealt.Sharing,
 			Receipts: j.dealt.Receipts,
 			Watermark: logged.Watermarks[len(logged.Watermarks)-1],
 			Epoch:     a.chain.epoch(),
 			Proofs:    make([]tbls.Signature, len(j.dealt.Members)),
-=======
-	}
-	asked := conns.limitToRequest(now, most)
-	delay := func(handover manifest.Handover) uint64 { // how many epochs later than asked the limit is
-		c := handover.SigningLimit.Max(asked)
-		return max(uint64(c.Source-asked.Source), uint64(c.Target-asked.Target), uint64(now.EpochOf(c.Slot)-asked.Target))
-	}
-	tooFarAhead := func(handover manifest.Handover) bool {
-		byClock := keyapi.CheckLimit(now.Chain, time.Now(), handover.SigningLimit)
-		return byClock != nil || delay(handover) > keyapi.MaxLimitDelay
-	}
-	askAll(conns, keyapi.Handover, jobs, func(j *job, ask asker[keyapi.HandoverRequest, manifest.Handover]) {
-		for _, m := range j.PendingReshare.Sharing.Former {
-			ask(m.ID, keyapi.HandoverRequest{PendingReshare: *j.PendingReshare, SigningLimit: asked}, func(handover manifest.Handover, err error) {
-				switch {
-				case err != nil:
-					j.blame(m.ID, err)
-				case handover.From != m.ID || !m.Identity.Signed(handover.Digest(j.PendingReshare.Sharing.Digest()), handover.Signature):
-					j.blame(m.ID, errors.New("it did not sign its handover"))
-				case tooFarAhead(handover):
-					j.blame(m.ID, fmt.Errorf("it will not stop before epoch %d, source %d; its clock may be wrong, or it is behind its fence", handover.SigningLimit.Target, handover.SigningLimit.Source))
-				default:
-					*handovers[j] = append(*handovers[j], handover)
-				}
-			})
->>>>>>> pool-log
 		}
 		all = append(all, &handing{job: j, request: request})
 	}

@@ -66,12 +66,12 @@ type Pool struct {
 	laterRecords manifest.Roster
 	deposits     map[tbls.PublicKey]int
 	lastBatch    int
-	unannounced []depositBatch // those that the store does not know
+	unannounced  []depositBatch // those that the store does not know
 
 	// What the present command has heard from the operators.
 	writer   *logwriter.Writer
 	report   logwriter.Report
-	holdings map[manifest.Digest]holdings // by ticket
+	holdings map[manifest.Digest]holdings   // by ticket
 	surveyed map[manifest.Digest]*validator // each validator as the log had it when its members were asked
 }
 

@@ -44,8 +44,8 @@ const (
 	NeedsNewShares   = "new_shares"   // its newest shares are lost
 	NeedsCommit      = "confirmation" // a member lacks its certificate
 	NeedsDeposit     = "deposit"      // this folder has written none for it
-	NeedsImport = "import" // only the whole key can finish it
-	NeedsDiscard = "discard" // it is a new key whose shares are lost
+	NeedsImport      = "import"       // only the whole key can finish it
+	NeedsDiscard     = "discard"      // it is a new key whose shares are lost
 )
 
 // ValidatorSummary is the state of one validator.
