@@ -112,14 +112,7 @@ func (p *Participant) Seal(request DealRequest) (SealedDeal, error) {
 	if !p.Deals() || request.Dealer != p.self || !request.signedIn(p.digest, p.Members) {
 		return SealedDeal{}, errors.New("this is no member's request for a deal of ours")
 	}
-	deal := p.dealt[p.Members.Place(request.From)]
-	box, err := request.encrypt(deal.Share)
-	if err != nil {
-		return SealedDeal{}, err
-	}
-	sealed := SealedDeal{Request: request, Dealing: deal.Dealing, Box: box}
-	sealed.Signature = manifest.Sign(p.identity, sealed.statement())
-	return sealed, nil
+	return p.dealt[p.Members.Place(request.From)].SealTo(request, p.identity)
 }
 
 // Unseal decrypts the answer to one of our requests, and keeps the deal if it is good. If the dealer has signed a bad

@@ -2,6 +2,7 @@ package dkg
 
 import (
 	"crypto/ecdh"
+	"crypto/ed25519"
 	"crypto/hpke"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -46,6 +47,17 @@ func (d SealedDeal) statement() manifest.Digest {
 	d.Request.Signature = manifest.Signature{}
 	d.Signature = manifest.Signature{}
 	return manifest.Hash(sealedDealFormat, d)
+}
+
+// SealTo encrypts a deal to a request's key, and signs the result. The caller must have checked the request.
+func (d Deal) SealTo(request DealRequest, dealer ed25519.PrivateKey) (SealedDeal, error) {
+	box, err := request.encrypt(d.Share)
+	if err != nil {
+		return SealedDeal{}, err
+	}
+	sealed := SealedDeal{Request: request, Dealing: d.Dealing, Box: box}
+	sealed.Signature = manifest.Sign(dealer, sealed.statement())
+	return sealed, nil
 }
 
 // boxSize is the size of an encrypted share: a public key, the share, and a tag.

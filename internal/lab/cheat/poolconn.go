@@ -54,13 +54,13 @@ func (p *poolConn) Write(b []byte) (int, error) {
 func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 	switch r.Step {
 	case keyapi.Open.Name:
-		return bendEach(r, honest, func(o keyapi.Opening, _ *keyapi.Admission) trick { return c.chooseTrick(o.Session) })
-	case keyapi.Exchange.Name:
-		return bendEach(r, honest, func(a keyapi.Awaited, _ *dkg.DealReview) trick { return c.inSession(a.Session).trick })
-	case keyapi.Justify.Name:
-		return bendEach(r, honest, c.justify)
-	case keyapi.OpenJustification.Name:
-		return bendEach(r, honest, c.openJustification)
+		return bendEach(r, honest, func(o keyapi.Opening, _ *keyapi.Joining) trick { return c.chooseTrick(o.Session) })
+	case keyapi.Deal.Name:
+		return bendEach(r, honest, c.deal)
+	case keyapi.Receive.Name:
+		return bendEach(r, honest, c.receive)
+	case keyapi.Prove.Name:
+		return bendEach(r, honest, c.prove)
 	case keyapi.Store.Name:
 		return bendEach(r, honest, c.store)
 	case keyapi.Handover.Name:
@@ -95,21 +95,35 @@ func bendEach[Q, A any](r keyapi.Request, honest []byte, bend func(Q, *A) trick)
 	return keyapi.ResponseFormat.Encode(response), nil
 }
 
-func (c *cheat) justify(a dkg.Complaint, s *dkg.Justification) trick {
-	r := c.inSession(a.Session)
-	switch r.trick {
-	case withhold:
-		return refuse(keyapi.Justify.Name)
-	case forge:
-		*s, _ = r.double.Justify(a) // the honest participant has just answered this complaint
+func (c *cheat) deal(request dkg.DealRequest, sealed *dkg.SealedDeal) trick {
+	a := c.inSession(request.Session)
+	if a.forged == nil {
+		return a.trick // the session opened before we began to cheat
 	}
-	return r.trick
+	deal := a.forged[a.members.Place(request.From)] // the honest participant has just answered this request
+	switch {
+	case a.trick == spoil:
+		deal.Dealing = sealed.Dealing
+	case a.trick == forge, a.trick == twoFaced && request.From%2 == 1:
+	default:
+		return a.trick
+	}
+	*sealed, _ = deal.SealTo(request, c.identity)
+	return a.trick
 }
 
-func (c *cheat) openJustification(s dkg.Justification, disclosed *[]byte) trick {
-	t := c.inSession(s.Complaint.Session).trick
+func (c *cheat) receive(sealed dkg.SealedDeal, disclosed *[]byte) trick {
+	t := c.inSession(sealed.Request.Session).trick
 	if t == accuse {
-		*disclosed = s.Complaint.Key
+		*disclosed = sealed.Request.Key
+	}
+	return t
+}
+
+func (c *cheat) prove(request keyapi.ProofRequest, proof *tbls.Signature) trick {
+	t := c.inResharing(request.PublicKey)
+	if t == falseProof {
+		slices.Reverse(proof[:])
 	}
 	return t
 }
@@ -125,17 +139,18 @@ func (c *cheat) store(choice keyapi.Choice, r *keyapi.Receipt) trick {
 
 func (c *cheat) handover(h keyapi.HandoverRequest, r *manifest.Handover) trick {
 	t := c.inSharing(h.Sharing)
+	limit := h.Watermark
 	switch t {
 	case hugeLimit:
-		r.SigningLimit = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+		limit = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
 	case lateLimit:
-		r.SigningLimit.Source += 2
-		r.SigningLimit.Target += 2
-		r.SigningLimit.Slot += 2 * duty.Slot(c.Host.Chain().SlotsPerEpoch)
+		limit.Source += 2
+		limit.Target += 2
+		limit.Slot += 2 * duty.Slot(c.Host.Chain().SlotsPerEpoch)
 	case noLimit:
-		r.SigningLimit = duty.Watermark{}
+		limit = duty.Watermark{}
 	}
-	r.Signature = manifest.Sign(c.identity, r.Digest(h.Sharing.Digest()))
+	*r = h.Sharing.SignHandover(r.From, c.identity, limit)
 	return t
 }
 

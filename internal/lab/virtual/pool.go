@@ -28,6 +28,41 @@ type Pool struct {
 // Command is what one `splitkey pool` command does with the open pool.
 type Command func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error)
 
+// Before returns a command that calls do before each of its requests for a step, with the operator that is asked.
+// If do fails, the connection to that operator does.
+func Before(step string, do func(cluster.OperatorID) error, command Command) Command {
+	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		dial := p.Dial
+		p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+			conn, err := dial(ctx, to, key)
+			if err == nil {
+				conn.Conn = tappedConn{conn.Conn, step, func() error { return do(to.ID) }}
+			}
+			return conn, err
+		}
+		return command(ctx, p)
+	}
+}
+
+// tappedConn sees a pool's requests. Each is one write, with its length before it.
+type tappedConn struct {
+	net.Conn
+	step   string
+	before func() error
+}
+
+func (c tappedConn) Write(b []byte) (int, error) {
+	const lengthSize = 4
+	request, err := keyapi.RequestFormat.Decode(b[lengthSize:])
+	if err == nil && request.Step == c.step {
+		err = c.before()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(b)
+}
+
 func newPool(n *Network) *Pool {
 	pool := &Pool{
 		Dir:     n.stage.PoolDir(),

@@ -1,0 +1,239 @@
+package virtual_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Each test of this file is a case in which ordinary commands once slashed a validator, lost its key or stopped it,
+// with every operator honest.
+
+var firstFour = []uint32{1, 2, 3, 4}
+
+func replace(leaver, newcomer cluster.OperatorID) virtual.Command {
+	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		return p.Replace(ctx, leaver, newcomer)
+	}
+}
+
+func pause(d time.Duration) func(cluster.OperatorID) error {
+	return func(cluster.OperatorID) error {
+		time.Sleep(d)
+		return nil
+	}
+}
+
+func hangUp(cluster.OperatorID) error { return errors.New("the pool hung up") }
+
+func summary(n *virtual.Network) (s coordinator.Summary) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *coordinator.Outcome, err error) {
+		s, err = p.Summary(ctx)
+		return nil, err
+	})
+	return s
+}
+
+// canSign counts the validators of which the pool's status says that they can sign.
+func canSign(n *virtual.Network) (count int) {
+	for _, v := range summary(n).Validators {
+		if v.CanSign() {
+			count++
+		}
+	}
+	return count
+}
+
+func vouchForAll(n *virtual.Network) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		_, err := p.Vouch(ctx)
+		return nil, err
+	})
+}
+
+// together runs commands at the same time, and waits for all of them.
+func together(commands ...func()) {
+	var running sync.WaitGroup
+	for _, command := range commands {
+		running.Go(command)
+	}
+	running.Wait()
+}
+
+// try runs a command that may fail, and logs what it said.
+func try(n *virtual.Network, pool *virtual.Pool, command virtual.Command) (succeeded bool) {
+	n.T.Helper()
+	outcome, err := pool.Try(command)
+	if err == nil {
+		err = outcome.Err()
+	}
+	n.T.Logf("slot %.1f: the command ended in %v\n%v", n.Now(), err, outcome)
+	return err == nil
+}
+
+func TestTwoCopiesThatImportAtOnceGiveEachKeyOneCommittee(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 12, validators: 32, slots_per_epoch: 8, slots: 16}"}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		keys := make([]coordinator.WholeKey, 12)
+		for i := range keys {
+			keys[i].Secret, _ = tbls.GenerateKey(rand.Reader)
+		}
+		importAll := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Import(ctx, keys, 4, 0, coordinator.ValidatorOptions{})
+		}
+		// Each copy has looked at the pool before the other's shares reach anybody.
+		slow := virtual.Before(keyapi.Open.Name, pause(2*time.Second), importAll)
+		second := n.Pool.Copy()
+		together(func() { try(n, n.Pool, slow) }, func() { try(n, second, slow) })
+
+		for _, key := range keys {
+			holders := map[string]int{} // by committee
+			for _, o := range n.Operators() {
+				shares, known := o.Shares().Validators[key.Secret.PublicKey()]
+				if known && shares.Held() {
+					holders[fmt.Sprint(shares.Newest().Members.IDs())]++
+				}
+			}
+			if len(holders) != 1 {
+				n.T.Errorf("one key is held by the committees %v", holders)
+			}
+			for committee, count := range holders {
+				if count != 4 {
+					n.T.Errorf("%d members of %s hold the key", count, committee)
+				}
+			}
+		}
+	})
+}
+
+func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 6, slots_per_epoch: 8, slots: 56}", Committee: firstFour}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		// Operators 1 and 2 hear the first copy's request for a handover first, and 3 and 4 the second copy's.
+		lateTo := func(a, b cluster.OperatorID) func(cluster.OperatorID) error {
+			return func(id cluster.OperatorID) error {
+				time.Sleep(2 * time.Second)
+				if id == a || id == b {
+					time.Sleep(2 * time.Second)
+				}
+				return nil
+			}
+		}
+		second := n.Pool.Copy()
+		together(
+			func() { try(n, n.Pool, virtual.Before(keyapi.Handover.Name, lateTo(3, 4), replace(4, 5))) },
+			func() { try(n, second, virtual.Before(keyapi.Handover.Name, lateTo(1, 2), replace(4, 6))) },
+		)
+		n.RunTo(30)
+		try(n, n.Pool, replace(4, 5))
+		try(n, second, replace(4, 6))
+		n.Operator(4).Kill()
+		n.ExpectAllLanded(0, 56)
+	})
+}
+
+func TestAResharingWhoseNewSharesAreLostErasesNoOldOne(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 64}", Committee: firstFour}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		restored := n.Operator(1)
+		backup := restored.BackUp()
+		try(n, n.Pool, virtual.Before(keyapi.Handover.Name, hangUp, replace(4, 5)))
+		n.Operator(5).Kill()
+		restored.Kill()
+		restored.RestoreAll(backup)
+		restored.Start()
+
+		n.RunTo(10)
+		if try(n, n.Pool, replace(4, 5)) {
+			n.T.Error("the command succeeded with two new shares of four")
+		}
+		n.ExpectAllLanded(16, 60)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			_, outcome, err := p.SignExits(ctx, nil)
+			return outcome, err
+		})
+	})
+}
+
+func TestAReplacementBesideADeadMemberAndAWrongClockStopsNoValidator(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 88}", Committee: firstFour}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		n.Operator(4).Kill()
+		n.Operator(3).SetClock(24 * time.Hour)
+		n.RunTo(3)
+		try(n, n.Pool, replace(4, 5))
+		n.RunTo(6)
+		n.Operator(3).SetClock(0)
+		n.RunTo(47.9)
+		n.ExpectAllLanded(24, 47) // with no command in between
+
+		n.Pool.Do(replace(4, 5))
+		n.RunTo(71.9)
+		n.Operator(1).Kill() // from here on, every signature needs the newcomer
+		n.ExpectAllLanded(48, 88)
+	})
+}
+
+func TestAReplacementBesideADeadAndAFencedMemberStopsNothingMore(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{
+		Scenario: `
+operators: 5
+slots_per_epoch: 8
+slots: 120
+proposal_share: 0.5
+events:
+  - {at: 1, for: 200, do: no_finality}`,
+		Committee: firstFour,
+		Allow:     mayMissDuties,
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(30)
+		n.Operator(4).Kill()
+		n.Operator(3).Restart(3 * n.Chain.SlotLength) // over an epoch's edge, and too few others are left to free it
+		n.RunTo(42)
+		if try(n, n.Pool, replace(4, 5)) {
+			n.T.Error("a member behind its fence has handed over")
+		}
+
+		n.RunTo(72)
+		stats, err := n.Lab.Stats(n.T.Context())
+		if err != nil {
+			n.T.Fatal(err)
+		}
+		var owed, landed int
+		for _, slot := range stats.Slots[48:71] {
+			owed += slot.Proposals.Owed
+			landed += slot.Proposals.Landed
+		}
+		if owed == 0 || landed < owed {
+			n.T.Errorf("%d of %d blocks landed after the command had failed", landed, owed)
+		}
+		if attesting := canSign(n); attesting > 0 {
+			n.T.Errorf("the status says that %d validators can sign, and none attests", attesting)
+		}
+
+		vouchForAll(n)
+		n.ExpectAllLanded(80, 88)
+		n.Pool.Do(replace(4, 5))
+		n.RunTo(111.9)
+		n.Operator(1).Kill() // from here on, every signature needs the newcomer
+		n.ExpectAllLanded(88, 120)
+	})
+}
