@@ -26,10 +26,12 @@ func ReadHistory(path string, network duty.Network) (map[tbls.PublicKey]duty.Wat
 }
 
 // DescribeDefinition prints what a person should compare of a pool definition.
-func DescribeDefinition(cmd *cobra.Command, c manifest.PoolDefinition) {
-	Say(cmd, "pool %s\n  pool key            %v\n  guardian key        %v\n  withdrawal address  %v\n  fee recipient       %v\n  network             %v",
-		c.Name, c.Key, c.Guardian, c.Withdrawal, c.FeeRecipient, c.Network.GenesisValidatorsRoot)
-	if !c.ChainSpec().IsZero() {
-		Say(cmd, "  chain spec          %s", manifest.Fingerprint(c.Network, c.ChainSpec()))
-	}
+func DescribeDefinition(cmd *cobra.Command, d manifest.PoolDefinition) {
+	Say(cmd, "pool %s", d.Name)
+	Say(cmd, "  id                  %v", d.ID())
+	Say(cmd, "  withdrawal address  %v", d.Withdrawal)
+	Say(cmd, "  network             %v", d.Network.GenesisValidatorsRoot)
+	Say(cmd, "  chain spec          %s", manifest.Fingerprint(d.Network, d.ChainSpec))
+	Say(cmd, "  it began with       %s, a guardian of %d of %s, and a delay of %v",
+		Counted(len(d.Operators), "operator"), d.Guardian.Threshold, Counted(len(d.Guardian.Keys), "key"), d.Delay)
 }

@@ -92,7 +92,7 @@ func (a *attempt) handOver(jobs []*job) {
 		request := keyapi.HandoverRequest{
 			Sharing:   j.dealt.Sharing,
 			Receipts:  j.dealt.Receipts,
-			Previous: a.certificate(a.validatorOf(j), j.generation-1),
+			Previous:  a.certificate(a.validatorOf(j), j.generation-1),
 			Watermark: logged.Watermarks[len(logged.Watermarks)-1],
 			Epoch:     a.chain.epoch(),
 			Proofs:    make([]tbls.Signature, len(j.dealt.Members)),
