@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -25,14 +28,19 @@ func justifying(epoch duty.Epoch) virtual.Middleware {
 }
 
 // handOverByTwoOfFour runs a resharing in which the engines of operators 3 and 4 refuse a signing limit, because their
-// clocks are wrong. So operators 1 and 2 hand over, and there is no certificate.
+// clocks go wrong after they have dealt. So operators 1 and 2 hand over, and there is no certificate.
 func handOverByTwoOfFour(n *virtual.Network) {
 	n.T.Helper()
-	for _, o := range n.Operators(3, 4) {
-		o.SetClock(-time.Minute)
-		defer o.SetClock(0)
+	wrongClocks := func(id cluster.OperatorID) error {
+		if id >= 3 {
+			n.Operator(uint32(id)).SetClock(-time.Minute)
+		}
+		return nil
 	}
-	outcome, err := n.Pool.Try(refreshAll)
+	outcome, err := n.Pool.Try(virtual.Before(keyapi.Handover.Name, wrongClocks, refreshAll))
+	for _, o := range n.Operators(3, 4) {
+		o.SetClock(0)
+	}
 	if err != nil {
 		n.T.Fatal(err)
 	}
@@ -41,24 +49,40 @@ func handOverByTwoOfFour(n *virtual.Network) {
 	}
 }
 
-func TestAHandoverCoversWhatWasSignedThoughThePoolAsksForLess(t *testing.T) {
+func TestNoMemberHandsOverAtASourceUnderWhatItHasSigned(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(n *virtual.Network) {
 		n.RunTo(16)
 		signedSource := n.Epoch() - 1
-		n.Pool.Node.Use(justifying(signedSource - 2))
-		n.Pool.Do(refreshAll)
+		tooLow := justifying(signedSource - 2)
+		remove := n.Pool.Node.Use(tooLow)
+		if try(n, n.Pool, refreshAll) {
+			n.T.Error("the members dealt for a watermark under their votes")
+		}
+		remove()
 
+		// The node lies only once the members have dealt, so the log gets the low watermark.
+		var lie sync.Once
+		startLying := func(cluster.OperatorID) error {
+			lie.Do(func() { remove = n.Pool.Node.Use(tooLow) })
+			return nil
+		}
+		if try(n, n.Pool, virtual.Before(keyapi.Store.Name, startLying, refreshAll)) {
+			n.T.Error("the members handed over at a watermark under their votes")
+		}
+		remove()
+		for _, o := range n.Operators() {
+			if limits := o.Shares().Limits; len(limits) > 0 {
+				n.T.Errorf("operator %d has stored the limits %v", o.ID, limits)
+			}
+		}
+
+		n.RunTo(34)
+		n.Pool.Do(refreshAll)
 		for key, shares := range n.Operator(1).Shares().Validators {
 			certificate := shares.Newest().Certificate
-			if len(certificate.Handovers) == 0 {
-				n.T.Errorf("%v was not handed over", key)
-			}
-			for _, handover := range certificate.Handovers {
-				if handover.SigningLimit.Source < signedSource {
-					n.T.Errorf("operator %d promised the source %d, but its committee signs with the source %d",
-						handover.From, handover.SigningLimit.Source, signedSource)
-				}
+			if len(certificate.Handovers) == 0 || certificate.LowWatermark.Source <= signedSource {
+				n.T.Errorf("%v was handed over by %d members, at %+v", key, len(certificate.Handovers), certificate.LowWatermark)
 			}
 		}
 		n.ExpectAllLanded(0, 64)
@@ -71,11 +95,17 @@ func TestAMemberWhoseEngineRefusesALimitDoesNotHandOver(t *testing.T) {
 		n.RunTo(16)
 		handOverByTwoOfFour(n)
 		for _, o := range n.Operators() {
-			for key, shares := range o.Shares().Validators {
-				handedOver := shares.Newest().SigningLimit != nil
-				if handedOver != (o.ID <= 2) {
-					n.T.Errorf("operator %d has handed %v over: %v", o.ID, key, handedOver)
-				}
+			want := 0
+			if o.ID <= 2 {
+				want = n.Plan.Validators
+			}
+			if limits := len(o.Shares().Limits); limits != want {
+				n.T.Errorf("operator %d has handed %d validators over, want %d", o.ID, limits, want)
+			}
+		}
+		for _, v := range summary(n).Validators {
+			if v.CanSign() || len(v.Stopping) != 2 || v.StopsAt != n.Epoch()+1 || v.Needs != coordinator.NeedsCertificate {
+				n.T.Errorf("two members stop in the next epoch, and the status says %+v", v)
 			}
 		}
 
@@ -85,34 +115,20 @@ func TestAMemberWhoseEngineRefusesALimitDoesNotHandOver(t *testing.T) {
 	})
 }
 
-// The pool asks late in epoch 0, so the limit's target is epoch 2. The limit's source is that of epoch 0.
-// So the source alone forbids the votes of epoch 1, and the target alone forbids the blocks of epoch 2.
-func TestASigningLimitHoldsAfterARestart(t *testing.T) {
+func TestASigningLimitHoldsAfterARestartUntilACommandFinishesTheJob(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "slots: 96", Allow: []audit.Rule{audit.Liveness}}
+	options := virtual.Options{Scenario: "slots: 128", Allow: []audit.Rule{audit.Liveness}}
 	virtual.Run(t, options, func(n *virtual.Network) {
-		n.RunTo(29)
-		n.Pool.Node.Use(justifying(n.Epoch() - 2))
+		n.RunTo(10)
 		handOverByTwoOfFour(n)
 		for _, o := range n.Operators(1, 2) {
 			o.Restart(time.Second)
 		}
+		n.ExpectAllLanded(16, 32) // so the committee does not stop for another reason
+		n.ExpectNoneLanded(32, 72)
 
-		n.RunTo(64)
-		stats, err := n.Lab.Stats(n.T.Context())
-		if err != nil {
-			n.T.Fatal(err)
-		}
-		blocks := 0
-		for _, slot := range stats.Slots[32:64] {
-			blocks += slot.Proposals.Landed
-			if slot.Attestations.Landed > 0 {
-				n.T.Errorf("an attestation of slot %d landed, whose source is over the signing limit", slot.Number)
-			}
-		}
-		if blocks == 0 {
-			n.T.Error("no block landed under the limit, so the committee may have stopped for another reason")
-		}
-		n.ExpectNoneLanded(64, 96)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
+		n.ExpectNoneLanded(73, 96)
+		n.ExpectAllLanded(96, 128)
 	})
 }
