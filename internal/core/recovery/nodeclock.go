@@ -217,6 +217,9 @@ func (n *nodeClock) hasJumped(r Reading, slot openSlot, now Instant, checksSlot 
 	return n.heardSinceStart && !n.inBurst(now) && r.origin().Sub(now.origin()) > healthyGap
 }
 
+// isFarOff reports whether it would be a start if the node's clock or ours were put right.
+func (n *nodeClock) isFarOff() bool { return n.veto != 0 || n.delay > dateAge }
+
 func (n *nodeClock) inBurst(now Instant) bool {
 	return n.heardSinceStart && n.last.hasSay() && now.Mono < n.burstUntil
 }

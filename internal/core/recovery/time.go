@@ -33,6 +33,10 @@ const (
 	edgeLength       = 3 * time.Second
 	edgePause        = 50 * time.Millisecond
 	edgeRequestPause = 190 * time.Millisecond
+	// A wall clock that is far off is looked at every farOffPause, since it may be put right at any moment.
+	// Around the last moment at which that costs no epoch, it is looked at every lastChancePause.
+	farOffPause     = 100 * time.Millisecond
+	lastChancePause = 2 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -231,8 +235,7 @@ func (m *Machine) nextRequest() time.Duration {
 }
 
 func (m *Machine) someNodeIsFarOff() bool {
-	slow := func(n *nodeClock) bool { return n.delay > dateAge }
-	return m.time.wrong || slices.ContainsFunc(m.Clock.nodes, slow)
+	return m.time.wrong || slices.ContainsFunc(m.Clock.nodes, (*nodeClock).isFarOff)
 }
 
 // nextRequestInSlot returns when to ask again about a slot that the nodes have not confirmed.
@@ -363,10 +366,28 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	if m.Clock.inBurst() && !m.since.placed {
 		wait = min(wait, burstPause) // the start is placed when the burst ends, even if the node hangs
 	}
-	if m.time.wrong {
-		return min(wait, edgePause)
+	switch {
+	case slices.ContainsFunc(m.Clock.nodes, m.showsLastChance):
+		return min(wait, lastChancePause)
+	case m.headIsAhead():
+		return min(wait, edgePause) // there may be no Date header to show where the epoch truly ends
+	case m.someNodeIsFarOff():
+		wait = min(wait, farOffPause)
 	}
 	return min(wait, max(m.untilEdge(), edgePause))
+}
+
+// showsLastChance reports whether a node's clock is far from ours, and may be about to pass the last moment at which a
+// start falls in the present epoch.
+func (m *Machine) showsLastChance(n *nodeClock) bool {
+	now := m.Clock.now.Mono
+	if !n.isFarOff() || now-n.last.Answered > 2*m.Chain.SlotLength {
+		return false
+	}
+	margin := m.Clock.maxSkew + LargestSkew
+	from, _ := m.Chain.SlotAt(n.last.earliestAt(now).Add(margin))
+	to, _ := m.Chain.SlotAt(n.last.latestAt(now + farOffPause).Add(margin))
+	return m.Chain.EpochOf(from) != m.Chain.EpochOf(to)
 }
 
 // untilEdge returns how long it is until the last moments of our wall clock's epoch: zero or less within them.

@@ -208,3 +208,18 @@ func TestASecondStartDoesNotForgetABlockFromTheFuture(t *testing.T) {
 	o.run(time.Second)
 	o.expectStart(60)
 }
+
+// A start's margin is a second, so a clock that is put right any sooner before the next epoch must not cost that epoch.
+func TestAClockThatIsPutRightAtTheLastMomentDoesNotCostTheNextEpoch(t *testing.T) {
+	for _, wrong := range []time.Duration{843_217 * ms, -843_217 * ms, 1613 * ms} {
+		for early := 3 * ms; early < 120*ms; early += 13 * ms {
+			o := newOperator(t, 55, midSlot)
+			o.wallAhead = wrong
+			o.start(o.disk)
+			o.runTo(60, -time.Second-early)
+			o.wallAhead = 0
+			o.runTo(60, midSlot)
+			o.expectStart(59)
+		}
+	}
+}

@@ -195,6 +195,12 @@ func TestTheWaitRunsFromTheNodesSecondHoweverFarAheadWeAre(t *testing.T) {
 	}
 }
 
+// A wrong clock is put right 19 ms before a start would fall in the next epoch.
+func TestAClockThatIsPutRightJustInTimeCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, firstFinalitySeed+5532, 1, 1)
+}
+
 func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, firstUptimeSeed, 1, 1)
