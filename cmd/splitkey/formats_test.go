@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/samples"
@@ -155,7 +156,7 @@ func TestEveryFormatHasASampleAndIsListedWithItsVersion(t *testing.T) {
 		t.Fatal(err)
 	}
 	var printed strings.Builder
-	version := versionCommand()
+	version := cli.VersionCommand()
 	version.SetOut(&printed)
 	version.Run(version, nil)
 	for _, s := range codec.Schemas() {
