@@ -58,7 +58,7 @@ Other proxies that replace the header go unnoticed.
 | We believed | Until | Now |
 |---|---|---|
 | a node that answers the slot's first request with the right second is in step with us | in barely-ahead.yaml the clocks step just as slot 0 begins. The request was late by that step, and 20 heads were wrong | a late request does not overrule the last slot |
-| waiting for the expected moment is all that small steps of our clock call for | in seed 3000000174 a snapshot's clock caught up by 5.7 s in small steps, and each later slot waited for as long | steps forward add up, and over two skews are a start |
+| waiting for the expected moment is all that small steps of our clock call for | in seed 3000000174 a snapshot's clock caught up by 5.7 s in small steps, and each later slot waited for as long | steps forward add up, and over two skews are a start. Seeds 3000009441 and 8405517532 then showed from when: the beginning of the last confirmed slot |
 | a start may forget all that came before it | in seed 3000004201 a second start forgot a block from the future, and a validator was slashable. The extra starts of the row above had made that likely | each start looks at the head again |
 | the wait may be longer by one skew at most | in seeds 6000002258 and 6000000123, clocks 1 and 1.6 s ahead voted for an orphaned target | the wait runs from the nodes' second, however late |
 | a look at our clock every 50 ms is enough | in seed 7000005532 a clock was put right 19 ms before a start would fall in the next epoch, and the start fell there | while a node is far off, we look every 2 ms around that moment |

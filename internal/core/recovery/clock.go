@@ -68,8 +68,7 @@ type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
-	// confirmedOrigin is our wall clock's origin at the start, or when the nodes last confirmed a slot that
-	// began after it.
+	// confirmedOrigin is our wall clock's origin when the last confirmed slot began, or at the start if that is later.
 	confirmedOrigin time.Time
 
 	nodes     []*nodeClock
@@ -81,8 +80,9 @@ type Clock struct {
 
 // openSlot is the slot about which the nodes are asked.
 type openSlot struct {
-	start    time.Time
-	openedAt time.Duration // when our wall clock was first seen in the slot, on the monotonic clock
+	start      time.Time
+	openedAt   time.Duration // when our wall clock was first seen in the slot, on the monotonic clock
+	wallOrigin time.Time     // our wall clock's origin then
 	// measurable says that the slot begins on a whole second, and after the start.
 	// Only then can a Date header show when a node reaches the slot.
 	measurable bool
@@ -205,6 +205,7 @@ func (c *Clock) open(start time.Time) {
 	c.slot = openSlot{
 		start:      start,
 		openedAt:   c.now.Mono,
+		wallOrigin: c.now.origin(),
 		measurable: start.Nanosecond() == 0 && start.After(c.start.Wall),
 	}
 	for _, n := range c.nodes {
@@ -248,7 +249,7 @@ func (c *Clock) confirm() bool {
 		return false
 	}
 	if c.slot.start.After(c.start.Wall) {
-		c.confirmedOrigin = c.now.origin()
+		c.confirmedOrigin = c.slot.wallOrigin
 	}
 	c.nodesOrigin = time.Time{}
 	for _, n := range c.nodes {

@@ -223,3 +223,21 @@ func TestAClockThatIsPutRightAtTheLastMomentDoesNotCostTheNextEpoch(t *testing.T
 		}
 	}
 }
+
+// The second node shares our clock. The veto ends, and the slot is confirmed, while that clock is still catching up.
+func TestStepsBeforeAndAfterASlotIsConfirmedAddUp(t *testing.T) {
+	o := newOperator(t, 55, midSlot)
+	o.nodes = []*node{{}, {}}
+	o.start(o.disk)
+	o.runTo(56, midSlot)
+	o.resume(1300 * ms)
+	o.nodes[1].ahead = o.wallAhead
+	o.runTo(59, 10*time.Second)
+	for o.wallAhead < 0 {
+		o.wallAhead = min(0, o.wallAhead+400*ms)
+		o.nodes[1].ahead = o.wallAhead
+		o.run(100 * ms)
+	}
+	o.runTo(60, midSlot)
+	o.expectStart(59)
+}
