@@ -15,16 +15,17 @@ import (
 // shows no activity of the validator in it. Observations are not saved, so a restart begins the count again.
 type observation struct {
 	of     sharedb.DoppelgangerCheck
-	active bool                // the validator has duties; before that, every epoch is quiet even if the key runs elsewhere
+	active bool                // the validator has duties. With none, it is quiet wherever its key runs
 	index  duty.ValidatorIndex // the one that is observed
 	from   duty.Epoch          // the first of the quiet epochs in a row
 	until  duty.Epoch          // the epoch after the last of them
 }
 
-// continuedFor keeps the observation if it belongs to this check. A key that was imported again has a new check, and starts afresh.
-func (o observation) continuedFor(check sharedb.DoppelgangerCheck) observation {
-	if o.of != check {
-		return observation{of: check}
+// continuedFor keeps the observation if it belongs to the validator's present check and index.
+// A key that was imported again has a new check, and starts afresh. So does a key whose index has turned out wrong.
+func (o observation) continuedFor(v sharedb.ValidatorShares) observation {
+	if o.of != v.Doppelganger || v.Indexed && v.Index != o.index {
+		return observation{of: v.Doppelganger}
 	}
 	return o
 }
