@@ -112,17 +112,18 @@ snapshot goal_unreached        -DGOAL
 '
 
 deep_searches='
-recovery holds                 -DEPOCHS=3
-clock    holds                 -DNODES=2 -DFAR=5 -DROUND_TRIP=1 -DSECONDS=2
-recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
-recovery holds                 -DF=2 -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=4 -DSLOTS=1
-recovery holds                 -DHANDOVER -DEPOCHS=3 -DLAG=0
-clock    holds                 -DNODES=3 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
-recovery holds                 -DHANDOVER -DSLOTS=1
-recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
+recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
+recovery holds                 -DF=2 -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DF=2 -DEPOCHS=1
-recovery holds                 -DF=2 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
+clock    holds                 -DNODES=2 -DFAR=5 -DROUND_TRIP=1 -DSECONDS=2
+clock    holds                 -DNODES=3 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
+recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
+recovery holds                 -DHANDOVER -DSLOTS=1
+recovery holds                 -DVOUCH -DSLOTS=1
+recovery holds                 -DEPOCHS=4 -DLAG=0
+recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
+recovery holds                 -DVOUCH -DLAG=0
 '
 
 search() {

@@ -65,6 +65,15 @@ Seeds from 7,000,000,000 run for 20 to 40 epochs, with finality coming and going
   One member of each pair restarts, so f + 1 have started with the higher plan or none. The simulation had called the second restart harmless, and now counts the delaying members as faulty for that epoch.
   We kept the delay. A member cannot tell this case from old-source.yaml with f liars in place of the dead members, and there a plan that is written at once costs the epoch with only f faulty.
   Two things did change. The delay ends once the validator's slot is past. And the log no longer advises a vouch in this case, but says to compare the nodes.
+- **Seeds 7000004229, 7000004685 and 7000006081,** from a later run of thousands. A member restarts, and the next block is an epoch's first. A new stream of events names no root, so the member did not know the head before that block,
+  and refused the others' target. It now takes that head from attestation data.
+- **Their traces showed a bug of this very change.** A request for the source after the deadline had the deadline as its timeout. It failed at once, and was repeated every 400 ms until the slot ended. No test had noticed, since the next slot made up for it.
+
+The range has teeth. Six of the new mutants were each given 120 of its seeds, and four got a validator slashed: `signer-goes-back`, `few-reports`, `start-believes-unused` and `vouch-for-an-empty-store`.
+`confirmer-goes-back` and `lowest-reported-with-no-plan` survived. Unit tests catch all 19, and `make mutants` runs those.
+Two older mutants, `few-confirmations` and `adopts-an-earlier-epoch`, now survive 1,200 seeds, since honest members confirm so much less. They too are caught by a unit test, and in the model.
+
+churn.yaml at `4b21b7c`, seeds 1 to 3, landed 99.39, 98.70 and 99.09% of its possible duties, just as under the old rule.
 
 ## What remains
 

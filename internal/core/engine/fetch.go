@@ -36,11 +36,13 @@ func (e *Engine) fetchFor(t *task) *fetch {
 	return f
 }
 
-// fetchAhead asks for attestation data even if no task needs it: for the plans' source, or to carry it over.
-// The source is asked for after the deadline too.
+// fetchAhead asks for attestation data even if no task needs it: for the plans' source, for the head on which an epoch
+// ends, or to carry the data over. The first two are asked for after the deadline too.
 // A member that has started late in a slot can then adopt before the next.
 func (e *Engine) fetchAhead() {
-	wanted := e.recovery.WantsSource() || e.slot.attestsNext && !e.slot.over
+	endsEpoch := e.Chain.EpochOf(e.slot.number+1) != e.Chain.EpochOf(e.slot.number)
+	wantsHead := endsEpoch && e.head.Root == duty.Root{} && len(e.Cluster.Validators()) > 0
+	wanted := e.recovery.WantsSource() || wantsHead || e.slot.attestsNext && !e.slot.over
 	if !wanted || !e.slot.waitOver {
 		return
 	}
@@ -105,6 +107,10 @@ func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
 		f.view.Parent = e.heads.before(data.Slot)
 		stale := data.Head == f.view.Parent // as from a node that keeps its answer to another client
 		f.view.LacksFirstBlock = (!f.hadBlock || stale) && data.Head == data.Target.Root
+	} else if e.head.Root == (duty.Root{}) {
+		// A new stream of events names no root until its first block. That block may be the next epoch's first,
+		// and we must then know the head before it.
+		e.heads.add(Head{Slot: min(e.head.Slot, data.Slot), Root: data.Head})
 	}
 	e.lastData = data
 	e.recovery.HearSource(data)

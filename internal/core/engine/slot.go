@@ -118,7 +118,9 @@ func (e *Engine) passMilestone() {
 		}
 	}
 	s.tasks = slices.DeleteFunc(s.tasks, isPast)
-	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool { return e.past(q.Kind, q.Slot) })
+	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool {
+		return e.past(q.Kind, q.Slot) && q.Kind != duty.KindAttestation // fetchAhead would ask for that data again
+	})
 	e.inbox.dropInstances(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
 	closing := !s.over && e.past(duty.KindAttestation, s.number)
 	if closing {

@@ -136,6 +136,13 @@ func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
 	reportViolations(t, Run(firstFinalitySeed+304, nil))
 }
 
+// In this seed a member restarts, and the next block is an epoch's first. Only that member has the block in time.
+// The member once refused the others' target, since no event had named the block before.
+func TestAMemberThatHasSeenNoBlockSinceItsStartKnowsTheHeadBefore(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstFinalitySeed+6081, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{

@@ -149,3 +149,18 @@ func TestANodeThatNamesAnOldSourceThroughTwoSlotsSpoilsNoPlan(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{File: "../../../scenarios/found/old-source.yaml"}, func(*virtual.Network) {})
 }
+
+func TestAMemberThatStartsAfterASlotsDeadlineAdoptsBeforeTheNextSlot(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "slots: 12"}, func(n *virtual.Network) {
+		n.RunTo(10.7)
+		emptied := n.Operator(1)
+		emptied.Kill()
+		emptied.EmptyStore()
+		emptied.Start()
+		n.RunTo(10.99)
+		if log := emptied.Log(); !strings.Contains(log, "caught up") {
+			n.T.Errorf("it has not caught up:\n%s", log)
+		}
+	})
+}

@@ -43,6 +43,9 @@ func (l listener) Notice(level slog.Level, text string) {
 
 func (d *Driver) fetch(q duty.Query) {
 	_, due := d.chain.Window(q.Kind, q.Slot)
+	if !d.platform.Wall().Before(due) {
+		due = d.chain.Start(q.Slot + 1) // too late for a vote, but the engine still needs the source or the head
+	}
 	answer := engine.Fetched{Query: q}
 	d.platform.Go(due.Sub(d.platform.Wall()), func(ctx context.Context) {
 		answer.Value, answer.Err = d.cfg.Beacon.Fetch(ctx, q)
