@@ -2,13 +2,18 @@ package virtual
 
 import (
 	"context"
+	"crypto/ed25519"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -27,6 +32,41 @@ type Pool struct {
 
 // Command is what one `splitkey pool` command does with the open pool.
 type Command func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error)
+
+// Before returns a command that calls do before each of its requests for a step, with the operator that is asked.
+// If do fails, the connection to that operator does.
+func Before(step string, do func(cluster.OperatorID) error, command Command) Command {
+	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		dial := p.Dial
+		p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+			conn, err := dial(ctx, to, key)
+			if err == nil {
+				conn.Conn = tappedConn{conn.Conn, step, func() error { return do(to.ID) }}
+			}
+			return conn, err
+		}
+		return command(ctx, p)
+	}
+}
+
+// tappedConn sees a pool's requests. Each is one write, with its length before it.
+type tappedConn struct {
+	net.Conn
+	step   string
+	before func() error
+}
+
+func (c tappedConn) Write(b []byte) (int, error) {
+	const lengthSize = 4
+	request, err := keyapi.RequestFormat.Decode(b[lengthSize:])
+	if err == nil && request.Step == c.step {
+		err = c.before()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(b)
+}
 
 func newPool(n *Network) *Pool {
 	pool := &Pool{
@@ -68,7 +108,9 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	p.Sockets = pool.host
 	node, err := beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.nodeURLs...)
 	n.must(err)
-	node.Require(p.Definition().Network, p.Definition().ChainSpec())
+	spec, err := p.ChainSpec()
+	n.must(err)
+	node.Require(p.Definition().Network, spec)
 	p.Beacon = node
 	defer pool.noteSuccessors()
 	ctx, cancel := context.WithCancel(n.ctx)
