@@ -30,7 +30,8 @@
 // # Rule 5: the lowest source
 //
 //   - A start sets the lowest source in the start epoch E. It is then the source of the disk's plan for E, or E-1 if
-//     there is no such plan. It is 0 for a generation that takes office after E, for which no image can have planned.
+//     there is no such plan. It is 0 for a generation whose first watermark lies after E, for which no image can have
+//     planned.
 //   - Signing under a plan, confirming it or adopting it sets the lowest source to that plan's source, in that plan's
 //     epoch. Writing a plan does not.
 //   - The lowest source falls to s once 2f+1 other members report s or less for the epoch in which it was last set.
@@ -92,13 +93,17 @@
 //   - The start epoch must have begun.
 //   - The process does not own the start epoch for a validator that has attested in it.
 //
+// A pool can vouch for all of its validators at once. Its vouch names an epoch that has begun, and counts only in a
+// process whose start epoch is earlier. It lowers the lowest sources in the same way, under the first condition.
+//
 // # The price
 //
 // If attesters are drawn again, or the source changes, in the middle of an epoch, the rest of that epoch's attestations
 // are lost. If more than f members lack a plan for the same epoch, the validator waits for the next epoch. Without
 // finality, two lock-outs remain:
 //
-//   - f+1 members start in one epoch, each with no plan or with a plan of too high a source. A person must vouch.
+//   - f+1 members start in one epoch, each with no plan or with a plan of too high a source. A person or the pool
+//     must vouch.
 //   - A partial or a confirmation of too high a source has left f+1 members. A liar can bring that about, and can count
 //     as one of them. A signature may then exist, so only finality helps.
 //

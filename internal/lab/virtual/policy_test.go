@@ -1,0 +1,88 @@
+package virtual_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+var policyLoad = flag.String("policy-load", "validators: 8, slots_per_epoch: 8",
+	"the keys of the scenario in which the fee recipient changes")
+
+// Every slot has a block of ours, half of them a builder's. Operator 4 is down while the pool orders the change, and
+// operator 3 is down from the epoch before the change. So every block needs operator 4, which only its peers have told.
+func TestAFeeRecipientHoldsFromItsEpochAndNoDutyIsLost(t *testing.T) {
+	t.Parallel()
+	var dir string
+	var chain *duty.Chain
+	var from duty.Epoch
+	var before duty.Address
+	after := duty.Address{0xfe, 0xe5}
+	const epochs = 6
+	options := virtual.Options{
+		Scenario: fmt.Sprintf("{%s, slots: %d, proposal_share: 1, builder_share: 0.5}", *policyLoad, epochs*epochLengthOf(t, *policyLoad)),
+		Allow:    []audit.Rule{audit.WrongBlock}, // the audit knows only the first recipient
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		dir = n.Dir
+		chain = n.Chain
+		n.RunTo(1)
+		n.Operator(4).Kill()
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *coordinator.Outcome, err error) {
+			before = p.Definition().Policy.FeeRecipient
+			from, err = p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = after })
+			return nil, err
+		})
+		n.Operator(4).Start()
+		n.RunTo(float64(chain.FirstSlot(from)-n.Slot(0)) - 1.5)
+		n.Operator(3).Kill()
+		n.ExpectAllLanded(0, n.Plan.Slots)
+	})
+
+	blocks := map[duty.Root]record.Block{}
+	for _, block := range must(record.Blocks.Load(dir)) {
+		blocks[block.Root] = block
+	}
+	blinded := map[duty.Address]int{}
+	for _, submission := range must(record.Submissions.Load(dir)) {
+		header, isBlock := submission.Message.(duty.Header)
+		if !isBlock {
+			continue
+		}
+		want := before
+		if chain.EpochOf(header.Slot) >= from {
+			want = after
+		}
+		block := blocks[header.Root()]
+		if block.FeeRecipient != want {
+			t.Errorf("the block of slot %d pays %v, want %v", header.Slot, block.FeeRecipient, want)
+		}
+		if block.Blinded {
+			blinded[want]++
+		}
+	}
+	t.Logf("%d blocks; builders made %d before the change, and %d after", len(blocks), blinded[before], blinded[after])
+	if blinded[before] == 0 || blinded[after] == 0 {
+		t.Error("builders made no block on one side of the change")
+	}
+}
+
+func epochLengthOf(t *testing.T, keys string) int {
+	scenario := struct {
+		SlotsPerEpoch int `yaml:"slots_per_epoch"`
+	}{32}
+	if err := yaml.Unmarshal([]byte("{"+keys+"}"), &scenario); err != nil {
+		t.Fatal(err)
+	}
+	return scenario.SlotsPerEpoch
+}
