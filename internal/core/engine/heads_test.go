@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
 const (
@@ -71,6 +72,21 @@ func TestAMemberWhoseNodeAnnouncesNoBlockVotesWhenTheWaitEnds(t *testing.T) {
 	n.members[2].headless = true
 	n.expectLanded("xxxx")
 	n.expectLandedWithin(n.attestationWait)
+}
+
+func TestThePoolsWaitGoesBeforeTheOperatorsOwnFromItsEpoch(t *testing.T) {
+	const poolsWait = time.Second
+	n := newNetwork(t, 4)
+	nextEpoch := chain.EpochOf(firstSlot) + 1
+	n.policies = []duty.PolicyChange{{}, {From: nextEpoch, Policy: duty.Policy{AttestationWait: poolsWait}}}
+	for _, id := range n.committee().Members {
+		n.start(id, memdisk.New()).headless = true
+	}
+	first := chain.FirstSlot(nextEpoch)
+	n.runTo(first+2, 0)
+	if n.landed[first-1] != n.attestationWait || n.landed[first+1] != poolsWait {
+		t.Errorf("the votes landed after %v", n.landed)
+	}
 }
 
 // The late member's node moves to another branch, either before the slot or in it. So its last answer is stale.

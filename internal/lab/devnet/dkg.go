@@ -155,7 +155,9 @@ func indexedCluster(p *coordinator.Pool) (*cluster.Cluster, error) {
 	}
 	var validators []cluster.Validator
 	for i, c := range p.Validators() {
-		validators = append(validators, c.Validator(duty.ValidatorIndex(i)))
+		v := c.Validator(duty.ValidatorIndex(i))
+		v.Policy = duty.Policy(p.State().PolicyAt(c.Ticket, 0))
+		validators = append(validators, v)
 	}
 	return cluster.New(p.Definition().Network, operators, validators)
 }
