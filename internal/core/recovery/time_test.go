@@ -208,3 +208,36 @@ func TestASecondStartDoesNotForgetABlockFromTheFuture(t *testing.T) {
 	o.run(time.Second)
 	o.expectStart(60)
 }
+
+// A start's margin is a second, so a clock that is put right any sooner before the next epoch must not cost that epoch.
+func TestAClockThatIsPutRightAtTheLastMomentDoesNotCostTheNextEpoch(t *testing.T) {
+	for _, wrong := range []time.Duration{843_217 * ms, -843_217 * ms, 1613 * ms} {
+		for early := 3 * ms; early < 120*ms; early += 13 * ms {
+			o := newOperator(t, 55, midSlot)
+			o.wallAhead = wrong
+			o.start(o.disk)
+			o.runTo(60, -time.Second-early)
+			o.wallAhead = 0
+			o.runTo(60, midSlot)
+			o.expectStart(59)
+		}
+	}
+}
+
+// The second node shares our clock. The veto ends, and the slot is confirmed, while that clock is still catching up.
+func TestStepsBeforeAndAfterASlotIsConfirmedAddUp(t *testing.T) {
+	o := newOperator(t, 55, midSlot)
+	o.nodes = []*node{{}, {}}
+	o.start(o.disk)
+	o.runTo(56, midSlot)
+	o.resume(1300 * ms)
+	o.nodes[1].ahead = o.wallAhead
+	o.runTo(59, 10*time.Second)
+	for o.wallAhead < 0 {
+		o.wallAhead = min(0, o.wallAhead+400*ms)
+		o.nodes[1].ahead = o.wallAhead
+		o.run(100 * ms)
+	}
+	o.runTo(60, midSlot)
+	o.expectStart(59)
+}

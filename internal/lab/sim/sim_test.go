@@ -136,6 +136,13 @@ func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
 	reportViolations(t, Run(firstFinalitySeed+304, nil))
 }
 
+// In this seed a member restarts, and the next block is an epoch's first. Only that member has the block in time.
+// The member once refused the others' target, since no event had named the block before.
+func TestAMemberThatHasSeenNoBlockSinceItsStartKnowsTheHeadBefore(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstFinalitySeed+6081, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
@@ -193,6 +200,12 @@ func TestTheWaitRunsFromTheNodesSecondHoweverFarAheadWeAre(t *testing.T) {
 	for _, seed := range []uint64{2258, 123} {
 		runSeeds(t, firstEthereumSeed+seed, 1, 1)
 	}
+}
+
+// A wrong clock is put right 19 ms before a start would fall in the next epoch.
+func TestAClockThatIsPutRightJustInTimeCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, firstFinalitySeed+5532, 1, 1)
 }
 
 func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
