@@ -60,7 +60,8 @@ One entry for each design decision: the problem, every option tried with its num
 | [third-edition](decisions/third-edition.md) | late, empty and orphaned blocks in the lab, and where the scenario format is open |
 | [virtual-time](decisions/virtual-time.md) | whole operators and a pool inside a test; the bugs of a handover that only they catch |
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
-| [ten-minutes](decisions/ten-minutes.md) | fitting the tests onto two cores |
+| [tests-that-fit](decisions/tests-that-fit.md) | tests that a small machine cannot fail |
+| [ten-minutes](decisions/ten-minutes.md) | the earlier way to fit the tests onto two cores (replaced by the one above) |
 | **The code** | |
 | [engine-parts](decisions/engine-parts.md) | splitting the engine with its behaviour unchanged; the real driver in its tests |
 | [formats](decisions/formats.md) | explicit formats: numbered CBOR fields in place of gob and signed JSON |
@@ -80,6 +81,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
+| [beside-a-plain-client](evidence/beside-a-plain-client.md) | our rewards beside those of Prysm's own client, with a beacon node for each member |
 | [endurance](evidence/endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
 | [short-absences](evidence/short-absences.md) | whole committees of real processes, stopped and restarted by signal, under the old rule and the new |
 | [last-check](evidence/last-check.md) | each promise, checked against records of `21a2ca4` |

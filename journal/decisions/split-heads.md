@@ -76,5 +76,7 @@ That rule could cost an honest leader its round, in two ways.
 - **A clock that was far ahead still asked early** (seeds 6000000128 and 6000000138). By its own clock the wait was over, and a caching node kept that answer for seven slots. Without the block, a member now asks only in a slot that every clock has reached.
 - **A leader waited for the report of a dead member.** `TestSilentLeadersRoundIsCutShort` showed 730 ms for 500. A member on which a timer has run out is no longer waited for.
 - **A check for made-up heads in the simulation could not fail.** With the rule taken out, 2,000 seeds passed it: the adversary gives each member another made-up head, and never one to all. We dropped the check.
+- **"Every member has the target" is false in an epoch's first slot** (seed 6405517529). Three members had the slot's block, its parent, and an orphan between them, and no round got three votes.
+  A member that lacks the slot's block now takes either of its node's last two heads at first hand. A liar gains nothing by that: with one such honest member, it already had f + 1 votes for an old target.
 
 **Left open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.

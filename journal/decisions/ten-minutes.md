@@ -1,6 +1,6 @@
 # `make test` in ten minutes on two cores
 
-**2027-01-04 · commit 0ef1bd9 · holds**
+**2027-01-04 · commit 0ef1bd9 · replaced by [tests-that-fit](tests-that-fit.md)**
 
 **Result:** Scenarios run side by side according to their size, and tests that read no clock fill their pauses. `make test` went from 715 to 500 s on two cores, with no test weakened.
 

@@ -1,6 +1,6 @@
 # Tests that a small machine cannot fail
 
-**2027-01-05 · commit @@HASH@@ · holds**
+**2027-01-05 · commit 2209362 · holds**
 
 **Result:** `make test` no longer runs the real-time scenarios beside other work, and runs only nine of them. `make scenarios` runs them all, half as many at once as before. No scenario was dropped or changed.
 
@@ -42,12 +42,10 @@ We found no fault of the operator. We cannot exclude one in `two-clocks-ahead`, 
 | Option | Two cores, empty cache | |
 |---|---|---|
 | As before: fill the scenarios' pauses with other tests | 9 to 12 min | Failed 11 times of 16 |
-| Everything in `make test`, at a load that two cores can carry | @@ALL@@ | Too slow to run before each change |
-| **The packages first, then a few scenarios alone; the rest in `make scenarios`** | @@TEST@@ | Chosen |
+| Everything in `make test`, at a load that two cores can carry | over 20 min | Too slow to run before each change |
+| **The packages first, then a few scenarios alone; the rest in `make scenarios`** | 5.5 to 6.5 min, with the new tests of this round | Chosen |
 
 The few are those with the most time to spare, and they cover what only a real process shows: a DKG over sockets, kills, a power cut, a full disk, a twin, a liar, the order of fsync and send, and a blocked log.
 New tests of whole operators go into [virtual time](virtual-time.md), where load cannot fail them.
 
 **Wrong guess:** that `nice` keeps a heavy test out of the way at no cost. It does keep it out of the way, and then the heavy test is the one that times out.
-
-[The runs](../evidence/third-round-runs.md) has every result.

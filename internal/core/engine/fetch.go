@@ -104,7 +104,9 @@ func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
 		return
 	}
 	if data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
-		f.view.Parent = e.heads.before(data.Slot)
+		parent := e.heads.before(data.Slot)
+		f.view.Parent = parent.Root
+		f.view.BeforeParent = e.heads.before(parent.Slot).Root
 		stale := data.Head == f.view.Parent // as from a node that keeps its answer to another client
 		f.view.LacksFirstBlock = (!f.hadBlock || stale) && data.Head == data.Target.Root
 	} else if e.head.Root == (duty.Root{}) {

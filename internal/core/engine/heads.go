@@ -29,13 +29,13 @@ func (log *headLog) add(h Head) {
 }
 
 // before returns the node's last head of a slot before s, or zero.
-func (log *headLog) before(s duty.Slot) duty.Root {
+func (log *headLog) before(s duty.Slot) Head {
 	for _, h := range slices.Backward(*log) {
 		if h.Slot < s {
-			return h.Root
+			return h
 		}
 	}
-	return duty.Root{}
+	return Head{}
 }
 
 // index returns where a head stands in the log, or -1.

@@ -68,14 +68,14 @@ func (a Attestation) Check(c *Chain, d Duty) error {
 // A node that rejects a bad chain shows only empty slots, so a node with no block of the epoch is no exception.
 //
 // In an epoch's first slot, the target is the head, and honest nodes can differ on it.
-// There a member that lacks the slot's block lets any target through, and every member lets the block before through.
+// There a member that lacks the slot's block lets any target through.
+// Every member lets its last two heads through, since the slot's block may orphan the last one.
 func (a Attestation) Fits(v View) error {
 	own, ok := v.Own.(Attestation)
 	if !ok {
 		return errors.New("no attestation data of our own to compare with")
 	}
-	namesParent := v.Parent != Root{} && a.Target.Root == v.Parent
-	if a.Target.Root != own.Target.Root && !v.LacksFirstBlock && !namesParent {
+	if a.Target.Root != own.Target.Root && !v.LacksFirstBlock && !v.hadBeforeEpoch(a.Target.Root) {
 		return differs("target root", a.Target.Root, own.Target.Root)
 	}
 	return cmp.Or(

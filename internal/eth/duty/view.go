@@ -9,6 +9,12 @@ type View struct {
 	// Otherwise they are zero.
 	LacksFirstBlock bool // the node's answer is from before the slot's block
 	Parent          Root // the node's last head of an earlier epoch, if that is known
+	BeforeParent    Root // the node's head before Parent, on which the slot's block builds if it orphans Parent
+}
+
+// hadBeforeEpoch reports whether a block was one of the node's last two heads before this epoch.
+func (v View) hadBeforeEpoch(block Root) bool {
+	return block != Root{} && (block == v.Parent || block == v.BeforeParent)
 }
 
 // Complete reports whether the view is enough to judge a value by. Only an attestation needs more than the query.
@@ -29,6 +35,12 @@ func HeadOf(value Value) (head Root, votes bool) {
 // The value must fit the view.
 func (v View) FirstHand(value Value) bool {
 	if _, votes := HeadOf(value); !votes {
+		return true
+	}
+	// Nodes that lack an epoch's first block may differ on the block before it too, and then need one that all have had.
+	// A member that has the first block offers no such help, so a liar gains nothing where all honest members have it.
+	vote, attests := value.(Attestation)
+	if attests && v.LacksFirstBlock && vote.Head == vote.Target.Root && v.hadBeforeEpoch(vote.Head) {
 		return true
 	}
 	return value == v.Own || value == v.CommonVote()

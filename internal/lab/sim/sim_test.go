@@ -185,6 +185,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// In an epoch's first slot, the three healthy members have three heads: the slot's block, its parent, and an orphan.
+func TestThreeHeadsInAnEpochsFirstSlot(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 6_405_517_529, 1, 1)
+}
+
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
 // The other two are asked for a signing limit at once, and once gave one that was too low.
 func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
