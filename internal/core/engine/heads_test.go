@@ -77,12 +77,12 @@ func TestAMemberWhoseNodeAnnouncesNoBlockVotesWhenTheWaitEnds(t *testing.T) {
 func TestThePoolsWaitGoesBeforeTheOperatorsOwnFromItsEpoch(t *testing.T) {
 	const poolsWait = time.Second
 	n := newNetwork(t, 4)
-	nextEpoch := chain.EpochOf(firstSlot) + 1
-	n.policies = []duty.PolicyChange{{}, {From: nextEpoch, Policy: duty.Policy{AttestationWait: poolsWait}}}
+	from := chain.EpochOf(firstSlot) + 2 // the restarts cost the first epoch
+	n.policies = []duty.PolicyChange{{}, {From: from, Policy: duty.Policy{AttestationWait: poolsWait}}}
 	for _, id := range n.committee().Members {
 		n.start(id, memdisk.New()).headless = true
 	}
-	first := chain.FirstSlot(nextEpoch)
+	first := chain.FirstSlot(from)
 	n.runTo(first+2, 0)
 	if n.landed[first-1] != n.attestationWait || n.landed[first+1] != poolsWait {
 		t.Errorf("the votes landed after %v", n.landed)
