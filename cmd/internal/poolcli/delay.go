@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,10 @@ import (
 
 func (p openPool) sayWaiting(all []coordinator.WaitingMandate) {
 	for _, w := range all {
+		if len(w.Doubtful) > 0 {
+			p.sayCancelled(w)
+			continue
+		}
 		when := fmt.Sprintf("its delay ends in %v", w.Left.Round(time.Second))
 		if w.Left == 0 {
 			when = "its delay has passed"
@@ -26,9 +31,18 @@ func (p openPool) sayWaiting(all []coordinator.WaitingMandate) {
 			cli.Say(p.cmd, "  %s has the identity %v", record.Name, record.Identity)
 		}
 	}
-	if len(all) > 0 {
+	if slices.ContainsFunc(all, func(w coordinator.WaitingMandate) bool { return len(w.Doubtful) == 0 }) {
 		cli.Say(p.cmd, "After the delay, `splitkey pool resume` puts it in force. If it is not yours, run `splitkey pool cancel` now.")
 	}
+}
+
+func (p openPool) sayCancelled(w coordinator.WaitingMandate) {
+	if len(w.Doubtful) == 0 {
+		cli.Say(p.cmd, "Mandate %s, to %s, is cancelled at every witness.", w.ID, cli.Printable(w.Order))
+		return
+	}
+	cli.Say(p.cmd, "Mandate %s, to %s, is cancelled, but THESE WITNESSES COULD STILL VOTE FOR IT: %s. "+
+		"Run `splitkey pool cancel %[1]s` again once they answer.", w.ID, cli.Printable(w.Order), p.names().list(w.Doubtful))
 }
 
 func delayCommand(o *poolOptions) *cobra.Command {
@@ -73,16 +87,13 @@ This takes the guardian, but no vote and no hot key. It succeeds once enough wit
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			cancelled, err := p.Cancel(ctx, ids)
-			if err != nil {
-				return err
-			}
 			for _, w := range cancelled {
-				cli.Say(cmd, "Cancelled mandate %s, to %s.", w.ID, cli.Printable(w.Order))
+				p.sayCancelled(w)
 			}
-			if len(cancelled) == 0 {
+			if err == nil && len(cancelled) == 0 {
 				cli.Say(cmd, "No mandate waits.")
 			}
-			return nil
+			return err
 		})
 	}
 	return cmd

@@ -148,7 +148,12 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	p.Beacon = p.node
 	p.Timeout = o.timeout
 	p.Progress = shown.Show
-	return o.saveIfUnsigned(work(ctx, p))
+	err = work(ctx, p)
+	for _, w := range p.Voided() {
+		cli.Say(cmd, "The mandate to %s no longer waits, since the witnesses or the guardian have changed. "+
+			"If you want it, order it again.", cli.Printable(w.Order))
+	}
+	return o.saveIfUnsigned(err)
 }
 
 // withOperators is withPool for work that names operators. It first reads the log, which may have admitted them.

@@ -47,6 +47,11 @@ type Step[Q, A any] struct {
 	most int // the most bytes in one question or answer
 }
 
+// Undecoded returns a step whose questions and answers stay encoded, for whoever stands between a pool and an operator.
+func Undecoded(name string) Step[codec.Raw, codec.Raw] {
+	return Step[codec.Raw, codec.Raw]{name, maxWithEntries}
+}
+
 // Result answers one question, or says why not.
 type Result[A any] struct {
 	Answer  A      `codec:"1,answer"`

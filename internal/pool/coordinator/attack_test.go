@@ -2,370 +2,306 @@ package coordinator_test
 
 import (
 	"crypto/ecdh"
-	"crypto/ed25519"
-	"crypto/hpke"
 	"crypto/rand"
-	"encoding/binary"
-	"errors"
-	"io"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// harvest asks honest members, in an odd order, and returns the secret of each dealer that it learns.
-func harvest(session dkg.Session, conns map[id]*keyapi.Conn) (xs []int, secrets []*tbls.SecretKey) {
-	awaited := keyapi.Awaited{Session: session.Digest(), Dealers: session.Dealers().IDs()}
-	at, points := map[id][]int{}, map[id][]*tbls.SecretKey{}
-	for place, m := range session.Members {
-		report, _ := put(conns[m.ID], keyapi.Exchange, 0, awaited)
-		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, awaited)
-		for _, complaint := range report.Complaints {
-			justification, _ := put(conns[complaint.Dealer], keyapi.Justify, 0, complaint)
-			if disclosed, _ := put(conns[m.ID], keyapi.OpenJustification, 0, justification); disclosed != nil {
-				complaint.Signature = manifest.Signature{}
-				info := manifest.Hash(dkg.ComplaintFormat, complaint)
-				key := must(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(disclosed))
-				share := must(tbls.SecretKeyFromBytes(must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), info[:], justification.Box))))
-				at[complaint.Dealer], points[complaint.Dealer] = append(at[complaint.Dealer], place+1), append(points[complaint.Dealer], share)
+// In the tests of this file a thief has the hot key, and nothing else.
+
+// harvest asks honest members, in an odd order and with keys of its own. It returns how many deals it could read.
+func (w *world) harvest(session dkg.Session) (read int) {
+	conns, requests, err := w.hotKey().open(session, w.nextWatermark())
+	w.ok(err)
+	if len(requests) == 0 {
+		w.Fatal("no member asks for a deal")
+	}
+	for i, request := range requests {
+		forged := request
+		forged.Key = must(ecdh.X25519().GenerateKey(rand.Reader)).PublicKey().Bytes()
+		if ask(conns[request.Dealer], keyapi.Deal, forged) == nil {
+			read++
+		}
+		sealed := must(put(conns[request.Dealer], keyapi.Deal, request))
+		spoilt := sealed
+		spoilt.Box = slices.Clone(sealed.Box)
+		spoilt.Box[40] ^= 1
+		other := requests[(i+1)%len(requests)]
+		misdirected := must(put(conns[other.Dealer], keyapi.Deal, other))
+		misdirected.Request = request
+		for _, deal := range []dkg.SealedDeal{spoilt, misdirected, sealed, sealed, spoilt} {
+			if disclosed, _ := put(conns[request.From], keyapi.Receive, deal); len(disclosed) > 0 {
+				read++
 			}
 		}
 	}
-	for place, d := range session.Dealers() {
-		if len(at[d.ID]) >= session.Members.Threshold() {
-			xs, secrets = append(xs, place+1), append(secrets, must(tbls.CombineSecrets(at[d.ID], points[d.ID])))
-		}
-	}
-	return xs, secrets
+	return read
 }
 
 func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	session := w.planned()
-	conns := w.openEverywhere(session, nil)
-	_, secrets := harvest(session, conns)
-	if len(secrets) == 0 {
-		return
-	}
-	must(w.finish(session, conns, duty.Watermark{}))
-	w.done(w.pool.Create(t.Context()))
-	t.Errorf("the thief knows %d dealers' secrets; it holds the key of the real pool's deposit: %v",
-		len(secrets), must(tbls.SumSecrets(secrets)).PublicKey() == w.deposits()[0].PublicKey)
+	inWorld(t, 4, func(w *world) {
+		if read := w.harvest(w.mandated(four)); read > 0 {
+			w.Errorf("the thief has read %d deals", read)
+		}
+	})
 }
 
 func TestStepsOutOfOrderDiscloseNoLiveKey(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	c := w.create(four)[0]
-	session := dkg.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Members: c.Members, Previous: c}
-	if xs, shares := harvest(session, w.openEverywhere(session, consentOf(w.secret("pool.guardian", "guardian")))); len(xs) > 0 {
-		t.Errorf("the pool knows %d shares; the whole key: %v", len(xs), must(tbls.CombineSecrets(xs, shares)).PublicKey() == c.PublicKey)
-	}
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.cutAt(keyapi.Open.Name, nil, func() { w.refresh() })
+		if read := w.harvest(w.openSession()); read > 0 {
+			w.Errorf("the thief has read %d deals", read)
+		}
+	})
+}
+
+func TestAStolenHotKeyMovesNoShareAndExitsNoValidator(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		c := w.create(four)[0]
+		w.cutAt(keyapi.Open.Name, nil, func() { w.refresh() }) // so a mandate is open, for the same members
+		thief := w.hotKey()
+		gang := w.committee(5, 6, 7, 8)
+		conn := thief.connect(1)
+
+		move := poollog.Move{Ticket: c.Ticket, PublicKey: c.PublicKey, Generation: 1, Members: gang.IDs()}
+		w.refused("guardian", thief.order(poollog.Order{Reshare: []poollog.Move{move}}))
+		session := w.openSession()
+		session.Members = gang
+		w.refused("guardian", ask(conn, keyapi.Open, keyapi.Opening{Session: session, Watermark: w.nextWatermark()}))
+
+		// The gang signs a made-up resharing, which would stop the real members and have them erase their shares.
+		next := manifest.Certificate{Sharing: c.Sharing, LowWatermark: w.nextWatermark()}
+		next.Generation = 1
+		next.Members = gang
+		next.Former = gang
+		for _, m := range gang {
+			identity := w.nodes[m.ID].identity
+			next.Receipts = append(next.Receipts, manifest.Sign(identity, next.Digest()))
+			next.Handovers = append(next.Handovers, next.SignHandover(m.ID, identity, next.LowWatermark))
+		}
+		w.ok(thief.log(&next))
+		handover := keyapi.HandoverRequest{Sharing: next.Sharing, Receipts: next.Receipts, Watermark: next.LowWatermark, Epoch: w.epoch()}
+		w.refused("guardian", ask(conn, keyapi.Handover, handover))
+		w.refused("guardian", ask(conn, keyapi.Commit, next))
+
+		w.refused("guardian", ask(conn, keyapi.ShowExits, thief.mandates(poollog.Order{Exit: []tbls.PublicKey{c.PublicKey}})[0]))
+		w.refused("guardian", ask(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: c.PublicKey}))
+		if _, stops := w.nodes[1].limit(c); stops || len(w.nodes[1].stored().Validators[c.PublicKey].Generations) != 1 {
+			w.Error("operator 1 has stopped, or has taken the certificate")
+		}
+
+		// The log now names a sharing that nobody holds.
+		w.pass(1)
+		w.done(w.refresh(), nil)
+		if c := w.pool.Validators()[0]; c.Generation != 1 || !slices.Equal(w.signers(c), four) {
+			w.Errorf("%v hold generation %d", w.signers(c), c.Generation)
+		}
+	})
+}
+
+func TestANewHotKeyMendsAJammedVoteAndAStoppedResharingWithNoDelay(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.create(four)
+		w.failHandover(1, 2)
+		thief := w.hotKey()
+		for _, witness := range thief.state().Witnesses {
+			entry := poollog.Entry{Height: thief.state().Height + 1, Previous: thief.state().Entry}
+			v := thief.state().InOrder()[0]
+			sharing := v.Newest().Sharings[0].Digest
+			w.pass(1)
+			entry.Watermarks = []poollog.Outcome{{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1, Sharing: sharing}}
+			entry.Watermarks[0].Watermark = w.nextWatermark()
+			jam := poollog.Proposal{Round: poollog.MomentOf(time.Now().Add(poollog.MaxLead)), Entry: entry}
+			w.ok(ask(thief.connect(witness.ID), keyapi.PrepareEntry, jam))
+		}
+		open := thief.connect(1)
+
+		began := time.Now()
+		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
+		w.done(w.pool.Resume(w.Context()))
+		if c := w.pool.Validators()[0]; c.Generation != 1 || time.Since(began) > poollog.MaxLead {
+			w.Errorf("after %v the key is in generation %d", time.Since(began), c.Generation)
+		}
+		_, err := w.nodes[1].call(manifest.KeyOf(thief.writer.Key))
+		w.refused("refused", err)
+		if ask(open, keyapi.Survey, tbls.PublicKey{}) == nil {
+			w.Error("the thief's open connection still serves")
+		}
+	})
 }
 
 func TestAThiefSetsNoWatermarkOnANewKey(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	session := w.planned()
-	if _, err := w.finish(session, w.openEverywhere(session, nil), duty.Watermark{Target: 1 << 60}); err != nil {
-		return
-	}
-	must(w.pool.Create(t.Context()))
-	if len(w.deposits()) > 0 && w.pool.Validators()[0].LowWatermark.Target > 0 {
-		t.Errorf("a deposit is out for a key that signs from epoch %d; a refresh says: %v", w.pool.Validators()[0].LowWatermark.Target, must(w.pool.Refresh(t.Context(), nil)))
-	}
+	inWorld(t, 4, func(w *world) {
+		session := w.mandated(four)
+		thief := w.hotKey()
+		dealt := must(thief.deal(session, duty.Watermark{Target: 1 << 60}))
+		w.refused("no watermark", thief.log(dealt))
+		w.refused("watermark", thief.commit(dealt))
+		w.done(w.pool.Create(w.Context()))
+		if c := w.pool.Validators()[0]; c.LowWatermark != (duty.Watermark{}) {
+			w.Errorf("a deposit is out for a key that signs from epoch %d", c.LowWatermark.Target)
+		}
+	})
 }
 
 func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	keys := oneKey()
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	c := *w.pool.Validators()[0] // it is in cluster.json
-	c.LowWatermark.Target = 1 << 60
-	c.Sign(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
-	for _, m := range four {
-		_ = ask(w.connect(m, c.Pool, nil), keyapi.Commit, c)
-	}
-	o := must(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	if got := w.nodes[1].stored().Validators[c.PublicKey].Newest().LowWatermark.Target; got > 100 {
-		t.Errorf("the members sign from epoch %d, and the pool is told: %d done, from epoch %d", got, o.Done, o.Epoch)
-	}
-}
-
-// squat has a pool place one operator in a committee with three made-up ones, and then discard that validator.
-func (w *world) squat(name string, victim id, ids ...id) {
-	definition := must(manifest.LoadPoolDefinition(filepath.Join(w.dir, name, coordinator.DefinitionFile)))
-	session := dkg.Session{ValidatorParameters: definition.DefaultParameters(), Ticket: manifest.Digest{9}, Members: manifest.Committee{w.nodes[victim].record.Member()}}
-	conn := w.connect(victim, definition.Key, nil)
-	for _, fake := range ids {
-		_, identity, _ := ed25519.GenerateKey(nil)
-		record := must(manifest.OperatorRecord{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identity))
-		_ = ask(conn, keyapi.Meet, record)
-		session.Members = append(session.Members, record.Member())
-	}
-	deals := must(session.Split(must(tbls.GenerateKey(rand.Reader)), w.secret(name+"/"+coordinator.KeyFile, "pool")))
-	_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session, Import: &deals[0]})
-	_ = ask(conn, keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}})
-	_ = ask(conn, keyapi.Discard, session.Ticket)
-	_ = conn.Close()
-}
-
-func TestAnIDThatAnotherPoolGaveUpIsFree(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.create(four)
-	served := filepath.Join(w.dir, "served", "other.json")
-	w.ok(manifest.Save(served, w.initPool("other")))
-	w.squat("other", 1, 5, 101, 102)
-	w.ok(os.Remove(served)) // serve --stop
-	w.nodes[1].kill()
-	w.nodes[1].start()
-	o := must(w.pool.Replace(t.Context(), 4, 5))
-	if got := w.signers(w.pool.Validators()[0]); len(got) != 4 || o.Err() != nil || len(o.Blamed) > 0 {
-		t.Errorf("no member is faulty, yet only %v hold a share (error: %v)\n%v", got, o.Err(), o)
-	}
-}
-
-// takesLittleMemory sends operator 1 a request, and measures until await returns. Its callers must not be parallel.
-func (w *world) takesLittleMemory(body []byte, await func(io.Reader)) {
-	conn := w.connect(1, w.pool.Definition().Key, nil)
-	var before, after runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&before)
-	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
-	await(conn)
-	runtime.ReadMemStats(&after)
-	if used := after.TotalAlloc - before.TotalAlloc; used > 50*uint64(len(body)) {
-		w.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB)", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
-	}
-}
-
-// commitRequest returns a request with one question so many times.
-func commitRequest(question codec.Raw, times int) []byte {
-	return keyapi.RequestFormat.Encode(&keyapi.Request{Step: keyapi.Commit.Name, Questions: slices.Repeat([]codec.Raw{question}, times)})
-}
-
-const emptyMap = 0xa0 // in CBOR
-
-func TestAShortRequestTakesLittleMemory(t *testing.T) {
-	newWorld(t, 4, 10).takesLittleMemory(commitRequest(codec.Raw{emptyMap}, 1<<19), func(conn io.Reader) { _, _ = io.Copy(io.Discard, conn) })
-}
-
-func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
-	w := newWorld(t, 4, 10)
-	// An operator stops at the first malformed question, so only a request with one question shows what decoding it takes.
-	for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}, {20_000, 1}} {
-		padded := codec.Marshal(struct {
-			Sharing   manifest.Sharing     `codec:"1,sharing"`
-			Receipts  []manifest.Signature `codec:"2,receipts"`
-			Handovers []codec.Raw          `codec:"3,handovers"`
-		}{Handovers: slices.Repeat([]codec.Raw{{emptyMap}}, size.handovers)})
-		w.takesLittleMemory(commitRequest(padded, size.questions), func(conn io.Reader) { _, _ = io.ReadFull(conn, make([]byte, 4)) })
-	}
-}
-
-func TestOneMissedCallStripsNobody(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.create(four)
-	missed := false
-	w.hooks(nil, func(of id, _ bool, _ []byte) error {
-		if of == 1 && !missed {
-			missed = true
-			return errors.New("connection reset")
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		c := *w.uncommitted(keys)
+		thief := w.hotKey()
+		c.LowWatermark = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+		w.ok(thief.append(poollog.Change{Watermarks: outcomes(&c)}))
+		w.refused("owner", thief.commit(&c))
+		w.reopen(nil) // so the pool makes the certificate anew, with the thief's watermark last in the log
+		o := w.done(w.importKeys(keys, 100))
+		if got := w.lowWatermarkAt(1, keys).Target; got != 100 || o.Epoch != 100 {
+			w.Errorf("the members sign from epoch %d, and the pool is told %d", got, o.Epoch)
 		}
-		return nil
 	})
-	must(w.pool.Refresh(t.Context(), nil))
-	w.epoch.Add(1)
-	w.nodes[4].kill() // the one faulty member
-	_, exit, _ := w.pool.SignExits(t.Context(), nil)
-	if o := must(w.pool.Refresh(t.Context(), nil)); !strings.Contains(o.String(), "--without op4") {
-		t.Errorf("a refresh left no share to spare, unasked: %v", o)
-	}
-	w.pool.Without = []id{4}
-	refresh := must(w.pool.Refresh(t.Context(), nil))
-	if exit.Err() != nil || refresh.Err() != nil {
-		t.Errorf("three honest members run, and shares are with %v only\nexit: %vrefresh: %v", w.signers(w.pool.Validators()[0]), exit, refresh)
-	}
 }
 
-func TestAnOldRegistryGivesAnEvictedOperatorNoShare(t *testing.T) {
-	t.Parallel()
-	w, old := afterAnEviction(t)
-	w.epoch.Add(1)
-	w.reopen(old)
-	o := must(w.pool.Refresh(t.Context(), nil))
-	if c := w.pool.Validators()[0]; c.Members.Place(4) >= 0 {
-		t.Errorf("a refresh moved the key to %v, generation %d, and says: %d done %v", c.Members.IDs(), c.Generation, o.Done, o)
-	}
-}
+func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.cutAt(keyapi.Open.Name, nil, func() { must(w.importKeys(keys, 0)) })
+		thief := w.hotKey()
+		session := w.openSession()
+		session.Importer = manifest.KeyOf(thief.writer.Key)
+		deals := must(session.Split(must(tbls.GenerateKey(rand.Reader)), thief.writer.Key))
+		conn := thief.connect(1)
+		w.ok(ask(conn, keyapi.Open, keyapi.Opening{Session: session, Import: &deals[0]}))
+		w.refused("not the imported key's", ask(conn, keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}}))
 
-func TestABackupWithAPendingReshareCatchesUp(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.create(four)
-	w.failHandover()
-	backup := w.registry()
-	w.done(w.pool.Replace(t.Context(), 4, 5))
-	w.epoch.Add(1)
-	w.reopen(backup)
-	o := must(w.pool.Replace(t.Context(), 4, 5))
-	_, exit, _ := w.pool.SignExits(t.Context(), nil)
-	if o.Err() != nil || exit.Err() != nil {
-		t.Errorf("replace: %v\nexit: %v", o, exit)
-	}
-}
+		// Nor does a key that the members generate.
+		session.Gwei = 32e9
+		session.Credentials = must(deposit.NewCredentials(1, w.pool.Definition().Withdrawal))
+		w.refused("not what the guardian has mandated", ask(conn, keyapi.Open, keyapi.Opening{Session: session}))
 
-func TestABackupFromBeforeAHalfHandoverFinishesIt(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.create(four)
-	backup := w.registry()
-	w.failHandover(1, 2)
-	w.reopen(backup)
-	for range 3 {
-		w.epoch.Add(1)
-		if must(w.pool.Replace(t.Context(), 4, 5)).Err() == nil {
-			return
+		// Nor does a sharing that exists only in the log.
+		madeUp := poollog.Outcome{Ticket: session.Ticket, PublicKey: keys[0].Secret.PublicKey(), Sharing: manifest.Digest{1}}
+		w.ok(thief.append(poollog.Change{Sharings: []poollog.Outcome{madeUp}}))
+		w.done(w.importKeys(keys, 0))
+		if got := w.signers(w.certificateOf(keys[0].Secret.PublicKey())); len(got) != 4 {
+			w.Errorf("%v hold the staker's key", got)
 		}
-	}
-	t.Errorf("all five are honest and up: %v", must(w.pool.Replace(t.Context(), 4, 5)))
+	})
 }
 
-func TestARestoredFolderWarnsOfADepositThatMayBeSent(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	backup := w.registry()
-	w.done(w.pool.Create(t.Context())) // and sent: this world's chain knows every key
-	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", coordinator.DepositsDir)))
-	w.reopen(backup)
-	if o := must(w.pool.Create(t.Context())); o.Deposits != "" && o.String() == "" {
-		t.Errorf("%d made, and a new deposit file with no warning, for a validator that is on the chain", o.Done)
-	}
-}
+func TestOtherMembersUnderAMandatesTicketGetNoDeposit(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		session := w.mandated(four)
+		thief := w.hotKey()
+		session.Members = w.committee(5, 6, 7, 8)
+		_, err := thief.deal(session, duty.Watermark{})
+		w.refused("not what the guardian has mandated", err)
 
-func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, 1)
-	key, guardian := w.secret("pool/"+coordinator.KeyFile, "pool"), w.secret("pool.guardian", "guardian")
-	identities, records := map[id]ed25519.PrivateKey{}, []manifest.OperatorRecord{}
-	var fakes manifest.Committee
-	for _, fake := range []id{11, 12, 13, 14} {
-		_, identities[fake], _ = ed25519.GenerateKey(nil)
-		records = append(records, must(manifest.OperatorRecord{ID: fake, Name: "fake", Network: network, Address: "host:1"}.Sign(identities[fake])))
-		fakes, w.nodes[fake] = append(fakes, records[len(records)-1].Member()), &node{w: w}
-	}
-	conn := w.connect(1, manifest.KeyOf(key), consentOf(guardian), records...)
-	sign := func(c *manifest.Certificate) {
-		for _, m := range c.Members {
-			if m.ID != 1 {
-				c.Receipts = append(c.Receipts, manifest.Sign(identities[m.ID], c.Digest()))
-			}
-		}
-		for _, m := range c.Former {
-			c.Handovers = append(c.Handovers, manifest.Handover{From: m.ID, Signature: manifest.Sign(identities[m.ID], manifest.Handover{From: m.ID}.Digest(c.Digest()))})
-		}
-		c.Sign(key, guardian)
-	}
-	var certificates []manifest.Certificate
-	for range 5 {
+		// Those four are the thief's, and sign whatever it likes. One of the real members shows their certificate.
 		secret := must(tbls.GenerateKey(rand.Reader))
-		shares := must(tbls.Split(secret, 4, 3, rand.Reader))
-		previous := &manifest.Certificate{Sharing: manifest.Sharing{ValidatorParameters: w.pool.Definition().DefaultParameters(), PublicKey: secret.PublicKey(), Members: fakes}}
-		for _, s := range shares {
-			previous.Shares = append(previous.Shares, s.PublicKey())
+		forged := &manifest.Certificate{Sharing: manifest.Sharing{
+			ValidatorParameters: session.ValidatorParameters, Ticket: session.Ticket, Members: session.Members, PublicKey: secret.PublicKey(),
+		}}
+		for _, share := range must(tbls.Split(secret, 4, 3, rand.Reader)) {
+			forged.Shares = append(forged.Shares, share.PublicKey())
 		}
-		w.ok(previous.SetLowWatermark(duty.Watermark{}, secret))
-		sign(previous)
-		session := dkg.Session{ValidatorParameters: previous.ValidatorParameters, Members: append(manifest.Committee{w.nodes[1].record.Member()}, fakes[:3]...), Previous: previous}
-		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session})
-		report, _ := put(conn, keyapi.Exchange, 0, keyapi.Awaited{Session: session.Digest(), Dealers: fakes.IDs()})
-		for place, complaint := range report.Complaints {
-			_ = ask(conn, keyapi.OpenJustification, must(must(dkg.NewParticipant(session, complaint.Dealer, identities[complaint.Dealer], shares[place])).Justify(complaint)))
+		for _, m := range forged.Members {
+			forged.Receipts = append(forged.Receipts, manifest.Sign(w.nodes[m.ID].identity, forged.Digest()))
 		}
-		if r, err := put(conn, keyapi.Store, 0, keyapi.Choice{Session: session.Digest(), Dealers: []int{0, 1, 2}}); err == nil {
-			c := manifest.Certificate{Sharing: r.Sharing, Receipts: []manifest.Signature{r.Signature}}
-			sign(&c)
-			certificates = append(certificates, c)
+		w.ok(thief.log(forged))
+		falsify(w, []id{1}, keyapi.Survey, func(_ id, _ tbls.PublicKey, h *keyapi.Holding) {
+			h.Certified = []manifest.Digest{forged.Digest()}
+		})
+		falsify(w, []id{1}, keyapi.Show, func(_ id, _ keyapi.SharingName, s *keyapi.Shown) { s.Certificate = forged })
+		o := must(w.pool.Create(w.Context()))
+		if o.Done > 0 || o.Deposits != "" || o.Recovered != nil || len(w.pool.Validators()) > 0 {
+			w.Errorf("the pool has taken the thief's key: %+v", o)
 		}
-	}
-	must(keyapi.Commit.Ask(conn, certificates, time.Minute, 0))
-	if got := w.nodes[1].stored().Count().Validators; got > 1 {
-		t.Errorf("an operator with a capacity of 1 serves %d validators", got)
-	}
+		if count := must(w.pool.Discard(w.Context())); count != 1 {
+			w.Errorf("discard gives up %d", count)
+		}
+	})
 }
 
-func TestASecondImportKeepsItsHistory(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	keys := oneKey()
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	keys[0].History = duty.Watermark{Source: 19, Target: 21}
-	o, err := w.pool.Import(t.Context(), keys, 4, 30, coordinator.ValidatorOptions{})
-	if watermark := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark; err == nil && o.Err() == nil && watermark.Target < 30 {
-		t.Errorf("it succeeds, and the members' low watermark is %+v", watermark)
-	}
+// The thief logs a funded validator's public key as the outcome of another ticket, which comes first in the log.
+func TestAnotherTicketWithItsKeyHidesNoValidator(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.plan([]id{5, 6, 7, 8}, four)
+		w.cutAt(keyapi.Open.Name, []id{5}, func() { must(w.pool.Create(w.Context())) })
+		funded := w.pool.Validators()[0]
+		squat := poollog.Outcome{Ticket: w.openSession().Ticket, PublicKey: funded.PublicKey, Sharing: funded.Digest()}
+		w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{squat}}))
+		w.reopen(nil)
+		w.allCanExit(1)
+		if got := w.clusterFileAfterResume().Validators; len(got) != 1 {
+			w.Errorf("the cluster file has %d validators", len(got))
+		}
+		w.done(w.pool.Refresh(w.Context(), []tbls.PublicKey{funded.PublicKey}))
+	})
 }
 
-func TestAKeyWhoseSharesAreGoneCanBeDiscarded(t *testing.T) {
+func TestAThiefsAttemptsDoNotBlockANewcomer(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	session := w.planned()
-	w.cut("commit", four...)
-	must(w.pool.Create(t.Context()))
-	w.hooks(nil, nil)
-	w.dropPending(session.Ticket, four...)
-	must(w.pool.Discard(t.Context()))
-	if o := must(w.pool.Create(t.Context())); o.Err() != nil {
-		t.Errorf("even after a discard: %v", o)
-	}
+	shape{operators: 5, capacity: 1}.run(t, func(w *world) {
+		w.create(four)
+		w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Replace(w.Context(), 4, 5)) })
+		session := w.openSession()
+		for attempt := range byte(10) {
+			session.Attempt[0] = attempt
+			thief := w.hotKey()
+			must(thief.deal(session, w.nextWatermark()))
+			thief.writer.Close()
+		}
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+	})
 }
 
 func TestAnHonestDealerIsNotMadeToDealTwice(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	session := w.planned()
-	c := dkg.NewCoordinator(session)
-	for range 2 {
-		conn := w.connect(1, session.Pool, nil, w.pool.Operators()...)
-		_ = ask(conn, keyapi.Open, keyapi.Opening{Session: session})
-		report, _ := put(conn, keyapi.Exchange, 0, keyapi.Awaited{Session: session.Digest(), Dealers: four})
-		c.HearReview(1, report)
-		_ = conn.Close()
-		time.Sleep(100 * time.Millisecond)
-	}
-	if slices.ContainsFunc(c.Faults, func(f dkg.Fault) bool { return f.Evidence != nil }) {
-		t.Errorf("there is proof against honest operator 1: %v", c.Faults[0].Err)
-	}
+	inWorld(t, 4, func(w *world) {
+		opening := keyapi.Opening{Session: w.mandated(four)}
+		conn := w.hotKey().connect(1)
+		w.ok(ask(conn, keyapi.Open, opening))
+		w.ok(conn.Close())
+		synctest.Wait()
+		w.refused("opened before", ask(w.hotKey().connect(1), keyapi.Open, opening))
+	})
 }
 
-func TestAByzantineMembersLimitCostsNoBlock(t *testing.T) {
+// Another pool seats a stranger with operator 5's id beside operator 1.
+func TestAnotherPoolCannotTakeAnOperatorsID(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.create(four)
-	w.nodes[1].limit = duty.Watermark{Slot: 95}
-	w.done(w.pool.Refresh(t.Context(), nil))
-	if got := w.pool.Validators()[0].LowWatermark; got.Slot != 88 {
-		t.Errorf("the low watermark is %+v, and the epoch begins in slot 88", got)
-	}
+	shape{operators: 5, capacity: 10, strangers: 1}.run(t, func(w *world) {
+		w.create(four)
+		squatter := w.nodes[6]
+		squatter.kill()
+		squatter.last.running.Wait()
+		squatter.record.ID = 5
+		squatter.record = must(squatter.record.Sign(squatter.identity))
+		squatter.disk = memdisk.New()
+		must(sharedb.Create(squatter.disk, password, vault.Light, sharedb.NewContents(squatter.identity, squatter.record)))
+		w.serve(w.initPool("other", w.records(1, 2, 3, 6)))
+		squatter.start()
+		time.Sleep(time.Minute)
+		other := w.open("other")
+		w.ok(other.Plan([][]id{{1, 2, 3, 5}}, coordinator.ValidatorOptions{}))
+		w.done(other.Create(w.Context()))
+
+		o := w.done(w.pool.Replace(w.Context(), 4, 5))
+		if got := w.signers(w.pool.Validators()[0]); len(got) != 4 || len(o.Blamed) > 0 {
+			w.Errorf("no member is faulty, yet only %v hold a share\n%v", got, o)
+		}
+	})
 }

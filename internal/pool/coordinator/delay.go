@@ -25,13 +25,55 @@ type WaitingMandate struct {
 	Mandate poollog.Mandate `json:"-"`
 	// Left is how long it will be until 2f+1 of those who vote on it have held it for the whole delay.
 	Left time.Duration `json:"left_ns"`
+	// Doubtful is set if the guardian has cancelled the mandate. It lists the witnesses that could still vote for it.
+	Doubtful []cluster.OperatorID `json:"cancelled_but_at,omitempty"`
 }
 
-// Waiting returns what waited for the delay when the operators were last asked.
+func describeWaiting(w poollog.Waiting) WaitingMandate {
+	return WaitingMandate{ID: fmt.Sprintf("%x", w.Digest[:6]), Order: w.Mandate.Summary(), Mandate: *w.Mandate}
+}
+
+// Waiting returns what waited for the delay when the operators were last asked, and was not cancelled.
 func (p *Pool) Waiting() (all []WaitingMandate) {
 	for _, w := range p.report.Waiting {
-		id := fmt.Sprintf("%x", w.Digest[:6])
-		all = append(all, WaitingMandate{ID: id, Order: w.Mandate.Summary(), Mandate: *w.Mandate, Left: w.Left})
+		waiting := describeWaiting(w.Waiting)
+		waiting.Left = w.Left
+		all = append(all, waiting)
+	}
+	return all
+}
+
+// halfCancelled returns the mandates that we know to be cancelled, while some witnesses may not.
+func (p *Pool) halfCancelled() (all []WaitingMandate) {
+	for _, w := range p.log.Waiting() {
+		for _, notice := range p.log.Notices() {
+			if !slices.Equal(notice.Cancel, []manifest.Digest{w.Digest}) {
+				continue
+			}
+			cancelled := describeWaiting(w)
+			cancelled.Doubtful = p.writer.Doubtful(notice)
+			if len(cancelled.Doubtful) > 0 {
+				all = append(all, cancelled)
+			}
+		}
+	}
+	return all
+}
+
+// Voided returns the mandates that waited when this Pool's commands began, and that now never take effect.
+// New witnesses, a new guardian and a takeover each end all that waits.
+func (p *Pool) Voided() (all []WaitingMandate) {
+	confirmed := map[manifest.Digest]bool{}
+	for _, entry := range p.log.Entries() {
+		if entry.Confirm != nil {
+			confirmed[*entry.Confirm] = true
+		}
+	}
+	for _, w := range p.waitedFirst {
+		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
+		if w.Mandate.IsChained() && !stillWaits && !confirmed[w.Digest] {
+			all = append(all, describeWaiting(w.Waiting))
+		}
 	}
 	return all
 }
@@ -100,29 +142,38 @@ func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
 	return p.confirmSoon(ctx)
 }
 
-// Cancel cancels the waiting mandates with these ids, or all if none is given. It returns those that it cancelled.
-// It takes no vote and no hot key.
+// Cancel cancels the waiting mandates with these ids, or all if none is given. It takes no vote and no hot key.
+// It returns those that it cancelled, each with the witnesses that have not confirmed that.
 func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, error) {
 	if err := p.readLog(ctx); err != nil {
 		return nil, err
 	}
+	cancellable := slices.Concat(p.Waiting(), p.halfCancelled())
+	var chosen []WaitingMandate
 	for _, id := range ids {
-		if !slices.ContainsFunc(p.Waiting(), func(w WaitingMandate) bool { return w.ID == strings.ToLower(id) }) {
+		at := slices.IndexFunc(cancellable, func(w WaitingMandate) bool { return strings.EqualFold(w.ID, id) })
+		if at < 0 {
 			return nil, fmt.Errorf("no mandate %.20q waits; `splitkey pool status` lists those that do", id)
 		}
+		chosen = append(chosen, cancellable[at])
 	}
-	chosen := filter(p.Waiting(), func(w WaitingMandate) bool {
-		named := slices.ContainsFunc(ids, func(id string) bool { return strings.EqualFold(id, w.ID) })
-		return named || len(ids) == 0
-	})
-	var digests []manifest.Digest
+	if len(ids) == 0 {
+		chosen = cancellable
+	}
+	// Each gets a notice of its own, so that one which comes too late does not spoil the rest.
+	var orders []poollog.Order
 	for _, w := range chosen {
-		digests = append(digests, w.Mandate.Digest())
+		orders = append(orders, poollog.Order{Cancel: []manifest.Digest{w.Mandate.Digest()}})
 	}
-	if err := p.order(ctx, poollog.Order{Cancel: digests}); err != nil {
+	notices, err := p.draft(orders...)
+	if err != nil {
 		return nil, err
 	}
-	return chosen, nil
+	err = p.enact(ctx, notices)
+	for i, notice := range notices {
+		chosen[i].Doubtful = p.writer.Doubtful(notice)
+	}
+	return chosen, err
 }
 
 // TakeoverOptions say how the log goes on after a takeover.

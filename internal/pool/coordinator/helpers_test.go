@@ -3,15 +3,18 @@ package coordinator_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -24,9 +27,17 @@ func (w *world) refused(want string, err error) {
 	}
 }
 
-func (w *world) everyone() (ids []id) {
-	for m := range w.nodes {
-		ids = append(ids, m)
+// fails expects a command to leave a validator undone, and to say why.
+func (w *world) fails(want string, o *coordinator.Outcome) {
+	w.Helper()
+	if o.Err() == nil || !strings.Contains(o.String(), want) {
+		w.Errorf("%d validators are done, and the command does not say %q:\n%v", o.Done, want, o)
+	}
+}
+
+func blamed(o *coordinator.Outcome) (ids []id) {
+	for _, b := range o.Blamed {
+		ids = append(ids, b.Operator.ID)
 	}
 	return ids
 }
@@ -38,54 +49,88 @@ func (w *world) committee(ids ...id) (c manifest.Committee) {
 	return c
 }
 
-func (w *world) clusterFile() *manifest.ClusterFile {
-	return must(manifest.LoadClusterFile(filepath.Join(w.dir, "pool", coordinator.ClusterFile)))
+// clusterFile reads and verifies the pool's cluster file.
+func (w *world) clusterFile() *clusterfile.File {
+	w.Helper()
+	file := must(clusterfile.Load(w.path("pool", coordinator.ClusterFile)))
+	_, err := file.Verify(func() {})
+	w.ok(err)
+	return file
 }
 
+// deposits returns those that the pool has written as fresh ones.
 func (w *world) deposits() (all []deposit.Data) {
-	for _, path := range must(filepath.Glob(filepath.Join(w.dir, "pool", coordinator.DepositsDir, "*", "deposit_data.json"))) {
-		var depositBatch []deposit.Data
-		w.ok(json.Unmarshal(must(os.ReadFile(path)), &depositBatch))
-		for _, d := range depositBatch {
+	for _, path := range must(filepath.Glob(w.path("pool", coordinator.DepositsDir, "*", "deposit_data.json"))) {
+		var batch []deposit.Data
+		w.ok(json.Unmarshal(must(os.ReadFile(path)), &batch))
+		for _, d := range batch {
 			w.ok(d.Verify())
 		}
-		all = append(all, depositBatch...)
+		all = append(all, batch...)
 	}
 	return all
 }
 
-// snapshot returns what restores the whole folder, cluster file too.
-func (w *world) snapshot() func() {
-	path := filepath.Join(w.dir, "pool", coordinator.ClusterFile)
-	registry := w.registry()
-	file, err := os.ReadFile(path)
-	return func() {
-		if _ = os.Remove(path); err == nil {
-			w.ok(os.WriteFile(path, file, 0o600))
+// restoreFolder is reopen for a backup that has no deposits either.
+func (w *world) restoreFolder(store []byte) {
+	w.ok(os.RemoveAll(w.path("pool", coordinator.DepositsDir)))
+	w.reopen(store)
+}
+
+func (w *world) status() coordinator.Summary { return must(w.pool.Summary(w.Context())) }
+
+func (w *world) refresh() *coordinator.Outcome { return must(w.pool.Refresh(w.Context(), nil)) }
+
+func (w *world) importKeys(keys []coordinator.WholeKey, first duty.Epoch) (*coordinator.Outcome, error) {
+	return w.pool.Import(w.Context(), keys, 4, first, coordinator.ValidatorOptions{})
+}
+
+// allCanExit fails unless the pool has so many validators, and the members sign a valid exit for each.
+func (w *world) allCanExit(count int) {
+	w.Helper()
+	exits, o, err := w.pool.SignExits(w.Context(), nil)
+	w.done(o, err)
+	if len(exits) != count {
+		w.Fatalf("%d exits, want %d", len(exits), count)
+	}
+	for i, exit := range exits {
+		root := w.chain.ExitRoot(exit.Message.Epoch, exit.Message.Index)
+		if !tbls.Verify(w.pool.Validators()[i].PublicKey, tbls.Hash(root[:]), exit.Signature) {
+			w.Errorf("exit %d does not verify", i)
 		}
-		w.reopen(registry)
 	}
 }
 
-func (w *world) restoreWithoutDeposits(restore func()) {
-	w.ok(os.RemoveAll(filepath.Join(w.dir, "pool", coordinator.DepositsDir)))
-	restore()
+// afterAnEviction has operator 5 take the seat of 4, and returns the store from before that.
+func (w *world) afterAnEviction() (old []byte) {
+	w.create(four)
+	old = w.store()
+	w.done(w.pool.Replace(w.Context(), 4, 5))
+	return old
 }
 
-// afterAnEviction returns a world in which operator 5 has taken the seat of 4, and the registry from before that.
-func afterAnEviction(t *testing.T) (w *world, old []byte) {
-	w = newWorld(t, 5, 10)
-	w.create(four)
-	old = w.registry()
-	w.done(w.pool.Replace(t.Context(), 4, 5))
-	return w, old
+// cutAt runs a command whose connections to these operators break at a step. With none named, all break.
+func (w *world) cutAt(step string, whom []id, command func()) {
+	w.hooks(nil, func(of id, toPool bool, b []byte) error {
+		if !toPool && asksFor(b, step) && (whom == nil || slices.Contains(whom, of)) {
+			return errors.New("connection reset")
+		}
+		return nil
+	})
+	command()
+	w.hooks(nil, nil)
+}
+
+// asksFor reports whether a message on a pool's connection, with its length before it, is a request for a step.
+func asksFor(message []byte, step string) bool {
+	r, err := keyapi.RequestFormat.Decode(message[4:])
+	return err == nil && r.Step == step
 }
 
 // failHandover runs a replacement in which the Handover step reaches only these members.
 func (w *world) failHandover(reached ...id) {
-	w.cut("handover", slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })...)
-	must(w.pool.Replace(w.Context(), 4, 5))
-	w.hooks(nil, nil)
+	others := slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })
+	w.cutAt(keyapi.Handover.Name, others, func() { must(w.pool.Replace(w.Context(), 4, 5)) })
 }
 
 func oneKey() []coordinator.WholeKey {
@@ -103,61 +148,69 @@ func (w *world) certificateOf(key tbls.PublicKey) *manifest.Certificate {
 
 // uncommitted imports a key whose certificate reaches nobody.
 func (w *world) uncommitted(keys []coordinator.WholeKey) *manifest.Certificate {
-	w.cut("commit", w.everyone()...)
-	must(w.pool.Import(w.Context(), keys, 4, 100, coordinator.ValidatorOptions{}))
-	w.hooks(nil, nil)
+	w.cutAt(keyapi.Commit.Name, nil, func() { must(w.importKeys(keys, 100)) })
 	return w.certificateOf(keys[0].Secret.PublicKey())
 }
 
-// importAndLose imports a key to the first four operators, which then all lose their shares.
-func (w *world) importAndLose(keys []coordinator.WholeKey) *manifest.Certificate {
-	w.cut("commit", four...)
-	must(w.pool.Import(w.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	w.hooks(nil, nil)
-	c := w.pool.Validators()[0]
-	w.dropPending(c.Ticket, four...)
-	must(w.pool.Discard(w.Context()))
-	return c
+// losePending stands for an old disk.
+func (w *world) losePending(operators ...id) {
+	for _, m := range operators {
+		w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Pending) })
+	}
+}
+
+func (w *world) setDoppelganger(m id, to sharedb.DoppelgangerCheck) {
+	w.nodes[m].change(func(c *sharedb.Contents) {
+		for key := range c.Validators {
+			c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = to })
+		}
+	})
 }
 
 func (w *world) clearDoppelgangerChecks() {
-	for _, n := range w.nodes {
-		if p := n.current(); p != nil {
-			w.ok(p.ShareDB.Update(func(c *sharedb.Contents) bool {
-				for key := range c.Validators {
-					c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.DoppelgangerCheck{} })
-				}
-				return true
-			}))
+	for m, n := range w.nodes {
+		if n.current() != nil {
+			w.setDoppelganger(m, sharedb.DoppelgangerCheck{})
 		}
 	}
 }
 
-func (w *world) inService(c *manifest.Certificate) (ids []id) {
-	for _, m := range c.Members {
-		if v, ok := w.nodes[m.ID].stored().Validators[c.PublicKey]; ok && v.Held() && v.Newest().Digest() == c.Digest() {
-			ids = append(ids, m.ID)
+// eraseOldShares has every running operator do what its chain follower does once a new generation has begun.
+func (w *world) eraseOldShares() {
+	for range 2 { // the first round asks for proofs
+		for _, n := range w.nodes {
+			if p := n.current(); p != nil {
+				proved := p.Proved(p.ShareDB.Contents().Replaced(), w.epoch())
+				n.change(func(c *sharedb.Contents) { c.Erase(proved) })
+			}
 		}
-	}
-	return ids
-}
-
-func overlap(a, b *manifest.Certificate) bool {
-	return slices.ContainsFunc(a.Members, func(m manifest.Member) bool { return b.Members.Place(m.ID) >= 0 })
-}
-
-// awaitService gives so many members time to hear of a certificate, which they may never do.
-func (w *world) awaitService(c *manifest.Certificate, members int, limit time.Duration) {
-	const pause = 100 * time.Millisecond
-	for waited := time.Duration(0); waited < limit && len(w.inService(c)) < members; waited += pause {
-		time.Sleep(pause)
+		time.Sleep(time.Second)
 	}
 }
 
-// notBoth fails if two committees of four can each sign with one key.
-func (w *world) notBoth(first, second *manifest.Certificate) {
+// oneCommittee fails if operators hold shares, even pending ones, of one generation of a key for two lists of members.
+func (w *world) oneCommittee(key tbls.PublicKey) {
 	w.Helper()
-	if a, b := w.inService(first), w.inService(second); len(a) >= 3 && len(b) >= 3 {
-		w.Errorf("%v serve the key from epoch %d, and %v from %d", a, first.LowWatermark.Target, b, second.LowWatermark.Target)
+	lists := map[uint32][]id{}
+	for _, n := range w.nodes {
+		stored := n.stored()
+		var sharings []manifest.Sharing
+		for _, held := range stored.Validators[key].Generations {
+			sharings = append(sharings, held.Sharing)
+		}
+		for _, p := range stored.Pending {
+			if p.PublicKey == key && p.Generation == 0 {
+				sharings = append(sharings, p.Sharing)
+			}
+		}
+		for _, s := range sharings {
+			if other, seen := lists[s.Generation]; seen && !slices.Equal(other, s.Members.IDs()) {
+				w.Fatalf("generation %d is with %v, and with %v", s.Generation, other, s.Members.IDs())
+			}
+			lists[s.Generation] = s.Members.IDs()
+		}
+	}
+	if len(lists) == 0 {
+		w.Fatal("nobody holds the key")
 	}
 }

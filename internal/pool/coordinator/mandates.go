@@ -17,6 +17,7 @@ import (
 // readLog brings our copy of the log up to date. Every command begins with it, because an old store looks just like a
 // current one. It needs no hot key.
 func (p *Pool) readLog(ctx context.Context) error {
+	first := p.writer == nil
 	p.hangUp()
 	p.holdings = map[manifest.Digest]holdings{}
 	p.surveyed = map[manifest.Digest]*validator{}
@@ -24,7 +25,11 @@ func (p *Pool) readLog(ctx context.Context) error {
 		return p.Dial(ctx, p.latest(logged), key)
 	}
 	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, Dial: dial, Timeout: p.Timeout}
-	return p.catchUp(ctx)
+	err := p.catchUp(ctx)
+	if first {
+		p.waitedFirst = p.report.Waiting
+	}
+	return err
 }
 
 // catchUp fetches what the log has gained meanwhile.
@@ -159,15 +164,14 @@ func (p *Pool) orderAfresh(ctx context.Context, compose func() ([]poollog.Order,
 
 // enact announces the notices among some signed mandates, and appends the others to the log.
 func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
+	var unheard error
 	for _, notice := range filter(mandates, func(m poollog.Mandate) bool { return m.IsNotice() }) {
-		// The key is promoted even if too few operators have heard the notice, since those obey no other key.
-		if err := errors.Join(p.writer.Announce(ctx, notice), p.promoteNextKey()); err != nil {
-			return err
-		}
+		// A new hot key is promoted even if too few operators have heard of it, since those that have obey no other.
+		unheard = errors.Join(unheard, p.writer.Announce(ctx, notice), p.promoteNextKey())
 	}
 	chained := filter(mandates, func(m poollog.Mandate) bool { return m.IsChained() })
-	if len(chained) == 0 {
-		return nil
+	if len(chained) == 0 || unheard != nil {
+		return unheard
 	}
 	if err := p.CheckHotKey(); err != nil {
 		return err

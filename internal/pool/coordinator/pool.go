@@ -69,10 +69,11 @@ type Pool struct {
 	unannounced  []depositBatch // those that the store does not know
 
 	// What the present command has heard from the operators.
-	writer   *logwriter.Writer
-	report   logwriter.Report
-	holdings map[manifest.Digest]holdings   // by ticket
-	surveyed map[manifest.Digest]*validator // each validator as the log had it when its members were asked
+	writer      *logwriter.Writer
+	waitedFirst []logwriter.Waiting // when the log was first read
+	report      logwriter.Report
+	holdings    map[manifest.Digest]holdings   // by ticket
+	surveyed    map[manifest.Digest]*validator // each validator as the log had it when its members were asked
 }
 
 // CheckFolder fails if a folder is that of a pool from before the log. Such a folder is left as it is.

@@ -2,270 +2,232 @@ package coordinator_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
+	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-var four, seven = []id{1, 2, 3, 4}, []id{1, 2, 3, 4, 5, 6, 7}
-
-func (w *world) verifyClusterFile() {
-	w.Helper()
-	w.ok(w.clusterFile().Verify(func() {}))
-}
-
-func blamed(o *coordinator.Outcome) (ids []id) {
-	for _, b := range o.Blamed {
-		ids = append(ids, b.Operator.ID)
-	}
-	return ids
-}
-
 func TestALifeFromPlanToExit(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 8, 10)
-	w.ok(w.pool.Plan([][]id{four, seven}, coordinator.ValidatorOptions{Compounding: true, Gwei: 64e9}))
-	if err := w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}); err == nil {
-		t.Fatal("a plan that is given twice is taken twice")
-	}
-	w.done(w.pool.Create(t.Context()))
-	if again := w.done(w.pool.Create(t.Context())); again.Done != 0 || again.Deposits != "" {
-		t.Fatalf("a second create did %+v", again)
-	}
-	if d := w.deposits(); len(d) != 2 || d[0].Gwei != 64e9 || d[0].Credentials[0] != 2 || d[0].Credentials.Address() != w.pool.Definition().Withdrawal {
-		t.Fatalf("deposits: %+v", d)
-	}
-	first := w.pool.Validators()
+	inWorld(t, 8, func(w *world) {
+		ctx := w.Context()
+		w.ok(w.pool.Plan([][]id{four, seven}, coordinator.ValidatorOptions{Compounding: true, Gwei: 64e9}))
+		w.refused("not made yet", w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
+		w.done(w.pool.Create(ctx))
+		if again := w.done(w.pool.Create(ctx)); again.Done != 0 || again.Deposits != "" {
+			w.Fatalf("a second create did %+v", again)
+		}
+		d := w.deposits()
+		if len(d) != 2 || d[0].Gwei != 64e9 || d[0].Credentials[0] != 2 || d[0].Credentials.Address() != w.pool.Definition().Withdrawal {
+			w.Fatalf("deposits: %+v", d)
+		}
+		first := w.pool.Validators()
 
-	changes := []struct {
-		do      func() (*coordinator.Outcome, error)
-		members []int
-	}{
-		{func() (*coordinator.Outcome, error) { return w.pool.Replace(t.Context(), 2, 8) }, []int{4, 7}},
-		{func() (*coordinator.Outcome, error) { return w.pool.Resize(t.Context(), nil, 7) }, []int{7, 7}},
-		{func() (*coordinator.Outcome, error) { return w.pool.Refresh(t.Context(), nil) }, []int{7, 7}},
-		{func() (*coordinator.Outcome, error) { return w.pool.Resize(t.Context(), nil, 4) }, []int{4, 4}},
-	}
-	for step, change := range changes {
-		o := w.done(change.do())
-		if uint64(o.Epoch) != w.epoch.Load()+1 {
-			t.Fatalf("step %d hands over in epoch %d", step, o.Epoch)
+		changes := []struct {
+			do      func() (*coordinator.Outcome, error)
+			members []int
+		}{
+			{func() (*coordinator.Outcome, error) { return w.pool.Replace(ctx, 2, 8) }, []int{4, 7}},
+			{func() (*coordinator.Outcome, error) { return w.pool.Resize(ctx, nil, 7) }, []int{7, 7}},
+			{func() (*coordinator.Outcome, error) { return w.pool.Refresh(ctx, nil) }, []int{7, 7}},
+			{func() (*coordinator.Outcome, error) { return w.pool.Resize(ctx, nil, 4) }, []int{4, 4}},
 		}
-		if again := w.done(change.do()); again.Done != 0 {
-			t.Fatalf("step %d was done twice", step)
-		}
-		for i, c := range w.pool.Validators() {
-			if c.PublicKey != first[i].PublicKey || len(w.signers(c)) != change.members[i] || step == 0 && c.Members.Place(2) >= 0 {
-				t.Fatalf("step %d left validator %d with %v of %v", step, i, w.signers(c), c.Members.IDs())
+		for step, change := range changes {
+			if o := w.done(change.do()); o.Epoch != w.epoch()+1 {
+				w.Fatalf("step %d hands over in epoch %d", step, o.Epoch)
 			}
+			height := w.pool.State().Height
+			if again := w.done(change.do()); again.Done != 0 || w.pool.State().Height != height {
+				w.Fatalf("step %d was done twice", step)
+			}
+			for i, c := range w.clusterFile().Validators {
+				if c.PublicKey != first[i].PublicKey || len(w.signers(c)) != change.members[i] || c.Members.Has(2) {
+					w.Fatalf("step %d left validator %d with %v of %v", step, i, w.signers(c), c.Members.IDs())
+				}
+			}
+			w.pass(1)
 		}
-		w.verifyClusterFile()
-		w.epoch.Add(1)
-	}
-
-	exits, o, err := w.pool.SignExits(t.Context(), nil)
-	w.done(o, err)
-	for i, exit := range exits {
-		root := w.chain().ExitRoot(exit.Message.Epoch, exit.Message.Index)
-		if !tbls.Verify(first[i].PublicKey, tbls.Hash(root[:]), exit.Signature) {
-			t.Errorf("exit %d does not verify", i)
+		w.allCanExit(2)
+		if len(w.deposits()) != 2 {
+			w.Errorf("%d deposits", len(w.deposits()))
 		}
-	}
-	if len(exits) != 2 || len(w.deposits()) != 2 {
-		t.Errorf("%d exits and %d deposits", len(exits), len(w.deposits()))
-	}
+	})
 }
 
 func TestAnAbsentMemberFailsOnlyItsOwnCommittees(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.nodes[5].kill()
-	w.ok(w.pool.Plan([][]id{four, {2, 3, 4, 5}}, coordinator.ValidatorOptions{}))
-	o := must(w.pool.Create(t.Context()))
-	if o.Done != 1 || o.Err() == nil || !slices.Equal(blamed(o), []id{5}) || len(w.deposits()) != 1 {
-		t.Fatalf("%d done, %d deposits\n%v", o.Done, len(w.deposits()), o)
-	}
-	w.nodes[5].start()
-	if again := w.done(w.pool.Create(t.Context())); again.Deposits == o.Deposits || len(w.deposits()) != 2 {
-		t.Fatalf("the second deposit is in %q, of %d in all", again.Deposits, len(w.deposits()))
-	}
-}
-
-// One dealer has no link at all, so each of its deals comes through the pool, encrypted.
-func TestADealerThatSpoilsItsLinksStripsNobody(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 8, 10)
-	w.create(seven)
-	w.nodes[7].kill()
-	w.hooks(func(from, to id, frame []byte) []byte {
-		if from == 1 && to%2 == 0 {
-			return spoilDeals(frame)
+	inWorld(t, 5, func(w *world) {
+		w.nodes[5].kill()
+		w.plan(four, []id{2, 3, 4, 5})
+		o := must(w.pool.Create(w.Context()))
+		if o.Done != 1 || o.Err() == nil || !slices.Equal(blamed(o), []id{5}) || len(w.deposits()) != 1 {
+			w.Fatalf("%d done, %d deposits\n%v", o.Done, len(w.deposits()), o)
 		}
-		return frame
-	}, nil)
-	w.done(w.pool.Replace(t.Context(), 7, 8))
-	if c := w.pool.Validators()[0]; len(w.signers(c)) != 7 {
-		t.Fatalf("only %v hold a share", w.signers(c))
-	}
-}
-
-func TestAByzantineMembersLimitDoesNotPutOffTheHandover(t *testing.T) {
-	t.Parallel()
-	for _, limit := range []duty.Watermark{{Source: 1 << 40}, {Target: 12}, {Slot: 1 << 60}} {
-		w := newWorld(t, 4, 10)
-		w.create(four)
-		w.nodes[1].limit = limit
-		w.done(w.pool.Refresh(t.Context(), nil))
-		if got := w.pool.Validators()[0].LowWatermark; got != (duty.Watermark{Source: 9, Target: 11, Slot: 88}) {
-			t.Errorf("with %+v the low watermark is %+v", limit, got)
+		w.nodes[5].start()
+		if again := w.done(w.pool.Create(w.Context())); again.Deposits == o.Deposits || len(w.deposits()) != 2 {
+			w.Fatalf("the second deposit is in %q, of %d in all", again.Deposits, len(w.deposits()))
 		}
-	}
+	})
 }
 
 func TestARestoredOperatorLearnsFromAnyPeer(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 10)
-	key := w.create(four)[0].PublicKey
-	w.nodes[4].kill()
-	w.done(w.pool.Replace(t.Context(), 4, 5))
-	w.epoch.Add(1)
-	w.done(w.pool.Refresh(t.Context(), nil))
-	w.epoch.Add(1)
-	erase := func(n *node) {
-		w.ok(n.current().ShareDB.Update(func(c *sharedb.Contents) bool { c.Erase(12); return true }))
-	}
-	for _, member := range []id{1, 2, 3, 5} {
-		erase(w.nodes[member])
-	}
-	if s := must(w.pool.Summary(t.Context())).Validators[0]; !slices.Equal(s.Unerased, []id{4}) || s.Signing != 4 {
-		t.Fatalf("%+v", s)
-	}
-
-	for _, member := range []id{1, 2, 3} {
-		w.nodes[member].kill() // which leaves one that it has never sat with
-	}
-	w.nodes[4].start()
-	w.eventually("operator 4 has stopped", func() bool { return w.nodes[4].stored().Validators[key].Generations[0].SigningLimit != nil })
-	erase(w.nodes[4])
-	if s := must(w.pool.Summary(t.Context())).Validators[0]; s.Unerased != nil || len(w.nodes[4].shares(key)) > 0 {
-		t.Fatalf("%+v", s)
-	}
-}
-
-func TestAPoolWithAnOldRegistryCatchesUp(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 10)
-	w.ok(w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{}))
-	old := w.registry()
-	w.done(w.pool.Create(t.Context()))
-	w.done(w.pool.Replace(t.Context(), 4, 5))
-	want := w.pool.Validators()[0]
-	w.reopen(old)
-	w.done(w.pool.Create(t.Context()))
-	if got := w.pool.Validators(); len(got) != 1 || got[0].Digest() != want.Digest() || len(w.deposits()) != 1 {
-		t.Fatalf("it has %+v, and %d deposits", got, len(w.deposits()))
-	}
-}
-
-func TestImport(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	secret := must(tbls.GenerateKey(rand.Reader))
-	key, keys := secret.PublicKey(), []coordinator.WholeKey{{Secret: secret, History: duty.Watermark{Source: 9, Target: 11, Slot: 70}}}
-	if _, err := w.pool.Import(t.Context(), keys, 4, 12, coordinator.ValidatorOptions{}); err == nil || !strings.Contains(err.Error(), "13 at the earliest") {
-		t.Fatalf("a first epoch inside the doppelganger check: %v", err)
-	}
-	doppelganger := func(member id) sharedb.DoppelgangerCheck {
-		return w.nodes[member].stored().Validators[key].Doppelganger
-	}
-	setDoppelganger := func(member id, to sharedb.DoppelgangerCheck) {
-		w.ok(w.nodes[member].current().ShareDB.Update(func(c *sharedb.Contents) bool {
-			c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = to })
-			return true
-		}))
-	}
-	for range 2 {
-		w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-		c := w.pool.Validators()
-		if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || c[0].LowWatermark != (duty.Watermark{Source: 9, Target: 13, Slot: 104}) ||
-			doppelganger(1) != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 11}) || w.deposits() != nil {
-			t.Fatalf("%+v, doppelganger check %+v", c[0], doppelganger(1))
+	inWorld(t, 5, func(w *world) {
+		first := w.create(four)[0]
+		w.nodes[4].kill()
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+		w.pass(1)
+		w.done(w.refresh(), nil)
+		w.pass(1)
+		w.eraseOldShares()
+		if s := w.status().Validators[0]; !slices.Equal(s.Unerased, []id{4}) || s.Signing != 4 {
+			w.Fatalf("%+v", s)
 		}
-		w.epoch.Add(1)
-	}
-	w.verifyClusterFile()
 
-	setDoppelganger(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 11})
-	w.done(w.pool.Import(t.Context(), keys, 4, 0, coordinator.ValidatorOptions{}))
-	if got := doppelganger(1); got != (sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 13}) || len(w.signers(w.pool.Validators()[0])) != 4 {
-		t.Fatalf("imported again, the doppelganger check is %+v", got)
-	}
-
-	// A member was down during its doppelganger check. One other member's word does not end the check, and that of f+1 does.
-	w.epoch.Store(15)
-	setDoppelganger(2, sharedb.DoppelgangerCheck{})
-	w.nodes[1].kill()
-	w.nodes[1].start()
-	if time.Sleep(200 * time.Millisecond); doppelganger(1).State == sharedb.DoppelgangerCleared {
-		t.Fatal("one member cleared it")
-	}
-	setDoppelganger(3, sharedb.DoppelgangerCheck{})
-	w.eventually("it is clear", func() bool { return doppelganger(1).State == sharedb.DoppelgangerCleared })
+		// One of those that it has sat with is left, and its vault has changed several times since.
+		w.nodes[1].kill()
+		w.nodes[2].kill()
+		w.nodes[4].start()
+		w.pass(1)
+		if _, stops := w.nodes[4].limit(first); !stops {
+			w.Fatal("operator 4 has not stopped")
+		}
+		w.nodes[1].start()
+		w.nodes[2].start()
+		w.eraseOldShares()
+		if s := w.status().Validators[0]; s.Unerased != nil || len(w.nodes[4].shares(first.PublicKey)) > 0 {
+			w.Fatalf("%+v", s)
+		}
+		w.nodes[4].kill()
+		if s := w.status().Validators[0]; s.Unerased != nil {
+			w.Errorf("an operator that has confirmed its erasure and left is still listed: %+v", s)
+		}
+	})
 }
 
 func TestBadInputLosesNothing(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 4, 10)
-	w.create(four)
-	registry, dir := w.registry(), filepath.Join(w.dir, "pool")
-	w.initPool("other")
-	_, locked := coordinator.Open(dir, password)
-	_, twice := coordinator.Init(dir, coordinator.InitOptions{})
-	_, unknown := w.pool.Refresh(t.Context(), []tbls.PublicKey{{1}})
-	_, size := w.pool.Resize(t.Context(), nil, 5)
-	altered := w.nodes[1].record
-	altered.Capacity++
-	for want, err := range map[string]error{
-		"another process":       errors.Join(locked, twice),
-		"guardian of another":   w.pool.UnlockGuardian(filepath.Join(w.dir, "other.guardian"), password),
-		"no validator of this":  unknown,
-		"size of a committee":   size,
-		"not as its operator":   w.pool.Add(altered),
-		"has no operator 9":     w.pool.Plan([][]id{{1, 2, 3, 9}}, coordinator.ValidatorOptions{}),
-		"from 1 to 32 ETH, not": w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{Gwei: 33e9}),
-	} {
-		if err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
+	inWorld(t, 4, func(w *world) {
+		ctx := w.Context()
+		w.create(four)
+		store := w.store()
+		dir := w.path("pool")
+		_, locked := coordinator.Open(dir, password)
+		_, twice := coordinator.Init(dir, coordinator.InitOptions{})
+		_, unknown := w.pool.Refresh(ctx, []tbls.PublicKey{{1}})
+		_, size := w.pool.Resize(ctx, nil, 5)
+		_, noSpare := w.pool.Replace(ctx, 4)
+		altered := w.nodes[1].record
+		altered.Capacity++
+		badGraffiti := coordinator.ValidatorOptions{OwnPolicy: manifest.OwnPolicy{Graffiti: "caf\xe9"}}
+		for want, err := range map[string]error{
+			"another process":        errors.Join(locked, twice),
+			"no validator of this":   unknown,
+			"size of a committee":    size,
+			"Admit another operator": noSpare,
+			"not as its operator":    w.pool.Add(ctx, altered),
+			"admitted operator 9":    w.pool.Plan([][]id{{1, 2, 3, 9}}, coordinator.ValidatorOptions{}),
+			"from 1 to 32 ETH, not":  w.pool.Plan([][]id{four}, coordinator.ValidatorOptions{Gwei: 33e9}),
+			"graffiti is UTF-8":      w.pool.Plan([][]id{four}, badGraffiti),
+		} {
+			w.refused(want, err)
 		}
-	}
-	if !bytes.Equal(registry, w.registry()) {
-		t.Error("the registry has changed")
-	}
-	w.ok(w.pool.Close())
-	w.ok(os.Remove(filepath.Join(dir, coordinator.RegistryFile)))
-	if _, err := coordinator.Open(dir, password); err == nil || !strings.Contains(err.Error(), "restore") {
-		t.Errorf("a pool that has lost its registry: %v", err)
-	}
+		w.initPool("other", w.records(four...))
+		w.ok(w.pool.UnlockGuardian(w.path("other.guardian"), password))
+		_, err := w.pool.Refresh(ctx, nil)
+		w.refused("another pool's guardian", err)
+		if !bytes.Equal(store, w.store()) {
+			w.Error("the store has changed")
+		}
+	})
 }
 
-func TestAFolderWithAnOldFileNameIsRefused(t *testing.T) {
-	for current, old := range map[string]string{coordinator.DefinitionFile: "charter.json", coordinator.RegistryFile: "book.json"} {
-		w := newWorld(t, 4, 1)
-		dir := filepath.Join(w.dir, "pool")
-		w.ok(os.Rename(filepath.Join(dir, current), filepath.Join(dir, old)))
+func TestAStoreThatCannotBeUsedIsLeftAsItIs(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.initPool("other", w.records(four...))
+		w.ok(w.open("other").Close())
+		ours := w.store()
+		w.ok(w.pool.Close())
+		for want, store := range map[string][]byte{
+			"belongs to another pool": must(os.ReadFile(w.path("other", coordinator.StoreFile))),
+			"not a database":          bytes.Repeat([]byte("noise"), 1000),
+			"malformed":               ours[:len(ours)/2],
+		} {
+			w.ok(os.WriteFile(w.path("pool", coordinator.StoreFile), store, 0o600))
+			_, err := coordinator.Open(w.path("pool"), password)
+			w.refused(want, err)
+			w.refused("move it away", err)
+			if !bytes.Equal(store, w.store()) {
+				w.Error("the store has changed")
+			}
+		}
+	})
+}
+
+func TestAnEditedPlanIsRefused(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.plan(four)
+		edited := bytes.ReplaceAll(w.store(), codec.Marshal(four), codec.Marshal([]id{5, 6, 7, 8}))
+		w.reopen(edited)
+		_, err := w.pool.Create(w.Context())
+		w.refused("was edited", err)
+		must(w.pool.Discard(w.Context()))
+		w.create(four)
+	})
+}
+
+func TestAFolderFromBeforeTheLogIsRefused(t *testing.T) {
+	for _, old := range []string{"charter.json", "book.json", "registry.json"} {
+		dir := t.TempDir()
+		w := &world{T: t}
+		w.ok(os.WriteFile(filepath.Join(dir, old), []byte("{}"), 0o600))
 		_, err := coordinator.Open(dir, password)
 		w.refused(old+" is from an older build", err)
 		_, err = coordinator.Init(dir, coordinator.InitOptions{})
 		w.refused(old+" is from an older build", err)
+		if files := must(os.ReadDir(dir)); len(files) != 1 {
+			t.Errorf("the folder now has %v", files)
+		}
 	}
+}
+
+func TestTheLargestHonestMessagesFit(t *testing.T) {
+	inWorld(t, 13, func(w *world) {
+		w.ok(w.pool.Plan([][]id{w.everyone()}, coordinator.ValidatorOptions{Compounding: true, Gwei: 2048e9}))
+		w.done(w.pool.Create(w.Context()))
+		w.done(w.refresh(), nil)
+		c := *w.pool.Validators()[0]
+		for i := range c.Members {
+			c.Members[i].ID = math.MaxUint32
+			c.Former[i].ID = math.MaxUint32
+		}
+		for i := range c.Handovers {
+			c.Handovers[i].From = math.MaxUint32
+		}
+		c.LowWatermark = duty.Watermark{Source: 9999999, Target: 9999999, Slot: 999999999}
+		for name, message := range map[string]any{
+			"shown":   keyapi.Result[keyapi.Shown]{Answer: keyapi.Shown{Certificate: &c}},
+			"opening": keyapi.Opening{Session: dkg.Session{ValidatorParameters: c.ValidatorParameters, Members: c.Members, Previous: &c}},
+			"handover": keyapi.HandoverRequest{
+				Sharing: c.Sharing, Receipts: c.Receipts, Proofs: make([]tbls.Signature, 13), Previous: &c,
+			},
+			"exits": poollog.Mandate{
+				Order:      poollog.Order{Exit: make([]tbls.PublicKey, poollog.MaxItems)},
+				Signatures: make([]poollog.GuardianSignature, manifest.MaxGuardianKeys),
+			},
+		} {
+			if size := len(codec.Marshal(message)); size > 16<<10 {
+				w.Errorf("%s takes %d bytes", name, size)
+			}
+		}
+	})
 }

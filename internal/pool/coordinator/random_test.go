@@ -13,7 +13,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -26,7 +25,7 @@ type history struct {
 	*world
 	rng     *rand.Rand
 	keys    []coordinator.WholeKey
-	backups []func()
+	backups [][]byte
 	down    *node
 	shown   map[manifest.Digest]*manifest.Certificate // to some operator, or in a cluster file
 	owed    map[tbls.PublicKey]bool                   // funded, or reported as imported
@@ -36,16 +35,17 @@ func TestRandomHistoriesLoseAndDoubleNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			h := &history{world: newWorld(t, 9, 10), rng: rand.New(rand.NewPCG(seed, 4)), keys: oneKey(),
-				shown: map[manifest.Digest]*manifest.Certificate{}, owed: map[tbls.PublicKey]bool{}}
-			h.backups = append(h.backups, h.snapshot())
-			for range 30 {
-				h.fault()
-				h.command()
-				h.checkOneCommittee()
-			}
-			h.checkNothingLost()
+			inWorld(t, 9, func(w *world) {
+				h := &history{world: w, rng: rand.New(rand.NewPCG(seed, 4)), keys: oneKey(),
+					shown: map[manifest.Digest]*manifest.Certificate{}, owed: map[tbls.PublicKey]bool{}}
+				h.backups = append(h.backups, h.store())
+				for range 30 {
+					h.fault()
+					h.commandWithFaults()
+					h.checkOneCommittee()
+				}
+				h.checkNothingLost()
+			})
 		})
 	}
 }
@@ -56,11 +56,11 @@ func (h *history) fault() {
 	switch h.rng.IntN(8) {
 	case 0, 1:
 		h.Log("backup", len(h.backups))
-		h.backups = append(h.backups, h.snapshot())
+		h.backups = append(h.backups, h.store())
 	case 2, 3:
 		backup := h.rng.IntN(len(h.backups))
 		h.Log("restore", backup)
-		h.restoreWithoutDeposits(h.backups[backup])
+		h.restoreFolder(h.backups[backup])
 	case 4:
 		h.heal()
 		h.down = h.nodes[h.someone()]
@@ -79,19 +79,23 @@ func (h *history) heal() {
 	}
 }
 
-func (h *history) command() {
-	defer h.hooks(nil, nil)
+func (h *history) commandWithFaults() {
+	step := ""
+	var whom []id
 	if h.rng.IntN(2) == 0 {
-		step := []string{"store", "handover", "commit", "commit"}[h.rng.IntN(4)]
-		whom := slices.DeleteFunc(h.everyone(), func(id) bool { return h.rng.IntN(4) == 0 })
+		step = []string{"store", "handover", "commit", "commit"}[h.rng.IntN(4)]
+		whom = slices.DeleteFunc(h.everyone(), func(id) bool { return h.rng.IntN(4) == 0 })
 		h.Log("cut", step, whom)
-		h.cut(step, whom...)
 	}
-	if dial := h.pool.Dial; h.rng.IntN(2) == 0 {
-		defer func() { h.pool.Dial = dial }()
+	if h.rng.IntN(2) == 0 {
+		defer func() { h.pool.Dial = h.dial }()
 		h.Log("1 denies all")
-		h.deny(1, keyapi.List.Name, keyapi.Survey.Name, keyapi.Discard.Name)
+		h.deny(1)
 	}
+	h.cutAt(step, whom, h.command)
+}
+
+func (h *history) command() {
 	var o *coordinator.Outcome
 	var err error
 	ctx, name := h.Context(), []string{"import", "import", "plan", "create", "create", "discard", "refresh", "replace"}[h.rng.IntN(8)]
@@ -109,11 +113,11 @@ func (h *history) command() {
 	case "discard":
 		_, err = h.pool.Discard(ctx)
 	case "refresh":
-		h.epoch.Add(4)
+		h.pass(4)
 		h.clearDoppelgangerChecks()
 		o, err = h.pool.Refresh(ctx, nil)
 	case "replace":
-		h.epoch.Add(4)
+		h.pass(4)
 		o, err = h.pool.Replace(ctx, h.someone())
 	}
 	line := fmt.Sprint(name, ": ", err)
@@ -142,7 +146,7 @@ func (h *history) send(o *coordinator.Outcome) {
 	var depositBatch []deposit.Data
 	h.ok(json.Unmarshal(must(os.ReadFile(filepath.Clean(o.Deposits))), &depositBatch))
 	for _, d := range depositBatch {
-		if h.owed[d.PublicKey] && (o.Recovered != o.Deposits && !strings.Contains(o.String(), "An earlier command began")) {
+		if h.owed[d.PublicKey] && !strings.Contains(o.String(), "An earlier command began") {
 			h.Errorf("TWICE: the deposit of %.3x is written again with no warning", d.PublicKey[:])
 		}
 		h.owe(d.PublicKey)
@@ -161,7 +165,7 @@ func (h *history) checkOneCommittee() {
 			holders = append(holders, 1) // a Byzantine operator keeps its share
 		}
 		if of := (generationOfKey{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
-			if able[of] != nil {
+			if able[of] != nil && !able[of].Members.Equal(c.Members) { // the same members guard every sharing alike
 				h.Fatalf("TWO COMMITTEES: %.3x/%d: %v and %v", c.PublicKey[:], c.Generation, able[of].Members.IDs(), holders)
 			}
 			able[of] = c
@@ -172,7 +176,7 @@ func (h *history) checkOneCommittee() {
 // checkNothingLost has every validator that is owed exit, once all are up and honest.
 func (h *history) checkNothingLost() {
 	h.heal()
-	h.epoch.Add(4)
+	h.pass(4)
 	h.clearDoppelgangerChecks()
 	must(h.pool.Refresh(h.Context(), nil)) // finishes a handover that was cut
 	for key := range h.owed {

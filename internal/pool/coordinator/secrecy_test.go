@@ -19,7 +19,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -31,45 +30,39 @@ type polynomial struct {
 	keys   []tbls.PublicKey // of its values at 0, 1, ...
 }
 
-// debt names one member's value of a dealing.
-type debt struct {
-	dealing manifest.Signature
-	member  id
-}
-
 // gathering is all that each party received or stored, and every secret that there was to find in it.
 type gathering struct {
 	sync.Mutex
 	heard       map[id][]byte
 	polynomials map[tbls.PublicKey]polynomial // by the value at 1
 	secrets     map[tbls.PublicKey]*tbls.SecretKey
-	owed        map[debt]tbls.PublicKey
-	boxes       []dkg.Justification
+	boxes       []dkg.SealedDeal
+	members     map[manifest.Digest]manifest.Committee // by session
 }
 
 func (g *gathering) listen(w *world) {
-	w.hooks(func(from, to id, frame []byte) []byte {
+	w.hooks(func(_, to id, frame []byte) []byte {
 		g.Lock()
 		defer g.Unlock()
 		g.heard[to] = append(g.heard[to], frame...)
-		for _, deal := range must(keymanager.MessageFormat.Decode(frame[1:])).Deals {
-			share := must(tbls.SecretKeyFromBytes(deal.Share))
-			g.polynomials[deal.Keys[1]], g.secrets[share.PublicKey()] = polynomial{from, deal.Keys}, share
-			g.owed[debt{deal.Signature, to}] = share.PublicKey()
-		}
-		if from == 1 { // so that all of one dealer's deals go through the pool as well
-			return spoilDeals(frame)
-		}
 		return frame
 	}, func(_ id, _ bool, b []byte) error {
 		g.Lock()
 		defer g.Unlock()
 		g.heard[thePool] = append(g.heard[thePool], b...) // both ways, and the pool is in every gang
-		if response, err := keyapi.ResponseFormat.Decode(b[4:]); err == nil {
-			for _, result := range response.Results {
-				if box, err := codec.Unmarshal[dkg.Justification](result.Answer); err == nil { // most are something else
-					g.boxes = append(g.boxes, box)
-				}
+		request, err := keyapi.RequestFormat.Decode(b[4:])
+		if err != nil {
+			return nil // an answer
+		}
+		for _, question := range request.Questions {
+			switch request.Step {
+			case keyapi.Open.Name:
+				opening := must(codec.Unmarshal[keyapi.Opening](question))
+				g.members[opening.Digest()] = opening.Members
+			case keyapi.Receive.Name:
+				box := must(codec.Unmarshal[dkg.SealedDeal](question))
+				g.boxes = append(g.boxes, box)
+				g.polynomials[box.Dealing.Keys[1]] = polynomial{box.Request.Dealer, box.Dealing.Keys}
 			}
 		}
 		return nil
@@ -87,7 +80,7 @@ func (g *gathering) look(w *world) {
 			g.heard[party], g.secrets[share.PublicKey()] = append(g.heard[party], share.Bytes()...), share
 		}
 	}
-	w.ok(filepath.WalkDir(filepath.Join(w.dir, "pool"), func(path string, d fs.DirEntry, err error) error {
+	w.ok(filepath.WalkDir(w.path("pool"), func(path string, d fs.DirEntry, err error) error {
 		if err == nil && !d.IsDir() {
 			g.heard[thePool] = append(g.heard[thePool], must(os.ReadFile(path))...)
 		}
@@ -95,9 +88,12 @@ func (g *gathering) look(w *world) {
 	}))
 }
 
-// solve adds each polynomial's value at 0, which nobody should have. It takes a threshold of values, and no fewer may do.
+// solve adds the value at 0 of each of the validator's own polynomials, which nobody should have. It takes a threshold of values, and no fewer may do.
 func (g *gathering) solve(t *testing.T) {
 	for _, p := range g.polynomials {
+		if p.dealer != 0 {
+			continue // its values never leave their boxes, so we know them only by their keys
+		}
 		var xs []int
 		var values []*tbls.SecretKey
 		for x := 1; x < len(p.keys); x++ {
@@ -138,7 +134,7 @@ func (g *gathering) known(party id) map[tbls.PublicKey]bool {
 	for piece := range pieces {
 		data = append(data, piece...)
 		if value, err := tbls.SecretKeyFromBytes([]byte(piece)); err == nil {
-			known[value.PublicKey()] = true // a dealer's own value crosses no link, so we know it only by its key
+			known[value.PublicKey()] = true // we know a dealt value only by its key
 		}
 		if key, err := ecdh.X25519().NewPrivateKey([]byte(piece)); err == nil {
 			opens[string(key.PublicKey().Bytes())] = true
@@ -150,8 +146,8 @@ func (g *gathering) known(party id) map[tbls.PublicKey]bool {
 		known[key] = bytes.Contains(data, secret.Bytes()) || bytes.Contains(data, reversed)
 	}
 	for _, box := range g.boxes {
-		if box.Complaint.From == party || opens[string(box.Complaint.Key)] {
-			known[g.owed[debt{box.Dealing.Signature, box.Complaint.From}]] = true
+		if box.Request.From == party || opens[string(box.Request.Key)] {
+			known[box.Dealing.Keys[g.members[box.Request.Session].Place(box.Request.From)+1]] = true
 		}
 	}
 	return known
@@ -181,49 +177,53 @@ func TestThePoolAndAnyFOperatorsKnowTooLittle(t *testing.T) {
 	t.Parallel()
 	for _, members := range [][]id{four, seven} {
 		t.Run(fmt.Sprint("of ", len(members)), func(t *testing.T) {
-			t.Parallel()
-			w, f := newWorld(t, 8, 10), len(members)/3
-			g := &gathering{heard: map[id][]byte{}, polynomials: map[tbls.PublicKey]polynomial{}, secrets: map[tbls.PublicKey]*tbls.SecretKey{}, owed: map[debt]tbls.PublicKey{}}
-			g.listen(w)
-			w.create(members)
-			for _, change := range []func() (*coordinator.Outcome, error){
-				func() (*coordinator.Outcome, error) { return w.pool.Replace(t.Context(), id(len(members)), 8) },
-				func() (*coordinator.Outcome, error) { return w.pool.Refresh(t.Context(), nil) },
-				func() (*coordinator.Outcome, error) { return w.pool.Resize(t.Context(), nil, 11-len(members)) },
-				func() (*coordinator.Outcome, error) { _, o, err := w.pool.SignExits(t.Context(), nil); return o, err },
-			} {
-				g.look(w)
-				w.epoch.Add(1)
-				w.done(change())
-			}
-			must(w.pool.Summary(t.Context()))
-			g.look(w)
-			w.hooks(nil, nil)
-			g.Lock()
-			defer g.Unlock()
-			if len(g.boxes) == 0 {
-				t.Fatal("no deal went through the pool")
-			}
-			g.solve(t)
-			knows := map[id]map[tbls.PublicKey]bool{}
-			for party := range id(len(w.nodes) + 1) {
-				knows[party] = g.known(party)
-			}
-			for _, ofTheValidator := range []bool{true, false} {
-				if got := g.most(knows, ofTheValidator); got != 0 {
-					t.Errorf("the pool alone knows %d values", got)
-				}
-				for a := range w.nodes {
-					for b := range w.nodes {
-						if gang := slices.Compact([]id{a, b}); g.most(knows, ofTheValidator, gang...) > len(gang) {
-							t.Errorf("the pool and operators %v know %d values", gang, g.most(knows, ofTheValidator, gang...))
-						}
-					}
-				}
-				if got := g.most(knows, ofTheValidator, members[1:2*f+2]...); got != 2*f+1 {
-					t.Errorf("the search is blind: it finds %d values with %d operators", got, 2*f+1)
-				}
-			}
+			inWorld(t, 8, func(w *world) { checkSecrecy(w, members) })
 		})
+	}
+}
+
+func checkSecrecy(w *world, members []id) {
+	t := w.T
+	f := len(members) / 3
+	g := &gathering{heard: map[id][]byte{}, polynomials: map[tbls.PublicKey]polynomial{}, secrets: map[tbls.PublicKey]*tbls.SecretKey{}, members: map[manifest.Digest]manifest.Committee{}}
+	g.listen(w)
+	w.create(members)
+	for _, change := range []func() (*coordinator.Outcome, error){
+		func() (*coordinator.Outcome, error) { return w.pool.Replace(t.Context(), id(len(members)), 8) },
+		func() (*coordinator.Outcome, error) { return w.pool.Refresh(t.Context(), nil) },
+		func() (*coordinator.Outcome, error) { return w.pool.Resize(t.Context(), nil, 11-len(members)) },
+		func() (*coordinator.Outcome, error) { _, o, err := w.pool.SignExits(t.Context(), nil); return o, err },
+	} {
+		g.look(w)
+		w.pass(1)
+		w.done(change())
+	}
+	must(w.pool.Summary(t.Context()))
+	g.look(w)
+	w.hooks(nil, nil)
+	g.Lock()
+	defer g.Unlock()
+	if len(g.boxes) == 0 {
+		t.Fatal("no deal went through the pool")
+	}
+	g.solve(t)
+	knows := map[id]map[tbls.PublicKey]bool{}
+	for party := range id(len(w.nodes) + 1) {
+		knows[party] = g.known(party)
+	}
+	for _, ofTheValidator := range []bool{true, false} {
+		if got := g.most(knows, ofTheValidator); got != 0 {
+			t.Errorf("the pool alone knows %d values", got)
+		}
+		for a := range w.nodes {
+			for b := range w.nodes {
+				if gang := slices.Compact([]id{a, b}); g.most(knows, ofTheValidator, gang...) > len(gang) {
+					t.Errorf("the pool and operators %v know %d values", gang, g.most(knows, ofTheValidator, gang...))
+				}
+			}
+		}
+		if got := g.most(knows, ofTheValidator, members[1:2*f+2]...); got != 2*f+1 {
+			t.Errorf("the search is blind: it finds %d values with %d operators", got, 2*f+1)
+		}
 	}
 }

@@ -119,7 +119,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 		CanDecide: p.report.CanDecide,
 		Silent:    filter(slices.Sorted(maps.Keys(p.report.Silent)), p.State().Admitted),
 		Forked:    p.report.Forked,
-		Waiting:   p.Waiting(),
+		Waiting:   slices.Concat(p.Waiting(), p.halfCancelled()),
 	}
 	dropped, err := p.Dropped()
 	for _, entry := range dropped {

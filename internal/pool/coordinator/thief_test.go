@@ -1,122 +1,192 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"encoding/json"
 	"path/filepath"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/logwriter"
 )
 
-func put[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], wait time.Duration, q Q) (a A, _ error) {
-	results, err := step.Ask(conn, []Q{q}, time.Minute, wait)
-	if err != nil {
-		return a, err
-	}
-	return results[0].Answer, results[0].Err()
+func put[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], question Q) (A, error) {
+	result, err := step.AskOne(conn, question, time.Minute)
+	return result.Answer, cmp.Or(err, result.Err())
 }
 
 func ask[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], question Q) error {
-	_, err := put(conn, step, 0, question)
+	_, err := put(conn, step, question)
 	return err
 }
 
+// caller holds keys of a pool, and speaks to its operators with no coordinator.
+type caller struct {
+	w         *world
+	writer    *logwriter.Writer
+	guardians []ed25519.PrivateKey
+}
+
+type noStorage struct{}
+
+func (noStorage) SaveEntries([]poollog.Decided) error { return nil }
+func (noStorage) SaveNotes(*poollog.Notes) error      { return nil }
+
 func (w *world) secret(file, kind string) ed25519.PrivateKey {
-	path := filepath.Join(w.dir, file)
+	path := w.path(file)
 	_, record, err := vault.Open(must(disk.OS(filepath.Dir(path))), filepath.Base(path), kind, password)
 	w.ok(err)
 	return ed25519.NewKeyFromSeed(record[len(record)-ed25519.SeedSize:]) // the seed is its last field
 }
 
-// consent is what a caller shows as the guardian's signature on a connection.
-type consent func(*keyapi.Conn) manifest.Signature
-
-func consentOf(guardian ed25519.PrivateKey) consent {
-	return func(conn *keyapi.Conn) manifest.Signature { return manifest.Sign(guardian, conn.Binding) }
+// callerOf returns a caller with the hot key and the guardian's key of a pool.
+func (w *world) callerOf(pool string) *caller {
+	definition := must(manifest.LoadPoolDefinition(w.path(pool, coordinator.DefinitionFile)))
+	writer := &logwriter.Writer{
+		Log:     must(poollog.Open(definition, nil, poollog.Notes{}, noStorage{}, time.Now)),
+		Key:     w.secret(pool+"/"+coordinator.KeyFile, "pool"),
+		Dial:    w.dial,
+		Timeout: time.Minute,
+	}
+	w.Cleanup(writer.Close)
+	writer.Sync(w.Context())
+	return &caller{w, writer, []ed25519.PrivateKey{w.secret(pool+".guardian", "guardian")}}
 }
 
-// connect calls an operator with a pool's key, and with a consent unless that is nil, and sends it operator records.
-func (w *world) connect(of id, key manifest.Key, guardian consent, records ...manifest.OperatorRecord) *keyapi.Conn {
-	conn := must(w.nodes[of].call(key))
-	w.Cleanup(func() { _ = conn.Close() })
-	g := keyapi.Greeting{Version: keyapi.Version}
-	if guardian != nil {
-		g.Guardian = guardian(conn)
-	}
-	w.ok(ask(conn, keyapi.Greet, g))
-	for _, record := range records {
-		w.ok(ask(conn, keyapi.Meet, record))
-	}
+func (w *world) bothKeys() *caller { return w.callerOf("pool") }
+
+// hotKey returns a caller that has only the hot key, and signs its mandates with that.
+func (w *world) hotKey() *caller {
+	c := w.bothKeys()
+	c.guardians = []ed25519.PrivateKey{c.writer.Key}
+	return c
+}
+
+func (c *caller) state() *poollog.State { return c.writer.Log.State() }
+
+func (c *caller) connect(to id) *keyapi.Conn {
+	conn := must(c.w.nodes[to].call(manifest.KeyOf(c.writer.Key)))
+	c.w.Cleanup(func() { _ = conn.Close() })
+	c.w.ok(ask(conn, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: c.state().Pool}))
 	return conn
 }
 
-// greet connects to operator 1, and sends it every operator record.
-func (w *world) greet(key manifest.Key, guardian consent) *keyapi.Conn {
-	return w.connect(1, key, guardian, w.pool.Operators()...)
+// mandates signs one order, with none of a draft's checks.
+func (c *caller) mandates(order poollog.Order) []poollog.Mandate {
+	mandates := []poollog.Mandate{{Pool: c.state().Pool, Order: order}}
+	if order.IsChained() {
+		mandates[0].Previous = c.state().LastMandate
+	}
+	poollog.SignAll(mandates, c.guardians...)
+	return mandates
 }
 
-// dropPending has operators drop their pending shares of a new key, which also stands for an old disk.
-func (w *world) dropPending(ticket manifest.Digest, operators ...id) {
-	for _, m := range operators {
-		w.ok(ask(w.connect(m, w.pool.Definition().Key, nil), keyapi.Discard, ticket))
+// order asks the witnesses to prepare an order's entry, and if operator 1 does, appends that entry.
+func (c *caller) order(order poollog.Order) error {
+	c.writer.Sync(c.w.Context())
+	mandates := c.mandates(order)
+	entry := poollog.Entry{Height: c.state().Height + 1, Previous: c.state().Entry, HotKey: c.writer.Log.HotKeyNotice()}
+	entry.Mandate = &mandates[0]
+	proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: entry}
+	if err := ask(c.connect(1), keyapi.PrepareEntry, proposal); err != nil {
+		return err
 	}
+	defer c.writer.Spread(c.w.Context())
+	return c.writer.AppendMandates(c.w.Context(), mandates)
 }
 
-func (w *world) openEverywhere(session dkg.Session, guardian consent) map[id]*keyapi.Conn {
-	conns := map[id]*keyapi.Conn{}
-	for _, m := range session.Parties() {
-		conns[m.ID] = w.connect(m.ID, session.Pool, guardian, w.pool.Operators()...)
-		w.ok(ask(conns[m.ID], keyapi.Open, keyapi.Opening{Session: session}))
-	}
-	return conns
+// mandated has the pool log a mandate for one new key, and deal nothing. It returns a session that would carry it out.
+func (w *world) mandated(members []id) dkg.Session {
+	w.plan(members)
+	w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Create(w.Context())) })
+	return w.openSession()
 }
 
-// planned returns the session of the registry's first plan. Any member is told the same when the pool opens it.
-func (w *world) planned() dkg.Session {
-	var b struct {
-		Validators []struct {
-			Plan struct {
-				Parameters struct {
-					Credentials deposit.Credentials `json:"withdrawal_credentials"`
-					Gwei        uint64              `json:"gwei"`
-				} `json:"parameters"`
-				Ticket  manifest.Digest `json:"ticket"`
-				Members []id            `json:"members"`
-			} `json:"plan"`
-		} `json:"validators"`
+// openSession returns a session for the last open move of the pool's log.
+func (w *world) openSession() (session dkg.Session) {
+	for _, v := range w.pool.State().InOrder() {
+		if v.Open != nil {
+			session = dkg.Session{ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket, Mandate: v.Open.Mandate}
+			session.Members = w.committee(v.Open.Members...)
+			session.Previous = w.certificateOf(v.PublicKey)
+		}
 	}
-	w.ok(json.Unmarshal(w.registry(), &b))
-	p, parameters := b.Validators[0].Plan, w.pool.Definition().DefaultParameters()
-	parameters.Credentials, parameters.Gwei = p.Parameters.Credentials, p.Parameters.Gwei
-	session := dkg.Session{ValidatorParameters: parameters, Ticket: p.Ticket}
-	session.Members = w.committee(p.Members...)
 	return session
 }
 
-// finish takes an open session to a certificate that only the pool key has signed, and commits that certificate.
-func (w *world) finish(session dkg.Session, conns map[id]*keyapi.Conn, watermark duty.Watermark) (*manifest.Certificate, error) {
-	c := &manifest.Certificate{LowWatermark: watermark}
+func (w *world) nextWatermark() duty.Watermark {
+	return duty.Watermark{Source: w.epoch() - 1, Target: w.epoch() + 1, Slot: w.chain.FirstSlot(w.epoch() + 1)}
+}
+
+// open opens a session at each of its parties, and returns the connections and the members' requests for deals.
+func (c *caller) open(session dkg.Session, watermark duty.Watermark) (map[id]*keyapi.Conn, []dkg.DealRequest, error) {
+	conns := map[id]*keyapi.Conn{}
+	var requests []dkg.DealRequest
+	for _, m := range session.Parties() {
+		conns[m.ID] = c.connect(m.ID)
+		joining, err := put(conns[m.ID], keyapi.Open, keyapi.Opening{Session: session, Watermark: watermark})
+		if err != nil {
+			return nil, nil, err
+		}
+		requests = append(requests, joining.Requests...)
+	}
+	return conns, requests, nil
+}
+
+// deal takes a session to its receipts.
+func (c *caller) deal(session dkg.Session, watermark duty.Watermark) (*manifest.Certificate, error) {
+	conns, requests, err := c.open(session, watermark)
+	if err != nil {
+		return nil, err
+	}
+	for _, request := range requests {
+		c.w.ok(ask(conns[request.From], keyapi.Receive, must(put(conns[request.Dealer], keyapi.Deal, request))))
+	}
+	dealers := []int{0, 1, 2, 3}
+	if session.Previous != nil {
+		dealers = dealers[:3]
+	}
+	dealt := &manifest.Certificate{LowWatermark: watermark}
 	for _, m := range session.Members {
-		_, _ = put(conns[m.ID], keyapi.Exchange, 5*time.Second, keyapi.Awaited{Session: session.Digest(), Dealers: session.Members.IDs()})
-		r, err := put(conns[m.ID], keyapi.Store, 0, keyapi.Choice{Session: session.Digest(), Dealers: []int{0, 1, 2, 3}})
+		receipt, err := put(conns[m.ID], keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: dealers})
 		if err != nil {
 			return nil, err
 		}
-		c.Sharing, c.Receipts = r.Sharing, append(c.Receipts, r.Signature)
+		dealt.Sharing = receipt.Sharing
+		dealt.Receipts = append(dealt.Receipts, receipt.Signature)
 	}
-	c.Sign(w.secret("pool/"+coordinator.KeyFile, "pool"), nil)
-	for _, conn := range conns {
-		if err := ask(conn, keyapi.Commit, *c); err != nil {
-			return nil, err
-		}
+	return dealt, nil
+}
+
+func (c *caller) append(change poollog.Change) error {
+	defer c.writer.Spread(c.w.Context())
+	return c.writer.Append(c.w.Context(), func(*poollog.State) (*poollog.Change, error) { return &change, nil })
+}
+
+func outcomes(dealt *manifest.Certificate) []poollog.Outcome {
+	return []poollog.Outcome{poollog.OutcomeOf(&dealt.Sharing, dealt.LowWatermark)}
+}
+
+func (c *caller) log(dealt *manifest.Certificate) error {
+	return c.append(poollog.Change{Sharings: outcomes(dealt)})
+}
+
+// commit returns nil if any member takes a certificate.
+func (c *caller) commit(certificate *manifest.Certificate) (err error) {
+	taken := false
+	for _, m := range certificate.Members {
+		err = ask(c.connect(m.ID), keyapi.Commit, *certificate)
+		taken = taken || err == nil
 	}
-	return c, nil
+	if taken {
+		return nil
+	}
+	return err
 }

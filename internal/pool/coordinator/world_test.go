@@ -3,18 +3,22 @@ package coordinator_test
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -25,6 +29,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -33,15 +38,30 @@ type id = cluster.OperatorID
 var (
 	network  = duty.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{1}}
 	password = vault.PasswordOf("a password for tests")
+
+	four  = []id{1, 2, 3, 4}
+	seven = []id{1, 2, 3, 4, 5, 6, 7}
 )
 
-// world is a pool and real key managers, with links, disks and a chain that are in memory.
+const (
+	slotLength    = 12 * time.Second
+	slotsPerEpoch = 8
+	epochLength   = slotsPerEpoch * slotLength
+	firstEpoch    = 10
+	// intoEpoch is where in an epoch a test acts: late enough for a command, and after the slot's attestations.
+	intoEpoch = slotLength * 7 / 4
+	poolDelay = 10 * time.Minute
+)
+
+// world is a pool, and real key managers and log keepers, in virtual time. Links and vaults are in memory.
+// It has no engine: package lab/virtual tests commands beside duties.
 type world struct {
 	*testing.T
 	dir   string
+	spec  duty.ChainSpec
+	chain *duty.Chain
 	pool  *coordinator.Pool
-	nodes map[id]*node
-	epoch atomic.Uint64
+	nodes map[id]*node // fixed before any starts
 
 	mu      sync.Mutex
 	onFrame func(from, to id, frame []byte) []byte // nil drops it
@@ -51,15 +71,16 @@ type world struct {
 // node is an operator's machine.
 type node struct {
 	unplacedFor atomic.Int32 // how many more times it says that it is not placed
-	limitsAsked atomic.Int32
 
-	w      *world
-	record manifest.OperatorRecord
-	disk   *memdisk.Disk
+	w        *world
+	record   manifest.OperatorRecord
+	identity ed25519.PrivateKey
+	folder   string // has the definitions and logs of its pools
 
 	mu      sync.Mutex
+	disk    *memdisk.Disk
 	process *process // nil while it is down
-	limit   duty.Watermark
+	last    *process
 }
 
 type process struct {
@@ -85,73 +106,143 @@ func (w *world) ok(err error) {
 
 func (w *world) done(o *coordinator.Outcome, err error) *coordinator.Outcome {
 	w.Helper()
-	if w.ok(err); o.Err() != nil {
+	w.ok(err)
+	if o.Err() != nil {
 		w.Fatalf("%v\n%v", o.Err(), o)
 	}
 	return o
 }
 
-func newWorld(t *testing.T, operators, capacity int) *world {
-	w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}}
-	w.epoch.Store(10)
-	definition := w.initPool("pool")
-	w.ok(manifest.Save(filepath.Join(w.dir, "served", "tidewell.json"), definition))
-	w.pool = w.open("pool", true)
-	for i := range id(operators) {
-		w.addNode(i+1, capacity)
-	}
-	for _, n := range w.nodes {
-		n.start()
-	}
-	return w
+// shape says how many operators a world has. Its pool begins with all but the strangers, which have the highest ids.
+type shape struct{ operators, capacity, strangers int }
+
+// inWorld runs a test beside others, in a world of some operators with room for ten validators each.
+func inWorld(t *testing.T, operators int, test func(*world)) {
+	t.Parallel()
+	shape{operators: operators, capacity: 10}.run(t, test)
 }
 
-// addNode gives the pool an operator, which is not started.
-func (w *world) addNode(m id, capacity int) *node {
-	_, identity, _ := ed25519.GenerateKey(nil)
-	record := must(manifest.OperatorRecord{ID: m, Name: fmt.Sprint("op", m), Network: network, Address: "host:1", Capacity: capacity}.Sign(identity))
-	n := &node{w: w, record: record, disk: memdisk.New()}
-	must(sharedb.Create(n.disk, password, vault.Light, sharedb.NewContents(identity, record)))
-	w.nodes[m] = n
-	w.ok(w.pool.Add(record))
-	w.Cleanup(n.kill)
+func (s shape) run(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}}
+		w.spec = duty.ChainSpec{
+			GenesisTime:    uint32(time.Now().Add(-firstEpoch*epochLength - intoEpoch).Unix()),
+			SlotMS:         uint32(slotLength.Milliseconds()),
+			SlotsPerEpoch:  slotsPerEpoch,
+			AttestationDue: duty.UsualAttestationDue,
+			AggregateDue:   duty.UsualAggregateDue,
+		}
+		w.chain = duty.NewChain(network, w.spec)
+		for m := id(1); int(m) <= s.operators+s.strangers; m++ {
+			w.nodes[m] = w.newNode(m, s.capacity)
+		}
+		w.serve(w.initPool("pool", w.records(w.everyone()[:s.operators]...)))
+		w.pool = w.open("pool")
+		for _, n := range w.nodes {
+			n.start()
+		}
+		defer func() {
+			for _, n := range w.nodes {
+				n.kill()
+				n.last.running.Wait()
+			}
+		}()
+		test(w)
+	})
+}
+
+func (w *world) newNode(m id, capacity int) *node {
+	n := &node{w: w, disk: memdisk.New(), identity: newKey(), folder: w.path(fmt.Sprint("operator-", m))}
+	n.record = must(manifest.OperatorRecord{
+		ID: m, Name: fmt.Sprint("op", m), Network: network, ConfirmedSpec: w.spec, Address: "host:1", Capacity: capacity,
+	}.Sign(n.identity))
+	must(sharedb.Create(n.disk, password, vault.Light, sharedb.NewContents(n.identity, n.record)))
 	return n
 }
 
-func (w *world) initPool(name string) manifest.PoolDefinition {
-	return must(coordinator.Init(filepath.Join(w.dir, name), coordinator.InitOptions{
-		Definition:   manifest.PoolDefinition{Name: name, Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
-		GuardianFile: filepath.Join(w.dir, name+".guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil)
+	return key
+}
+
+func (w *world) path(names ...string) string { return filepath.Join(w.dir, filepath.Join(names...)) }
+
+func (w *world) everyone() []id { return slices.Sorted(maps.Keys(w.nodes)) }
+
+func (w *world) records(ids ...id) (records []manifest.OperatorRecord) {
+	for _, m := range ids {
+		records = append(records, w.nodes[m].record)
+	}
+	return records
+}
+
+// initPool makes a pool whose guardian is the file NAME.guardian.
+func (w *world) initPool(name string, operators []manifest.OperatorRecord) manifest.PoolDefinition {
+	return must(coordinator.Init(w.path(name), coordinator.InitOptions{
+		Definition: manifest.PoolDefinition{
+			Name: name, Network: network, ChainSpec: w.spec, Withdrawal: duty.Address{1},
+			Operators: operators, Delay: poolDelay, Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
+		},
+		GuardianFile: w.path(name + ".guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
 }
 
-func (w *world) open(name string, guardian bool) *coordinator.Pool {
-	p := must(coordinator.Open(filepath.Join(w.dir, name), password))
+func (w *world) serve(definition manifest.PoolDefinition) {
+	for _, n := range w.nodes {
+		w.ok(manifest.Save(filepath.Join(n.folder, definition.Name+".json"), definition))
+	}
+}
+
+// openOffline opens a folder, with no key of the guardian at hand.
+func (w *world) openOffline(folder string) *coordinator.Pool {
+	p := must(coordinator.Open(w.path(folder), password))
 	w.Cleanup(func() { _ = p.Close() })
-	p.Beacon, p.Timeout = w, time.Minute
-	p.Dial = func(_ context.Context, record manifest.OperatorRecord) (*keyapi.Conn, error) {
-		return w.nodes[record.ID].call(p.Definition().Key)
-	}
-	if guardian {
-		w.ok(p.UnlockGuardian(filepath.Join(w.dir, name+".guardian"), password))
-	}
+	p.Beacon = w
+	p.Dial = w.dial
 	return p
 }
 
-func (w *world) registry() []byte {
-	return must(os.ReadFile(filepath.Join(w.dir, "pool", coordinator.RegistryFile)))
+func (w *world) open(folder string) *coordinator.Pool {
+	p := w.openOffline(folder)
+	w.ok(p.UnlockGuardian(w.path(p.Definition().Name+".guardian"), password))
+	return p
 }
 
-// reopen starts the pool afresh from a copy of its registry.
-func (w *world) reopen(registry []byte) {
+func (w *world) dial(_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+	for _, n := range w.nodes {
+		if manifest.KeyOf(n.identity) == record.Identity {
+			return n.call(manifest.KeyOf(key))
+		}
+	}
+	return nil, errors.New("no route to host")
+}
+
+// copyFolder makes a second copy of the pool's folder, as it is now, and returns its name.
+func (w *world) copyFolder(name string) string {
+	for _, file := range []string{coordinator.DefinitionFile, coordinator.KeyFile, coordinator.StoreFile} {
+		w.ok(disk.Save(w.path(name, file), must(os.ReadFile(w.path("pool", file)))))
+	}
+	return name
+}
+
+// store returns a backup of the pool's store.
+func (w *world) store() []byte { return must(os.ReadFile(w.path("pool", coordinator.StoreFile))) }
+
+// reopen starts the pool afresh from a backup of its store. With no backup, the store is lost.
+func (w *world) reopen(store []byte) {
 	w.ok(w.pool.Close())
-	w.ok(os.WriteFile(filepath.Join(w.dir, "pool", coordinator.RegistryFile), registry, 0o600))
-	w.pool = w.open("pool", true)
+	w.ok(os.WriteFile(w.path("pool", coordinator.StoreFile), store, 0o600))
+	w.pool = w.open("pool")
+}
+
+func (w *world) plan(committees ...[]id) {
+	w.Helper()
+	w.ok(w.pool.Plan(committees, coordinator.ValidatorOptions{}))
 }
 
 func (w *world) create(committees ...[]id) []*manifest.Certificate {
 	w.Helper()
-	w.ok(w.pool.Plan(committees, coordinator.ValidatorOptions{}))
+	w.plan(committees...)
 	w.done(w.pool.Create(w.Context()))
 	return w.pool.Validators()
 }
@@ -159,16 +250,21 @@ func (w *world) create(committees ...[]id) []*manifest.Certificate {
 func (w *world) hooks(onFrame func(from, to id, frame []byte) []byte, onBytes func(id, bool, []byte) error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.onFrame, w.onBytes = onFrame, onBytes
+	w.onFrame = onFrame
+	w.onBytes = onBytes
 }
 
-func (w *world) eventually(what string, holds func() bool) {
-	w.Helper()
-	for limit := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(limit) {
-			w.Fatalf("never came true: %s", what)
-		}
-	}
+func (w *world) slot() duty.Slot {
+	slot, _ := w.chain.SlotAt(time.Now())
+	return slot
+}
+
+func (w *world) epoch() duty.Epoch { return w.chain.EpochOf(w.slot()) }
+
+// pass lets time pass until some epochs on. The operators tell each other what they have missed meanwhile.
+func (w *world) pass(epochs duty.Epoch) {
+	time.Sleep(time.Until(w.chain.Start(w.chain.FirstSlot(w.epoch() + epochs)).Add(intoEpoch)))
+	synctest.Wait()
 }
 
 // signers returns the members whose disks are sure to hold their share of a certificate.
@@ -183,23 +279,13 @@ func (w *world) signers(c *manifest.Certificate) (ids []id) {
 	return ids
 }
 
-// The chain's slots last an hour, and it stands in the second half of an epoch's second one.
-func (w *world) chain() *duty.Chain {
-	const slot = time.Hour
-	age := time.Duration(w.epoch.Load()*8+1)*slot + slot*3/4
-	return &duty.Chain{Genesis: time.Now().Add(-age), SlotLength: slot, SlotsPerEpoch: 8, GenesisValidatorsRoot: network.GenesisValidatorsRoot}
-}
-
-func (w *world) Chain(context.Context) (*duty.Chain, error) { return w.chain(), nil }
+func (w *world) Chain(context.Context) (*duty.Chain, error) { return w.chain, nil }
 
 func (w *world) CurrentSlot(context.Context) (beacon.Slots, error) {
-	slot := duty.Slot(w.epoch.Load()*8 + 1)
-	return beacon.Slots{Earliest: slot, Latest: slot}, nil
+	return beacon.Slots{Earliest: w.slot(), Latest: w.slot()}, nil
 }
 
-func (w *world) Justified(context.Context, duty.Epoch) (duty.Epoch, error) {
-	return duty.Epoch(w.epoch.Load() - 1), nil
-}
+func (w *world) Justified(context.Context, duty.Epoch) (duty.Epoch, error) { return w.epoch() - 1, nil }
 
 func (w *world) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
 	known := map[tbls.PublicKey]beacon.ValidatorState{}
@@ -216,35 +302,70 @@ func (n *node) current() *process {
 }
 
 func (n *node) start() {
-	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: must(sharedb.Open(n.disk, password)), Pools: filepath.Join(n.w.dir, "served"), Host: n})}
+	if n.last != nil {
+		n.last.running.Wait()
+	}
+	logs := logkeeper.New(logkeeper.Config{
+		Folder: n.folder, Self: n.record, Identity: n.identity, Now: time.Now, Chain: n.Chain, Peers: n,
+		Log: slog.New(slog.DiscardHandler),
+	})
+	db := must(sharedb.Open(n.disk, password))
+	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.running.Go(func() { p.Run(p.ctx) })
 	n.mu.Lock()
 	n.process = p
+	n.last = p
 	n.mu.Unlock()
+	p.running.Go(func() { p.Run(p.ctx) })
+	p.running.Go(func() { logs.Run(p.ctx) })
 	for _, other := range n.w.nodes {
 		if peer := other.current(); peer != nil && other != n {
-			peer.Linked(n.record.ID)
-			p.Linked(other.record.ID)
+			peer.linked(n)
+			p.linked(other)
 		}
 	}
 }
 
-// kill cuts the power. The old process keeps the old disk, so nothing that it goes on to do is seen.
+// localID returns how a process knows another operator, or zero if it does not link to that operator.
+func (p *process) localID(other *node) id {
+	return p.ShareDB.Contents().LocalIDs()[other.record.Identity]
+}
+
+func (p *process) linked(other *node) {
+	if local := p.localID(other); local != 0 {
+		p.Logs.Linked(local)
+		p.Linked(local)
+	}
+}
+
+// kill cuts the power. The old process keeps the old vault, so nothing that it goes on to do there is seen.
 func (n *node) kill() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process != nil {
 		n.process.stop()
-		n.process, n.disk = nil, n.disk.Clone()
+		n.process = nil
+		n.disk = n.disk.Clone()
 		n.disk.PowerCut(mathrand.New(mathrand.NewPCG(uint64(n.record.ID), 1)))
 	}
+}
+
+func (n *node) restart() {
+	n.kill()
+	n.start()
 }
 
 func (n *node) stored() *sharedb.Contents {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return must(sharedb.Open(n.disk.Durable(), password)).Contents()
+}
+
+func (n *node) change(change func(*sharedb.Contents)) {
+	n.w.ok(n.current().ShareDB.Update(func(c *sharedb.Contents) bool {
+		change(c)
+		return true
+	}))
 }
 
 // shares returns all that the disk is sure to hold of a key.
@@ -263,20 +384,24 @@ func (n *node) shares(key tbls.PublicKey) (shares []*tbls.SecretKey) {
 	return shares
 }
 
+// limit returns the signing limit that the disk holds for a certificate's generation.
+func (n *node) limit(c *manifest.Certificate) (duty.Watermark, bool) {
+	limit, stored := n.stored().Limit(sharedb.NameOf(&c.Sharing))
+	return limit.Watermark, stored
+}
+
 func (n *node) call(key manifest.Key) (*keyapi.Conn, error) {
 	p := n.current()
 	if p == nil || !p.Admits(key[:]) {
 		return nil, errors.New("connection refused")
 	}
-	var binding manifest.Digest
-	_, _ = rand.Read(binding[:])
 	ours, theirs := net.Pipe()
 	context.AfterFunc(p.ctx, func() { _ = theirs.Close() })
-	go func() {
-		_ = p.ServePool(&keyapi.Conn{Conn: tapped{theirs, n, p, true}, Binding: binding}, key)
+	p.running.Go(func() {
+		_ = p.ServePool(&keyapi.Conn{Conn: tapped{theirs, n, p, true}}, key)
 		_ = theirs.Close()
-	}()
-	return &keyapi.Conn{Conn: tapped{ours, n, p, false}, Binding: binding}, nil
+	})
+	return &keyapi.Conn{Conn: tapped{ours, n, p, false}}, nil
 }
 
 // tapped shows each whole message to the world's hook before it is sent.
@@ -302,51 +427,59 @@ func (c tapped) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// Identities implements logkeeper.Peers.
+func (n *node) Identities() map[id]manifest.Key {
+	identities := map[id]manifest.Key{}
+	if p := n.current(); p != nil {
+		for local, record := range p.ShareDB.Contents().Peers {
+			identities[local] = record.Identity
+		}
+	}
+	return identities
+}
+
 func (n *node) Send(to id, frame []byte) {
+	identity := n.Identities()[to]
+	for _, receiver := range n.w.nodes {
+		if manifest.KeyOf(receiver.identity) == identity {
+			receiver.receive(n, frame)
+		}
+	}
+}
+
+func (n *node) receive(sender *node, frame []byte) {
 	n.w.mu.Lock()
 	hook := n.w.onFrame
 	n.w.mu.Unlock()
 	if hook != nil {
-		frame = hook(n.record.ID, to, frame)
+		frame = hook(sender.record.ID, n.record.ID, frame)
 	}
-	if peer := n.w.nodes[to].current(); peer != nil && frame != nil && n.current() != nil {
-		peer.Frame(n.record.ID, frame)
-	}
-}
-
-func (n *node) Meet([]manifest.OperatorRecord) func() { return func() {} }
-func (n *node) Chain() *duty.Chain                    { return n.w.chain() }
-func (n *node) Now() time.Time                        { return time.Now() }
-
-func (n *node) NoLiveness() bool { return false }
-
-func (n *node) PeerStats(manifest.Key) map[id]keyapi.PeerStats { return nil }
-
-func (n *node) Placed() bool { return n.unplacedFor.Add(-1) < 0 }
-
-func (n *node) ExpectHandovers() {}
-
-func (n *node) SetSigningLimit(_ tbls.PublicKey, _ uint32, asked duty.Watermark) (duty.Watermark, error) {
-	if n.limitsAsked.Add(1); n.unplacedFor.Load() > 0 {
-		return duty.Watermark{}, errors.New("this operator has just started")
-	}
-	return asked.Max(n.limit), nil
-}
-
-// join adds an operator. All others are stopped meanwhile, since they read the map of nodes.
-func (w *world) join(m id, capacity int) {
-	var up []*process
-	var nodes []*node
-	for _, n := range w.nodes {
-		if p := n.current(); p != nil {
-			up, nodes = append(up, p), append(nodes, n)
-			n.kill()
-		}
-	}
-	for _, p := range up {
-		p.running.Wait()
-	}
-	for _, n := range append(nodes, w.addNode(m, capacity)) {
-		n.start()
+	p := n.current()
+	switch {
+	case p == nil || frame == nil || p.localID(sender) == 0:
+	case frame[0] == logkeeper.Tag:
+		p.Logs.Frame(p.localID(sender), frame)
+	default:
+		p.Frame(p.localID(sender), frame)
 	}
 }
+
+func (n *node) Chain() *duty.Chain { return n.w.chain }
+func (n *node) Now() time.Time     { return time.Now() }
+func (n *node) NoLiveness() bool   { return false }
+func (n *node) ExpectHandovers()   {}
+
+func (n *node) Fenced() []duty.ValidatorIndex { return nil }
+
+func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
+
+func (n *node) Placed() bool {
+	return n.unplacedFor.Add(-1) < 0
+}
+
+func (n *node) NodeSource() (epoch, source duty.Epoch, err error) {
+	return n.w.epoch(), n.w.epoch() - 1, nil
+}
+
+func (n *node) CheckSigningLimit(*cluster.Validator, duty.Watermark) error { return nil }
+func (n *node) SetSigningLimit(*cluster.Validator, duty.Watermark) error   { return nil }
