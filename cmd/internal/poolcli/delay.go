@@ -38,7 +38,7 @@ func (p openPool) sayWaiting(all []coordinator.WaitingMandate) {
 
 func (p openPool) sayCancelled(w coordinator.WaitingMandate) {
 	if len(w.Doubtful) == 0 {
-		cli.Say(p.cmd, "Mandate %s, to %s, is cancelled at every witness.", w.ID, cli.Printable(w.Order))
+		cli.Say(p.cmd, "Mandate %s, to %s, is cancelled for good.", w.ID, cli.Printable(w.Order))
 		return
 	}
 	cli.Say(p.cmd, "Mandate %s, to %s, is cancelled, but THESE WITNESSES COULD STILL VOTE FOR IT: %s. "+

@@ -147,7 +147,7 @@ A file can be applied any number of times: each mandate is carried out once.
 A file is stale once another mandate has entered the log since its draft. Then run the first command again.`,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
-	dropped := cmd.Flags().Bool("dropped", false, "append again the mandates that a takeover has dropped")
+	dropped := cmd.Flags().Bool("dropped", false, "append again the entries that a takeover has dropped")
 	exits := exitFlags(cmd)
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -176,19 +176,24 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err := p.ReadLog(ctx); err != nil {
 			return err
 		}
-		mandates, err := p.DroppedMandates()
+		dropped, err := p.Dropped()
 		if err != nil {
 			return err
 		}
-		if len(mandates) == 0 {
-			return errors.New("this folder knows no dropped mandate that still follows the log's last one")
+		if len(dropped) == 0 {
+			cli.Say(cmd, "This folder knows no dropped entry.")
+			return nil
 		}
-		describeMandates(cmd, mandates)
-		cmd.PrintErrln(aboutDroppedEntries)
-		if err := cli.Confirm(cmd, "append them again", "yes"); err != nil {
+		for _, entry := range dropped {
+			cli.Say(cmd, "Entry %d was %s.", entry.Height, cli.Printable(entry.Summary()))
+		}
+		if err := cli.Confirm(cmd, "append them again, as far as they still fit", "yes"); err != nil {
 			return err
 		}
-		return p.apply(ctx, mandates)
+		if err := p.AppendDropped(ctx); err != nil {
+			return err
+		}
+		return p.resume(ctx)
 	})
 }
 

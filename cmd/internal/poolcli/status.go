@@ -83,6 +83,10 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))
 	}
+	if len(log.Strange) > 0 {
+		cli.Say(p.cmd, "These operators say that A MANDATE WAITS which this folder has never seen: %s. "+
+			"They may be lying, or a thief of the guardian's keys may have forked the log.", names.list(log.Strange))
+	}
 	if !log.CanDecide {
 		cli.Say(p.cmd, "The witnesses cannot decide an entry now, so CHANGES WAIT, and this folder's log may be behind. "+
 			"Duties and exits go on.")
@@ -92,7 +96,7 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 		cli.Say(p.cmd, "A takeover has dropped %s.", cli.Printable(dropped))
 	}
 	if len(log.Dropped) > 0 {
-		cli.Say(p.cmd, "The dropped entries are %d in all. `splitkey pool apply --dropped` appends their mandates again.",
+		cli.Say(p.cmd, "The dropped entries are %d in all. `splitkey pool apply --dropped` appends them again.",
 			len(log.Dropped))
 	}
 }

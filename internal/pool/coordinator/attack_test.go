@@ -253,6 +253,33 @@ func TestAnotherTicketWithItsKeyHidesNoValidator(t *testing.T) {
 	})
 }
 
+// The members do hold the sharing that the thief logs, but not as this generation, or not as these members.
+func TestAnotherSharingsDigestStallsNoResharing(t *testing.T) {
+	for _, of := range []string{"the generation before", "an attempt for other members"} {
+		t.Run(of, func(t *testing.T) {
+			inWorld(t, 6, func(w *world) {
+				held := w.create(four)[0]
+				if of == "an attempt for other members" {
+					w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Replace(w.Context(), 4, 6)) })
+					held = must(w.hotKey().deal(w.openSession(), w.nextWatermark()))
+					w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Replace(w.Context(), 6, 5)) })
+				} else {
+					w.cutAt(keyapi.Open.Name, nil, func() { w.refresh() })
+				}
+				outcome := poollog.OutcomeOf(&held.Sharing, w.nextWatermark())
+				outcome.Generation = 1
+				w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{outcome}}))
+				w.pass(1)
+				w.reopen(nil)
+				w.done(w.pool.Resume(w.Context()))
+				if c := w.pool.Validators()[0]; c.Generation != 1 || len(w.signers(c)) != 4 {
+					w.Errorf("%v hold generation %d", w.signers(c), c.Generation)
+				}
+			})
+		})
+	}
+}
+
 func TestAThiefsAttemptsDoNotBlockANewcomer(t *testing.T) {
 	t.Parallel()
 	shape{operators: 5, capacity: 1}.run(t, func(w *world) {

@@ -128,12 +128,13 @@ func (a *attempt) askForSharing(j *job, ask asker[keyapi.SharingName, keyapi.Sho
 	j.mandate = manifest.Digest{}
 	for place, id := range v.Generations[j.generation].Members {
 		ask(id, name, func(shown keyapi.Shown, err error) {
+			c := shown.Certificate
 			switch {
 			case err != nil:
 				j.blame(id, err)
-			case shown.Certificate != nil && isCertificateOf(state, name.Digest, shown.Certificate):
-				j.certificate = shown.Certificate
-			case shown.Receipt != nil && isReceiptOf(state, name.Digest, place, shown.Receipt):
+			case c != nil && j.isFor(&c.Sharing) && isCertificateOf(state, name.Digest, c):
+				j.certificate = c
+			case shown.Receipt != nil && j.isFor(&shown.Receipt.Sharing) && isReceiptOf(state, name.Digest, place, shown.Receipt):
 				if j.dealt == nil {
 					sharing := shown.Receipt.Sharing
 					j.dealt = &manifest.Certificate{Sharing: sharing, Receipts: make([]manifest.Signature, len(sharing.Members))}
@@ -144,6 +145,10 @@ func (a *attempt) askForSharing(j *job, ask asker[keyapi.SharingName, keyapi.Sho
 			}
 		})
 	}
+}
+
+func (j *job) isFor(s *manifest.Sharing) bool {
+	return s.Ticket == j.ticket && s.Generation == j.generation
 }
 
 // isReceiptOf checks a receipt that the member at a place has shown.

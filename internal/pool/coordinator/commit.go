@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -61,7 +62,11 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 		return errors.New("it has no deposit here, and gets none until every member holds a share: " +
 			"bring them back, and run `splitkey pool refresh`")
 	}
-	j.deposit, err = j.combine(c.Deposit().SigningRoot(conns.Definition().Network.GenesisForkVersion), partials)
+	data := deposit.Data{Message: c.Deposit(), GenesisForkVersion: conns.Definition().Network.GenesisForkVersion}
+	data.Signature, err = j.combine(data.SigningRoot(data.GenesisForkVersion), partials)
+	if err == nil {
+		j.deposit = &data
+	}
 	return err
 }
 

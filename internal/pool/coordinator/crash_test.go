@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
@@ -23,6 +25,7 @@ type crash struct {
 func (c crash) during(w *world, command func()) (happened bool) {
 	var mu sync.Mutex
 	var store []byte
+	var deposits int // that were written when the pool went down
 	target := w.nodes[max(c.victim, 1)]
 	left := c.step
 	step := func(of id) error {
@@ -33,6 +36,7 @@ func (c crash) during(w *world, command func()) (happened bool) {
 			happened = left < 0
 			if happened && c.victim == 0 {
 				store = w.store()
+				deposits = len(w.deposits())
 			} else if happened {
 				target.kill()
 			}
@@ -42,11 +46,19 @@ func (c crash) during(w *world, command func()) (happened bool) {
 		}
 		return nil
 	}
-	w.hooks(nil, func(of id, _ bool, _ []byte) error { return step(of) })
+	var idle atomic.Bool // the target's last request changes nothing, so a crash there is like one at its next step
+	w.hooks(nil, func(of id, toPool bool, b []byte) error {
+		if of == target.record.ID && !toPool {
+			idle.Store(asksFor(b, keyapi.Greet.Name) || asksFor(b, keyapi.Standing.Name))
+		}
+		if idle.Load() {
+			return step(0)
+		}
+		return step(of)
+	})
 	if c.victim != 0 {
 		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
 	}
-	deposits := len(w.deposits())
 	command()
 	w.hooks(nil, nil)
 	mu.Lock()

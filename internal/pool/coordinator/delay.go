@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/logwriter"
 )
 
 // longestWait is the most of the delay that a command waits out by itself.
@@ -29,53 +29,46 @@ type WaitingMandate struct {
 	Doubtful []cluster.OperatorID `json:"cancelled_but_at,omitempty"`
 }
 
-func describeWaiting(w poollog.Waiting) WaitingMandate {
-	return WaitingMandate{ID: fmt.Sprintf("%x", w.Digest[:6]), Order: w.Mandate.Summary(), Mandate: *w.Mandate}
+func describeWaiting(w logwriter.Waiting) WaitingMandate {
+	id := fmt.Sprintf("%x", w.Digest[:6])
+	return WaitingMandate{ID: id, Order: w.Mandate.Summary(), Mandate: *w.Mandate, Left: w.Left, Doubtful: w.Doubtful}
+}
+
+// cancellable returns what waited for the delay when the operators were last asked, and was not cancelled for good.
+func (p *Pool) cancellable() (all []WaitingMandate) {
+	for _, w := range p.report.Waiting {
+		all = append(all, describeWaiting(w))
+	}
+	return all
 }
 
 // Waiting returns what waited for the delay when the operators were last asked, and was not cancelled.
-func (p *Pool) Waiting() (all []WaitingMandate) {
-	for _, w := range p.report.Waiting {
-		waiting := describeWaiting(w.Waiting)
-		waiting.Left = w.Left
-		all = append(all, waiting)
-	}
-	return all
-}
-
-// halfCancelled returns the mandates that we know to be cancelled, while some witnesses may not.
-func (p *Pool) halfCancelled() (all []WaitingMandate) {
-	for _, w := range p.log.Waiting() {
-		for _, notice := range p.log.Notices() {
-			if !slices.Equal(notice.Cancel, []manifest.Digest{w.Digest}) {
-				continue
-			}
-			cancelled := describeWaiting(w)
-			cancelled.Doubtful = p.writer.Doubtful(notice)
-			if len(cancelled.Doubtful) > 0 {
-				all = append(all, cancelled)
-			}
-		}
-	}
-	return all
+func (p *Pool) Waiting() []WaitingMandate {
+	return filter(p.cancellable(), func(w WaitingMandate) bool { return len(w.Doubtful) == 0 })
 }
 
 // Voided returns the mandates that waited when this Pool's commands began, and that now never take effect.
 // New witnesses, a new guardian and a takeover each end all that waits.
 func (p *Pool) Voided() (all []WaitingMandate) {
+	confirmed := p.confirmedMandates()
+	for _, w := range p.waitedFirst {
+		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
+		if w.Mandate.IsChained() && !w.Cancelled && !stillWaits && !confirmed[w.Digest] {
+			all = append(all, describeWaiting(w))
+		}
+	}
+	return all
+}
+
+// confirmedMandates returns the mandates that have their second entries.
+func (p *Pool) confirmedMandates() map[manifest.Digest]bool {
 	confirmed := map[manifest.Digest]bool{}
 	for _, entry := range p.log.Entries() {
 		if entry.Confirm != nil {
 			confirmed[*entry.Confirm] = true
 		}
 	}
-	for _, w := range p.waitedFirst {
-		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
-		if w.Mandate.IsChained() && !stillWaits && !confirmed[w.Digest] {
-			all = append(all, describeWaiting(w.Waiting))
-		}
-	}
-	return all
+	return confirmed
 }
 
 // confirmSoon waits for the mandates whose delay is about to end, and appends their second entries.
@@ -143,12 +136,12 @@ func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
 }
 
 // Cancel cancels the waiting mandates with these ids, or all if none is given. It takes no vote and no hot key.
-// It returns those that it cancelled, each with the witnesses that have not confirmed that.
+// It returns those that it cancelled, each with the witnesses that still leave it in doubt.
 func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, error) {
 	if err := p.readLog(ctx); err != nil {
 		return nil, err
 	}
-	cancellable := slices.Concat(p.Waiting(), p.halfCancelled())
+	cancellable := p.cancellable()
 	var chosen []WaitingMandate
 	for _, id := range ids {
 		at := slices.IndexFunc(cancellable, func(w WaitingMandate) bool { return strings.EqualFold(w.ID, id) })
@@ -169,140 +162,19 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, erro
 	if err != nil {
 		return nil, err
 	}
-	err = p.enact(ctx, notices)
-	for i, notice := range notices {
-		chosen[i].Doubtful = p.writer.Doubtful(notice)
-	}
-	return chosen, err
-}
-
-// TakeoverOptions say how the log goes on after a takeover.
-type TakeoverOptions struct {
-	Keep      *uint64              // the height of the last entry to keep; nil keeps all that our copy has
-	Witnesses []cluster.OperatorID // nil for as many as possible of the operators that answer
-	Cost      vault.Cost           // for a new hot key, if this folder does not have the present one
-	// Confirm is called before the guardian signs. It gets the decided entries that the takeover would drop, of our
-	// copy and of every other that was in reach. An error stops the takeover.
-	Confirm func(dropped []poollog.Decided) error
-}
-
-// TakeOver begins a takeover, unless one of this folder's waits already. It finishes the takeover if its delay has
-// passed or is about to, and reports whether it did.
-func (p *Pool) TakeOver(ctx context.Context, options TakeoverOptions) (finished bool, _ error) {
-	if err := p.readLog(ctx); err != nil {
-		return false, err
-	}
-	if p.ownTakeover() == nil || options.Keep != nil || options.Witnesses != nil {
-		takeover, err := p.draftTakeover(options)
-		if err != nil {
-			return false, err
-		}
-		dropped := slices.Concat(p.log.Entries()[takeover.KeptHeight:], p.writer.Rivals(ctx, p.report))
-		if err := options.Confirm(dropped); err != nil {
-			return false, err
-		}
-		if err := p.order(ctx, poollog.Order{Takeover: takeover}); err != nil {
-			return false, err
-		}
-		if err := p.catchUp(ctx); err != nil {
-			return false, err
-		}
-	}
-	return p.finishTakeover(ctx)
-}
-
-// ownTakeover returns the takeover that waits, if it names a key of this folder's.
-func (p *Pool) ownTakeover() *poollog.Mandate {
-	notice := p.log.WaitingTakeover()
-	if notice == nil || !isKey(p.key, notice.Takeover.HotKey) && !isKey(p.nextKey, notice.Takeover.HotKey) {
-		return nil
-	}
-	return notice
-}
-
-func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err error) {
-	state := p.State()
-	takeover := &poollog.Takeover{
-		Number:     p.writer.NextNumber(),
-		KeptHeight: state.Height,
-		Kept:       state.Pool,
-		Witnesses:  slices.Sorted(slices.Values(options.Witnesses)),
-	}
-	if options.Keep != nil {
-		takeover.KeptHeight = *options.Keep
-	}
-	if takeover.KeptHeight > state.Height {
-		return nil, fmt.Errorf("the log has no entry %d to keep: its last is %d", takeover.KeptHeight, state.Height)
-	}
-	kept, err := poollog.Fold(p.Definition(), p.log.Entries()[:takeover.KeptHeight])
-	if err != nil {
+	if err := p.enact(ctx, notices); err != nil {
 		return nil, err
 	}
-	takeover.Kept = kept.Entry
-	if len(takeover.Witnesses) == 0 {
-		eligible := filter(p.answering(), func(r manifest.OperatorRecord) bool { return kept.Admitted(r.ID) })
-		takeover.Witnesses, err = chooseWitnesses(eligible, nil)
-		if err != nil {
-			return nil, err
-		}
-	}
-	for _, id := range takeover.Witnesses {
-		if !kept.Admitted(id) {
-			return nil, fmt.Errorf("operator %d is not admitted at entry %d, so it cannot be a witness", id, kept.Height)
-		}
-	}
-	if err := p.checkCouldVote(takeover.Witnesses); err != nil {
+	if err := p.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	takeover.HotKey = p.log.HotKey().Key
-	if p.CheckHotKey() != nil {
-		takeover.HotKey, err = p.makeNextKey(options.Cost)
-	}
-	return takeover, err
-}
-
-// finishTakeover finishes this folder's takeover, if its delay has passed or is about to. It reports whether it did.
-func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
-	notice := p.ownTakeover()
-	if notice == nil {
-		return false, nil
-	}
-	soon := filter(p.Waiting(), func(w WaitingMandate) bool {
-		return w.Mandate.Digest() == notice.Digest() && w.Left <= longestWait
-	})
-	if len(soon) == 0 {
-		return false, nil
-	}
-	if err := p.waitOut(ctx, soon); err != nil {
-		return false, err
-	}
-	// The store keeps the entries that our own copy drops.
-	if err := p.store.AddDropped(p.writer.Rivals(ctx, p.report)); err != nil {
-		return false, err
-	}
-	if _, err := p.writer.TakeOver(ctx); err != nil {
-		return false, err
-	}
-	return true, p.catchUp(ctx)
-}
-
-// Dropped returns the entries that takeovers have dropped, but for mandates that are in the log again.
-func (p *Pool) Dropped() ([]poollog.Decided, error) {
-	dropped, err := p.store.Dropped()
-	stillOut := func(d poollog.Decided) bool { return d.Mandate == nil || !p.log.HasMandate(d.Mandate.Digest()) }
-	return filter(dropped, stillOut), err
-}
-
-// DroppedMandates returns the dropped mandates that can still be appended, in their order. Those are the ones that
-// continue the log's chain of mandates.
-func (p *Pool) DroppedMandates() (chain []poollog.Mandate, _ error) {
-	dropped, err := p.Dropped()
-	last := p.State().LastMandate
-	for _, entry := range dropped {
-		if entry.Mandate != nil && entry.Mandate.Previous == last {
-			chain = append(chain, *entry.Mandate)
-			last = entry.Mandate.Digest()
+	for i, w := range chosen {
+		chosen[i].Doubtful = nil
+		for _, now := range p.cancellable() {
+			if now.ID == w.ID {
+				chosen[i] = now
+			}
 		}
 	}
-	return chain, err
+	return chosen, nil
 }

@@ -226,7 +226,7 @@ func TestATakeoverReplacesLostWitnessesWhileExitsGoOn(t *testing.T) {
 	})
 }
 
-func TestDroppedEntriesAreListedAndTheirMandatesAppendedAgain(t *testing.T) {
+func TestDroppedEntriesAreListedAndAppendedAgain(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		ctx := w.Context()
 		w.create(four)
@@ -238,7 +238,7 @@ func TestDroppedEntriesAreListedAndTheirMandatesAppendedAgain(t *testing.T) {
 		if listed := w.status().Log.Dropped; len(warned) != 2 || len(listed) != 2 {
 			w.Fatalf("it warned of %d entries, and the status lists %q", len(warned), listed)
 		}
-		w.ok(w.pool.Apply(ctx, must(w.pool.DroppedMandates())))
+		w.ok(w.pool.AppendDropped(ctx))
 		w.done(w.pool.Resume(ctx))
 		if s := w.status(); len(s.Log.Dropped) != 0 || !s.Validators[0].CanSign() || s.Validators[0].Generation != 1 {
 			w.Errorf("the status says %+v", s)
@@ -269,7 +269,7 @@ func TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch(t *testing.T) {
 				recipient byte
 			}{{0, from - 1, 2}, {0, from, 3}, {0, own, 3}, {1, own - 1, 3}, {1, own, 4}} {
 				v := stored.Describe(stored.Validators[made[want.validator].PublicKey], 0)
-				if got := v.PolicyAt(want.epoch).FeeRecipient; got != (duty.Address{want.recipient}) {
+				if got := v.PolicyAt(want.epoch).Policy.FeeRecipient; got != (duty.Address{want.recipient}) {
 					w.Errorf("operator %d has %v for %+v", n.record.ID, got, want)
 				}
 			}

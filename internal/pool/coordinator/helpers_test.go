@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -180,7 +181,7 @@ func (w *world) eraseOldShares() {
 	for range 2 { // the first round asks for proofs
 		for _, n := range w.nodes {
 			if p := n.current(); p != nil {
-				proved := p.Proved(p.ShareDB.Contents().Replaced(), w.epoch())
+				proved := p.Proved(slices.Collect(maps.Values(p.ShareDB.Contents().Replaced())), w.epoch())
 				n.change(func(c *sharedb.Contents) { c.Erase(proved) })
 			}
 		}

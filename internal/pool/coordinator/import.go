@@ -109,7 +109,7 @@ func (p *Pool) firstSharesLost(v *validator) bool {
 		return false
 	}
 	last := lastSharing(v, 0)
-	shareless := len(p.holdings[v.Ticket].shareless(v.Newest().Members, last.Digest))
+	_, shareless := p.countHolders(last)
 	if c := p.certificateOf(last); c != nil {
 		return shareless > c.Members.F()
 	}

@@ -231,6 +231,6 @@ func (p *Pool) dropPlanIfMandated() error {
 func (p *Pool) inService(v *validator) bool {
 	return slices.ContainsFunc(v.Newest().Members, func(id cluster.OperatorID) bool {
 		h := p.holdings[v.Ticket][id]
-		return h != nil && len(h.Shares) > 0
+		return h != nil && len(h.Shares) > 0 && !p.misnamed(lastSharing(v, 0))
 	})
 }

@@ -76,7 +76,7 @@ func (p *Pool) writeDeposits(jobs []*job, outcome *Outcome) error {
 	if err := p.announceFoundBatches(outcome); err != nil {
 		return err
 	}
-	signed := filter(jobs, func(j *job) bool { return j.deposit != tbls.Signature{} })
+	signed := filter(jobs, func(j *job) bool { return j.deposit != nil })
 	if len(signed) == 0 {
 		return nil
 	}
@@ -130,12 +130,11 @@ func (p *Pool) announceFoundBatches(outcome *Outcome) error {
 func (p *Pool) writeBatch(name string, jobs []*job) (path string, _ error) {
 	p.lastBatch++
 	path = filepath.Join(p.path(DepositsDir, strconv.Itoa(p.lastBatch)), name)
-	fork := p.Definition().Network.GenesisForkVersion
 	var deposits []deposit.Data
 	var keys []tbls.PublicKey
 	for _, j := range jobs {
-		deposits = append(deposits, deposit.Data{Message: j.certificate.Deposit(), Signature: j.deposit, GenesisForkVersion: fork})
-		keys = append(keys, j.certificate.PublicKey)
+		deposits = append(deposits, *j.deposit)
+		keys = append(keys, j.deposit.PublicKey)
 	}
 	if err := manifest.Save(path, deposits); err != nil {
 		return "", err

@@ -201,7 +201,8 @@ func (p *Pool) newMover(ctx context.Context, scope []*validator) *mover {
 func (m *mover) move() error {
 	unfinished := filter(m.validators(), func(v *validator) bool {
 		needsWholeKey := v.Imported() && len(v.Generations) == 1 && m.lacksCertificate(v)
-		return !needsWholeKey && m.lastJob(v.Ticket) == nil && (m.lacksCertificate(v) || m.lacksCommit(v))
+		concernsUs := len(v.Generations) > 1 || m.scope[v.Ticket]
+		return concernsUs && !needsWholeKey && m.lastJob(v.Ticket) == nil && (m.lacksCertificate(v) || m.lacksCommit(v))
 	})
 	var jobs []*job
 	for _, v := range unfinished {
@@ -330,17 +331,14 @@ func (m *mover) whyNotCertified(v *validator) error {
 // generationToDealAgain finds a generation whose new shares are lost, and that the generation before can deal again.
 // Enough of its members must answer, so that shares which are only out of reach do not count as lost.
 func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found bool) {
-	said := p.holdings[v.Ticket]
 	for generation = newest(v); generation > 0 && generation+2 > newest(v); generation-- {
-		members := v.Generations[generation].Members
-		threshold := 2*cluster.Tolerated(len(members)) + 1
-		sharing := lastSharing(v, generation).Digest
-		holders := len(said.holders(members, sharing))
-		if holders >= threshold || p.heldCertificate(v, generation) != nil {
+		last := lastSharing(v, generation)
+		holders, shareless := p.countHolders(last)
+		if holders >= last.threshold() || p.heldCertificate(v, generation) != nil {
 			return 0, false
 		}
 		if p.heldCertificate(v, generation-1) != nil {
-			return generation, holders+len(said.shareless(members, sharing)) >= threshold
+			return generation, holders+shareless >= last.threshold()
 		}
 	}
 	return 0, false

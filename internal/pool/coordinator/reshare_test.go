@@ -29,11 +29,13 @@ func TestARefreshOutwaitsMembersThatHaveJustStarted(t *testing.T) {
 func TestAMemberWithNoBeaconNodeDoesNotWaitOnceForEachValidator(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.create(four, four, four, four, four)
-		w.nodes[4].unplacedFor.Store(1 << 30)
-		began := time.Now()
-		const twoWaits = 2 * 3 * time.Second // before it deals, and before it hands over
-		if o := w.refresh(); o.Done != 5 || time.Since(began) > twoWaits+time.Second {
-			w.Errorf("%d validators were reshared in %v", o.Done, time.Since(began))
+		const never = 1 << 30
+		w.nodes[4].unplacedFor.Store(never)
+		o := w.refresh()
+		// It waits once before it deals, and once before it hands over. A wait asks every 20 ms, for 3 s.
+		const twoWaits = 2 * 152
+		if asked := never - w.nodes[4].unplacedFor.Load(); o.Done != 5 || asked > twoWaits {
+			w.Errorf("%d validators were reshared, and the member asked %d times whether it was placed", o.Done, asked)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -28,7 +29,7 @@ type job struct {
 	mandate     manifest.Digest       // whose move we have dealt
 	madeNow     bool                  // this command made the key, so its deposit cannot have been sent
 	certificate *manifest.Certificate
-	deposit     tbls.Signature
+	deposit     *deposit.Data
 
 	err     error
 	noRetry bool // a second attempt would not help
@@ -123,6 +124,7 @@ func (r *runner) run(jobs []*job) error {
 		}
 		j.faults = earlier.faults
 		j.deposit = earlier.deposit
+		j.madeNow = earlier.madeNow
 		r.jobs[r.at[j.ticket]] = j
 	}
 	todo := filter(jobs, func(j *job) bool { return j.err == nil })

@@ -32,7 +32,8 @@ type LogSummary struct {
 	// CanDecide says that 2f+1 witnesses answer, and have our log. If not, changes wait and duties go on.
 	CanDecide bool                 `json:"can_decide"`
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
-	Forked    []cluster.OperatorID `json:"forked,omitempty"` // these have other entries in the place of ours
+	Forked    []cluster.OperatorID `json:"forked,omitempty"`  // these have other entries in the place of ours
+	Strange   []cluster.OperatorID `json:"strange,omitempty"` // at these a mandate waits that we have never seen
 	Waiting   []WaitingMandate     `json:"waiting,omitempty"`
 	Dropped   []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
 }
@@ -118,8 +119,9 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 		Witnesses: p.State().Witnesses.IDs(),
 		CanDecide: p.report.CanDecide,
 		Silent:    filter(slices.Sorted(maps.Keys(p.report.Silent)), p.State().Admitted),
+		Strange:   p.report.Strange,
 		Forked:    p.report.Forked,
-		Waiting:   slices.Concat(p.Waiting(), p.halfCancelled()),
+		Waiting:   p.cancellable(),
 	}
 	dropped, err := p.Dropped()
 	for _, entry := range dropped {

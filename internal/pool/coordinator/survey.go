@@ -20,16 +20,6 @@ func holds(h *keyapi.Holding, sharing manifest.Digest) bool {
 	return h != nil && (slices.Contains(h.Shares, sharing) || slices.Contains(h.Pending, sharing))
 }
 
-// holders returns those of some members that hold a share of a sharing.
-func (all holdings) holders(members []cluster.OperatorID, sharing manifest.Digest) []cluster.OperatorID {
-	return filter(members, func(id cluster.OperatorID) bool { return holds(all[id], sharing) })
-}
-
-// shareless returns those of some members that answered, and hold no share of a sharing.
-func (all holdings) shareless(members []cluster.OperatorID, sharing manifest.Digest) []cluster.OperatorID {
-	return filter(members, func(id cluster.OperatorID) bool { return all[id] != nil && !holds(all[id], sharing) })
-}
-
 // everMembers returns the members of all of a validator's generations.
 func everMembers(v *validator) (ids []cluster.OperatorID) {
 	for _, generation := range v.Generations {
@@ -80,9 +70,9 @@ type wanted struct {
 func (conns *connections) fetchCertificates(validators []*validator, askEvery bool) error {
 	var all []*wanted
 	for _, v := range validators {
-		for _, generation := range v.Generations[max(0, len(v.Generations)-store.KeptGenerations):] {
-			for i := range generation.Sharings {
-				if w := conns.want(v, &generation.Sharings[i]); w != nil {
+		for generation := max(0, len(v.Generations)-store.KeptGenerations); generation < len(v.Generations); generation++ {
+			for _, s := range sharingsOf(v, uint32(generation)) {
+				if w := conns.want(s); w != nil {
 					all = append(all, w)
 				}
 			}
@@ -113,7 +103,8 @@ func (conns *connections) fetchCertificates(validators []*validator, askEvery bo
 }
 
 // want returns nil unless an operator may have a better certificate of a sharing than we have.
-func (p *Pool) want(v *validator, logged *poollog.LoggedSharing) *wanted {
+func (p *Pool) want(logged sharing) *wanted {
+	v := logged.validator
 	ours := p.certificateOf(logged)
 	if ours != nil {
 		mayBeRenewed := ours.Generation == 0 && ours.LowWatermark != logged.Watermarks[len(logged.Watermarks)-1]

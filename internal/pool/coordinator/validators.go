@@ -39,27 +39,66 @@ func (p *Pool) validators() []*validator {
 // newest returns the number of a validator's newest generation. It must have one.
 func newest(v *validator) uint32 { return uint32(len(v.Generations) - 1) }
 
-// lastSharing returns the sharing that was logged last for a generation.
-func lastSharing(v *validator, generation uint32) *poollog.LoggedSharing {
-	sharings := v.Generations[generation].Sharings
-	return &sharings[len(sharings)-1]
+// sharing is one that the log names, with the validator and the generation for which it does.
+type sharing struct {
+	*poollog.LoggedSharing
+	validator  *validator
+	generation uint32
 }
 
-// certificateOf returns our certificate of a logged sharing, or nil.
-func (p *Pool) certificateOf(logged *poollog.LoggedSharing) *manifest.Certificate {
-	c := p.certificates[logged.Digest]
-	if c == nil || !slices.Contains(logged.Watermarks, c.LowWatermark) {
+func (s sharing) members() []cluster.OperatorID { return s.validator.Generations[s.generation].Members }
+
+func (s sharing) threshold() int { return 2*cluster.Tolerated(len(s.members())) + 1 }
+
+// sharingsOf returns a generation's sharings, the latest first.
+func sharingsOf(v *validator, generation uint32) (all []sharing) {
+	logged := v.Generations[generation].Sharings
+	for i := range slices.Backward(logged) {
+		all = append(all, sharing{&logged[i], v, generation})
+	}
+	return all
+}
+
+func lastSharing(v *validator, generation uint32) sharing { return sharingsOf(v, generation)[0] }
+
+// misnamed reports whether we know a sharing as another validator's, another generation's or other members'.
+// A thief of the hot key can log any digest.
+func (p *Pool) misnamed(s sharing) bool {
+	c := p.certificates[s.Digest]
+	if c == nil {
+		return false
+	}
+	return c.Ticket != s.validator.Ticket || c.Generation != s.generation || !p.State().Lists(c.Members, s.members())
+}
+
+// certificateOf returns our certificate of a sharing, or nil.
+func (p *Pool) certificateOf(s sharing) *manifest.Certificate {
+	c := p.certificates[s.Digest]
+	if c == nil || p.misnamed(s) || !slices.Contains(s.Watermarks, c.LowWatermark) {
 		return nil
 	}
 	return c
 }
 
+// countHolders returns how many members say that they hold a share of a sharing, and how many say that they do not.
+func (p *Pool) countHolders(s sharing) (holders, shareless int) {
+	for _, id := range s.members() {
+		switch h := p.holdings[s.validator.Ticket][id]; {
+		case h == nil:
+		case holds(h, s.Digest) && !p.misnamed(s):
+			holders++
+		default:
+			shareless++
+		}
+	}
+	return holders, shareless
+}
+
 // heldCertificate returns a generation's latest certificate of which a threshold of members say that they hold shares.
 func (p *Pool) heldCertificate(v *validator, generation uint32) *manifest.Certificate {
-	sharings := v.Generations[generation].Sharings
-	for i := range slices.Backward(sharings) {
-		c := p.certificateOf(&sharings[i])
-		if c != nil && len(p.holdings[v.Ticket].holders(c.Members.IDs(), sharings[i].Digest)) >= c.Members.Threshold() {
+	for _, s := range sharingsOf(v, generation) {
+		holders, _ := p.countHolders(s)
+		if c := p.certificateOf(s); c != nil && holders >= s.threshold() {
 			return c
 		}
 	}
@@ -71,9 +110,8 @@ func (p *Pool) certificate(v *validator, generation uint32) *manifest.Certificat
 	if c := p.heldCertificate(v, generation); c != nil {
 		return c
 	}
-	sharings := v.Generations[generation].Sharings
-	for i := range slices.Backward(sharings) {
-		if c := p.certificateOf(&sharings[i]); c != nil {
+	for _, s := range sharingsOf(v, generation) {
+		if c := p.certificateOf(s); c != nil {
 			return c
 		}
 	}
@@ -104,9 +142,8 @@ func (p *Pool) lacksCommit(v *validator) bool {
 	if c == nil {
 		return false
 	}
-	sharing := c.Digest()
 	for _, h := range p.holdings[v.Ticket] {
-		if slices.Contains(h.Pending, sharing) {
+		if len(h.Pending) > 0 && slices.Contains(h.Pending, c.Digest()) {
 			return true
 		}
 	}
