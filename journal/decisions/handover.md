@@ -1,6 +1,6 @@
 # Handing a validator over while it runs
 
-**2027-01-04 · commit 6ecce24 · holds, except that [formats](formats.md) replaced the gob encoding, and the fence through a handover: see [epoch-plan](epoch-plan.md)**
+**2027-01-04 · commit 6ecce24 · holds, except that [formats](formats.md) replaced the gob encoding, and the fence through a handover: see [epoch-plan](epoch-plan.md). [members-rules](members-rules.md) replaced how limits are chosen, and when shares are erased**
 
 **Result:** Old shares sign only under a signing limit that their holders have stored, and new shares sign only over it. The simulation handed over 8,951 validators in 1,600 seeds with no violation.
 

@@ -144,7 +144,9 @@ func (o *operator) setLowestLimit(asked duty.Watermark) (duty.Watermark, error) 
 	at := func(source, target int) duty.Watermark {
 		return asked.Max(o.limitAt(duty.Epoch(source), duty.Epoch(target)))
 	}
-	target := sort.Search(farAhead, func(target int) bool { return o.CheckSigningLimit(v, at(farAhead, target)) == nil })
+	target := sort.Search(farAhead, func(target int) bool {
+		return o.CheckSigningLimit(v, at(farAhead, target)) == nil
+	})
 	source := sort.Search(farAhead, func(source int) bool { return o.CheckSigningLimit(v, at(source, target)) == nil })
 	return at(source, target), o.SetSigningLimit(v, at(source, target))
 }
@@ -153,7 +155,8 @@ func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {
 	o.t.Helper()
 	o.do(func() { o.HearClocks(o.readClocks()) })
 	if tooLow := o.limitAt(source, target-1); asked.Target < target {
-		expect(o.t, "a limit an epoch sooner is refused", errors.Is(o.SetSigningLimit(o.validator(0), tooLow), slashing.ErrLimitTooLow), true)
+		err := o.SetSigningLimit(o.validator(0), tooLow)
+		expect(o.t, "a limit an epoch sooner is refused", errors.Is(err, slashing.ErrLimitTooLow), true)
 	}
 	got, err := o.setLowestLimit(asked)
 	expect(o.t, "the error", err, nil)

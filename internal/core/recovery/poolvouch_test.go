@@ -76,7 +76,8 @@ func TestAPoolsVouchIsRefusedForAStoreThatIsNewerThanTheShare(t *testing.T) {
 	o.refuses(65, 2)
 }
 
-// An earlier image had the watermark of epoch 5, and may have voted from 4 to 5. A vote from 1 to 6 would surround that.
+// An earlier image had the watermark of epoch 5, and may have voted from 4 to 5. A vote from 1 to 6 would surround
+// that.
 func TestALaterWatermarkDoesNotFreeARestoredMemberOfItsFence(t *testing.T) {
 	o := startedIn(t, 55)
 	o.changeValidator(func(v *cluster.Validator) {

@@ -40,7 +40,10 @@ func (s *validatorSet) preparation(epoch duty.Epoch) []byte {
 	var recipients []object
 	for _, index := range slices.Sorted(maps.Keys(s.validators)) {
 		inForce, _ := duty.PolicyAt(s.validators[index].Policies, epoch)
-		recipients = append(recipients, object{"validator_index": number(index), "fee_recipient": inForce.Policy.FeeRecipient})
+		recipients = append(recipients, object{
+			"validator_index": number(index),
+			"fee_recipient":   inForce.Policy.FeeRecipient,
+		})
 	}
 	return encode(recipients)
 }

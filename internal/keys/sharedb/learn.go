@@ -139,10 +139,11 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
 		}
 	})
-	c.EndBefore(cert.Certificate)
+	limited := c.EndBefore(cert.Certificate)
 	// The certificate may be older than our newest, and then its own generation has ended.
 	c.EndBefore(&c.Validators[cert.PublicKey].Newest().Certificate)
-	return true
+	// We keep no earlier sharing without a share, so a peer could bring one again and again.
+	return limited || c.Validators[cert.PublicKey].Find(digest) != nil
 }
 
 // add puts a certificate in its place. It drops each certificate but the newest that has no share of ours.
@@ -150,7 +151,11 @@ func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
 	if held := v.Find(cert.Digest()); held != nil {
 		held.Certificate = *cert.Certificate
 	} else {
-		v.Generations = append(v.Generations, CertifiedShare{Certificate: *cert.Certificate, Share: share, FirstEpoch: cert.FirstEpoch})
+		v.Generations = append(v.Generations, CertifiedShare{
+			Certificate: *cert.Certificate,
+			Share:       share,
+			FirstEpoch:  cert.FirstEpoch,
+		})
 	}
 	v.follow(cert.Generation, cert.Logged)
 
@@ -160,8 +165,12 @@ func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
 	}
 	slices.SortFunc(v.Former, func(a, b manifest.Key) int { return bytes.Compare(a[:], b[:]) })
 	members := identities(newest.Members)
-	v.Former = slices.DeleteFunc(slices.Compact(v.Former), func(k manifest.Key) bool { return slices.Contains(members, k) })
+	v.Former = slices.DeleteFunc(slices.Compact(v.Former), func(k manifest.Key) bool {
+		return slices.Contains(members, k)
+	})
 
-	older := slices.DeleteFunc(v.Generations[:len(v.Generations)-1], func(s CertifiedShare) bool { return s.Share == nil })
+	older := slices.DeleteFunc(v.Generations[:len(v.Generations)-1], func(s CertifiedShare) bool {
+		return s.Share == nil
+	})
 	v.Generations = append(older, newest)
 }

@@ -156,7 +156,8 @@ func (p *process) release() {
 }
 
 // setLowestLimit plays the worst pool that there can be. That pool tries every watermark from the one that it wants
-// upwards, so each member stores the lowest limit that it would accept. A member then signs any watermark over its limit.
+// upwards, so each member stores the lowest limit that it would accept. A member then signs any watermark over its
+// limit.
 func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) {
 	const farAhead = 1 << 20
 	vault := p.Contents()
@@ -170,11 +171,14 @@ func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) 
 		return p.asked.Max(duty.Watermark{Source: duty.Epoch(source), Target: epoch, Slot: p.chain.FirstSlot(epoch)})
 	}
 	accepts := func(limit duty.Watermark) (accepted bool) {
-		p.driver.AskAboutLimit(engine.CheckSigningLimit{Validator: &former, Limit: limit}, func(err error) { accepted = err == nil })
+		p.driver.AskAboutLimit(engine.CheckSigningLimit{Validator: &former, Limit: limit}, func(err error) {
+			accepted = err == nil
+		})
 		return accepted
 	}
 	// The first question may wait for a reading of the clocks. The rest are answered at once.
-	p.driver.AskAboutLimit(engine.CheckSigningLimit{Validator: &former, Limit: at(farAhead, farAhead)}, func(err error) {
+	highest := engine.CheckSigningLimit{Validator: &former, Limit: at(farAhead, farAhead)}
+	p.driver.AskAboutLimit(highest, func(err error) {
 		if err != nil {
 			return
 		}

@@ -30,7 +30,8 @@ func expectWarnings(n *virtual.Network, o *virtual.Operator, want ...monitor.Con
 
 func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}, func(n *virtual.Network) {
+	options := virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}
+	virtual.Run(t, options, func(n *virtual.Network) {
 		o := n.Operator(4)
 		password := must(vault.ReadPassword(filepath.Join(o.Dir, "password"), "password"))
 		file := filepath.Join(n.T.TempDir(), "backup.vault")

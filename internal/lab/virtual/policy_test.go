@@ -30,8 +30,12 @@ func TestAFeeRecipientHoldsFromItsEpochAndNoDutyIsLost(t *testing.T) {
 	after := duty.Address{0xfe, 0xe5}
 	const epochs = 6
 	options := virtual.Options{
-		Scenario: fmt.Sprintf("{%s, slots: %d, proposal_share: 1, builder_share: 0.5}", *policyLoad, epochs*epochLengthOf(t, *policyLoad)),
-		Allow:    []audit.Rule{audit.WrongBlock}, // the audit knows only the first recipient
+		Scenario: fmt.Sprintf(
+			"{%s, slots: %d, proposal_share: 1, builder_share: 0.5}",
+			*policyLoad,
+			epochs*epochLengthOf(t, *policyLoad),
+		),
+		Allow: []audit.Rule{audit.WrongBlock}, // the audit knows only the first recipient
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		dir = n.Dir

@@ -49,8 +49,8 @@ func (pc *poolConnection) learnFromPool(certificates []*manifest.Certificate) er
 	return pc.learn(certificates, pc.recordsOf)
 }
 
-// confirm answers for one certificate: it says whether our disk holds that sharing as certified, with a share. Only then
-// do we sign the deposit, and only if every member has signed a receipt.
+// confirm answers for one certificate: it says whether our disk holds that sharing as certified, with a share. Only
+// then do we sign the deposit, and only if every member has signed a receipt.
 func (pc *poolConnection) confirm(c *sharedb.Contents, cert *manifest.Certificate) (a keyapi.Committed, _ error) {
 	if err := cmp.Or(pc.log.Backs(cert), c.CheckFits(&cert.Sharing)); err != nil {
 		return a, err

@@ -238,7 +238,10 @@ func (pc *poolConnection) validator(c *sharedb.Contents, key tbls.PublicKey) (_ 
 }
 
 // shareOf returns one of this pool's sharings with our share of it, certified or pending.
-func (pc *poolConnection) shareOf(c *sharedb.Contents, name keyapi.SharingName) (*manifest.Sharing, *tbls.SecretKey, error) {
+func (pc *poolConnection) shareOf(
+	c *sharedb.Contents,
+	name keyapi.SharingName,
+) (*manifest.Sharing, *tbls.SecretKey, error) {
 	sharing, share := c.ShareOf(name.PublicKey, name.Digest)
 	if share == nil || sharing.Pool != pc.pool {
 		return nil, nil, sharedb.ErrUnknown

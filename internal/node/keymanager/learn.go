@@ -22,7 +22,8 @@ func (m *Manager) learn(
 	_, begun, noChain := m.epoch()
 	beforeGenesis := noChain == nil && !begun
 	var reshared []tbls.PublicKey
-	err := m.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
+	changed := false
+	err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
 		for _, cert := range backed {
 			if laterRecords != nil {
 				cert.Records = laterRecords(&cert.Sharing)
@@ -46,7 +47,7 @@ func (m *Manager) learn(
 	if err != nil {
 		return err
 	}
-	if len(backed) > 0 {
+	if changed {
 		wait.Signal(m.learned)
 	}
 	if len(reshared) > 0 {

@@ -74,7 +74,7 @@ type Manager struct {
 	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
 	mu          sync.Mutex
-	dealt       map[manifest.Digest]bool // recent sessions, which may not be opened again: two dealings in one session would look Byzantine
+	dealt       map[manifest.Digest]bool // recent sessions; a second dealing in one would look Byzantine
 	connections []*poolConnection        // oldest first
 }
 

@@ -262,7 +262,11 @@ func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.
 
 // sendGenerationCounts sends our count for each validator to the operators that whom lists for it. If only is not nil,
 // it skips the operators that are not in only.
-func (m *Manager) sendGenerationCounts(c *sharedb.Contents, whom map[tbls.PublicKey][]manifest.Key, only map[cluster.OperatorID]bool) {
+func (m *Manager) sendGenerationCounts(
+	c *sharedb.Contents,
+	whom map[tbls.PublicKey][]manifest.Key,
+	only map[cluster.OperatorID]bool,
+) {
 	byPeer := map[cluster.OperatorID][]generationCount{}
 	local := c.LocalIDs()
 	for key, parties := range whom {
@@ -314,7 +318,10 @@ func (m *Manager) syncInterval() time.Duration {
 func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, keys []tbls.PublicKey) (cleared []tbls.PublicKey) {
 	for _, key := range keys {
 		v, known := c.Validators[key]
-		if !known || v.Doppelganger.State == sharedb.DoppelgangerCleared || placeOf(v.Newest().Members, c.Peers[from].Identity) < 0 {
+		if !known || v.Doppelganger.State == sharedb.DoppelgangerCleared {
+			continue
+		}
+		if placeOf(v.Newest().Members, c.Peers[from].Identity) < 0 {
 			continue
 		}
 		if m.clearedBy[key] == nil {

@@ -91,7 +91,10 @@ func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) (
 		if proofs == nil || ourPlace >= 0 && s.Share == nil {
 			continue
 		}
-		request := keyapi.ProofRequest{SharingName: keyapi.SharingName{PublicKey: s.PublicKey, Digest: s.Digest()}, Epoch: epoch}
+		request := keyapi.ProofRequest{
+			SharingName: keyapi.SharingName{PublicKey: s.PublicKey, Digest: s.Digest()},
+			Epoch:       epoch,
+		}
 		complete := true
 		for place, member := range s.Members {
 			if place != ourPlace && proofs[place] == (tbls.Signature{}) {
@@ -132,7 +135,7 @@ func (m *Manager) exchangeProofs(c *sharedb.Contents, from cluster.OperatorID, m
 	for _, request := range atMost(msg.WantedProofs, proofsInFrame) {
 		s := c.Validators[request.PublicKey].Find(request.Digest)
 		if s != nil && s.Share != nil && m.checkPresent(request.Epoch) == nil {
-			request = keyapi.ProofRequest{SharingName: request.SharingName, Epoch: request.Epoch} // with no unknown field
+			request.Unknown = "" // the peer must not choose the size of our frame
 			reply.Proofs = append(reply.Proofs, shareProof{request, m.proofs.ourProof(s, request.Epoch)})
 		}
 	}

@@ -77,7 +77,10 @@ func TestAReplacedHotKeyLosesItsOpenConnections(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		thief := p.call(1)
 		must(ask(thief, keyapi.Survey, tbls.PublicKey{}))
-		order := poollog.Order{HotKey: &poollog.HotKey{Number: poollog.MomentOf(time.Now()), Key: manifest.KeyOf(newKey())}}
+		order := poollog.Order{HotKey: &poollog.HotKey{
+			Number: poollog.MomentOf(time.Now()),
+			Key:    manifest.KeyOf(newKey()),
+		}}
 		must(ask(p.call(1), keyapi.Notify, p.signed(order)))
 		_, err := ask(thief, keyapi.Survey, tbls.PublicKey{})
 		p.refused("EOF", err)
@@ -108,7 +111,10 @@ func TestAMemberThatWouldRefuseTheWatermarkNeitherDealsNorHandsOver(t *testing.T
 	}{
 		"it may have signed a higher source": {func(m *member) { m.lowestSource = 10 }, "may have signed over"},
 		"its node names a lower source":      {func(m *member) { m.nodeLag = 1 }, "compare the nodes"},
-		"its clock is a day ahead":           {func(m *member) { m.clockAhead = 24 * time.Hour }, "by our clock this is epoch"},
+		"its clock is a day ahead": {
+			func(m *member) { m.clockAhead = 24 * time.Hour },
+			"by our clock this is epoch",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(p *pool) {
@@ -234,7 +240,10 @@ func TestAHandoverTakesThisEpochsProofsOfTwoFPlusOneMembers(t *testing.T) {
 		tooFew.Proofs = []tbls.Signature{request.Proofs[0], request.Proofs[1], request.Proofs[1], {}}
 		p.refused("only 2 of its 4", p.askHandover(4, tooFew))
 
-		early := keyapi.ProofRequest{SharingName: keyapi.SharingName{PublicKey: next.PublicKey, Digest: next.Digest()}, Epoch: 11}
+		early := keyapi.ProofRequest{
+			SharingName: keyapi.SharingName{PublicKey: next.PublicKey, Digest: next.Digest()},
+			Epoch:       11,
+		}
 		_, err := ask(p.call(5), keyapi.Prove, early)
 		p.refused("this is epoch 10", err)
 		p.nextEpoch()
@@ -309,7 +318,8 @@ func TestMadeUpFormerMembersStopNoShare(t *testing.T) {
 		forged.Receipts = []manifest.Signature{{}}
 		for place := 1; place < 4; place++ {
 			forged.Receipts = append(forged.Receipts, manifest.Sign(keys[place], forged.Digest()))
-			forged.Handovers = append(forged.Handovers, forged.SignHandover(id(place+1), keys[place], forged.LowWatermark))
+			handover := forged.SignHandover(id(place+1), keys[place], forged.LowWatermark)
+			forged.Handovers = append(forged.Handovers, handover)
 		}
 		p.ok(forged.Verify())
 		_, err := ask(p.call(1), keyapi.Commit, forged)
@@ -318,7 +328,8 @@ func TestMadeUpFormerMembersStopNoShare(t *testing.T) {
 	})
 }
 
-// An earlier image may have signed under the first watermark. So the second must not free a restored member of its fence.
+// An earlier image may have signed under the first watermark. So the second must not free a restored member of its
+// fence.
 func TestARestoredMemberGoesByTheFirstWatermarkWhicheverItIsGiven(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		first := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
@@ -373,7 +384,9 @@ func TestAFalseProofErasesNothing(t *testing.T) {
 		next := p.handOver(p.begin(old, 1, 2, 3, 5), 1, 2, 3)
 		p.commit(next, 1, 2, 3, 4, 5)
 		p.ok(p.op[5].db.Update(func(c *sharedb.Contents) bool {
-			c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().Share = must(tbls.GenerateKey(rand.Reader)) })
+			c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) {
+				v.Newest().Share = must(tbls.GenerateKey(rand.Reader))
+			})
 			return true
 		}))
 		p.nextEpoch()
@@ -460,7 +473,10 @@ func TestPolicyAndVouchComeFromTheLogAndOutliveIt(t *testing.T) {
 		cert := p.create(1, 2, 3, 4)
 		other := p.newPool("other", p.op[1], p.op[2], p.op[3], p.op[4]).create(1, 2, 3, 4)
 		entries := p.entries
-		p.order(poollog.Order{Policy: &poollog.PoolPolicy{From: 12, Policy: manifest.Policy{FeeRecipient: duty.Address{3}}}})
+		p.order(poollog.Order{Policy: &poollog.PoolPolicy{
+			From:   12,
+			Policy: manifest.Policy{FeeRecipient: duty.Address{3}},
+		}})
 		p.order(poollog.Order{Vouch: &poollog.Vouch{Epoch: 10}})
 
 		c := p.op[1].stored().Clone()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -34,8 +35,8 @@ import (
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
-// This file plays a pool step by step against real key managers, in virtual time. The test holds every witness's key, so
-// it can put in the log what no honest witness would: a member must protect itself.
+// This file plays a pool step by step against real key managers, in virtual time. The test holds every witness's key,
+// so it can put in the log what no honest witness would: a member must protect itself.
 
 type id = cluster.OperatorID
 
@@ -134,7 +135,13 @@ type member struct {
 
 func (w *world) newMember(number id) *member {
 	m := &member{w: w, identity: newKey(), folder: w.TempDir(), disk: memdisk.New()}
-	m.record = manifest.OperatorRecord{ID: number, Name: fmt.Sprint("op", number), Network: network, Address: "host:1", Capacity: 9}
+	m.record = manifest.OperatorRecord{
+		ID:       number,
+		Name:     fmt.Sprint("op", number),
+		Network:  network,
+		Address:  "host:1",
+		Capacity: 9,
+	}
 	m.record = must(m.record.Sign(m.identity))
 	must(sharedb.Create(m.disk, password, vault.Light, sharedb.NewContents(m.identity, m.record)))
 	w.mu.Lock()
@@ -157,7 +164,14 @@ func (m *member) start(disk *memdisk.Disk) {
 	log := slog.New(slog.NewTextHandler(m, nil))
 	logs := logkeeper.New(logkeeper.Config{Folder: m.folder, Self: m.record, Identity: m.identity, Chain: m.Chain})
 	manager := keymanager.New(keymanager.Config{ShareDB: m.db, Logs: logs, Host: m, Log: log})
-	m.follower = &keymanager.ChainFollower{ShareDB: m.db, Node: m, Proofs: manager, Chain: m.w.chain, Now: m.Now, Log: log}
+	m.follower = &keymanager.ChainFollower{
+		ShareDB: m.db,
+		Node:    m,
+		Proofs:  manager,
+		Chain:   m.w.chain,
+		Now:     m.Now,
+		Log:     log,
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { manager.Run(ctx) })
@@ -275,7 +289,7 @@ func (m *member) CurrentSlot(context.Context) (beacon.Slots, error) {
 func (*member) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
 	states := map[tbls.PublicKey]beacon.ValidatorState{}
 	for _, key := range keys {
-		states[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(key[9])<<16 | duty.ValidatorIndex(key[10])<<8 | duty.ValidatorIndex(key[11])}
+		states[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(binary.BigEndian.Uint32(key[9:]))}
 	}
 	return states, nil
 }
@@ -395,21 +409,23 @@ func (p *pool) takeOver(kept uint64) {
 // session returns a session for a validator's open move.
 func (p *pool) session(ticket manifest.Digest, previous *manifest.Certificate) dkg.Session {
 	v := p.state.Validators[ticket]
-	s := dkg.Session{ValidatorParameters: v.ValidatorParameters, Ticket: ticket, Previous: previous, Mandate: v.Open.Mandate}
+	s := dkg.Session{
+		ValidatorParameters: v.ValidatorParameters,
+		Ticket:              ticket,
+		Previous:            previous,
+		Mandate:             v.Open.Mandate,
+	}
 	s.Members = must(p.state.Operators.Committee(v.Open.Members))
 	must(rand.Read(s.Attempt[:]))
 	return s
 }
 
-// deal carries out a session with all but the absent operators, and returns the sharing with its receipts.
-func (p *pool) deal(s dkg.Session, absent ...id) *manifest.Certificate {
+// deal carries out a session, and returns the sharing with its receipts.
+func (p *pool) deal(s dkg.Session) *manifest.Certificate {
 	calls := map[id]*call{}
 	var requests []dkg.DealRequest
 	var dealers []int
 	for _, party := range s.Parties() {
-		if slices.Contains(absent, party.ID) {
-			continue
-		}
 		calls[party.ID] = p.call(party.ID)
 		joining := must(ask(calls[party.ID], keyapi.Open, keyapi.Opening{Session: s, Watermark: p.watermark()}))
 		requests = append(requests, joining.Requests...)
@@ -428,11 +444,9 @@ func (p *pool) deal(s dkg.Session, absent ...id) *manifest.Certificate {
 	}
 	dealt := &manifest.Certificate{Receipts: make([]manifest.Signature, len(s.Members))}
 	for place, member := range s.Members {
-		if c := calls[member.ID]; c != nil {
-			receipt := must(ask(c, keyapi.Store, keyapi.Choice{Session: s.Digest(), Dealers: dealers}))
-			dealt.Sharing = receipt.Sharing
-			dealt.Receipts[place] = receipt.Signature
-		}
+		receipt := must(ask(calls[member.ID], keyapi.Store, keyapi.Choice{Session: s.Digest(), Dealers: dealers}))
+		dealt.Sharing = receipt.Sharing
+		dealt.Receipts[place] = receipt.Signature
 	}
 	return dealt
 }
@@ -481,7 +495,12 @@ func (p *pool) begin(of *manifest.Certificate, members ...id) *manifest.Certific
 
 // handoverRequest has the proof of each new member that gives one.
 func (p *pool) handoverRequest(next *manifest.Certificate) keyapi.HandoverRequest {
-	r := keyapi.HandoverRequest{Sharing: next.Sharing, Receipts: next.Receipts, Watermark: next.LowWatermark, Epoch: p.epoch()}
+	r := keyapi.HandoverRequest{
+		Sharing:   next.Sharing,
+		Receipts:  next.Receipts,
+		Watermark: next.LowWatermark,
+		Epoch:     p.epoch(),
+	}
 	name := keyapi.SharingName{PublicKey: next.PublicKey, Digest: next.Digest()}
 	for _, member := range next.Members {
 		proof, _ := ask(p.call(member.ID), keyapi.Prove, keyapi.ProofRequest{SharingName: name, Epoch: r.Epoch})
