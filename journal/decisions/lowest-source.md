@@ -1,6 +1,6 @@
 # The lowest source: a way back from a plan that was never used
 
-**2027-01-05 · commit 5bb2a5c · holds**
+**2027-01-05 · commit 2bbd5e2 · holds**
 
 **Result:** Only signing, confirming or adopting a plan now binds a member to its source, and a lowest source can fall by the other members' reports. Two nodes of four that name a higher source for an epoch cost that epoch, where they cost every later one until finality.
 Spin finds the rule safe, and breaks each of its 15 weakenings. Two lock-outs remain.
@@ -68,6 +68,8 @@ Seeds from 7,000,000,000 run for 20 to 40 epochs, with finality coming and going
 - **Seeds 7000004229, 7000004685 and 7000006081,** from a later run of thousands. A member restarts, and the next block is an epoch's first. A new stream of events names no root, so the member did not know the head before that block,
   and refused the others' target. It now takes that head from attestation data.
 - **Their traces showed a bug of this very change.** A request for the source after the deadline had the deadline as its timeout. It failed at once, and was repeated every 400 ms until the slot ended. No test had noticed, since the next slot made up for it.
+
+At `2bbd5e2`, 499 new seeds had 339,656 duties, and none failed. 78% of those duties had consensus on, and 29% had to land.
 
 The range has teeth. Six of the new mutants were each given 120 of its seeds, and four got a validator slashed: `signer-goes-back`, `few-reports`, `start-believes-unused` and `vouch-for-an-empty-store`.
 `confirmer-goes-back` and `lowest-reported-with-no-plan` survived. Unit tests catch all 19, and `make mutants` runs those.
