@@ -149,3 +149,15 @@ func (c *Contents) holdsSeat(seat *poollog.Validator) bool {
 	}
 	return false
 }
+
+// Behind returns our validators of which a pool's log has a later generation than our newest certificate.
+func (c *Contents) Behind(log *poollog.State) (keys []tbls.PublicKey) {
+	for key, v := range c.Validators {
+		newest := v.Newest()
+		logged := log.Validators[newest.Ticket]
+		if newest.Pool == log.Pool && logged != nil && len(logged.Generations) > int(newest.Generation)+1 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

@@ -83,6 +83,7 @@ func (m *Manager) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backe
 // followLogs copies to the share database what has changed in the pools' logs, and counts the shares that we lack.
 func (m *Manager) followLogs() error {
 	lacking := 0
+	m.behind = nil
 	for _, pool := range m.Logs.Pools() {
 		err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
 			log := m.Logs.State(pool) // read under the lock, so that it is no older than any share's
@@ -91,6 +92,7 @@ func (m *Manager) followLogs() error {
 			}
 			changed := c.Follow(log)
 			lacking += c.Lacking(log)
+			m.behind = append(m.behind, c.Behind(log)...)
 			return changed
 		})
 		if err != nil {

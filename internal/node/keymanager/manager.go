@@ -67,6 +67,7 @@ type Manager struct {
 	learned chan struct{} // signalled after a certificate, which may change what we lack
 	lacking atomic.Int64
 	proofs  proofBook
+	behind  []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
 
 	inbox     inbox
 	malformed badframes.Count                                // frames that no honest peer sends

@@ -257,6 +257,12 @@ func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.
 			whom[key] = append(whom[key], v.Parties()...)
 		}
 	}
+	// A peer's certificate may have come before the entries that back it, and then we have not kept it.
+	for _, key := range m.behind {
+		if v, known := c.Validators[key]; known {
+			whom[key] = append(whom[key], v.Parties()...)
+		}
+	}
 	return whom
 }
 
