@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"flag"
+	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,16 +15,19 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 var everyVictim = flag.Bool("every-victim", false, "also kill the operator that leaves, the one that joins, and all at once")
 
 // blow is when to send SIGKILL: as a message between the pool and the watched operator is on its way, which is then lost.
-// With a file, the message arrives, and the pool is stopped short of saving that file.
+// With a file in place of a turn, the pool is stopped short of saving that file.
 type blow struct {
 	turn int
 	file string
@@ -66,8 +71,9 @@ func killAtEveryStep(t *testing.T, victims []string) {
 		}
 	}
 	if victims[0] == "pool" {
-		for _, file := range []string{coordinator.RegistryFile, coordinator.ClusterFile} {
-			if !k.create(blow{lastOfCreation, file}) || !k.move(blow{lastOfMove, file}) {
+		nextBatch := filepath.Join(coordinator.DepositsDir, fmt.Sprint(len(k.sent)+1), "deposit_data.json")
+		for _, file := range []string{nextBatch, coordinator.ClusterFile} {
+			if !k.create(blow{file: file}) || !k.move(blow{file: coordinator.ClusterFile}) {
 				t.Errorf("the pool was not killed before it saved %s", file)
 			}
 		}
@@ -84,6 +90,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 }
 
 func (k *killing) create(b blow) (struck bool) {
+	k.succeed("pool", k.command("add", k.path("4", operator.RecordFile))) // the last move has retired it
 	k.withPool(func(p *coordinator.Pool) error {
 		return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, coordinator.ValidatorOptions{})
 	})
@@ -101,7 +108,7 @@ func (k *killing) create(b blow) (struck bool) {
 }
 
 func (k *killing) move(b blow) (struck bool) {
-	struck = k.survive(b, "replace", "op4", "--with", "op5", "--guardian", k.path("guardian"), "--guardian-password-file", k.path("password"))
+	struck = k.survive(b, "replace", "op4", "--with", "op5")
 	for _, c := range k.published() {
 		if c.Generation != 1 || c.Members.Place(4) >= 0 {
 			k.Fatalf("after %+v: a validator is in generation %d, on %v", b, c.Generation, c.Members.IDs())
@@ -111,20 +118,26 @@ func (k *killing) move(b blow) (struck bool) {
 }
 
 func (k *killing) published() []*manifest.Certificate {
-	return must(manifest.LoadClusterFile(k.path("pool", coordinator.ClusterFile))).Validators
+	return must(clusterfile.Load(k.path("pool", coordinator.ClusterFile))).Validators
 }
 
 // survive runs a command through a blow, if it gets that far, and looks at the disks. The same command must then finish the work.
 func (k *killing) survive(b blow, args ...string) (struck bool) {
 	var turns atomic.Int32
 	due, done := make(chan struct{}, 1), make(chan struct{})
+	// A pool that has sent nothing for this long waits for no epoch and no operator.
+	const stuckAfter = 10 * time.Second
+	stuck := time.AfterFunc(time.Hour, func() { wait.Signal(due) })
+	defer stuck.Stop()
+	if b.file != "" {
+		k.ok(os.MkdirAll(filepath.Dir(k.path("pool", b.file)), 0o700))
+		k.ok(syscall.Mkfifo(k.path("pool", b.file+".tmp"), 0o600)) // whoever opens it waits for ever
+	}
 	k.onTurn.Store(new(func() {
-		if int(turns.Add(1)) != b.turn {
-			return
-		}
 		if b.file != "" {
-			check(syscall.Mkfifo(k.path("pool", b.file+".tmp"), 0o600)) // whoever opens it waits for ever
-			time.AfterFunc(time.Second, func() { due <- struct{}{} })
+			stuck.Reset(stuckAfter)
+		}
+		if int(turns.Add(1)) != b.turn {
 			return
 		}
 		due <- struct{}{}

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"net/url"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,9 +13,12 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -29,7 +31,8 @@ var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the s
 type replacement struct {
 	*run
 	before    record.Cluster
-	after     *manifest.ClusterFile
+	after     *clusterfile.File
+	state     *poollog.State
 	deposits  []deposit.Data // by index
 	byzantine map[uint32]bool
 }
@@ -48,14 +51,16 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	// A command fails if any validator does, as those with too many Byzantine members may. So it is judged by what it leaves.
 	command := func(args ...string) {
 		began := time.Now()
-		output, code := splitkey(t, "", append([]string{"pool", "--dir", dir, "--password-file", dir + "/password", "--beacon", config.Beacon[0], "--timeout", "3s"}, args...)...)
+		output, code := splitkey(t, "", append([]string{"pool"}, args...)...)
 		if code != 0 {
 			t.Logf("pool %s: exit %d after %v\n%s", args[0], code, time.Since(began).Round(time.Second), output)
 		}
 	}
-	command("replace", "operator-1", "--guardian", dir+"/guardian.vault", "--guardian-password-file", dir+"/password")
-	command("plan", "--validators", fmt.Sprint(added, ",", added), "--size", "4,7")
-	command("create")
+	flags := r.poolFlags(config.Beacon[0])
+	command(append([]string{"replace", "operator-1"}, flags...)...)
+	withNoGuardian := flags[:slices.Index(flags, "--guardian")]
+	command(append([]string{"plan", "--validators", fmt.Sprint(added, ",", added), "--size", "4,7"}, withNoGuardian...)...)
+	command(append([]string{"create"}, flags...)...)
 	node, err := url.Parse(config.Beacon[0])
 	r.must(err)
 	if output, err := exec.Command(filepath.Join(bin, "devnet"), "deposit", "--chain", node.Host, depositFiles(dir)[1]).CombinedOutput(); err != nil {
@@ -66,7 +71,9 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
 	faults, err := record.Faults.Load(r.dir)
 	r.must(err)
-	r.after, err = manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
+	r.after, err = clusterfile.Load(filepath.Join(dir, coordinator.ClusterFile))
+	r.must(err)
+	r.state, err = r.after.Verify(func() {})
 	r.must(err)
 	r.byzantine, r.deposits = scenario.Faults(faults).Byzantine(r.cluster().SlotMS), readDeposits(t, dir)
 	for id := range r.byzantine {
@@ -120,15 +127,19 @@ func (r *replacement) checkMoves(missed map[duty.ValidatorIndex][]duty.Slot) {
 
 // checkAdditions makes sure that a cheat failed only its own committees, and that the rest attest.
 func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
-	var registry struct {
-		Validators []struct{ Plan *struct{ Members []uint32 } }
-	}
-	text, err := os.ReadFile(filepath.Join(r.dir, "pool", coordinator.RegistryFile))
-	r.must(err)
-	r.must(json.Unmarshal(text, &registry))
-	for _, v := range registry.Validators {
-		if v.Plan != nil && !slices.ContainsFunc(v.Plan.Members, func(id uint32) bool { return r.byzantine[id] }) {
-			r.Errorf("the honest operators %v did not make their validator", v.Plan.Members)
+	for _, v := range r.state.InOrder()[len(r.before.Validators):] {
+		made := slices.ContainsFunc(r.deposits, func(d deposit.Data) bool { return d.PublicKey == v.PublicKey })
+		if made {
+			continue
+		}
+		var members []cluster.OperatorID
+		if v.Open != nil {
+			members = v.Open.Members
+		} else {
+			members = v.Newest().Members
+		}
+		if !slices.ContainsFunc(members, func(id cluster.OperatorID) bool { return r.byzantine[uint32(id)] }) {
+			r.Errorf("the honest operators %v did not make their validator", members)
 		}
 	}
 	attesting := 0
@@ -139,12 +150,12 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 			r.Errorf("the new validator on %v never attested", members)
 		}
 	}
-	r.Logf("of %d validators planned, %d got a deposit, and %d attest", len(registry.Validators)-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
+	r.Logf("of %d validators planned, %d got a deposit, and %d attest", len(r.state.Validators)-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
 }
 
 // checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.
 func (r *replacement) checkErasure() {
-	for _, operatorRecord := range r.after.Operators {
+	for _, operatorRecord := range r.state.Operators {
 		if r.byzantine[uint32(operatorRecord.ID)] {
 			continue
 		}

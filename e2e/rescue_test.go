@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -51,8 +51,7 @@ func TestReplacingRescuesACommitteeWithAByzantineAndADeadMember(t *testing.T) {
 	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 3), operator.ConfigFile))
 	r.must(err)
 	began := time.Now()
-	output, code := splitkey(t, "", "pool", "replace", "operator-1", "--dir", dir, "--beacon", config.Beacon[0], "--timeout", "3s",
-		"--password-file", dir+"/password", "--guardian", dir+"/guardian.vault", "--guardian-password-file", dir+"/password")
+	output, code := splitkey(t, "", append([]string{"pool", "replace", "operator-1"}, r.poolFlags(config.Beacon[0])...)...)
 	if t.Logf("after %v:\n%s", time.Since(began), output); code != 0 {
 		t.Fatalf("pool replace: exit %d", code)
 	}
@@ -60,7 +59,7 @@ func TestReplacingRescuesACommitteeWithAByzantineAndADeadMember(t *testing.T) {
 		t.Error("the adversary told no lie")
 	}
 
-	after, err := manifest.LoadClusterFile(filepath.Join(dir, coordinator.ClusterFile))
+	after, err := clusterfile.Load(filepath.Join(dir, coordinator.ClusterFile))
 	r.must(err)
 	missed, _ := (&replacement{run: r, before: before, after: after}).attendance()
 	moved, lost := 0, 0

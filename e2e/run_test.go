@@ -112,6 +112,16 @@ func (r *run) log(operator uint32) string {
 	return string(text)
 }
 
+// poolFlags unlock the pool of a run whose keys come from a DKG, and its guardian's key.
+func (r *run) poolFlags(beaconURL string) []string {
+	dir := filepath.Join(r.dir, "pool")
+	password := filepath.Join(dir, "password")
+	return []string{
+		"--dir", dir, "--password-file", password, "--beacon", beaconURL, "--timeout", "3s",
+		"--guardian", filepath.Join(dir, "guardian.vault"), "--guardian-password-file", password,
+	}
+}
+
 // await waits for a file of the record to be written, and returns what it holds.
 func (r *run) await(path string) string {
 	r.Helper()

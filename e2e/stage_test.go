@@ -78,10 +78,7 @@ func newStage(t *testing.T, watched string) *stage {
 	network := claim.Network
 	s.chain = duty.NewChain(network, claim.Spec)
 	password := vault.PasswordOf(stagePassword)
-	definition := must(coordinator.Init(s.path("pool"), coordinator.InitOptions{
-		Definition:   manifest.PoolDefinition{Name: "tidewell", Network: network, ConfirmedSpec: claim.Spec, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}},
-		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
-	}))
+	var records []manifest.OperatorRecord
 	s.ok(disk.Save(s.path("password"), []byte(stagePassword)))
 	for id := 1; id <= 5; id++ {
 		name, listen := fmt.Sprint(id), ports.Addresses[id]
@@ -95,8 +92,17 @@ func newStage(t *testing.T, watched string) *stage {
 		s.ok(disk.Save(s.path(name, "password"), []byte(stagePassword)))
 		s.ok(operator.Config{Listen: listen, Beacon: operator.URLs{"http://" + s.address}, PasswordFile: "password"}.Save(s.path(name, operator.ConfigFile)))
 		s.ok(manifest.Save(s.path(name, operator.RecordFile), record))
+		records = append(records, record)
+	}
+	definition := must(coordinator.Init(s.path("pool"), coordinator.InitOptions{
+		Definition: manifest.PoolDefinition{
+			Name: "tidewell", Network: network, ChainSpec: claim.Spec, Withdrawal: duty.Address{1},
+			Operators: records, Witnesses: []cluster.OperatorID{1, 2, 3, 5}, Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
+		},
+		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
+	}))
+	for _, name := range stageOperators {
 		s.ok(manifest.Save(s.path(name, operator.PoolsDir, "tidewell.json"), definition))
-		s.withPool(func(p *coordinator.Pool) error { return p.Add(record) })
 	}
 	s.revive()
 	return s
@@ -150,7 +156,11 @@ func (s *stage) revive() {
 }
 
 func (s *stage) command(args ...string) *machine.Process {
-	return s.spawn("pool", "splitkey", slices.Concat([]string{"pool", "--dir", s.path("pool"), "--password-file", s.path("password"), "--beacon", "http://" + s.address}, args)...)
+	flags := []string{
+		"--dir", s.path("pool"), "--password-file", s.path("password"), "--beacon", "http://" + s.address,
+		"--guardian", s.path("guardian"), "--guardian-password-file", s.path("password"),
+	}
+	return s.spawn("pool", "splitkey", slices.Concat([]string{"pool"}, args, flags)...)
 }
 
 // succeed waits for a process, which must exit 0.
