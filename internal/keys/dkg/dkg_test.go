@@ -43,10 +43,14 @@ type stage struct {
 	participants map[id]*Participant
 
 	// What the Byzantine operator does.
-	withhold func(to id) bool
-	review   func(*DealReview)
-	answer   func(*Justification)
-	disclose func(Justification) []byte
+	request  func(*[]DealRequest)
+	answer   func(*SealedDeal)
+	disclose func(SealedDeal) []byte // about the deal from operator 1
+}
+
+// dealFor returns a dealer's deal for a member, in the clear.
+func (s *stage) dealFor(dealer, member id) Deal {
+	return s.participants[dealer].dealt[s.Members.Place(member)]
 }
 
 func newStage(session Session, shares map[id]*tbls.SecretKey) *stage {
@@ -72,37 +76,26 @@ func (s *stage) redeal(change func(place int, d *Deal)) {
 }
 
 func (s *stage) run() (*manifest.Sharing, map[id]*tbls.SecretKey, error) {
-	var complaints []Complaint
-	dealers := s.Dealing()
+	var requests []DealRequest
 	for _, m := range s.Members {
-		p := s.participants[m.ID]
-		for _, dealer := range dealers {
-			if deal, _ := s.participants[dealer].DealFor(m.ID); dealer != byzantine || s.withhold == nil || !s.withhold(m.ID) {
-				_ = p.Receive(dealer, deal)
-			}
+		own := must(s.participants[m.ID].Requests())
+		if m.ID == byzantine && s.request != nil {
+			s.request(&own)
 		}
-		if m.ID == byzantine && s.disclose != nil {
-			p.received[0] = intake{} // to accuse the first dealer
-		}
-		r := must(p.Review(dealers))
-		if m.ID == byzantine && s.review != nil {
-			s.review(&r)
-		}
-		complaints = append(complaints, s.HearReview(m.ID, r)...)
+		requests = append(requests, s.HearRequests(m.ID, own)...)
 	}
-	for _, complaint := range complaints {
-		justification, err := s.participants[complaint.Dealer].Justify(complaint)
-		if complaint.Dealer == byzantine && s.answer != nil {
-			s.answer(&justification)
+	for _, request := range requests {
+		sealed := must(s.participants[request.Dealer].Seal(request))
+		if request.Dealer == byzantine && s.answer != nil {
+			s.answer(&sealed)
 		}
-		if err != nil {
-			s.Exclude(complaint.Dealer, err)
-		} else if !s.HearJustification(complaint, justification) {
+		if !s.HearSealed(request, sealed) {
 			continue
-		} else if complaint.From == byzantine && s.disclose != nil {
-			s.HearDisclosure(justification, s.disclose(justification))
-		} else if disclosed := must(s.participants[complaint.From].OpenJustification(justification)); disclosed != nil {
-			s.HearDisclosure(justification, disclosed)
+		}
+		if request.From == byzantine && request.Dealer == 1 && s.disclose != nil {
+			s.HearDisclosure(sealed, s.disclose(sealed))
+		} else if disclosed := must(s.participants[request.From].Unseal(sealed)); disclosed != nil {
+			s.HearDisclosure(sealed, disclosed)
 		}
 	}
 	if err := s.Err(); err != nil {
@@ -155,15 +148,11 @@ func TestEveryCheatIsExcludedAndNobodyElse(t *testing.T) {
 		blame  string // empty if it does no harm
 		proved bool
 	}{
-		"nothing":             {func(*stage) {}, "", false},
-		"withholds on a link": {func(s *stage) { s.withhold = func(to id) bool { return to == 3 } }, "", false},
-		"withholds for good": {func(s *stage) {
-			s.withhold, s.answer = func(to id) bool { return to == 3 }, func(j *Justification) { *j = Justification{} }
-		}, "did not sign its justification", false},
+		"nothing":       {func(*stage) {}, "", false},
+		"withholds":     {func(s *stage) { s.answer = func(d *SealedDeal) { *d = SealedDeal{} } }, "did not sign its deal", false},
 		"one bad share": {func(s *stage) { s.participants[byzantine].dealt[2].Share = other().Bytes() }, "does not fit", true},
 		"a box that does not open": {func(s *stage) {
-			s.withhold = func(to id) bool { return to == 3 }
-			s.answer = func(j *Justification) { j.Box[40]++; j.Signature = manifest.Sign(identity(byzantine), j.statement()) }
+			s.answer = func(d *SealedDeal) { d.Box[40]++; d.Signature = manifest.Sign(identity(byzantine), d.statement()) }
 		}, "does not fit", true},
 		"a long commitment":  {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = append(d.Keys, d.Keys[0]) }) }, "points, not", true},
 		"a short commitment": {func(s *stage) { s.redeal(func(_ int, d *Deal) { d.Keys = nil }) }, "points, not", true},
@@ -183,20 +172,20 @@ func TestEveryCheatIsExcludedAndNobodyElse(t *testing.T) {
 			}))
 			own.dealt[2] = must(s.Split(secret, identity(byzantine)))[2]
 		}, "two different", true},
-		"a forged sighting": {func(s *stage) { s.review = func(r *DealReview) { r.Sightings[0].Dealing[0]++ } }, "neither a dealing", false},
-		"a short review":    {func(s *stage) { s.review = func(r *DealReview) { r.Sightings = nil } }, "malformed", false},
-		"a complaint that cannot be answered": {func(s *stage) {
-			s.review = func(r *DealReview) {
-				complaint := Complaint{Session: s.Name, From: byzantine, Dealer: 1, Key: make([]byte, 32)}
-				complaint.Signature = manifest.Sign(identity(byzantine), complaint.statement())
-				r.Sightings[0], r.Complaints = Sighting{}, []Complaint{complaint}
+		"a forged request": {func(s *stage) { s.request = func(r *[]DealRequest) { (*r)[0].Key[0]++ } }, "malformed", false},
+		"too few requests": {func(s *stage) { s.request = func(r *[]DealRequest) { *r = (*r)[1:] } }, "malformed", false},
+		"a request that cannot be answered": {func(s *stage) {
+			s.request = func(r *[]DealRequest) {
+				request := DealRequest{Session: s.Name, From: byzantine, Dealer: 1, Key: make([]byte, 32)}
+				request.Signature = manifest.Sign(identity(byzantine), request.statement())
+				(*r)[0] = request
 			}
-		}, "neither a dealing", false},
+		}, "malformed", false},
 		"a false accusation": {func(s *stage) {
-			s.disclose = func(Justification) []byte { return must(s.participants[byzantine].received[0].key.Bytes()) }
+			s.disclose = func(SealedDeal) []byte { return must(s.participants[byzantine].received[0].key.Bytes()) }
 		}, "falsely", false},
 		"a false key": {func(s *stage) {
-			s.disclose = func(Justification) []byte { return must(must(kem.GenerateKey()).Bytes()) }
+			s.disclose = func(SealedDeal) []byte { return must(must(kem.GenerateKey()).Bytes()) }
 		}, "falsely", false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -238,20 +227,20 @@ func TestEveryCheatIsExcludedAndNobodyElse(t *testing.T) {
 
 func TestAPoolCannotDrawOutAShare(t *testing.T) {
 	s := newStage(newKey(1, 2, 3, 4), nil)
-	complaint := must(s.participants[3].Review([]id{1})).Complaints[0]
-	forged := complaint
+	request := must(s.participants[3].Requests())[0]
+	forged := request
 	forged.Key = must(kem.GenerateKey()).PublicKey().Bytes()
-	if _, err := s.participants[1].Justify(forged); err == nil {
+	if _, err := s.participants[1].Seal(forged); err == nil {
 		t.Error("a dealer encrypted a share to the pool's key")
 	}
-	justification := must(s.participants[1].Justify(complaint))
-	spoilt := justification
-	spoilt.Box = slices.Concat(justification.Box, []byte{0})
-	if key, err := s.participants[3].OpenJustification(spoilt); key != nil || err == nil {
+	sealed := must(s.participants[1].Seal(request))
+	spoilt := sealed
+	spoilt.Box = slices.Concat(sealed.Box, []byte{0})
+	if key, err := s.participants[3].Unseal(spoilt); key != nil || err == nil {
 		t.Error("a member disclosed its key over a box that the pool spoilt")
 	}
 	for range 2 {
-		if key, _ := s.participants[3].OpenJustification(justification); key != nil {
+		if key, _ := s.participants[3].Unseal(sealed); key != nil {
 			t.Error("a member disclosed the key to a good share")
 		}
 	}
@@ -265,7 +254,7 @@ func TestAPoolCannotDrawOutAShare(t *testing.T) {
 func TestADealCountsOnlyFromItsDealerAndForItsAttempt(t *testing.T) {
 	s, again := newStage(newKey(1, 2, 3, 4), nil), newKey(1, 2, 3, 4)
 	again.Attempt[0]++
-	deal, _ := s.participants[1].DealFor(3)
+	deal := s.dealFor(1, 3)
 	for name, err := range map[string]error{
 		"from a stranger":      s.participants[3].Receive(9, deal),
 		"from another member":  s.participants[3].Receive(2, deal),
@@ -282,24 +271,24 @@ func TestADealCountsOnlyFromItsDealerAndForItsAttempt(t *testing.T) {
 func FuzzWhatOthersSay(f *testing.F) {
 	session := newKey(1, 2, 3, 4)
 	s := newStage(session, nil)
-	deal, _ := s.participants[1].DealFor(3)
-	report := must(s.participants[3].Review([]id{1}))
-	for _, seed := range []any{deal, report, report.Complaints[0], must(s.participants[1].Justify(report.Complaints[0]))} {
+	deal := s.dealFor(1, 3)
+	requests := must(s.participants[3].Requests())
+	for _, seed := range []any{deal, requests, requests[0], must(s.participants[1].Seal(requests[0]))} {
 		f.Add([]byte(codec.Marshal(seed)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[Deal](data) })
-		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[DealReview](data) })
-		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[Justification](data) })
+		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[[]DealRequest](data) })
+		allocation.Check(t, data, func() { _, _ = codec.Unmarshal[SealedDeal](data) })
 		d, _ := codec.Unmarshal[Deal](data)
-		r, _ := codec.Unmarshal[DealReview](data)
-		complaint, _ := codec.Unmarshal[Complaint](data)
-		justification, _ := codec.Unmarshal[Justification](data)
+		all, _ := codec.Unmarshal[[]DealRequest](data)
+		request, _ := codec.Unmarshal[DealRequest](data)
+		sealed, _ := codec.Unmarshal[SealedDeal](data)
 		_ = s.participants[3].Receive(1, d)
-		_, _ = s.participants[1].Justify(complaint)
-		_, _ = s.participants[3].OpenJustification(justification)
+		_, _ = s.participants[1].Seal(request)
+		_, _ = s.participants[3].Unseal(sealed)
 		c := NewCoordinator(session)
-		c.HearReview(3, r)
-		c.HearJustification(report.Complaints[0], justification)
+		c.HearRequests(3, all)
+		c.HearSealed(requests[0], sealed)
 	})
 }

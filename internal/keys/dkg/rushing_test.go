@@ -16,9 +16,9 @@ var order, _ = new(big.Int).SetString("73eda753299d7d483339d80809a1d80553bda402f
 // owed sums what the other dealers have dealt to a member, which that member knows before the Byzantine operator deals.
 func (s *stage) owed(member id) *big.Int {
 	sum := new(big.Int)
-	for dealer, p := range s.participants {
-		if deal, _ := p.DealFor(member); dealer != byzantine {
-			sum.Add(sum, new(big.Int).SetBytes(deal.Share))
+	for dealer := range s.participants {
+		if dealer != byzantine {
+			sum.Add(sum, new(big.Int).SetBytes(s.dealFor(dealer, member).Share))
 		}
 	}
 	return sum
@@ -45,7 +45,7 @@ func (s *stage) rush(shift func(g []*big.Int, x int64) *big.Int) (manifest.Shari
 	var all []int
 	for place, m := range s.Members {
 		all = append(all, place)
-		deal, _ := s.participants[m.ID].DealFor(1)
+		deal := s.dealFor(m.ID, 1)
 		if m.ID == byzantine {
 			deal = Deal{Session: s.Name, Dealing: d, Share: values[1].Bytes()}
 		}
@@ -89,14 +89,14 @@ func TestAByzantineMemberWhoseShareIsZeroHarmsNobody(t *testing.T) {
 	}
 }
 
-// The pool passes a justification on to a member, so a padded one could crowd others out of that request.
-func TestAPaddedJustificationIsNotPassedOn(t *testing.T) {
+// The pool passes a sealed deal on to a member, so a padded one could crowd others out of that request.
+func TestAPaddedDealIsNotPassedOn(t *testing.T) {
 	s := newStage(newKey(1, 2, 3, 4), nil)
-	complaint := must(s.participants[3].Review([]id{byzantine})).Complaints[0]
-	padded := must(s.participants[byzantine].Justify(complaint))
+	request := must(s.participants[3].Requests())[1]
+	padded := must(s.participants[byzantine].Seal(request))
 	padded.Box = append(padded.Box, 0)
 	padded.Signature = manifest.Sign(identity(byzantine), padded.statement())
-	if s.HearJustification(complaint, padded) {
+	if s.HearSealed(request, padded) {
 		t.Error("the pool passes it on")
 	}
 }

@@ -12,7 +12,6 @@ import (
 func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, RequestFormat)
 	samples.CheckFilled(t, ResponseFormat)
-	samples.CheckFilled(t, consentFormat)
 }
 
 type exchange[Q, A any] struct {
@@ -28,17 +27,25 @@ func checkStep[Q, A any](t *testing.T, s Step[Q, A]) {
 
 func TestSampleSteps(t *testing.T) {
 	checkStep(t, Greet)
-	checkStep(t, Meet)
+	checkStep(t, Standing)
+	checkStep(t, Fetch)
+	checkStep(t, Offer)
+	checkStep(t, FetchNotice)
+	checkStep(t, Notify)
+	checkStep(t, Endorse)
+	checkStep(t, PrepareEntry)
+	checkStep(t, CommitEntry)
 	checkStep(t, Open)
-	checkStep(t, Exchange)
-	checkStep(t, Justify)
-	checkStep(t, OpenJustification)
+	checkStep(t, Deal)
+	checkStep(t, Receive)
 	checkStep(t, Store)
+	checkStep(t, Prove)
 	checkStep(t, Handover)
 	checkStep(t, Commit)
-	checkStep(t, List)
+	checkStep(t, Meet)
 	checkStep(t, Survey)
+	checkStep(t, Show)
 	checkStep(t, ListPeerStats)
+	checkStep(t, ShowExits)
 	checkStep(t, Exit)
-	checkStep(t, Discard)
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -16,25 +18,41 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
 
-// signedSamples returns the same statements at each call: a cluster file with a reshared validator and an
-// imported one, and the pending reshare that led to the first. Every statement is signed with these unknown fields in it.
-func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
-	random, network := rand.NewChaCha8([32]byte{}), duty.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{8}}
-	file := &ClusterFile{Unknown: unknown, Definition: must(PoolDefinition{
-		Name: "tidewell", Network: network, Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{2}, Graffiti: "hello", Unknown: unknown,
-	}.Sign(poolKey, guardianKey))}
+// statements is a pool with a reshared validator and an imported one.
+type statements struct {
+	definition         PoolDefinition
+	reshared, imported *Certificate
+}
+
+// signedSamples returns the same statements at each call. Every statement is signed with these unknown fields in it.
+func signedSamples(unknown codec.Unknown) statements {
+	random := rand.NewChaCha8([32]byte{})
+	network := duty.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{8}}
+	definition := PoolDefinition{
+		Name:       "tidewell",
+		Network:    network,
+		ChainSpec:  duty.ChainSpec{GenesisTime: 9, SlotMS: 12_000, SlotsPerEpoch: 32, AttestationDue: 3333, AggregateDue: 6667},
+		Withdrawal: duty.Address{1},
+		Guardian:   Guardian{Threshold: 1, Keys: []Key{KeyOf(guardianKey)}},
+		Witnesses:  []cluster.OperatorID{1, 2, 3, 4},
+		Delay:      DefaultDelay,
+		Policy:     Policy{FeeRecipient: duty.Address{2}, Graffiti: "hello"},
+		Unknown:    unknown,
+	}
 	var members Committee
 	for id := cluster.OperatorID(1); id <= 5; id++ {
 		record := must(OperatorRecord{
 			ID: id, Name: fmt.Sprint("op", id), Network: network, Address: "host:1", Capacity: 300,
 			Labels: map[string]string{"region": "eu", "provider": "acme"}, Sequence: 6, Unknown: unknown,
 		}.Sign(private(id)))
-		file.Operators, members = append(file.Operators, record), append(members, record.Member())
+		definition.Operators = append(definition.Operators, record)
+		members = append(members, record.Member())
 	}
+	definition = must(definition.Sign(hotKey))
 	certificate := func(change func(*Sharing)) (*Certificate, *tbls.SecretKey) {
 		secret := must(tbls.GenerateKey(random))
-		s := Sharing{ValidatorParameters: file.Definition.DefaultParameters(), Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
-		s.ValidatorParameters.Unknown = unknown
+		s := Sharing{Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
+		s.ValidatorParameters = ValidatorParameters{Network: network.GenesisValidatorsRoot, Pool: definition.ID(), Unknown: unknown}
 		for _, share := range must(tbls.Split(secret, 4, 3, random)) {
 			s.Shares = append(s.Shares, share.PublicKey())
 		}
@@ -43,51 +61,55 @@ func signedSamples(unknown codec.Unknown) (*ClusterFile, *PendingReshare) {
 		for _, m := range s.Members {
 			c.Receipts = append(c.Receipts, Sign(private(m.ID), s.Digest()))
 		}
-		file.Validators = append(file.Validators, c)
 		return c, secret
 	}
 	reshared, _ := certificate(func(s *Sharing) {
-		s.Generation, s.Former, s.Credentials, s.Gwei = 2, members[:4], deposit.Credentials{0: 1, 12: 1}, 32e9
+		s.Generation = 2
+		s.Former = members[:4]
+		s.Credentials = deposit.Credentials{0: 1, 12: 1}
+		s.Gwei = 32e9
 	})
 	for _, m := range reshared.Former {
-		h := Handover{From: m.ID, SigningLimit: duty.Watermark{Source: 29, Target: 31, Slot: 992}, Unknown: unknown}
-		h.Signature = Sign(private(m.ID), h.Digest(reshared.Digest()))
-		reshared.Handovers = append(reshared.Handovers, h)
+		reshared.Handovers = append(reshared.Handovers, reshared.SignHandover(m.ID, private(m.ID), reshared.LowWatermark))
 	}
 	imported, whole := certificate(func(*Sharing) {})
 	imported.Owner = must(whole.Prove(imported.ownerStatement(), random))
-	reshared.Sign(poolKey, guardianKey)
-	imported.Sign(poolKey, guardianKey)
-	file.Sign(poolKey)
-	reshare := &PendingReshare{Sharing: reshared.Sharing, Receipts: reshared.Receipts, Unknown: unknown}
-	reshare.Signature = Sign(guardianKey, reshare.digest())
-	return file, reshare
+	return statements{definition, reshared, imported}
 }
 
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
-	file, reshare := signedSamples("")
+	signed := signedSamples("")
 	for i, err := range []error{
-		samples.CheckText(t, OperatorRecordFormat, file.Operators[0]).Verify(),
-		samples.CheckText(t, poolDefinitionFormat, file.Definition).Verify(),
-		samples.CheckText(t, clusterFormat, *file).Verify(func() {}),
-		samples.Check(t, certificateFormat, *file.Validators[0]).Verify(),
-		samples.Check(t, pendingReshareFormat, *reshare).Verify(),
-		samples.Check(t, sharingFormat, reshare.Sharing).CheckReceipts(reshare.Receipts),
+		samples.CheckText(t, OperatorRecordFormat, signed.definition.Operators[0]).Verify(),
+		samples.CheckText(t, poolDefinitionFormat, signed.definition).Verify(),
+		samples.Check(t, CertificateFormat, *signed.reshared).Verify(),
+		samples.Check(t, sharingFormat, signed.reshared.Sharing).CheckReceipts(signed.reshared.Receipts),
+		must(CertificateFormat.Decode(samples.Same(t, "imported-certificate.cbor", CertificateFormat.Encode(signed.imported)))).Verify(),
 	} {
 		if err != nil {
 			t.Errorf("sample %d: %v", i, err)
 		}
 	}
 	samples.CheckFilled(t, fingerprintFormat)
-	samples.CheckFilled(t, promiseFormat)
 	samples.CheckFilled(t, handoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)
+	samples.CheckFilled(t, shareProofFormat)
+	samples.CheckFilled(t, importTicketFormat)
+	ticket := ImportTicket(tbls.PublicKey{1})
+	samples.Same(t, "import-ticket.digest", ticket[:])
+	samples.Same(t, "reader-key.seed", ReaderKey(Digest{1}).Seed())
+}
+
+func TestADefinitionFromBeforeTheLogIsRefusedInPlainWords(t *testing.T) {
+	_, err := LoadPoolDefinition("testdata/older-definition.json")
+	if err == nil || !strings.Contains(err.Error(), "version 1, which this build no longer reads") {
+		t.Errorf("got %v", err)
+	}
 }
 
 // Another program must be able to check a signature from docs/formats.md alone.
 func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
-	file, _ := signedSamples(samples.LaterField)
-	record := file.Operators[0]
+	record := signedSamples(samples.LaterField).definition.Operators[0]
 	digest := sha256.Sum256(bytes.Replace(OperatorRecordFormat.Encode(&record), record.Signature[:], make([]byte, ed25519.SignatureSize), 1))
 	if !ed25519.Verify(record.Identity[:], digest[:], record.Signature[:]) {
 		t.Error("the signature covers other bytes")
@@ -95,45 +117,43 @@ func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
 }
 
 func TestSignaturesOverUnknownFieldsSurviveThisBuild(t *testing.T) {
-	written, reshare := signedSamples(samples.LaterField)
-	stored := samples.Same(t, "cluster-file-of-a-later-build.json", clusterFormat.EncodeText(written))
-	passedOn := must(clusterFormat.Decode(clusterFormat.Encode(must(clusterFormat.DecodeText(stored)))))
-	if err := passedOn.Verify(func() {}); err != nil {
+	written := signedSamples(samples.LaterField)
+	definition := passOn(t, poolDefinitionFormat, "definition-of-a-later-build.json", &written.definition)
+	c := passOn(t, CertificateFormat, "certificate-of-a-later-build.json", written.reshared)
+	if err := errors.Join(definition.Verify(), c.Verify()); err != nil {
 		t.Error(err)
-	}
-	if reshare = must(pendingReshareFormat.Decode(pendingReshareFormat.Encode(reshare))); reshare.Verify() != nil {
-		t.Error(reshare.Verify())
 	}
 
 	// Each statement's own signature covers its unknown fields, so nobody can strip them.
-	c := passedOn.Validators[0]
 	for i, statement := range []struct {
 		unknown *codec.Unknown
 		verify  func() error
 	}{
-		{&passedOn.Unknown, func() error { return passedOn.Verify(func() {}) }},
-		{&passedOn.Definition.Unknown, func() error { return passedOn.Definition.Verify() }},
-		{&passedOn.Operators[0].Unknown, func() error { return passedOn.Operators[0].Verify() }},
-		{&c.Unknown, c.Verify},
-		{&c.Sharing.Unknown, func() error { return c.CheckReceipts(c.Receipts) }},
-		{&c.ValidatorParameters.Unknown, func() error { return c.CheckReceipts(c.Receipts) }},
-		{&c.Handovers[0].Unknown, c.checkHandovers},
-		{&reshare.Unknown, reshare.Verify},
+		{&definition.Unknown, func() error { return definition.Verify() }},
+		{&definition.Operators[0].Unknown, func() error { return definition.Operators[0].Verify() }},
+		{&c.Sharing.Unknown, c.Verify},
+		{&c.ValidatorParameters.Unknown, c.Verify},
 	} {
-		if *statement.unknown = ""; statement.verify() == nil {
+		*statement.unknown = ""
+		if statement.verify() == nil {
 			t.Errorf("statement %d holds without its unknown field", i)
 		}
 		*statement.unknown = samples.LaterField
 	}
 }
 
+// passOn returns a stored sample, after this build has read it as text and has passed it on as a record.
+func passOn[T any](t *testing.T, format codec.Format[T], name string, written *T) *T {
+	t.Helper()
+	stored := samples.Same(t, name, format.EncodeText(written))
+	return must(format.Decode(format.Encode(must(format.DecodeText(stored)))))
+}
+
 // Samples are never replaced, so this test holds every later build to what the earlier ones signed.
 func TestEveryStoredStatementStillVerifies(t *testing.T) {
 	verifyEach(t, OperatorRecordFormat, (*OperatorRecord).Verify)
 	verifyEach(t, poolDefinitionFormat, (*PoolDefinition).Verify)
-	verifyEach(t, certificateFormat, (*Certificate).Verify)
-	verifyEach(t, pendingReshareFormat, (*PendingReshare).Verify)
-	verifyEach(t, clusterFormat, func(file *ClusterFile) error { return file.Verify(func() {}) })
+	verifyEach(t, CertificateFormat, (*Certificate).Verify)
 }
 
 // verifyEach verifies each sample of a kind, after this build has passed it on in both forms.

@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
 func must[T any](v T, err error) T {
@@ -24,70 +23,108 @@ func private(seed cluster.OperatorID) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(seed)))
 }
 
-var poolKey, guardianKey = private(100), private(101)
+var hotKey, guardianKey = private(100), private(101)
 
-// sample returns a file with one validator that has been refreshed. All sign what change makes of it, up to the stage named.
-func sample(stage string, change func(*ClusterFile, *Certificate)) *ClusterFile {
-	file := &ClusterFile{Definition: must(PoolDefinition{Name: "p", Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{1}}.Sign(poolKey, guardianKey))}
-	secret := must(tbls.GenerateKey(rand.Reader))
-	c := &Certificate{Sharing: Sharing{ValidatorParameters: file.Definition.DefaultParameters(), PublicKey: secret.PublicKey(), Generation: 1}, LowWatermark: duty.Watermark{Source: 3, Target: 5, Slot: 160}}
-	file.Validators = []*Certificate{c}
-	for i, share := range must(tbls.Split(secret, 4, 3, rand.Reader)) {
-		id := cluster.OperatorID(i + 1)
-		record := must(OperatorRecord{ID: id, Name: fmt.Sprint("op", id), Address: "host:1"}.Sign(private(id)))
-		file.Operators, c.Members, c.Shares = append(file.Operators, record), append(c.Members, record.Member()), append(c.Shares, share.PublicKey())
+func expect(t *testing.T, err error, want string) {
+	t.Helper()
+	if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want %q", err, want)
 	}
-	c.Former = c.Members
-	before := func(next string) {
-		if next == stage {
-			change(file, c)
-		}
-	}
-	before("members")
-	for _, m := range c.Members {
-		h := Handover{From: m.ID, SigningLimit: c.LowWatermark}
-		h.Signature = Sign(private(m.ID), h.Digest(c.Digest()))
-		c.Receipts, c.Handovers = append(c.Receipts, Sign(private(m.ID), c.Digest())), append(c.Handovers, h)
-	}
-	before("certificate")
-	c.Sign(poolKey, guardianKey)
-	before("file")
-	file.Sign(poolKey)
-	before("nobody")
-	return file
 }
 
-func TestVerify(t *testing.T) {
-	type (
-		F = *ClusterFile
-		C = *Certificate
-	)
-	for _, c := range []struct {
-		stage, want string
-		change      func(F, C)
+func TestVerifyAResharing(t *testing.T) {
+	type C = *Certificate
+	for i, c := range []struct {
+		want   string
+		change func(C)
 	}{
-		{"certificate", "", func(_ F, c C) { c.Receipts[0], c.Handovers = Signature{}, c.Handovers[1:] }},
-		{"nobody", "not as its pool signed", func(f F, _ C) { f.Validators = nil }},
-		{"file", "definition is not as", func(f F, _ C) { f.Definition.Withdrawal[0]++ }},
-		{"file", "not as its operator signed", func(f F, _ C) { f.Operators[0].Address = "thief:1" }},
-		{"file", "no record of operator 1", func(f F, _ C) { f.Operators = f.Operators[1:] }},
-		{"file", "listed twice", func(f F, c C) { f.Validators = append(f.Validators, c) }},
-		{"file", "pool did not sign", func(_ F, c C) { c.LowWatermark.Target++ }},
-		{"file", "guardian did not sign", func(_ F, c C) { c.Sign(poolKey, poolKey) }},
-		{"certificate", "did not sign this sharing", func(_ F, c C) { c.FeeRecipient[0]++ }},
-		{"certificate", "2 members have not signed", func(_ F, c C) { clear(c.Receipts[2:]) }},
-		{"certificate", "only 2 of its 4", func(_ F, c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
-		{"certificate", "did not hand it over", func(_ F, c C) { c.Handovers[0].SigningLimit.Target-- }},
-		{"certificate", "low watermark lies under", func(_ F, c C) { c.LowWatermark.Source-- }},
-		{"members", "one polynomial", func(_ F, c C) { c.Shares[0], c.Shares[1] = c.Shares[1], c.Shares[0] }},
-		{"members", "fewer than 3", func(_ F, c C) { c.Shares = []tbls.PublicKey{c.PublicKey, c.PublicKey, c.PublicKey, c.PublicKey} }},
-		{"members", "two seats", func(_ F, c C) { c.Members[0] = c.Members[1] }},
-		{"members", "address in the pool's definition", func(_ F, c C) { c.Gwei, c.Credentials[0] = 32e9, 1 }},
+		{"", func(c C) { c.Receipts[0], c.Handovers = Signature{}, c.Handovers[1:] }},
+		{"did not sign this sharing", func(c C) { c.Pool[0]++ }},
+		{"2 members have not signed", func(c C) { clear(c.Receipts[2:]) }},
+		{"two seats", func(c C) { c.Members = Committee{c.Members[1], c.Members[1], c.Members[2], c.Members[3]} }},
+		{"only 2 of its 4", func(c C) { c.Handovers = c.Handovers[:2] }},
+		{"two handovers", func(c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
+		{"did not hand it over", func(c C) { c.LowWatermark.Source-- }},
+		{"did not hand it over", func(c C) { c.LowWatermark.Target++ }},
+		{"did not hand it over", func(c C) { c.Handovers[0] = c.SignHandover(5, private(5), c.LowWatermark) }},
+		{"did not hand it over", func(c C) {
+			toOthers := c.Sharing
+			toOthers.Members = c.Former
+			c.Handovers[0] = toOthers.SignHandover(1, private(1), c.LowWatermark)
+		}},
+		{"did not hand it over", func(c C) {
+			earlier := c.Sharing
+			earlier.Generation--
+			c.Handovers[0] = earlier.SignHandover(1, private(1), c.LowWatermark)
+		}},
+		{"", func(c C) { // a handover names no sharing
+			another := c.Sharing
+			another.Transcript[0]++
+			c.Handovers[0] = another.SignHandover(1, private(1), c.LowWatermark)
+		}},
 	} {
-		read := must(clusterFormat.DecodeText(sample(c.stage, c.change).Text()))
-		if err := read.Verify(func() {}); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
-			t.Errorf("got %v, want %q", err, c.want)
-		}
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			certificate := signedSamples("").reshared
+			c.change(certificate)
+			expect(t, certificate.Verify(), c.want)
+		})
+	}
+}
+
+func TestVerifyAnImport(t *testing.T) {
+	for want, change := range map[string]func(*Certificate){
+		"owner did not choose":      func(c *Certificate) { c.LowWatermark.Source-- },
+		"1 members have not signed": func(c *Certificate) { c.Receipts[0] = Signature{} },
+		"no former members":         func(c *Certificate) { c.Handovers = make([]Handover, 1) },
+	} {
+		certificate := signedSamples("").imported
+		change(certificate)
+		expect(t, certificate.Verify(), want)
+	}
+}
+
+func TestVerifyADefinition(t *testing.T) {
+	type D = *PoolDefinition
+	for want, change := range map[string]func(D){
+		"burn the stake":             func(d D) { d.Withdrawal = duty.Address{} },
+		"burn the fees":              func(d D) { d.Policy.FeeRecipient = duty.Address{} },
+		"differ from the hot key":    func(d D) { d.Guardian.Keys[0] = KeyOf(hotKey) },
+		"twice":                      func(d D) { d.Guardian = Guardian{2, []Key{{1}, {1}}} },
+		"is impossible":              func(d D) { d.Guardian.Threshold = 2 },
+		"does not lie between":       func(d D) { d.Delay = -1 },
+		"slot length":                func(d D) { d.ChainSpec.SlotMS = 0 },
+		"not as its operator signed": func(d D) { d.Operators[0].Address = "thief:1" },
+		"lists an operator twice":    func(d D) { d.Operators[4] = d.Operators[0] },
+		"name, id or identity":       func(d D) { d.Operators[4] = must(d.Operators[0].Sign(private(9))) },
+		"on another network":         func(d D) { d.Network.GenesisValidatorsRoot[0]++ },
+		"not admitted operator 9":    func(d D) { d.Witnesses[0] = 9 },
+		"":                           func(d D) { d.ChainSpec.GenesisTime = 0 },
+	} {
+		definition := signedSamples("").definition
+		change(&definition)
+		_, err := definition.Sign(hotKey)
+		expect(t, err, want)
+	}
+	altered := signedSamples("").definition
+	altered.Withdrawal[0]++
+	expect(t, altered.Verify(), "definition is not as")
+}
+
+func TestAProofCountsOnlyForItsPlaceEntryAndEpoch(t *testing.T) {
+	shares := must(tbls.Split(must(tbls.GenerateKey(rand.Reader)), 4, 3, rand.Reader))
+	var s Sharing
+	for _, share := range shares {
+		s.Shares = append(s.Shares, share.PublicKey())
+	}
+	entry := Digest{1}
+	proofs := []tbls.Signature{
+		s.ProveShare(shares[0], entry, 7),
+		s.ProveShare(shares[0], entry, 7),
+		s.ProveShare(shares[2], entry, 6),
+		s.ProveShare(shares[3], Digest{2}, 7),
+	}
+	if got := s.CountProofs(proofs, entry, 7); got != 1 || s.CountProofs(proofs[:1], entry, 7) != 0 {
+		t.Errorf("%d proofs count", got)
 	}
 }
 
@@ -105,32 +142,15 @@ func TestAForeignFileIsNamed(t *testing.T) {
 	}
 }
 
-func FuzzCluster(f *testing.F) {
-	f.Add(sample("", nil).Text())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		allocation.Check(t, data, func() { _, _ = clusterFormat.DecodeText(data) })
-		if file, err := clusterFormat.DecodeText(data); err == nil {
-			file.Sign(poolKey)
-			_ = file.Verify(func() {})
-			for _, c := range file.Validators {
-				if c != nil {
-					c.Sign(poolKey, guardianKey)
-					_ = c.Verify()
-				}
-			}
-		}
-	})
-}
-
 // In a DKG, the id 0 stands for the dealer of an import.
 func TestNoOperatorHasTheIDZero(t *testing.T) {
-	file := sample("", nil)
-	members := file.Validators[0].Members
+	signed := signedSamples("")
+	members := signed.reshared.Members
 	members[0].ID = 0
 	if members.Check() == nil {
 		t.Error("a committee has a member with the id 0")
 	}
-	record := file.Operators[0]
+	record := signed.definition.Operators[0]
 	record.ID = 0
 	record.Signature = Sign(private(1), record.digest())
 	if record.Verify() == nil {

@@ -9,28 +9,26 @@ import (
 	"testing"
 )
 
-// nextBuildEdits turn certificate.go into that of a build which writes version 2 of the sharing and of the handover
-// promise. Each gains a required field. testdata/nextbuild holds the rest of that build, and its test.
+// nextBuildEdits turn sharing.go into that of a build which writes version 3 of the sharing, with one more required
+// field. testdata/nextbuild holds the rest of that build, and its test.
 var nextBuildEdits = map[string]string{
-	`Define[Sharing]("sharing", 1)`:           `Define("sharing", 2, codec.Earlier(1, sharingFromV1))`,
-	`Define[Handover]("handover promise", 1)`: `Define("handover promise", 2, codec.Earlier(1, handoverFromV1))`,
-	"type Sharing struct {":                   "type Sharing struct {\nMandate Digest `codec:\"9,mandate\"`",
-	"type Handover struct {":                  "type Handover struct {\nEntry Digest `codec:\"4,entry\"`",
+	`Define[Sharing]("sharing", 2)`: `Define("sharing", 3, codec.Earlier(2, sharingFromV2))`,
+	"type Sharing struct {":         "type Sharing struct {\nMandate Digest `codec:\"9,mandate\"`",
 }
 
 // The next build is a real one: the compiler makes it from this package, with the edits laid over it.
 func TestCertificatesOfThisBuildVerifyInTheNextBuild(t *testing.T) {
-	source := string(must(os.ReadFile("certificate.go")))
+	source := string(must(os.ReadFile("sharing.go")))
 	for old, edited := range nextBuildEdits {
 		if !strings.Contains(source, old) {
-			t.Fatalf("certificate.go no longer has %q: bring nextBuildEdits and testdata/nextbuild up to date", old)
+			t.Fatalf("sharing.go no longer has %q: bring nextBuildEdits and testdata/nextbuild up to date", old)
 		}
 		source = strings.Replace(source, old, edited, 1)
 	}
-	edited := filepath.Join(t.TempDir(), "certificate.go")
+	edited := filepath.Join(t.TempDir(), "sharing.go")
 	overlay := filepath.Join(t.TempDir(), "overlay.json")
 	replaced := map[string]string{
-		"certificate.go":    edited,
+		"sharing.go":        edited,
 		"earlier_next.go":   "testdata/nextbuild/earlier.go.txt",
 		"nextbuild_test.go": "testdata/nextbuild/next_test.go.txt",
 	}
