@@ -165,7 +165,7 @@ func TestPrysmDuties(t *testing.T) {
 // capturedValidators returns the four whose requests were captured.
 func capturedValidators(t *testing.T) (validators []FollowedValidator) {
 	for _, a := range ok(parseData[[]assignment](capturedExchange(t, "POST_eth_v1_validator_duties_sync").Resp)) {
-		validators = append(validators, FollowedValidator{a.Validator, a.PublicKey, duty.Address{1}})
+		validators = append(validators, FollowedValidator{a.Validator, a.PublicKey, []duty.PolicyChange{{Policy: duty.Policy{FeeRecipient: duty.Address{1}}}}})
 	}
 	return validators
 }
@@ -176,7 +176,7 @@ func TestPrysmSubscriptionsAndPreparation(t *testing.T) {
 	c := replay(t, subscriptions, capturedExchange(t, "POST_eth_v1_validator_duties_sync"), capturedExchange(t, "POST_eth_v1_validator_duties_attester"),
 		capturedExchange(t, "POST_eth_v1_validator_beacon_committee_subscriptions"), capturedExchange(t, "POST_eth_v1_validator_prepare_beacon_proposer"))
 	c.SetValidators(capturedValidators(t))
-	f := follower{dutySource: dutySource{c, ok(c.Chain(t.Context())), c.validators.Load()}}
+	f := follower{dutySource: dutySource{c, ok(c.Chain(t.Context())), c.validators.Load()}, now: time.Now}
 
 	members := ok(f.fetch(t.Context(), listID{duty.KindSyncMessage, 0}, 0))
 	if last := (duty.Duty{Kind: duty.KindSyncMessage, Slot: 31, Validator: 59, Subnets: 0b1101}); len(members.duties) != 4*32 || members.duties[4*32-1] != last {
