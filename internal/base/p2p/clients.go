@@ -28,11 +28,23 @@ var (
 )
 
 const (
-	// maxClients bounds the clients that are served at once, and also those that are in their handshake.
+	// maxClients bounds the clients with one key that are served at once, and also those that are in their handshake.
 	maxClients = 64
 	// clientKeepAlive finds a client that has vanished in a long call. It is also the default of Go's dialler.
 	clientKeepAlive = 15 * time.Second
 )
+
+// clientRooms holds the connections of one key. Some admitted keys are public, and must not crowd out the others.
+type clientRooms struct {
+	calling room // between their knock and the end of their handshake
+	served  room
+}
+
+func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
+	fresh := &clientRooms{calling: room{capacity: maxClients}, served: room{capacity: maxClients}}
+	rooms, _ := n.clientRooms.LoadOrStore(string(key), fresh)
+	return rooms.(*clientRooms)
+}
 
 // receiveClient returns when the client has been served.
 func (n *network) receiveClient(s *socket, exchange *proofs) error {
@@ -41,17 +53,18 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
-	defer n.callingClients.leave(s)
-	if err := n.admit(s, &n.callingClients, exchange); err != nil {
+	rooms := n.roomsOf(key)
+	defer rooms.calling.leave(s)
+	if err := n.admit(s, &rooms.calling, exchange); err != nil {
 		return err
 	}
 	conn := tls.Server(s, pin(n.tls, key))
 	if err := repeatHellos(conn, n.self, exchange.other); err != nil {
 		return err
 	}
-	n.callingClients.leave(s)
-	n.servedClients.enter(s)
-	defer n.servedClients.leave(s)
+	rooms.calling.leave(s)
+	rooms.served.enter(s)
+	defer rooms.served.leave(s)
 	s.trusted = true
 	// Unlike a peer, a client may take its time over reading.
 	err := errors.Join(s.SetDeadline(time.Time{}), s.setUserTimeout(0),

@@ -12,15 +12,15 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
-// parrot serves one client.
-type parrot struct{ client ed25519.PublicKey }
+// parrot serves two clients.
+type parrot struct{ client, other ed25519.PublicKey }
 
-func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.client.Equal(key) }
+func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.client.Equal(key) || e.other.Equal(key) }
 func (parrot) Serve(conn *tls.Conn, _ ed25519.PublicKey) { _, _ = io.Copy(conn, conn) }
 
 func hostOfSeven(t *testing.T) *node {
 	n := newNode(t, 1)
-	n.cfg.Clients = parrot{listed(7, "").Identity}
+	n.cfg.Clients = parrot{listed(7, "").Identity, listed(70, "").Identity}
 	return n.run()
 }
 
@@ -84,4 +84,21 @@ func TestServedClientsAreBounded(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 	}
 	expectHangUp(t, first)
+}
+
+func TestOneKeysConnectionsCrowdOutNoOtherKeys(t *testing.T) {
+	t.Parallel()
+	n := hostOfSeven(t)
+	other := must(n.callAs(70))
+	t.Cleanup(func() { _ = other.Close() })
+	echo := func() {
+		must(other.Write([]byte{1}))
+		must(other.Read(make([]byte, 1)))
+	}
+	echo()
+	for range maxClients + 1 {
+		conn := must(n.callAs(7))
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	echo()
 }

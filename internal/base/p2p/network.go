@@ -41,10 +41,9 @@ type network struct {
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
 
-	dialPermits    chan struct{}
-	strangers      room // callers that have not knocked yet
-	callingClients room // between their knock and the end of their handshake
-	servedClients  room
+	dialPermits chan struct{}
+	strangers   room     // callers that have not knocked yet
+	clientRooms sync.Map // from each key that was ever admitted, to its *clientRooms
 
 	dropped  atomic.Uint64
 	oversize badframes.Count
@@ -103,20 +102,18 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 	}
 	lines := bucket{perSecond: 0.1, burst: 10}
 	n := &network{
-		self:           hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64(), key: publicKey(cfg.Identity)},
-		identity:       cfg.Identity,
-		timeout:        cfg.Timeout,
-		handler:        handler,
-		log:            cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		tls:            tlsConfig,
-		sockets:        cmp.Or(cfg.Sockets, sockets.TCP),
-		listener:       listener,
-		dialPermits:    make(chan struct{}, concurrentDials),
-		clients:        cfg.Clients,
-		callingClients: room{capacity: maxClients},
-		servedClients:  room{capacity: maxClients},
-		warnings:       sparing{lines: lines},
-		refusals:       sparing{lines: lines},
+		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64(), key: publicKey(cfg.Identity)},
+		identity:    cfg.Identity,
+		timeout:     cfg.Timeout,
+		handler:     handler,
+		log:         cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		tls:         tlsConfig,
+		sockets:     cmp.Or(cfg.Sockets, sockets.TCP),
+		listener:    listener,
+		dialPermits: make(chan struct{}, concurrentDials),
+		clients:     cfg.Clients,
+		warnings:    sparing{lines: lines},
+		refusals:    sparing{lines: lines},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.list.Store(&peerList{})

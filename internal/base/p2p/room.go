@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// room bounds a set of inbound connections: those of strangers, of one peer, or of clients.
+// room bounds a set of inbound connections: those of strangers, of one peer, or of the clients with one key.
 // A connection can lose its place only to another in the same room.
 type room struct {
 	mu       sync.Mutex

@@ -39,8 +39,9 @@ type Config struct {
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	Config
-	changed chan struct{}
-	gossip  gossip
+	changed     chan struct{}
+	gossip      gossip
+	readersTurn chan struct{} // holds a value while a reader is served, and for a while after
 
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time
@@ -66,7 +67,13 @@ func New(cfg Config) *Keeper {
 	if cfg.Chain == nil {
 		cfg.Chain = func() *duty.Chain { return nil }
 	}
-	return &Keeper{Config: cfg, changed: make(chan struct{}, 1), gossip: newGossip(), known: map[manifest.Digest]*pool{}}
+	return &Keeper{
+		Config:      cfg,
+		changed:     make(chan struct{}, 1),
+		gossip:      newGossip(),
+		readersTurn: make(chan struct{}, 1),
+		known:       map[manifest.Digest]*pool{},
+	}
 }
 
 // Changed returns a channel, for one receiver, that is signalled when a log has changed or the pools have.

@@ -2,6 +2,7 @@ package logkeeper
 
 import (
 	"errors"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -47,17 +48,33 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 	if len(c.request.Questions) != 1 {
 		return errors.New("a step of the log takes one question")
 	}
-	if c.Access(c.pool, c.caller) == None {
+	access := c.Access(c.pool, c.caller)
+	if access == None {
 		return errors.New("its key is not the pool's")
 	}
 	return step.Serve(c.conn, c.request, keyapi.InTurn(func(question Q) (A, error) {
 		var result A
+		if access == Reader {
+			defer c.takeReadersTurn()()
+		}
 		err := c.with(c.pool, func(log *poollog.Log) (err error) {
 			result, err = do(log, question)
 			return err
 		})
 		return result, err
 	}))
+}
+
+// readersRest is how much longer the readers wait after a request than it took. Anybody can be a reader, so all of them
+// together get only a small part of one processor.
+const readersRest = 9
+
+func (k *Keeper) takeReadersTurn() (end func()) {
+	k.readersTurn <- struct{}{}
+	began := time.Now()
+	return func() {
+		time.AfterFunc(readersRest*time.Since(began), func() { <-k.readersTurn })
+	}
 }
 
 func standing(log *poollog.Log, _ keyapi.None) (poollog.Standing, error) { return log.Standing(), nil }
