@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/samples"
+	_ "github.com/splitkey/splitkey/internal/pool/coordinator" // for the formats that only the pool's program has
 )
 
 const formatsDocument, fieldsDocument = "docs/formats.md", "docs/formats-fields.md"
@@ -106,9 +107,28 @@ func schemaOf[Q, A any](s keyapi.Step[Q, A]) stepSchema {
 }
 
 var stepSchemas = []stepSchema{
-	schemaOf(keyapi.Greet), schemaOf(keyapi.Meet), schemaOf(keyapi.Open), schemaOf(keyapi.Exchange), schemaOf(keyapi.Justify),
-	schemaOf(keyapi.OpenJustification), schemaOf(keyapi.Store), schemaOf(keyapi.Handover), schemaOf(keyapi.Commit), schemaOf(keyapi.List),
-	schemaOf(keyapi.Survey), schemaOf(keyapi.ListPeerStats), schemaOf(keyapi.Exit), schemaOf(keyapi.Discard),
+	schemaOf(keyapi.Greet),
+	schemaOf(keyapi.Standing),
+	schemaOf(keyapi.Fetch),
+	schemaOf(keyapi.Offer),
+	schemaOf(keyapi.FetchNotice),
+	schemaOf(keyapi.Notify),
+	schemaOf(keyapi.Endorse),
+	schemaOf(keyapi.PrepareEntry),
+	schemaOf(keyapi.CommitEntry),
+	schemaOf(keyapi.Open),
+	schemaOf(keyapi.Deal),
+	schemaOf(keyapi.Receive),
+	schemaOf(keyapi.Store),
+	schemaOf(keyapi.Prove),
+	schemaOf(keyapi.Handover),
+	schemaOf(keyapi.Commit),
+	schemaOf(keyapi.Meet),
+	schemaOf(keyapi.Survey),
+	schemaOf(keyapi.Show),
+	schemaOf(keyapi.ListPeerStats),
+	schemaOf(keyapi.ShowExits),
+	schemaOf(keyapi.Exit),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is that of the links, and of all frames that they carry. Raise it with any change to either.
-const Version = 7
+const Version = 8
 
 // Every version of the protocol starts with the magic and its number.
 const (

@@ -54,10 +54,11 @@ func TestTheReaderKeyGetsNoVote(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		reader := w.command(manifest.ReaderKey(w.pool))
 		change := poollog.Change{Mandate: testpool.Mandate(reader.Log.State(), create(1))}
-		w.expect(reader.force(change), "only the pool's hot key")
 		entry := testpool.Next(reader.Log.State(), change)
+		_, err := ask(w.Context(), reader.linkTo(1), keyapi.PrepareEntry, poollog.Proposal{Round: 1, Entry: entry})
+		w.expect(err, "only the pool's hot key")
 		lock := poollog.Lock{Entry: entry, Prepares: testpool.Votes(poollog.Prepare, 1, entry, 1, 2, 3)}
-		_, err := ask(w.Context(), reader.linkTo(1), keyapi.CommitEntry, lock)
+		_, err = ask(w.Context(), reader.linkTo(1), keyapi.CommitEntry, lock)
 		w.expect(err, "only the pool's hot key")
 	})
 }
