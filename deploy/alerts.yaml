@@ -16,12 +16,12 @@ groups:
         expr: splitkey_ready == 0
         for: 15m
         labels: {severity: page}
-        annotations: {summary: "The operator cannot sign for all of its validators. Run splitkey doctor."}
+        annotations: {summary: "The operator has a problem. splitkey status names it, and its fix."}
       - alert: SplitkeyClockWrong
         expr: splitkey_clock_wrong == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Our clock and a beacon node's disagree, so signing has stopped. Check the time service on both machines."}
+        annotations: {summary: "Our clock and a beacon node's disagree, so signing has stopped. splitkey status names the clock to mend."}
       - alert: SplitkeyStoreFailing
         expr: splitkey_store_failing == 1
         for: 1m
@@ -96,6 +96,18 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "A beacon node's clock holds up each slot, or cannot be read. splitkey status names the node."}
+      - alert: SplitkeyBeaconNodeConcern
+        expr: splitkey_beacon_node_concern{concern!="node_unusable"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Beacon node {{ $labels.node }}: {{ $labels.concern }}. splitkey status has the fix."}
+      # This rule takes every warning that has no rule of its own, so a new warning needs no edit here.
+      - alert: SplitkeyNeedsALook
+        expr: >-
+          splitkey_warning{warning!~"fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peer_runs_twice"} == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The warning {{ $labels.warning }} has lasted. splitkey status has the fix."}
       - alert: SplitkeyOneFailureFromStopping
         expr: splitkey_validators_brink > 0
         for: 30m

@@ -147,3 +147,19 @@ tests:
           - {labels: '{alertname="SplitkeyPeerRunsTwice",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeySlowSigning",severity="ticket"}', value: 1}
           - {labels: '{alertname="SplitkeyFewFilesLeft",severity="ticket"}', value: 1}
+
+  - name: a warning with no rule of its own makes a ticket, and a node's concern names the node
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_warning{warning="no_finality"}', values: 1x40}
+      - {series: 'splitkey_warning{warning="one_of_a_later_build"}', values: 1x40}
+      - {series: 'splitkey_warning{warning="duty_missed"}', values: 0x30 1x2 0x7}
+      - {series: 'splitkey_warning{warning="node_forks_differ"}', values: 1x40}
+      - {series: 'splitkey_beacon_node_concern{node="b",place="2",concern="node_forks_differ"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, warning, node) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="SplitkeyNeedsALook",warning="no_finality"}', value: 1}
+          - {labels: '{alertname="SplitkeyNeedsALook",warning="one_of_a_later_build"}', value: 1}
+          - {labels: '{alertname="SplitkeyBeaconNodeConcern",node="b"}', value: 1}

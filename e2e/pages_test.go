@@ -95,15 +95,8 @@ func TestStatusPageWithHostileNames(t *testing.T) {
 		}
 	}
 	o.Misses = []tracker.Duty{miss}
-	mux := http.NewServeMux()
-	mux.Handle("/", page.Handler())
-	for path, answer := range map[string]any{"/v1/overview": o, "/v1/reasons": tracker.Catalogue, "/v1/duties": nil} {
-		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
-	}
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
 
-	b.open(server.URL)
+	b.open(servePage(t, o))
 	for _, part := range []string{"h1", "#verdict", "#misses", "#duty", "#peers", "#risk", "#beacons"} {
 		b.see(part, markup)
 	}
@@ -116,6 +109,46 @@ func TestStatusPageWithHostileNames(t *testing.T) {
 	if refused != "connect-src" {
 		t.Error("the policy lets the page reach another site")
 	}
+}
+
+// The page judges nothing itself, so it must show whatever concern it is given.
+func TestStatusPageShowsEveryConcern(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	o := monitor.Overview{SlotMS: 12_000, DeadlineMS: 4000, SlotsPerEpoch: 32, ClockTexts: []string{"its clock is 5s ahead"}}
+	o.Verdict = "NOT READY"
+	o.Finality.Text = "the chain does not finalise"
+	o.Beacons = []beacon.Health{{Address: "spare:5052"}}
+	var want []string
+	for i, name := range monitor.ConcernNames() {
+		c := monitor.Concern{Name: name, Text: fmt.Sprint("Text ", name), Fix: fmt.Sprint("Mend ", name)}
+		want = append(want, c.Text, c.Fix)
+		if i%2 == 0 {
+			o.Problems = append(o.Problems, c)
+		} else {
+			o.Warnings = append(o.Warnings, c)
+		}
+	}
+	o.Problems[0].Node = "spare:5052"
+
+	b.open(servePage(t, o))
+	b.see("#verdict.bad", want...)
+	b.see("#beacons", "its clock is 5s ahead")
+	b.see("#beacons .bad", string(o.Problems[0].Name))
+	b.see("#finality", "The chain does not finalise")
+	b.inspect()
+}
+
+// servePage returns the address of a status page that shows a fixed overview.
+func servePage(t *testing.T, o monitor.Overview) string {
+	mux := http.NewServeMux()
+	mux.Handle("/", page.Handler())
+	for path, answer := range map[string]any{"/v1/overview": o, "/v1/reasons": tracker.Catalogue, "/v1/duties": nil} {
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL
 }
 
 func TestReportPage(t *testing.T) {

@@ -9,12 +9,15 @@ import (
 	"github.com/splitkey/splitkey/internal/node/doctor"
 )
 
+const doctorHelp = `It opens the folder as a start would, so it needs the password. It changes nothing.
+The operator may be running. It exits 1 on a failure, but not on a warning.`
+
 func doctorCommand(o *options) *cobra.Command {
-	const short = "Check the configuration, clock, disk, limits, beacon nodes and peers, and say how to fix what is wrong"
+	const short = "Check the folder, clock, disk, limits, beacon nodes and peers, and say how to fix what is wrong"
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: short,
-		Long:  short + ".\n\nIt needs no password, and the operator may be running. It exits 1 on a failure, but not on a warning.\n\n" + settingsHelp,
+		Long:  short + ".\n\n" + doctorHelp + "\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
@@ -23,16 +26,13 @@ func doctorCommand(o *options) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := o.config(cmd)
 		patient := doctor.Patient{Dir: o.dir, Config: config, ConfigError: err, PasswordFile: o.namedPasswordFile()}
+		patient.Unlock = o.password
 		patient.Quick = *quick
 		if !*asJSON {
 			patient.Progress = func(text string) { cmd.PrintErrln(text) }
 		}
-		findings, failures := patient.Examine(cmd.Context()), 0
-		for _, f := range findings {
-			if f.Verdict == doctor.Failure {
-				failures++
-			}
-		}
+		findings := patient.Examine(cmd.Context())
+		failures := doctor.Failures(findings)
 		if err := show(cmd, *asJSON, findings, printFindings); err != nil || failures == 0 {
 			return err
 		}
@@ -46,7 +46,7 @@ func printFindings(cmd *cobra.Command, findings []doctor.Finding) {
 	for _, f := range findings {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", strings.Replace(string(f.Verdict), string(doctor.Failure), "FAIL", 1), f.Check, printable(f.Found)))
 		if f.Fix != "" {
-			rows = append(rows, "\t\tFix: "+f.Fix)
+			rows = append(rows, "\t\tFix: "+printable(f.Fix))
 		}
 	}
 	table(cmd, rows)

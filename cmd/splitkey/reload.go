@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/node/monitor"
-	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func reloadCommand(o *options) *cobra.Command {
@@ -23,11 +22,7 @@ Only listen, password_file, max_clock_skew and deadline need a restart.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := monitor.Find(o.path(operator.StatusFile))
-		if err != nil {
-			return err
-		}
+	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
 		defer cancel()
 		outcome, err := client.Reload(ctx)
@@ -35,7 +30,7 @@ Only listen, password_file, max_clock_skew and deadline need a restart.`,
 			return err
 		}
 		return show(cmd, *asJSON, outcome, printReloaded)
-	}
+	})
 	return cmd
 }
 

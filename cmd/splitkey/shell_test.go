@@ -71,7 +71,7 @@ func (s *shell) read(path string) string {
 	return string(data)
 }
 
-func (s *shell) run(line, want string, fails bool) {
+func (s *shell) run(line, want string, fails bool) (output string) {
 	s.Helper()
 	var out bytes.Buffer
 	cmd := newCommand()
@@ -83,10 +83,15 @@ func (s *shell) run(line, want string, fails bool) {
 	if fmt.Fprint(&out, err); (err != nil) != fails || !strings.Contains(out.String(), want) || strings.Contains(out.String(), secret) {
 		s.Errorf("splitkey %s\nwant %q, and failure %v; got:\n%s", line, want, fails, &out)
 	}
+	return out.String()
 }
 
-func (s *shell) ok(line, want string)    { s.Helper(); s.run(line, want, false) }
-func (s *shell) fails(line, want string) { s.Helper(); s.run(line, want, true) }
+func (s *shell) ok(line, want string) { s.Helper(); s.run(line, want, false) }
+
+func (s *shell) fails(line, want string) (output string) {
+	s.Helper()
+	return s.run(line, want, true)
+}
 
 // mistake is a command's last arguments, and what it must say as it fails.
 type mistake struct{ args, want string }

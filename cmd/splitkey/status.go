@@ -19,6 +19,9 @@ import (
 // mostShown is how many of each list fit one screen.
 const mostShown = 5
 
+// answerTimeout is how long an operator may take to tell its status, before it counts as hung.
+const answerTimeout = 10 * time.Second
+
 func statusCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -28,12 +31,8 @@ func statusCommand(o *options) *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "", "show the timelines of the duties of the validator with this `INDEX`")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := monitor.Find(o.path(operator.StatusFile))
-		if err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), 10*time.Second)
+	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
 		if *slot != "" || *validator != "" {
 			duties, err := client.Duties(ctx, *slot, *validator)
@@ -47,14 +46,25 @@ func statusCommand(o *options) *cobra.Command {
 			return err
 		}
 		return show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) { printOverview(cmd, v, client.URL()) })
-	}
+	})
 	return cmd
 }
 
+// withOperator returns the action of a command that speaks to the running operator.
+func (o *options) withOperator(do func(*cobra.Command, *monitor.Client) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		client, err := monitor.Find(o.path(operator.StatusFile))
+		if err == nil {
+			err = do(cmd, client)
+		}
+		return operator.ExplainSilence(o.dir, err)
+	}
+}
+
 func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
-	say(cmd, "%s (operator %d), slot %d: %s", v.Name, v.Operator, v.Slot, verdictOf(v))
-	for _, c := range slices.Concat(v.Problems, v.Warnings) {
-		say(cmd, "  - %s.\n    %s", c.Text, c.Fix)
+	say(cmd, "%s (operator %d), slot %d: %s", v.Name, v.Operator, v.Slot, v.Verdict)
+	for _, line := range v.ConcernLines() {
+		say(cmd, "  %s", printable(line))
 	}
 	say(cmd, "")
 	var phases []string
@@ -70,10 +80,11 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		"Votes\t"+votesOf(v.OnChain.Votes),
 		"Proposals\t"+proposalsOf(v.OnChain.Proposals),
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
-	for _, node := range v.Beacons {
-		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Problem), "in sync")))
-		if clock, found := v.ClockOf(node); found {
-			rows = append(rows, "\tits clock is "+monitor.DescribeOffset(clock))
+	rows = append(rows, "Finality\t"+v.Finality.Text)
+	for i, node := range v.Beacons {
+		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Cause()), "in sync")))
+		if i < len(v.ClockTexts) { // an operator of an earlier build sends none
+			rows = append(rows, "\t"+v.ClockTexts[i])
 		}
 		if node.NoLiveness {
 			rows = append(rows, "\t"+beacon.ErrNoLiveness.Error())
@@ -123,26 +134,6 @@ func unjudged(n int) string {
 		return ""
 	}
 	return fmt.Sprintf("; %d could not be judged", n)
-}
-
-// verdictOf says "ready" only if nothing at all is known to be wrong.
-func verdictOf(v monitor.Overview) string {
-	const lately = 4 // slots
-	switch {
-	case slices.ContainsFunc(v.Problems, func(c monitor.Concern) bool { return c.Halts }):
-		return "CANNOT SIGN"
-	case v.Fenced > 0:
-		return "FENCED"
-	case len(v.Problems) > 0:
-		return "ABOUT TO STOP"
-	case v.Risk.Stopped > 0:
-		return "too many other members are failing"
-	case len(v.Misses) > 0 && v.Misses[0].Slot+lately >= v.Slot:
-		return "it has just missed a duty"
-	case len(v.Warnings) > 0:
-		return "signing, but it needs a look"
-	}
-	return "ready"
 }
 
 // riskOf leaves out each count of 0, which would read as an assurance.

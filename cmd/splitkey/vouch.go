@@ -1,10 +1,11 @@
 package main
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/node/monitor"
-	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -29,12 +30,10 @@ func vouchCommand(o *options) *cobra.Command {
 		Short: "Tell the running operator that its disk is current, so that it may plan without the other members",
 		Long:  vouchWarning,
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := monitor.Find(o.path(operator.StatusFile))
-			if err != nil {
-				return err
-			}
-			report, err := client.Status(cmd.Context())
+		RunE: o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
+			defer cancel()
+			report, err := client.Status(ctx)
 			if err != nil {
 				return err
 			}
@@ -54,6 +53,6 @@ func vouchCommand(o *options) *cobra.Command {
 			}
 			cmd.Println("Vouched. The operator now plans by its disk alone. `splitkey status` shows whether the fence has fallen.")
 			return nil
-		},
+		}),
 	}
 }

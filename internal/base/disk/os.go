@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // folder is a folder of the real file system.
@@ -73,6 +74,8 @@ func (d folder) SyncDir() error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+const lockName = "lock"
+
 // ErrLocked says that another process holds a folder's lock.
 var ErrLocked = errors.New("another process is using this folder: stop it first")
 
@@ -82,15 +85,43 @@ func Lock(dir string) (io.Closer, error) {
 	if _, err := OS(dir); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(fmt.Errorf("locking %s: %w", dir, err), f.Close())
+	err = tryLock(f, syscall.LOCK_EX)
+	if errors.Is(err, ErrLocked) {
+		time.Sleep(50 * time.Millisecond) // CheckLock holds the lock for an instant
+		err = tryLock(f, syscall.LOCK_EX)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
+}
+
+// CheckLock returns the error that Lock would, and makes nothing.
+func CheckLock(dir string) error {
+	if _, err := ReadOnly(dir); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(tryLock(f, syscall.LOCK_SH), f.Close())
+}
+
+func tryLock(f *os.File, how int) error {
+	err := syscall.Flock(int(f.Fd()), how|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = ErrLocked
+	}
+	if err != nil {
+		return fmt.Errorf("locking %s: %w", filepath.Dir(f.Name()), err)
+	}
+	return nil
 }

@@ -27,9 +27,10 @@ type catchUp struct {
 	// nodeSources has each member that has sent reports from this epoch, with the source that the member's node names.
 	nodeSources map[cluster.OperatorID]duty.Epoch
 
-	nextAsk time.Time
-	asks    int  // how often we have asked about lacking validators
-	warned  bool // a person has been told of the fence
+	nextAsk    time.Time
+	asks       int  // how often we have asked about lacking validators
+	warned     bool // a person has been told of the fence
+	sourceLags bool // and that the other members name a later source than our node does
 }
 
 func newCatchUp() catchUp {
@@ -182,6 +183,7 @@ func (m *Machine) warnOfFence() {
 		advice = inStartEpoch
 	case slices.ContainsFunc(s.catchUp.lacking, behind):
 		advice = nodeBehind
+		s.catchUp.sourceLags = true
 	default:
 		advice = inOwnedEpoch
 	}

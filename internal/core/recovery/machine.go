@@ -182,6 +182,16 @@ type State struct {
 	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
 	Fenced  int                   `json:"fenced_validators"`
 	Waiting []duty.ValidatorIndex `json:"-"` // those validators, in order. It must not be changed
+	// NamedSource is from the beacon node's latest attestation data since the start, or nil.
+	NamedSource *NamedSource `json:"named_source,omitempty"`
+	// NodeSourceLags says that a fence has lasted in this epoch, and that f+1 other members name a later source.
+	NodeSourceLags bool `json:"node_source_lags,omitempty"`
+}
+
+// NamedSource is the source that a beacon node names for the votes of one epoch.
+type NamedSource struct {
+	Source duty.Epoch `json:"source"`
+	Target duty.Epoch `json:"target"`
 }
 
 // State returns how the recovery stands.
@@ -194,6 +204,10 @@ func (m *Machine) State() State {
 		Clocks:     m.time.clocks,
 		Fenced:     len(s.catchUp.fenced),
 		Waiting:    s.catchUp.fenced,
+	}
+	state.NodeSourceLags = s.catchUp.sourceLags
+	if s.source != nil {
+		state.NamedSource = &NamedSource{Source: s.source.epoch, Target: s.source.target}
 	}
 	if s.vouch != nil {
 		state.Vouched = true

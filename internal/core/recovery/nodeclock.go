@@ -257,6 +257,19 @@ type NodeClock struct {
 	Untrusted bool `json:"untrusted,omitempty"` // the operator has turned the node's clock off
 }
 
+// ClockAt returns how an operator would describe a trusted node whose clock is so far ahead of its own.
+func ClockAt(id int, node string, offset time.Duration) NodeClock {
+	delay := max(-offset, 0)
+	return NodeClock{
+		ID:       id,
+		Node:     node,
+		OffsetMS: offset.Milliseconds(),
+		DelayMS:  delay.Milliseconds(),
+		Delays:   delay > healthyGap+onTime,
+		Vetoes:   offset > vetoAhead || offset < -vetoBehind,
+	}
+}
+
 // describe says how the node's clock stands.
 func (n *nodeClock) describe(now Instant) NodeClock {
 	described := NodeClock{

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -132,7 +133,12 @@ type Health struct {
 
 	DateCached   bool `json:"date_cached,omitempty"`   // see CachedDateCause
 	DateReplaced bool `json:"date_replaced,omitempty"` // see ReplacedDateCause
+	Local        bool `json:"local,omitempty"`         // its address is on this machine
+	OtherForks   bool `json:"other_forks,omitempty"`   // its schedule differs from ours, from its head on
 }
+
+// Cause returns the problem, without the node's name in front.
+func (h Health) Cause() string { return strings.TrimPrefix(h.Problem, "beacon node "+h.Address+": ") }
 
 // Health describes each node.
 func (c *Client) Health() []Health {
@@ -142,6 +148,10 @@ func (c *Client) Health() []Health {
 		h := n.snapshot()
 		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness, Events: h.events}
 		all[i].ID = n.id
+		all[i].Local = h.local
+		if chain := c.chain.Load(); chain != nil {
+			all[i].OtherForks = n.checkSameForks(chain, chain.EpochOf(h.head)) != nil
+		}
 		all[i].DateCached = h.dateCached && !n.clockOff
 		all[i].DateReplaced = h.local && h.viaNginx && !h.datePassedOn && !n.clockOff
 		switch {

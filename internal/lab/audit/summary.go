@@ -68,12 +68,27 @@ func (r *Result) Summary() string {
 	list(fmt.Sprintf("Eligible duties missed (%d of %d):", len(r.Missed), missed), r.Missed)
 	list("The machine itself disturbed the run, which excuses nothing:", report.Stalls)
 	list("Findings:", report.Reasons)
+	if gap := r.PossibleGap(); gap != "" {
+		say("\n%s", gap)
+	}
 	if r.Held() {
 		say("\nVerdict: the promises held.")
 	} else {
 		say("\nVerdict: A PROMISE BROKE.")
 	}
 	return strings.Join(lines, "\n") + "\n"
+}
+
+// PossibleGap says, if under 99% of the possible duties landed, how that stands to the third promise.
+func (r *Result) PossibleGap() string {
+	report := r.Report
+	if 100*report.LandedPossible >= 99*report.Possible {
+		return ""
+	}
+	missed := report.Possible - report.LandedPossible
+	excused := missed - (report.Eligible - report.LandedEligible)
+	return fmt.Sprintf("Under 99%% of the possible duties landed. The promise of 99%% is judged on the eligible ones, "+
+		"and %d of those %d misses are excused.", excused, missed)
 }
 
 func landedOf(landed, owed int) string {

@@ -29,7 +29,7 @@ func promises(result *audit.Result) []promise {
 		Title: "No partial before its fsync, and none that conflicts", rules: []audit.Rule{audit.DoublePartial, audit.UnsafeRelease, audit.UnsyncedRelease},
 		Evidence: fmt.Sprintf("Every honest partial was checked, %s of them also against a store as found after a kill.", count(r.StorePartials)),
 	}, {
-		Title: "At least 99% land, with at most f members faulty", rules: []audit.Rule{audit.Liveness},
+		Title: "At least 99% of eligible duties land", rules: []audit.Rule{audit.Liveness},
 		Evidence: fmt.Sprintf("%s of %s eligible duties landed, and %s of the %s that had a faulty member.",
 			count(r.LandedEligible), count(r.Eligible), count(r.LandedStressed), count(r.Stressed)),
 	}, {
@@ -41,6 +41,9 @@ func promises(result *audit.Result) []promise {
 			"and %s another source. %d operators stopped by themselves.",
 			count(r.WrongHeads), count(r.WrongTargets), count(r.WrongSources), len(r.Crashes)),
 	}}
+	if gap := result.PossibleGap(); gap != "" {
+		all[2].Evidence += " " + gap
+	}
 	if r.NoPartials {
 		all[0].Evidence += " Only what reached the chain was judged."
 		all[1].Unjudged, all[1].Evidence = true, "The run was told not to record partials."

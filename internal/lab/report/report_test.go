@@ -139,3 +139,17 @@ func TestALongLargeRunMakesASmallReport(t *testing.T) {
 		t.Errorf("%d bytes, or the last slot is left out", len(text))
 	}
 }
+
+func TestAPromiseThatHeldDoesNotHideMissedPossibleDuties(t *testing.T) {
+	result := run(4)
+	r := &result.Report
+	r.Possible = 164
+	r.LandedPossible = 162
+	r.Eligible = 150
+	r.LandedEligible = 150
+	for _, text := range []string{render(t, result), result.Summary()} {
+		if !strings.Contains(text, "Under 99% of the possible") || !strings.Contains(text, "2 of those 2 misses are excused") {
+			t.Errorf("98.78%% of the possible duties landed, and nothing says why the promise held:\n%.2000s", text)
+		}
+	}
+}

@@ -65,7 +65,7 @@ func TestASpareBehindACacheCostsNothing(t *testing.T) {
 			o.Nodes[1].Use(cacheFor(5 * time.Second))
 		}
 		n.RunTo(8)
-		expectConcern(n, n.Operator(1).Status().Warnings, monitor.NodeClockUnread, n.Operator(1).Nodes[1])
+		expectConcern(n, n.Operator(1).Status().Warnings, "node_clock_unread", n.Operator(1).Nodes[1])
 		n.ExpectAllLanded(0, 16)
 	})
 }
@@ -77,7 +77,7 @@ func TestASlowSpareIsNamed(t *testing.T) {
 		o.Nodes[1].SetClock(-1900 * time.Millisecond)
 		n.RunTo(3.5)
 		expectLogToName(n, o, o.Nodes[1], "holds up")
-		expectConcern(n, o.Status().Warnings, monitor.SlowNodeClock, o.Nodes[1])
+		expectConcern(n, o.Status().Warnings, "slow_node_clock", o.Nodes[1])
 		if offset := o.Status().Clocks[1].OffsetMS; offset > -1900 || offset < -2000 {
 			n.T.Errorf("the status puts the spare's clock at %d ms", offset)
 		}
@@ -94,7 +94,7 @@ func TestASparesVetoIsNamedAndCanBeTurnedOff(t *testing.T) {
 		n.ExpectNoneLanded(0, 4)
 		for _, o := range n.Operators() {
 			expectLogToName(n, o, o.Nodes[1], "signing has stopped")
-			expectConcern(n, o.Status().Problems, monitor.ClockWrong, o.Nodes[1])
+			expectConcern(n, o.Status().Problems, "clock_wrong", o.Nodes[1])
 			o.Configure(func(c *operator.Config) { c.Beacon[1] += "#clock=off" })
 			o.Restart(time.Second)
 		}

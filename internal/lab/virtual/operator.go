@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/node/doctor"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -58,6 +59,13 @@ func (o *Operator) AddNode() *Node {
 		view = o.ID
 	}
 	node := o.network.newNode(machineOf(o.ID, 1+len(o.Nodes)), view)
+	o.Nodes = append(o.Nodes, node)
+	return node
+}
+
+// AddLocalNode is AddNode for a node on the operator's own machine.
+func (o *Operator) AddLocalNode() *Node {
+	node := o.network.newNode(machineOf(o.ID, 0), 0)
 	o.Nodes = append(o.Nodes, node)
 	return node
 }
@@ -253,14 +261,30 @@ func (o *Operator) Status() monitor.Status {
 // Metrics returns what Prometheus would read from the operator.
 func (o *Operator) Metrics() string {
 	o.network.T.Helper()
+	_, text := o.Get("/metrics")
+	return text
+}
+
+// Get asks the operator's status service for a path.
+func (o *Operator) Get(path string) (code int, body string) {
+	o.network.T.Helper()
 	client := http.Client{Transport: sockets.Transport(o.network.outside)}
 	defer client.CloseIdleConnections()
-	response, err := client.Get(o.Monitor().URL() + "/metrics")
+	response, err := client.Get(o.Monitor().URL() + path)
 	o.network.must(err)
 	defer func() { _ = response.Body.Close() }()
 	text, err := io.ReadAll(response.Body)
 	o.network.must(err)
-	return string(text)
+	return response.StatusCode, string(text)
+}
+
+// Doctor runs `splitkey doctor --quick` on the operator's machine, but with a true clock. Time may pass meanwhile.
+func (o *Operator) Doctor() []doctor.Finding {
+	host := o.network.wires.Host(machineOf(o.ID, 0))
+	defer host.Close()
+	config, err := operator.LoadConfig(filepath.Join(o.Dir, operator.ConfigFile))
+	patient := doctor.Patient{Dir: o.Dir, Config: config, ConfigError: err, Unlock: unlock, Sockets: host, Quick: true}
+	return patient.Examine(o.network.ctx)
 }
 
 // Shares returns what the operator's vault holds now.

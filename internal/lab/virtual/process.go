@@ -82,8 +82,11 @@ func (o *Operator) run(ctx context.Context, p *process, dir, name string, synced
 	if o.Seams != nil {
 		o.Seams(&seams)
 	}
-	unlock := func(path string) (vault.Password, error) { return vault.ReadPassword(path, "operator's password") }
 	return operator.Run(ctx, dir, config, unlock, log, operator.Controls{Stop: p.stopAsked}, seams)
+}
+
+func unlock(path string) (vault.Password, error) {
+	return vault.ReadPassword(path, "operator's password")
 }
 
 func (n *Network) logPath(name string) string { return filepath.Join(n.Dir, logsDir, name+".log") }

@@ -37,7 +37,11 @@ func useNodes(nodes ...*virtual.Node) func(*operator.Config) {
 }
 
 func warnings(o *virtual.Operator) string {
-	return strings.Join(monitor.Texts(o.Status().Warnings), "\n")
+	var texts []string
+	for _, c := range o.Status().Warnings {
+		texts = append(texts, c.Text)
+	}
+	return strings.Join(texts, "\n")
 }
 
 // All four members make each change at the same moment. A node that is no longer listed is stopped at once.
@@ -132,7 +136,9 @@ func TestABadFileChangesNothingAndSaysSo(t *testing.T) {
 
 		write(withNodes(ours, stopped.URL)) // a spare may be listed before it runs
 		outcome, err := o.Reload()
-		if err != nil || len(outcome.Notes) != 1 || len(o.Status().Beacons) != 2 || warnings(o) != "" {
+		left := o.Status().Warnings
+		onlyTheSpare := len(left) == 1 && left[0].Name == "node_unusable" && "http://"+left[0].Node == stopped.URL
+		if err != nil || len(outcome.Notes) != 1 || len(o.Status().Beacons) != 2 || !onlyTheSpare {
 			n.T.Errorf("got %+v, %v, and the warnings %q", outcome, err, warnings(o))
 		}
 		n.ExpectAllLanded(0, 12)

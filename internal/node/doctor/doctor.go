@@ -1,20 +1,22 @@
 // Package doctor examines an operator's folder and surroundings, and says how to mend each fault.
-// It needs no password, takes no lock, and leaves nothing behind.
+// It opens the folder with the code of a start, but changes nothing in it and keeps no lock.
+//
+// Of a running operator, the doctor repeats the operator's own concerns. Its other checks are for what that operator
+// cannot see: whether the next start would succeed, and the beacon nodes that the configuration names now.
 package doctor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -38,6 +40,8 @@ type Finding struct {
 	Verdict Verdict `json:"verdict"`
 	Found   string  `json:"found"`
 	Fix     string  `json:"fix,omitempty"`
+
+	Concern monitor.ConcernName `json:"concern,omitempty"` // if the status has a name for it
 }
 
 // Patient is an operator, running or not.
@@ -46,6 +50,8 @@ type Patient struct {
 	Config       operator.Config
 	ConfigError  error  // why there is no Config
 	PasswordFile string // in place of the configured one
+	Unlock       operator.Unlock
+	Sockets      sockets.Network // nil for the system's network
 
 	// Quick leaves out the check of the event streams, which has to wait for a block.
 	Quick bool
@@ -57,18 +63,43 @@ type Patient struct {
 type exam struct {
 	Patient
 	record   manifest.OperatorRecord
-	live     *monitor.Overview // nil unless it runs
+	live     *monitor.Overview // nil unless it answers
+	silence  error             // why it does not
 	check    string            // the name of the one under way
 	findings []Finding
 }
 
 func (e *exam) note(v Verdict, fix, format string, args ...any) {
-	e.findings = append(e.findings, Finding{e.check, v, fmt.Sprintf(format, args...), fix})
+	e.findings = append(e.findings, Finding{Check: e.check, Verdict: v, Found: fmt.Sprintf(format, args...), Fix: fix})
+}
+
+func (e *exam) noteConcern(v Verdict, c monitor.Concern) {
+	e.findings = append(e.findings, Finding{Check: e.check, Verdict: v, Found: c.Text, Fix: c.Fix, Concern: c.Name})
+}
+
+// operatorSays reports whether the running operator has a concern about a node, so that no check need repeat it.
+func (e *exam) operatorSays(name monitor.ConcernName, node string) bool {
+	return e.live != nil && slices.ContainsFunc(e.live.Concerns(), func(c monitor.Concern) bool {
+		return c.Name == name && c.Node == node
+	})
+}
+
+// Failures counts the findings that make `splitkey doctor` exit 1.
+func Failures(findings []Finding) (count int) {
+	for _, f := range findings {
+		if f.Verdict == Failure {
+			count++
+		}
+	}
+	return count
 }
 
 // Examine runs every check that the folder allows.
 func (p Patient) Examine(ctx context.Context) []Finding {
 	e := &exam{Patient: p, check: "configuration"}
+	if e.Sockets == nil {
+		e.Sockets = sockets.TCP
+	}
 	if errors.Is(p.ConfigError, os.ErrNotExist) {
 		e.note(Failure, "Name the operator's folder with --dir, or make one with `splitkey init`.", "%v", p.ConfigError)
 		return e.findings
@@ -82,8 +113,10 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 		e.note(Failure, "Put the operator's own record back, from a backup or from a pool that has it.", "%v", err)
 		return e.findings
 	}
-	e.live = e.askOperator(ctx)
-	e.configuration(ctx)
+	e.live, e.silence = e.askOperator(ctx)
+	e.configuration()
+	e.check = "folder"
+	e.folder()
 	e.check = "beacon node"
 	readings := e.beaconNodes(ctx)
 	e.check = "events"
@@ -96,104 +129,82 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.limits()
 	e.check = "peers"
 	e.peers()
-	e.check = "signing"
-	e.signing()
+	e.check = "operator"
+	e.operator()
 	return e.findings
 }
 
 func (e *exam) path(name string) string { return filepath.Join(e.Dir, name) }
 
-// askOperator returns nil unless the operator runs.
-func (e *exam) askOperator(ctx context.Context) *monitor.Overview {
+func (e *exam) askOperator(ctx context.Context) (*monitor.Overview, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if client, err := monitor.Find(e.path(operator.StatusFile)); err == nil {
-		if overview, err := client.Overview(ctx); err == nil && overview.Operator == e.record.ID { // another may have its port by now
-			return &overview
-		}
+	var overview monitor.Overview
+	client, err := monitor.FindOver(e.Sockets, e.path(operator.StatusFile))
+	if err == nil {
+		overview, err = client.Overview(ctx)
 	}
-	return nil
+	if err == nil && overview.Operator == e.record.ID {
+		return &overview, nil
+	}
+	// Whatever else answers, or hangs, on the operator's former port may be a stranger. The folder's lock tells.
+	silence := operator.ExplainSilence(e.Dir, monitor.ErrNotRunning)
+	if errors.Is(silence, operator.ErrNotServing) && errors.Is(err, monitor.ErrHung) {
+		return nil, err
+	}
+	return nil, silence
 }
 
-func (e *exam) configuration(ctx context.Context) {
-	before := len(e.findings)
-	e.secretFile(e.path(sharedb.File), "Restore it from a backup.")
-	if path := cmp.Or(e.PasswordFile, e.Config.PasswordPath(e.Dir)); path != "" {
-		e.secretFile(path, "Name the file that holds the password, with password_file.")
-	}
-	if len(manifest.Files(e.path(operator.PoolsDir))) == 0 {
-		e.note(Warning, "Take a pool's definition with `splitkey serve`.", "it serves no pool")
-	}
-	if !operator.IsLoopback(e.Config.StatusListen) {
-		e.note(Warning, "Put a firewall before it, or use 127.0.0.1.", "the status is open to all who reach %s, and names our validators and peers", e.Config.StatusListen)
-	}
-	if e.live == nil {
-		if listener, err := new(net.ListenConfig).Listen(ctx, "tcp", e.Config.Listen); err != nil {
-			e.note(Failure, "If the operator holds the port, it is starting or stuck: see its log. Otherwise free the port, or change listen.", "%v", err)
-		} else {
-			_ = listener.Close() // it was never used
-		}
-	}
-	if len(e.findings) == before {
-		e.note(Healthy, "", "operator %s, which peers reach at %s", e.record.Name, e.record.Address)
-	}
-}
+func (e *exam) stopped() bool { return errors.Is(e.silence, monitor.ErrNotRunning) }
 
-// secretFile checks that a file is there, and private.
-func (e *exam) secretFile(path, ifMissing string) {
-	if _, err := os.Stat(path); err != nil {
-		e.note(Failure, ifMissing, "%v", err)
-	} else if disk.Exposed(path) {
-		e.note(Failure, "chmod 600 "+path, "other users may read or write %s", path)
-	}
-}
-
+// peers adds the details to the operator's concerns about its peers.
 func (e *exam) peers() {
 	if e.live == nil {
-		e.note(Warning, "Start it with `splitkey run`, and ask again.", "the operator is not running, and only it knows its peers")
-		return
-	}
-	links, risk := e.live.Links, e.live.Risk
-	switch {
-	case links.Peers > 0 && links.Linked == 0:
-		e.note(Failure, "Let TCP in at "+e.record.Address+", and out to the peers.", "none of %d is linked", links.Peers)
-		return
-	case risk.Stopped > risk.StoppedHere:
-		e.note(Failure, "Mend what fails here, then tell the members named below, or their pool.", "%d validators have too many members failing to sign", risk.Stopped-risk.StoppedHere)
-	default:
-		e.note(Healthy, "", "%d of %d are linked", links.Linked, links.Peers)
-	}
-	if len(links.SelfTwinReporters) > 0 {
-		e.note(Warning, "Find the other copy of this folder and stop it. One peer alone may be lying.", "operators %v say that this operator runs twice", links.SelfTwinReporters)
+		return // only the operator knows its peers
 	}
 	const mostNamed = 10
+	before := len(e.findings)
 	for _, p := range e.live.Peers[:min(len(e.live.Peers), mostNamed)] {
 		if p.Failing() {
-			e.note(Warning, "Tell its owner, or the pool, whose `splitkey pool scorecard` shows whether others see the same.", "%v", p)
+			e.note(Warning, "Tell its owner, or the pool.", "%v", p)
 		}
+	}
+	links := e.live.Links
+	if len(e.findings) == before && links.Linked == links.Peers {
+		e.note(Healthy, "", "%d of %d are linked", links.Linked, links.Peers)
 	}
 }
 
-// signing gives the running operator's own account, since its beacon nodes may answer us and not it.
-func (e *exam) signing() {
-	if e.live == nil {
-		return // the check of the peers has said so
+// operator repeats the running operator's concerns. It comes last, since its advice depends on the other checks.
+func (e *exam) operator() {
+	const unknown = "the operator is not running, so nothing is known of its peers or its signing"
+	switch {
+	case e.stopped() && Failures(e.findings) > 0:
+		e.note(Warning, "Mend the failures above, and ask again.", unknown)
+		return
+	case e.stopped():
+		e.note(Warning, "Start it with `splitkey run`, and ask again.", unknown)
+		return
+	case e.live == nil:
+		found, fix, _ := strings.Cut(e.silence.Error(), ". ")
+		e.note(Failure, fix+".", "%s", found)
+		return
 	}
-	if e.live.Ready {
-		e.note(Healthy, "", "the operator finds no problem in slot %d", e.live.Slot)
-	}
+
 	for _, c := range e.live.Problems {
-		switch {
-		case c.Name == monitor.NoLinks: // the check of the peers has said so
-		case c.Name == monitor.Starting && e.live.Placed:
-			e.note(Warning, c.Fix, "%s", c.Text)
-		default:
-			e.note(Failure, c.Fix, "%s", c.Text)
+		if c.Passes {
+			e.noteConcern(Warning, c)
+		} else {
+			e.noteConcern(Failure, c)
 		}
 	}
 	for _, c := range e.live.Warnings {
-		if c.Name != monitor.LateEvents && c.Name != monitor.NodeClockUnread { // the checks of the nodes have said so
-			e.note(Warning, c.Fix, "%s", c.Text)
-		}
+		e.noteConcern(Warning, c)
+	}
+	if len(e.live.Concerns()) == 0 {
+		e.note(Healthy, "", "it has no concern in slot %d", e.live.Slot)
+	}
+	if finality := e.live.Finality; finality.Known && !finality.Stalled {
+		e.note(Healthy, "", "%s", finality.Text)
 	}
 }

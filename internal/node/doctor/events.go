@@ -35,6 +35,7 @@ func (e *exam) events(ctx context.Context, healthy []reading) {
 
 	for i, r := range healthy {
 		switch {
+		case e.operatorSays("late_events", r.name):
 		case errs[i] != nil:
 			e.note(Warning, "Let /eth/v1/events through any proxy, or every attestation is late.", "%v", errs[i])
 		case found[i] == beacon.EventsLate:

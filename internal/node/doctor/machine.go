@@ -35,9 +35,6 @@ func (e *exam) disk() {
 	if free := fs.Bavail * uint64(fs.Bsize); err == nil && free < leastFree {
 		e.note(Warning, "Free some space: on a full disk, signing stops.", "only %d MiB are free", free>>20)
 	}
-	if e.live != nil && e.live.SetAside != "" {
-		e.note(Warning, "Check the disk. Do not vouch for it.", "the store was corrupt at this start, and was set aside as %s", e.live.SetAside)
-	}
 }
 
 // timeSyncs appends and syncs as the store does, for a second at most, and returns the times in order.
@@ -46,7 +43,10 @@ func timeSyncs(dir string) (times []time.Duration, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := os.Remove(file.Name()); err != nil { // at once, so that an interrupt leaves nothing behind
+		return nil, err
+	}
 	for end := time.Now().Add(time.Second); len(times) < 20 && (times == nil || time.Now().Before(end)); {
 		began := time.Now()
 		if _, err := file.Write(make([]byte, 512)); err != nil {
@@ -77,19 +77,22 @@ func (e *exam) judgeSyncs(times []time.Duration) {
 
 // limits checks the running operator's resource limits, which need not be this shell's.
 func (e *exam) limits() {
-	const besidesLinks = 256 // clients, requests to beacon nodes, and files
-	limit, whose, needed := monitor.FileLimit(), "this shell", uint64(besidesLinks)
+	limit := monitor.FileLimit()
+	needed := monitor.FilesNeeded(0)
+	whose := "this shell"
 	if e.live != nil {
-		limit, whose = e.live.FileLimit, "the operator"
-		needed += 2 * uint64(e.live.Links.Peers) // while one link replaces another
+		limit = e.live.FileLimit
+		needed = monitor.FilesNeeded(e.live.Links.Peers)
+		whose = "the operator"
 	}
-	found := fmt.Sprintf("%s may open %d files, and needs %d", whose, limit, needed)
-	if limit < needed {
-		e.note(Failure, "Raise LimitNOFILE in the systemd unit, or `ulimit -n`.", "%s", found)
-	} else {
-		e.note(Healthy, "", "%s", found)
+	const found = "%s may open %d files, and needs %d"
+	if limit >= needed {
+		e.note(Healthy, "", found, whose, limit, needed)
+	} else if !e.operatorSays("few_files", "") {
+		e.note(Failure, monitor.FewFilesFix, found, whose, limit, needed)
 	}
 	if e.live != nil && e.live.Validators >= e.record.Capacity {
-		e.note(Warning, "Raise it with `splitkey record`, if the machine has room.", "its %d seats fill the capacity in its operator record, so it takes no more", e.live.Validators)
+		e.note(Warning, "Raise it with `splitkey record`, if the machine has room.",
+			"its %d seats fill the capacity in its operator record, so it takes no more", e.live.Validators)
 	}
 }

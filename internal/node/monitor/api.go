@@ -18,7 +18,7 @@ func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
 	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
 	mux.Handle("GET /", page.Handler())
-	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().status()) })
+	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().review().Status) })
 	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().overview()) })
 	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, tracker.Catalogue) })
 	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
@@ -38,16 +38,13 @@ func routes(op Operator) *http.ServeMux {
 		op.Observe().writeMetrics(w)
 	})
 	get("/healthz", func(w http.ResponseWriter, _ *http.Request) {
-		var problems []string
 		if op.Observe().lagsBy(30 * time.Second) {
-			problems = []string{"the engine has stopped keeping time; restart the operator"}
+			http.Error(w, "the engine has stopped keeping time; restart the operator", http.StatusServiceUnavailable)
+			return
 		}
-		verdict(w, problems, nil)
+		fmt.Fprintln(w, "ok")
 	})
-	get("/readyz", func(w http.ResponseWriter, _ *http.Request) {
-		status := op.Observe().status()
-		verdict(w, Texts(status.Problems), Texts(status.Warnings))
-	})
+	get("/readyz", func(w http.ResponseWriter, _ *http.Request) { answerReadiness(w, op.Observe().review().Status) })
 	return mux
 }
 
@@ -62,14 +59,11 @@ func reply(w http.ResponseWriter, body any) {
 	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }
 
-// verdict answers a health check.
-func verdict(w http.ResponseWriter, problems, warnings []string) {
-	if len(problems) > 0 {
-		http.Error(w, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
-	} else {
-		fmt.Fprintln(w, "ok")
+func answerReadiness(w http.ResponseWriter, s Status) {
+	lines := strings.Join(s.ConcernLines(), "\n")
+	if !s.Ready {
+		http.Error(w, lines, http.StatusServiceUnavailable)
+		return
 	}
-	for _, text := range warnings {
-		fmt.Fprintln(w, "warning:", text)
-	}
+	fmt.Fprintln(w, strings.TrimSpace("ok\n"+lines))
 }

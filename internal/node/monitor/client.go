@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,13 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// Why an operator gives no answer. A first sentence says what was found, and any others what to do.
+var (
+	ErrNotRunning = errors.New("no operator answers for this folder; start it with `splitkey run`")
+	ErrHung       = errors.New("the operator's port is open, but no answer comes: the process hangs, or is paused. " +
+		"Do not start a second one. Read its log, and then resume or restart it")
 )
 
 // Client speaks to one running operator.
@@ -85,6 +93,9 @@ func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) 
 	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+c.contact.Token)
 	response, err := c.http.Do(request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, ErrHung // a port that nobody has open refuses at once
+	}
 	if err != nil {
 		return nil, notRunning(err)
 	}
@@ -96,6 +107,4 @@ func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) 
 	return body, err
 }
 
-func notRunning(err error) error {
-	return fmt.Errorf("no operator answers for this folder; start it with `splitkey run` (%w)", err)
-}
+func notRunning(err error) error { return fmt.Errorf("%w (%w)", ErrNotRunning, err) }

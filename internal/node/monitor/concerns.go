@@ -1,192 +1,180 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
-// Concern is something that is wrong with an operator. Every way of asking about the operator gives the same ones.
-type Concern struct {
-	Name  ConcernName `json:"name"`
-	Text  string      `json:"text"`
-	Fix   string      `json:"fix"`
-	Halts bool        `json:"halts"` // no validator can be counted on to sign here meanwhile
+// catalogue is the one list of what can be wrong with a running operator. The status, its page, /readyz, the metrics
+// and `splitkey doctor` all show what this list finds, and judge nothing of their own about that operator.
+//
+// To add a concern, add a line here, and put its facts into the Snapshot. A cause goes before what follows from it.
+// Every view and the alert rules then have the concern. The tests ask for a row of their own, and a row in
+// docs/outcomes.md.
+var catalogue = []check{
+	{name: "no_chain", severity: halt, find: noChain, beforeChain: true},
+	{name: "no_beacon_node", severity: halt, find: noBeaconNode},
+	{name: "engine_stuck", severity: halt, find: engineStuck},
+	{name: "unknown_fork", severity: halt, find: atUnknownFork},
+	{name: "clock_wrong", severity: halt, find: clockWrong, ofNode: true},
+	{name: "store_failing", severity: halt, find: storeFailing},
+	{name: "store_slow", severity: halt, find: storeSlow},
+	{name: "no_links", severity: halt, find: noLinks},
+	{name: "alone", severity: halt, find: alone},
+	{name: "starting", severity: halt, find: starting},
+	{name: "duties_unknown", severity: halt, find: dutiesUnknown},
+
+	{name: "runs_twice", severity: problem, find: runsTwice, verdict: "RUNS TWICE"},
+	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},
+	{name: "validators_stopped", severity: problem, find: validatorsStopped, verdict: "VALIDATORS STOPPED"},
+	{name: "unknown_fork", severity: problem, find: unknownForkNext, verdict: "ABOUT TO STOP"},
+	{name: "no_liveness", severity: problem, find: noLiveness},
+	{name: "few_files", severity: problem, find: fewFiles, beforeChain: true},
+
+	{name: "duty_missed", severity: warning, find: dutyMissed},
+	{name: "twin_reported", severity: warning, find: twinReported, beforeChain: true},
+	{name: "doppelganger", severity: warning, find: doppelganger, beforeChain: true},
+	{name: "fork_ahead", severity: warning, find: unknownForkAhead},
+	{name: "no_finality", severity: warning, find: noFinality},
+	{name: "store_set_aside", severity: warning, find: storeSetAside, beforeChain: true},
+	{name: "pool_file_damaged", severity: warning, find: poolFileDamaged, beforeChain: true},
+	{name: "stale_settings", severity: warning, find: staleSettings, beforeChain: true},
+	{name: "stopping", severity: warning, find: stopping, beforeChain: true},
+	{name: "node_unusable", severity: warning, find: nodeUnusable, ofNode: true, beforeChain: true},
+	{name: "node_forks_differ", severity: warning, find: nodeForksDiffer, ofNode: true},
+	{name: "late_events", severity: warning, find: lateEvents, ofNode: true},
+	{name: "slow_node_clock", severity: warning, find: slowNodeClock, ofNode: true},
+	{name: "node_clock_unread", severity: warning, find: nodeClockUnread, ofNode: true},
+	{name: "peer_clocks", severity: warning, find: peerClocks},
+	{name: "brink", severity: warning, find: brink},
+	{name: "peers_failing", severity: warning, find: peersFailing},
+	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
 }
 
-// ConcernName is a concern's label in the metrics.
+// check looks for one kind of concern.
+type check struct {
+	name     ConcernName
+	severity severity
+	find     func(*review) []Concern // each with its Text and its Fix
+
+	verdict     string // for a problem, in place of "NOT READY"
+	ofNode      bool   // its concerns may name a beacon node
+	beforeChain bool   // find may be called before the operator knows its chain
+}
+
+type severity int
+
+const (
+	halt    severity = iota // a problem under which no validator can be counted on to sign here
+	problem                 // the operator is not ready
+	warning                 // the operator is ready, but a person should look
+)
+
+// Concern is something that is wrong with an operator.
+type Concern struct {
+	Name   ConcernName `json:"name"`
+	Text   string      `json:"text"`
+	Fix    string      `json:"fix"`
+	Halts  bool        `json:"halts"`            // no validator can be counted on to sign here meanwhile
+	Node   string      `json:"node,omitempty"`   // the address of the beacon node that the concern is about
+	Passes bool        `json:"passes,omitempty"` // it ends by itself within two slots
+}
+
+// ConcernName is a concern's label in the metrics and in the documents.
 type ConcernName string
 
-// The problems. With any of them an operator is not ready.
-const (
-	NoChain       ConcernName = "no_chain"
-	NoBeaconNode  ConcernName = "no_beacon_node"
-	EngineStuck   ConcernName = "engine_stuck"
-	UnknownFork   ConcernName = "unknown_fork"
-	ClockWrong    ConcernName = "clock_wrong"
-	StoreFailing  ConcernName = "store_failing"
-	StoreSlow     ConcernName = "store_slow"
-	NoLinks       ConcernName = "no_links"
-	Alone         ConcernName = "alone"
-	Starting      ConcernName = "starting"
-	DutiesUnknown ConcernName = "duties_unknown"
-	Fenced        ConcernName = "fenced"
-)
+// ConcernNames returns the name of every concern that there can be.
+func ConcernNames() []ConcernName { return namesOf(func(check) bool { return true }) }
 
-// The warnings. An operator signs in spite of them.
-const (
-	ForkAhead       ConcernName = "fork_ahead"
-	PeerClocks      ConcernName = "peer_clocks"
-	NoLiveness      ConcernName = "no_liveness"
-	LateEvents      ConcernName = "late_events"
-	Stopping        ConcernName = "stopping"
-	StaleSettings   ConcernName = "stale_settings"
-	SlowNodeClock   ConcernName = "slow_node_clock"
-	NodeClockUnread ConcernName = "node_clock_unread"
-)
-
-var (
-	problemNames = []ConcernName{NoChain, NoBeaconNode, EngineStuck, UnknownFork, ClockWrong, StoreFailing, StoreSlow, NoLinks, Alone, Starting, DutiesUnknown, Fenced}
-	warningNames = []ConcernName{ForkAhead, PeerClocks, NoLiveness, LateEvents, Stopping, StaleSettings, SlowNodeClock, NodeClockUnread}
-)
-
-// status returns the snapshot's status, with the verdict filled in.
-func (s Snapshot) status() Status {
-	s.Problems, s.Warnings = s.problems(), s.warnings()
-	s.Ready = len(s.Problems) == 0
-	return s.Status
-}
-
-// problems lists why the operator is not ready. A cause comes before what follows from it.
-func (s Snapshot) problems() []Concern {
-	mendNode := tracker.BeaconNode.Advice().Fix
-	if s.NoChainSpec {
-		const text = "nobody has confirmed its network's chain spec"
-		return []Concern{{NoChain, text, "Run `splitkey chain-spec confirm`. The operator need not be stopped.", true}}
-	}
-	if !s.Running {
-		return []Concern{{NoChain, "it has not learnt its chain from a beacon node yet", mendNode, true}}
-	}
-	problems := []Concern{}
-	halts := func(holds bool, name ConcernName, fix, format string, args ...any) {
-		if holds {
-			problems = append(problems, Concern{name, fmt.Sprintf(format, args...), fix, true})
+func namesOf(wanted func(check) bool) (names []ConcernName) {
+	for _, c := range catalogue {
+		if wanted(c) && !slices.Contains(names, c.name) {
+			names = append(names, c.name)
 		}
 	}
-	epoch := s.Chain.EpochOf(s.Slot)
-	forkErr := s.Chain.CheckFork(epoch)
-	inSync := slices.ContainsFunc(s.Beacons, func(h beacon.Health) bool { return h.Problem == "" })
-	halts(!inSync, NoBeaconNode, mendNode, "no beacon node is up and in sync")
-	halts(inSync && s.NodesSilent, NoBeaconNode, mendNode, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
-	halts(s.lagsBy(time.Second), EngineStuck, "Look at this machine's load. If it lasts, restart the operator.", "the engine is still in slot %d, which is over", s.Slot)
-	halts(forkErr != nil, UnknownFork, tracker.UnknownFork.Advice().Fix, "%v", forkErr)
-	if s.ClockWrong {
-		problems = append(problems, s.wrongClockConcern())
-	}
-	halts(s.StoreFailing, StoreFailing, tracker.DiskFailed.Advice().Fix, "the slashing store cannot be written")
-	halts(s.keepsMissing(tracker.DiskSlow), StoreSlow, tracker.DiskSlow.Advice().Fix, "the slashing store was synced too late for every duty of its last two busy slots")
-	unlinked := s.Links.Peers > 0 && s.Links.Linked == 0
-	halts(unlinked, NoLinks, tracker.CutOff.Advice().Fix, "it has no link to any peer")
-	halts(!unlinked && s.keepsMissing(tracker.CutOff), Alone, tracker.CutOff.Advice().Fix, "no other member took part in any duty of its last two busy slots")
-	halts(!s.Placed && !s.ClockWrong, Starting, tracker.Starting.Advice().Fix, "it has not read the time from a beacon node since its start")
-	halts(s.Placed && s.StartSlot > 0 && s.Slot <= s.StartSlot, Starting, tracker.Starting.Advice().Fix, "it has just started, and signs from slot %d on", s.StartSlot+1)
-	halts(s.DutiesUnknown, DutiesUnknown, mendNode, "no beacon node has named the duties and the source of epoch %d", epoch)
-	if s.Fenced > 0 {
-		problems = append(problems, Concern{Fenced, fmt.Sprintf("%d of its validators wait behind the fence", s.Fenced), tracker.Fenced.Advice().Fix, false})
-	}
-	if fork, ahead := s.unknownFork(); ahead && fork.Epoch == epoch+1 { // too near for a warning: an upgrade takes a restart
-		problems = append(problems, s.forkConcern(UnknownFork, fork))
-	}
-	return problems
+	return names
 }
 
-func (s Snapshot) warnings() []Concern {
-	warnings := []Concern{}
-	if fork, ahead := s.unknownFork(); ahead && fork.Epoch > s.Chain.EpochOf(s.Slot)+1 {
-		warnings = append(warnings, s.forkConcern(ForkAhead, fork))
-	}
-	const fix = "Check the time service here and on the beacon node's machine, which may share a wrong clock."
-	switch ahead := time.Duration(s.PeersAheadMS) * time.Millisecond; {
-	case ahead > 0:
-		warnings = append(warnings, Concern{Name: PeerClocks, Text: fmt.Sprintf("most peers' clocks are %v ahead of its own", ahead), Fix: fix})
-	case ahead < 0:
-		warnings = append(warnings, Concern{Name: PeerClocks, Text: fmt.Sprintf("most peers' clocks are %v behind its own, or their frames take that long", -ahead), Fix: fix})
-	}
-	mayAnswer := func(h beacon.Health) bool { return !h.NoLiveness }
-	if s.DoppelgangerChecking > 0 && !slices.ContainsFunc(s.Beacons, mayAnswer) {
-		text := fmt.Sprintf("%d of its validators wait for a doppelganger check, but every beacon node refuses liveness requests", s.DoppelgangerChecking)
-		warnings = append(warnings, Concern{Name: NoLiveness, Text: text, Fix: "To run that check, " + beacon.LivenessAdvice + "."})
-	}
-	for _, node := range s.Beacons {
-		if node.Events == beacon.EventsLate {
-			text := fmt.Sprintf("beacon node %s %s; we poll for its head meanwhile", node.Address, beacon.LateEventsCause)
-			warnings = append(warnings, Concern{Name: LateEvents, Text: text, Fix: beacon.LateEventsCure})
+// review is a snapshot with its concerns. Every view is made from one.
+type review struct {
+	Snapshot
+	peers []Peer
+	risk  Risk // known only once the halts are
+}
+
+func (s Snapshot) review() *review {
+	r := &review{Snapshot: s, peers: s.rankPeers()}
+	r.Problems = []Concern{}
+	r.Warnings = []Concern{}
+	r.Finality = s.describeFinality()
+
+	r.runChecks(halt)
+	r.risk = s.assessRisk(r.halted(), r.peers)
+	r.runChecks(problem)
+	r.runChecks(warning)
+
+	r.Ready = len(r.Problems) == 0
+	r.Verdict = cmp.Or(r.Verdict, "ready")
+	return r
+}
+
+func (r *review) runChecks(of severity) {
+	for _, c := range catalogue {
+		if c.severity == of && (r.Running || c.beforeChain) {
+			r.runCheck(c)
 		}
 	}
-	if s.Stopping != "" {
-		const fix = "Wait four slots at most. A second signal stops it at once."
-		warnings = append(warnings, Concern{Name: Stopping, Text: "it was asked to stop: " + s.Stopping, Fix: fix})
-	}
-	return slices.Concat(warnings, s.clockWarnings(), s.staleSettings())
 }
 
-// staleSettings warns while the last reload has left the configuration file and the settings in force apart.
-func (s Snapshot) staleSettings() []Concern {
-	switch last := s.LastReload; {
-	case last == nil:
-	case last.Refused != "":
-		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
-		return []Concern{{Name: StaleSettings, Text: "its last reload changed nothing: " + last.Refused, Fix: fix}}
-	case len(last.NeedRestart) > 0:
-		text := "these settings have changed in config.yaml, and need a restart: " + strings.Join(last.NeedRestart, ", ")
-		return []Concern{{Name: StaleSettings, Text: text, Fix: "Restart the operator, or undo the change and reload."}}
-	}
-	return nil
-}
-
-// unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.
-func (s Snapshot) unknownFork() (fork duty.Fork, found bool) {
-	if s.Chain == nil {
-		return fork, false
-	}
-	for _, f := range s.Chain.Forks() {
-		if epoch := max(f.Epoch, s.Chain.EpochOf(s.Slot)); s.Chain.CheckFork(epoch) != nil {
-			return s.Chain.ForkAt(epoch), true
+// runCheck adds what one check finds. The first concern of all gives the verdict.
+func (r *review) runCheck(c check) {
+	verdicts := [...]string{halt: "CANNOT SIGN", problem: "NOT READY", warning: "it needs a look"}
+	for _, concern := range c.find(r) {
+		concern.Name = c.name
+		concern.Halts = c.severity == halt
+		r.Verdict = cmp.Or(r.Verdict, c.verdict, verdicts[c.severity])
+		if c.severity == warning {
+			r.Warnings = append(r.Warnings, concern)
+		} else {
+			r.Problems = append(r.Problems, concern)
 		}
 	}
-	return fork, false
 }
 
-func (s Snapshot) begins(f duty.Fork) time.Time { return s.Chain.Start(s.Chain.FirstSlot(f.Epoch)) }
+func (r *review) halted() bool { return len(r.Problems) > 0 && r.Problems[0].Halts }
 
-func (s Snapshot) forkConcern(name ConcernName, f duty.Fork) Concern {
-	text := fmt.Sprintf("all signing stops at %s UTC: %v", s.begins(f).UTC().Format(time.DateTime), s.Chain.CheckFork(f.Epoch))
-	return Concern{Name: name, Text: text, Fix: "Upgrade splitkey before then."}
+// one returns a single concern.
+func one(fix, format string, args ...any) []Concern {
+	return []Concern{{Text: fmt.Sprintf(format, args...), Fix: fix}}
 }
 
-// keepsMissing reports whether we did no duty in the last two busy slots, and missed some in each for this reason.
-// That is the only sign of a disk that hangs, and of peers that are linked but cannot sign.
-func (s Snapshot) keepsMissing(reason tracker.Reason) bool {
-	slots := s.Tracker.Slots()
-	return len(slots) >= 2 && !slices.ContainsFunc(slots[len(slots)-2:], func(slot tracker.Slot) bool {
-		return slot.Signed+slot.Submitted > 0 || slot.Reasons[reason] == 0
-	})
-}
-
-// lagsBy reports whether the engine is still in a slot that ended over so long ago.
-func (s Snapshot) lagsBy(slack time.Duration) bool {
-	return s.Chain != nil && s.Slot != 0 && s.Now.After(s.Chain.Start(s.Slot+1).Add(slack))
-}
-
-// Texts returns what each concern says.
-func Texts(concerns []Concern) (texts []string) {
-	for _, c := range concerns {
-		texts = append(texts, c.Text)
+// when returns one concern if a condition holds, and otherwise none.
+func when(holds bool, fix, format string, args ...any) []Concern {
+	if !holds {
+		return nil
 	}
-	return texts
+	return one(fix, format, args...)
+}
+
+// aboutNode returns a concern whose text begins with a beacon node's address.
+func aboutNode(address, what, fix string) Concern {
+	return Concern{Node: address, Text: fmt.Sprintf("beacon node %s %s", address, what), Fix: fix}
+}
+
+// Concerns returns the problems, and then the warnings.
+func (s Status) Concerns() []Concern { return slices.Concat(s.Problems, s.Warnings) }
+
+// ConcernLines words the concerns for a terminal, each with its fix on the next line.
+func (s Status) ConcernLines() (lines []string) {
+	add := func(kind string, concerns []Concern) {
+		for _, c := range concerns {
+			lines = append(lines, fmt.Sprintf("%s %s: %s.", kind, c.Name, strings.TrimSuffix(c.Text, ".")))
+			lines = append(lines, "Fix: "+c.Fix)
+		}
+	}
+	add("problem", s.Problems)
+	add("warning", s.Warnings)
+	return lines
 }

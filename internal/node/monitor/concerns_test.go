@@ -3,11 +3,13 @@ package monitor
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -29,64 +31,188 @@ func missTwice(trace engine.TaskTrace) func(*fixed) {
 	}
 }
 
-// The operator has 8 validators, and is in slot 70 of epoch 2.
-func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
-	tested := map[ConcernName]bool{}
-	for _, c := range []struct {
-		name    ConcernName
-		stopped int
-		harm    func(*fixed)
-	}{
-		{NoChain, 8, func(f *fixed) { f.Running, f.Chain, f.Cluster = false, nil, nil }},
-		{NoBeaconNode, 8, func(f *fixed) { f.Beacons[0].Problem = "syncing" }},
-		{NoBeaconNode, 8, func(f *fixed) { f.NodesSilent = true }},
-		{EngineStuck, 8, func(f *fixed) { f.Now = f.Chain.Start(71).Add(2 * time.Second) }},
-		{UnknownFork, 8, forkAt(1)},
-		{UnknownFork, 8, forkAt(2)},
-		{UnknownFork, 0, forkAt(3)},
-		{ForkAhead, 0, forkAt(4)},
-		{ClockWrong, 8, func(f *fixed) { f.ClockWrong, f.Placed = true, false }},
-		{StoreFailing, 8, func(f *fixed) { f.StoreFailing = true }},
-		{StoreSlow, 8, missTwice(engine.TaskTrace{Round: 1, Decided: time.Millisecond})},
-		{Alone, 8, missTwice(engine.TaskTrace{Round: 1, Members: []engine.MemberTrace{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}})},
-		{NoLinks, 8, func(f *fixed) { f.Links.Peers = 3 }},
-		{Starting, 8, func(f *fixed) { f.Placed = false }},
-		{Starting, 8, func(f *fixed) { f.StartSlot = 70 }},
-		{DutiesUnknown, 8, func(f *fixed) { f.DutiesUnknown = true }},
-		{Fenced, 2, func(f *fixed) { f.Fenced, f.Waiting = 2, []duty.ValidatorIndex{1, 5} }},
-		{Stopping, 0, func(f *fixed) { f.Stopping = "we wait" }},
-		{StaleSettings, 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},
-		{StaleSettings, 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},
-		{LateEvents, 0, func(f *fixed) { f.Beacons[0].Events = beacon.EventsLate }},
-		{SlowNodeClock, 0, func(f *fixed) { f.Clocks = []recovery.NodeClock{{DelayMS: 1900, Delays: true}} }},
-		{NodeClockUnread, 0, func(f *fixed) { f.Clocks = []recovery.NodeClock{{Undated: true}} }},
-		{NodeClockUnread, 0, func(f *fixed) { f.Beacons[0].DateCached = true }},
-		{NodeClockUnread, 0, func(f *fixed) { f.Beacons[0].DateReplaced = true }},
-		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = 1500 }},
-		{PeerClocks, 0, func(f *fixed) { f.PeersAheadMS = -1500 }},
-		{NoLiveness, 0, func(f *fixed) { f.DoppelgangerChecking, f.Beacons = 1, []beacon.Health{{NoLiveness: true}} }},
-	} {
-		f := seated(t, 8)
-		f.Validators, f.StartSlot, tested[c.name] = 8, 69, true
-		c.harm(f)
-		kind, wantCode := "problem", http.StatusServiceUnavailable
-		if slices.Contains(warningNames, c.name) {
-			kind, wantCode = "warning", http.StatusOK
-		}
-		o := f.overview()
-		all := slices.Concat(o.Problems, o.Warnings)
-		if len(all) != 1 || all[0].Name != c.name || all[0].Fix == "" || o.Ready != (kind == "warning") || o.Risk.Stopped != c.stopped {
-			t.Errorf("%s: ready is %v, %d have stopped, and the concerns are %+v", c.name, o.Ready, o.Risk.Stopped, all)
-			continue
-		}
-		if code, text := f.get("/readyz"); code != wantCode || !strings.Contains(text, all[0].Text) {
-			t.Errorf("%s: /readyz answers %d: %s", c.name, code, text)
-		}
-		if _, text := f.get("/metrics"); !strings.Contains(text, fmt.Sprintf("\nsplitkey_%s{%[1]s=%q} 1\n", kind, c.name)) {
-			t.Errorf("%s is not in the metrics", c.name)
+func clocks(all ...recovery.NodeClock) func(*fixed) {
+	return func(f *fixed) {
+		f.Beacons = nil
+		for id, clock := range all {
+			clock.ID = id
+			f.Clocks = append(f.Clocks, clock)
+			f.Beacons = append(f.Beacons, beacon.Health{ID: id, Address: clock.Node})
+			f.ClockWrong = f.ClockWrong || clock.Vetoes
 		}
 	}
-	if len(tested) != len(problemNames)+len(warningNames) {
-		t.Errorf("only these were tested: %v", tested)
+}
+
+func clockAt(node string, offset time.Duration) recovery.NodeClock {
+	return recovery.ClockAt(0, node, offset)
+}
+
+// snapshotFault is a state of an operator that has 8 validators, and is in slot 70 of epoch 2.
+type snapshotFault struct {
+	concerns string // all of them, in order, with a "!" before each problem
+	stopped  int    // validators
+	harm     func(*fixed)
+}
+
+var (
+	decided = engine.TaskTrace{Round: 1, Decided: time.Millisecond}
+	unheard = engine.TaskTrace{Round: 1, Members: []engine.MemberTrace{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
+)
+
+// The tests of lab/virtual bring most of these about on whole operators, and ask `splitkey doctor` too.
+var snapshotFaults = []snapshotFault{
+	{"", 0, func(*fixed) {}},
+	{"!no_chain", 8, func(f *fixed) { *f = fixed{Snapshot{Status: Status{Count: f.Count}, Tracker: f.Tracker}} }},
+	{"!no_beacon_node node_unusable", 8, func(f *fixed) { f.Beacons[0].Problem = "syncing" }},
+	{"!no_beacon_node", 8, func(f *fixed) { f.NodesSilent = true }},
+	{"!engine_stuck", 8, func(f *fixed) { f.Now = f.Chain.Start(71).Add(2 * time.Second) }},
+	{"!unknown_fork", 8, forkAt(1)},
+	{"!unknown_fork", 8, forkAt(2)},
+	{"!unknown_fork", 0, forkAt(3)},
+	{"fork_ahead", 0, forkAt(4)},
+	{"!clock_wrong", 8, func(f *fixed) { f.ClockWrong = true; f.Placed = false }},
+	{"!clock_wrong", 8, clocks(clockAt("a", 0), clockAt("b", 5*time.Second))},
+	{"!store_failing", 8, func(f *fixed) { f.StoreFailing = true }},
+	{"!store_slow", 8, missTwice(decided)},
+	{"!alone", 8, missTwice(unheard)},
+	{"!no_links", 8, func(f *fixed) { f.Links.Peers = 3 }},
+	{"!starting", 8, func(f *fixed) { f.Placed = false }},
+	{"!starting", 8, func(f *fixed) { f.StartSlot = 70 }},
+	{"!duties_unknown", 8, func(f *fixed) { f.DutiesUnknown = true }},
+	{"!fenced", 2, func(f *fixed) { f.Fenced = 2; f.Waiting = []duty.ValidatorIndex{1, 5} }},
+	{"!runs_twice", 0, func(f *fixed) { f.Links.SelfTwinReporters = []p2p.ID{2, 3} }},
+	{"twin_reported", 0, func(f *fixed) { f.Links.SelfTwinReporters = []p2p.ID{2, 9} }}, // of two committees
+	{"peer_runs_twice", 0, func(f *fixed) { f.Links.Twins = []p2p.ID{2} }},
+	{"!validators_stopped brink peers_failing", 1, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2, 3} }},
+	{"brink peers_failing", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2} }},
+	{"!few_files", 0, func(f *fixed) { f.FileLimit = 1024; f.Links = p2p.Stats{Peers: 599, Linked: 599} }},
+	{"duty_missed", 0, missTwice(engine.TaskTrace{Round: 1})},
+	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
+	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},
+	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},
+	{"store_set_aside", 0, func(f *fixed) { f.SetAside = "log.corrupt-1" }},
+	{"pool_file_damaged", 0, func(f *fixed) { f.DamagedPools = []string{"a.json is torn"} }},
+	{"no_finality", 0, func(f *fixed) { f.NamedSource = &recovery.NamedSource{Source: 0, Target: 2} }},
+	{"node_unusable", 0, func(f *fixed) { f.Beacons = append(f.Beacons, beacon.Health{Problem: "down"}) }},
+	{"node_forks_differ", 0, func(f *fixed) { f.Beacons[0].OtherForks = true }},
+	{"late_events", 0, func(f *fixed) { f.Beacons[0].Events = beacon.EventsLate }},
+	{"slow_node_clock", 0, clocks(clockAt("a", -1900*time.Millisecond))},
+	{"node_clock_unread", 0, clocks(recovery.NodeClock{Undated: true})},
+	{"node_clock_unread", 0, func(f *fixed) { f.Beacons[0].DateCached = true }},
+	{"node_clock_unread", 0, func(f *fixed) { f.Beacons[0].DateReplaced = true }},
+	{"peer_clocks", 0, func(f *fixed) { f.PeersAheadMS = 1500 }},
+	{"peer_clocks", 0, func(f *fixed) { f.PeersAheadMS = -1500 }},
+	{"doppelganger", 0, func(f *fixed) { f.DoppelgangerDetected = 1 }},
+	{"!no_liveness", 0, func(f *fixed) { f.DoppelgangerChecking = 1; f.Beacons[0].NoLiveness = true }},
+}
+
+func healthy(t *testing.T) *fixed {
+	f := seated(t, 8)
+	f.Validators = 8
+	f.StartSlot = 69
+	f.Beacons = f.Beacons[:1]
+	return f
+}
+
+func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
+	for _, c := range snapshotFaults {
+		f := healthy(t)
+		c.harm(f)
+		o := f.overview()
+		code, probe := f.get("/readyz")
+		_, metrics := f.get("/metrics")
+
+		var names []string
+		for i, concern := range o.Concerns() {
+			kind, mark := "warning", ""
+			if i < len(o.Problems) {
+				kind, mark = "problem", "!"
+			}
+			names = append(names, mark+string(concern.Name))
+			if concern.Fix == "" || !strings.Contains(probe, concern.Text) || !strings.Contains(probe, concern.Fix) {
+				t.Errorf("%+v is not in /readyz: %s", concern, probe)
+			}
+			if !strings.Contains(metrics, fmt.Sprintf("\nsplitkey_%s{%[1]s=%q} 1\n", kind, concern.Name)) {
+				t.Errorf("%s is not in the metrics", concern.Name)
+			}
+		}
+		if strings.Join(names, " ") != c.concerns || o.Risk.Stopped != c.stopped {
+			t.Errorf("%s: %d have stopped, and the concerns are %+v", c.concerns, o.Risk.Stopped, o.Concerns())
+		}
+		ready := !strings.Contains(c.concerns, "!")
+		if o.Ready != ready || (code == http.StatusOK) != ready || (o.Verdict == "ready") != (c.concerns == "") {
+			t.Errorf("%s: ready is %v, the verdict is %q, and /readyz answers %d", c.concerns, o.Ready, o.Verdict, code)
+		}
+	}
+}
+
+func TestEachConcernHasARowHereAndInTheDocuments(t *testing.T) {
+	document, err := os.ReadFile("../../../docs/outcomes.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, problems, _ := strings.Cut(string(document), "\n| Problem |")
+	problems, warnings, _ := strings.Cut(problems, "\n| Warning |")
+	warnings, _, _ = strings.Cut(warnings, "\n\n")
+	for _, c := range catalogue {
+		table, mark := problems, "!"
+		if c.severity == warning {
+			table, mark = warnings, ""
+		}
+		if !strings.Contains(table, fmt.Sprintf("\n| `%s` |", c.name)) {
+			t.Errorf("%s has no row in docs/outcomes.md", c.name)
+		}
+		shows := func(f snapshotFault) bool { return slices.Contains(strings.Fields(f.concerns), mark+string(c.name)) }
+		if !slices.ContainsFunc(snapshotFaults, shows) {
+			t.Errorf("%s has no row in snapshotFaults", c.name)
+		}
+	}
+}
+
+func TestTheFixNamesTheClockThatIsWrong(t *testing.T) {
+	ahead := clockAt("spare", 5*time.Second)
+	for _, c := range []struct {
+		want  string
+		other recovery.NodeClock
+		harm  func(*fixed)
+	}{
+		{"agrees with first. So set the clock of spare right", clockAt("first", 0), func(*fixed) {}},
+		{"If `date` here shows the true time", clockAt("first", 0), func(f *fixed) { f.Beacons[1].Local = true }},
+		{"No other node can say", clockAt("first", 0), func(f *fixed) { f.Beacons[1].DateReplaced = true }},
+		{"No other node can say", recovery.NodeClock{Untrusted: true}, func(*fixed) {}},
+		{"No other node can say", clockAt("first", -5*time.Second), func(*fixed) {}},
+		{"this machine's clock", clockAt("first", 5*time.Second), func(*fixed) {}},
+		{"this machine's clock", clockAt("first", 0), func(f *fixed) { f.PeersAheadMS = 5000 }},
+	} {
+		f := healthy(t)
+		clocks(ahead, c.other)(f)
+		c.harm(f)
+		if fix := f.overview().Problems[0].Fix; !strings.Contains(fix, c.want) {
+			t.Errorf("want %q, got %q", c.want, fix)
+		}
+	}
+}
+
+func TestAVouchIsSuggestedOnlyWhereWaitingHasFailed(t *testing.T) {
+	const suggestion = "`splitkey vouch` ends the wait"
+	for want, harm := range map[string]func(*fixed){
+		suggestion:                  func(*fixed) {},
+		"Wait a few slots":          func(f *fixed) { f.StartSlot = 68 },
+		"the chain finalises, so":   func(f *fixed) { f.NamedSource.Source = 1 },
+		"No beacon node has named":  func(f *fixed) { f.NamedSource = nil },
+		"Compare our node":          func(f *fixed) { f.NodeSourceLags = true },
+		"come back: operator 4":     func(f *fixed) { f.Links.Unlinked = []p2p.ID{4} },
+		"cannot be vouched for":     func(f *fixed) { f.VouchRefused = 8 },
+		"vouched for, and that was": func(f *fixed) { f.Vouched = true },
+	} {
+		f := healthy(t)
+		f.StartSlot = 40
+		f.Fenced = 8
+		f.NamedSource = &recovery.NamedSource{Source: 0, Target: 2}
+		harm(f)
+		fix := f.overview().Problems[0].Fix
+		if !strings.Contains(fix, want) || want != suggestion && strings.Contains(fix, suggestion) {
+			t.Errorf("want %q, got %q", want, fix)
+		}
 	}
 }

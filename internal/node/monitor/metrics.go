@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -63,13 +64,15 @@ func (e exposition) series(name string) sample {
 }
 
 func (s Snapshot) writeMetrics(w io.Writer) {
-	e, totals, peers := exposition{w}, s.Tracker.Totals(), s.peers()
-	status := s.status()
-	risk := s.risk(status.Problems, peers)
+	e := exposition{w}
+	totals := s.Tracker.Totals()
+	r := s.review()
+	problemNames := namesOf(func(c check) bool { return c.severity != warning })
+	warningNames := namesOf(func(c check) bool { return c.severity == warning })
 	e.family("splitkey_build_info", "Always 1.")(1, "version", buildinfo.Version())
-	e.family("splitkey_ready", "1 if /readyz finds no problem.")(status.Ready)
-	e.concerns("problem", "1 while this keeps the operator from being ready.", problemNames, status.Problems)
-	e.concerns("warning", "1 while this needs a look, though the operator signs.", warningNames, status.Warnings)
+	e.family("splitkey_ready", "1 if /readyz finds no problem.")(r.Ready)
+	e.concerns("problem", "1 while this keeps the operator from being ready.", problemNames, r.Problems)
+	e.concerns("warning", "1 while this needs a look, though the operator signs.", warningNames, r.Warnings)
 	e.family("splitkey_clock_wrong", "1 while our clock and a beacon node's disagree.")(s.ClockWrong)
 	e.family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
 	e.family("splitkey_unknown_fork_in_seconds", "The time until a fork that this build does not sign for.")(s.secondsToUnknownFork())
@@ -77,9 +80,9 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
 	e.family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
 	e.family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
-	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(risk.Brink)
-	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear, or for which we cannot sign.")(risk.Stopped)
-	e.family("splitkey_validators_stopped_here", "Stopped validators for which enough other members may still sign.")(risk.StoppedHere)
+	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(r.risk.Brink)
+	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear, or for which we cannot sign.")(r.risk.Stopped)
+	e.family("splitkey_validators_stopped_here", "Stopped validators for which enough other members may still sign.")(r.risk.StoppedHere)
 	e.family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
 	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
@@ -87,9 +90,11 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.duties(totals)
 	e.onChain(totals.OnChain)
 	e.phases(totals)
-	e.peers(s.Status, peers, totals)
+	e.peers(s.Status, r.peers, totals)
 	e.beacons(s.Status)
 	e.nodeClocks(s.Status)
+	e.nodeConcerns(r.Status)
+	e.finality(r.Finality)
 	e.process()
 }
 
@@ -121,6 +126,42 @@ func (e exposition) beacons(s Status) {
 	head := e.family("splitkey_beacon_node_head_slot", "The beacon node's latest block.")
 	for i, node := range s.Beacons {
 		head(node.Head, "node", node.Address, "place", fmt.Sprint(i+1))
+	}
+}
+
+func (e exposition) nodeClocks(s Status) {
+	write := func(name, help string, value func(recovery.NodeClock) any) {
+		sample := e.family("splitkey_beacon_node_clock_"+name, help)
+		for i, node := range s.Beacons {
+			if clock, found := s.ClockOf(node); found {
+				sample(value(clock), "node", node.Address, "place", fmt.Sprint(i+1))
+			}
+		}
+	}
+	write("offset_seconds", "How far the beacon node's clock is ahead of ours, or behind if negative.",
+		func(c recovery.NodeClock) any { return float64(c.OffsetMS) / 1000 })
+	write("delay_seconds", "For how long the beacon node's clock held up the last slot.",
+		func(c recovery.NodeClock) any { return float64(c.DelayMS) / 1000 })
+	write("veto", "1 while the beacon node's clock is so far from ours that nothing is signed.",
+		func(c recovery.NodeClock) any { return c.Vetoes })
+}
+
+// nodeConcerns says which node each concern is about, so that an alert can name the node.
+func (e exposition) nodeConcerns(s Status) {
+	holds := e.family("splitkey_beacon_node_concern", "1 while this problem or warning is about the beacon node.")
+	for i, node := range s.Beacons {
+		for _, name := range namesOf(func(c check) bool { return c.ofNode }) {
+			found := slices.ContainsFunc(s.Concerns(), func(c Concern) bool { return c.Name == name && c.Node == node.Address })
+			holds(found, "node", node.Address, "place", fmt.Sprint(i+1), "concern", string(name))
+		}
+	}
+}
+
+// finality writes no sample while nobody knows.
+func (e exposition) finality(f Finality) {
+	finalises := e.family("splitkey_chain_finalises", "1 if the beacon node names the last epoch as justified.")
+	if f.Known {
+		finalises(!f.Stalled)
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 type Overview struct {
 	Status
 	Name string `json:"name"`
+	// ClockTexts says in words how the clock of each of Beacons stands.
+	ClockTexts []string `json:"clock_texts"`
 
 	// These are zero until it knows its chain.
 	NowMS         int64  `json:"now_ms"` // Unix, by its own clock
@@ -65,7 +67,7 @@ type ValidatorAtRisk struct {
 
 // Snapshot is an operator's state at one moment. The overview, the metrics and the health checks are all made from it.
 type Snapshot struct {
-	Status  // without Ready, Problems and Warnings, which are worked out from the rest
+	Status  // without Verdict, Ready, Problems, Warnings and Finality, which are worked out from the rest
 	Name    string
 	Now     time.Time
 	Records map[cluster.OperatorID]manifest.OperatorRecord
@@ -89,15 +91,25 @@ const (
 )
 
 func (s Snapshot) overview() Overview {
-	status, peers := s.status(), s.peers()
+	r := s.review()
 	o := Overview{
-		Status: status, Name: s.Name, Slots: s.Tracker.Slots(), Latency: s.Tracker.Latency(),
-		Misses: s.Tracker.Duties(mostMisses, func(_ duty.Duty, o tracker.Outcome) bool { return o == tracker.Missed }),
-		Peers:  peers[:min(len(peers), mostPeers)], Risk: s.risk(status.Problems, peers),
+		Status:  r.Status,
+		Name:    s.Name,
+		Slots:   s.Tracker.Slots(),
+		Latency: s.Tracker.Latency(),
+		Misses:  s.latestMisses(mostMisses),
+		Peers:   r.peers[:min(len(r.peers), mostPeers)],
+		Risk:    r.risk,
+	}
+	for _, node := range s.Beacons {
+		o.ClockTexts = append(o.ClockTexts, s.describeClock(node))
 	}
 	if c := s.Chain; c != nil {
-		o.NowMS, o.GenesisMS, o.SlotsPerEpoch = s.Now.UnixMilli(), c.Genesis.UnixMilli(), c.SlotsPerEpoch
-		o.SlotMS, o.DeadlineMS = c.SlotLength.Milliseconds(), c.Deadline.Milliseconds()
+		o.NowMS = s.Now.UnixMilli()
+		o.GenesisMS = c.Genesis.UnixMilli()
+		o.SlotsPerEpoch = c.SlotsPerEpoch
+		o.SlotMS = c.SlotLength.Milliseconds()
+		o.DeadlineMS = c.Deadline.Milliseconds()
 	}
 	return o
 }
@@ -107,12 +119,16 @@ func (p Peer) Failing() bool {
 	return !p.Linked || slices.Contains(tracker.Faults, p.Conduct)
 }
 
-func (p Peer) String() string {
-	state := string(p.Conduct)
+func (p Peer) state() string {
 	if !p.Linked && p.Conduct != tracker.Lying {
-		state = "not linked"
+		return "not linked"
 	}
-	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us", p.Name, p.ID, p.Address, state, p.Absent, p.Late, p.Duties)
+	return string(p.Conduct)
+}
+
+func (p Peer) String() string {
+	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us",
+		p.Name, p.ID, p.Address, p.state(), p.Absent, p.Late, p.Duties)
 }
 
 // badness ranks first the peers that lied, then those that fail now. Within each group it ranks by the fraction of duties failed.
@@ -127,7 +143,7 @@ func (p Peer) badness() float64 {
 	return fraction
 }
 
-func (s Snapshot) peers() []Peer {
+func (s Snapshot) rankPeers() []Peer {
 	peers, conducts := []Peer{}, s.Tracker.Peers(nil)
 	for id, seats := range s.Seats {
 		if id == s.Operator || seats == 0 {
@@ -141,7 +157,7 @@ func (s Snapshot) peers() []Peer {
 	return peers
 }
 
-func (s Snapshot) risk(problems []Concern, peers []Peer) Risk {
+func (s Snapshot) assessRisk(halted bool, peers []Peer) Risk {
 	risk := Risk{Validators: []ValidatorAtRisk{}}
 	if s.Cluster == nil {
 		risk.Stopped, risk.StoppedHere = s.Validators, s.Validators
@@ -153,7 +169,7 @@ func (s Snapshot) risk(problems []Concern, peers []Peer) Risk {
 			failing[p.ID] = true
 		}
 	}
-	halted, epoch := slices.ContainsFunc(problems, func(c Concern) bool { return c.Halts }), s.Chain.EpochOf(s.Slot)
+	epoch := s.epoch()
 	for _, v := range s.Cluster.Validators() {
 		_, fenced := slices.BinarySearch(s.Waiting, v.Index)
 		failing[s.Operator] = halted || fenced

@@ -17,9 +17,11 @@ type Status struct {
 	Operator cluster.OperatorID `json:"operator"`
 	sharedb.Count
 	Running   bool            `json:"running"` // it knows its chain, and the engine runs
+	Verdict   string          `json:"verdict"` // "ready" only with no problem and no warning
 	Ready     bool            `json:"ready"`   // it has no problem; /readyz says the same
 	Problems  []Concern       `json:"problems"`
 	Warnings  []Concern       `json:"warnings"`
+	Finality  Finality        `json:"finality"`
 	Links     p2p.Stats       `json:"links"`
 	Beacons   []beacon.Health `json:"beacon_nodes"`
 	SetAside  string          `json:"store_set_aside,omitempty"` // the corrupt store found at this start
@@ -32,7 +34,8 @@ type Status struct {
 	LastReload *Reloaded                `json:"last_reload,omitempty"`
 	engine.State
 
-	NoChainSpec bool `json:"no_chain_spec,omitempty"` // it waits for a person to confirm one
+	NoChainSpec  bool     `json:"no_chain_spec,omitempty"`      // it waits for a person to confirm one
+	DamagedPools []string `json:"damaged_pool_files,omitempty"` // why each does not load
 }
 
 // Reloaded is what came of reading the configuration file again.

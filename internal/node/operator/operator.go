@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -65,6 +66,7 @@ type operator struct {
 	shareDB    *sharedb.DB
 	keyManager *keymanager.Manager
 	peerList   peerList
+	poolFiles  poolFiles
 	seams      Seams
 	log        *logbuffer.Log
 	monitor    *monitor.Server
@@ -104,14 +106,8 @@ func Run(
 		return err
 	}
 	opened = append(opened, lock)
-	if o.record, err = LoadRecord(dir); err != nil {
-		return err
-	}
-	if o.node, err = o.newBeaconClient(config.Beacon...); err != nil {
-		return fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
-	}
 	// A person may take any time over the password, so the fence is placed after that.
-	password, err := unlock(o.config.PasswordPath(dir))
+	password, err := o.prepare(unlock)
 	if err != nil {
 		return err
 	}
@@ -142,6 +138,7 @@ func Run(
 	background.Go(func() { o.awaitReloads(ctx) })
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
+	background.Go(func() { o.watchPoolFiles(ctx) })
 	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-ended; err != nil {
@@ -149,6 +146,17 @@ func Run(
 	}
 	log.Info("stopped")
 	return nil
+}
+
+// prepare is the part of a start that comes before the vault. Rehearse shares it, so it must change nothing.
+func (o *operator) prepare(unlock Unlock) (password vault.Password, err error) {
+	if o.record, err = LoadRecord(o.dir); err != nil {
+		return password, err
+	}
+	if o.node, err = o.newBeaconClient(o.config.Beacon...); err != nil {
+		return password, fmt.Errorf("%w; set beacon in %s, or give --beacon URL", err, ConfigFile)
+	}
+	return unlock(o.config.PasswordPath(o.dir))
 }
 
 // newBeaconClient returns a client that has no chain spec yet, and so accepts no node.

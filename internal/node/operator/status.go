@@ -2,12 +2,26 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
+
+// ErrNotServing says that a process has the folder, and that its status cannot be asked for.
+var ErrNotServing = errors.New("another process holds this folder's lock, but serves no status. " +
+	"It may be starting, waiting for its password, or hung. Do not start a second one: read its log")
+
+// ExplainSilence returns ErrNotServing in place of monitor.ErrNotRunning, if a process holds the folder's lock.
+func ExplainSilence(dir string, err error) error {
+	if errors.Is(err, monitor.ErrNotRunning) && errors.Is(disk.CheckLock(filepath.Join(dir, RunDir)), disk.ErrLocked) {
+		return ErrNotServing
+	}
+	return err
+}
 
 func (o *operator) serveStatus() (_ io.Closer, err error) {
 	contactFile := filepath.Join(o.dir, StatusFile)
@@ -32,6 +46,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		FileLimit:  monitor.FileLimit(),
 	}
 	s.NoChainSpec = o.pinned.waiting()
+	s.DamagedPools = o.checkPoolFiles()
 	s.KeyManager = o.keyManager.DroppedFrames()
 	s.LogLinesDropped = o.log.Dropped()
 	if s.Running {

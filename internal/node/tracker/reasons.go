@@ -34,9 +34,9 @@ type Advice struct {
 // Catalogue has every reason.
 var Catalogue = []Advice{
 	{UnknownFork, true, "the chain is at a fork that this build does not know", "Upgrade splitkey."},
-	{ClockWrong, true, "our clock and a beacon node's disagree", "Check the time service here and on the machine of each beacon node. Signing resumes by itself."},
+	{ClockWrong, true, "our clock and a beacon node's disagree", "While it lasts, `splitkey status` names the node, and the clock to mend. Signing resumes by itself."},
 	{Starting, true, "we had only just started, or stood still", "Wait: signing resumes within two slots, once a beacon node has told the time. If nobody restarted the operator, the log says what counted as a start."},
-	{Fenced, true, "the validator waits behind the fence", "Wait: the fence falls once 2f+1 other members confirm a plan, or with the next epoch if the chain finalises. If it stays, see who is down, and read the runbook on finality."},
+	{Fenced, true, "the validator waits behind the fence", "While the fence stands, `splitkey status` says what it waits for. On a chain that finalises, it falls with the next epoch at the latest."},
 	{OffPlan, true, "its slot or its source is not the one that we planned for this epoch", "After a reorg, nothing: the next epoch has a new plan. If it recurs, compare the beacon node's duties and justified checkpoint with another node's."},
 	{BeaconNode, true, "our beacon node gave us nothing to sign", "Check that the node is up, in sync and has the right time. List a spare under `beacon`."},
 	{Refused, true, "signing it could have been slashable", "Once after a reorg or a handover, nothing. If it recurs, compare the beacon node with another. Never delete the store."},

@@ -1,6 +1,6 @@
 // Peers, validators at risk, and beacon nodes.
 
-import { count, el, rowHead, fraction, show, table, tag } from "./dom.js";
+import { count, el, rowHead, fraction, sentence, show, table, tag } from "./dom.js";
 import { tones } from "./duties.js";
 
 // A list shows so many rows until it is unfolded.
@@ -39,7 +39,12 @@ export function showRisk(o, unfolded) {
 }
 
 export function showBeacons(o) {
-  show("beacons", el("ul.rows", o.beacon_nodes.map(node => el("li",
-    el("div.spread", el("code", node.address), node.problem ? tag("bad", "unusable") : tag("good", "usable")),
-    el("p.note", node.problem ?? (node.head ? `Head at slot ${node.head}` : "No head yet"))))));
+  show("finality", sentence(o.finality.text), ".");
+  show("beacons", el("ul.rows", o.beacon_nodes.map((node, i) => {
+    const about = (concerns, tone) => concerns.filter(concern => concern.node === node.address).map(concern => tag(tone, concern.name));
+    const tags = [...about(o.problems, "bad"), ...about(o.warnings, "warn")];
+    return el("li",
+      el("div.spread", el("code", node.address), el("span.tags", node.problem ? tag("bad", "unusable") : tags.length ? tags : tag("good", "usable"))),
+      el("p.note", node.problem ?? (node.head ? `Head at slot ${node.head}` : "No head yet"), o.clock_texts[i] && `; ${o.clock_texts[i]}`));
+  })));
 }

@@ -1,6 +1,6 @@
 // The top of the page: the clock, the verdict, four figures, and the slots.
 
-import { byId, count, el, ms, percent, plural, prose, sentence, fraction, show } from "./dom.js";
+import { byId, count, el, ms, percent, plural, prose, sentence, fraction, show, tag } from "./dom.js";
 import { culprits, linkTo } from "./duties.js";
 
 // A miss stays in the verdict for so many slots.
@@ -28,38 +28,28 @@ export function showVerdict(tone, headline, ...details) {
   document.title = `${headline} · Splitkey`;
 }
 
-// judge returns what most needs saying, as the arguments of showVerdict.
+// judge returns the arguments of showVerdict. It judges nothing itself: it words the operator's own list of concerns.
 export function judge(o) {
-  const lines = texts => texts.filter(Boolean).map(text => el("p", text));
-  const { brink } = o.risk, stopped = o.risk.stopped - o.risk.stopped_here;
-  const unfit = o.beacon_nodes.filter(node => node.problem).length;
-  const warnings = [
-    stopped && `${plural(stopped, "validator has", "validators have")} stopped, with too many members failing.`,
-    brink && `${plural(brink, "validator is", "validators are")} one failure from stopping.`,
-    ...o.warnings.map(warning => `${sentence(warning.text)}. ${warning.fix}`),
-    unfit && `${unfit} of ${plural(o.beacon_nodes.length, "beacon node")} cannot be used.`,
-    o.validators_doppelganger_detected && `${plural(o.validators_doppelganger_detected, "imported validator seems", "imported validators seem")} to be live on another client, so we do not sign (doppelganger detected).`,
-    o.links.self_twin_reporters?.length && "Peers see this operator run twice. Stop the other copy.",
-    o.links.twins?.length && `Running twice: ${o.links.twins.map(o.nameOf).join(", ")}.`,
-    o.store_set_aside && `The slashing store was damaged, and is set aside as ${o.store_set_aside}.`,
-  ].filter(Boolean);
+  const concerns = [...o.problems, ...o.warnings], miss = recentMiss(o);
   const failing = o.peers.filter(peer => !peer.linked || ["absent", "late", "lying"].includes(peer.conduct))
     .map(peer => ({ id: peer.id, conduct: peer.linked || peer.conduct === "lying" ? peer.conduct : "unlinked" }));
-  const miss = recentMiss(o), advice = o.advice(miss?.reason);
-  const remedy = miss && [culprits(o, miss.members, advice.ours), el("p", prose(advice.fix), " ", linkTo(miss, "See the last miss"))];
+  const blamed = miss && !o.advice(miss.reason).ours ? miss.members : failing;
+  const evidence = [culprits(o, blamed), miss && el("p", linkTo(miss, "See the last miss"))];
 
-  // A problem that does not halt everything is a fence before some validators, or a fork in the next epoch.
-  if (o.problems.length) {
-    const [first, ...others] = o.problems;
-    return ["bad", `${first.halts ? "Cannot sign" : "Not ready"}: ${first.text}`, el("p", prose(first.fix)),
-      lines([...others.map(problem => `${sentence(problem.text)}.`), warnings.join(" ")]), miss && el("p", linkTo(miss, "See the last miss"))];
+  if (!concerns.length) {
+    const signing = o.validators - o.validators_unknown_to_chain - o.validators_doppelganger_checking;
+    if (!o.validators) return ["idle", "No validators yet", el("p", "They come when a pool seats this operator.")];
+    if (signing <= 0) return ["idle", "No validator has duties yet", el("p", "Each waits for the chain, or for its doppelganger check.")];
+    if (!o.slots.length) return ["idle", "Ready, but no duty has ended yet", el("p", "The operator has no concern so far."), evidence];
+    return ["good", "All is well", el("p", "Every peer is linked, no validator is at risk, and no duty was missed of late."), evidence];
   }
-  if (miss) return ["bad", `Duty missed: ${advice.meaning}`, remedy, lines([warnings.join(" ")])];
-  if (warnings.length || failing.length) {
-    return [stopped ? "bad" : "warn", stopped ? "Some validators have stopped" : "Signing, but it needs a look", lines([warnings.join(" ")]), culprits(o, failing)];
-  }
-  if (!o.validators) return ["idle", "No validators yet", lines(["They come when a pool seats this operator."])];
-  return ["good", "All is well", lines(["Every peer is linked, no validator is at risk, and no duty was missed of late."])];
+
+  const [first, ...others] = concerns;
+  const item = concern => el("li",
+    el("p", tag(o.problems.includes(concern) ? "bad" : "warn", concern.name), " ", el("b", prose(sentence(concern.text)), ".")),
+    el("p", prose(concern.fix)));
+  const headline = o.ready ? sentence(first.text) : `${sentence(o.verdict.toLowerCase())}: ${first.text}`;
+  return [o.ready ? "warn" : "bad", headline, el("p", prose(first.fix)), evidence, others.length > 0 && el("ul.rows", others.map(item))];
 }
 
 export function showFigures(o) {

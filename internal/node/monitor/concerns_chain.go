@@ -1,0 +1,149 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// This file finds the concerns about the chain and the beacon nodes, their clocks apart.
+
+var mendNode = tracker.BeaconNode.Advice().Fix
+
+func noChain(r *review) []Concern {
+	if r.NoChainSpec {
+		const fix = "Run `splitkey chain-spec confirm`. The operator need not be stopped."
+		return one(fix, "nobody has confirmed its network's chain spec")
+	}
+	return when(!r.Running, mendNode, "it has not learnt its chain from a beacon node yet")
+}
+
+func noBeaconNode(r *review) []Concern {
+	usable := func(node beacon.Health) bool { return node.Problem == "" }
+	if !slices.ContainsFunc(r.Beacons, usable) {
+		return one(mendNode, "no beacon node is up and in sync")
+	}
+	fix := mendNode
+	if slices.ContainsFunc(r.Beacons, func(node beacon.Health) bool { return node.DateCached }) {
+		fix = beacon.CachedDateCure
+	}
+	return when(r.NodesSilent, fix, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
+}
+
+func dutiesUnknown(r *review) []Concern {
+	return when(r.DutiesUnknown, mendNode, "no beacon node has named the duties and the source of epoch %d", r.epoch())
+}
+
+func (s Snapshot) epoch() duty.Epoch { return s.Chain.EpochOf(s.Slot) }
+
+func nodeUnusable(r *review) (concerns []Concern) {
+	const fix = "Check the URL, and that the node and its execution client run and are in sync. " +
+		"Or take the node out of `beacon`, and reload."
+	for _, node := range r.Beacons {
+		if node.Problem != "" {
+			concerns = append(concerns, aboutNode(node.Address, "cannot be used: "+node.Cause(), fix))
+		}
+	}
+	return concerns
+}
+
+func nodeForksDiffer(r *review) (concerns []Concern) {
+	for _, node := range r.Beacons {
+		if node.OtherForks {
+			const what = "has other forks in its schedule than the node that we go by"
+			concerns = append(concerns, aboutNode(node.Address, what, "Upgrade whichever node is out of date."))
+		}
+	}
+	return concerns
+}
+
+func lateEvents(r *review) (concerns []Concern) {
+	for _, node := range r.Beacons {
+		if node.Events == beacon.EventsLate {
+			what := beacon.LateEventsCause + "; we poll for its head meanwhile"
+			concerns = append(concerns, aboutNode(node.Address, what, beacon.LateEventsCure))
+		}
+	}
+	return concerns
+}
+
+func noLiveness(r *review) []Concern {
+	mayAnswer := func(node beacon.Health) bool { return !node.NoLiveness }
+	stuck := r.DoppelgangerChecking > 0 && !slices.ContainsFunc(r.Beacons, mayAnswer)
+	return when(stuck, "To run that check, "+beacon.LivenessAdvice+".",
+		"%d of its validators wait for a doppelganger check, but every beacon node refuses liveness requests",
+		r.DoppelgangerChecking)
+}
+
+func atUnknownFork(r *review) []Concern {
+	err := r.Chain.CheckFork(r.epoch())
+	return when(err != nil, tracker.UnknownFork.Advice().Fix, "%v", err)
+}
+
+// unknownForkNext finds a fork that is too near for a warning, since an upgrade takes a restart.
+func unknownForkNext(r *review) []Concern {
+	fork, found := r.unknownFork()
+	if !found || fork.Epoch != r.epoch()+1 {
+		return nil
+	}
+	return r.comingFork(fork)
+}
+
+func unknownForkAhead(r *review) []Concern {
+	fork, found := r.unknownFork()
+	if !found || fork.Epoch <= r.epoch()+1 {
+		return nil
+	}
+	return r.comingFork(fork)
+}
+
+func (s Snapshot) comingFork(f duty.Fork) []Concern {
+	date := s.begins(f).UTC().Format(time.DateTime)
+	return one("Upgrade splitkey before then.", "all signing stops at %s UTC: %v", date, s.Chain.CheckFork(f.Epoch))
+}
+
+// unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.
+func (s Snapshot) unknownFork() (fork duty.Fork, found bool) {
+	if s.Chain == nil {
+		return fork, false
+	}
+	for _, f := range s.Chain.Forks() {
+		epoch := max(f.Epoch, s.epoch())
+		if s.Chain.CheckFork(epoch) != nil {
+			return s.Chain.ForkAt(epoch), true
+		}
+	}
+	return fork, false
+}
+
+func (s Snapshot) begins(f duty.Fork) time.Time { return s.Chain.Start(s.Chain.FirstSlot(f.Epoch)) }
+
+// Finality says whether the chain finalises, going by the source that our beacon node names for votes.
+// On a chain that finalises, the source is always the epoch before the target.
+type Finality struct {
+	Known   bool   `json:"known"` // a node has named the source of this epoch or the last
+	Stalled bool   `json:"stalled"`
+	Text    string `json:"text"`
+}
+
+func (s Snapshot) describeFinality() Finality {
+	named := s.NamedSource
+	if s.Chain == nil || named == nil || named.Target+1 < s.epoch() {
+		return Finality{Text: "not known, since no beacon node has lately named a vote's source"}
+	}
+	if named.Source+1 < named.Target {
+		const text = "the chain does not finalise: in epoch %d, the last justified epoch is %d"
+		return Finality{Known: true, Stalled: true, Text: fmt.Sprintf(text, named.Target, named.Source)}
+	}
+	return Finality{Known: true, Text: fmt.Sprintf("the chain finalises: epoch %d is justified", named.Source)}
+}
+
+func noFinality(r *review) []Concern {
+	const fix = "Check with another source that this is not only your node's view. " +
+		"Until the chain finalises, put off restores, moves and long stops: see the runbook on finality."
+	return when(r.Finality.Stalled, fix, "%s", r.Finality.Text)
+}

@@ -1,0 +1,154 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// This file finds the concerns that involve the other members.
+
+// mostNamed is how many peers one concern names.
+const mostNamed = 5
+
+func (s Snapshot) unlinked() bool { return s.Links.Peers > 0 && s.Links.Linked == 0 }
+
+func noLinks(r *review) []Concern {
+	const fix = "Let TCP in at the address in our operator record, and out to the peers. Then ask whether the peers run."
+	return when(r.unlinked(), fix, "it has no link to any peer")
+}
+
+func alone(r *review) []Concern {
+	const text = "no other member took part in any duty of its last two busy slots"
+	return when(!r.unlinked() && r.keepsMissing(tracker.CutOff), tracker.CutOff.Advice().Fix, text)
+}
+
+func runsTwice(r *review) []Concern {
+	const fix = "Stop one of the two at once, and delete its copy of the folder. " +
+		"Until then this operator counts as Byzantine."
+	return when(r.honestPeerReportsTwin(), fix, "two processes hold this operator's identity, as seen by %s",
+		r.nameAll(r.Links.SelfTwinReporters))
+}
+
+func twinReported(r *review) []Concern {
+	const fix = "Look for another copy of this folder, and stop it. So few peers may also be lying."
+	reporters := r.Links.SelfTwinReporters
+	return when(len(reporters) > 0 && !r.honestPeerReportsTwin(), fix,
+		"this operator may run twice, says %s", r.nameAll(reporters))
+}
+
+// honestPeerReportsTwin reports whether more than f members of some committee say that we run twice.
+// Fewer must not be able to make us unready.
+func (s Snapshot) honestPeerReportsTwin() bool {
+	if s.Cluster == nil || len(s.Links.SelfTwinReporters) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(s.Cluster.Validators(), func(v *cluster.Validator) bool {
+		reporters := 0
+		for _, id := range v.Operators {
+			if slices.Contains(s.Links.SelfTwinReporters, p2p.ID(id)) {
+				reporters++
+			}
+		}
+		return reporters > v.Committee().F()
+	})
+}
+
+func peerRunsTwice(r *review) []Concern {
+	const fix = "Tell its owner. Until one process stops, that operator counts as Byzantine."
+	return when(len(r.Links.Twins) > 0, fix, "two processes hold the identity of %s", r.nameAll(r.Links.Twins))
+}
+
+func fenced(r *review) []Concern {
+	if r.Fenced == 0 {
+		return nil
+	}
+	return one(r.fenceFix(), "%d of its validators wait behind the fence", r.Fenced)
+}
+
+// fenceFix says what the fence waits for. It suggests a vouch only where waiting has failed, and nobody is away.
+func (r *review) fenceFix() string {
+	const patience = 3 // slots, within which members that can confirm a plan have done so
+	switch {
+	case r.Slot <= r.StartSlot+patience:
+		return "Wait a few slots: the fence falls once 2f+1 other members confirm the plans."
+	case r.NodeSourceLags:
+		return "More than f other members name a later source than our beacon node does. " +
+			"Compare our node with another: either it lags, or theirs follow another chain. Do not vouch."
+	case !r.Finality.Known:
+		return "No beacon node has named this epoch's source. " + mendNode
+	case !r.Finality.Stalled:
+		return "Wait: the chain finalises, so the fence falls with the next epoch at the latest."
+	case len(r.Links.Unlinked) > 0:
+		return "The chain does not finalise, so the fence waits for 2f+1 other members. " +
+			"Ask these to come back: " + r.nameAll(r.Links.Unlinked) + "."
+	}
+	const lockedOut = "The chain does not finalise, and every member is linked, " +
+		"but too few can report a plan. Waiting helps only once the chain finalises. "
+	switch {
+	case r.SetAside != "" || r.VouchRefused > 0:
+		return lockedOut + "This store cannot be vouched for. Have a member whose store was never lost run `splitkey vouch`."
+	case r.Vouched:
+		return lockedOut + "This disk is vouched for, and that was not enough: see the runbook on finality."
+	}
+	return lockedOut + "If this data folder was never restored, emptied, copied or run twice, " +
+		"`splitkey vouch` ends the wait. Read the runbook on finality first."
+}
+
+func validatorsStopped(r *review) []Concern {
+	stopped := r.risk.Stopped - r.risk.StoppedHere
+	const fix = "Mend whatever fails here. Then tell the failing members, or their pool."
+	return when(stopped > 0 && !r.unlinked(), fix, "%s too many members failing to sign",
+		counted(stopped, "validator has", "validators have"))
+}
+
+func brink(r *review) []Concern {
+	const fix = "Put off any restart until the failing members are back."
+	return when(r.risk.Brink > 0, fix, "%s one failure from stopping",
+		counted(r.risk.Brink, "validator is", "validators are"))
+}
+
+func peersFailing(r *review) []Concern {
+	const fix = "Tell their owners, or the pool, whose `splitkey pool scorecard` shows whether others see the same."
+	var failing []string
+	for _, p := range r.peers {
+		if p.Failing() {
+			failing = append(failing, fmt.Sprintf("%s is %s", r.nameOf(p.ID), p.state()))
+		}
+	}
+	return when(len(failing) > 0 && !r.unlinked(), fix, "%s failing: %s",
+		counted(len(failing), "peer is", "peers are"), firstFew(failing))
+}
+
+func (s Snapshot) nameOf(id cluster.OperatorID) string {
+	if name := s.Records[id].Name; name != "" {
+		return name
+	}
+	return fmt.Sprint("operator ", id)
+}
+
+func (s Snapshot) nameAll(peers []p2p.ID) string {
+	var names []string
+	for _, id := range peers {
+		names = append(names, s.nameOf(cluster.OperatorID(id)))
+	}
+	return firstFew(names)
+}
+
+func firstFew(items []string) string {
+	if len(items) <= mostNamed {
+		return strings.Join(items, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(items[:mostNamed], ", "), len(items)-mostNamed)
+}
+
+func counted(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprint(n, " ", many)
+}

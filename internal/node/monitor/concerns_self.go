@@ -1,0 +1,133 @@
+package monitor
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/tracker"
+)
+
+// This file finds the concerns about the operator's own process, folder and duties.
+
+// recentSlots is for how many slots a missed duty stays a concern.
+const recentSlots = 4
+
+func engineStuck(r *review) []Concern {
+	const fix = "Look at this machine's load. If it lasts, restart the operator."
+	return when(r.lagsBy(time.Second), fix, "the engine is still in slot %d, which is over", r.Slot)
+}
+
+// lagsBy reports whether the engine is still in a slot that ended over so long ago.
+func (s Snapshot) lagsBy(slack time.Duration) bool {
+	return s.Chain != nil && s.Slot != 0 && s.Now.After(s.Chain.Start(s.Slot+1).Add(slack))
+}
+
+func starting(r *review) []Concern {
+	fix := tracker.Starting.Advice().Fix
+	if !r.Placed {
+		return when(!r.ClockWrong, fix, "it has not read the time from a beacon node since its start")
+	}
+	inStartSlot := r.StartSlot > 0 && r.Slot <= r.StartSlot
+	concerns := when(inStartSlot, fix, "it has just started, and signs from slot %d on", r.StartSlot+1)
+	if inStartSlot {
+		concerns[0].Passes = true
+	}
+	return concerns
+}
+
+func storeFailing(r *review) []Concern {
+	return when(r.StoreFailing, tracker.DiskFailed.Advice().Fix, "the slashing store cannot be written")
+}
+
+func storeSlow(r *review) []Concern {
+	const text = "the slashing store was synced too late for every duty of its last two busy slots"
+	return when(r.keepsMissing(tracker.DiskSlow), tracker.DiskSlow.Advice().Fix, text)
+}
+
+// keepsMissing reports whether we did no duty in the last two busy slots, and missed some in each for this reason.
+// That is the only sign of a disk that hangs, and of peers that are linked but cannot sign.
+func (s Snapshot) keepsMissing(reason tracker.Reason) bool {
+	slots := s.Tracker.Slots()
+	return len(slots) >= 2 && !slices.ContainsFunc(slots[len(slots)-2:], func(slot tracker.Slot) bool {
+		return slot.Done() > 0 || slot.Reasons[reason] == 0
+	})
+}
+
+func storeSetAside(r *review) []Concern {
+	const fix = "Check the disk, and do not vouch for it. The warning ends with the next start."
+	return when(r.SetAside != "", fix, "the slashing store was corrupt at this start, and was set aside as %s", r.SetAside)
+}
+
+func poolFileDamaged(r *review) (concerns []Concern) {
+	for _, damage := range r.DamagedPools {
+		concerns = append(concerns, DamagedPoolFile(damage))
+	}
+	return concerns
+}
+
+// DamagedPoolFile returns the concern about a file among the pools' definitions that does not load.
+func DamagedPoolFile(damage string) Concern {
+	return Concern{
+		Name: "pool_file_damaged",
+		Text: "a pool's definition cannot be used, so that pool's commands are refused: " + damage,
+		Fix:  "Delete that file, and take the pool's definition again with `splitkey serve`. That needs no restart.",
+	}
+}
+
+// FilesNeeded returns how many open files an operator with so many peers needs.
+func FilesNeeded(peers int) uint64 {
+	const besidesLinks = 256 // clients, requests to beacon nodes, and files
+	const perPeer = 2        // while one link replaces another
+	return uint64(besidesLinks + perPeer*peers)
+}
+
+// FewFilesFix says how to raise the limit on open files.
+const FewFilesFix = "Raise LimitNOFILE in the systemd unit, or `ulimit -n`."
+
+func fewFiles(r *review) []Concern {
+	needed := FilesNeeded(r.Links.Peers)
+	tooFew := r.FileLimit != 0 && r.FileLimit < needed
+	return when(tooFew, FewFilesFix, "the operator may open %d files, and needs %d", r.FileLimit, needed)
+}
+
+// staleSettings warns while the last reload has left the configuration file and the settings in force apart.
+func staleSettings(r *review) []Concern {
+	last := r.LastReload
+	if last == nil {
+		return nil
+	}
+	if last.Refused != "" {
+		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
+		return one(fix, "its last reload changed nothing: %s", last.Refused)
+	}
+	return when(len(last.NeedRestart) > 0, "Restart the operator, or undo the change and reload.",
+		"these settings have changed in config.yaml, and need a restart: %s", strings.Join(last.NeedRestart, ", "))
+}
+
+func stopping(r *review) []Concern {
+	const fix = "Wait four slots at most. A second signal stops it at once."
+	return when(r.Stopping != "", fix, "it was asked to stop: %s", r.Stopping)
+}
+
+func doppelganger(r *review) []Concern {
+	const fix = "Tell the pool, which must stop that client, and then import the keys again."
+	return when(r.DoppelgangerDetected > 0, fix,
+		"%d of its imported validators seem to be live on another client, so it does not sign for them",
+		r.DoppelgangerDetected)
+}
+
+// dutyMissed stays silent beside a halt, whose fix is the better one.
+func dutyMissed(r *review) []Concern {
+	misses := r.latestMisses(1)
+	if r.halted() || len(misses) == 0 || misses[0].Slot+recentSlots < r.Slot {
+		return nil
+	}
+	advice := misses[0].Reason.Advice()
+	return one(advice.Fix, "duty missed: %s (slot %d)", advice.Meaning, misses[0].Slot)
+}
+
+func (s Snapshot) latestMisses(most int) []tracker.Duty {
+	return s.Tracker.Duties(most, func(_ duty.Duty, o tracker.Outcome) bool { return o == tracker.Missed })
+}

@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+)
+
+// poolFilesPause is how long a damaged pool file may go without a line in the log.
+const poolFilesPause = time.Minute
+
+// poolFiles remembers which of the pools' definitions do not load. The key manager passes over those in silence.
+type poolFiles struct {
+	mu      sync.Mutex
+	listing []string // the files' names, sizes and times, when they were last loaded
+	damage  []string
+}
+
+// DamagedPoolFiles returns why each file among the pools' definitions does not load.
+func DamagedPoolFiles(dir string) (damage []string) {
+	pools := filepath.Join(dir, PoolsDir)
+	if _, err := os.ReadDir(pools); err != nil && !os.IsNotExist(err) {
+		return []string{err.Error()}
+	}
+	for _, path := range manifest.Files(pools) {
+		if _, err := manifest.LoadPoolDefinition(path); err != nil {
+			damage = append(damage, err.Error())
+		}
+	}
+	return damage
+}
+
+func (o *operator) watchPoolFiles(ctx context.Context) {
+	o.checkPoolFiles()
+	for wait.Sleep(ctx, poolFilesPause) {
+		o.checkPoolFiles()
+	}
+}
+
+// checkPoolFiles is DamagedPoolFiles, but loads the files only after a change. It logs each new damage.
+func (o *operator) checkPoolFiles() []string {
+	pools := filepath.Join(o.dir, PoolsDir)
+	var listing []string
+	for _, path := range append(manifest.Files(pools), pools) {
+		if info, err := os.Stat(path); err == nil {
+			listing = append(listing, fmt.Sprint(path, info.Size(), info.Mode(), info.ModTime()))
+		}
+	}
+
+	p := &o.poolFiles
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Equal(listing, p.listing) {
+		return p.damage
+	}
+	known := p.damage
+	p.listing = listing
+	p.damage = DamagedPoolFiles(o.dir)
+	for _, damage := range p.damage {
+		if !slices.Contains(known, damage) {
+			concern := monitor.DamagedPoolFile(damage)
+			o.log.Error(concern.Text, "fix", concern.Fix)
+		}
+	}
+	return p.damage
+}

@@ -1,0 +1,33 @@
+package operator
+
+import (
+	"io"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+)
+
+// Rehearsal is what a start would find in a folder that it can open.
+type Rehearsal struct {
+	Validators   int
+	CorruptStore bool // a start would set the slashing store aside
+}
+
+// Rehearse opens an operator's folder with the steps of Run, and returns the error that a start would end with.
+// It changes nothing, takes no lock and opens no port, so the operator may be running.
+func Rehearse(dir string, config Config, unlock Unlock) (Rehearsal, error) {
+	o := &operator{dir: dir, config: config, seams: Seams{FS: disk.ReadOnly}, log: config.OpenLog(io.Discard)}
+	defer o.log.Close()
+	o.seams.fillDefaults()
+
+	password, err := o.prepare(unlock)
+	if err != nil {
+		return Rehearsal{}, err
+	}
+	if err := o.openShareDB(password); err != nil {
+		return Rehearsal{}, err
+	}
+	if _, err := o.openStore(); err != nil { // a store that cannot write has no file to close
+		return Rehearsal{}, err
+	}
+	return Rehearsal{Validators: o.shareDB.Contents().Count().Validators, CorruptStore: o.store.SetAside() != ""}, nil
+}
