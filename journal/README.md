@@ -52,6 +52,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [planned-work](decisions/planned-work.md) | a stop that picks its moment, and settings that change with no restart |
 | [right-votes](decisions/right-votes.md) | holding our votes and proposals against the chain |
 | [outcomes](decisions/outcomes.md) | why a duty was missed and through whose fault, and a scorecard that Byzantine members cannot bend |
+| [concerns](decisions/concerns.md) | one list of what is wrong behind every view, and a `doctor` that rehearses a start |
 | [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
 | **The lab** | |

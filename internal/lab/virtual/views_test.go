@@ -134,7 +134,7 @@ var viewedFaults = []viewedFault{
 	}, {
 		name:     "our clock is 5 s slow",
 		harm:     func(_ *virtual.Network, o *virtual.Operator) { o.SetClock(-5 * time.Second) },
-		concerns: "!clock_wrong !clock_wrong", node: firstNode, never: "#clock=off",
+		concerns: "!clock_wrong !clock_wrong peer_clocks", node: firstNode, never: "#clock=off",
 		says: "this machine's clock is likely the wrong one",
 	}, {
 		name: "our clock and our nodes' are 3 s slow", at: 7.8,
@@ -143,7 +143,7 @@ var viewedFaults = []viewedFault{
 			o.Nodes[0].SetClock(-3 * time.Second)
 			o.Nodes[1].SetClock(-3 * time.Second)
 		},
-		concerns: "peer_clocks", says: "may share a wrong clock",
+		concerns: "!starting peer_clocks", says: "may share a wrong clock", never: "Wait",
 	},
 
 	// Beacon nodes and the chain.
@@ -171,7 +171,7 @@ var viewedFaults = []viewedFault{
 		},
 		concerns: "!duties_unknown",
 	}, {
-		name: "a spare with another fork",
+		name: "a spare with another fork", stopped: true,
 		before: func(_ *virtual.Network, o *virtual.Operator) {
 			o.Nodes[1].Use(virtual.Edit("/config/fork_schedule", func(answer virtual.Object) {
 				fork := virtual.Object{"previous_version": "0x00000000", "current_version": "0x77000000", "epoch": "900"}
@@ -202,7 +202,7 @@ var viewedFaults = []viewedFault{
 			n.Operator(4).Kill()
 			killUntil(n, 13.1, o)
 		},
-		concerns: "!fenced !validators_stopped duty_missed no_finality peers_failing",
+		concerns: "!fenced !validators_stopped duty_missed no_finality brink peers_failing",
 		says:     "Ask these to come back: operator-4", never: "splitkey vouch",
 	},
 
@@ -219,7 +219,8 @@ var viewedFaults = []viewedFault{
 
 	// The process and its folder.
 	{name: "a full disk", keys: event("at: 1, who: {ids: [1]}, do: full_disk"), concerns: "!store_failing"},
-	{name: "a slow disk", keys: event("at: 1, who: {ids: [1]}, do: slow_disk, delay_ms: 9000"), concerns: "!store_slow"},
+	{name: "a slow disk", keys: event("at: 1, who: {ids: [1]}, do: slow_disk, delay_ms: 9000"), concerns: "duty_missed"},
+	{name: "a hung disk", keys: event("at: 1, who: {ids: [1]}, do: slow_disk, delay_ms: 60000"), concerns: "!store_slow"},
 	{
 		name: "a corrupt store", keys: event("at: 0.8, for: 0.1, who: {ids: [1]}, do: kill, disk: corrupt"), at: 7.8,
 		concerns: "store_set_aside", says: "do not vouch",
@@ -247,15 +248,16 @@ var viewedFaults = []viewedFault{
 		},
 		concerns: "!starting",
 	}, {
-		name: "an ordinary stop", at: 2.8,
+		name: "an ordinary stop",
 		harm: func(n *virtual.Network, o *virtual.Operator) {
-			n.RunTo(2.7)
+			n.RunTo(3.7)
 			o.AskToStop()
 		},
 		concerns: "stopping",
 	}, {
 		name: "an engine that stands still",
 		before: func(n *virtual.Network, o *virtual.Operator) {
+			o.CountAsFaulty()
 			o.Seams = func(s *operator.Seams) {
 				s.Machine = func(honest *engine.Engine, _ engine.Config) engine.Machine {
 					return stuckEngine{honest, n.Chain.Start(n.Slot(2)).Add(time.Second), n.Chain.Start(n.Slot(5))}
@@ -400,6 +402,9 @@ func checkDoctor(t *testing.T, findings []doctor.Finding, status monitor.Status)
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("the doctor repeats %+v\nwant %+v", got, want)
+	}
+	if (doctor.Failures(findings) == 0) != (doctor.Failures(want) == 0) {
+		t.Errorf("the verdict is %q, but the doctor finds %+v", status.Verdict, findings)
 	}
 }
 

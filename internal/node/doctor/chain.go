@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
 // reading is what one beacon node said.
@@ -78,7 +79,7 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 		case r.err != nil:
 			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, and that it and its execution client are in sync.", "%v", r.err)
 		default:
-			e.judgeNode(r)
+			e.judgeNode(r, healthy[0])
 		}
 	}
 	e.liveness(healthy)
@@ -100,9 +101,16 @@ func (e *exam) liveness(healthy []reading) {
 	}
 }
 
-func (e *exam) judgeNode(r reading) {
+// judgeNode checks a healthy node's chain. The operator goes by the forks of the first healthy node.
+func (e *exam) judgeNode(r, first reading) {
 	const forksAhead = 7 * 225 // a week of Ethereum's epochs
 	epoch := r.chain.EpochOf(r.slot)
+	if r.chain.ForkAt(epoch+forksAhead).Version != first.chain.ForkAt(epoch+forksAhead).Version {
+		if !e.operatorSays("node_forks_differ", r.name) {
+			e.noteConcern(Warning, monitor.OtherForks(r.name))
+		}
+		return
+	}
 	if err := r.chain.CheckFork(epoch); err != nil {
 		e.note(Failure, "Upgrade splitkey.", "%v", err)
 	} else if err := r.chain.CheckFork(epoch + forksAhead); err != nil {

@@ -35,7 +35,8 @@ func noBeaconNode(r *review) []Concern {
 }
 
 func dutiesUnknown(r *review) []Concern {
-	return when(r.DutiesUnknown, mendNode, "no beacon node has named the duties and the source of epoch %d", r.epoch())
+	unknown := r.DutiesUnknown && r.Chain.CheckFork(r.epoch()) == nil // at an unknown fork, no node is to blame
+	return when(unknown, mendNode, "no beacon node has named the duties and the source of epoch %d", r.epoch())
 }
 
 func (s Snapshot) epoch() duty.Epoch { return s.Chain.EpochOf(s.Slot) }
@@ -54,11 +55,18 @@ func nodeUnusable(r *review) (concerns []Concern) {
 func nodeForksDiffer(r *review) (concerns []Concern) {
 	for _, node := range r.Beacons {
 		if node.OtherForks {
-			const what = "has other forks in its schedule than the node that we go by"
-			concerns = append(concerns, aboutNode(node.Address, what, "Upgrade whichever node is out of date."))
+			concerns = append(concerns, OtherForks(node.Address))
 		}
 	}
 	return concerns
+}
+
+// OtherForks returns the concern about a spare whose forks are not those of the node that the operator goes by.
+func OtherForks(node string) Concern {
+	const what = "has other forks in its schedule than the node that we go by"
+	concern := aboutNode(node, what, "Upgrade whichever node is out of date.")
+	concern.Name = "node_forks_differ"
+	return concern
 }
 
 func lateEvents(r *review) (concerns []Concern) {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -29,12 +30,16 @@ func starting(r *review) []Concern {
 	if !r.Placed {
 		return when(!r.ClockWrong, fix, "it has not read the time from a beacon node since its start")
 	}
-	inStartSlot := r.StartSlot > 0 && r.Slot <= r.StartSlot
-	concerns := when(inStartSlot, fix, "it has just started, and signs from slot %d on", r.StartSlot+1)
-	if inStartSlot {
-		concerns[0].Passes = true
+	if r.StartSlot == 0 || r.Slot > r.StartSlot {
+		return nil
 	}
-	return concerns
+	text := fmt.Sprintf("it has just started, and signs from slot %d on", r.StartSlot+1)
+	if r.PeersAheadMS > 0 {
+		const slowClock = "A block that comes before our clock has reached its slot counts as a start, " +
+			"and our clock is behind our peers'. Check the time service here and on the beacon node's machine."
+		return []Concern{{Text: text, Fix: slowClock}}
+	}
+	return []Concern{{Text: text, Fix: fix, Passes: true}}
 }
 
 func storeFailing(r *review) []Concern {
