@@ -44,12 +44,13 @@ One difference is left on purpose. In the slot of a start `/readyz` answers 503,
 Four concerns are only in the table of `monitor`, which edits a snapshot. A concern with no row fails both, and so does one that docs/outcomes.md lacks.
 A browser test gives the page every concern.
 
-Asking for the *exact* list found four wrong answers that nobody had reported:
+Asking for the *exact* list found five wrong answers that nobody had reported:
 
 1. At an unknown fork, `duties_unknown` told the operator to check a healthy node.
 2. With our clock and our nodes' 3 s slow, every block counts as a start. The status said "just started: wait" in slot after slot. It now points at the clock.
 3. For a spare alone with an unknown fork, `doctor` failed and said to upgrade splitkey, while the operator signed.
-4. A fenced operator called both of its healthy nodes down. It asked them for the source with a deadline that had passed. That was found and mended at the same time from the simulation.
+4. With a disk too slow for any duty, the operator was ready again whenever it collected the others' partials, which takes no disk. We first took the test's expectation for the fault.
+5. A fenced operator called both of its healthy nodes down. It asked them for the source with a deadline that had passed. That was found and mended at the same time from the simulation.
 
 ## Not covered
 

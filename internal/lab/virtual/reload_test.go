@@ -136,7 +136,8 @@ func TestABadFileChangesNothingAndSaysSo(t *testing.T) {
 
 		write(withNodes(ours, stopped.URL)) // a spare may be listed before it runs
 		outcome, err := o.Reload()
-		left := o.Status().Warnings
+		aboutOperator4 := func(c monitor.Concern) bool { return c.Name == "brink" || c.Name == "peers_failing" }
+		left := slices.DeleteFunc(o.Status().Warnings, aboutOperator4) // which is down throughout
 		onlyTheSpare := len(left) == 1 && left[0].Name == "node_unusable" && "http://"+left[0].Node == stopped.URL
 		if err != nil || len(outcome.Notes) != 1 || len(o.Status().Beacons) != 2 || !onlyTheSpare {
 			n.T.Errorf("got %+v, %v, and the warnings %q", outcome, err, warnings(o))

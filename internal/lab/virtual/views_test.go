@@ -219,8 +219,7 @@ var viewedFaults = []viewedFault{
 
 	// The process and its folder.
 	{name: "a full disk", keys: event("at: 1, who: {ids: [1]}, do: full_disk"), concerns: "!store_failing"},
-	{name: "a slow disk", keys: event("at: 1, who: {ids: [1]}, do: slow_disk, delay_ms: 9000"), concerns: "duty_missed"},
-	{name: "a hung disk", keys: event("at: 1, who: {ids: [1]}, do: slow_disk, delay_ms: 60000"), concerns: "!store_slow"},
+	{name: "a slow disk", keys: event("at: 1, who: {ids: [1]}, do: slow_disk, delay_ms: 9000"), concerns: "!store_slow"},
 	{
 		name: "a corrupt store", keys: event("at: 0.8, for: 0.1, who: {ids: [1]}, do: kill, disk: corrupt"), at: 7.8,
 		concerns: "store_set_aside", says: "do not vouch",

@@ -22,13 +22,15 @@ func noLinks(r *review) []Concern {
 	return when(r.unlinked(), fix, "it has no link to any peer")
 }
 
+// alone is the only sign of peers that are linked, but cannot sign.
 func alone(r *review) []Concern {
 	const text = "no other member took part in any duty of its last two busy slots"
-	return when(!r.unlinked() && r.keepsMissing(tracker.CutOff), tracker.CutOff.Advice().Fix, text)
+	cutOff := func(slot tracker.Slot) bool { return slot.Done() == 0 && slot.Reasons[tracker.CutOff] > 0 }
+	return when(!r.unlinked() && lastTwoAre(r.Tracker.Slots(), cutOff), tracker.CutOff.Advice().Fix, text)
 }
 
 func runsTwice(r *review) []Concern {
-	const fix = "Stop one of the two at once, and delete its copy of the folder. " +
+	const fix = "Stop one of the two at once, and see that it cannot start again. " +
 		"Until then this operator counts as Byzantine."
 	return when(r.honestPeerReportsTwin(), fix, "two processes hold this operator's identity, as seen by %s",
 		r.nameAll(r.Links.SelfTwinReporters))
@@ -87,8 +89,8 @@ func (r *review) fenceFix() string {
 		return "The chain does not finalise, so the fence waits for 2f+1 other members. " +
 			"Ask these to come back: " + r.nameAll(r.Links.Unlinked) + "."
 	}
-	const lockedOut = "The chain does not finalise, and every member is linked, " +
-		"but too few can report a plan. Waiting helps only once the chain finalises. "
+	const lockedOut = "The chain does not finalise, and every member is linked, but too few report a plan. " +
+		"Ask the others what their status says. If they are fenced too, only finality or a vouch helps. "
 	switch {
 	case r.SetAside != "" || r.VouchRefused > 0:
 		return lockedOut + "This store cannot be vouched for. Have a member whose store was never lost run `splitkey vouch`."

@@ -46,18 +46,19 @@ func storeFailing(r *review) []Concern {
 	return when(r.StoreFailing, tracker.DiskFailed.Advice().Fix, "the slashing store cannot be written")
 }
 
+// storeSlow is the only sign of a disk that hangs.
+// It passes over each slot in which we only collected the others' partials, since that takes no disk.
 func storeSlow(r *review) []Concern {
 	const text = "the slashing store was synced too late for every duty of its last two busy slots"
-	return when(r.keepsMissing(tracker.DiskSlow), tracker.DiskSlow.Advice().Fix, text)
+	slots := slices.DeleteFunc(slices.Clone(r.Tracker.Slots()), func(slot tracker.Slot) bool {
+		return slot.Released == 0 && slot.Missed == 0
+	})
+	tooLate := func(slot tracker.Slot) bool { return slot.Released == 0 && slot.Reasons[tracker.DiskSlow] > 0 }
+	return when(lastTwoAre(slots, tooLate), tracker.DiskSlow.Advice().Fix, text)
 }
 
-// keepsMissing reports whether we did no duty in the last two busy slots, and missed some in each for this reason.
-// That is the only sign of a disk that hangs, and of peers that are linked but cannot sign.
-func (s Snapshot) keepsMissing(reason tracker.Reason) bool {
-	slots := s.Tracker.Slots()
-	return len(slots) >= 2 && !slices.ContainsFunc(slots[len(slots)-2:], func(slot tracker.Slot) bool {
-		return slot.Done() > 0 || slot.Reasons[reason] == 0
-	})
+func lastTwoAre(slots []tracker.Slot, is func(tracker.Slot) bool) bool {
+	return len(slots) >= 2 && is(slots[len(slots)-2]) && is(slots[len(slots)-1])
 }
 
 func storeSetAside(r *review) []Concern {

@@ -81,6 +81,7 @@ type Slot struct {
 	Slot duty.Slot `json:"slot"`
 	Tally
 	SlowestMS float64 `json:"slowest_ms"` // when we were done with its last attestation
+	Released  int     `json:"-"`          // partials of our own. A collector can submit without one
 }
 
 // Latency is how long a phase took, over the attestations that are remembered.

@@ -78,6 +78,9 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		t.recent = append(t.recent, e)
 		took := t.totals.add(e)
 		t.slot(latest).add(e, took)
+		if a.Released != 0 {
+			t.slot(latest).Released++
+		}
 		t.peers.add(e, t.chain.EpochOf(latest))
 		if a.Duty.Kind == duty.KindProposal {
 			t.pending.proposals = append(t.pending.proposals, a.Duty)

@@ -49,7 +49,7 @@ export function judge(o) {
     el("p", tag(o.problems.includes(concern) ? "bad" : "warn", concern.name), " ", el("b", prose(sentence(concern.text)), ".")),
     el("p", prose(concern.fix)));
   const headline = o.ready ? sentence(first.text) : `${sentence(o.verdict.toLowerCase())}: ${first.text}`;
-  return [o.ready ? "warn" : "bad", headline, el("p", prose(first.fix)), evidence, others.length > 0 && el("ul.rows", others.map(item))];
+  return [o.ready ? "warn" : "bad", headline, el("p", prose(first.fix)), others.length > 0 && el("ul.rows", others.map(item)), evidence];
 }
 
 export function showFigures(o) {
