@@ -50,6 +50,7 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //  3. These count as a start: a new process, a stall of over a second, a block from the future, a jump of a node's
 //     clock, and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot.
 //  4. A node has a veto while it is over a second ahead of our wall clock, or over two seconds behind.
+//     On a test network with short slots, the second bound is three eighths of a slot.
 //     Nothing is signed meanwhile. A node that falls silent keeps its veto for 32 slots.
 //  5. The wait for a slot's block runs from the moment at which the nodes reached the slot.
 //     Nodes that are ahead of our wall clock can shorten the wait by one skew at most.
@@ -153,13 +154,15 @@ func (c *Clock) heardSinceStart() bool {
 }
 
 // nodeOf returns what is known of the node that gave a reading.
-func (c *Clock) nodeOf(r Reading) *nodeClock {
+func (c *Clock) nodeOf(r Reading, slotLength time.Duration) *nodeClock {
 	for _, n := range c.nodes {
 		if n.last.Node == r.Node {
 			return n
 		}
 	}
-	n := &nodeClock{last: r}
+	// Where slots are so short that a delay would leave no time for a duty, it is better to stop and say why.
+	longestDelay := max(slotLength*3/8, 2*c.maxSkew)
+	n := &nodeClock{last: r, vetoBehind: min(vetoBehind, longestDelay)}
 	c.nodes = append(c.nodes, n)
 	return n
 }

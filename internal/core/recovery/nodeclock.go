@@ -13,7 +13,7 @@ const (
 	dateAge = time.Second
 
 	// A node has a veto while it is further ahead of our wall clock than vetoAhead, or further behind than vetoBehind.
-	// The second bound is wider by dateAge.
+	// The second bound is wider by dateAge, except on a chain with very short slots.
 	vetoAhead  = time.Second
 	vetoBehind = vetoAhead + dateAge
 
@@ -58,15 +58,10 @@ func (r Reading) latestAt(mono time.Duration) time.Time {
 // origin returns the earliest origin that the node's clock can have. See [Instant.origin].
 func (r Reading) origin() time.Time { return r.Date.Add(-r.Answered) }
 
-// rulesOutVeto reports whether the reading shows the node to be within both of rule 4's bounds.
-func (r Reading) rulesOutVeto(now Instant) bool {
-	wallWhenAsked := now.origin().Add(r.Asked)
-	return !r.Date.After(wallWhenAsked) && now.origin().Sub(r.origin()) <= vetoBehind
-}
-
 // nodeClock is what is known of one beacon node's clock.
 type nodeClock struct {
-	last Reading
+	last       Reading
+	vetoBehind time.Duration // the bound on this chain
 	// vetoReading is the reading by which rule 4 judges the node.
 	// That is the last one, or an earlier one that gave a veto which no reading since has ruled out.
 	// Otherwise a clock near a bound would gain and lose its veto by turns.
@@ -99,7 +94,7 @@ type slotAnswers struct {
 
 // note takes a new reading.
 func (n *nodeClock) note(r Reading, now, start Instant) {
-	vetoStands := n.veto != 0 && r.hasSay() && !r.rulesOutVeto(now)
+	vetoStands := n.veto != 0 && r.hasSay() && !n.rulesOutVeto(r, now)
 	if !vetoStands || n.vetoBy(r, now) != 0 {
 		n.vetoReading = r
 	}
@@ -224,20 +219,29 @@ func (n *nodeClock) inBurst(now Instant) bool {
 	return n.heardSinceStart && n.last.hasSay() && now.Mono < n.burstUntil
 }
 
+// rulesOutVeto reports whether a reading shows the node to be within both of rule 4's bounds.
+func (n *nodeClock) rulesOutVeto(r Reading, now Instant) bool {
+	wallWhenAsked := now.origin().Add(r.Asked)
+	return !r.Date.After(wallWhenAsked) && now.origin().Sub(r.origin()) <= n.vetoBehind
+}
+
 // vetoBy returns how far a reading shows the node to be ahead of our wall clock, if that gives a veto. Otherwise 0.
 // The result is negative if the node is behind.
 func (n *nodeClock) vetoBy(r Reading, now Instant) time.Duration {
 	if !r.hasSay() {
 		return 0
 	}
-	var slack time.Duration
+	ahead := vetoAhead
+	behind := n.vetoBehind
 	if n.veto != 0 {
-		slack = vetoAhead - healthyGap // a veto lasts until the two clocks could both be healthy
+		// A veto lasts until the two clocks could both be healthy.
+		ahead = healthyGap
+		behind -= behind / 8
 	}
-	if offset := r.earliestAt(now.Mono).Sub(now.Wall); offset > vetoAhead-slack {
+	if offset := r.earliestAt(now.Mono).Sub(now.Wall); offset > ahead {
 		return offset
 	}
-	if offset := r.latestAt(now.Mono).Sub(now.Wall); offset < slack-vetoBehind {
+	if offset := r.latestAt(now.Mono).Sub(now.Wall); offset < -behind {
 		return offset
 	}
 	return 0

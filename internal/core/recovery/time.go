@@ -93,7 +93,7 @@ func (m *Machine) HearClocks(readings []Reading) {
 // hear returns why a reading counts as a start, if it does.
 func (m *Machine) hear(r Reading) (cause string) {
 	c := m.Clock
-	n := c.nodeOf(r)
+	n := c.nodeOf(r, m.Chain.SlotLength)
 	heardBefore := n.heardSinceStart
 	cause = c.hear(n, r)
 	if cause != "" || heardBefore || !n.heardSinceStart || !r.hasSay() || !m.since.placed {

@@ -241,3 +241,17 @@ func TestStepsBeforeAndAfterASlotIsConfirmedAddUp(t *testing.T) {
 	o.runTo(60, midSlot)
 	o.expectStart(59)
 }
+
+func TestADelayThatLeavesNoTimeInAShortSlotIsAVeto(t *testing.T) {
+	o := newOperator(t, 0, -time.Minute)
+	o.chain = &duty.Chain{Genesis: o.chain.Genesis, SlotLength: 2 * time.Second, SlotsPerEpoch: 4}
+	o.skew = 250 * ms
+	o.start(o.disk)
+	o.runTo(5, 0)
+	o.wallAhead = time.Second
+	o.runTo(9, 0)
+	o.expectSaidOnce("signing has stopped")
+	o.wallAhead = 240 * ms
+	o.runTo(11, 100*ms)
+	expect(t, "the slot has begun", o.begun(11), true)
+}
