@@ -48,7 +48,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 		}
 
 		n.Pool.Do(refreshTwo)
-		expectWarnings(n, o, monitor.NeedsBackup)
+		expectWarnings(n, o, "needs_backup")
 
 		n.RunTo(20)
 		o.Kill()
@@ -57,7 +57,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 		}
 		o.Start()
 		n.RunTo(24)
-		expectWarnings(n, o, monitor.LackingShares, monitor.NeedsBackup) // it has learned of its limits again
+		expectWarnings(n, o, "lacking_shares", "needs_backup") // it has learned of its limits again
 		if !strings.Contains(o.Metrics(), "\nsplitkey_validators_lacking_share 2\n") {
 			n.T.Errorf("it counts %d lacking shares, want 2", o.Status().Lacking)
 		}
