@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -154,17 +155,39 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 }
 
 // checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.
+// An old share must be erased if every new member holds its share, and kept if not. Either way it must sign no more.
 func (r *replacement) checkErasure() {
-	for _, operatorRecord := range r.state.Operators {
-		if r.byzantine[uint32(operatorRecord.ID)] {
+	vaults := map[cluster.OperatorID]*sharedb.Contents{}
+	for id := range r.state.Operators {
+		vaults[id] = readVault(r.T, record.OperatorDir(r.dir, uint32(id)))
+	}
+	erasable := 0
+	for i, v := range r.before.Validators {
+		c := r.after.Validators[i]
+		if c.Generation == 0 || !r.tolerates(v.Operators) {
 			continue
 		}
-		vault := readVault(r.T, record.OperatorDir(r.dir, uint32(operatorRecord.ID)))
-		for i, v := range r.before.Validators {
-			if c := r.after.Validators[i]; c.Generation > 0 && r.tolerates(v.Operators) && holds(vault, v.PublicKey, v.Shares) {
-				r.Errorf("operator %d kept its old share of validator %d", operatorRecord.ID, i)
+		shareless := func(m manifest.Member) bool { return !holds(vaults[m.ID], v.PublicKey, c.Shares) }
+		mustKeep := slices.ContainsFunc(c.Members, shareless)
+		if !mustKeep {
+			erasable++
+		}
+		for _, m := range c.Members {
+			if shareless(m) && !r.byzantine[uint32(m.ID)] {
+				r.Errorf("operator %d got no new share of validator %d", m.ID, i)
 			}
 		}
+		for _, id := range v.Operators {
+			vault := vaults[cluster.OperatorID(id)]
+			kept := holds(vault, v.PublicKey, v.Shares)
+			_, stops := vault.Limit(sharedb.NameBefore(&c.Sharing))
+			if !r.byzantine[id] && (kept != mustKeep || !stops) {
+				r.Errorf("operator %d, validator %d: it kept its old share: %v, want %v; it has a limit: %v", id, i, kept, mustKeep, stops)
+			}
+		}
+	}
+	if erasable == 0 {
+		r.Error("no resharing reached every new member, so no erasure was checked")
 	}
 }
 

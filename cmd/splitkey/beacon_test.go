@@ -45,12 +45,12 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	keystore, err := filepath.Abs(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
 	s := newShell(t)
 	s.must(err)
-	s.ok(initPool("p"), "")
 	direct, teku := s.beacon, s.startTeku(tekuproxy.Options{})
 	s.beacon = teku
-	s.runOperators(".", "a", "b")
+	s.runOperators("a", "b")
 	s.beacon = teku + " --beacon " + direct
-	s.runOperators(".", "c", "d")
+	s.runOperators("c", "d")
+	s.formPool("p", "a", "b", "c", "d")
 	for _, name := range []string{"a", "b", "c", "d"} {
 		s.awaitLog(name, tekusFlag)
 	}
@@ -58,7 +58,8 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	s.ok("status --dir a", tekusFlag)
 
 	s.write("keystore-password", "testpassword🔑")
-	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password "+keystore, "These members cannot run the doppelganger check: a, b. ")
+	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password "+keystore+guardianOf("p"),
+		"These members cannot run the doppelganger check: a, b. ")
 	s.ok("pool status --dir p", "1 validator: a cannot run the doppelganger check")
 	s.ok("pool status --dir p", tekusFlag)
 	s.ok("doctor --quick --dir c", "Another node answers them")
@@ -73,15 +74,17 @@ func TestEveryCommandReachesAHostedNode(t *testing.T) {
 	s.fails(initOperator("x"), "#headers=")
 
 	s.beacon = hosted + s.withToken(secret)
-	s.ok(initPool("p"), "")
-	s.runOperators(".", "a", "b", "c")
+	s.runOperators("a", "b", "c")
 	wrong := hosted + s.withToken(secret+"-expired")
 	s.beacon += " --beacon " + wrong
-	s.runOperators(".", "d")
+	s.runOperators("d")
+	s.beacon = hosted + s.withToken(secret)
+	s.formPool("p", "a", "b", "c", "d")
 	s.ok("doctor --quick --dir a", "is in sync")
 	s.ok("pool plan --dir p --validators 1", "")
-	s.ok("pool create --dir p", "Made 1 validator")
-	s.fails("pool exit --dir p --all --yes", "1 of 1 validators are not done") // the chain has answered that it does not know the key
+	s.ok("pool create --dir p"+guardianOf("p"), "Made 1 validator")
+	// The chain has answered that it does not know the key.
+	s.fails("pool exit --dir p --all --yes"+guardianOf("p"), "1 of 1 validators are not done")
 
 	s.awaitLog("d", "status 401")
 	s.ok("doctor --quick --dir d", "status 401")

@@ -54,12 +54,12 @@ func TestAChainSpecIsNotTakenOnOneNodesWord(t *testing.T) {
 
 	// Bob confirms the liar's word without looking. The pool has looked.
 	s.ok(initBob+" --beacon "+liar, "This network is not built in")
-	s.ok(initPool("pool")+" --chain-spec "+fingerprint, "chain spec          "+fingerprint)
+	s.ok(s.initPool("pool")+" --chain-spec "+fingerprint, "chain spec          "+fingerprint)
 	s.fails("serve --dir bob pool/definition.json", "a beacon node has misled one of them")
 	s.fails("pool add --dir pool bob/record.json", "a beacon node has misled one of them")
 	s.ok("chain-spec confirm --dir bob --beacon BEACON --chain-spec "+fingerprint, "Restart the operator")
 	s.ok("serve --dir bob pool/definition.json", "")
-	s.ok("pool add --dir pool bob/record.json", "")
+	s.fails("pool add --dir pool bob/record.json", "this takes a mandate")
 }
 
 func TestANodesClockCannotCarryAnExportIntoTheFuture(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -68,8 +69,8 @@ func TestARecordUnderItsFormerNameIsPointedOut(t *testing.T) {
 func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s := newShell(t)
 	s.newOperator("a")
-	s.ok(initPool("p"), "")
-	s.ok(initPool("impostor"), "")
+	s.ok(s.initPool("p"), "")
+	s.ok(s.initPool("impostor"), "")
 	s.fails("serve --dir a a/record.json", "is needed here")
 	s.write("forged.json", strings.Replace(s.read("p/definition.json"), "0x5aae", "0x6aae", 1))
 	s.fails("serve --dir a forged.json", "not as its pool signed it")
@@ -77,13 +78,20 @@ func TestOnlyAChosenDefinitionIsServed(t *testing.T) {
 	s.ok("serve --dir a p/definition.json", "already")
 	s.fails("serve --dir a impostor/definition.json", "is not the same")
 
-	// A thief has the pool key, and brings a name and a guardian of its own.
+	// A thief has the hot key, and brings a name and a guardian of its own.
 	definition, err := manifest.LoadPoolDefinition("p/definition.json")
 	s.must(err)
 	key := newKey()
 	publish := func(name string, network duty.Network) {
-		definition.Name, definition.Network = name, network
-		signed, err := definition.Sign(key, newKey())
+		definition.Name = name
+		definition.Network = network
+		definition.Guardian.Keys = []manifest.Key{manifest.KeyOf(newKey())}
+		for i, record := range definition.Operators {
+			record.Network = network
+			definition.Operators[i], err = record.Sign(newKey())
+			s.must(err)
+		}
+		signed, err := definition.Sign(key)
 		s.must(err)
 		s.must(manifest.Save(name+".json", signed))
 	}
@@ -107,7 +115,7 @@ func newKey() ed25519.PrivateKey {
 func TestARecordAfterARestoreReachesThePool(t *testing.T) {
 	s := newShell(t)
 	s.newOperator("a")
-	s.ok(initPool("p"), "")
+	s.ok(initPoolOf("p", "a", "f2", "f3", s.founders()[3])+guardianOf("p"), "")
 	vault, record, add := s.read("a/keys.vault"), s.read("a/record.json"), "pool add --dir p a/record.json"
 	s.ok("record --dir a --capacity 20", "sequence number 1")
 	s.write("a/keys.vault", vault)
@@ -124,70 +132,14 @@ func TestARecordAfterARestoreReachesThePool(t *testing.T) {
 	s.must(os.Remove("a/record.json"))
 	s.ok("record --dir a", "sequence number 7")
 	s.ok(add, "")
-	if !strings.Contains(s.read("p/registry.json"), "127.0.0.1:4") {
+	if !strings.Contains(s.read("p/pool.db"), "127.0.0.1:4") {
 		t.Error("the pool lacks the new address")
 	}
 }
 
-func TestAPoolsMistakesLoseNothing(t *testing.T) {
-	s := newShell(t)
-	s.fails("pool create --dir p", "no pool's folder")
-	s.fails(strings.Replace(initPool("p"), "0x5aAeb", "0x5aAec", 1), "typing error")
-	s.fails(initPool("p")+" --guardian-password-file password", "a password of its own")
-	s.ok(initPool("p"), strings.ToLower(withdrawal))
-	s.fails(initPool("p"), "exists already")
-	s.refuses(initPool("q")+" --guardian", []mistake{
-		{"p.guardian", "may be another pool's"},
-		{"p/../q/usb/guardian", "inside the pool's folder"},
-		{"usb/", "not a folder"},
-		{"p", "not a folder"},
-	})
-	s.ok(initPool("q"), "")
-	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		s.newOperator(name)
-	}
-	s.fails("pool add --dir p a/record.json --password-file second", "wrong password")
-	s.ok("pool add --dir p a/record.json b/record.json c/record.json", "3 of them new")
-	s.fails("pool plan --dir p --validators 2", "add operators")
-	s.ok("pool add --dir p a/record.json d/record.json", "4 operators, 1 of them new")
-	s.fails("pool plan --dir p --validators 2,2", "for each --size")
-	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
-	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
-	s.fails("pool plan --dir p --validators 2", "not made yet")
-	s.fails("pool create --dir p", "operator d, in 2 validators: the connection to it failed")
-	if _, err := os.Stat("p/deposits"); err == nil {
-		t.Error("there are deposits")
-	}
-	s.ok("pool status --dir p", "2 more are planned")
-	s.ok("pool discard --dir p", "Gave up 2")
-
-	const replace = "pool replace --dir p --guardian-password-file second"
-	s.refuses(replace, []mistake{
-		{"d", `"guardian" not set`},
-		{"d --guardian q.guardian", "of another pool"},
-		{"d --guardian q/pool.vault", `of kind "pool"`},
-		{"e --guardian p.guardian", `no operator "e"`},
-	})
-	s.ok(replace+" d --guardian p.guardian", "no seat left.\nd gets no new seats")
-	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
-	s.ok("pool add --dir p d/record.json", "")
-	s.ok("pool plan --dir p --validators 1 --amount 31", "WARNING: a validator never starts")
-
-	s.refuses("pool exit --dir p", []mistake{
-		{"--yes", "or --all"},
-		{"--all", "not confirmed"},
-		{"--all --save password", "exists already"},
-		{"--yes " + secret, "no validator's public key"},
-		{"--yes " + tbls.PublicKey{}.String(), "no validator of this pool"},
-	})
-	s.fails("pool broadcast --dir p p/definition.json", "no list of exits")
-	s.fails("pool import --dir p password", "history")
-	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
-}
-
 func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	s := newShell(t)
-	s.ok(initPool("p"), "")
+	s.ok(s.initPool("p"), "")
 	s.ok("pool create --dir p", "No planned validator")
 	s.ok("verify p/cluster.json", "is valid")
 	s.write("forged.json", strings.Replace(s.read("p/cluster.json"), "0x5aae", "0x6aae", 1))
@@ -204,7 +156,7 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	good, unsigned := sign(1, 32e9, duty.Version{}), sign(1, 32e9, duty.Version{})
 	unsigned.Signature = sign(2, 32e9, duty.Version{}).Signature
 	sharing := manifest.Sharing{PublicKey: good.PublicKey, ValidatorParameters: manifest.ValidatorParameters{Credentials: good.Credentials, Gwei: good.Gwei}}
-	file := &manifest.ClusterFile{Validators: []*manifest.Certificate{{Sharing: sharing}}}
+	file := &clusterfile.File{Validators: []*manifest.Certificate{{Sharing: sharing}}}
 	for i, deposits := range [][]deposit.Data{
 		{good}, nil, {}, {good, good}, {unsigned}, {sign(2, 32e9, duty.Version{})}, {sign(1, 31e9, duty.Version{})}, {sign(1, 32e9, duty.Version{1})},
 	} {

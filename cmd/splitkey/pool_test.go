@@ -5,25 +5,25 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
-// runOperators makes operators that serve the pool p, beside it in a folder, and runs them until the test ends. Each logs to NAME.log there.
-func (s *shell) runOperators(folder string, names ...string) {
-	ports, err := machine.ReservePorts(len(names))
+// runOperators makes operators, each in a folder of its name, and runs them until the test ends. Each logs to NAME.log.
+func (s *shell) runOperators(dirs ...string) {
+	ports, err := machine.ReservePorts(len(dirs))
 	s.must(err)
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(s.Context())
 	s.Cleanup(func() { stop(); running.Wait(); ports.Close() })
-	for i, name := range names {
-		dir, pool := filepath.Join(folder, name), filepath.Join(folder, "p")
-		s.ok(initOperator(name)+" --dir "+dir+" --address "+ports.Addresses[i], "")
-		s.ok("serve "+pool+"/definition.json --dir "+dir, "")
-		s.ok("pool add --dir "+pool+" "+dir+"/record.json", "")
+	for i, dir := range dirs {
+		s.ok(initOperator(filepath.Base(dir))+" --dir "+dir+" --address "+ports.Addresses[i], "")
 		cmd := newCommand()
 		cmd.SetArgs([]string{"run", "--dir", dir})
 		log, err := os.Create(dir + ".log")
@@ -41,37 +41,191 @@ func (s *shell) runOperators(folder string, names ...string) {
 	}
 }
 
+// formPool makes a pool with no delay, and has its operators serve it.
+func (s *shell) formPool(dir string, operators ...string) {
+	s.ok(initPoolOf(dir, operators...)+guardianOf(dir)+" --delay 0s", "")
+	s.serve(dir, operators...)
+}
+
+func (s *shell) serve(pool string, operators ...string) {
+	for _, dir := range operators {
+		s.ok("serve "+pool+"/definition.json --dir "+dir, "")
+	}
+}
+
+func TestInitRefusesWhatWouldBeRegretted(t *testing.T) {
+	s := newShell(t)
+	s.fails("pool create --dir p", "no pool's folder")
+	s.fails(strings.Replace(s.initPool("p"), "0x5aAeb", "0x5aAec", 1), "typing error")
+	s.fails(initPoolOf("p", "f1", "f2", "f3")+guardianOf("p"), "needs four operators")
+	s.fails(initPoolOf("p", "f1", "f2", "f3", "f3")+guardianOf("p"), "lists an operator twice")
+	s.ok(s.initPool("p"), strings.ToLower(withdrawal))
+	s.fails(s.initPool("p"), "exists already")
+	s.refuses(initPoolOf("q", s.founders()...), []mistake{
+		{"", "guardian"},
+		{"--guardian q.guardian --guardian-password-file password", "a password of its own"},
+		{"--guardian p.guardian", "may be another pool's"},
+		{"--guardian p/../q/usb/guardian", "inside the pool's folder"},
+		{"--guardian usb/", "not a folder"},
+		{"--guardian p", "not a folder"},
+		{"--guardian-key 0x12", "no public key"},
+		{"--guardian-key " + manifest.KeyOf(newKey()).String() + " --guardian-threshold 2", "is impossible"},
+		{guardianOf("q") + " --delay 1000h", "does not lie between"},
+	})
+	for _, path := range []string{"q/pool.vault", "q.guardian"} {
+		if _, err := os.Stat(path); err == nil {
+			t.Errorf("a refused init has left %s", path)
+		}
+	}
+}
+
+func TestAPoolsMistakesLoseNothing(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("q"), "")
+	s.runOperators("a", "b", "c", "e")
+	s.newOperator("d") // it never runs
+	s.formPool("p", "a", "b", "c", "d")
+	s.serve("p", "e")
+	guardian := guardianOf("p")
+
+	s.fails("pool add --dir p a/record.json --password-file second", "wrong password")
+	s.ok("pool add --dir p a/record.json", "has 4 operators")
+	s.fails("pool plan --dir p --validators 6", "add operators")
+	s.fails("pool plan --dir p --validators 2,2", "for each --size")
+	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
+	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
+	s.fails("pool plan --dir p --validators 2", "not made yet")
+	s.fails("pool create --dir p"+guardian, "operator d, in 2 validators: the connection to it failed")
+	if _, err := os.Stat("p/deposits"); err == nil {
+		t.Error("there are deposits")
+	}
+	s.ok("pool status --dir p", "2 more are planned")
+	s.ok("pool discard --dir p"+guardian, "planned for 2 validators")
+
+	const replace = "pool replace --dir p"
+	s.fails(replace+" d"+guardian, "Admit another operator")
+	s.ok("pool add --dir p e/record.json"+guardian, "has 5 operators")
+	s.refuses(replace, []mistake{
+		{"d", "Run this again with --guardian"},
+		{"d" + guardianOf("q"), "of another pool"},
+		{"d --guardian q/pool.vault --guardian-password-file second", `of kind "pool"`},
+		{"d --guardian q.guardian" + guardian, "for each --guardian"},
+		{"x" + guardian, `no operator "x"`},
+	})
+	s.ok(replace+" d"+guardian, "no seat left.\nd gets no new seats")
+	s.fails("pool plan --dir p --validators 1 --size 7", "operators with room")
+	s.ok("pool plan --dir p --validators 1 --amount 31", "WARNING: a validator never starts")
+
+	s.refuses("pool exit --dir p", []mistake{
+		{"--yes", "or --all"},
+		{"--all", "not confirmed"},
+		{"--all --save password", "exists already"},
+		{"--yes " + secret, "no validator's public key"},
+		{"--yes " + tbls.PublicKey{}.String(), "no validator of this pool"},
+	})
+	s.fails("pool broadcast --dir p p/definition.json", "no list of exits")
+	s.fails("pool import --dir p password", "history")
+	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
+	s.fails("pool vouch --dir p"+guardian, "SLASHED")
+	s.fails("pool takeover --dir p"+guardian, "SLASHED")
+	s.fails("pool takeover --dir p --keep 99 --yes"+guardian, "no entry 99")
+	s.fails("pool cancel --dir p abc"+guardian, "no mandate")
+	s.fails("pool delay --dir p soon"+guardian, "no duration")
+	s.fails("pool policy --dir p --builder "+tbls.PublicKey{}.String(), "only a fee recipient and graffiti")
+	s.fails("pool policy --dir p --graffiti x --from-epoch 1"+guardian, "comes too late")
+}
+
+func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
+	s := newShell(t)
+	operators := []string{"a", "b", "c", "d"}
+	s.runOperators(operators...)
+	var keys []string
+	for _, name := range []string{"one", "two", "three"} {
+		keys = append(keys, strings.Fields(s.run("pool guardian-key"+guardianOf(name), "0x", false))[0])
+	}
+	s.ok("pool guardian-key"+guardianOf("one"), keys[0])
+	s.ok(initPoolOf("p", operators...)+" --guardian-key "+strings.Join(keys, ","), "a guardian of 2 of 3 keys")
+	s.serve("p", operators...)
+	s.ok("pool plan --dir p --validators 1", "")
+
+	const create = "pool create --dir p --draft m.json"
+	s.fails(create+guardianOf("one"), "1 more of the guardian's keys must sign")
+	once := s.read("m.json")
+	s.fails(create, "m.json exists already, and was left as it is")
+	s.fails("pool apply --dir p m.json", "1 of the 2 signatures")
+	s.ok("pool sign m.json"+guardianOf("three"), "generation 0 goes to the operators")
+	signed := s.read("m.json")
+
+	s.write("edited.json", strings.Replace(signed, "32000000000", "31000000000", 1))
+	s.write("torn.json", signed[:len(signed)/2])
+	s.refuses("pool apply --dir p", []mistake{
+		{"edited.json", "0 of the 2 signatures"},
+		{"torn.json", "torn.json"},
+		{"p/definition.json", "is needed here"},
+		{"", "either a file"},
+	})
+	s.ok(s.initPool("q"), "")
+	s.fails("pool apply --dir q m.json", "for another pool")
+	s.ok("pool apply --dir p m.json", "Finished 1 validator.\nThe new deposits are in")
+	s.write("m.json", once)
+	s.ok("pool apply --dir p m.json", "No validator is left")
+
+	s.fails("pool exit --dir p --all --yes --draft exits.json", "2 more of the guardian's keys")
+	s.ok("pool sign exits.json"+guardianOf("one")+guardianOf("two"), "exit 1 validators")
+	s.fails("pool apply --dir p exits.json", "not confirmed")
+	s.fails("pool apply --dir p exits.json --yes", "the chain does not know it yet")
+}
+
 func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	s := newShell(t)
-	s.ok(initPool("p"), "")
-	s.runOperators(".", "a", "b", "c", "d")
-	old := s.read("p/registry.json")
+	s.runOperators("a", "b", "c", "d", "e")
+	s.formPool("p", "a", "b", "c", "d", "e")
+	guardian := guardianOf("p")
 	s.ok("pool plan --dir p --validators 2", "")
-	s.ok("pool create --dir p", "Made 2 validators")
+	s.ok("pool create --dir p"+guardian, "Made 2 validators")
 
-	// A backup knows of no validator, and "all" must still mean both. They have no deposit, so the chain refuses them.
-	s.write("p/registry.json", old)
+	// A lost store knows of no validator, and "all" must still mean both. They have no deposit, so the chain refuses them.
+	s.must(os.Remove("p/pool.db"))
 	s.must(os.Remove("p/cluster.json"))
-	s.fails("pool exit --dir p --all --yes", "2 of 2 validators are not done")
+	s.fails("pool exit --dir p --all --yes"+guardian, "2 of 2 validators are not done")
 
-	s.fails("pool replace d --dir p --guardian p.guardian --guardian-password-file second", "add operators or capacity\nd gets no new seats")
-	s.fails("pool plan --dir p --validators 1", "the 3 operators with room")
+	s.ok("pool policy --dir p --graffiti hello --builder"+guardian, `graffiti "hello", builder true`)
+	s.ok("pool policy --dir p --builder=false"+guardian, `graffiti "hello", builder false`)
+
+	s.ok("pool delay --dir p 1h"+guardian, "The delay is 1h")
+	s.newOperator("f")
+	s.ok("pool add --dir p f/record.json"+guardian, "to admit f; its delay ends in 1h")
+	s.ok("pool status --dir p --json", `"order":"admit f"`)
+	s.ok("pool cancel --dir p --all"+guardian, "to admit f, is cancelled for good")
+	s.ok("pool cancel --dir p --all"+guardian, "No mandate waits")
+
+	s.must(os.Remove("p/pool.vault"))
+	s.fails("pool status --dir p", "The log ends with entry")
+	s.ok("pool hot-key --dir p"+guardian, "The hot key is now")
+	s.ok("pool status --dir p", "2 of 2 validators can sign")
+
+	s.ok("pool takeover --dir p --yes"+guardian, "to take the log over")
+	s.ok("pool status --dir p", "CHANGES WAIT")
+	s.fails("pool delay --dir p 2h"+guardian, "a takeover waits")
+	s.ok("pool cancel --dir p --all"+guardian, "is cancelled for good")
+	s.ok("pool delay --dir p 2h"+guardian, "The delay is 2h")
 }
 
 func TestAFolderMayBeNamedLikeAPattern(t *testing.T) {
 	s := newShell(t)
-	s.ok(initPool("[x]/p")+" --guardian guardian", "")
-	s.runOperators("[x]", "a", "b", "c", "d")
+	operators := []string{"[x]/a", "[x]/b", "[x]/c", "[x]/d"}
+	const pool = "[x]/p?#%20"
+	s.runOperators(operators...)
+	s.formPool(pool, operators...)
 	s.ok("serve --dir [x]/a", "serves 1 pool.")
-	old := s.read("[x]/p/registry.json")
 	create := func() string {
-		s.ok("pool plan --dir [x]/p --validators 1", "")
-		s.ok("pool create --dir [x]/p", "Made 1 validator")
-		return s.read("[x]/p/deposits/1/deposit_data.json")
+		s.ok("pool plan --validators 1 --dir "+pool, "")
+		s.ok("pool create --dir "+pool+guardianOf(pool), "Made 1 validator")
+		return s.read(pool + "/deposits/1/deposit_data.json")
 	}
 	first := create()
-	s.write("[x]/p/registry.json", old)
+	s.must(os.Remove(pool + "/pool.db"))
 	if create() != first {
-		t.Error("with a backup of its registry, the pool wrote over deposits that may not have been sent yet")
+		t.Error("with no store, the pool wrote over deposits that may not have been sent yet")
 	}
 }

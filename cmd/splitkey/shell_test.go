@@ -120,7 +120,29 @@ func (s *shell) newOperator(name string) manifest.OperatorRecord {
 	return record
 }
 
-func initPool(dir string) string {
+// initPoolOf returns the command that makes a pool of the operators in some folders, less its guardian.
+func initPoolOf(dir string, operators ...string) string {
 	return "pool init --name tidewell --beacon BEACON --withdrawal-address " + withdrawal + " --fee-recipient " + withdrawal +
-		" --guardian-password-file second --dir " + dir + " --guardian " + dir + ".guardian"
+		" --dir " + dir + " " + strings.Join(operators, "/record.json ") + "/record.json"
+}
+
+// guardianOf returns the flags that name a pool's guardian.
+func guardianOf(dir string) string {
+	return " --guardian " + dir + ".guardian --guardian-password-file second"
+}
+
+// founders returns the folders of four operators that never run, and makes them the first time.
+func (s *shell) founders() []string {
+	names := []string{"f1", "f2", "f3", "f4"}
+	for _, name := range names {
+		if _, err := os.Stat(name); err != nil {
+			s.newOperator(name)
+		}
+	}
+	return names
+}
+
+// initPool returns the command that makes a pool of the founders.
+func (s *shell) initPool(dir string) string {
+	return initPoolOf(dir, s.founders()...) + guardianOf(dir)
 }

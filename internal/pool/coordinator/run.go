@@ -131,7 +131,8 @@ func (r *runner) run(jobs []*job) error {
 	for _, j := range todo {
 		j.err = errInterrupted // until an attempt gives a result
 	}
-	r.total += len(todo)
+	r.done = 0
+	r.total = len(todo)
 	for _, batch := range r.batches(todo) {
 		if err := r.runBatch(batch); err != nil {
 			return err
