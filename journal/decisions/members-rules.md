@@ -37,6 +37,9 @@ So a lowest source of 0 is now only for a resharing in a log that has had no tak
 The holder of an old share asks each new member over the links, once a slot, until it has all of this epoch's proofs. It checks them only then, so a dead member costs no pairing.
 A member signs each proof once in an epoch, however often it is asked. The pool takes no part, so old shares go even if its machine is down.
 
+**A Byzantine member can keep the old shares alive.** In `TestSevenOperators` the liar cheats as a dealer, gets no share of 7 of the 16 validators, and so can prove none.
+Their old shares stay, under their limits, until the pool replaces that member. Erasing on 2f + 1 proofs would avoid that, but one more lost disk could then lose the key.
+
 ## Ids
 
 The links, the engine and the status use *local ids*. A peer gets the id in its record, unless another identity has that one here.

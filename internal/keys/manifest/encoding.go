@@ -21,3 +21,5 @@ func (d Digest) MarshalText() ([]byte, error) { return hextext.Encode(d[:]), nil
 
 // UnmarshalText reads 0x hex.
 func (d *Digest) UnmarshalText(text []byte) error { return hextext.Decode(d[:], text) }
+
+func (d Digest) String() string { return string(hextext.Encode(d[:])) }

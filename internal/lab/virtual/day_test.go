@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -45,10 +46,20 @@ func TestSevenOperators(t *testing.T) {
 		n.RunTo(50 + 161.07*float64(slots/2/161))
 		n.Pool.Do(refreshAll)
 		n.RunTo(float64(slots))
+		// The liar also cheats when it deals, and then gets no share. An old share waits for every new member's proof.
+		liars := n.Operator(7).Shares().Validators
 		for _, o := range n.Operators(1, 2, 3, 4, 5, 6) {
-			for key, shares := range o.Shares().Validators {
-				if len(shares.Generations) != 1 || shares.Newest().Generation != 1 || shares.Newest().Share == nil {
-					n.T.Errorf("operator %d should hold the new share of %v, and no other", o.ID, key)
+			vault := o.Shares()
+			for key, shares := range vault.Validators {
+				if shares.Newest().Generation != 1 || shares.Newest().Share == nil {
+					n.T.Errorf("operator %d should hold the new share of %v", o.ID, key)
+				}
+				erased := len(shares.Generations) == 1
+				if provable := liars[key].Newest().Share != nil; erased != provable {
+					n.T.Errorf("operator %d has erased its old share of %v: %v, want %v", o.ID, key, erased, provable)
+				}
+				if _, limited := vault.Limit(sharedb.NameBefore(&shares.Newest().Sharing)); !limited {
+					n.T.Errorf("operator %d has no limit for its old share of %v", o.ID, key)
 				}
 			}
 		}

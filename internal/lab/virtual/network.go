@@ -209,6 +209,9 @@ func (n *Network) start() {
 	if time.Until(zero) < setUpTime/2 {
 		n.T.Fatal("the keys took too long to make: give the scenario fewer validators")
 	}
+	for _, o := range n.operators {
+		n.must(operator.NoteBackup(o.Dir, o.Shares())) // so that a run begins with no warning
+	}
 
 	config, err := n.stage.ChainConfig()
 	n.must(err)

@@ -128,7 +128,7 @@ func (j *judge) checkAgainstChain(watermark duty.Watermark) error {
 			watermark.Target, watermark.Slot, j.epoch)
 	}
 	if watermark.Source > j.source {
-		return fmt.Errorf("the watermark has source %d, and our beacon node names %d: compare the nodes",
+		return fmt.Errorf("the watermark's source %d lies too far ahead of our beacon node's, %d: compare the nodes",
 			watermark.Source, j.source)
 	}
 	return nil
