@@ -1,6 +1,8 @@
 # Who may ask an operator for what
 
-**2027-01-04 · commit 554f668 · holds**
+**2027-01-04 · commit 554f668 · partly replaced**
+
+**Since then:** the guardian signs mandates in place of connections, exits need it too, and both keys can be changed. See [pool-log.md](pool-log.md). The part on replays holds.
 
 **Result:** An operator takes requests only on a TLS connection that the pool's key has signed for, so none can be replayed. Every resharing also needs a second key, the guardian, so a stolen pool key cannot move a validator.
 
