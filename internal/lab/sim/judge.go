@@ -85,6 +85,12 @@ func (t byzantineSet) among(ids []cluster.OperatorID) (n int) {
 	return n
 }
 
+// complete reports whether some signers make a threshold of one generation, with its Byzantine members' shares.
+func (t byzantineSet) complete(signers []cluster.OperatorID, v *cluster.Validator) bool {
+	honest := len(signers) - t.among(signers)
+	return honest+t.among(v.Operators) >= v.Committee().Threshold()
+}
+
 func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 	var judge chain.Judge
 	for _, b := range s.ballots {
@@ -95,9 +101,8 @@ func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 		var complete [2]bool // by generation
 		overrun := false
 		for i, v := range generations {
-			byzantineMembers := byzantine.among(v.Operators)
-			complete[i] = len(b.signers[i])-byzantine.among(b.signers[i])+byzantineMembers >= v.Committee().Threshold()
-			overrun = overrun || byzantineMembers > v.Committee().F()
+			complete[i] = byzantine.complete(b.signers[i], v)
+			overrun = overrun || byzantine.among(v.Operators) > v.Committee().F()
 		}
 		if overrun || !b.onChain && !complete[0] && !complete[1] {
 			continue
@@ -148,7 +153,9 @@ func (s *simulation) judgeCheckpoints() {
 			continue
 		}
 		members := s.plan.Committees[b.validator]
-		if len(b.signers[1]) > 0 {
+		// Byzantine successors can sign with no honest member, and then leave no signer in the ballot.
+		byFormer := s.byzantine.complete(b.signers[0], s.keys.Cluster.Validator(b.validator))
+		if len(b.signers[1]) > 0 || s.successions[b.validator] != nil && !byFormer {
 			members = s.handover.Successors
 		}
 		if timeline.WrongTarget(vote, members) {

@@ -191,6 +191,12 @@ func TestThreeHeadsInAnEpochsFirstSlot(t *testing.T) {
 	runSeeds(t, 6_405_517_529, 1, 1)
 }
 
+// Three Byzantine successors sign a wrong source by themselves. The judge once blamed the former members.
+func TestAVoteIsHeldAgainstTheGenerationThatSignedIt(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2_233_439_229, 1, 1)
+}
+
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
 // The other two are asked for a signing limit at once, and once gave one that was too low.
 func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
