@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/node/doctor"
 )
 
@@ -20,7 +21,7 @@ func doctorCommand(o *options) *cobra.Command {
 		Long:  short + ".\n\n" + doctorHelp + "\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON := cli.JSONFlag(cmd)
 	quick := cmd.Flags().Bool("quick", false, "do not wait for a block, which the check of the event streams needs")
 	settingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -33,10 +34,10 @@ func doctorCommand(o *options) *cobra.Command {
 		}
 		findings := patient.Examine(cmd.Context())
 		failures := doctor.Failures(findings)
-		if err := show(cmd, *asJSON, findings, printFindings); err != nil || failures == 0 {
+		if err := cli.Show(cmd, *asJSON, findings, printFindings); err != nil || failures == 0 {
 			return err
 		}
-		return fmt.Errorf("%s failed", counted(failures, "check"))
+		return fmt.Errorf("%s failed", cli.Counted(failures, "check"))
 	}
 	return cmd
 }
@@ -44,10 +45,10 @@ func doctorCommand(o *options) *cobra.Command {
 func printFindings(cmd *cobra.Command, findings []doctor.Finding) {
 	var rows []string
 	for _, f := range findings {
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", strings.Replace(string(f.Verdict), string(doctor.Failure), "FAIL", 1), f.Check, printable(f.Found)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", strings.Replace(string(f.Verdict), string(doctor.Failure), "FAIL", 1), f.Check, cli.Printable(f.Found)))
 		if f.Fix != "" {
-			rows = append(rows, "\t\tFix: "+printable(f.Fix))
+			rows = append(rows, "\t\tFix: "+cli.Printable(f.Fix))
 		}
 	}
-	table(cmd, rows)
+	cli.Table(cmd, rows)
 }

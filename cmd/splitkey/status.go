@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -28,7 +29,7 @@ func statusCommand(o *options) *cobra.Command {
 		Short: "Show how the running operator is doing, or what became of a duty",
 		Args:  cobra.NoArgs,
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON := cli.JSONFlag(cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "", "show the timelines of the duties of the validator with this `INDEX`")
 	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
@@ -39,13 +40,13 @@ func statusCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return show(cmd, *asJSON, duties, printTimelines)
+			return cli.Show(cmd, *asJSON, duties, printTimelines)
 		}
 		overview, err := client.Overview(ctx)
 		if err != nil {
 			return err
 		}
-		return show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) { printOverview(cmd, v, client.URL()) })
+		return cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) { printOverview(cmd, v, client.URL()) })
 	})
 	return cmd
 }
@@ -62,11 +63,11 @@ func (o *options) withOperator(do func(*cobra.Command, *monitor.Client) error) f
 }
 
 func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
-	say(cmd, "%s (operator %d), slot %d: %s", v.Name, v.Operator, v.Slot, v.Verdict)
+	cli.Say(cmd, "%s (operator %d), slot %d: %s", v.Name, v.Operator, v.Slot, v.Verdict)
 	for _, line := range v.ConcernLines() {
-		say(cmd, "  %s", printable(line))
+		cli.Say(cmd, "  %s", cli.Printable(line))
 	}
-	say(cmd, "")
+	cli.Say(cmd, "")
 	var phases []string
 	for _, l := range v.Latency {
 		phases = append(phases, fmt.Sprintf("%s %.0f/%.0f", l.Phase, l.P50MS, l.P99MS))
@@ -82,7 +83,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
 	rows = append(rows, "Finality\t"+v.Finality.Text)
 	for i, node := range v.Beacons {
-		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(printable(node.Cause()), "in sync")))
+		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(cli.Printable(node.Cause()), "in sync")))
 		if i < len(v.ClockTexts) { // an operator of an earlier build sends none
 			rows = append(rows, "\t"+v.ClockTexts[i])
 		}
@@ -96,17 +97,17 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			rows = append(rows, "\t"+p.String())
 		}
 	}
-	table(cmd, append(rows, "More\t"+url))
+	cli.Table(cmd, append(rows, "More\t"+url))
 
 	var explained []tracker.Reason
 	for _, d := range v.Misses[:min(len(v.Misses), mostShown)] {
 		if explained == nil {
-			say(cmd, "\nThe last misses:")
+			cli.Say(cmd, "\nThe last misses:")
 		}
-		say(cmd, "%s", headline(d))
+		cli.Say(cmd, "%s", headline(d))
 		if advice := d.Reason.Advice(); !slices.Contains(explained, d.Reason) {
 			explained = append(explained, d.Reason)
-			say(cmd, "    %s. %s", advice.Meaning, advice.Fix)
+			cli.Say(cmd, "    %s. %s", advice.Meaning, advice.Fix)
 		}
 	}
 }
@@ -169,21 +170,21 @@ func headline(d tracker.Duty) string {
 
 func printTimelines(cmd *cobra.Command, duties []tracker.Duty) {
 	if len(duties) == 0 {
-		say(cmd, "No such duty is remembered. Each is shown from its deadline on, and only the latest ones and the latest misses are kept.")
+		cli.Say(cmd, "No such duty is remembered. Each is shown from its deadline on, and only the latest ones and the latest misses are kept.")
 	}
 	for _, d := range duties {
-		say(cmd, "%s", headline(d))
+		cli.Say(cmd, "%s", headline(d))
 		if advice := d.Reason.Advice(); d.Reason != "" {
-			say(cmd, "  %s. %s", advice.Meaning, advice.Fix)
+			cli.Say(cmd, "  %s. %s", advice.Meaning, advice.Fix)
 		}
 		if d.Detail != "" {
-			say(cmd, "  %s", printable(d.Detail))
+			cli.Say(cmd, "  %s", cli.Printable(d.Detail))
 		}
 		for _, s := range d.Steps {
 			if s.Unfinished {
-				say(cmd, "  %-8s %7.1f ms, and unfinished when it was due at %.0f ms", s.Phase, s.FromMS, d.DueMS)
+				cli.Say(cmd, "  %-8s %7.1f ms, and unfinished when it was due at %.0f ms", s.Phase, s.FromMS, d.DueMS)
 			} else {
-				say(cmd, "  %-8s %7.1f to %.1f ms", s.Phase, s.FromMS, s.ToMS)
+				cli.Say(cmd, "  %-8s %7.1f to %.1f ms", s.Phase, s.FromMS, s.ToMS)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
@@ -45,7 +46,7 @@ func vouchCommand(o *options) *cobra.Command {
 				cmd.Printf("This operator's store was corrupt at its start (see %s). Its disk is NOT current.\n\n", report.SetAside)
 			}
 			cmd.Printf("Operator %d has %d of %d validators behind the fence. ", report.Operator, report.Fenced, report.Validators)
-			if err := confirm(cmd, "vouch", vouchPhrase); err != nil {
+			if err := cli.Confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
 			}
 			if err := client.Vouch(cmd.Context()); err != nil {

@@ -46,7 +46,7 @@ of a committee or more. The plan stays in this folder until "pool create"; "pool
 		}
 		options.Gwei = uint64(*ether) * deposit.GweiPerEther
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			if err := p.ReadLog(ctx); err != nil {
+			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
 			committees, err := p.ChooseCommittees(wanted)

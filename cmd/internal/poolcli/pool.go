@@ -162,7 +162,7 @@ func (o *poolOptions) withOperators(
 ) error {
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 		if _, unknown := p.operatorIDs(slices.Concat(names, o.without)); unknown != nil {
-			if err := p.ReadLog(ctx); err != nil {
+			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
 		}

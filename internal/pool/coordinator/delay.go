@@ -138,7 +138,7 @@ func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
 // Cancel cancels the waiting mandates with these ids, or all if none is given. It takes no vote and no hot key.
 // It returns those that it cancelled, each with the witnesses that still leave it in doubt.
 func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
 	cancellable := p.cancellable()

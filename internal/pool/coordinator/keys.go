@@ -148,7 +148,7 @@ func (p *Pool) makeNextKey(cost vault.Cost) (manifest.Key, error) {
 
 // ReplaceHotKey makes a new hot key, and has the guardian name it. That takes no vote, no delay and no old hot key.
 func (p *Pool) ReplaceHotKey(ctx context.Context, cost vault.Cost) (manifest.Key, error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return manifest.Key{}, err
 	}
 	key, err := p.makeNextKey(cost)

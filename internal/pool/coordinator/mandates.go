@@ -14,9 +14,9 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/logwriter"
 )
 
-// readLog brings our copy of the log up to date. Every command begins with it, because an old store looks just like a
+// ReadLog brings our copy of the log up to date. Every command begins with it, because an old store looks just like a
 // current one. It needs no hot key.
-func (p *Pool) readLog(ctx context.Context) error {
+func (p *Pool) ReadLog(ctx context.Context) error {
 	first := p.writer == nil
 	p.hangUp()
 	p.holdings = map[manifest.Digest]holdings{}
@@ -49,12 +49,17 @@ func (p *Pool) hangUp() {
 	}
 }
 
-// begin is how a command that changes the pool begins. It also confirms the mandates that have waited out the delay.
+// begin is how a command that changes the pool begins.
 func (p *Pool) begin(ctx context.Context) error {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadAndConfirm(ctx); err != nil {
 		return err
 	}
-	if err := p.CheckHotKey(); err != nil {
+	return p.CheckHotKey()
+}
+
+// ReadAndConfirm is ReadLog, and then confirms the mandates that have waited out the delay, if we have the hot key.
+func (p *Pool) ReadAndConfirm(ctx context.Context) error {
+	if err := p.ReadLog(ctx); err != nil || p.CheckHotKey() != nil {
 		return err
 	}
 	// This also finishes an entry that an earlier command left undecided. A failure must not stop the command: what
@@ -78,7 +83,7 @@ func (p *Pool) beginWithSurvey(ctx context.Context) error {
 
 // look is beginWithSurvey for a command that changes nothing.
 func (p *Pool) look(ctx context.Context) error {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
 	if err := p.CheckHotKey(); err != nil {
@@ -184,7 +189,7 @@ func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
 // Apply puts in force mandates that were signed on other machines. It passes over those that are in force already.
 // Resume then carries out the moves that they open.
 func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
 	mandates = filter(mandates, func(m poollog.Mandate) bool { return !p.log.HasMandate(m.Digest()) })

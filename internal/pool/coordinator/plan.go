@@ -104,9 +104,6 @@ func (p *Pool) Assess() placement.Assessment {
 	return placement.Assess(operators, p.committees())
 }
 
-// ReadLog brings our copy of the log up to date, as every command does first. It is for Plan and Assess, which ask nobody.
-func (p *Pool) ReadLog(ctx context.Context) error { return p.readLog(ctx) }
-
 // awaitsKey reports whether a mandate has ordered a new key, which is yet to be made.
 func awaitsKey(v *validator) bool { return !v.Imported() && len(v.Generations) == 0 }
 

@@ -129,11 +129,14 @@ func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, er
 // Resume carries out all that the log has open, as far as that takes no further mandate and no whole key. It also
 // finishes a takeover, and confirms the mandates, whose delay has passed.
 func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := p.finishTakeover(ctx); err != nil {
 		return nil, err
+	}
+	if p.ownTakeover() != nil && p.CheckHotKey() != nil {
+		return new(Outcome), nil // our key counts only after the takeover
 	}
 	if err := p.CheckHotKey(); err != nil {
 		return nil, err

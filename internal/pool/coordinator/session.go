@@ -148,8 +148,8 @@ func (a *attempt) whyAbort(s *sessionState) error {
 	return nil
 }
 
-// introduce is the Meet step: it sends each operator the records of all the operators that share a session with it.
-// Refusals are ignored here, because an operator has a record of each in its log.
+// introduce is the Meet step: it sends each operator the records of its fellow parties that are later than the log's.
+// Each also gets its own, so that we learn here who is out of reach.
 func (a *attempt) introduce(sessions []*sessionState) {
 	meets := map[cluster.OperatorID]map[cluster.OperatorID]bool{}
 	for _, s := range sessions {
@@ -159,7 +159,9 @@ func (a *attempt) introduce(sessions []*sessionState) {
 				meets[m.ID] = map[cluster.OperatorID]bool{}
 			}
 			for _, other := range parties {
-				meets[m.ID][other.ID] = true
+				if _, isLater := a.laterRecords[other.ID]; isLater || other == m {
+					meets[m.ID][other.ID] = true
+				}
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (s *ValidatorSummary) CanSign() bool { return s.Signing > 2*cluster.Tolerat
 // Summary asks every operator for its log, and every member and former member what it holds. It changes nothing there.
 // Without the hot key it says nothing of validators.
 func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return summary, err
 	}
 	summary.Log, err = p.summariseLog()

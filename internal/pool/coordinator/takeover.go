@@ -24,7 +24,7 @@ type TakeoverOptions struct {
 // TakeOver begins a takeover, unless one of this folder's waits already. It finishes the takeover if its delay has
 // passed or is about to, and reports whether it did.
 func (p *Pool) TakeOver(ctx context.Context, options TakeoverOptions) (finished bool, _ error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return false, err
 	}
 	if p.ownTakeover() == nil || options.Keep != nil || options.Witnesses != nil {
