@@ -24,16 +24,19 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-var everyVictim = flag.Bool("every-victim", false, "also kill the operator that leaves, the one that joins, and all at once")
+var everyVictim = flag.Bool("every-victim", false,
+	"also kill the operator that leaves, the one that joins, and all at once")
 
-// blow is when to send SIGKILL: as a message between the pool and the watched operator is on its way, which is then lost.
+// blow is when to send SIGKILL: as a message between the pool and the watched operator is on its way, which is then
+// lost.
 // With a file in place of a turn, the pool is stopped short of saving that file.
 type blow struct {
 	turn int
 	file string
 }
 
-// killing is a stage on which each validator is made, and then moved from operator 4 to 5, with a kill in either command.
+// killing is a stage on which each validator is made, and then moved from operator 4 to 5, with a kill in either
+// command.
 type killing struct {
 	*stage
 	victims []string
@@ -47,7 +50,8 @@ func TestKillsAtEveryStepOfADKG(t *testing.T) {
 	var stages sync.WaitGroup // they mostly wait, so they share one place among the parallel tests
 	cases := map[string][]string{"the pool": {"pool"}, "a member": {"2"}}
 	if *everyVictim {
-		cases["the one that leaves"], cases["the one that joins"], cases["all"] = []string{"4"}, []string{"5"}, []string{"2", "1", "3", "4", "5", "pool"}
+		cases["the one that leaves"], cases["the one that "+
+			"joins"], cases["all"] = []string{"4"}, []string{"5"}, []string{"2", "1", "3", "4", "5", "pool"}
 	}
 	for name, victims := range cases {
 		stages.Go(func() { t.Run(name, func(t *testing.T) { killAtEveryStep(t, victims) }) })
@@ -60,7 +64,8 @@ func killAtEveryStep(t *testing.T, victims []string) {
 	if watched == "pool" {
 		watched = "2"
 	}
-	k := &killing{stage: newStage(t, watched), victims: victims, first: map[tbls.PublicKey]manifest.Certificate{}, sent: map[string]bool{}}
+	k := &killing{stage: newStage(t, watched), victims: victims, first: map[tbls.PublicKey]manifest.Certificate{},
+		sent: map[string]bool{}}
 	var lastOfCreation, lastOfMove int
 	for turn := 1; turn <= max(lastOfCreation, lastOfMove)+1; turn++ {
 		if k.create(blow{turn: turn}) {
@@ -102,7 +107,8 @@ func (k *killing) create(b blow) (struck bool) {
 		}
 	}
 	if len(k.sent) != len(k.first) || len(k.sent) != len(k.published()) {
-		k.Fatalf("after %+v: %d deposit files, %d keys in them, and %d in the cluster file", b, len(k.sent), len(k.first), len(k.published()))
+		k.Fatalf("after %+v: %d deposit files, %d keys in them, and %d in the cluster file",
+			b, len(k.sent), len(k.first), len(k.published()))
 	}
 	return struck
 }
@@ -121,7 +127,8 @@ func (k *killing) published() []*manifest.Certificate {
 	return must(clusterfile.Load(k.path("pool", coordinator.ClusterFile))).Validators
 }
 
-// survive runs a command through a blow, if it gets that far, and looks at the disks. The same command must then finish the work.
+// survive runs a command through a blow, if it gets that far, and looks at the disks.
+// The same command must then finish the work.
 func (k *killing) survive(b blow, args ...string) (struck bool) {
 	var turns atomic.Int32
 	due, done := make(chan struct{}, 1), make(chan struct{})
@@ -197,22 +204,27 @@ func (k *killing) checkDisks(b blow) {
 			}
 			for place, m := range c.Members {
 				vault, confirmed := vaults[m.ID], c.Generation == 0 // a deposit takes more than a pending share
-				if c.Receipts[place] != (manifest.Signature{}) && !holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Generations == nil {
-					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d", b, m.ID, c.Generation)
+				if c.Receipts[place] != (manifest.Signature{}) &&
+					!holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Generations == nil {
+					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d",
+						b, m.ID, c.Generation)
 				}
 			}
 		}
 	}
 }
 
-// comeBackFromABackup has operator 4 erase its last share, and erase it again after a restore, with no word from the pool.
+// comeBackFromABackup has operator 4 erase its last share, and erase it again after a restore, with no word from the
+// pool.
 func (k *killing) comeBackFromABackup() {
 	k.create(blow{})
 	backup := must(os.ReadFile(k.path("4", sharedb.File)))
 	k.move(blow{})
 	erased := func() bool {
 		vault := readVault(k.T, k.path("4"))
-		return !slices.ContainsFunc(k.published(), func(c *manifest.Certificate) bool { return holds(vault, c.PublicKey, k.first[c.PublicKey].Shares) })
+		return !slices.ContainsFunc(k.published(), func(c *manifest.Certificate) bool {
+			return holds(vault, c.PublicKey, k.first[c.PublicKey].Shares)
+		})
 	}
 	k.eventually("operator 4 erases its shares", erased)
 	k.kill("4")

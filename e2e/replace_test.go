@@ -60,7 +60,8 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	flags := r.poolFlags(config.Beacon[0])
 	command(append([]string{"replace", "operator-1"}, flags...)...)
 	withNoGuardian := flags[:slices.Index(flags, "--guardian")]
-	command(append([]string{"plan", "--validators", fmt.Sprint(added, ",", added), "--size", "4,7"}, withNoGuardian...)...)
+	plan := []string{"plan", "--validators", fmt.Sprint(added, ",", added), "--size", "4,7"}
+	command(append(plan, withNoGuardian...)...)
 	command(append([]string{"create"}, flags...)...)
 	node, err := url.Parse(config.Beacon[0])
 	r.must(err)
@@ -182,7 +183,8 @@ func (r *replacement) checkErasure() {
 			kept := holds(vault, v.PublicKey, v.Shares)
 			_, stops := vault.Limit(sharedb.NameBefore(&c.Sharing))
 			if !r.byzantine[id] && (kept != mustKeep || !stops) {
-				r.Errorf("operator %d, validator %d: it kept its old share: %v, want %v; it has a limit: %v", id, i, kept, mustKeep, stops)
+				r.Errorf("operator %d, validator %d: it kept its old share: %v, want %v; it has a limit: %v",
+					id, i, kept, mustKeep, stops)
 			}
 		}
 	}

@@ -45,7 +45,8 @@ func doctorCommand(o *options) *cobra.Command {
 func printFindings(cmd *cobra.Command, findings []doctor.Finding) {
 	var rows []string
 	for _, f := range findings {
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", strings.Replace(string(f.Verdict), string(doctor.Failure), "FAIL", 1), f.Check, cli.Printable(f.Found)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s",
+			strings.Replace(string(f.Verdict), string(doctor.Failure), "FAIL", 1), f.Check, cli.Printable(f.Found)))
 		if f.Fix != "" {
 			rows = append(rows, "\t\tFix: "+cli.Printable(f.Fix))
 		}

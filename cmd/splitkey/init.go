@@ -19,8 +19,10 @@ func initCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Make an operator: its identity, its configuration, and an operator record to hand to pools",
-		Long: `Make an operator's folder. The identity, and later every share, is kept in keys.vault under one password.
-The operator record, record.json, is public. The beacon node must be up, because the operator learns its network from it.
+		Long: `Make an operator's folder. The identity, and later every share, is kept in keys.vault under one
+password.
+The operator record, record.json, is public. The beacon node must be up, because the operator learns its network from
+it.
 If that network is not built in, you are asked to confirm its chain spec: see "splitkey chain-spec --help".
 The settings that are given here, by flag or variable, are written to config.yaml.`,
 		Example: `  splitkey init --dir alice --name alice --address alice.example.org:9100 \
@@ -30,10 +32,12 @@ The settings that are given here, by flag or variable, are written to config.yam
 	var record manifest.OperatorRecord
 	recordFlags(cmd, &record)
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
-	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, which must differ from those of all its peers (default: derived from its identity key)")
+	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, "+
+		"which must differ from those of all its peers (default: derived from its identity key)")
 	cli.ChainSpecFlag(cmd)
 	settingFlags(cmd)
-	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, on every interface unless that is a loopback address)"
+	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, " +
+		"on every interface unless that is a loopback address)"
 	cli.RequireFlags(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir)); err != nil {
@@ -58,7 +62,8 @@ The settings that are given here, by flag or variable, are written to config.yam
 			return err
 		}
 		cli.Say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
-		cli.Say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.", o.path(operator.RecordFile), o.path(sharedb.File))
+		cli.Say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.",
+			o.path(operator.RecordFile), o.path(sharedb.File))
 		return nil
 	}
 	return cmd
@@ -90,6 +95,7 @@ func (o *options) createOperator(contents *sharedb.Contents, config operator.Con
 		if _, err := sharedb.Create(fs, password, vault.Strong, contents); err != nil {
 			return err
 		}
-		return errors.Join(config.Save(o.path(operator.ConfigFile)), manifest.Save(o.path(operator.RecordFile), contents.Record))
+		return errors.Join(config.Save(o.path(operator.ConfigFile)),
+			manifest.Save(o.path(operator.RecordFile), contents.Record))
 	})
 }

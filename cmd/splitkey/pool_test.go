@@ -15,7 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
-// runOperators makes operators, each in a folder of its name, and runs them until the test ends. Each logs to NAME.log.
+// runOperators makes operators, each in a folder of its name, and runs them until the test ends.
+// Each logs to NAME.log.
 func (s *shell) runOperators(dirs ...string) {
 	ports, err := machine.ReservePorts(len(dirs))
 	s.must(err)
@@ -33,7 +34,8 @@ func (s *shell) runOperators(dirs ...string) {
 	}
 	for _, address := range ports.Addresses {
 		conn, err := net.Dial("tcp", address)
-		for limit := time.Now().Add(time.Minute); err != nil && time.Now().Before(limit); conn, err = net.Dial("tcp", address) {
+		for limit := time.Now().Add(time.Minute); err != nil &&
+			time.Now().Before(limit); conn, err = net.Dial("tcp", address) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		s.must(err)
@@ -184,7 +186,8 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p"+guardian, "Made 2 validators")
 
-	// A lost store knows of no validator, and "all" must still mean both. They have no deposit, so the chain refuses them.
+	// A lost store knows of no validator, and "all" must still mean both.
+	// They have no deposit, so the chain refuses them.
 	s.must(os.Remove("p/pool.db"))
 	s.must(os.Remove("p/cluster.json"))
 	s.fails("pool exit --dir p --all --yes"+guardian, "2 of 2 validators are not done")

@@ -18,8 +18,10 @@ func serveCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve [DEFINITION.json]",
 		Short: "Accept a pool definition, stop serving a pool, or list the pools served",
-		Long: `Let a pool give this operator seats, up to the operator's capacity. The change takes effect at once, even while the operator runs.
-Anybody can make a pool definition with any name: check its id and its withdrawal address with the pool, by another route.
+		Long: `Let a pool give this operator seats, up to the operator's capacity.
+The change takes effect at once, even while the operator runs.
+Anybody can make a pool definition with any name:
+check its id and its withdrawal address with the pool, by another route.
 
 After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
 validators that it has, until the pool replaces it.`,
@@ -64,13 +66,16 @@ func (o *options) served() (definitions []manifest.PoolDefinition, _ error) {
 	return definitions, nil
 }
 
-func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, served []manifest.PoolDefinition, path string) error {
+func (o *options) serve(
+	cmd *cobra.Command, record manifest.OperatorRecord, served []manifest.PoolDefinition, path string,
+) error {
 	definition, err := manifest.LoadPoolDefinition(path)
 	if err != nil {
 		return err
 	}
 	if definition.Network != record.Network {
-		return fmt.Errorf("%s is on network %v, and this operator on %v", definition.Name, definition.Network.GenesisValidatorsRoot, record.Network.GenesisValidatorsRoot)
+		return fmt.Errorf("%s is on network %v, and this operator on %v",
+			definition.Name, definition.Network.GenesisValidatorsRoot, record.Network.GenesisValidatorsRoot)
 	}
 	if err := manifest.CheckSameSpec(record, definition); err != nil {
 		return err
@@ -82,7 +87,8 @@ func (o *options) serve(cmd *cobra.Command, record manifest.OperatorRecord, serv
 		}
 		// A thief of the hot key would offer just such a definition, which names the thief's own guardian key.
 		if strings.EqualFold(other.Name, definition.Name) || other.HotKey == definition.HotKey {
-			return fmt.Errorf("this pool definition has the name or the key of %s, which is served already, but is not the same: "+
+			return fmt.Errorf("this pool definition has the name or the key of %s, which is served already, "+
+				"but is not the same: "+
 				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
 		}
 	}
@@ -104,7 +110,8 @@ func (o *options) stopServing(cmd *cobra.Command, name string) error {
 		err = errors.Join(fs.Remove(file), fs.SyncDir())
 	}
 	if err == nil {
-		cli.Say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, until it replaces this operator.", name)
+		cli.Say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, "+
+			"until it replaces this operator.", name)
 	}
 	return err
 }

@@ -24,15 +24,18 @@ import (
 type watermarks = map[tbls.PublicKey]duty.Watermark
 
 func slashingCommand(o *options) *cobra.Command {
-	return cli.Group("slashing", "Import or export slashing protection history, in the format of EIP-3076", slashingImportCommand(o), slashingExportCommand(o))
+	return cli.Group("slashing", "Import or export slashing protection history, in the format of EIP-3076",
+		slashingImportCommand(o), slashingExportCommand(o))
 }
 
 func slashingImportCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import HISTORY.json",
 		Short: "From now on, refuse to sign anything that could conflict with a history",
-		Long: `Add a history to the slashing store, while the operator is stopped. An import can only raise low watermarks, and cannot be undone.
-So the command asks first if the history reaches into the future, or if no beacon node can say what the present slot is.`,
+		Long: `Add a history to the slashing store, while the operator is stopped.
+An import can only raise low watermarks, and cannot be undone.
+So the command asks first if the history reaches into the future, or if no beacon node can say what the present slot
+is.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	yes := cmd.Flags().Bool("yes", false, "do not compare the history with the present, and do not ask")
@@ -65,7 +68,8 @@ func highestOf(history watermarks) (highest duty.Watermark) {
 	return highest
 }
 
-// confirmIfFuture asks the user before it accepts a low watermark in the future, which could keep a validator from signing for ever.
+// confirmIfFuture asks the user before it accepts a low watermark in the future, which could keep a validator from
+// signing for ever.
 func (o *options) confirmIfFuture(cmd *cobra.Command, record manifest.OperatorRecord, watermark duty.Watermark) error {
 	config, err := o.config(cmd)
 	if err != nil {
@@ -80,7 +84,8 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, record manifest.OperatorRe
 	default:
 		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.Target-1, now.Slot-1)
 	}
-	return cli.Confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
+	return cli.Confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, "+
+		"which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
 }
 
 func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, history watermarks) error {
@@ -93,7 +98,8 @@ func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, histor
 		return err
 	}
 	if name := store.SetAside(); name != "" {
-		cmd.PrintErrf("The slashing store was corrupt, and was set aside as %s. Check the disk, and do not vouch for it.\n", name)
+		cmd.PrintErrf("The slashing store was corrupt, and was set aside as %s. Check the disk, "+
+			"and do not vouch for it.\n", name)
 	}
 	for key, watermark := range history {
 		store.Raise(key, watermark)
@@ -102,7 +108,8 @@ func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, histor
 		return err
 	}
 	highest := highestOf(history)
-	cli.Say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.", cli.Counted(len(history), "validator"), highest.Target, highest.Slot)
+	cli.Say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.",
+		cli.Counted(len(history), "validator"), highest.Target, highest.Slot)
 	return nil
 }
 
@@ -110,12 +117,13 @@ func slashingExportCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export HISTORY.json",
 		Short: "Write a history that covers all that this operator's validators may have signed",
-		Long: `Write a history for another client. The disk may be old, and a committee can sign without one member, so each
-validator is taken to have signed all that it could up to this moment, or what the disk says if that is more.
+		Long: `Write a history for another client. The disk may be old, and a committee can sign without one member, so
+each validator is taken to have signed all that it could up to this moment, or what the disk says if that is more.
 It covers nothing later: stop the committee, not only this operator, before another client takes over.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
-	diskOnly := cmd.Flags().Bool("disk-only", false, "write only what the disk says, with no beacon node; that can be too little")
+	diskOnly := cmd.Flags().Bool("disk-only", false,
+		"write only what the disk says, with no beacon node; that can be too little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return o.exportHistory(cmd, args[0], *diskOnly)
 	}
@@ -133,7 +141,8 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	}
 	record := operator.LatestRecord(o.dir, db.Contents())
 	network := record.Network
-	// The file may be an earlier export, whose watermarks must not be lowered. Or the user may have named another file by mistake.
+	// The file may be an earlier export, whose watermarks must not be lowered.
+	// Or the user may have named another file by mistake.
 	history := watermarks{}
 	if _, err := os.Stat(path); err == nil {
 		if history, err = cli.ReadHistory(path, network); err != nil {
@@ -162,7 +171,8 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 		err = disk.Save(path, data)
 	}
 	if err == nil {
-		cli.Say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.", cli.Counted(len(history), "validator"), path)
+		cli.Say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.",
+			cli.Counted(len(history), "validator"), path)
 	}
 	return err
 }
@@ -180,7 +190,8 @@ func (o *options) addStore(history watermarks) error {
 	return err
 }
 
-// fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is later.
+// fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is
+// later.
 func fenceNow(ctx context.Context, config operator.Config, record manifest.OperatorRecord) (duty.Watermark, error) {
 	if record.ChainSpec().IsZero() {
 		return duty.Watermark{}, operator.ErrNoChainSpec

@@ -31,7 +31,8 @@ func statusCommand(o *options) *cobra.Command {
 	}
 	asJSON := cli.JSONFlag(cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
-	validator := cmd.Flags().String("validator", "", "show the timelines of the duties of the validator with this `INDEX`")
+	validator := cmd.Flags().String("validator", "",
+		"show the timelines of the duties of the validator with this `INDEX`")
 	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
@@ -46,7 +47,9 @@ func statusCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) { printOverview(cmd, v, client.URL()) })
+		return cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) {
+			printOverview(cmd, v, client.URL())
+		})
 	})
 	return cmd
 }
@@ -74,16 +77,19 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 	}
 	rows := []string{"Validators\t" + riskOf(v)}
 	if v.Undeposited+v.DoppelgangerChecking+v.DoppelgangerDetected > 0 {
-		rows = append(rows, fmt.Sprintf("\t%d not on the chain yet, %d in their doppelganger check, %d live elsewhere", v.Undeposited, v.DoppelgangerChecking, v.DoppelgangerDetected))
+		rows = append(rows, fmt.Sprintf("\t%d not on the chain yet, %d in their doppelganger check, %d live elsewhere",
+			v.Undeposited, v.DoppelgangerChecking, v.DoppelgangerDetected))
 	}
 	rows = append(rows,
-		fmt.Sprintf("Duties\t%d submitted, %d signed for others to submit, %d missed", v.Total.Submitted, v.Total.Signed, v.Total.Missed),
+		fmt.Sprintf("Duties\t%d submitted, %d signed for others to submit, %d missed",
+			v.Total.Submitted, v.Total.Signed, v.Total.Missed),
 		"Votes\t"+votesOf(v.OnChain.Votes),
 		"Proposals\t"+proposalsOf(v.OnChain.Proposals),
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
 	rows = append(rows, "Finality\t"+v.Finality.Text)
 	for i, node := range v.Beacons {
-		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s", node.Address, node.Head, cmp.Or(cli.Printable(node.Cause()), "in sync")))
+		rows = append(rows, fmt.Sprintf("Beacon node\t%s, head %d: %s",
+			node.Address, node.Head, cmp.Or(cli.Printable(node.Cause()), "in sync")))
 		if i < len(v.ClockTexts) { // an operator of an earlier build sends none
 			rows = append(rows, "\t"+v.ClockTexts[i])
 		}
@@ -170,7 +176,8 @@ func headline(d tracker.Duty) string {
 
 func printTimelines(cmd *cobra.Command, duties []tracker.Duty) {
 	if len(duties) == 0 {
-		cli.Say(cmd, "No such duty is remembered. Each is shown from its deadline on, and only the latest ones and the latest misses are kept.")
+		cli.Say(cmd, "No such duty is remembered. Each is shown from its deadline on, "+
+			"and only the latest ones and the latest misses are kept.")
 	}
 	for _, d := range duties {
 		cli.Say(cmd, "%s", headline(d))

@@ -21,11 +21,13 @@ func verifyCommand() *cobra.Command {
 		Short: "Check a pool's cluster file, and its deposits, offline",
 		Long: `Check the pool's log, that the guardian mandated and the members signed each validator,
 and that its share keys are a sharing of its key.
-The file proves only who signed it: compare the pool's id and the withdrawal address that are printed with those that you know.`,
+The file proves only who signed it: compare the pool's id and the withdrawal address that are printed with those that
+you know.`,
 		Example: "  splitkey verify cluster.json --deposits deposit_data.json",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
-	deposits := cmd.Flags().String("deposits", "", "also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
+	deposits := cmd.Flags().String("deposits", "",
+		"also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := clusterfile.Load(args[0])
 		if err != nil {
@@ -38,7 +40,8 @@ The file proves only who signed it: compare the pool's id and the withdrawal add
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		cli.DescribeDefinition(cmd, file.Definition)
-		cli.Say(cmd, "The cluster file is valid: %s, %s.", cli.Counted(len(file.Validators), "validator"), cli.Counted(len(state.Operators), "operator"))
+		cli.Say(cmd, "The cluster file is valid: %s, %s.",
+			cli.Counted(len(file.Validators), "validator"), cli.Counted(len(state.Operators), "operator"))
 		if *deposits == "" {
 			return nil
 		}
@@ -71,14 +74,18 @@ func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, path string) err
 		if !listed {
 			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
 		}
-		if d.Credentials != parameters.Credentials || d.Gwei != parameters.Gwei || d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
-			return fmt.Errorf("the deposit of %v has other credentials, another amount or another network than its members signed for", d.PublicKey)
+		if d.Credentials != parameters.Credentials || d.Gwei != parameters.Gwei ||
+			d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
+			return fmt.Errorf("the deposit of %v has other credentials, "+
+				"another amount or another network than its members signed for", d.PublicKey)
 		}
 		delete(unused, d.PublicKey)
 	}
-	if err := cli.InParallel(cmd, "checking deposits", len(deposits), len(deposits), func(i int) error { return deposits[i].Verify() }); err != nil {
+	verify := func(i int) error { return deposits[i].Verify() }
+	if err := cli.InParallel(cmd, "checking deposits", len(deposits), len(deposits), verify); err != nil {
 		return err
 	}
-	cli.Say(cmd, "The deposit data is valid: %s, with withdrawals to %v.", cli.Counted(len(deposits), "deposit"), file.Definition.Withdrawal)
+	cli.Say(cmd, "The deposit data is valid: %s, with withdrawals to %v.",
+		cli.Counted(len(deposits), "deposit"), file.Definition.Withdrawal)
 	return nil
 }

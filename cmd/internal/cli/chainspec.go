@@ -22,7 +22,8 @@ const ChainTimeout = 10 * time.Second
 // ChainSpecFlag adds --chain-spec to a command and its subcommands.
 func ChainSpecFlag(cmd *cobra.Command) {
 	cmd.PersistentFlags().String("chain-spec", "",
-		"the `FINGERPRINT` of the chain spec, if the network is not built in (default: $"+chainSpecVariable+", or ask)")
+		"the `FINGERPRINT` of the chain spec, if the network is not built in "+
+			"(default: $"+chainSpecVariable+", or ask)")
 }
 
 // ReadClaims returns what beacon nodes say of their network.
@@ -57,7 +58,8 @@ func ConfirmChainSpecOf(cmd *cobra.Command, network duty.Network, urls []string)
 		return duty.ChainSpec{}, err
 	}
 	if claim.Network != network {
-		return duty.ChainSpec{}, fmt.Errorf("the beacon node is on network %v, and this folder on %v: nothing was changed",
+		return duty.ChainSpec{}, fmt.Errorf("the beacon node is on network %v, and this folder on %v: "+
+			"nothing was changed",
 			claim.Network.GenesisValidatorsRoot, network.GenesisValidatorsRoot)
 	}
 	return confirmClaim(cmd, claim)
@@ -67,7 +69,8 @@ func ConfirmChainSpecOf(cmd *cobra.Command, network duty.Network, urls []string)
 func confirmClaim(cmd *cobra.Command, claim beacon.Claim) (duty.ChainSpec, error) {
 	known, builtIn := claim.Network.Known()
 	if builtIn && (claim.Network != known.Network || !claim.Spec.CountsSlotsLike(known.Spec)) {
-		return duty.ChainSpec{}, fmt.Errorf("the beacon node claims to be on %s, but its genesis or its slots are not "+
+		return duty.ChainSpec{}, fmt.Errorf("the beacon node claims to be on %s, "+
+			"but its genesis or its slots are not "+
 			"that network's: do not use it. It says:\n%s", known.Name, DescribeChainSpec(claim.Network, claim.Spec))
 	}
 	if builtIn {
@@ -80,7 +83,8 @@ func confirmClaim(cmd *cobra.Command, claim beacon.Claim) (duty.ChainSpec, error
 		return claim.Spec, nil
 	}
 	if given != "" {
-		return duty.ChainSpec{}, fmt.Errorf("the beacon node's chain spec is not %.40q, so nothing was changed. It says:\n%s",
+		return duty.ChainSpec{}, fmt.Errorf("the beacon node's chain spec is not %.40q, so nothing was changed. "+
+			"It says:\n%s",
 			given, description)
 	}
 	cmd.PrintErrf("This network is not built in. The beacon node says:\n%s\n", description)

@@ -23,7 +23,8 @@ A build refuses any version that it does not list.
 Two builds that print the same formats can run side by side, and take over each other's folders.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			Say(cmd, "splitkey %s, built with %s for %s/%s", buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			Say(cmd, "splitkey %s, built with %s for %s/%s",
+				buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
 			Say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
 			Say(cmd, "records:")

@@ -52,7 +52,8 @@ func (a addressFlag) String() string {
 	return a.into.String()
 }
 
-// Set checks the EIP-55 checksum of an address in mixed case, because a wrong withdrawal address cannot be corrected later.
+// Set checks the EIP-55 checksum of an address in mixed case, because a wrong withdrawal address cannot be corrected
+// later.
 func (a addressFlag) Set(text string) error {
 	if err := a.into.UnmarshalText([]byte(text)); err != nil {
 		return err

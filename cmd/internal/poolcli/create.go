@@ -16,16 +16,19 @@ import (
 const mostPlanned = 1 << 20
 
 func validatorOptionFlags(cmd *cobra.Command, w *coordinator.ValidatorOptions) {
-	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient", "the account that gets these validators' fees (default: the pool's)")
-	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "", "the graffiti of these validators' blocks (default: the pool's)")
+	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient",
+		"the account that gets these validators' fees (default: the pool's)")
+	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "",
+		"the graffiti of these validators' blocks (default: the pool's)")
 }
 
 func planCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan",
 		Short: "Choose committees for new validators, and show the load and the worst correlated failure",
-		Long: `Choose a committee for each new validator: within each operator's capacity, evenly, and with no label on a third
-of a committee or more. The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
+		Long: `Choose a committee for each new validator:
+within each operator's capacity, evenly, and with no label on a third of a committee or more.
+The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
@@ -33,12 +36,14 @@ of a committee or more. The plan stays in this folder until "pool create"; "pool
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
-	cmd.Flags().BoolVar(&options.Compounding, "compounding", false, "withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
+	cmd.Flags().BoolVar(&options.Compounding, "compounding", false,
+		"withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
 	validatorOptionFlags(cmd, &options)
 	cli.RequireFlags(cmd, "validators")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*counts) != len(*sizes) || slices.Min(*counts) < 1 || slices.Max(*counts) > mostPlanned || *ether == 0 {
-			return fmt.Errorf("give --validators a number from 1 to %d for each --size, and an --amount above zero", mostPlanned)
+			return fmt.Errorf("give --validators a number from 1 to %d for each --size, and an --amount above zero",
+				mostPlanned)
 		}
 		var wanted []int
 		for i, count := range *counts {
@@ -56,9 +61,11 @@ of a committee or more. The plan stays in this folder until "pool create"; "pool
 			if err != nil {
 				return err
 			}
-			cli.Say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.", p.Assess(), cli.Counted(len(wanted), "validator"), *ether)
+			cli.Say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.",
+				p.Assess(), cli.Counted(len(wanted), "validator"), *ether)
 			if *ether < deposit.EtherToActivate {
-				cmd.PrintErrf("WARNING: a validator never starts, and cannot exit, until further deposits have brought it to %d ETH.\n", deposit.EtherToActivate)
+				cmd.PrintErrf("WARNING: a validator never starts, and cannot exit, "+
+					"until further deposits have brought it to %d ETH.\n", deposit.EtherToActivate)
 			}
 			return nil
 		})
@@ -70,8 +77,8 @@ func createCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create",
 		Short: "Have the operators generate the planned keys by DKG, and write their deposits",
-		Long: `Have the guardian mandate the plan, and lead the running operators through a distributed key generation (DKG)
-for each validator in it. No machine ever has a whole key.
+		Long: `Have the guardian mandate the plan, and lead the running operators through a distributed key generation
+(DKG) for each validator in it. No machine ever has a whole key.
 A deposit is written only once every member has its share on disk.
 After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.`,
 		Args: cobra.NoArgs,
@@ -91,7 +98,8 @@ func discardCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "discard",
 		Short: "Give up the plan, and whatever is mandated but not dealt yet",
-		Long: `Give up the planned validators, and withdraw every mandate to create, import or reshare that has no shares yet.
+		Long: `Give up the planned validators.
+Withdraw every mandate to create, import or reshare that has no shares yet.
 No share is erased. Only what the log has takes the guardian.`,
 		Args: cobra.NoArgs,
 	}

@@ -32,7 +32,8 @@ func (p openPool) sayWaiting(all []coordinator.WaitingMandate) {
 		}
 	}
 	if slices.ContainsFunc(all, func(w coordinator.WaitingMandate) bool { return len(w.Doubtful) == 0 }) {
-		cli.Say(p.cmd, "After the delay, `splitkey pool resume` puts it in force. If it is not yours, run `splitkey pool cancel` now.")
+		cli.Say(p.cmd, "After the delay, `splitkey pool resume` puts it in force. If it is not yours, "+
+			"run `splitkey pool cancel` now.")
 	}
 }
 
@@ -42,14 +43,16 @@ func (p openPool) sayCancelled(w coordinator.WaitingMandate) {
 		return
 	}
 	cli.Say(p.cmd, "Mandate %s, to %s, is cancelled, but THESE WITNESSES COULD STILL VOTE FOR IT: %s. "+
-		"Run `splitkey pool cancel %[1]s` again once they answer.", w.ID, cli.Printable(w.Order), p.names().list(w.Doubtful))
+		"Run `splitkey pool cancel %[1]s` again once they answer.",
+		w.ID, cli.Printable(w.Order), p.names().list(w.Doubtful))
 }
 
 func delayCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "delay DURATION",
 		Short: "Change how long a new operator, a new guardian or a takeover waits",
-		Long: `The delay is your time to see, in "pool status", what a thief of the guardian's keys has ordered, and to cancel it.
+		Long: `The delay is your time to see, in "pool status", what a thief of the guardian's keys has ordered, and to
+cancel it.
 A longer delay holds at once. A shorter one waits for the present delay.`,
 		Example: "  splitkey pool delay 168h --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
@@ -76,7 +79,8 @@ func cancelCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel ID...|--all",
 		Short: "Cancel mandates that wait for the delay",
-		Long: `Cancel an admission, a new guardian, a shorter delay or a takeover. "pool status" lists them with their ids.
+		Long: `Cancel an admission, a new guardian, a shorter delay or a takeover.
+"pool status" lists them with their ids.
 This takes the guardian, but no vote and no hot key. It succeeds once enough witnesses hold the cancellation.`,
 	}
 	all := cmd.Flags().Bool("all", false, "every mandate that waits")
@@ -99,7 +103,8 @@ This takes the guardian, but no vote and no hot key. It succeeds once enough wit
 	return cmd
 }
 
-const aboutDroppedEntries = `WARNING: A takeover drops every entry after the one that it keeps, also at operators that do not answer now.
+const aboutDroppedEntries = `WARNING: A takeover drops every entry after the one that it keeps,
+also at operators that do not answer now.
 A dropped resharing can stall. A dropped import lets its key be imported to a second committee, and so be SLASHED.
 Do not import a key again whose import was dropped, unless it goes to the same members.`
 
@@ -107,7 +112,8 @@ func takeoverCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "takeover",
 		Short: "Go on with other witnesses after a fork, a jam or the loss of too many, at the risk of a slashing",
-		Long: `Gather every log in reach, and have the guardian name the last entry to keep, a hot key and new witnesses.
+		Long: `Gather every log in reach, and have the guardian name the last entry to keep,
+a hot key and new witnesses.
 Each operator then stops voting, and waits for the pool's delay. After that, run this again, or "pool resume".
 Changes wait meanwhile, and duties go on. Exits need no witness, and go on too.
 
@@ -115,7 +121,8 @@ Changes wait meanwhile, and duties go on. Exits need no witness, and go on too.
 		Args: cobra.NoArgs,
 	}
 	keep := cmd.Flags().Uint64("keep", 0, "the `NUMBER` of the last entry to keep (default: all that this folder has)")
-	names := cmd.Flags().StringSlice("witnesses", nil, "the new witnesses (default: as many as possible of the `OPERATORS` that answer)")
+	names := cmd.Flags().StringSlice("witnesses", nil,
+		"the new witnesses (default: as many as possible of the `OPERATORS` that answer)")
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -36,7 +36,8 @@ func details(order *poollog.Order) (lines []string) {
 	switch {
 	case order.Create != nil:
 		terms := order.Create
-		deposit := fmt.Sprintf("deposits of %d gwei, with the withdrawal credentials %v", terms.Gwei, terms.Credentials)
+		deposit := fmt.Sprintf("deposits of %d gwei, with the withdrawal credentials %v",
+			terms.Gwei, terms.Credentials)
 		return []string{deposit, describeOwnPolicy(terms.Own)}
 	case order.Import != nil:
 		return []string{describeOwnPolicy(order.Import.Own)}
@@ -53,7 +54,8 @@ func details(order *poollog.Order) (lines []string) {
 		return strings.Split(aboutDroppedEntries, "\n")
 	}
 	for _, record := range order.Admit {
-		lines = append(lines, fmt.Sprintf("%s: id %d, identity %v, at %s", record.Name, record.ID, record.Identity, record.Address))
+		lines = append(lines,
+			fmt.Sprintf("%s: id %d, identity %v, at %s", record.Name, record.ID, record.Identity, record.Address))
 	}
 	for _, digest := range order.Cancel {
 		lines = append(lines, fmt.Sprintf("mandate %x", digest[:6]))
@@ -89,7 +91,8 @@ func describeMoves(cmd *cobra.Command, moves []poollog.Move) {
 }
 
 func describePolicy(policy manifest.Policy) string {
-	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v", policy.FeeRecipient, policy.Graffiti, policy.Builder)
+	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v",
+		policy.FeeRecipient, policy.Graffiti, policy.Builder)
 	if policy.GasLimit != 0 {
 		text += fmt.Sprintf(", gas limit %d", policy.GasLimit)
 	}

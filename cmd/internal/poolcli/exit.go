@@ -49,7 +49,8 @@ type exitOptions struct {
 
 func exitFlags(cmd *cobra.Command) *exitOptions {
 	options := new(exitOptions)
-	cmd.Flags().StringVar(&options.save, "save", "", "send no exit, and write them to this new `FILE` for pool broadcast")
+	cmd.Flags().StringVar(&options.save, "save", "",
+		"send no exit, and write them to this new `FILE` for pool broadcast")
 	cmd.Flags().BoolVar(&options.yes, "yes", false, "do not ask before sending exits")
 	return options
 }
@@ -93,7 +94,8 @@ func confirmExits(cmd *cobra.Command, which string) error {
 	return cli.Confirm(cmd, "end "+which+", which cannot be undone", "exit for good")
 }
 
-// staying returns the given validators that have not begun to exit. With no keys, it looks at all of the pool's validators.
+// staying returns the given validators that have not begun to exit.
+// With no keys, it looks at all of the pool's validators.
 func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if len(keys) == 0 {
 		if err := p.ReadLog(ctx); err != nil { // our copy may be old, and lack some validators
@@ -112,7 +114,9 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 	if err != nil {
 		return nil, err
 	}
-	staying := slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return onChain[key].Status.Leaving() })
+	staying := slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool {
+		return onChain[key].Status.Leaving()
+	})
 	if leaving := len(keys) - len(staying); leaving > 0 || len(keys) == 0 {
 		cli.Say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", cli.Counted(leaving, "validator"))
 	}
@@ -154,7 +158,8 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-// broadcast sends every exit, even after the beacon node has refused one: the node refuses an exit that an earlier run has sent.
+// broadcast sends every exit, even after the beacon node has refused one:
+// the node refuses an exit that an earlier run has sent.
 func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
 	refused := 0
 	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
@@ -171,7 +176,8 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	}
 	cli.Say(cmd, "The beacon node took %s.", cli.Counted(len(exits)-refused, "exit"))
 	if refused > 0 {
-		return fmt.Errorf("the beacon node refused %d; a validator must have been active for some time, and not be leaving already", refused)
+		return fmt.Errorf("the beacon node refused %d; a validator must have been active for some time, "+
+			"and not be leaving already", refused)
 	}
 	return nil
 }

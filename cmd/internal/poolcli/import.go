@@ -18,7 +18,8 @@ import (
 )
 
 const aboutBlockedChecks = "The check needs liveness requests, which their beacon nodes refuse. " +
-	"An imported key signs only once f+1 of its members have run the check.\nAsk those operators to " + beacon.LivenessAdvice + ". No new import is needed."
+	"An imported key signs only once f+1 of its members have run the check.\n" +
+	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed."
 
 func importCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
@@ -32,10 +33,13 @@ If the operators have refused the key, stop the other client and import the key 
 		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
 	var options coordinator.ValidatorOptions
-	passwordFile := cmd.Flags().String("keystore-password-file", "", "a private `FILE` with the keystores' password (default: ask)")
-	history := cmd.Flags().String("history", "", "the `FILE` with all that the keys have signed, in the format of EIP-3076")
+	passwordFile := cmd.Flags().String("keystore-password-file", "",
+		"a private `FILE` with the keystores' password (default: ask)")
+	history := cmd.Flags().String("history", "",
+		"the `FILE` with all that the keys have signed, in the format of EIP-3076")
 	noHistory := cmd.Flags().Bool("no-history", false, "the keys have never signed, or their history is lost")
-	first := cmd.Flags().Uint64("first-epoch", 0, "the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
+	first := cmd.Flags().Uint64("first-epoch", 0,
+		"the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
 	validatorOptionFlags(cmd, &options)
 	cmd.MarkFlagsOneRequired("history", "no-history")
@@ -46,7 +50,8 @@ If the operators have refused the key, stop the other client and import the key 
 			return errors.New("name the keys' history with --history")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			password, err := cli.AskPassword(vault.ReadPassword, *passwordFile, "keystores' password", "keystore-password-file")
+			password, err := cli.AskPassword(vault.ReadPassword, *passwordFile, "keystores' password",
+				"keystore-password-file")
 			if err != nil {
 				return err
 			}
@@ -56,7 +61,8 @@ If the operators have refused the key, stop the other client and import the key 
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
-				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
+				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live "+
+					"elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
 				p.sayMembers(keys)
 				cli.Say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
 				blocked, err := p.BlockedMembers(ctx, keys)
@@ -75,7 +81,8 @@ If the operators have refused the key, stop the other client and import the key 
 // sayMembers shows who got the shares. Another copy of the pool may have chosen them.
 func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	if len(keys) > mostListed {
-		cli.Say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, and `--json` each key's members.")
+		cli.Say(p.cmd, "Check who has the shares: `splitkey pool status --load` names the operators, "+
+			"and `--json` each key's members.")
 		return
 	}
 	given := map[tbls.PublicKey]bool{}
@@ -91,7 +98,9 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 }
 
 // decrypt opens keystores. If a history file is named, each key gets its watermark from that file.
-func (p openPool) decrypt(ctx context.Context, paths []string, password vault.Password, historyFile string) (_ []coordinator.WholeKey, err error) {
+func (p openPool) decrypt(
+	ctx context.Context, paths []string, password vault.Password, historyFile string,
+) (_ []coordinator.WholeKey, err error) {
 	var history map[tbls.PublicKey]duty.Watermark
 	if historyFile != "" {
 		if history, err = cli.ReadHistory(historyFile, p.Definition().Network); err != nil {
@@ -111,7 +120,8 @@ func (p openPool) decrypt(ctx context.Context, paths []string, password vault.Pa
 		}
 		watermark, listed := history[secret.PublicKey()]
 		if historyFile != "" && !listed {
-			return fmt.Errorf("%s says nothing of the key in %s: export it from the client that ran that key, or import the key apart with --no-history", historyFile, paths[i])
+			return fmt.Errorf("%s says nothing of the key in %s: export it from the client that ran that key, "+
+				"or import the key apart with --no-history", historyFile, paths[i])
 		}
 		keys[i] = coordinator.WholeKey{Secret: secret, History: watermark}
 		return nil

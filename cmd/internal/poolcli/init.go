@@ -22,7 +22,8 @@ func initCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init RECORD.json...",
 		Short: "Make a pool of four or more operators: its keys, and a pool definition to hand to them",
-		Long: `Make a pool's folder, from the records of its first operators. Later operators wait for the delay, so name spares now.
+		Long: `Make a pool's folder, from the records of its first operators.
+Later operators wait for the delay, so name spares now.
 The guardian signs a mandate for every change, and the hot key in the folder only carries mandates out.
 --guardian makes a guardian of one new file: keep it on another disk, under another password.
 For a guardian of several keys, make each with "pool guardian-key", and name them with --guardian-key.
@@ -34,7 +35,8 @@ The withdrawal address can never be changed.`,
 	options := coordinator.InitOptions{Cost: vault.Strong}
 	definition := &options.Definition
 	cmd.Flags().StringVar(&definition.Name, "name", "", "what operators will call this pool")
-	cmd.Flags().Var(addressFlag{&definition.Withdrawal}, "withdrawal-address", "the account that gets the stake and the rewards")
+	cmd.Flags().Var(addressFlag{&definition.Withdrawal}, "withdrawal-address",
+		"the account that gets the stake and the rewards")
 	cmd.Flags().DurationVar(&definition.Delay, "delay", manifest.DefaultDelay,
 		"how long a new operator, a new guardian or a takeover waits, so that you can cancel a thief's")
 	policyFlags(cmd, &definition.Policy)
@@ -81,7 +83,8 @@ func (o *poolOptions) checkNewFolder() error {
 	case len(o.beacons) == 0:
 		return errors.New("name a beacon node with --beacon, so that the pool knows its network")
 	case len(o.guardians) > 1:
-		return errors.New("--guardian makes one key; make several with `splitkey pool guardian-key`, and name them with --guardian-key")
+		return errors.New("--guardian makes one key; make several with `splitkey pool guardian-key`, " +
+			"and name them with --guardian-key")
 	case len(o.guardians) == 1:
 		return o.checkNewGuardian(o.guardians[0])
 	}
@@ -122,11 +125,14 @@ func (o *poolOptions) checkNewGuardian(path string) error {
 	within, _ := filepath.Rel(dir, file)
 	switch info, err := os.Stat(path); {
 	case filepath.IsLocal(within):
-		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: name a file elsewhere with --guardian", path)
+		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: "+
+			"name a file elsewhere with --guardian", path)
 	case strings.HasSuffix(path, "/") || err == nil && info.IsDir():
-		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder", filepath.Join(path, "guardian.vault"))
+		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder",
+			filepath.Join(path, "guardian.vault"))
 	case err == nil:
-		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: name a new file with --guardian", path)
+		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: "+
+			"name a new file with --guardian", path)
 	}
 	return nil
 }

@@ -16,7 +16,8 @@ func guardianKeyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "guardian-key",
 		Short: "Make one guardian key in a file, and print its public key; it needs no network and no folder",
-		Long: `Make a key for a guardian of several, or for a new guardian. If the file exists, print the key that it holds.
+		Long: `Make a key for a guardian of several, or for a new guardian.
+If the file exists, print the key that it holds.
 Give the public key to "pool init" or to "pool guardian".`,
 		Example: "  splitkey pool guardian-key --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
@@ -46,7 +47,8 @@ func guardianKeyFlags(cmd *cobra.Command, keyFlag, thresholdFlag string) func() 
 		}
 		for i, text := range *texts {
 			if guardian.Keys[i].UnmarshalText([]byte(text)) != nil {
-				return guardian, fmt.Errorf("key %d of --%s is no public key, which has 0x and 64 hex digits", i+1, keyFlag)
+				return guardian, fmt.Errorf("key %d of --%s is no public key, which has 0x and 64 hex digits",
+					i+1, keyFlag)
 			}
 		}
 		return guardian, nil
@@ -59,8 +61,9 @@ func guardianCommand(o *poolOptions) *cobra.Command {
 		Short: "Replace the guardian's keys, after the pool's delay",
 		Long: `The present guardian names the next. Keep the present keys until "pool status" shows that nothing waits.
 Check the new keys with care: a guardian whose keys nobody has can never be replaced, and no validator could exit.`,
-		Example: "  splitkey pool guardian --keys 0x...,0x...,0x... --threshold 2 --guardian /media/usb/guardian.vault",
-		Args:    cobra.NoArgs,
+		Example: "  splitkey pool guardian --keys 0x...,0x...,0x... " +
+			"--threshold 2 --guardian /media/usb/guardian.vault",
+		Args: cobra.NoArgs,
 	}
 	named := guardianKeyFlags(cmd, "keys", "threshold")
 	cli.RequireFlags(cmd, "keys")
@@ -87,8 +90,9 @@ func hotKeyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "hot-key",
 		Short: "Replace the hot key, at once",
-		Long: `Make a new hot key in this folder, and have the guardian name it. Each operator refuses the old key as soon as it
-hears of the new one. This takes no vote, no delay and no old key: a folder with only definition.json will do.
+		Long: `Make a new hot key in this folder, and have the guardian name it.
+Each operator refuses the old key as soon as it hears of the new one. This takes no vote, no delay and no old key:
+a folder with only definition.json will do.
 Other copies of the folder need the new pool.vault.`,
 		Args: cobra.NoArgs,
 	}
@@ -97,7 +101,8 @@ Other copies of the folder need the new pool.vault.`,
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			key, err := p.ReplaceHotKey(ctx, vault.Strong)
 			if err == nil {
-				cli.Say(cmd, "The hot key is now %v. Back up %s. If the old key was stolen, see `splitkey pool status`.",
+				cli.Say(cmd,
+					"The hot key is now %v. Back up %s. If the old key was stolen, see `splitkey pool status`.",
 					key, o.path(coordinator.KeyFile))
 			}
 			return err

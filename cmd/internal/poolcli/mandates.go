@@ -84,7 +84,8 @@ func signCommand(o *poolOptions) *cobra.Command {
 		Use:   "sign MANDATES.json",
 		Short: "Read a file of mandates, and sign it with a guardian key; it needs no network and no folder",
 		Long: `Show what the mandates order, and add the signature of each guardian key to the file.
-Whoever has the pool's folder can write such a file. Compare the pool's id, and the operators' ids, with your own notes.`,
+Whoever has the pool's folder can write such a file.
+Compare the pool's id, and the operators' ids, with your own notes.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	o.guardianFlags(cmd)
@@ -132,7 +133,8 @@ func loadMandates(path string) (*poollog.MandateFile, error) {
 	first := file.Mandates[0]
 	for _, mandate := range file.Mandates {
 		if mandate.Pool != first.Pool || (len(mandate.Exit) > 0) != (len(first.Exit) > 0) {
-			return nil, fmt.Errorf("%s mixes two pools, or exits and other orders; no command writes such a file", path)
+			return nil, fmt.Errorf("%s mixes two pools, or exits and other orders; no command writes such a file",
+				path)
 		}
 	}
 	return file, nil

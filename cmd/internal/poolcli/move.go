@@ -20,29 +20,34 @@ Until the old shares are erased, a threshold of them could still sign.`
 
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.mandateFlags(cmd)
-	cmd.Flags().StringSliceVar(&o.without, "without", nil, "`OPERATORS` that may be left with no share, even if a committee then has none to spare")
+	cmd.Flags().StringSliceVar(&o.without, "without", nil,
+		"`OPERATORS` that may be left with no share, even if a committee then has none to spare")
 }
 
 func (p openPool) reportResharing(outcome *coordinator.Outcome, err error, idle string) error {
 	return p.report(outcome, err, func(validators string) {
-		cli.Say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, `splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
+		cli.Say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, "+
+			"`splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
 	}, idle)
 }
 
 func replaceCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "replace OPERATOR",
-		Short:   "Take an operator out of all of its committees",
-		Long:    "Give an operator's seats to others. The operator may be offline. It gets no new seats until it is admitted again." + aboutResharing,
+		Use:   "replace OPERATOR",
+		Short: "Take an operator out of all of its committees",
+		Long: "Give an operator's seats to others. The operator may be offline. " +
+			"It gets no new seats until it is admitted again." + aboutResharing,
 		Example: "  splitkey pool replace dave --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	names := cmd.Flags().StringSlice("with", nil, "the `OPERATORS` that take its seats (default: whichever fit best)")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return o.withOperators(cmd, append(args, *names...), func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+		all := append(args, *names...)
+		return o.withOperators(cmd, all, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			leaver := ids[0]
-			p.Without = append(p.Without, leaver) // it may be a member of a generation that has to be dealt again first
+			// The leaver may be a member of a generation that has to be dealt again first.
+			p.Without = append(p.Without, leaver)
 			outcome, err := p.Replace(ctx, leaver, ids[1:]...)
 			if p.State().Retired[leaver] {
 				defer cli.Say(cmd, "%s gets no new seats, unless you admit it again.", args[0])
@@ -55,9 +60,10 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 
 func resizeCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "resize 0xKEY...|--all",
-		Short:   "Grow or shrink committees",
-		Long:    "Give validators a committee of another size, with as many of its members as the labels allow." + aboutResharing,
+		Use:   "resize 0xKEY...|--all",
+		Short: "Grow or shrink committees",
+		Long: "Give validators a committee of another size, " +
+			"with as many of its members as the labels allow." + aboutResharing,
 		Example: "  splitkey pool resize --all --size 7 --guardian /media/usb/guardian.vault",
 	}
 	keys, size := validatorArgs(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
@@ -76,14 +82,16 @@ func refreshCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "refresh 0xKEY...|--all",
 		Short: "Give the same members new shares",
-		Long:  "Make new shares, with which a leaked old one does not combine. A member that lost its share gets one again." + aboutResharing,
+		Long: "Make new shares, with which a leaked old one does not combine. " +
+			"A member that lost its share gets one again." + aboutResharing,
 	}
 	keys := validatorArgs(cmd)
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			outcome, err := p.Refresh(ctx, *keys)
-			return p.reportResharing(outcome, err, "Nothing to refresh: each validator already has new shares that are about to take over.")
+			return p.reportResharing(outcome, err,
+				"Nothing to refresh: each validator already has new shares that are about to take over.")
 		})
 	}
 	return cmd
@@ -93,7 +101,8 @@ func resumeCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume",
 		Short: "Finish whatever the pool's log has open",
-		Long: `Carry out each mandate to create or reshare that is in the log, and finish what an interrupted command began.
+		Long: `Carry out each mandate to create or reshare that is in the log.
+Finish what an interrupted command began.
 Confirm each admission, new guardian, shorter delay and takeover whose delay has passed.
 That takes no guardian, unless a resharing must be dealt again or needs other members.
 An import is finished by "pool import", which has the whole keys.`,

@@ -25,8 +25,9 @@ func addCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add RECORD.json...",
 		Short: "Admit operators after the pool's delay, or take the later records of admitted ones",
-		Long: `An operator that is new to the pool, or was replaced, needs the guardian's mandate. It can get seats once that
-mandate has waited for the pool's delay, and any later command has confirmed it. So admit spares early.
+		Long: `An operator that is new to the pool, or was replaced, needs the guardian's mandate.
+It can get seats once that mandate has waited for the pool's delay, and any later command has confirmed it.
+So admit spares early.
 An admitted operator's later record holds at once, and needs no guardian.`,
 		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
@@ -46,7 +47,8 @@ An admitted operator's later record holds at once, and needs no guardian.`,
 					admitted++
 				}
 			}
-			cli.Say(cmd, "Read %s. The pool has %s.", cli.Counted(len(records), "operator record"), cli.Counted(admitted, "operator"))
+			cli.Say(cmd, "Read %s. The pool has %s.",
+				cli.Counted(len(records), "operator record"), cli.Counted(admitted, "operator"))
 			p.sayWaiting(p.Waiting())
 			return nil
 		})
@@ -58,8 +60,8 @@ func witnessesCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "witnesses [OPERATOR...]",
 		Short: "Name the 4, 7, 10 or 13 operators that decide the entries of the pool's log",
-		Long: `Name the witnesses. With no name given, choose as many as possible of the operators that answer, placed like a
-committee. The present witnesses decide the change. If over a third of them are lost, see "pool takeover".`,
+		Long: `Name the witnesses. With no name given, choose as many as possible of the operators that answer, placed
+like a committee. The present witnesses decide the change. If over a third of them are lost, see "pool takeover".`,
 	}
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {

@@ -18,7 +18,8 @@ import (
 func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags := cmd.Flags()
 	flags.Var(addressFlag{&policy.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
-	flags.StringVar(&policy.Graffiti, "graffiti", "", "the graffiti of blocks; if it is empty, each operator's own counts")
+	flags.StringVar(&policy.Graffiti, "graffiti", "",
+		"the graffiti of blocks; if it is empty, each operator's own counts")
 	flags.BoolVar(&policy.Builder, "builder", false, "register with builders, and take their blinded blocks")
 	flags.Uint64Var(&policy.GasLimit, "gas-limit", 0, "the gas limit to ask builders for; 0 for the usual one")
 	flags.DurationVar(&policy.AttestationWait, "attestation-wait", 0,
@@ -49,7 +50,8 @@ func policyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "policy [0xKEY...]",
 		Short: "Show or change the fee recipient, graffiti, builder use, gas limit and timing",
-		Long: `Change what the flags name, and leave the rest. Every member changes over at the start of the same epoch.
+		Long: `Change what the flags name, and leave the rest.
+Every member changes over at the start of the same epoch.
 With public keys, give those validators a fee recipient and graffiti of their own, in place of any that they had.
 What is not given then follows the pool again. With no flag, show the policy.`,
 		Example: "  splitkey pool policy --fee-recipient 0x... --guardian /media/usb/guardian.vault",
@@ -57,8 +59,10 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 	var given manifest.Policy
 	policyFlags(cmd, &given)
 	from := cmd.Flags().Uint64("from-epoch", 0,
-		"the first epoch of the new policy (default: two or three epochs ahead; a day ahead if the guardian is offline)")
-	followPool := cmd.Flags().Bool("follow-pool", false, "have these validators follow the pool's policy in everything")
+		"the first epoch of the new policy (default: two or three epochs ahead; "+
+			"a day ahead if the guardian is offline)")
+	followPool := cmd.Flags().Bool("follow-pool", false,
+		"have these validators follow the pool's policy in everything")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keys, err := parseKeys(args)
@@ -82,7 +86,9 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 				own := manifest.OwnPolicy{FeeRecipient: given.FeeRecipient, Graffiti: given.Graffiti}
 				_, err = p.SetOwnPolicy(ctx, keys, duty.Epoch(*from), own)
 			default:
-				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) { changePolicy(cmd, policy, given) })
+				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
+					changePolicy(cmd, policy, given)
+				})
 			}
 			if err != nil {
 				return err
@@ -124,9 +130,11 @@ Vouch only if no operator has restored a backup or a snapshot since the chain la
 
 func vouchCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "vouch",
-		Short: "Free the pool's validators from the fence while the chain does not finalise, at the risk of a slashing",
-		Long: `While the chain does not finalise, members that have restarted may wait behind their fences, and not attest.
+		Use: "vouch",
+		Short: "Free the pool's validators from the fence while the chain does not finalise, " +
+			"at the risk of a slashing",
+		Long: `While the chain does not finalise, members that have restarted may wait behind their fences,
+and not attest.
 This tells every operator to trust its disk for this pool's validators. It frees only a process that started before the
 present epoch, and the validators attest from the next. A member whose store is newer than its share refuses.
 

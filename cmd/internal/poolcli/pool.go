@@ -65,18 +65,20 @@ func (o *poolOptions) password(read cli.PasswordReader) (vault.Password, error) 
 func poolCommand(o *poolOptions) *cobra.Command {
 	cmd := cli.Group("pool", "For a pool or a staker: create, import, move and exit validators",
 		initCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
-		statusCommand(o), scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o), resumeCommand(o),
-		policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		statusCommand(o), scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o),
+		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
-		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o), takeoverCommand(o),
-		cli.VersionCommand())
-	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil, "a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
+		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
+		takeoverCommand(o), cli.VersionCommand())
+	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil,
+		"a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
 	cmd.PersistentPreRun = func(*cobra.Command, []string) {
 		if len(o.beacons) == 0 {
 			o.beacons = strings.FieldsFunc(os.Getenv("SPLITKEY_BEACON"), func(r rune) bool { return r == ',' })
 		}
 	}
-	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout, "how long an operator may take over a small request")
+	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout,
+		"how long an operator may take over a small request")
 	return cmd
 }
 
@@ -119,7 +121,8 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 		return err
 	}
 	if !o.has(coordinator.DefinitionFile) {
-		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`", filepath.Clean(o.dir))
+		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`",
+			filepath.Clean(o.dir))
 	}
 	p := openPool{cmd: cmd}
 	if p.node, err = o.node(); err != nil {
@@ -201,7 +204,8 @@ func (p openPool) report(outcome *coordinator.Outcome, err error, done func(vali
 		cli.Say(p.cmd, "%s", idle)
 	}
 	if outcome.Deposits != "" {
-		cli.Say(p.cmd, "The new deposits are in %s. Check them with `splitkey verify`, and send each one once.", outcome.Deposits)
+		cli.Say(p.cmd, "The new deposits are in %s. Check them with `splitkey verify`, and send each one once.",
+			outcome.Deposits)
 	}
 	p.cmd.PrintErr(outcome)
 	return errors.Join(err, outcome.Err())

@@ -19,12 +19,14 @@ const mostListed = 20
 
 func statusCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "status",
-		Short: "Ask the operators what the log has open, which validators can sign, and who has not erased an old share",
-		Args:  cobra.NoArgs,
+		Use: "status",
+		Short: "Ask the operators what the log has open, which validators can sign, " +
+			"and who has not erased an old share",
+		Args: cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print every validator, as JSON")
-	load := cmd.Flags().Bool("load", false, "ask nobody, and print the load on each operator and the worst correlated failure")
+	load := cmd.Flags().Bool("load", false,
+		"ask nobody, and print the load on each operator and the worst correlated failure")
 	cmd.MarkFlagsMutuallyExclusive("json", "load")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
@@ -88,8 +90,9 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 			"They may be lying, or a thief of the guardian's keys may have forked the log.", names.list(log.Strange))
 	}
 	if !log.CanDecide {
-		cli.Say(p.cmd, "The witnesses cannot decide an entry now, so CHANGES WAIT, and this folder's log may be behind. "+
-			"Duties and exits go on.")
+		cli.Say(p.cmd,
+			"The witnesses cannot decide an entry now, so CHANGES WAIT, and this folder's log may be behind. "+
+				"Duties and exits go on.")
 	}
 	p.sayWaiting(log.Waiting)
 	for _, dropped := range log.Dropped[:min(len(log.Dropped), mostListed)] {
@@ -107,14 +110,16 @@ var advice = map[string]string{
 	coordinator.NeedsCertificate: "its new shares have no certificate yet: run `splitkey pool resume`",
 	coordinator.NeedsNewShares:   "its newest shares are lost: run `splitkey pool resume` with the guardian",
 	coordinator.NeedsCommit:      "a member lacks its certificate: run `splitkey pool resume`",
-	coordinator.NeedsDeposit:     "this folder has written no deposit for it; if it needs one, run `splitkey pool create`",
-	coordinator.NeedsImport:      "its import is unfinished: run `splitkey pool import` again",
-	coordinator.NeedsDiscard:     "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
+	coordinator.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
+		"run `splitkey pool create`",
+	coordinator.NeedsImport:  "its import is unfinished: run `splitkey pool import` again",
+	coordinator.NeedsDiscard: "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
 }
 
 // notesOn returns what is amiss with a validator, in words that validators with the same trouble share.
 func notesOn(v coordinator.ValidatorSummary, names operatorNames) (notes []string) {
-	stops := fmt.Sprintf("%%s has handed it over, and STOPS SIGNING in epoch %d until the resharing is finished", v.StopsAt)
+	stops := fmt.Sprintf("%%s has handed it over, and STOPS SIGNING in epoch %d until the resharing is finished",
+		v.StopsAt)
 	for note, ids := range map[string][]cluster.OperatorID{
 		"%s does not answer":                             v.Silent,
 		"%s has no share, which a refresh would give it": v.Shareless,
@@ -170,6 +175,7 @@ func (p openPool) printValidators(status coordinator.Summary) {
 		cli.Say(p.cmd, "A fence ends when the chain finalises. If it does not, see `splitkey pool vouch --help`.")
 	}
 	if len(notes) == 0 && len(status.Validators) > 0 {
-		cli.Say(p.cmd, "Every member answers and holds its share, and all have confirmed that their old shares are erased.")
+		cli.Say(p.cmd,
+			"Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
 }

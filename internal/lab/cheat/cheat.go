@@ -1,5 +1,6 @@
-// Package cheat is a Byzantine operator in DKGs and resharings. A cheat stands between the honest key manager and its links,
-// and alters what the key manager tells pools. A cheat has the operator's identity key, so altered messages are still signed.
+// Package cheat is a Byzantine operator in DKGs and resharings.
+// A cheat stands between the honest key manager and its links, and alters what the key manager tells pools.
+// A cheat has the operator's identity key, so altered messages are still signed.
 package cheat
 
 import (
@@ -43,15 +44,18 @@ var tricks = []trick{
 	refuse(keyapi.Receive.Name), refuse(keyapi.Commit.Name), falseProof, refuse(keyapi.Prove.Name),
 }
 
-// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool waiting.
-var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name, "stall": keyapi.Handover.Name}
+// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool
+// waiting.
+var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name,
+	"stall": keyapi.Handover.Name}
 
 // Links wraps an operator's links, so that the operator cheats for as long as how returns any Byzantine behaviour.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
 	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) {
 		cfg.Clients = &cheat{
 			Manager: cfg.Clients.(*keymanager.Manager), identity: cfg.Identity, how: how, log: log,
-			byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{}, bySession: map[manifest.Digest]attempt{},
+			byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{},
+			bySession: map[manifest.Digest]attempt{},
 		}
 		return open(cfg, handler)
 	}

@@ -17,7 +17,8 @@ import (
 // lengthSize is the size of the length prefix before each message.
 const lengthSize = 4
 
-// poolConn is the key manager's connection to a pool. The key manager reads one request, and writes all of its answers at once.
+// poolConn is the key manager's connection to a pool.
+// The key manager reads one request, and writes all of its answers at once.
 type poolConn struct {
 	net.Conn
 	cheat   *cheat
@@ -72,7 +73,8 @@ func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 	return honest, nil
 }
 
-// bendEach lets bend change every answer in place. If bend returns the trick of refusing this step, a refusal replaces the answer.
+// bendEach lets bend change every answer in place.
+// If bend returns the trick of refusing this step, a refusal replaces the answer.
 func bendEach[Q, A any](r keyapi.Request, honest []byte, bend func(Q, *A) trick) ([]byte, error) {
 	response, err := keyapi.ResponseFormat.Decode(honest)
 	if err != nil {

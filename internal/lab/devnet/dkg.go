@@ -61,7 +61,8 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 	}
 	text := definition.Text()
 	return inParallel(ctx, everyone(job.Plan), func(id uint32) error {
-		return disk.Save(filepath.Join(record.OperatorDir(job.Dir, id), operator.PoolsDir, definition.Name+".json"), text)
+		return disk.Save(filepath.Join(record.OperatorDir(job.Dir, id), operator.PoolsDir, definition.Name+".json"),
+			text)
 	})
 }
 
@@ -129,7 +130,8 @@ func createKeys(ctx context.Context, job Job, network duty.Network, over sockets
 	case outcome.Err() != nil:
 		return fmt.Errorf("the DKG failed; see %s\n%v", filepath.Join(job.Dir, logsDir), outcome)
 	}
-	say(job.Out, "%d validators were made in %.1f s, and no key was ever whole", outcome.Done, time.Since(began).Seconds())
+	say(job.Out, "%d validators were made in %.1f s, and no key was ever whole",
+		outcome.Done, time.Since(began).Seconds())
 	public, err := indexedCluster(p)
 	if err != nil {
 		return err

@@ -75,7 +75,8 @@ func (o *operators) start(ctx context.Context) (err error) {
 	if err := o.importKeys(ctx, ourValidators/2, ourValidators, "--size=4", "--no-history"); err != nil {
 		return err
 	}
-	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on committees of 4", operatorCount, ourValidators/2)
+	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on "+
+		"committees of 4", operatorCount, ourValidators/2)
 	return nil
 }
 
@@ -98,7 +99,8 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 		dir := operatorDir(i)
 		address := o.site.nextPort().address()
 		initPool = append(initPool, filepath.Join(dir, operator.RecordFile))
-		create := []string{"init", confirmed, "--name=" + dir, "--address=" + address, "--capacity=" + strconv.Itoa(validators)}
+		create := []string{"init", confirmed, "--name=" + dir, "--address=" + address,
+			"--capacity=" + strconv.Itoa(validators)}
 		making.Go(func() error { return o.command(ctx, dir, append(create, nodeFlags[i]...)...) })
 	}
 	if err := making.Wait(); err != nil {
@@ -125,7 +127,8 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 
 // mandate runs one of the pool's commands, with the guardian's key at hand.
 func (o *operators) mandate(ctx context.Context, args ...string) error {
-	return o.command(ctx, poolDir, append(args, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")...)
+	return o.command(ctx, poolDir,
+		append(args, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")...)
 }
 
 // importKeys moves the genesis validators from first up to end onto committees.
@@ -186,7 +189,8 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 			return nil
 		}},
 		{4 * sixteenth, "kill " + operatorDir(crashed), kill(crashed)},
-		{5 * sixteenth, "start " + operatorDir(crashed) + " again", func(context.Context) error { return o.launch(crashed) }},
+		{5 * sixteenth,
+			"start " + operatorDir(crashed) + " again", func(context.Context) error { return o.launch(crashed) }},
 		{7 * sixteenth, fmt.Sprintf("exit validator %d", leaver), func(ctx context.Context) error {
 			key, err := genesisKey(leaver)
 			if err != nil {
@@ -212,7 +216,8 @@ func (o *operators) finish(ctx context.Context, slots duty.Slot) []finding {
 	return []finding{
 		outcome("operators", back, "all sign at the end, and none has a validator behind its fence"),
 		spoken,
-		outcome("EIP-3076", o.exchangeHistories(ctx, slots), "we imported Prysm's history and it imported ours; each one's export then covers the other's"),
+		outcome("EIP-3076", o.exchangeHistories(ctx, slots),
+			"we imported Prysm's history and it imported ours; each one's export then covers the other's"),
 	}
 }
 
@@ -221,7 +226,8 @@ func (o *operators) allSign(ctx context.Context) error {
 	for i := range o.running {
 		r, err := o.report(ctx, i)
 		if err == nil && (r.Fenced > 0 || r.Total.Done() == 0) {
-			err = fmt.Errorf("%d duties done since its start, %d validators behind its fence", r.Total.Done(), r.Fenced)
+			err = fmt.Errorf("%d duties done since its start, %d validators behind its fence",
+				r.Total.Done(), r.Fenced)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", operatorDir(i), err)

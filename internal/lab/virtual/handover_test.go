@@ -82,7 +82,8 @@ func TestNoMemberHandsOverAtASourceUnderWhatItHasSigned(t *testing.T) {
 		for key, shares := range n.Operator(1).Shares().Validators {
 			certificate := shares.Newest().Certificate
 			if len(certificate.Handovers) == 0 || certificate.LowWatermark.Source <= signedSource {
-				n.T.Errorf("%v was handed over by %d members, at %+v", key, len(certificate.Handovers), certificate.LowWatermark)
+				n.T.Errorf("%v was handed over by %d members, at %+v",
+					key, len(certificate.Handovers), certificate.LowWatermark)
 			}
 		}
 		n.ExpectAllLanded(0, 64)
@@ -104,7 +105,8 @@ func TestAMemberWhoseEngineRefusesALimitDoesNotHandOver(t *testing.T) {
 			}
 		}
 		for _, v := range summary(n).Validators {
-			if v.CanSign() || len(v.Stopping) != 2 || v.StopsAt != n.Epoch()+1 || v.Needs != coordinator.NeedsCertificate {
+			if v.CanSign() || len(v.Stopping) != 2 || v.StopsAt != n.Epoch()+1 ||
+				v.Needs != coordinator.NeedsCertificate {
 				n.T.Errorf("two members stop in the next epoch, and the status says %+v", v)
 			}
 		}
@@ -127,7 +129,9 @@ func TestASigningLimitHoldsAfterARestartUntilACommandFinishesTheJob(t *testing.T
 		n.ExpectAllLanded(16, 32) // so the committee does not stop for another reason
 		n.ExpectNoneLanded(32, 72)
 
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Resume(ctx)
+		})
 		n.ExpectNoneLanded(73, 96)
 		n.ExpectAllLanded(96, 128)
 	})

@@ -95,13 +95,16 @@ func TestAStolenHotKeyMovesNoShareAndExitsNoValidator(t *testing.T) {
 			next.Handovers = append(next.Handovers, next.SignHandover(m.ID, identity, next.LowWatermark))
 		}
 		w.ok(thief.log(&next))
-		handover := keyapi.HandoverRequest{Sharing: next.Sharing, Receipts: next.Receipts, Watermark: next.LowWatermark, Epoch: w.epoch()}
+		handover := keyapi.HandoverRequest{Sharing: next.Sharing, Receipts: next.Receipts,
+			Watermark: next.LowWatermark, Epoch: w.epoch()}
 		w.refused("guardian", ask(conn, keyapi.Handover, handover))
 		w.refused("guardian", ask(conn, keyapi.Commit, next))
 
-		w.refused("guardian", ask(conn, keyapi.ShowExits, thief.mandates(poollog.Order{Exit: []tbls.PublicKey{c.PublicKey}})[0]))
+		w.refused("guardian",
+			ask(conn, keyapi.ShowExits, thief.mandates(poollog.Order{Exit: []tbls.PublicKey{c.PublicKey}})[0]))
 		w.refused("guardian", ask(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: c.PublicKey}))
-		if _, stops := w.nodes[1].limit(c); stops || len(w.nodes[1].stored().Validators[c.PublicKey].Generations) != 1 {
+		if _, stops := w.nodes[1].limit(c); stops ||
+			len(w.nodes[1].stored().Validators[c.PublicKey].Generations) != 1 {
 			w.Error("operator 1 has stopped, or has taken the certificate")
 		}
 
@@ -124,7 +127,8 @@ func TestANewHotKeyMendsAJammedVoteAndAStoppedResharingWithNoDelay(t *testing.T)
 			v := thief.state().InOrder()[0]
 			sharing := v.Newest().Sharings[0].Digest
 			w.pass(1)
-			entry.Watermarks = []poollog.Outcome{{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1, Sharing: sharing}}
+			entry.Watermarks = []poollog.Outcome{{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1,
+				Sharing: sharing}}
 			entry.Watermarks[0].Watermark = w.nextWatermark()
 			jam := poollog.Proposal{Round: poollog.MomentOf(time.Now().Add(poollog.MaxLead)), Entry: entry}
 			w.ok(ask(thief.connect(witness.ID), keyapi.PrepareEntry, jam))
@@ -185,7 +189,8 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 		deals := must(session.Split(must(tbls.GenerateKey(rand.Reader)), thief.writer.Key))
 		conn := thief.connect(1)
 		w.ok(ask(conn, keyapi.Open, keyapi.Opening{Session: session, Import: &deals[0]}))
-		w.refused("not the imported key's", ask(conn, keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}}))
+		w.refused("not the imported key's",
+			ask(conn, keyapi.Store, keyapi.Choice{Session: session.Digest(), Dealers: []int{0}}))
 
 		// Nor does a key that the members generate.
 		session.Gwei = 32e9
@@ -193,7 +198,8 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 		w.refused("not what the guardian has mandated", ask(conn, keyapi.Open, keyapi.Opening{Session: session}))
 
 		// Nor does a sharing that exists only in the log.
-		madeUp := poollog.Outcome{Ticket: session.Ticket, PublicKey: keys[0].Secret.PublicKey(), Sharing: manifest.Digest{1}}
+		madeUp := poollog.Outcome{Ticket: session.Ticket, PublicKey: keys[0].Secret.PublicKey(),
+			Sharing: manifest.Digest{1}}
 		w.ok(thief.append(poollog.Change{Sharings: []poollog.Outcome{madeUp}}))
 		w.done(w.importKeys(keys, 0))
 		if got := w.signers(w.certificateOf(keys[0].Secret.PublicKey())); len(got) != 4 {
@@ -213,7 +219,8 @@ func TestOtherMembersUnderAMandatesTicketGetNoDeposit(t *testing.T) {
 		// Those four are the thief's, and sign whatever it likes. One of the real members shows their certificate.
 		secret := must(tbls.GenerateKey(rand.Reader))
 		forged := &manifest.Certificate{Sharing: manifest.Sharing{
-			ValidatorParameters: session.ValidatorParameters, Ticket: session.Ticket, Members: session.Members, PublicKey: secret.PublicKey(),
+			ValidatorParameters: session.ValidatorParameters, Ticket: session.Ticket,
+			Members: session.Members, PublicKey: secret.PublicKey(),
 		}}
 		for _, share := range must(tbls.Split(secret, 4, 3, rand.Reader)) {
 			forged.Shares = append(forged.Shares, share.PublicKey())
@@ -318,7 +325,8 @@ func TestAnotherPoolCannotTakeAnOperatorsID(t *testing.T) {
 		squatter.record.ID = 5
 		squatter.record = must(squatter.record.Sign(squatter.identity))
 		squatter.disk = memdisk.New()
-		must(sharedb.Create(squatter.disk, password, vault.Light, sharedb.NewContents(squatter.identity, squatter.record)))
+		must(sharedb.Create(squatter.disk, password, vault.Light,
+			sharedb.NewContents(squatter.identity, squatter.record)))
 		w.serve(w.initPool("other", w.records(1, 2, 3, 6)))
 		squatter.start()
 		time.Sleep(time.Minute)

@@ -33,13 +33,13 @@ type interceptor func(byzantine id, step string, qs []codec.Raw, honest answerer
 // intercept has answer stand between the pool and the Byzantine operators.
 func (w *world) intercept(byzantineIDs []id, answer interceptor) {
 	dial := w.pool.Dial
-	w.pool.Dial = func(ctx context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
-		up, err := dial(ctx, record, key)
-		if err != nil || !slices.Contains(byzantineIDs, record.ID) {
+	w.pool.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+		up, err := dial(ctx, to, key)
+		if err != nil || !slices.Contains(byzantineIDs, to.ID) {
 			return up, err
 		}
 		ours, theirs := net.Pipe()
-		go relay(&keyapi.Conn{Conn: theirs}, up, record.ID, answer)
+		go relay(&keyapi.Conn{Conn: theirs}, up, to.ID, answer)
 		return &keyapi.Conn{Conn: ours}, nil
 	}
 }
@@ -65,13 +65,15 @@ func relay(down, up *keyapi.Conn, byzantine id, answer interceptor) {
 			}
 			return answers, refusals
 		}
-		_ = step.Serve(down, r, func(qs []codec.Raw) ([]codec.Raw, []error) { return answer(byzantine, r.Step, qs, honest) })
+		_ = step.Serve(down, r, func(qs []codec.Raw) ([]codec.Raw, []error) {
+			return answer(byzantine, r.Step, qs, honest)
+		})
 	}
 }
 
 // falsify has the Byzantine operators act on every request, and then lets lie change each answer of one step.
 // A refusal becomes whatever lie makes of an empty answer.
-func falsify[Q, A any](w *world, byzantineIDs []id, step keyapi.Step[Q, A], lie func(byzantine id, question Q, answer *A)) {
+func falsify[Q, A any](w *world, byzantineIDs []id, step keyapi.Step[Q, A], lie func(id, Q, *A)) {
 	w.intercept(byzantineIDs, func(byzantine id, name string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
 		answers, refusals := honest(qs)
 		if name != step.Name {
@@ -135,7 +137,8 @@ func TestAByzantineMembersLimitNeitherPutsOffTheHandoverNorCostsABlock(t *testin
 					*h = r.Sharing.SignHandover(1, w.nodes[1].identity, r.Watermark.Max(limit))
 				})
 				w.done(w.refresh(), nil)
-				if got := w.clusterFile().Validators[0].LowWatermark; got != (duty.Watermark{Source: 9, Target: 11, Slot: 88}) {
+				got := w.clusterFile().Validators[0].LowWatermark
+				if got != (duty.Watermark{Source: 9, Target: 11, Slot: 88}) {
 					w.Errorf("the low watermark is %+v", got)
 				}
 			})
@@ -154,7 +157,8 @@ func TestACapturedCommitteeDestroysNoOtherValidator(t *testing.T) {
 			s.Former = victim.Members
 		})
 		w.fails("cannot produce", must(w.pool.Refresh(w.Context(), []tbls.PublicKey{made[1].PublicKey})))
-		if _, stops := w.nodes[1].limit(victim); stops || len(w.pool.State().Validators[victim.Ticket].Generations) > 1 {
+		if _, stops := w.nodes[1].limit(victim); stops ||
+			len(w.pool.State().Validators[victim.Ticket].Generations) > 1 {
 			w.Error("the refresh of another validator has moved this one")
 		}
 	})
@@ -201,9 +205,12 @@ func TestAByzantineMemberPutsNoCertificateInTheStore(t *testing.T) {
 			"one with no handover": &unsigned, "one with another watermark": &lower,
 		} {
 			w.reopen(nil)
-			falsify(w, []id{1, 2, 3}, keyapi.Show, func(_ id, _ keyapi.SharingName, s *keyapi.Shown) { s.Certificate = shown })
+			falsify(w, []id{1, 2, 3}, keyapi.Show, func(_ id, _ keyapi.SharingName, s *keyapi.Shown) {
+				s.Certificate = shown
+			})
 			w.status()
-			if got := w.clusterFileAfterResume().Validators; len(got) != 2 || !reflect.DeepEqual(got[0].Sharing, ours.Sharing) {
+			if got := w.clusterFileAfterResume().Validators; len(got) != 2 ||
+				!reflect.DeepEqual(got[0].Sharing, ours.Sharing) {
 				w.Errorf("it took %s", name)
 			}
 		}

@@ -12,11 +12,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// logOutcomes appends the outcomes of some jobs, in as many entries as they need. The function outcome says what an
-// entry is to name of a job, or returns false. It is called again after a rival's entry.
-func (a *attempt) logOutcomes(
-	jobs []*job, outcome func(*job, *validator) (poollog.Outcome, bool), change func([]poollog.Outcome) *poollog.Change,
-) {
+// outcomeOf says what an entry is to name of a job, given the log's latest word on its validator, or returns false.
+// It is called again after a rival's entry.
+type outcomeOf func(*job, *validator) (poollog.Outcome, bool)
+
+// logOutcomes appends the outcomes of some jobs, in as many entries as they need.
+func (a *attempt) logOutcomes(jobs []*job, outcome outcomeOf, change func([]poollog.Outcome) *poollog.Change) {
 	for first := 0; first < len(jobs); first += poollog.MaxItems {
 		chunk := jobs[first:min(first+poollog.MaxItems, len(jobs))]
 		err := a.writer.Append(a.ctx, func(state *poollog.State) (*poollog.Change, error) {
@@ -76,13 +77,14 @@ func (a *attempt) logSharings(jobs []*job) {
 	}
 }
 
-func (a *attempt) appendWatermarks(jobs []*job, outcome func(*job, *validator) (poollog.Outcome, bool)) {
+func (a *attempt) appendWatermarks(jobs []*job, outcome outcomeOf) {
 	a.logOutcomes(jobs, outcome, func(outcomes []poollog.Outcome) *poollog.Change {
 		return &poollog.Change{Watermarks: outcomes}
 	})
 }
 
-// findSharings gives each job the certificate of its generation's last sharing, or else that sharing with its receipts.
+// findSharings gives each job the certificate of its generation's last sharing, or else that sharing with its
+// receipts.
 // It asks the members for whatever another command has dealt.
 func (a *attempt) findSharings(jobs []*job) {
 	var unknown []*job
@@ -116,6 +118,15 @@ func (a *attempt) findSharings(jobs []*job) {
 			j.err = errSharesLost
 		}
 	})
+	for _, j := range jobs {
+		// Another copy may have imported the key meanwhile, with less of its history.
+		c := j.certificate
+		if c != nil && c.Generation == 0 && !c.LowWatermark.Covers(j.atLeast) {
+			j.dealt = c
+			j.certificate = nil
+			j.watermark = j.watermark.Max(c.LowWatermark)
+		}
+	}
 }
 
 var errSharesLost = errors.New("too few of its members show a share of the sharing that the log names")
@@ -134,10 +145,11 @@ func (a *attempt) askForSharing(j *job, ask asker[keyapi.SharingName, keyapi.Sho
 				j.blame(id, err)
 			case c != nil && j.isFor(&c.Sharing) && isCertificateOf(state, name.Digest, c):
 				j.certificate = c
-			case shown.Receipt != nil && j.isFor(&shown.Receipt.Sharing) && isReceiptOf(state, name.Digest, place, shown.Receipt):
+			case shown.Receipt != nil && j.isFor(&shown.Receipt.Sharing) &&
+				isReceiptOf(state, name.Digest, place, shown.Receipt):
 				if j.dealt == nil {
-					sharing := shown.Receipt.Sharing
-					j.dealt = &manifest.Certificate{Sharing: sharing, Receipts: make([]manifest.Signature, len(sharing.Members))}
+					j.dealt = &manifest.Certificate{Sharing: shown.Receipt.Sharing}
+					j.dealt.Receipts = make([]manifest.Signature, len(j.dealt.Members))
 				}
 				j.dealt.Receipts[place] = shown.Receipt.Signature
 			default:
@@ -161,13 +173,14 @@ func isReceiptOf(state *poollog.State, sharing manifest.Digest, place int, recei
 		receipt.Sharing.Members[place].Identity.Signed(sharing, receipt.Signature)
 }
 
-// certifyFirst issues the certificates of generation 0. A new key needs only its receipts. An import gets the watermark
-// that this command has computed, and never one that somebody else has logged.
+// certifyFirst issues the certificates of generation 0. A new key needs only its receipts.
+// An import gets the watermark that this command has computed, and never one that somebody else has logged.
 func (a *attempt) certifyFirst(jobs []*job) {
 	imports := filter(jobs, func(j *job) bool { return j.secret != nil })
 	a.appendWatermarks(imports, func(j *job, _ *validator) (poollog.Outcome, bool) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
-		return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), err == nil && !slices.Contains(logged.Watermarks, j.watermark)
+		isNew := err == nil && !slices.Contains(logged.Watermarks, j.watermark)
+		return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), isNew
 	})
 	state := a.State()
 	fanout.Cores(len(jobs), func(i int) {

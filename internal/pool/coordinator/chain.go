@@ -63,7 +63,8 @@ func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
 	}
 	ours := p.Definition().Network.GenesisValidatorsRoot
 	if chain.GenesisValidatorsRoot != ours {
-		return nil, fmt.Errorf("the beacon node is on network %v, and the pool on %v", chain.GenesisValidatorsRoot, ours)
+		return nil, fmt.Errorf("the beacon node is on network %v, and the pool on %v",
+			chain.GenesisValidatorsRoot, ours)
 	}
 	return chain, nil
 }

@@ -70,8 +70,8 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 	return err
 }
 
-// combine makes the validator's signature from its members' partial signatures, which are by place, and verifies it. If
-// the first try fails, combine blames the members whose partials are invalid.
+// combine makes the validator's signature from its members' partial signatures, which are by place, and verifies it.
+// If the first try fails, combine blames the members whose partials are invalid.
 func (j *job) combine(root duty.Root, encoded [][]byte) (tbls.Signature, error) {
 	c := j.certificate
 	digest := tbls.Hash(root[:])

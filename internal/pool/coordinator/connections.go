@@ -18,7 +18,8 @@ import (
 // timeoutEach is added to an operator's timeout for every question in a request.
 const timeoutEach = 40 * time.Millisecond
 
-// connections holds one connection to each operator that is asked anything, and has the steps that use them as methods.
+// connections holds one connection to each operator that is asked anything, and has the steps that use them as
+// methods.
 // An operator whose connection fails is not dialled again.
 type connections struct {
 	*Pool
@@ -64,7 +65,8 @@ func (conns *connections) connect(link *connection, record manifest.OperatorReco
 	return result.Err()
 }
 
-// reachable reports whether an operator's connection has not failed. An operator that was never dialled counts as reachable.
+// reachable reports whether an operator's connection has not failed.
+// An operator that was never dialled counts as reachable.
 func (conns *connections) reachable(id cluster.OperatorID) bool {
 	return conns.byOperator[id] == nil || conns.byOperator[id].err == nil
 }
@@ -80,10 +82,10 @@ type asker[Q, A any] func(to cluster.OperatorID, question Q, hear func(A, error)
 // ignore is the callback for an answer that does not matter.
 func ignore[A any](A, error) {}
 
-// askAll runs one step for many subjects, such as sessions or validators. First it calls questions for each subject, to
-// queue that subject's questions. Then it sends each operator all of its questions together, and waits until every
-// operator has answered or timed out. Last it runs the callbacks: those of one subject in order, and different subjects
-// in parallel.
+// askAll runs one step for many subjects, such as sessions or validators.
+// First it calls questions for each subject, to queue that subject's questions.
+// Then it sends each operator all of its questions together, and waits until every operator has answered or timed out.
+// Last it runs the callbacks: those of one subject in order, and different subjects in parallel.
 func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []S, questions func(S, asker[Q, A])) {
 	type request struct {
 		questions []Q

@@ -15,7 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
-// crash happens at a given step of one party. A step is a message to or from the pool, or an operation on the party's vault.
+// crash happens at a given step of one party.
+// A step is a message to or from the pool, or an operation on the party's vault.
 type crash struct {
 	victim id // 0 is the pool, which goes down at a step of operator 1
 	step   int
@@ -83,7 +84,9 @@ func everyCrash(t *testing.T, operators int, victims []id, try func(*world, cras
 			step := 0
 			for more := true; more && !t.Failed(); step++ {
 				t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
-					shape{operators: operators, capacity: 1}.run(t, func(w *world) { more = try(w, crash{victim, step}) })
+					shape{operators: operators, capacity: 1}.run(t, func(w *world) {
+						more = try(w, crash{victim, step})
+					})
 				})
 			}
 			if step < 12 {
@@ -115,7 +118,8 @@ func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 		synctest.Wait()
 		for _, n := range w.nodes {
 			if c := n.stored(); len(c.Pending) != 0 || len(c.Validators) != 1 {
-				w.Errorf("operator %d is left with %d validators and %d pending", n.record.ID, len(c.Validators), len(c.Pending))
+				w.Errorf("operator %d is left with %d validators and %d pending",
+					n.record.ID, len(c.Validators), len(c.Pending))
 			}
 		}
 		return happened
@@ -131,7 +135,9 @@ func TestNoCrashLosesAShareThatIsInUse(t *testing.T) {
 		}
 		w.done(w.pool.Replace(w.Context(), 4, 5))
 		next := w.pool.Validators()[0]
-		receipts := slices.DeleteFunc(slices.Clone(next.Receipts), func(s manifest.Signature) bool { return s == manifest.Signature{} })
+		receipts := slices.DeleteFunc(slices.Clone(next.Receipts), func(s manifest.Signature) bool {
+			return s == manifest.Signature{}
+		})
 		if got := w.signers(next); next.Generation != 1 || len(got) < max(3, len(receipts)) {
 			w.Fatalf("%v hold generation %d, and %d signed for it", got, next.Generation, len(receipts))
 		}

@@ -52,7 +52,9 @@ func (p *Pool) Waiting() []WaitingMandate {
 func (p *Pool) Voided() (all []WaitingMandate) {
 	confirmed := p.confirmedMandates()
 	for _, w := range p.waitedFirst {
-		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
+		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool {
+			return now.Digest == w.Digest
+		})
 		if w.Mandate.IsChained() && !w.Cancelled && !stillWaits && !confirmed[w.Digest] {
 			all = append(all, describeWaiting(w))
 		}

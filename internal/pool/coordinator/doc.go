@@ -46,8 +46,8 @@
 //  3. Prove (prove). Each new member proves that it holds its share in this epoch.
 //  4. Handover (askFormerMembers). Shown a threshold of proofs, each former member saves the watermark as its signing
 //     limit, and signs it. A threshold of handovers makes the certificate.
-//  5. Commit (commit). The new members sign from the watermark on. The former members erase their old shares once every
-//     new member has proved its share in a later epoch. A member that misses this step hears of it from its peers.
+//  5. Commit (commit). The new members sign from the watermark on. The former members erase their old shares once
+//     every new member has proved its share anew. A member that misses this step hears of it from its peers.
 //
 // If too few hand over in time, a later attempt appends a later watermark (renewWatermarks). If the new shares are
 // lost, a new mandate deals the same generation to the same members (generationToDealAgain).

@@ -24,9 +24,9 @@ type Exit struct {
 	Signature tbls.Signature `json:"signature"`
 }
 
-// SignExits has the guardian mandate, and the members sign, an exit for each of these validators, or for all if keys is
-// empty. The exits are valid from the current epoch. SignExits does not send them. An exit takes no entry in the log,
-// so it needs no witness.
+// SignExits has the guardian mandate, and the members sign, an exit for each of these validators, or for all if keys
+// is empty. The exits are valid from the current epoch. SignExits does not send them.
+// An exit takes no entry in the log, so it needs no witness.
 func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *Outcome, error) {
 	if err := p.look(ctx); err != nil {
 		return nil, nil, err
@@ -73,7 +73,9 @@ type exiting struct {
 	partials [][]byte // by place
 }
 
-func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates []poollog.Mandate) ([]Exit, *Outcome, error) {
+func (p *Pool) signExits(
+	ctx context.Context, validators []*validator, mandates []poollog.Mandate,
+) ([]Exit, *Outcome, error) {
 	now, err := p.now(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -124,8 +126,8 @@ func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates 
 	return exits, outcome, err
 }
 
-// certificateForExit returns the newest certificate whose members hold enough shares. That need not be the current one:
-// if a resharing's new shares are lost, the former members have kept theirs.
+// certificateForExit returns the newest certificate whose members hold enough shares.
+// That need not be the current one: if a resharing's new shares are lost, the former members have kept theirs.
 func (p *Pool) certificateForExit(v *validator) *manifest.Certificate {
 	for generation := range slices.Backward(v.Generations) {
 		if c := p.heldCertificate(v, uint32(generation)); c != nil {

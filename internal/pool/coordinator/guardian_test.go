@@ -60,7 +60,8 @@ func TestAGuardianOfTwoOfThreeStaysOffline(t *testing.T) {
 		ctx := w.Context()
 		guardian := manifest.Guardian{Threshold: 2}
 		for _, file := range []string{"a", "b", "c"} {
-			guardian.Keys = append(guardian.Keys, must(coordinator.MakeGuardianKey(w.path(file), password, vault.Light)))
+			guardian.Keys = append(guardian.Keys,
+				must(coordinator.MakeGuardianKey(w.path(file), password, vault.Light)))
 		}
 		for range 2 {
 			w.ok(w.pool.SetGuardian(ctx, guardian))
@@ -140,7 +141,8 @@ func TestAThiefsOperatorWaitsInTheStatusAndCanBeCancelled(t *testing.T) {
 		lockOut := poollog.HotKey{Number: thief.writer.NextNumber(), Key: manifest.KeyOf(thief.writer.Key)}
 		w.ok(thief.writer.Announce(ctx, thief.mandates(poollog.Order{HotKey: &lockOut})[0]))
 		w.ok(thief.order(poollog.Order{Admit: w.records(5)}))
-		seat := poollog.Order{Reshare: []poollog.Move{{Ticket: c.Ticket, PublicKey: c.PublicKey, Generation: 1, Members: []id{1, 2, 3, 5}}}}
+		seat := poollog.Order{Reshare: []poollog.Move{{Ticket: c.Ticket, PublicKey: c.PublicKey, Generation: 1,
+			Members: []id{1, 2, 3, 5}}}}
 		w.refused("not admitted", thief.order(seat))
 
 		time.Sleep(poolDelay - time.Second)
@@ -165,7 +167,8 @@ func TestAThiefsOperatorWaitsInTheStatusAndCanBeCancelled(t *testing.T) {
 			w.Fatalf("these wait: %+v", waiting)
 		}
 		w.hooks(nil, nil)
-		if cancelled := must(w.pool.Cancel(ctx, []string{waiting[0].ID})); len(cancelled) != 1 || cancelled[0].Doubtful != nil {
+		if cancelled := must(w.pool.Cancel(ctx, []string{waiting[0].ID})); len(cancelled) != 1 ||
+			cancelled[0].Doubtful != nil {
 			w.Fatalf("it cancelled %+v", cancelled)
 		}
 
@@ -259,7 +262,8 @@ func TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch(t *testing.T) {
 		if again := must(w.pool.SetPolicy(ctx, 0, change)); again != from || w.pool.State().Height != height {
 			w.Errorf("the policy was ordered for epoch %d, and again for %d", from, again)
 		}
-		own := must(w.pool.SetOwnPolicy(ctx, []tbls.PublicKey{made[1].PublicKey}, 0, manifest.OwnPolicy{FeeRecipient: duty.Address{4}}))
+		own := must(w.pool.SetOwnPolicy(ctx, []tbls.PublicKey{made[1].PublicKey}, 0,
+			manifest.OwnPolicy{FeeRecipient: duty.Address{4}}))
 		synctest.Wait()
 		for _, n := range w.nodes {
 			stored := n.stored()

@@ -21,8 +21,9 @@ func epochLength(chain *duty.Chain) time.Duration {
 
 // chooseWatermark returns the watermark for a resharing: this epoch's source, and the next epoch.
 //
-// The members must have their certificates before that epoch begins, or the validators miss duties. So late in an epoch
-// chooseWatermark waits for the next. It also lets an epoch's first block arrive, which may bring a new source.
+// The members must have their certificates before that epoch begins, or the validators miss duties.
+// So late in an epoch chooseWatermark waits for the next.
+// It also lets an epoch's first block arrive, which may bring a new source.
 func (a *attempt) chooseWatermark(jobs []*job) (_ duty.Watermark, err error) {
 	chain, err := a.Chain(a.ctx)
 	if err != nil {
@@ -140,8 +141,9 @@ func (a *attempt) renewWatermarks(jobs []*job) {
 
 func (h *handing) prove(ask asker[keyapi.ProofRequest, tbls.Signature]) {
 	name := keyapi.SharingName{PublicKey: h.dealt.PublicKey, Digest: h.dealt.Digest()}
+	request := keyapi.ProofRequest{SharingName: name, Epoch: h.request.Epoch}
 	for place, m := range h.dealt.Members {
-		ask(m.ID, keyapi.ProofRequest{SharingName: name, Epoch: h.request.Epoch}, func(proof tbls.Signature, err error) {
+		ask(m.ID, request, func(proof tbls.Signature, err error) {
 			if err != nil {
 				h.blame(m.ID, err)
 				return
@@ -155,7 +157,8 @@ func (h *handing) prove(ask asker[keyapi.ProofRequest, tbls.Signature]) {
 func (h *handing) countProofs() {
 	given := filter(h.request.Proofs, func(proof tbls.Signature) bool { return proof != tbls.Signature{} })
 	if len(given) < h.dealt.Members.Threshold() {
-		h.err = errors.New("too few of its new members have proved that they hold a share, so nobody was asked to hand it over")
+		h.err = errors.New("too few of its new members have proved that they hold a share, " +
+			"so nobody was asked to hand it over")
 	}
 }
 
@@ -177,8 +180,9 @@ func (h *handing) askFormerMembers(ask asker[keyapi.HandoverRequest, manifest.Ha
 func (h *handing) certify() {
 	needed := h.dealt.Former.Threshold()
 	if len(h.handovers) < needed {
-		h.err = fmt.Errorf("too few of its former members handed it over, and those that did stop signing in epoch %d "+
-			"or before: run this again soon", h.request.Watermark.Target)
+		h.err = fmt.Errorf("too few of its former members handed it over, "+
+			"and those that did stop signing in epoch %d or before: run this again soon",
+			h.request.Watermark.Target)
 		return
 	}
 	h.certificate = &manifest.Certificate{

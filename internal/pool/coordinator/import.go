@@ -19,9 +19,9 @@ type WholeKey struct {
 	History duty.Watermark
 }
 
-// Import splits whole keys on this machine, and deals them to committees of the given size. The committees sign from the
-// epoch first. If first is zero, they sign as soon as the doppelganger check can have ended. Importing a key again
-// restarts its doppelganger check, if a member has seen that key running elsewhere.
+// Import splits whole keys on this machine, and deals them to committees of the given size.
+// The committees sign from the epoch first. If first is zero, they sign as soon as the doppelganger check can have
+// ended. Importing a key again restarts its doppelganger check, if a member has seen that key running elsewhere.
 //
 // A key that the log has already goes to the members that the log names, whichever copy of the pool has chosen them.
 func (p *Pool) Import(
@@ -43,7 +43,7 @@ func (p *Pool) Import(
 		return nil, err
 	}
 
-	for i, j := range jobs {
+	for _, j := range jobs {
 		v := p.validatorOf(j)
 		if v == nil {
 			j.fail(errWithdrawn)
@@ -57,7 +57,7 @@ func (p *Pool) Import(
 		j.generation = c.Generation
 		j.watermark = j.watermark.Max(c.LowWatermark)
 		if !j.deals {
-			p.considerRenewal(j, keys[i].History.Max(duty.Watermark{Target: first}))
+			p.considerRenewal(j)
 		}
 	}
 	r := p.newRunner(ctx)
@@ -77,7 +77,12 @@ func importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jobs []*job,
 		if err != nil {
 			return nil, fmt.Errorf("validator %v: %w", public, err)
 		}
-		jobs = append(jobs, &job{ticket: manifest.ImportTicket(public), secret: key.Secret, watermark: watermark})
+		jobs = append(jobs, &job{
+			ticket:    manifest.ImportTicket(public),
+			secret:    key.Secret,
+			watermark: watermark,
+			atLeast:   key.History.Max(duty.Watermark{Target: first}),
+		})
 	}
 	return jobs, nil
 }
@@ -131,10 +136,12 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 		first = earliest
 	}
 	if first < earliest {
-		return history, fmt.Errorf("its first epoch can be %d at the earliest: the doppelganger check takes %d epochs", earliest, sharedb.DoppelgangerEpochs)
+		return history, fmt.Errorf("its first epoch can be %d at the earliest: the doppelganger check takes %d epochs",
+			earliest, sharedb.DoppelgangerEpochs)
 	}
 	if last := now.epoch() + mostLead; first > last || history.Source > last {
-		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch", max(first, history.Source), now.epoch())
+		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: "+
+			"check the history and --first-epoch", max(first, history.Source), now.epoch())
 	}
 	// The history may miss the key's last votes. Their source was at most the epoch that is justified now.
 	source := now.justified
@@ -149,11 +156,11 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 // considerRenewal has a job issue an import's certificate again with a higher low watermark, which restarts the
 // doppelganger check. It does so if a member has detected a doppelganger, or the staker asks for a later start.
 // The job fails if the committee may be signing already.
-func (p *Pool) considerRenewal(j *job, asked duty.Watermark) {
+func (p *Pool) considerRenewal(j *job) {
 	v := p.validatorOf(j)
 	c := p.current(v)
 	summary := p.summariseValidator(v, c)
-	if c.LowWatermark.Covers(asked) && len(summary.DoppelgangerDetected) == 0 {
+	if c.LowWatermark.Covers(j.atLeast) && len(summary.DoppelgangerDetected) == 0 {
 		return
 	}
 	maySign := summary.Signing + len(summary.Silent) + len(summary.Fenced) + len(summary.Stopping)

@@ -1,9 +1,12 @@
 package coordinator_test
 
 import (
+	"context"
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -13,6 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
+
+type wholeKeys = []coordinator.WholeKey
 
 func TestImport(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
@@ -43,7 +48,8 @@ func TestImport(t *testing.T) {
 			w.Fatalf("imported again, the doppelganger check is %+v", check())
 		}
 
-		// A member was down during its doppelganger check. One other member's word does not end the check, and that of f+1 does.
+		// A member was down during its doppelganger check.
+		// One other member's word does not end the check, and that of f+1 does.
 		w.pass(3)
 		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
 		w.nodes[1].restart()
@@ -59,7 +65,7 @@ func TestImport(t *testing.T) {
 	})
 }
 
-func (w *world) lowWatermarkAt(m id, keys []coordinator.WholeKey) duty.Watermark {
+func (w *world) lowWatermarkAt(m id, keys wholeKeys) duty.Watermark {
 	return w.nodes[m].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark
 }
 
@@ -80,6 +86,26 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 	})
 }
 
+// The other copy finishes its import while this one is about to deal.
+func TestAnImportThatLosesARaceKeepsItsHistory(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		other := w.open(w.copyFolder("second"))
+		slow := w.pool.Dial
+		var raced atomic.Bool
+		w.pool.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+			if len(w.pool.State().Validators) > 0 && !raced.Swap(true) {
+				must(other.Import(ctx, keys, 4, 0, coordinator.ValidatorOptions{}))
+			}
+			return slow(ctx, to, key)
+		}
+		w.done(w.importKeys(wholeKeys{{Secret: keys[0].Secret, History: duty.Watermark{Source: 19, Target: 21}}}, 0))
+		if watermark := w.lowWatermarkAt(1, keys); watermark.Source != 19 || len(other.Validators()) != 1 {
+			w.Errorf("the members' low watermark is %+v", watermark)
+		}
+	})
+}
+
 func TestMembersConfirmNoWatermarkThatTheyIgnore(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()
@@ -89,7 +115,9 @@ func TestMembersConfirmNoWatermarkThatTheyIgnore(t *testing.T) {
 		w.fails("sign already", must(w.importKeys(keys, 30)))
 
 		// The doppelganger check ends between the survey and the commit.
-		falsify(w, four, keyapi.Survey, func(_ id, _ tbls.PublicKey, h *keyapi.Holding) { h.DoppelgangerChecking = true })
+		falsify(w, four, keyapi.Survey, func(_ id, _ tbls.PublicKey, h *keyapi.Holding) {
+			h.DoppelgangerChecking = true
+		})
 		w.fails("we sign with it from epoch 13 already", must(w.importKeys(keys, 30)))
 	})
 }
@@ -104,22 +132,22 @@ func TestNoSecondImportReachesOtherMembers(t *testing.T) {
 		w.hooks(nil, nil)
 		return n
 	}
-	for name, between := range map[string]func(*world, []coordinator.WholeKey, *manifest.Certificate){
-		"nothing more happens": func(*world, []coordinator.WholeKey, *manifest.Certificate) {},
-		"the one member that had the certificate is down": func(w *world, keys []coordinator.WholeKey, c *manifest.Certificate) {
+	for name, between := range map[string]func(*world, wholeKeys, *manifest.Certificate){
+		"nothing more happens": func(*world, wholeKeys, *manifest.Certificate) {},
+		"the one member that had the certificate is down": func(w *world, keys wholeKeys, c *manifest.Certificate) {
 			down := commitAndDie(w, c)
 			w.reopen(nil)
 			must(w.importKeys(keys, 100))
 			down.start()
 		},
-		"one member has an old disk, one lies, and the pool discards": func(w *world, keys []coordinator.WholeKey, c *manifest.Certificate) {
+		"an old disk, a liar, and a discard": func(w *world, keys wholeKeys, c *manifest.Certificate) {
 			w.losePending(c.Members[0].ID)
 			w.deny(c.Members[1].ID)
 			must(w.pool.Discard(w.Context()))
 			must(w.importKeys(keys, 100))
 			w.ok(ask(w.hotKey().connect(c.Members[1].ID), keyapi.Commit, *c))
 		},
-		"two more are down, and the pool discards": func(w *world, keys []coordinator.WholeKey, c *manifest.Certificate) {
+		"two more are down, and the pool discards": func(w *world, keys wholeKeys, c *manifest.Certificate) {
 			w.losePending(c.Members[0].ID)
 			w.deny(c.Members[1].ID)
 			w.nodes[c.Members[2].ID].kill()
@@ -130,11 +158,11 @@ func TestNoSecondImportReachesOtherMembers(t *testing.T) {
 			w.nodes[c.Members[2].ID].start()
 			w.nodes[c.Members[3].ID].start()
 		},
-		"a member is retired": func(w *world, _ []coordinator.WholeKey, c *manifest.Certificate) {
+		"a member is retired": func(w *world, _ wholeKeys, c *manifest.Certificate) {
 			w.fails("takes effect only in epoch 100", must(w.pool.Replace(w.Context(), c.Members[0].ID)))
 			must(w.pool.Discard(w.Context()))
 		},
-		"all shares are lost": func(w *world, _ []coordinator.WholeKey, c *manifest.Certificate) {
+		"all shares are lost": func(w *world, _ wholeKeys, c *manifest.Certificate) {
 			w.losePending(c.Members.IDs()...)
 			must(w.pool.Discard(w.Context()))
 		},

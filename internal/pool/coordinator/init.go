@@ -35,7 +35,8 @@ func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 		return none, fmt.Errorf("%s holds a pool already; it was left as it is", dir)
 	}
 	if exists(filepath.Join(dir, StoreFile)) {
-		return none, fmt.Errorf("%s has a %s but no %s: restore that from a backup, or from any operator's pools folder",
+		return none, fmt.Errorf("%s has a %s but no %s: restore that from a backup, "+
+			"or from any operator's pools folder",
 			dir, StoreFile, DefinitionFile)
 	}
 

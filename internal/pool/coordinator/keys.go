@@ -68,7 +68,8 @@ func loadKey(path, kind string, password vault.Password) (ed25519.PrivateKey, er
 	return ed25519.NewKeyFromSeed(key.Seed[:]), nil
 }
 
-// MakeGuardianKey makes a guardian key in a file, and returns its public half. It keeps a key that the file has already.
+// MakeGuardianKey makes a guardian key in a file, and returns its public half.
+// It keeps a key that the file has already.
 func MakeGuardianKey(path string, password vault.Password, cost vault.Cost) (manifest.Key, error) {
 	key, err := keepKey(path, guardianKind, password, cost)
 	if err != nil {
@@ -113,7 +114,8 @@ func (p *Pool) CheckHotKey() error {
 	if isKey(p.key, p.log.HotKey().Key) {
 		return nil
 	}
-	return fmt.Errorf("%w, which is %v. Copy %s from the folder that has it, or make a new one with `splitkey pool hot-key`. "+
+	return fmt.Errorf("%w, which is %v. Copy %s from the folder that has it, "+
+		"or make a new one with `splitkey pool hot-key`. "+
 		"If nobody of yours named that key, the guardian's keys are stolen: see `splitkey pool status` at once",
 		ErrNotHot, p.log.HotKey().Key, KeyFile)
 }

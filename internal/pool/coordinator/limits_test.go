@@ -58,33 +58,40 @@ func (w *world) takesLittleMemory(body []byte, await func(io.Reader)) {
 	await(conn)
 	runtime.ReadMemStats(&after)
 	if used := after.TotalAlloc - before.TotalAlloc; used > 50*uint64(len(body)) {
-		w.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB)", len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
+		w.Errorf("%d KiB on the wire took %d MiB (heap grew by %d MiB)",
+			len(body)>>10, used>>20, (after.HeapSys-before.HeapSys)>>20)
 	}
 }
 
 // commitRequest returns a request with one question so many times.
 func commitRequest(question codec.Raw, times int) []byte {
-	return keyapi.RequestFormat.Encode(&keyapi.Request{Step: keyapi.Commit.Name, Questions: slices.Repeat([]codec.Raw{question}, times)})
+	return keyapi.RequestFormat.Encode(&keyapi.Request{Step: keyapi.Commit.Name,
+		Questions: slices.Repeat([]codec.Raw{question}, times)})
 }
 
 const emptyMap = 0xa0 // in CBOR
 
 func TestAShortRequestTakesLittleMemory(t *testing.T) {
 	shape{operators: 4, capacity: 10}.run(t, func(w *world) {
-		w.takesLittleMemory(commitRequest(codec.Raw{emptyMap}, 1<<19), func(conn io.Reader) { _, _ = io.Copy(io.Discard, conn) })
+		w.takesLittleMemory(commitRequest(codec.Raw{emptyMap}, 1<<19), func(conn io.Reader) {
+			_, _ = io.Copy(io.Discard, conn)
+		})
 	})
 }
 
 func TestAPaddedRequestTakesLittleMemory(t *testing.T) {
 	shape{operators: 4, capacity: 10}.run(t, func(w *world) {
-		// An operator stops at the first malformed question, so only a request with one question shows what decoding it takes.
+		// An operator stops at the first malformed question, so only a request with one question shows what decoding
+		// it takes.
 		for _, size := range []struct{ handovers, questions int }{{1 << 19, 1}, {1 << 16, 8}, {20_000, 25}, {20_000, 1}} {
 			padded := codec.Marshal(struct {
 				Sharing   manifest.Sharing     `codec:"1,sharing"`
 				Receipts  []manifest.Signature `codec:"2,receipts"`
 				Handovers []codec.Raw          `codec:"3,handovers"`
 			}{Handovers: slices.Repeat([]codec.Raw{{emptyMap}}, size.handovers)})
-			w.takesLittleMemory(commitRequest(padded, size.questions), func(conn io.Reader) { _, _ = io.ReadFull(conn, make([]byte, 4)) })
+			w.takesLittleMemory(commitRequest(padded, size.questions), func(conn io.Reader) {
+				_, _ = io.ReadFull(conn, make([]byte, 4))
+			})
 		}
 	})
 }
@@ -98,11 +105,13 @@ func TestAnOperatorKeepsToItsOwnConditions(t *testing.T) {
 		elsewhere := session
 		elsewhere.Credentials = must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))
 		w.refused("not what the guardian has mandated", ask(conn, keyapi.Open, keyapi.Opening{Session: elsewhere}))
-		order := poollog.Create{Credentials: elsewhere.Credentials, Gwei: elsewhere.Gwei, Moves: []poollog.Move{{Members: four}}}
+		order := poollog.Create{Credentials: elsewhere.Credentials, Gwei: elsewhere.Gwei,
+			Moves: []poollog.Move{{Members: four}}}
 		w.refused("the address in the pool's definition", w.bothKeys().order(poollog.Order{Create: &order}))
 		w.refused("not admitted", ask(conn, keyapi.Meet, must(w.nodes[2].record.Sign(newKey()))))
 
-		// An operator does not answer a pool that it does not serve, and tells no pool about another pool's validators.
+		// An operator does not answer a pool that it does not serve, and tells no pool about another pool's
+		// validators.
 		other := w.initPool("other", w.records(four...))
 		_, err := w.nodes[1].call(other.HotKey)
 		w.refused("refused", err)

@@ -114,8 +114,9 @@ func (p *Pool) checkRecord(record manifest.OperatorRecord) error {
 	return nil
 }
 
-// UpdateRecords is the part of Add that asks nobody. It stores those records that are later than the ones which we have
-// of the same operators. If one record is bad, it stores none.
+// UpdateRecords is the part of Add that asks nobody.
+// It stores those records that are later than the ones which we have of the same operators.
+// If one record is bad, it stores none.
 func (p *Pool) UpdateRecords(records ...manifest.OperatorRecord) error {
 	for _, record := range records {
 		if err := p.checkRecord(record); err != nil {
@@ -137,9 +138,9 @@ func (p *Pool) UpdateRecords(records ...manifest.OperatorRecord) error {
 func (p *Pool) introduce(ctx context.Context, records []manifest.OperatorRecord) {
 	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()
-	askAll(conns, keyapi.Meet, records, func(record manifest.OperatorRecord, ask asker[manifest.OperatorRecord, keyapi.None]) {
+	askAll(conns, keyapi.Meet, records, func(r manifest.OperatorRecord, ask asker[manifest.OperatorRecord, keyapi.None]) {
 		for id := range p.State().Operators {
-			ask(id, record, ignore)
+			ask(id, r, ignore)
 		}
 	})
 }
@@ -160,8 +161,8 @@ func (p *Pool) answering() []manifest.OperatorRecord {
 
 var errTooFewForWitnesses = errors.New("a pool needs four operators as the witnesses of its log")
 
-// chooseWitnesses chooses as many witnesses as it can, and keeps the present ones where they fit. It places them like a
-// committee. If the operators' labels allow no committee at all, it ignores the labels.
+// chooseWitnesses chooses as many witnesses as it can, and keeps the present ones where they fit.
+// It places them like a committee. If the operators' labels allow no committee at all, it ignores the labels.
 func chooseWitnesses(records []manifest.OperatorRecord, present []cluster.OperatorID) ([]cluster.OperatorID, error) {
 	for _, withLabels := range []bool{true, false} {
 		for _, size := range []int{13, 10, 7, 4} {
@@ -212,7 +213,8 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 func (p *Pool) checkCouldVote(witnesses []cluster.OperatorID) error {
 	silent := filter(witnesses, func(id cluster.OperatorID) bool { return p.report.Silent[id] != nil })
 	if len(silent) > cluster.Tolerated(len(witnesses)) {
-		return fmt.Errorf("%d of the %d new witnesses do not answer, so they could decide nothing; nothing was changed",
+		return fmt.Errorf("%d of the %d new witnesses do not answer, so they could decide nothing; "+
+			"nothing was changed",
 			len(silent), len(witnesses))
 	}
 	return nil

@@ -50,8 +50,8 @@ func (o *Outcome) Err() error {
 func (o *Outcome) String() string {
 	var b strings.Builder
 	if o.Resumed && o.Deposits != "" {
-		b.WriteString("An earlier command began some of these. If this folder was copied, or restored from a backup, " +
-			"their deposits may have been sent already.\n")
+		b.WriteString("An earlier command began some of these. If this folder was copied, " +
+			"or restored from a backup, their deposits may have been sent already.\n")
 	}
 	for _, path := range o.Recovered {
 		fmt.Fprintf(&b, "The deposits in %s may have been sent already: "+

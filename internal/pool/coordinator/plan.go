@@ -30,7 +30,8 @@ var planFormat = codec.Define[plan]("pool plan", 1)
 // plan is an order for new validators that has no mandate yet. Only the store has it.
 type plan struct {
 	Order poollog.Create `codec:"1,order"`
-	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not choose it.
+	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
+	// choose it.
 	Signature manifest.Signature `codec:"2,signature,unsigned"`
 	Unknown   codec.Unknown
 	Original  codec.Original
@@ -44,15 +45,16 @@ func (p *Pool) loadPlan() (poollog.Create, error) {
 	}
 	order := stored.Order
 	order.Moves = filter(order.Moves, func(move poollog.Move) bool { return p.State().Validators[move.Ticket] == nil })
-	if len(order.Moves) > 0 && !p.log.HotKey().Key.Signed(manifest.SignedDigest(planFormat, *stored), stored.Signature) {
+	isOurs := p.log.HotKey().Key.Signed(manifest.SignedDigest(planFormat, *stored), stored.Signature)
+	if len(order.Moves) > 0 && !isOurs {
 		return order, errors.New("the plan was edited, or is from before the present hot key: " +
 			"give it up with `splitkey pool discard`")
 	}
 	return order, err
 }
 
-// candidates returns the operators as package placement needs them, each with its count of this pool's seats. A retired
-// operator has no capacity.
+// candidates returns the operators as package placement needs them, each with its count of this pool's seats.
+// A retired operator has no capacity.
 func (p *Pool) candidates() []placement.Operator {
 	seats := map[cluster.OperatorID]int{}
 	for _, members := range p.committees() {
@@ -121,7 +123,8 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 	if options.Compounding {
 		prefix = deposit.Compounding
 	}
-	order := poollog.Create{Gwei: cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther), Own: options.OwnPolicy}
+	gwei := cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
+	order := poollog.Create{Gwei: gwei, Own: options.OwnPolicy}
 	order.Credentials, err = deposit.NewCredentials(prefix, p.Definition().Withdrawal)
 	if err != nil {
 		return err
@@ -173,7 +176,8 @@ func (p *Pool) draftPlan() ([]poollog.Order, error) {
 		}
 		order.Moves[i].Members, err = placement.Refit(operators, staying, len(move.Members), nil, rng)
 		if err != nil {
-			return nil, fmt.Errorf("the plan has an operator that has left: %w; or give it up with `splitkey pool discard`", err)
+			return nil, fmt.Errorf("the plan has an operator that has left: %w; "+
+				"or give it up with `splitkey pool discard`", err)
 		}
 	}
 	return []poollog.Order{{Create: &order}}, nil
@@ -215,7 +219,8 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	return count + len(planned.Moves), cmp.Or(store.SaveDocument(p.store, planFormat, nil), p.saveClusterFile())
 }
 
-// dropPlanIfMandated removes a plan that is all in the log. It would look like a new plan once its moves are withdrawn.
+// dropPlanIfMandated removes a plan that is all in the log.
+// It would look like a new plan once its moves are withdrawn.
 func (p *Pool) dropPlanIfMandated() error {
 	planned, _ := p.loadPlan()
 	if len(planned.Moves) > 0 {

@@ -44,7 +44,8 @@ type Pool struct {
 	Timeout time.Duration
 	// Progress is called as each stage of a command begins, with how many validators earlier batches have finished.
 	Progress func(step string, done, total int)
-	// Without lists members that a resharing may leave with no share, even if their committee then has no share to spare.
+	// Without lists members that a resharing may leave with no share, even if their committee then has no share to
+	// spare.
 	Without []cluster.OperatorID
 	// Sockets is the network over which Dial reaches operators.
 	Sockets sockets.Network
@@ -158,8 +159,11 @@ func (p *Pool) State() *poollog.State { return p.log.State() }
 
 func (p *Pool) path(name ...string) string { return filepath.Join(p.dir, filepath.Join(name...)) }
 
-func (p *Pool) dial(ctx context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
-	conn, err := p2p.Call(ctx, p.Sockets, record.Address, record.Identity[:], record.Network.GenesisValidatorsRoot, key)
+func (p *Pool) dial(
+	ctx context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey,
+) (*keyapi.Conn, error) {
+	network := record.Network.GenesisValidatorsRoot
+	conn, err := p2p.Call(ctx, p.Sockets, record.Address, record.Identity[:], network, key)
 	if err != nil {
 		return nil, err
 	}

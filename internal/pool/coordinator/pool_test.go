@@ -29,7 +29,8 @@ func TestALifeFromPlanToExit(t *testing.T) {
 			w.Fatalf("a second create did %+v", again)
 		}
 		d := w.deposits()
-		if len(d) != 2 || d[0].Gwei != 64e9 || d[0].Credentials[0] != 2 || d[0].Credentials.Address() != w.pool.Definition().Withdrawal {
+		if len(d) != 2 || d[0].Gwei != 64e9 || d[0].Credentials[0] != 2 ||
+			d[0].Credentials.Address() != w.pool.Definition().Withdrawal {
 			w.Fatalf("deposits: %+v", d)
 		}
 		first := w.pool.Validators()
@@ -215,8 +216,9 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 		}
 		c.LowWatermark = duty.Watermark{Source: 9999999, Target: 9999999, Slot: 999999999}
 		for name, message := range map[string]any{
-			"shown":   keyapi.Result[keyapi.Shown]{Answer: keyapi.Shown{Certificate: &c}},
-			"opening": keyapi.Opening{Session: dkg.Session{ValidatorParameters: c.ValidatorParameters, Members: c.Members, Previous: &c}},
+			"shown": keyapi.Result[keyapi.Shown]{Answer: keyapi.Shown{Certificate: &c}},
+			"opening": keyapi.Opening{Session: dkg.Session{ValidatorParameters: c.ValidatorParameters,
+				Members: c.Members, Previous: &c}},
 			"handover": keyapi.HandoverRequest{
 				Sharing: c.Sharing, Receipts: c.Receipts, Proofs: make([]tbls.Signature, 13), Previous: &c,
 			},

@@ -19,8 +19,9 @@ import (
 
 var histories = flag.Int("histories", 4, "how many random histories to run")
 
-// history is a run of random commands, cut connections and restored folders. One operator may be Byzantine, and one more
-// be down. The seed chooses the steps but not the committees, so a failure prints what happened.
+// history is a run of random commands, cut connections and restored folders.
+// One operator may be Byzantine, and one more be down.
+// The seed chooses the steps but not the committees, so a failure prints what happened.
 type history struct {
 	*world
 	rng     *rand.Rand
@@ -98,7 +99,8 @@ func (h *history) commandWithFaults() {
 func (h *history) command() {
 	var o *coordinator.Outcome
 	var err error
-	ctx, name := h.Context(), []string{"import", "import", "plan", "create", "create", "discard", "refresh", "replace"}[h.rng.IntN(8)]
+	ctx, name := h.Context(), []string{"import", "import", "plan", "create", "create", "discard", "refresh",
+		"replace"}[h.rng.IntN(8)]
 	switch name {
 	case "import":
 		if o, err = h.pool.Import(ctx, h.keys, 4, 0, coordinator.ValidatorOptions{}); err == nil && o.Err() == nil {
@@ -166,7 +168,8 @@ func (h *history) checkOneCommittee() {
 		}
 		if of := (generationOfKey{c.PublicKey, c.Generation}); len(holders) >= c.Members.Threshold() {
 			if able[of] != nil && !able[of].Members.Equal(c.Members) { // the same members guard every sharing alike
-				h.Fatalf("TWO COMMITTEES: %.3x/%d: %v and %v", c.PublicKey[:], c.Generation, able[of].Members.IDs(), holders)
+				h.Fatalf("TWO COMMITTEES: %.3x/%d: %v and %v",
+					c.PublicKey[:], c.Generation, able[of].Members.IDs(), holders)
 			}
 			able[of] = c
 		}

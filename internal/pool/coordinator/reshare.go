@@ -23,7 +23,9 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 		return nil, err
 	}
 	m := p.newMover(ctx, p.validators())
-	m.eligible = func(id cluster.OperatorID) bool { return id != leaver && (len(with) == 0 || slices.Contains(with, id)) }
+	m.eligible = func(id cluster.OperatorID) bool {
+		return id != leaver && (len(with) == 0 || slices.Contains(with, id))
+	}
 	m.choose = func(v *validator) ([]cluster.OperatorID, error) {
 		members := intended(v)
 		if !slices.Contains(members, leaver) {
@@ -42,7 +44,8 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 		others := filter(m.answering(), func(r manifest.OperatorRecord) bool { return r.ID != leaver })
 		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs())
 		if err != nil {
-			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, and see that it runs",
+			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, "+
+				"and see that it runs",
 				m.record(leaver).Name, err)
 		}
 		orders = append(orders, poollog.Order{Witnesses: witnesses})
@@ -55,7 +58,8 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 	for _, v := range filter(m.validators(), func(v *validator) bool { return len(v.Generations) == 0 }) {
 		members, err := m.choose(v)
 		if err != nil {
-			return nil, fmt.Errorf("a validator that has no shares yet: %w; or give it up with `splitkey pool discard`", err)
+			return nil, fmt.Errorf("a validator that has no shares yet: %w; "+
+				"or give it up with `splitkey pool discard`", err)
 		}
 		if members == nil {
 			continue
@@ -64,7 +68,8 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 		if v.Imported() {
 			imports.Moves = append(imports.Moves, move)
 		} else {
-			orders = withCreation(orders, poollog.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: m.ownPolicy(v)}, move)
+			terms := poollog.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: m.ownPolicy(v)}
+			orders = withCreation(orders, terms, move)
 		}
 	}
 	return append(orders, poollog.Order{Import: &imports}), nil
@@ -205,7 +210,8 @@ func (m *mover) move() error {
 	unfinished := filter(m.validators(), func(v *validator) bool {
 		needsWholeKey := v.Imported() && len(v.Generations) == 1 && m.lacksCertificate(v)
 		concernsUs := len(v.Generations) > 1 || m.scope[v.Ticket]
-		return concernsUs && !needsWholeKey && m.lastJob(v.Ticket) == nil && (m.lacksCertificate(v) || m.lacksCommit(v))
+		isUnfinished := m.lacksCertificate(v) || m.lacksCommit(v)
+		return isUnfinished && concernsUs && !needsWholeKey && m.lastJob(v.Ticket) == nil
 	})
 	var jobs []*job
 	for _, v := range unfinished {
@@ -267,7 +273,8 @@ func (m *mover) hasTried(v *validator, generation uint32, members []cluster.Oper
 	})
 }
 
-// draftMoves returns the orders that the command still needs, and a failed job for each validator that cannot be moved.
+// draftMoves returns the orders that the command still needs, and a failed job for each validator that cannot be
+// moved.
 func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error) {
 	m.operators = m.candidates()
 	for i, o := range m.operators {
@@ -291,7 +298,8 @@ func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error)
 		}
 		isOpen := v.Open != nil && v.Open.Generation == generation && slices.Equal(v.Open.Members, members)
 		if members != nil && !isOpen && !m.hasTried(v, generation, members) {
-			moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation, Members: members})
+			moves = append(moves,
+				poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation, Members: members})
 		}
 	}
 	return append(orders, poollog.Order{Reshare: moves}), refused, nil
@@ -313,8 +321,8 @@ func (m *mover) nextMove(v *validator) (generation uint32, members []cluster.Ope
 		return generation, members, err
 	}
 
-	// The open move has failed. A dead or Byzantine operator never gains a seat, so it stays the least loaded, and every
-	// command would choose it again.
+	// The open move has failed. A dead or Byzantine operator never gains a seat, so it stays the least loaded, and
+	// every command would choose it again.
 	staying := filter(v.Open.Members, func(id cluster.OperatorID) bool {
 		return !m.atFault[id] || slices.Contains(v.Newest().Members, id)
 	})

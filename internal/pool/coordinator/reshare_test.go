@@ -67,7 +67,8 @@ func TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit(t *testing.T) {
 		must(w.pool.Create(w.Context()))
 		w.hooks(nil, nil)
 		w.refresh()
-		if c := w.pool.Validators()[0]; c.Generation != 1 || slices.Contains(w.signers(c), 3) || len(w.deposits()) != 0 {
+		if c := w.pool.Validators()[0]; c.Generation != 1 || slices.Contains(w.signers(c), 3) ||
+			len(w.deposits()) != 0 {
 			w.Fatalf("%v hold generation %d, and %d deposits are out", w.signers(c), c.Generation, len(w.deposits()))
 		}
 		w.nodes[3].start()
@@ -132,7 +133,8 @@ func TestFourOperatorsWithOneDeadAdmitAFifthAndReplaceIt(t *testing.T) {
 		time.Sleep(poolDelay)
 		w.done(w.pool.Replace(w.Context(), 4))
 		want := []id{1, 2, 3, 5}
-		if got := w.signers(w.pool.Validators()[0]); !slices.Equal(got, want) || !slices.Equal(w.pool.State().Witnesses.IDs(), want) {
+		if got := w.signers(w.pool.Validators()[0]); !slices.Equal(got, want) ||
+			!slices.Equal(w.pool.State().Witnesses.IDs(), want) {
 			w.Errorf("%v hold the key, and the witnesses are %v", got, w.pool.State().Witnesses.IDs())
 		}
 	})
@@ -152,7 +154,8 @@ func TestAReplacedOperatorLosesItsPlannedAndItsMandatedSeats(t *testing.T) {
 				w.done(w.pool.Create(w.Context()))
 				c := w.pool.Validators()[1]
 				if c.Members.Has(4) || w.pool.State().PolicyAt(c.Ticket, w.epoch()).Graffiti != own.Graffiti {
-					w.Errorf("the new key is with %v, under %+v", c.Members.IDs(), w.pool.State().PolicyAt(c.Ticket, w.epoch()))
+					w.Errorf("the new key is with %v, under %+v",
+						c.Members.IDs(), w.pool.State().PolicyAt(c.Ticket, w.epoch()))
 				}
 			})
 		})
@@ -173,7 +176,8 @@ func TestAHalfHandoverIsFinishedInALaterEpochFromAnyStore(t *testing.T) {
 					w.ok(w.pool.Close())
 					w.pool = w.openOffline("pool") // finishing takes no guardian
 					o := w.done(w.pool.Replace(w.Context(), 4, 5))
-					if c := w.pool.Validators()[0]; o.Epoch != w.epoch()+1 || c.Generation != 1 || len(w.signers(c)) != 4 {
+					if c := w.pool.Validators()[0]; o.Epoch != w.epoch()+1 || c.Generation != 1 ||
+						len(w.signers(c)) != 4 {
 						w.Errorf("%v hold generation %d from epoch %d", w.signers(c), c.Generation, o.Epoch)
 					}
 				})

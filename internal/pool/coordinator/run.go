@@ -14,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// job takes one generation of one validator from wherever the log has it to a committed certificate. It is the same for
-// a first run, a second run, another copy of the pool and a lost store.
+// job takes one generation of one validator from wherever the log has it to a committed certificate.
+// It is the same for a first run, a second run, another copy of the pool and a lost store.
 type job struct {
 	ticket     manifest.Digest
 	generation uint32
@@ -23,6 +23,7 @@ type job struct {
 
 	secret    *tbls.SecretKey // an import's whole key
 	watermark duty.Watermark  // an import's low watermark
+	atLeast   duty.Watermark  // what an earlier certificate of the import must cover to stand
 	renews    bool            // the import has a certificate, and needs one with that watermark
 
 	dealt       *manifest.Certificate // a sharing and its receipts, with nothing else yet
@@ -151,7 +152,8 @@ func (r *runner) finish(err error) (*Outcome, error) {
 	return outcome, err
 }
 
-// mostAtOnce is the most validators that one operator has in a batch. An operator holds all of their sessions in memory.
+// mostAtOnce is the most validators that one operator has in a batch.
+// An operator holds all of their sessions in memory.
 const mostAtOnce = 2048
 
 func (r *runner) batches(jobs []*job) (all [][]*job) {

@@ -10,7 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
-// replaceAbove is the fraction of failed attestations above which the scorecard advises a replacement. A restart costs far less.
+// replaceAbove is the fraction of failed attestations above which the scorecard advises a replacement.
+// A restart costs far less.
 const replaceAbove = 0.1
 
 // Scorecard ranks the pool's operators by what their fellow members report.
@@ -26,9 +27,10 @@ type Score struct {
 	Name      string             `json:"name"`
 	Seats     int                `json:"seats"`
 	Witnessed int                `json:"seats_witnessed"` // the seats for which f+1 other members reported on it
-	Failed    float64            `json:"failed"`          // the fraction of attestations in which it was absent or late
-	Byzantine bool               `json:"byzantine"`
-	Silent    bool               `json:"silent"` // it did not answer the pool
+	// the fraction of attestations in which it was absent or late
+	Failed    float64 `json:"failed"`
+	Byzantine bool    `json:"byzantine"`
+	Silent    bool    `json:"silent"` // it did not answer the pool
 }
 
 // memberPair names the member that reports, and the member that is reported on.
@@ -55,10 +57,12 @@ func (p *Pool) Scorecard(ctx context.Context) (Scorecard, error) {
 	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()
 	said := make(map[memberPair]*keyapi.PeerStats, len(pairs))
-	askAll(conns, keyapi.ListPeerStats, slices.Collect(maps.Keys(pairs)), func(pair memberPair, ask asker[cluster.OperatorID, keyapi.PeerStats]) {
+	all := slices.Collect(maps.Keys(pairs))
+	askAll(conns, keyapi.ListPeerStats, all, func(pair memberPair, ask asker[cluster.OperatorID, keyapi.PeerStats]) {
 		heard := new(keyapi.PeerStats)
 		said[pair] = heard
-		ask(pair.by, pair.of, func(stats keyapi.PeerStats, _ error) { *heard = stats }) // an operator that does not answer accuses nobody
+		// an operator that does not answer accuses nobody
+		ask(pair.by, pair.of, func(stats keyapi.PeerStats, _ error) { *heard = stats })
 	})
 
 	scorecard := Scorecard{Operators: scoreOperators(committees, said)}
@@ -86,7 +90,8 @@ func scoreOperators(committees [][]cluster.OperatorID, said map[memberPair]*keya
 			for _, by := range members {
 				if stats := said[memberPair{by, of}]; stats != nil {
 					if stats.Duties > 0 {
-						shares = append(shares, min(1, (float64(stats.Absent)+float64(stats.Late))/float64(stats.Duties)))
+						shares = append(shares,
+							min(1, (float64(stats.Absent)+float64(stats.Late))/float64(stats.Duties)))
 					}
 					if stats.Faults > 0 {
 						accusers++
@@ -106,7 +111,9 @@ func scoreOperators(committees [][]cluster.OperatorID, said map[memberPair]*keya
 		s.Failed /= float64(max(1, s.Witnessed))
 		scores = append(scores, s)
 	}
-	slices.SortFunc(scores, func(a, b Score) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(scores, func(a, b Score) int {
+		return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID))
+	})
 	return scores
 }
 

@@ -88,7 +88,8 @@ func (g *gathering) look(w *world) {
 	}))
 }
 
-// solve adds the value at 0 of each of the validator's own polynomials, which nobody should have. It takes a threshold of values, and no fewer may do.
+// solve adds the value at 0 of each of the validator's own polynomials, which nobody should have.
+// It takes a threshold of values, and no fewer may do.
 func (g *gathering) solve(t *testing.T) {
 	for _, p := range g.polynomials {
 		if p.dealer != 0 {
@@ -102,7 +103,8 @@ func (g *gathering) solve(t *testing.T) {
 			}
 		}
 		threshold := (len(p.keys)-1)*2/3 + 1
-		secret, guess := must(tbls.CombineSecrets(xs, values)), must(tbls.CombineSecrets(xs[:threshold-1], values[:threshold-1]))
+		secret, guess := must(tbls.CombineSecrets(xs, values)), must(tbls.CombineSecrets(xs[:threshold-1],
+			values[:threshold-1]))
 		if g.secrets[p.keys[0]] = secret; secret.PublicKey() != p.keys[0] || guess.PublicKey() == p.keys[0] {
 			t.Errorf("a polynomial of operator %d does not have the threshold %d", p.dealer, threshold)
 		}
@@ -114,7 +116,8 @@ var (
 	base64Text = regexp.MustCompile(`[A-Za-z0-9+/]{43,}`)
 )
 
-// known returns the values that a party has, by their keys: raw or encoded, alone or inside something else, or in a box whose key it has.
+// known returns the values that a party has, by their keys:
+// raw or encoded, alone or inside something else, or in a box whose key it has.
 func (g *gathering) known(party id) map[tbls.PublicKey]bool {
 	data, known, opens := g.heard[party], map[tbls.PublicKey]bool{}, map[string]bool{}
 	pieces := map[string]bool{}
@@ -153,7 +156,8 @@ func (g *gathering) known(party id) map[tbls.PublicKey]bool {
 	return known
 }
 
-// most returns the most values of one polynomial that a gang knows, of the validator's or else of those that others dealt.
+// most returns the most values of one polynomial that a gang knows, of the validator's or else of those that others
+// dealt.
 func (g *gathering) most(knows map[id]map[tbls.PublicKey]bool, ofTheValidator bool, gang ...id) (most int) {
 	for _, p := range g.polynomials {
 		known := 0
@@ -185,7 +189,8 @@ func TestThePoolAndAnyFOperatorsKnowTooLittle(t *testing.T) {
 func checkSecrecy(w *world, members []id) {
 	t := w.T
 	f := len(members) / 3
-	g := &gathering{heard: map[id][]byte{}, polynomials: map[tbls.PublicKey]polynomial{}, secrets: map[tbls.PublicKey]*tbls.SecretKey{}, members: map[manifest.Digest]manifest.Committee{}}
+	g := &gathering{heard: map[id][]byte{}, polynomials: map[tbls.PublicKey]polynomial{},
+		secrets: map[tbls.PublicKey]*tbls.SecretKey{}, members: map[manifest.Digest]manifest.Committee{}}
 	g.listen(w)
 	w.create(members)
 	for _, change := range []func() (*coordinator.Outcome, error){

@@ -88,7 +88,8 @@ func (a *attempt) newSession(j *job) (*sessionState, error) {
 	case j.generation > 0:
 		session.Previous = a.certificate(v, j.generation-1)
 		if session.Previous == nil {
-			return nil, fmt.Errorf("no member that answers has a certificate of generation %d, which must deal", j.generation-1)
+			return nil, fmt.Errorf("no member that answers has a certificate of generation %d, which must deal",
+				j.generation-1)
 		}
 	case v.Imported():
 		session.Importer = manifest.KeyOf(a.key)
@@ -141,7 +142,8 @@ func (a *attempt) whyAbort(s *sessionState) error {
 		return slices.Contains(holding, id) || slices.Contains(a.Without, id)
 	})
 	if len(lacking) > 0 && (!a.retry || len(holding) == s.Members.Threshold()) {
-		// With only a threshold of shares, any one holder could block the validator's duties, resharing and exit for good.
+		// With only a threshold of shares, any one holder could block the validator's duties, resharing and exit for
+		// good.
 		return fmt.Errorf("%s would get no share, and the committee would have none to spare; "+
 			"bring it back, replace it, or accept that with --without %[1]s", a.record(lacking[0]).Name)
 	}

@@ -61,7 +61,8 @@ type ValidatorSummary struct {
 
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
 	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
-	Fenced    []cluster.OperatorID `json:"fenced,omitempty"`    // members that wait behind their fences, and do not attest
+	// members that wait behind their fences, and do not attest
+	Fenced []cluster.OperatorID `json:"fenced,omitempty"`
 	// Stopping lists the members that have handed the validator over to a generation which has no certificate.
 	// They stop at their signing limits. StopsAt is the earliest epoch of those.
 	Stopping []cluster.OperatorID `json:"stopping,omitempty"`
@@ -219,7 +220,8 @@ func (p *Pool) noteErasures() (store.Erasures, error) {
 	return erasures, p.store.SaveErasures(changed)
 }
 
-// oldestHeld returns the first generation of which an operator holds a share, or the current one if it holds none before.
+// oldestHeld returns the first generation of which an operator holds a share, or the current one if it holds none
+// before.
 func oldestHeld(v *validator, h *keyapi.Holding, current uint32) uint32 {
 	for number, generation := range v.Generations[:current] {
 		for _, logged := range generation.Sharings {

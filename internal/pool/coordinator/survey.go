@@ -70,7 +70,8 @@ type wanted struct {
 func (conns *connections) fetchCertificates(validators []*validator, askEvery bool) error {
 	var all []*wanted
 	for _, v := range validators {
-		for generation := max(0, len(v.Generations)-store.KeptGenerations); generation < len(v.Generations); generation++ {
+		firstKept := max(0, len(v.Generations)-store.KeptGenerations)
+		for generation := firstKept; generation < len(v.Generations); generation++ {
 			for _, s := range sharingsOf(v, uint32(generation)) {
 				if w := conns.want(s); w != nil {
 					all = append(all, w)

@@ -83,7 +83,8 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	}
 	for _, id := range takeover.Witnesses {
 		if !kept.Admitted(id) {
-			return nil, fmt.Errorf("operator %d is not admitted at entry %d, so it cannot be a witness", id, kept.Height)
+			return nil, fmt.Errorf("operator %d is not admitted at entry %d, so it cannot be a witness",
+				id, kept.Height)
 		}
 	}
 	if err := p.checkCouldVote(takeover.Witnesses); err != nil {
@@ -153,8 +154,9 @@ func loggedSharing(state *poollog.State, o poollog.Outcome) *poollog.LoggedShari
 // AppendDropped appends again, in their order, the dropped entries that still fit the log. The members may be signing
 // with a dropped sharing, and may have erased the shares that could deal it again.
 //
-// A mandate fits while it follows the log's last one. A sharing fits if the same move is open for it as before, be that
-// by a new mandate. An admission waits for the delay again.
+// A mandate fits while it follows the log's last one.
+// A sharing fits if the same move is open for it as before, be that by a new mandate.
+// An admission waits for the delay again.
 func (p *Pool) AppendDropped(ctx context.Context) error {
 	if err := p.begin(ctx); err != nil {
 		return err
@@ -183,7 +185,9 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 }
 
 // partThatFits returns what a state can take of a dropped change, or nil.
-func partThatFits(state *poollog.State, dropped poollog.Change, mandated map[manifest.Digest][]cluster.OperatorID) *poollog.Change {
+func partThatFits(
+	state *poollog.State, dropped poollog.Change, mandated map[manifest.Digest][]cluster.OperatorID,
+) *poollog.Change {
 	if dropped.Mandate != nil && dropped.Mandate.Previous == state.LastMandate {
 		return &dropped
 	}
@@ -193,7 +197,8 @@ func partThatFits(state *poollog.State, dropped poollog.Change, mandated map[man
 	var change poollog.Change
 	change.Sharings = filter(dropped.Sharings, func(o poollog.Outcome) bool {
 		v := state.Validators[o.Ticket]
-		if v == nil || v.Open == nil || v.Open.Generation != o.Generation || loggedSharing(state, o) != nil || isLate(o) {
+		if v == nil || v.Open == nil || v.Open.Generation != o.Generation || loggedSharing(state, o) != nil ||
+			isLate(o) {
 			return false
 		}
 		members, wasDropped := mandated[o.Ticket]

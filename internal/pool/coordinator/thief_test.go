@@ -92,7 +92,8 @@ func (c *caller) mandates(order poollog.Order) []poollog.Mandate {
 func (c *caller) order(order poollog.Order) error {
 	c.writer.Sync(c.w.Context())
 	mandates := c.mandates(order)
-	entry := poollog.Entry{Height: c.state().Height + 1, Previous: c.state().Entry, HotKey: c.writer.Log.HotKeyNotice()}
+	entry := poollog.Entry{Height: c.state().Height + 1, Previous: c.state().Entry,
+		HotKey: c.writer.Log.HotKeyNotice()}
 	entry.Mandate = &mandates[0]
 	proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: entry}
 	if err := ask(c.connect(1), keyapi.PrepareEntry, proposal); err != nil {
@@ -113,7 +114,8 @@ func (w *world) mandated(members []id) dkg.Session {
 func (w *world) openSession() (session dkg.Session) {
 	for _, v := range w.pool.State().InOrder() {
 		if v.Open != nil {
-			session = dkg.Session{ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket, Mandate: v.Open.Mandate}
+			session = dkg.Session{ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket,
+				Mandate: v.Open.Mandate}
 			session.Members = w.committee(v.Open.Members...)
 			session.Previous = w.certificateOf(v.PublicKey)
 		}

@@ -154,7 +154,8 @@ func (s shape) run(t *testing.T, test func(*world)) {
 func (w *world) newNode(m id, capacity int) *node {
 	n := &node{w: w, disk: memdisk.New(), identity: newKey(), folder: w.path(fmt.Sprint("operator-", m))}
 	n.record = must(manifest.OperatorRecord{
-		ID: m, Name: fmt.Sprint("op", m), Network: network, ConfirmedSpec: w.spec, Address: "host:1", Capacity: capacity,
+		ID: m, Name: fmt.Sprint("op",
+			m), Network: network, ConfirmedSpec: w.spec, Address: "host:1", Capacity: capacity,
 	}.Sign(n.identity))
 	must(sharedb.Create(n.disk, password, vault.Light, sharedb.NewContents(n.identity, n.record)))
 	return n
@@ -287,7 +288,9 @@ func (w *world) CurrentSlot(context.Context) (beacon.Slots, error) {
 
 func (w *world) Justified(context.Context, duty.Epoch) (duty.Epoch, error) { return w.epoch() - 1, nil }
 
-func (w *world) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
+func (w *world) Validators(
+	_ context.Context, keys []tbls.PublicKey,
+) (map[tbls.PublicKey]beacon.ValidatorState, error) {
 	known := map[tbls.PublicKey]beacon.ValidatorState{}
 	for _, key := range keys {
 		known[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(key[9])}

@@ -31,14 +31,16 @@ func (s *Store) OpenLog(definition manifest.PoolDefinition) (*poollog.Log, error
 func (s *Store) SaveEntries(entries []poollog.Decided) error {
 	first := entries[0].Height
 	statements := []statement{
-		do(`INSERT INTO dropped SELECT digest, height, record FROM entries WHERE height >= $1 ON CONFLICT DO NOTHING`, first),
+		do(`INSERT INTO dropped SELECT digest, height, record FROM entries WHERE height >= $1 ON CONFLICT DO NOTHING`,
+			first),
 		do(`DELETE FROM entries WHERE height >= $1`, first),
 	}
 	for i := range entries {
 		entry := &entries[i]
 		digest := entry.Digest()
 		statements = append(statements,
-			do(`INSERT INTO entries VALUES ($1, $2, $3)`, entry.Height, digest[:], poollog.DecidedFormat.Encode(entry)),
+			do(`INSERT INTO entries VALUES ($1, $2, $3)`, entry.Height, digest[:],
+				poollog.DecidedFormat.Encode(entry)),
 			do(`DELETE FROM dropped WHERE digest = $1`, digest[:]))
 	}
 	return s.change(statements...)

@@ -1,7 +1,8 @@
 // Package store is a pool's database: one SQLite file, which needs no set-up.
 //
 // The store is a cache. The operators hold the log and the certificates, and a pool with an empty store fetches both
-// again. What is lost with a store is a plan that was never mandated, and notes that only spare the pool some warnings.
+// again. What is lost with a store is a plan that was never mandated, and notes that only spare the pool some
+// warnings.
 //
 // Records are stored in the encoding of package codec. The statements are plain SQL.
 package store
@@ -187,7 +188,8 @@ func Document[T any](s *Store, format codec.Format[T]) (*T, error) {
 func SaveDocument[T any](s *Store, format codec.Format[T], record *T) error {
 	statements := []statement{do(`DELETE FROM documents WHERE name = $1`, format.Kind)}
 	if record != nil {
-		statements = append(statements, do(`INSERT INTO documents VALUES ($1, $2)`, format.Kind, format.Encode(record)))
+		statements = append(statements,
+			do(`INSERT INTO documents VALUES ($1, $2)`, format.Kind, format.Encode(record)))
 	}
 	return s.change(statements...)
 }

@@ -121,7 +121,8 @@ func (s *Store) Deposits() (map[tbls.PublicKey]int, error) {
 func (s *Store) AddDeposits(batch int, keys []tbls.PublicKey) error {
 	var statements []statement
 	for _, key := range keys {
-		statements = append(statements, do(`INSERT INTO deposits VALUES ($1, $2) ON CONFLICT DO NOTHING`, key[:], batch))
+		statements = append(statements,
+			do(`INSERT INTO deposits VALUES ($1, $2) ON CONFLICT DO NOTHING`, key[:], batch))
 	}
 	return s.change(statements...)
 }
