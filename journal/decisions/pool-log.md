@@ -46,7 +46,7 @@ Measured by `BenchmarkReadingALargeLog`: 40,000 validators on 600 operators, wit
 
 So entries hold digests. One names at most 256 validators, and fits one small frame between peers.
 
-The first version kept the folded log in memory. But duties need none of it, so an operator now drops it after a minute or two without use. It still pays for that time at each start.
+Duties need none of the folded log, so an operator drops it from memory after a minute or two without use. It still pays for that time at each start.
 The log is never pruned. Our next idea is to fold, at an operator that is no witness, only the validators that it has a seat in.
 
 **The price of digests:** the hot key can log a sharing that nobody holds. Three rules make that harmless.
