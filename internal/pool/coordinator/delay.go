@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/logwriter"
 )
 
 // longestWait is the most of the delay that a command waits out by itself.
@@ -25,15 +25,50 @@ type WaitingMandate struct {
 	Mandate poollog.Mandate `json:"-"`
 	// Left is how long it will be until 2f+1 of those who vote on it have held it for the whole delay.
 	Left time.Duration `json:"left_ns"`
+	// Doubtful is set if the guardian has cancelled the mandate. It lists the witnesses that could still vote for it.
+	Doubtful []cluster.OperatorID `json:"cancelled_but_at,omitempty"`
 }
 
-// Waiting returns what waited for the delay when the operators were last asked.
-func (p *Pool) Waiting() (all []WaitingMandate) {
+func describeWaiting(w logwriter.Waiting) WaitingMandate {
+	id := fmt.Sprintf("%x", w.Digest[:6])
+	return WaitingMandate{ID: id, Order: w.Mandate.Summary(), Mandate: *w.Mandate, Left: w.Left, Doubtful: w.Doubtful}
+}
+
+// cancellable returns what waited for the delay when the operators were last asked, and was not cancelled for good.
+func (p *Pool) cancellable() (all []WaitingMandate) {
 	for _, w := range p.report.Waiting {
-		id := fmt.Sprintf("%x", w.Digest[:6])
-		all = append(all, WaitingMandate{ID: id, Order: w.Mandate.Summary(), Mandate: *w.Mandate, Left: w.Left})
+		all = append(all, describeWaiting(w))
 	}
 	return all
+}
+
+// Waiting returns what waited for the delay when the operators were last asked, and was not cancelled.
+func (p *Pool) Waiting() []WaitingMandate {
+	return filter(p.cancellable(), func(w WaitingMandate) bool { return len(w.Doubtful) == 0 })
+}
+
+// Voided returns the mandates that waited when this Pool's commands began, and that now never take effect.
+// New witnesses, a new guardian and a takeover each end all that waits.
+func (p *Pool) Voided() (all []WaitingMandate) {
+	confirmed := p.confirmedMandates()
+	for _, w := range p.waitedFirst {
+		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
+		if w.Mandate.IsChained() && !w.Cancelled && !stillWaits && !confirmed[w.Digest] {
+			all = append(all, describeWaiting(w))
+		}
+	}
+	return all
+}
+
+// confirmedMandates returns the mandates that have their second entries.
+func (p *Pool) confirmedMandates() map[manifest.Digest]bool {
+	confirmed := map[manifest.Digest]bool{}
+	for _, entry := range p.log.Entries() {
+		if entry.Confirm != nil {
+			confirmed[*entry.Confirm] = true
+		}
+	}
+	return confirmed
 }
 
 // confirmSoon waits for the mandates whose delay is about to end, and appends their second entries.
@@ -100,158 +135,46 @@ func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
 	return p.confirmSoon(ctx)
 }
 
-// Cancel cancels the waiting mandates with these ids, or all if none is given. It returns those that it cancelled.
-// It takes no vote and no hot key.
+// Cancel cancels the waiting mandates with these ids, or all if none is given. It takes no vote and no hot key.
+// It returns those that it cancelled, each with the witnesses that still leave it in doubt.
 func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, error) {
 	if err := p.readLog(ctx); err != nil {
 		return nil, err
 	}
+	cancellable := p.cancellable()
+	var chosen []WaitingMandate
 	for _, id := range ids {
-		if !slices.ContainsFunc(p.Waiting(), func(w WaitingMandate) bool { return w.ID == strings.ToLower(id) }) {
+		at := slices.IndexFunc(cancellable, func(w WaitingMandate) bool { return strings.EqualFold(w.ID, id) })
+		if at < 0 {
 			return nil, fmt.Errorf("no mandate %.20q waits; `splitkey pool status` lists those that do", id)
 		}
+		chosen = append(chosen, cancellable[at])
 	}
-	chosen := filter(p.Waiting(), func(w WaitingMandate) bool {
-		named := slices.ContainsFunc(ids, func(id string) bool { return strings.EqualFold(id, w.ID) })
-		return named || len(ids) == 0
-	})
-	var digests []manifest.Digest
+	if len(ids) == 0 {
+		chosen = cancellable
+	}
+	// Each gets a notice of its own, so that one which comes too late does not spoil the rest.
+	var orders []poollog.Order
 	for _, w := range chosen {
-		digests = append(digests, w.Mandate.Digest())
+		orders = append(orders, poollog.Order{Cancel: []manifest.Digest{w.Mandate.Digest()}})
 	}
-	if err := p.order(ctx, poollog.Order{Cancel: digests}); err != nil {
-		return nil, err
-	}
-	return chosen, nil
-}
-
-// TakeoverOptions say how the log goes on after a takeover.
-type TakeoverOptions struct {
-	Keep      *uint64              // the height of the last entry to keep; nil keeps all that our copy has
-	Witnesses []cluster.OperatorID // nil for as many as possible of the operators that answer
-	Cost      vault.Cost           // for a new hot key, if this folder does not have the present one
-	// Confirm is called before the guardian signs. It gets the decided entries that the takeover would drop, of our
-	// copy and of every other that was in reach. An error stops the takeover.
-	Confirm func(dropped []poollog.Decided) error
-}
-
-// TakeOver begins a takeover, unless one of this folder's waits already. It finishes the takeover if its delay has
-// passed or is about to, and reports whether it did.
-func (p *Pool) TakeOver(ctx context.Context, options TakeoverOptions) (finished bool, _ error) {
-	if err := p.readLog(ctx); err != nil {
-		return false, err
-	}
-	if p.ownTakeover() == nil || options.Keep != nil || options.Witnesses != nil {
-		takeover, err := p.draftTakeover(options)
-		if err != nil {
-			return false, err
-		}
-		dropped := slices.Concat(p.log.Entries()[takeover.KeptHeight:], p.writer.Rivals(ctx, p.report))
-		if err := options.Confirm(dropped); err != nil {
-			return false, err
-		}
-		if err := p.order(ctx, poollog.Order{Takeover: takeover}); err != nil {
-			return false, err
-		}
-		if err := p.catchUp(ctx); err != nil {
-			return false, err
-		}
-	}
-	return p.finishTakeover(ctx)
-}
-
-// ownTakeover returns the takeover that waits, if it names a key of this folder's.
-func (p *Pool) ownTakeover() *poollog.Mandate {
-	notice := p.log.WaitingTakeover()
-	if notice == nil || !isKey(p.key, notice.Takeover.HotKey) && !isKey(p.nextKey, notice.Takeover.HotKey) {
-		return nil
-	}
-	return notice
-}
-
-func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err error) {
-	state := p.State()
-	takeover := &poollog.Takeover{
-		Number:     p.writer.NextNumber(),
-		KeptHeight: state.Height,
-		Kept:       state.Pool,
-		Witnesses:  slices.Sorted(slices.Values(options.Witnesses)),
-	}
-	if options.Keep != nil {
-		takeover.KeptHeight = *options.Keep
-	}
-	if takeover.KeptHeight > state.Height {
-		return nil, fmt.Errorf("the log has no entry %d to keep: its last is %d", takeover.KeptHeight, state.Height)
-	}
-	kept, err := poollog.Fold(p.Definition(), p.log.Entries()[:takeover.KeptHeight])
+	notices, err := p.draft(orders...)
 	if err != nil {
 		return nil, err
 	}
-	takeover.Kept = kept.Entry
-	if len(takeover.Witnesses) == 0 {
-		eligible := filter(p.answering(), func(r manifest.OperatorRecord) bool { return kept.Admitted(r.ID) })
-		takeover.Witnesses, err = chooseWitnesses(eligible, nil)
-		if err != nil {
-			return nil, err
-		}
-	}
-	for _, id := range takeover.Witnesses {
-		if !kept.Admitted(id) {
-			return nil, fmt.Errorf("operator %d is not admitted at entry %d, so it cannot be a witness", id, kept.Height)
-		}
-	}
-	if err := p.checkCouldVote(takeover.Witnesses); err != nil {
+	if err := p.enact(ctx, notices); err != nil {
 		return nil, err
 	}
-	takeover.HotKey = p.log.HotKey().Key
-	if p.CheckHotKey() != nil {
-		takeover.HotKey, err = p.makeNextKey(options.Cost)
+	if err := p.catchUp(ctx); err != nil {
+		return nil, err
 	}
-	return takeover, err
-}
-
-// finishTakeover finishes this folder's takeover, if its delay has passed or is about to. It reports whether it did.
-func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
-	notice := p.ownTakeover()
-	if notice == nil {
-		return false, nil
-	}
-	soon := filter(p.Waiting(), func(w WaitingMandate) bool {
-		return w.Mandate.Digest() == notice.Digest() && w.Left <= longestWait
-	})
-	if len(soon) == 0 {
-		return false, nil
-	}
-	if err := p.waitOut(ctx, soon); err != nil {
-		return false, err
-	}
-	// The store keeps the entries that our own copy drops.
-	if err := p.store.AddDropped(p.writer.Rivals(ctx, p.report)); err != nil {
-		return false, err
-	}
-	if _, err := p.writer.TakeOver(ctx); err != nil {
-		return false, err
-	}
-	return true, p.catchUp(ctx)
-}
-
-// Dropped returns the entries that takeovers have dropped, but for mandates that are in the log again.
-func (p *Pool) Dropped() ([]poollog.Decided, error) {
-	dropped, err := p.store.Dropped()
-	stillOut := func(d poollog.Decided) bool { return d.Mandate == nil || !p.log.HasMandate(d.Mandate.Digest()) }
-	return filter(dropped, stillOut), err
-}
-
-// DroppedMandates returns the dropped mandates that can still be appended, in their order. Those are the ones that
-// continue the log's chain of mandates.
-func (p *Pool) DroppedMandates() (chain []poollog.Mandate, _ error) {
-	dropped, err := p.Dropped()
-	last := p.State().LastMandate
-	for _, entry := range dropped {
-		if entry.Mandate != nil && entry.Mandate.Previous == last {
-			chain = append(chain, *entry.Mandate)
-			last = entry.Mandate.Digest()
+	for i, w := range chosen {
+		chosen[i].Doubtful = nil
+		for _, now := range p.cancellable() {
+			if now.ID == w.ID {
+				chosen[i] = now
+			}
 		}
 	}
-	return chain, err
+	return chosen, nil
 }
