@@ -21,10 +21,22 @@ func expectWarnings(n *virtual.Network, o *virtual.Operator, want ...monitor.Con
 	n.T.Helper()
 	var got []monitor.ConcernName
 	for _, warning := range o.Status().Warnings {
-		got = append(got, warning.Name)
+		if warning.Name != "duty_missed" { // which follows any restart
+			got = append(got, warning.Name)
+		}
 	}
 	if !slices.Equal(got, want) {
 		n.T.Errorf("in slot %.0f operator %d warns of %v, want %v", n.Now(), o.ID, got, want)
+	}
+}
+
+func passwordOf(o *virtual.Operator) vault.Password {
+	return must(vault.ReadPassword(filepath.Join(o.Dir, "password"), "password"))
+}
+
+func restoreVault(n *virtual.Network, o *virtual.Operator, backup string) {
+	if err := os.Rename(backup, filepath.Join(o.Dir, sharedb.File)); err != nil {
+		n.T.Fatal(err)
 	}
 }
 
@@ -33,7 +45,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 	options := virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		o := n.Operator(4)
-		password := must(vault.ReadPassword(filepath.Join(o.Dir, "password"), "password"))
+		password := passwordOf(o)
 		file := filepath.Join(n.T.TempDir(), "backup.vault")
 		refreshTwo := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 			return p.Refresh(ctx, n.Pool.Keys()[:2])
@@ -52,9 +64,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 
 		n.RunTo(20)
 		o.Kill()
-		if err := os.Rename(file, filepath.Join(o.Dir, sharedb.File)); err != nil {
-			n.T.Fatal(err)
-		}
+		restoreVault(n, o, file)
 		o.Start()
 		n.RunTo(24)
 		expectWarnings(n, o, "lacking_shares", "needs_backup") // it has learned of its limits again

@@ -234,6 +234,23 @@ var viewedFaults = []viewedFault{
 		},
 		at: 5.8, concerns: "pool_file_damaged", says: "torn.json",
 	}, {
+		name: "no backup",
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			overwrite(n, filepath.Join(o.Dir, operator.BackupNoteFile), "")
+		},
+		concerns: "needs_backup", says: "splitkey backup",
+	}, {
+		name: "a vault from before the first shares",
+		before: func(_ *virtual.Network, o *virtual.Operator) {
+			must(operator.BackUp(o.Dir, filepath.Join(o.Dir, "old.vault"), passwordOf(o)))
+		},
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			o.Kill()
+			restoreVault(n, o, filepath.Join(o.Dir, "old.vault"))
+			o.Start()
+		},
+		concerns: "lacking_shares", says: "no share of 4 validators",
+	}, {
 		name: "a setting that needs a restart",
 		harm: func(n *virtual.Network, o *virtual.Operator) {
 			reload(n, o, func(c *operator.Config) { c.MaxClockSkew = 300 * time.Millisecond })
