@@ -1,4 +1,5 @@
-// Package clusterfile is a pool's public file, which says who holds each of its validators. Anybody can check it offline.
+// Package clusterfile is a pool's public file, which says who holds each of its validators. Anybody can check it
+// offline.
 package clusterfile
 
 import (

@@ -15,7 +15,8 @@ import (
 type Fault struct {
 	Operator cluster.OperatorID
 	Err      error
-	// Evidence is set if the operator's own signatures prove it Byzantine. Without evidence, the operator may only have been absent.
+	// Evidence is set if the operator's own signatures prove it Byzantine. Without evidence, the operator may only
+	// have been absent.
 	Evidence *Evidence
 }
 
@@ -57,7 +58,8 @@ func NewCoordinator(s Session) *Coordinator {
 	}
 }
 
-// ExcuseFromDealing takes an operator off the dealers, with no blame. A member that has no share to deal can still receive one.
+// ExcuseFromDealing takes an operator off the dealers, with no blame. A member that has no share to deal can still
+// receive one.
 func (c *Coordinator) ExcuseFromDealing(id cluster.OperatorID) {
 	if place := c.Dealers().Place(id); place >= 0 {
 		c.dealers[place].dealing = false
@@ -97,8 +99,8 @@ func (c *Coordinator) Holding() (ids []cluster.OperatorID) {
 	return ids
 }
 
-// Err returns why the session can no longer succeed, or nil. A new key needs every member and every dealer. A resharing
-// needs a threshold of each.
+// Err returns why the session can no longer succeed, or nil. A new key needs every member and every dealer. A
+// resharing needs a threshold of each.
 func (c *Coordinator) Err() error {
 	holders := len(c.Members)
 	if c.Previous != nil {
@@ -119,7 +121,8 @@ func (c *Coordinator) HearRequests(from cluster.OperatorID, requests []DealReque
 	if !c.Members.Has(from) {
 		return nil
 	}
-	dealers := slices.DeleteFunc(c.Dealers().IDs(), func(id cluster.OperatorID) bool { return id == from || id == PoolDealer })
+	needsNoRequest := func(id cluster.OperatorID) bool { return id == from || id == PoolDealer }
+	dealers := slices.DeleteFunc(c.Dealers().IDs(), needsNoRequest)
 	answerable := func(request DealRequest, dealer cluster.OperatorID) bool {
 		// A dealer may be blamed for not answering only if an honest dealer would have answered.
 		_, err := request.encrypt(nil)
@@ -140,7 +143,8 @@ func (c *Coordinator) HearSealed(request DealRequest, sealed SealedDeal) bool {
 	first := &c.dealers[place].seen
 	seen := sealed.Dealing.sighting()
 	switch {
-	case sealed.Request.statement() != request.statement() || !dealer.Identity.Signed(sealed.statement(), sealed.Signature):
+	case sealed.Request.statement() != request.statement(),
+		!dealer.Identity.Signed(sealed.statement(), sealed.Signature):
 		c.Exclude(dealer.ID, errors.New("it did not sign its deal"))
 	case len(sealed.Box) != boxSize:
 		c.excludeWithEvidence(dealer.ID, errBadShare, evidence)
@@ -177,7 +181,8 @@ func (c *Coordinator) HearDisclosure(sealed SealedDeal, disclosed []byte) {
 		c.Exclude(request.From, fmt.Errorf("it accused operator %d falsely", request.Dealer))
 		return
 	}
-	c.excludeWithEvidence(request.Dealer, errBadShare, &Evidence{Session: c.Session, Sealed: &sealed, Disclosed: disclosed})
+	evidence := &Evidence{Session: c.Session, Sealed: &sealed, Disclosed: disclosed}
+	c.excludeWithEvidence(request.Dealer, errBadShare, evidence)
 }
 
 // Choose returns the places of the dealers whose deals make the shares. Err must be nil.

@@ -77,7 +77,8 @@ func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 	if share == nil {
 		return errBadShare
 	}
-	p.received[dealer] = intake{dealing: d.Dealing, share: share} // also forgets the request's key, or Unseal could disclose a good share
+	// This also forgets the request's key, or Unseal could disclose a good share.
+	p.received[dealer] = intake{dealing: d.Dealing, share: share}
 	return nil
 }
 

@@ -1,12 +1,13 @@
-// Package dkg has the cryptography that makes and remakes the shares of a key, with no goroutine, clock, socket or file.
+// Package dkg has the cryptography that makes and remakes the shares of a key, with no goroutine, clock, socket or
+// file.
 //
-// A new key comes from Pedersen's distributed key generation (DKG) with proofs of knowledge (Komlo and Goldberg, 2020):
-// each member deals a secret of its own, and the shares are the sums. A resharing is the verifiable redistribution of
-// Wong, Wang and Wing (2002): each former member deals its share, and the new shares are interpolated from a threshold
-// of those deals. An import has one dealer, the staker.
+// A new key comes from Pedersen's distributed key generation (DKG) with proofs of knowledge (Komlo and Goldberg,
+// 2020): each member deals a secret of its own, and the shares are the sums. A resharing is the verifiable
+// redistribution of Wong, Wang and Wing (2002): each former member deals its share, and the new shares are
+// interpolated from a threshold of those deals. An import has one dealer, the staker.
 //
-// A [Participant] is one operator's side of a [Session], and a [Coordinator] is the pool's side. The comment of package
-// pool/coordinator gives the order of the steps.
+// A [Participant] is one operator's side of a [Session], and a [Coordinator] is the pool's side. The comment of
+// package pool/coordinator gives the order of the steps.
 package dkg
 
 import (
@@ -27,16 +28,19 @@ const PoolDealer cluster.OperatorID = 0
 // Session is one attempt at a DKG, a resharing or an import, for one validator.
 type Session struct {
 	manifest.ValidatorParameters `codec:"1,parameters"`
-	Ticket                       manifest.Digest       `codec:"2,ticket"`
-	Attempt                      manifest.Digest       `codec:"3,attempt"` // random, so that nothing said in one attempt counts in another
-	Members                      manifest.Committee    `codec:"4,members"`
-	Previous                     *manifest.Certificate `codec:"5,previous"`       // the generation to reshare; nil for a new key or an import
-	Mandate                      manifest.Digest       `codec:"6,mandate_digest"` // the mandate whose move the session carries out
-	Importer                     manifest.Key          `codec:"7,importer"`       // for an import: the key that signs the staker's dealing
-	Unknown                      codec.Unknown
+	Ticket                       manifest.Digest `codec:"2,ticket"`
+	// Attempt is random, so that nothing said in one attempt counts in another.
+	Attempt manifest.Digest    `codec:"3,attempt"`
+	Members manifest.Committee `codec:"4,members"`
+	// Previous is the generation to reshare. It is nil for a new key or an import.
+	Previous *manifest.Certificate `codec:"5,previous"`
+	Mandate  manifest.Digest       `codec:"6,mandate_digest"` // whose move the session carries out
+	Importer manifest.Key          `codec:"7,importer"`       // signs an import's dealing
+	Unknown  codec.Unknown
 }
 
-// Digest names the session in every message about it. So parties that were given different sessions reject each other's messages.
+// Digest names the session in every message about it. So parties that were given different sessions reject each
+// other's messages.
 func (s *Session) Digest() manifest.Digest { return manifest.Hash(sessionFormat, *s) }
 
 // Dealers returns the former members for a resharing, the staker for an import, and the members for a new key.

@@ -28,7 +28,8 @@ func logImport(t *testing.T, log *poollog.Log) *manifest.Certificate {
 		c.Receipts = append(c.Receipts, manifest.Sign(testpool.Identity(m.ID), c.Digest()))
 	}
 	must(0, c.SetLowWatermark(testpool.Watermark(3), whole))
-	must(0, testpool.Append(log, poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&c.Sharing, c.LowWatermark)}}))
+	outcome := poollog.OutcomeOf(&c.Sharing, c.LowWatermark)
+	must(0, testpool.Append(log, poollog.Change{Sharings: []poollog.Outcome{outcome}}))
 	return c
 }
 
@@ -36,7 +37,8 @@ func TestASessionMustBeExactlyWhatTheLogHasOpen(t *testing.T) {
 	log := new(testpool.Disk).Open(testpool.Definition(6), time.Now)
 	previous, other := logImport(t, log), logImport(t, log)
 	before := log.State()
-	move := poollog.Move{Ticket: previous.Ticket, PublicKey: previous.PublicKey, Generation: 1, Members: testpool.IDs(2, 5)}
+	move := poollog.Move{Ticket: previous.Ticket, PublicKey: previous.PublicKey, Generation: 1}
+	move.Members = testpool.IDs(2, 5)
 	must(0, testpool.Order(log, poollog.Order{Reshare: []poollog.Move{move}}))
 	mandated := func() *Session {
 		return &Session{
@@ -55,7 +57,7 @@ func TestASessionMustBeExactlyWhatTheLogHasOpen(t *testing.T) {
 	}
 	for name, change := range map[string]func(*Session){
 		"another operator":            func(s *Session) { s.Members[0] = testpool.Record(6).Member() },
-		"a made-up identity":          func(s *Session) { s.Members[0].Identity = manifest.KeyOf(testpool.Key("thief")) },
+		"a made-up identity":          func(s *Session) { s.Members[0].Identity[0]++ },
 		"another mandate":             func(s *Session) { s.Mandate = before.LastMandate },
 		"another validator's key":     func(s *Session) { s.Previous = other },
 		"another pool":                func(s *Session) { s.Pool[0]++ },

@@ -1,5 +1,5 @@
-// Package keyapi defines the requests that a pool sends to an operator, and carries them. Package pool/coordinator asks,
-// and package node/keymanager answers.
+// Package keyapi defines the requests that a pool sends to an operator, and carries them. Package pool/coordinator
+// asks, and package node/keymanager answers.
 //
 // Requests travel on a TLS connection that the pool's hot key, or its reader key, has authenticated. The handshake
 // includes fresh randomness from the operator. So no request can be replayed on another connection, not even to an
@@ -47,7 +47,8 @@ type Step[Q, A any] struct {
 	most int // the most bytes in one question or answer
 }
 
-// Undecoded returns a step whose questions and answers stay encoded, for whoever stands between a pool and an operator.
+// Undecoded returns a step whose questions and answers stay encoded, for whoever stands between a pool and an
+// operator.
 func Undecoded(name string) Step[codec.Raw, codec.Raw] {
 	return Step[codec.Raw, codec.Raw]{name, maxWithEntries}
 }

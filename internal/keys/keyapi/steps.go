@@ -37,7 +37,8 @@ var (
 )
 
 // The steps of a DKG or a resharing, in their order. Only a resharing has Prove and Handover. A session lives in the
-// operator's memory until Store, and ends with the connection. The comment of package pool/coordinator explains each step.
+// operator's memory until Store, and ends with the connection. The comment of package pool/coordinator explains each
+// step.
 var (
 	Open     = Step[Opening, Joining]{"open", maxEach}
 	Deal     = Step[dkg.DealRequest, dkg.SealedDeal]{"deal", maxEach}
@@ -50,7 +51,7 @@ var (
 
 // The steps that stand alone.
 var (
-	Meet          = Step[manifest.OperatorRecord, None]{"meet", maxEach} // a later record of one of the pool's operators
+	Meet          = Step[manifest.OperatorRecord, None]{"meet", maxEach} // brings an operator's later record
 	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
 	Show          = Step[SharingName, Shown]{"show", maxEach}
 	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
@@ -154,7 +155,8 @@ type Shown struct {
 	Unknown     codec.Unknown
 }
 
-// PeerStats is an operator's account of how another member has done in this pool's recent attestations. It comes with no proof.
+// PeerStats is an operator's account of how another member has done in this pool's recent attestations. It comes with
+// no proof.
 type PeerStats struct {
 	Duties  uint32 `codec:"1,duties"`
 	Absent  uint32 `codec:"2,absent"`

@@ -16,7 +16,8 @@ import (
 // CertificateFormat is for whoever stores a certificate by itself.
 var CertificateFormat = codec.Define[Certificate]("certificate", 2)
 
-// These statements are never stored. Each is built again from a certificate to check it, so its version can never rise.
+// These statements are never stored. Each is built again from a certificate to check it, so its version can never
+// rise.
 var (
 	handoverFormat        = codec.Define[handoverStatement]("generation handover", 1)
 	importWatermarkFormat = codec.Define[importWatermark]("import low watermark", 1)
@@ -53,7 +54,8 @@ func (s *Sharing) SignHandover(from cluster.OperatorID, identity ed25519.Private
 	return Handover{From: from, Signature: Sign(identity, s.handoverDigest(at))}
 }
 
-// CheckHandover fails unless a former member has signed a handover to the sharing's members, at exactly this watermark.
+// CheckHandover fails unless a former member has signed a handover to the sharing's members, at exactly this
+// watermark.
 func (s *Sharing) CheckHandover(h Handover, at duty.Watermark) error {
 	place := s.Former.Place(h.From)
 	if place < 0 || !s.Former[place].Identity.Signed(s.handoverDigest(at), h.Signature) {
@@ -124,9 +126,9 @@ func (c *Certificate) Verify() error {
 	return nil
 }
 
-// checkHandovers makes sure that all signatures of the former committee lie under the low watermark. A signature needs a
-// threshold of members, and a threshold has handed over. The two sets have an honest member in common, and that member
-// keeps to its signing limit.
+// checkHandovers makes sure that all signatures of the former committee lie under the low watermark. A signature needs
+// a threshold of members, and a threshold has handed over. The two sets have an honest member in common, and that
+// member keeps to its signing limit.
 func (c *Certificate) checkHandovers() error {
 	if err := c.Former.Check(); err != nil {
 		return err

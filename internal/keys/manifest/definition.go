@@ -18,7 +18,8 @@ import (
 const (
 	// DefaultDelay is how long a new operator, a new guardian or a takeover waits, unless the pool says otherwise.
 	DefaultDelay = 72 * time.Hour
-	// MaxDelay bounds the delay. A longer delay holds at once, so without a bound a thief could freeze a pool for good.
+	// MaxDelay bounds the delay. A longer delay holds at once, so without a bound a thief could freeze a pool for
+	// good.
 	MaxDelay = 30 * 24 * time.Hour
 	// MaxGuardianKeys is the most keys in a guardian.
 	MaxGuardianKeys = 16
@@ -80,16 +81,17 @@ type PoolDefinition struct {
 // ID returns the pool's id. It hashes every operator's record, so keep the result.
 func (d PoolDefinition) ID() Digest { return SignedDigest(poolDefinitionFormat, d) }
 
-// SpecWithGenesis returns the pool's chain spec. A pool that makes a test network's first validators is older than that
-// network's genesis time, and its definition has none. Each operator then goes by the time that it has confirmed itself.
+// SpecWithGenesis returns the pool's chain spec. A pool that makes a test network's first validators is older than
+// that network's genesis time, and its definition has none. Each operator then goes by the time that it has confirmed
+// itself.
 func (d PoolDefinition) SpecWithGenesis(confirmed uint32) duty.ChainSpec {
 	spec := d.ChainSpec
 	spec.GenesisTime = cmp.Or(spec.GenesisTime, confirmed)
 	return spec
 }
 
-// ReaderKey returns the key with which anybody who knows a pool's id may call its operators. Such a caller can read the
-// log, and pass on what the guardian or the witnesses have signed.
+// ReaderKey returns the key with which anybody who knows a pool's id may call its operators. Such a caller can read
+// the log, and pass on what the guardian or the witnesses have signed.
 func ReaderKey(pool Digest) ed25519.PrivateKey {
 	seed := sha256.Sum256(append([]byte("splitkey reader key"), pool[:]...))
 	return ed25519.NewKeyFromSeed(seed[:])
@@ -117,7 +119,9 @@ func (d PoolDefinition) Verify() error {
 	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
 		return errors.New("its chain spec is not the one that is built in for its network")
 	}
-	err := cmp.Or(checkName("the name", d.Name), d.Guardian.Check(d.HotKey), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec))
+	err := cmp.Or(
+		checkName("the name", d.Name), d.Guardian.Check(d.HotKey), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec),
+	)
 	if err != nil {
 		return err
 	}

@@ -29,9 +29,11 @@ func signedSamples(unknown codec.Unknown) statements {
 	random := rand.NewChaCha8([32]byte{})
 	network := duty.Network{GenesisValidatorsRoot: duty.Root{7}, GenesisForkVersion: duty.Version{8}}
 	definition := PoolDefinition{
-		Name:       "tidewell",
-		Network:    network,
-		ChainSpec:  duty.ChainSpec{GenesisTime: 9, SlotMS: 12_000, SlotsPerEpoch: 32, AttestationDue: 3333, AggregateDue: 6667},
+		Name:    "tidewell",
+		Network: network,
+		ChainSpec: duty.ChainSpec{
+			GenesisTime: 9, SlotMS: 12_000, SlotsPerEpoch: 32, AttestationDue: 3333, AggregateDue: 6667,
+		},
 		Withdrawal: duty.Address{1},
 		Guardian:   Guardian{Threshold: 1, Keys: []Key{KeyOf(guardianKey)}},
 		Witnesses:  []cluster.OperatorID{1, 2, 3, 4},
@@ -51,13 +53,17 @@ func signedSamples(unknown codec.Unknown) statements {
 	definition = must(definition.Sign(hotKey))
 	certificate := func(change func(*Sharing)) (*Certificate, *tbls.SecretKey) {
 		secret := must(tbls.GenerateKey(random))
-		s := Sharing{Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}, Unknown: unknown}
-		s.ValidatorParameters = ValidatorParameters{Network: network.GenesisValidatorsRoot, Pool: definition.ID(), Unknown: unknown}
+		s := Sharing{Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}}
+		s.Unknown = unknown
+		s.Network = network.GenesisValidatorsRoot
+		s.Pool = definition.ID()
+		s.ValidatorParameters.Unknown = unknown
 		for _, share := range must(tbls.Split(secret, 4, 3, random)) {
 			s.Shares = append(s.Shares, share.PublicKey())
 		}
 		change(&s)
-		c := &Certificate{Sharing: s, LowWatermark: duty.Watermark{Source: 30, Target: 32, Slot: 1024}, Unknown: unknown}
+		c := &Certificate{Sharing: s, Unknown: unknown}
+		c.LowWatermark = duty.Watermark{Source: 30, Target: 32, Slot: 1024}
 		for _, m := range s.Members {
 			c.Receipts = append(c.Receipts, Sign(private(m.ID), s.Digest()))
 		}
@@ -70,7 +76,8 @@ func signedSamples(unknown codec.Unknown) statements {
 		s.Gwei = 32e9
 	})
 	for _, m := range reshared.Former {
-		reshared.Handovers = append(reshared.Handovers, reshared.SignHandover(m.ID, private(m.ID), reshared.LowWatermark))
+		handover := reshared.SignHandover(m.ID, private(m.ID), reshared.LowWatermark)
+		reshared.Handovers = append(reshared.Handovers, handover)
 	}
 	imported, whole := certificate(func(*Sharing) {})
 	imported.Owner = must(whole.Prove(imported.ownerStatement(), random))
@@ -79,12 +86,13 @@ func signedSamples(unknown codec.Unknown) statements {
 
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	signed := signedSamples("")
+	imported := samples.Same(t, "imported-certificate.cbor", CertificateFormat.Encode(signed.imported))
 	for i, err := range []error{
 		samples.CheckText(t, OperatorRecordFormat, signed.definition.Operators[0]).Verify(),
 		samples.CheckText(t, poolDefinitionFormat, signed.definition).Verify(),
 		samples.Check(t, CertificateFormat, *signed.reshared).Verify(),
 		samples.Check(t, sharingFormat, signed.reshared.Sharing).CheckReceipts(signed.reshared.Receipts),
-		must(CertificateFormat.Decode(samples.Same(t, "imported-certificate.cbor", CertificateFormat.Encode(signed.imported)))).Verify(),
+		must(CertificateFormat.Decode(imported)).Verify(),
 	} {
 		if err != nil {
 			t.Errorf("sample %d: %v", i, err)

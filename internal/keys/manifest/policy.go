@@ -39,7 +39,7 @@ func (p Policy) Check(spec duty.ChainSpec) error {
 	case len(p.Graffiti) > maxGraffiti || !utf8.ValidString(p.Graffiti):
 		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
 	case p.AttestationWait < 0 || p.AttestationWait >= deadline:
-		return fmt.Errorf("the attestation wait of %v does not end before the deadline of %v", p.AttestationWait, deadline)
+		return fmt.Errorf("an attestation wait of %v does not end before the deadline, %v", p.AttestationWait, deadline)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (p ValidatorParameters) Imported() bool { return p.Gwei == 0 }
 // Sharing is the public outcome of one session. A member signs a sharing only once its own share is on disk.
 type Sharing struct {
 	ValidatorParameters `codec:"1,parameters"`
-	Ticket              Digest           `codec:"2,ticket"` // names the validator in its pool's log, even before it has a key
+	Ticket              Digest           `codec:"2,ticket"` // names the validator in its pool's log
 	PublicKey           tbls.PublicKey   `codec:"3,pubkey"`
 	Generation          uint32           `codec:"4,generation"` // how often it has been reshared
 	Members             Committee        `codec:"5,members"`
@@ -60,7 +60,8 @@ func (s *Sharing) Follows(earlier *Sharing) bool {
 }
 
 func (s *Sharing) sameValidator(other *Sharing) bool {
-	return s.PublicKey == other.PublicKey && s.Ticket == other.Ticket && s.ValidatorParameters == other.ValidatorParameters
+	sameKey := s.PublicKey == other.PublicKey && s.Ticket == other.Ticket
+	return sameKey && s.ValidatorParameters == other.ValidatorParameters
 }
 
 // CheckReceipts verifies the members' receipts, which are by place. Generation 0 needs one from every member, and a
@@ -70,7 +71,8 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 		return err
 	}
 	if len(s.Shares) != len(s.Members) || len(receipts) != len(s.Members) {
-		return fmt.Errorf("it has %d share keys and %d receipts for %d members", len(s.Shares), len(receipts), len(s.Members))
+		return fmt.Errorf("it has %d share keys and %d receipts for %d members",
+			len(s.Shares), len(receipts), len(s.Members))
 	}
 	digest := s.Digest()
 	missing := 0
@@ -105,7 +107,8 @@ func (s *Sharing) ProveShare(share *tbls.SecretKey, entry Digest, epoch duty.Epo
 	return share.Sign(s.proofMessage(entry, epoch))
 }
 
-// CountProofs returns how many members have proved their shares in an epoch. The proofs are by place, and zero is none.
+// CountProofs returns how many members have proved their shares in an epoch. The proofs are by place, and zero is
+// none.
 func (s *Sharing) CountProofs(proofs []tbls.Signature, entry Digest, epoch duty.Epoch) int {
 	if len(proofs) != len(s.Shares) {
 		return 0

@@ -221,8 +221,8 @@ func (s *State) witnessesFrom(ids []cluster.OperatorID) (manifest.Committee, err
 	return witnesses, nil
 }
 
-// setWitnesses ends all that waits for the delay. Otherwise a thief could undo a cancellation, by naming witnesses that
-// had missed it.
+// setWitnesses ends all that waits for the delay. Otherwise a thief could undo a cancellation, by naming witnesses
+// that had missed it.
 func (s *State) setWitnesses(ids []cluster.OperatorID) (err error) {
 	s.Waiting = nil
 	s.Witnesses, err = s.witnessesFrom(ids)

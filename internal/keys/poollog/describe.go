@@ -21,7 +21,8 @@ func (o *Order) Summary() string {
 	case o.Policy != nil:
 		return fmt.Sprintf("change the pool's policy from epoch %d", o.Policy.From)
 	case o.OwnPolicy != nil:
-		return fmt.Sprintf("change the policy of %d validators from epoch %d", len(o.OwnPolicy.Validators), o.OwnPolicy.From)
+		change := o.OwnPolicy
+		return fmt.Sprintf("change the policy of %d validators from epoch %d", len(change.Validators), change.From)
 	case o.Vouch != nil:
 		return fmt.Sprintf("vouch for every member that started before epoch %d", o.Vouch.Epoch)
 	case len(o.Witnesses) > 0:

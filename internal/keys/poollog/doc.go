@@ -1,5 +1,6 @@
-// Package poollog has the rules of a pool's log, which puts all of the pool's decisions in one order. The package has no
-// goroutine, socket or file. Package node/logkeeper runs it in an operator, and package pool/logwriter in a command.
+// Package poollog has the rules of a pool's log, which puts all of the pool's decisions in one order. The package has
+// no goroutine, socket or file. Package node/logkeeper runs it in an operator, and package pool/logwriter in a
+// command.
 //
 // The log's main rule is that each generation of a key has one list of members.
 //
@@ -11,7 +12,8 @@
 // # The vote
 //
 // The vote has Tendermint's two steps, and the writing command leads. A round's number is the time on the writer's
-// clock. There are 3f+1 witnesses. For any one entry, at most f of them may lie, or vote again after losing their vote.
+// clock. There are 3f+1 witnesses. For any one entry, at most f of them may lie, or vote again after losing their
+// vote.
 //
 //  1. A witness prepares one entry in a round. It never acts in an earlier round again.
 //  2. Shown 2f+1 prepares of one round, it commits, and locks that entry.
@@ -32,6 +34,6 @@
 // has them: a new hot key, a cancellation, and a takeover. These are the notices.
 //
 // A takeover ends a fork, a jam, or the loss of over f witnesses. An operator that holds one stops voting. Each of the
-// takeover's own witnesses endorses it after the whole delay, and 2f+1 endorsements make it an entry. That entry follows
-// the last one that the takeover keeps, and so drops all later ones.
+// takeover's own witnesses endorses it after the whole delay, and 2f+1 endorsements make it an entry. That entry
+// follows the last one that the takeover keeps, and so drops all later ones.
 package poollog

@@ -26,7 +26,8 @@ var (
 type Entry struct {
 	Height   uint64          `codec:"1,height"`
 	Previous manifest.Digest `codec:"2,previous_entry"`
-	// HotKey is the writer's notice of its hot key, if the log lacks that. So the hot key outlasts a change of guardian.
+	// HotKey is the writer's notice of its hot key, if the log lacks that. So the hot key outlasts a change of
+	// guardian.
 	HotKey   *Mandate `codec:"3,hot_key_notice"`
 	Change   `codec:"4,change"`
 	Original codec.Original
@@ -64,7 +65,8 @@ func (e *Entry) Takeover() *Takeover {
 
 // TakeoverEntry returns the one entry that carries out a takeover.
 func TakeoverEntry(notice Mandate) Entry {
-	return Entry{Height: notice.Takeover.KeptHeight + 1, Previous: notice.Takeover.Kept, Change: Change{Mandate: &notice}}
+	takeover := notice.Takeover
+	return Entry{Height: takeover.KeptHeight + 1, Previous: takeover.Kept, Change: Change{Mandate: &notice}}
 }
 
 // Digest names the entry. A takeover's entry has its mandate's digest, so that two copies of the mandate with

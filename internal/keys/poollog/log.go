@@ -153,7 +153,10 @@ func (l *Log) offerFirst(entries []Decided) (int, error) {
 		return 1, nil
 	}
 	count := 1
-	for count < len(entries) && entries[count].Takeover() == nil && entries[count].Height == first.Height+uint64(count) {
+	for _, next := range entries[1:] {
+		if next.Takeover() != nil || next.Height != first.Height+uint64(count) {
+			break
+		}
 		count++
 	}
 	return count, l.continueFrom(l.state.clone(), entries[:count])

@@ -184,7 +184,7 @@ func (o *Order) checkShape() error {
 		items = len(o.OwnPolicy.Validators)
 	}
 	if items > MaxItems || len(o.Admit) > MaxAdmitted {
-		return fmt.Errorf("a mandate names at most %d validators, or admits at most %d operators", MaxItems, MaxAdmitted)
+		return fmt.Errorf("a mandate names at most %d validators, or admits %d operators", MaxItems, MaxAdmitted)
 	}
 	return nil
 }

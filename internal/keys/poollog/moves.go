@@ -47,7 +47,8 @@ func ownFromTheStart(own manifest.OwnPolicy) []ownPolicyChange {
 }
 
 func (s *State) openCreations(order *Create) error {
-	if err := cmp.Or(s.Definition.CheckDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own)); err != nil {
+	err := cmp.Or(s.Definition.CheckDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
+	if err != nil {
 		return err
 	}
 	return forEach(order.Moves, func(move Move) error {
@@ -185,7 +186,8 @@ func (s *State) addSharing(outcome Outcome) error {
 	if generation.Sharing(outcome.Sharing) != nil {
 		return fmt.Errorf("the log has this sharing of validator %v already", v.PublicKey)
 	}
-	generation.Sharings = append(slices.Clip(generation.Sharings), LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry})
+	logged := LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry}
+	generation.Sharings = append(slices.Clip(generation.Sharings), logged)
 	return s.noteWatermark(&v, outcome)
 }
 

@@ -91,7 +91,8 @@ func (l *Log) tidied(notes Notes) Notes {
 
 	spare := 0
 	for i, cancellation := range slices.Backward(notes.Cancellations) {
-		if slices.ContainsFunc(cancellation.Cancel, func(target manifest.Digest) bool { return notes.holdOf(target) >= 0 }) {
+		waits := func(target manifest.Digest) bool { return notes.holdOf(target) >= 0 }
+		if slices.ContainsFunc(cancellation.Cancel, waits) {
 			continue
 		}
 		spare++
@@ -204,7 +205,7 @@ type Wait struct {
 	Mandate   manifest.Digest `codec:"1,mandate_digest"`
 	Left      time.Duration   `codec:"2,left_ns"` // of the delay; zero once that has passed
 	Cancelled bool            `codec:"3,cancelled"`
-	Voted     bool            `codec:"4,voted"` // this copy's witness has voted for it, so a cancellation may come too late
+	Voted     bool            `codec:"4,voted"` // our witness has voted for it, so a cancellation may be too late
 }
 
 // Waits returns our account of each mandate that waits, the last being any takeover.

@@ -44,12 +44,13 @@ func endorsed(takeover Mandate, by ...cluster.OperatorID) Decided {
 }
 
 func TestASecondEntryWaitsForTheWholeDelay(t *testing.T) {
+	newKey := manifest.KeyOf(newGuardian)
 	for name, c := range map[string]struct {
 		order Order
 		holds func(*State) bool
 	}{
 		"an admission":    {admitNine, func(s *State) bool { return s.Admitted(9) }},
-		"a new guardian":  {toNewGuardian, func(s *State) bool { return s.Guardian.Keys[0] == manifest.KeyOf(newGuardian) }},
+		"a new guardian":  {toNewGuardian, func(s *State) bool { return s.Guardian.Keys[0] == newKey }},
 		"a shorter delay": {Order{Delay: new(time.Hour)}, func(s *State) bool { return s.Delay == time.Hour }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -145,7 +146,8 @@ func TestANewHotKeyHoldsAtOnceAndForGood(t *testing.T) {
 		t.Fatalf("the hot key is %v", r.HotKey())
 	}
 
-	// The next entry must carry the notice. So the key outlasts its guardian, even for an operator that never heard of it.
+	// The next entry must carry the notice. So the key outlasts its guardian, even for an operator that never heard of
+	// it.
 	entry := testpool.Next(r.State(), r.mandate(toNewGuardian))
 	expect(t, r.prepare(1, entry, nil), "the hot key that we know")
 	entry.HotKey = new(name(now+1, thief, testpool.HotKey))

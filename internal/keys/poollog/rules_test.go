@@ -37,7 +37,8 @@ type replica struct {
 var usualDefinition = testpool.Definition(8)
 
 func newReplica(t *testing.T, changes ...func(*manifest.PoolDefinition)) *replica {
-	r := &replica{t: t, definition: usualDefinition, disk: new(testpool.Disk), now: testpool.Genesis.Add(10 * testpool.Epoch)}
+	r := &replica{t: t, definition: usualDefinition, disk: new(testpool.Disk)}
+	r.now = testpool.Genesis.Add(10 * testpool.Epoch)
 	if len(changes) > 0 {
 		r.definition = testpool.Definition(8, changes...)
 	}
@@ -248,6 +249,7 @@ func TestWhatTheLogRefuses(t *testing.T) {
 	misnamed.Import.Moves[0].Ticket = theTicket
 	namesake := testpool.Record(9)
 	namesake.ID = 1
+	namesake = testpool.Must(namesake.Sign(testpool.Identity(9)))
 	forged := testpool.Record(9)
 	forged.Address = "thief:1"
 	for want, order := range map[string]Order{
@@ -268,7 +270,7 @@ func TestWhatTheLogRefuses(t *testing.T) {
 		"graffiti":                         {OwnPolicy: &ValidatorsPolicy{Own: manifest.OwnPolicy{Graffiti: "\xff"}}},
 		"name other witnesses first":       {Retire: ids{1}},
 		"cannot be a witness":              {Witnesses: ids{1, 2, 3, 7}},
-		"name, id or identity":             {Admit: []manifest.OperatorRecord{testpool.Must(namesake.Sign(testpool.Identity(9)))}},
+		"name, id or identity":             {Admit: []manifest.OperatorRecord{namesake}},
 		"not as its operator signed":       {Admit: []manifest.OperatorRecord{forged}},
 		"is impossible":                    {Guardian: &manifest.Guardian{Threshold: 0}},
 		"does not lie between":             {Delay: new(manifest.MaxDelay + 1)},
@@ -310,7 +312,8 @@ func TestAMandateIsCarriedOutOnceAndOnlyInItsPool(t *testing.T) {
 func TestTheGuardianIsKOfN(t *testing.T) {
 	a, b, c := testpool.Key("a"), testpool.Key("b"), testpool.Key("c")
 	r := newReplica(t, func(d *manifest.PoolDefinition) {
-		d.Guardian = manifest.Guardian{Threshold: 2, Keys: []manifest.Key{manifest.KeyOf(a), manifest.KeyOf(b), manifest.KeyOf(c)}}
+		d.Guardian.Threshold = 2
+		d.Guardian.Keys = []manifest.Key{manifest.KeyOf(a), manifest.KeyOf(b), manifest.KeyOf(c)}
 	})
 	order := testpool.Import(theKey, firstFour)
 	r.refuses(r.mandate(order, a), "1 of the 2")
@@ -352,7 +355,8 @@ func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
 		return Order{Policy: &PoolPolicy{from, manifest.Policy{FeeRecipient: duty.Address{fees}, Builder: true}}}
 	}
 	own := func(from duty.Epoch, fees byte) Order {
-		return Order{OwnPolicy: &ValidatorsPolicy{from, manifest.OwnPolicy{FeeRecipient: duty.Address{fees}}, []Named{{theTicket, theKey}}}}
+		policy := manifest.OwnPolicy{FeeRecipient: duty.Address{fees}}
+		return Order{OwnPolicy: &ValidatorsPolicy{from, policy, []Named{{theTicket, theKey}}}}
 	}
 	r.order(pool(9000, 66)) // a mistake, which the next one mends
 	r.order(pool(20, 3))

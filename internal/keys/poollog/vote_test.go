@@ -211,7 +211,8 @@ func TestNoScheduleDecidesTwoEntries(t *testing.T) {
 	seven := testpool.Definition(8, func(d *manifest.PoolDefinition) { d.Witnesses = testpool.IDs(1, 7) })
 	decided, unlocked := 0, 0
 	for seed := range uint64(150) {
-		h := &history{rng: rand.New(rand.NewPCG(seed, 0)), honest: map[cluster.OperatorID]*replica{}, votes: map[voted][]Vote{}}
+		h := &history{rng: rand.New(rand.NewPCG(seed, 0)), votes: map[voted][]Vote{}}
+		h.honest = map[cluster.OperatorID]*replica{}
 		definition := usualDefinition
 		if seed%5 == 0 {
 			definition = seven

@@ -123,7 +123,8 @@ func (w Witness) Prepare(p Proposal) (Vote, error) {
 	if p.Prepares == nil {
 		err = w.judge(&p.Entry)
 	} else {
-		// Rule 6: f+1 honest witnesses have judged the entry. Judging it again could leave a lock that nobody can finish.
+		// Rule 6: f+1 honest witnesses have judged the entry. Judging it again could leave a lock that nobody can
+		// finish.
 		err = p.Prepares.Check(w.Log.state.Witnesses, Prepare, digest)
 	}
 	if err != nil {
@@ -148,7 +149,8 @@ func (w Witness) Commit(lock Lock) (Vote, error) {
 	}
 	digest := lock.Entry.Digest()
 	// Rule 2: shown 2f+1 prepares of one round, a witness commits and locks.
-	if err := cmp.Or(lock.Prepares.Check(w.Log.state.Witnesses, Prepare, digest), w.checkFollows(&lock.Entry)); err != nil {
+	err = cmp.Or(lock.Prepares.Check(w.Log.state.Witnesses, Prepare, digest), w.checkFollows(&lock.Entry))
+	if err != nil {
 		return Vote{}, err
 	}
 	b.Round = lock.Prepares.Round

@@ -120,7 +120,8 @@ func (d *Disk) Open(definition manifest.PoolDefinition, now func() time.Time) *p
 	return Must(poollog.Open(definition, d.Entries, d.Notes, d, now))
 }
 
-// Mandate returns the mandate for an order, after the state's last, and does not check it. With no keys, GuardianKey signs.
+// Mandate returns the mandate for an order, after the state's last, and does not check it. With no keys, GuardianKey
+// signs.
 func Mandate(state *poollog.State, order poollog.Order, keys ...ed25519.PrivateKey) *poollog.Mandate {
 	mandate := &poollog.Mandate{Pool: state.Pool, Order: order}
 	if order.IsChained() {

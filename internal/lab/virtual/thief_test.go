@@ -36,7 +36,8 @@ type thief struct {
 func steal(n *virtual.Network) *thief {
 	th := &thief{n: n, folder: n.Pool.Copy()}
 	th.folder.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		th.Writer = &logwriter.Writer{Log: new(testpool.Disk).Open(p.Definition(), time.Now), Dial: p.Dial, Timeout: time.Minute}
+		log := new(testpool.Disk).Open(p.Definition(), time.Now)
+		th.Writer = &logwriter.Writer{Log: log, Dial: p.Dial, Timeout: time.Minute}
 		dial := p.Dial
 		hotKeys := make(chan ed25519.PrivateKey, 1)
 		p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
@@ -52,7 +53,8 @@ func steal(n *virtual.Network) *thief {
 		return nil, err
 	})
 	password := strings.TrimSpace(string(testpool.Must(os.ReadFile(filepath.Join(th.folder.Dir, "password")))))
-	th.guardian = testpool.Must(coordinator.LoadGuardianKey(filepath.Join(th.folder.Dir, "guardian.vault"), vault.PasswordOf(password)))
+	guardianFile := filepath.Join(th.folder.Dir, "guardian.vault")
+	th.guardian = testpool.Must(coordinator.LoadGuardianKey(guardianFile, vault.PasswordOf(password)))
 	th.Sync(n.T.Context())
 	th.Close()
 	return th
@@ -98,7 +100,8 @@ func (th *thief) harvest() (wholeKeys int) {
 		_, _ = keyapi.Meet.Ask(conns[id], th.madeUp(), time.Minute)
 	}
 	for i, c := range th.certificates {
-		session := dkg.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Members: members, Previous: c}
+		session := dkg.Session{ValidatorParameters: c.ValidatorParameters, Ticket: c.Ticket, Previous: c}
+		session.Members = members
 		session.Attempt[0] = byte(i)
 		session.Attempt[1] = byte(state.Height)
 		if open := state.Validators[c.Ticket].Open; open != nil {
@@ -191,7 +194,8 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyMendsWhatItLeaves(t *testing.T) {
 		expectInLogs(n, "we refuse to take part in a pool's dealings", 1)
 		key := th.certificates[0].PublicKey
 		conn := th.connect(1)
-		_, shown := thiefAsks(conn, keyapi.ShowExits, *testpool.Mandate(th.Log.State(), poollog.Order{Exit: []tbls.PublicKey{key}}, th.Key))
+		forged := testpool.Mandate(th.Log.State(), poollog.Order{Exit: []tbls.PublicKey{key}}, th.Key)
+		_, shown := thiefAsks(conn, keyapi.ShowExits, *forged)
 		partial, _ := thiefAsks(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: key, Epoch: n.Epoch()})
 		if shown == nil || len(partial) > 0 {
 			n.T.Error("a member takes the hot key's word for an exit")
@@ -232,7 +236,10 @@ func resume(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, err
 
 func TestAThiefOfBothKeysGetsNoShareUntilItsOperatorsHaveWaitedInPlainSight(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 4, validators: 8, slots_per_epoch: 8, slots: 40}", Committee: firstFour}
+	options := virtual.Options{
+		Scenario:  "{operators: 4, validators: 8, slots_per_epoch: 8, slots: 40}",
+		Committee: firstFour,
+	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		const delay = 3 * time.Minute
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {

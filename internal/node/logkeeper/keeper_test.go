@@ -134,7 +134,8 @@ func TestEntriesAndNoticesPassBetweenPeers(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		for _, id := range testpool.IDs(1, 5) {
 			k := m.keepers[id]
-			if k.State(poolID).Height != entries || k.Access(poolID, newHotKey) != Hot || k.Admits(manifest.KeyOf(testpool.HotKey)) {
+			hasNewKey := k.Access(poolID, newHotKey) == Hot && !k.Admits(manifest.KeyOf(testpool.HotKey))
+			if k.State(poolID).Height != entries || !hasNewKey {
 				t.Errorf("operator %d has %d entries, or the old hot key", id, k.State(poolID).Height)
 			}
 		}
@@ -157,7 +158,8 @@ func TestALyingPeerNeitherPlantsAnEntryNorKeepsOthersOut(t *testing.T) {
 		m.run()
 		liar := meshPeers{m, 3}
 		state := m.keepers[1].State(poolID)
-		planted := testpool.Decide(state, poollog.Change{Mandate: testpool.Mandate(state, poollog.Order{Retire: testpool.IDs(6, 6)})})
+		retire := testpool.Mandate(state, poollog.Order{Retire: testpool.IDs(6, 6)})
+		planted := testpool.Decide(state, poollog.Change{Mandate: retire})
 		planted.Quorum.Votes = planted.Quorum.Votes[1:]
 		for range 400 {
 			for _, msg := range []message{
@@ -250,7 +252,8 @@ func TestSampleMessage(t *testing.T) { samples.CheckFilled(t, MessageFormat) }
 func FuzzFrames(f *testing.F) {
 	k := newKeeper(newFolder(f), 1, silentPeers{})
 	state := k.State(poolID)
-	entry := testpool.Decide(state, poollog.Change{Mandate: testpool.Mandate(state, poollog.Order{Vouch: &poollog.Vouch{}})})
+	vouch := testpool.Mandate(state, poollog.Order{Vouch: &poollog.Vouch{}})
+	entry := testpool.Decide(state, poollog.Change{Mandate: vouch})
 	for _, msg := range []message{
 		{Pool: poolID, Holds: &holding{Head: poollog.Head{Wanted: 1}, Asks: true}},
 		{Pool: poolID, Entries: []poollog.Decided{entry}, Notices: []poollog.Mandate{*entry.Mandate}},

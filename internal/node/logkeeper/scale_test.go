@@ -23,7 +23,8 @@ func liveHeap() float64 {
 	return float64(stats.HeapAlloc) / (1 << 20)
 }
 
-// logEveryKey gives each of 40,000 validators one more generation, with 4 of 600 operators. Each call draws the same keys.
+// logEveryKey gives each of 40,000 validators one more generation, with 4 of 600 operators. Each call draws the same
+// keys.
 func logEveryKey(b *testing.B, log *poollog.Log, generation uint32) {
 	random := rand.NewChaCha8([32]byte{})
 	outcomes := make([]poollog.Outcome, 40_000)

@@ -65,8 +65,8 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 	}))
 }
 
-// readersRest is how much longer the readers wait after a request than it took. Anybody can be a reader, so all of them
-// together get only a small part of one processor.
+// readersRest is how much longer the readers wait after a request than it took. Anybody can be a reader, so all of
+// them together get only a small part of one processor.
 const readersRest = 9
 
 func (k *Keeper) takeReadersTurn() (end func()) {

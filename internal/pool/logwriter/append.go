@@ -106,7 +106,8 @@ func (a *appending) round(ctx context.Context) (finished bool, _ error) {
 		// One more try dials the silent witnesses again. Waiting any longer for them is for a person to decide.
 		return a.vainRounds > 0, absent
 	}
-	entry := poollog.Entry{Height: state.Height + 1, Previous: state.Entry, HotKey: a.Log.HotKeyNotice(), Change: *change}
+	entry := poollog.Entry{Height: state.Height + 1, Previous: state.Entry, Change: *change}
+	entry.HotKey = a.Log.HotKeyNotice()
 	if _, err := state.Next(&entry); err != nil {
 		return true, err
 	}
@@ -129,7 +130,8 @@ func (w *Writer) checkCanWrite() error {
 	return nil
 }
 
-// gatherWitnesses brings our copy and the witnesses' copies into step. An entry that we fetch may name other witnesses.
+// gatherWitnesses brings our copy and the witnesses' copies into step. An entry that we fetch may name other
+// witnesses.
 func (w *Writer) gatherWitnesses(ctx context.Context) error {
 	for {
 		witnesses := w.Log.State().Witnesses
@@ -156,7 +158,8 @@ func (w *Writer) standings() []*poollog.Standing {
 	return standings
 }
 
-// latestLock returns the lock from the latest round, of those that a witness can prove. It returns nil if there is none.
+// latestLock returns the lock from the latest round, of those that a witness can prove. It returns nil if there is
+// none.
 func (w *Writer) latestLock() *poollog.Lock {
 	state := w.Log.State()
 	var latest *poollog.Lock
@@ -173,8 +176,8 @@ func (w *Writer) latestLock() *poollog.Lock {
 	return latest
 }
 
-// chooseRound returns the present time, unless witnesses have voted in a later round. The f highest rounds may be lies,
-// so we try to top those only in every other round.
+// chooseRound returns the present time, unless witnesses have voted in a later round. The f highest rounds may be
+// lies, so we try to top those only in every other round.
 func (a *appending) chooseRound() poollog.Moment {
 	now := a.now()
 	var rounds []poollog.Moment
@@ -196,13 +199,15 @@ func (a *appending) decide(ctx context.Context, proposal poollog.Proposal) error
 	proposal.Round = a.chooseRound()
 	entry := proposal.Entry
 	digest := entry.Digest()
-	prepares, err := collect(ctx, a.Writer, witnesses, keyapi.PrepareEntry, proposal, ballot{poollog.Prepare, proposal.Round, digest})
+	prepare := ballot{witnesses, poollog.Prepare, proposal.Round, digest}
+	prepares, err := collect(ctx, a.Writer, keyapi.PrepareEntry, proposal, prepare)
 	if err != nil {
 		return err
 	}
 	a.mayBeLocked = slices.Contains(a.proposed, poollog.Head{Height: entry.Height, Entry: digest}) || a.mayBeLocked
 	lock := poollog.Lock{Entry: entry, Prepares: prepares}
-	commits, err := collect(ctx, a.Writer, witnesses, keyapi.CommitEntry, lock, ballot{poollog.Commit, proposal.Round, digest})
+	commit := ballot{witnesses, poollog.Commit, proposal.Round, digest}
+	commits, err := collect(ctx, a.Writer, keyapi.CommitEntry, lock, commit)
 	if err != nil {
 		return err
 	}
@@ -214,17 +219,19 @@ func (a *appending) decide(ctx context.Context, proposal poollog.Proposal) error
 	return nil
 }
 
-// ballot is what a vote must be for.
+// ballot says who is to vote, and for what.
 type ballot struct {
-	phase poollog.Phase
-	round poollog.Moment
-	entry manifest.Digest
+	witnesses manifest.Committee
+	phase     poollog.Phase
+	round     poollog.Moment
+	entry     manifest.Digest
 }
 
 // collect asks the witnesses for their votes, and returns the quorum.
 func collect[Q any](
-	ctx context.Context, w *Writer, witnesses manifest.Committee, step keyapi.Step[Q, poollog.Vote], question Q, b ballot,
+	ctx context.Context, w *Writer, step keyapi.Step[Q, poollog.Vote], question Q, b ballot,
 ) (poollog.Quorum, error) {
+	witnesses := b.witnesses
 	var mu sync.Mutex
 	var votes []poollog.Vote
 	failures := w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), func(ctx context.Context, l *link) error {

@@ -38,7 +38,8 @@ func TestRacingWritersEachGetTheirChangeInOnce(t *testing.T) {
 		lost := w.command(nil)
 		report := lost.Sync(w.Context())
 		state := lost.Log.State()
-		if state.Height != writers*each || len(state.Validators) != writers*each || len(report.Forked) > 0 || !report.CanDecide {
+		eachOnce := state.Height == writers*each && len(state.Validators) == writers*each
+		if !eachOnce || len(report.Forked) > 0 || !report.CanDecide {
 			w.Errorf("%d entries for %d changes; the report is %+v", state.Height, len(state.Validators), report)
 		}
 	})

@@ -30,7 +30,8 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 	if report := w.Sync(ctx); report.Unsaved != nil {
 		return report.Unsaved
 	}
-	// Only what waits can be cancelled. An operator that is behind would refuse a takeover that the others have followed.
+	// Only what waits can be cancelled. An operator that is behind would refuse a takeover that the others have
+	// followed.
 	if _, err := w.targetsOf(notice); err != nil {
 		return err
 	}
@@ -110,12 +111,14 @@ func (w *Writer) TakeOver(ctx context.Context) (dropped []poollog.Decided, _ err
 	}
 	w.Spread(ctx) // a witness that has only now heard of it begins its delay
 	digest := notice.Digest()
-	endorsements, err := collect(ctx, w, w.witnessesOf(notice), keyapi.Endorse, digest, ballot{poollog.Endorse, 0, digest})
+	endorse := ballot{w.witnessesOf(notice), poollog.Endorse, 0, digest}
+	endorsements, err := collect(ctx, w, keyapi.Endorse, digest, endorse)
 	if err != nil {
 		return nil, err
 	}
 	dropped = w.Log.Entries()[takeover.KeptHeight:]
-	if err := w.Log.Offer([]poollog.Decided{{Entry: poollog.TakeoverEntry(*notice), Quorum: endorsements}}); err != nil {
+	decided := poollog.Decided{Entry: poollog.TakeoverEntry(*notice), Quorum: endorsements}
+	if err := w.Log.Offer([]poollog.Decided{decided}); err != nil {
 		return nil, err
 	}
 	if w.Log.State().Takeover != takeover.Number {

@@ -14,6 +14,11 @@ import (
 
 var newHotKey = testpool.Key("new hot key")
 
+// mandated returns an order as a change, with the guardian's signature.
+func (c *command) mandated(order poollog.Order) poollog.Change {
+	return poollog.Change{Mandate: testpool.Mandate(c.Log.State(), order)}
+}
+
 // force puts an entry before the witnesses with none of a writer's own checks, and returns why they did not decide it.
 func (c *command) force(change poollog.Change) error {
 	ctx := c.world.Context()
@@ -69,9 +74,10 @@ func TestANewHotKeyEndsAThiefsJamWithNoDelay(t *testing.T) {
 		w.must(pool.order(create(1)))
 		thief.Sync(w.Context())
 
-		// Before each of the pool's votes, the thief has that witness prepare an entry in the latest round that it takes.
+		// Before each of the pool's votes, the thief has that witness prepare an entry in the latest round that it
+		// takes.
 		var jammed []error
-		junk := testpool.Next(thief.Log.State(), poollog.Change{Mandate: testpool.Mandate(thief.Log.State(), create(9))})
+		junk := testpool.Next(thief.Log.State(), thief.mandated(create(9)))
 		links := map[id]*link{1: thief.linkTo(1), 2: thief.linkTo(2), 3: thief.linkTo(3), 4: thief.linkTo(4)}
 		pool.lose = func(to id, step string) bool {
 			if step == keyapi.PrepareEntry.Name {
@@ -98,7 +104,7 @@ func TestANewHotKeyEndsAThiefsJamWithNoDelay(t *testing.T) {
 		if err := thief.order(create(3)); !errors.Is(err, ErrNotHotKey) {
 			w.Errorf("the old key's command says: %v", err)
 		}
-		w.expect(thief.force(poollog.Change{Mandate: testpool.Mandate(thief.Log.State(), create(3))}), ErrTooFewWitnesses.Error())
+		w.expect(thief.force(thief.mandated(create(3))), ErrTooFewWitnesses.Error())
 	})
 }
 
@@ -110,7 +116,7 @@ func TestAThiefOfTheGuardianWaitsInPlainSightAndIsCancelled(t *testing.T) {
 		w.must(thief.order(admit(66, 67, 68)))
 		admission := thief.Log.State().LastMandate
 		thief.Spread(w.Context())
-		w.expect(thief.force(poollog.Change{Mandate: testpool.Mandate(thief.Log.State(), testpool.Create(ids{1, 66, 67, 68}, manifest.Digest{1}))}),
+		w.expect(thief.force(thief.mandated(testpool.Create(ids{1, 66, 67, 68}, manifest.Digest{1}))),
 			"has not admitted operator 66")
 
 		time.Sleep(manifest.DefaultDelay - time.Hour)
@@ -136,7 +142,7 @@ func TestAThiefOfTheGuardianWaitsInPlainSightAndIsCancelled(t *testing.T) {
 		w.expect(thief.force(poollog.Change{Confirm: &admission}), "cancelled")
 
 		// Operators 5 to 8 have held the admission for the whole delay, and have never heard of the cancellation.
-		change := poollog.Change{Mandate: testpool.Mandate(thief.Log.State(), poollog.Order{Witnesses: ids{5, 6, 7, 8}})}
+		change := thief.mandated(poollog.Order{Witnesses: ids{5, 6, 7, 8}})
 		w.must(thief.force(change))
 		for _, operator := range testpool.IDs(5, 8) {
 			_, err := ask(w.Context(), thief.linkTo(operator), keyapi.Offer, thief.Log.Entries())

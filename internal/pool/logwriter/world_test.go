@@ -112,7 +112,8 @@ type command struct {
 // command returns a writer with an empty store.
 func (w *world) command(key ed25519.PrivateKey) *command {
 	c := &command{world: w, lose: func(id, string) bool { return false }}
-	c.Writer = &Writer{Log: new(testpool.Disk).Open(w.definition, time.Now), Key: key, Dial: c.dial, Timeout: 15 * time.Second}
+	log := new(testpool.Disk).Open(w.definition, time.Now)
+	c.Writer = &Writer{Log: log, Key: key, Dial: c.dial, Timeout: 15 * time.Second}
 	w.Cleanup(c.Close)
 	return c
 }
@@ -140,7 +141,8 @@ func (c *command) serveOne(operator id, keeper *logkeeper.Keeper, conn *keyapi.C
 		return io.EOF
 	}
 	if request.Step == keyapi.Greet.Name {
-		return keyapi.Greet.Serve(conn, request, keyapi.InTurn(func(keyapi.Greeting) (keyapi.None, error) { return keyapi.None{}, nil }))
+		welcome := func(keyapi.Greeting) (keyapi.None, error) { return keyapi.None{}, nil }
+		return keyapi.Greet.Serve(conn, request, keyapi.InTurn(welcome))
 	}
 	_, err = keeper.Serve(conn, request, c.world.pool, key)
 	return err
@@ -165,7 +167,11 @@ func (c *command) nameHotKey(key ed25519.PrivateKey) error {
 func (c *command) announceTakeover(witnesses ids) error {
 	state := c.Log.State()
 	return c.announce(poollog.Order{Takeover: &poollog.Takeover{
-		Number: c.NextNumber(), KeptHeight: state.Height, Kept: state.Entry, HotKey: manifest.KeyOf(c.Key), Witnesses: witnesses,
+		Number:     c.NextNumber(),
+		KeptHeight: state.Height,
+		Kept:       state.Entry,
+		HotKey:     manifest.KeyOf(c.Key),
+		Witnesses:  witnesses,
 	}})
 }
 

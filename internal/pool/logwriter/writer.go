@@ -28,7 +28,8 @@ import (
 type Writer struct {
 	Log *poollog.Log
 	Key ed25519.PrivateKey // the hot key; without it, the Writer can do all but Append
-	// Dial connects to an operator, as the holder of a key. The record is the log's, and the caller may know a later one.
+	// Dial connects to an operator, as the holder of a key. The record is the log's, and the caller may know a later
+	// one.
 	Dial    func(context.Context, manifest.OperatorRecord, ed25519.PrivateKey) (*keyapi.Conn, error)
 	Timeout time.Duration    // for one request
 	Now     func() time.Time // nil for time.Now
@@ -122,7 +123,8 @@ func (l *link) greet(ctx context.Context, key ed25519.PrivateKey) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	result, err := keyapi.Greet.AskOne(conn, keyapi.Greeting{Version: keyapi.Version, Pool: w.Log.State().Pool}, w.Timeout)
+	greeting := keyapi.Greeting{Version: keyapi.Version, Pool: w.Log.State().Pool}
+	result, err := keyapi.Greet.AskOne(conn, greeting, w.Timeout)
 	if err := cmp.Or(err, result.Err()); err != nil {
 		_ = conn.Close()
 		return err
