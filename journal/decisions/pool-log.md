@@ -16,7 +16,7 @@ The price: changes wait while over f witnesses are down, a key's creation takes 
 | A thief with both keys opens a resharing to made-up members, and hangs up | "the thief has 20 of 20 whole keys", in under a second (at `d202e5e`) | `TestAThiefOfBothKeysGetsNoShareUntilItsOperatorsHaveWaitedInPlainSight` |
 | Another pool names a peer under our newcomer's id | "we have no record of operator 5, or one with another identity" (at `d202e5e`) | `TestAnOperatorOfAnotherPoolCannotSquatAnID` |
 
-The rules are in [the comment of `keys/poollog`](../../internal/keys/poollog/doc.go), and [safety.md](../../docs/safety.md#the-pools-log) says what they assume. [members-rules.md](members-rules.md) has a member's side.
+The rules are in [the comment of `keys/poollog`](../../internal/keys/poollog/doc.go), and [safety.md](../../docs/safety.md#the-pools-log) says what they assume. [members-rules.md](members-rules.md) has a member's side, and [pool-commands.md](pool-commands.md) the pool's.
 
 ## Who decides
 

@@ -73,6 +73,8 @@ func TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit(t *testing.T) {
 		}
 		w.nodes[3].start()
 		w.pass(1)
+		w.cutAt(keyapi.Commit.Name, []id{3}, func() { w.fails("until every member holds a share", w.refresh()) })
+		w.pass(1)
 		w.done(w.refresh(), nil)
 		if got := w.signers(w.pool.Validators()[0]); len(got) != 7 || len(w.deposits()) != 1 {
 			w.Fatalf("%v hold it, and %d deposits are out", got, len(w.deposits()))

@@ -1,0 +1,91 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// The coordinator's tests use every table. These are of what no command shows.
+
+func open(t testing.TB, path string) *store.Store {
+	s, err := store.Open(path, manifest.Digest{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+// certificate returns one of the size that a committee of four has. It is signed by nobody.
+func certificate(validator int, generation uint32) *manifest.Certificate {
+	c := &manifest.Certificate{Receipts: make([]manifest.Signature, 4), Handovers: make([]manifest.Handover, 3)}
+	c.Ticket = manifest.Digest{byte(validator), byte(validator >> 8)}
+	c.Generation = generation
+	c.Members = make(manifest.Committee, 4)
+	c.Former = c.Members
+	c.Shares = make([]tbls.PublicKey, 4)
+	return c
+}
+
+func TestOnlyTheCertificatesThatCanStillBeUsedAreKept(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pool.db")
+	s := open(t, path)
+	save := func(c *manifest.Certificate) {
+		if err := s.SaveCertificates([]*manifest.Certificate{c}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	save(certificate(2, 0))
+	for generation := range uint32(5) {
+		save(certificate(1, generation))
+		save(certificate(1, generation))
+	}
+	stored, err := open(t, path).Certificates()
+	var generations []uint32
+	for _, c := range stored {
+		generations = append(generations, c.Generation)
+	}
+	slices.Sort(generations)
+	if err != nil || !slices.Equal(generations, []uint32{0, 2, 3, 4}) {
+		t.Errorf("it keeps the generations %v; error: %v", generations, err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode() != 0o600 {
+		t.Errorf("the store is not private: %v", err)
+	}
+}
+
+// BenchmarkALargePool has the certificates of 40,000 validators.
+func BenchmarkALargePool(b *testing.B) {
+	path := filepath.Join(b.TempDir(), "pool.db")
+	s := open(b, path)
+	all := make([]*manifest.Certificate, 40_000)
+	for i := range all {
+		all[i] = certificate(i, 1)
+	}
+	save := func(certificates []*manifest.Certificate) func(*testing.B) {
+		return func(b *testing.B) {
+			for b.Loop() {
+				if err := s.SaveCertificates(certificates); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+	}
+	b.Run("saving all", save(all))
+	b.Run("saving one", save(all[:1]))
+	b.Run("reading all", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := s.Certificates(); err != nil {
+				b.Fatal(err)
+			}
+		}
+		info, _ := os.Stat(path)
+		b.ReportMetric(float64(info.Size())/(1<<20), "MiB")
+	})
+}
