@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -20,7 +21,9 @@ type DutyTrace struct {
 
 	Done               bool // we released our partial or, if it was ours to collect, saw the whole signature
 	Released, Combined time.Duration
-	Failure            *Failure // nil if it is done
+	// Unsynced says that we asked for our partial, and the signer had not made it in time.
+	Unsynced bool
+	Failure  *Failure // nil if it is done
 }
 
 // TaskTrace is how a task went.
@@ -131,6 +134,7 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	}
 	if set := t.partialSets[d.Validator]; set != nil {
 		trace.Released = set.releasedAt
+		trace.Unsynced = !set.released && (set.err == nil || errors.Is(set.err, slashing.ErrLate))
 		trace.Combined = set.combinedAt
 	}
 	return trace

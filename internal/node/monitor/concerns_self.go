@@ -51,9 +51,9 @@ func storeFailing(r *review) []Concern {
 func storeSlow(r *review) []Concern {
 	const text = "the slashing store was synced too late for every duty of its last two busy slots"
 	slots := slices.DeleteFunc(slices.Clone(r.Tracker.Slots()), func(slot tracker.Slot) bool {
-		return slot.Released == 0 && slot.Missed == 0
+		return slot.Released == 0 && slot.Missed == 0 && slot.Unsynced == 0
 	})
-	tooLate := func(slot tracker.Slot) bool { return slot.Released == 0 && slot.Reasons[tracker.DiskSlow] > 0 }
+	tooLate := func(slot tracker.Slot) bool { return slot.Released == 0 && slot.Unsynced > 0 }
 	return when(lastTwoAre(slots, tooLate), tracker.DiskSlow.Advice().Fix, text)
 }
 

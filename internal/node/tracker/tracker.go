@@ -81,6 +81,9 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		if a.Released != 0 {
 			t.slot(latest).Released++
 		}
+		if e.reason == DiskSlow || a.Done && a.Unsynced && a.Trace.Decided <= e.cutoff() {
+			t.slot(latest).Unsynced++
+		}
 		t.peers.add(e, t.chain.EpochOf(latest))
 		if a.Duty.Kind == duty.KindProposal {
 			t.pending.proposals = append(t.pending.proposals, a.Duty)
