@@ -130,10 +130,10 @@ search() {
 	shift 2
 	name="$model $*"
 	folder=$(mktemp -d "$scratch/XXXXXX")
-	cp "$models/$model.pml" "$folder"
+	cp "$models/$model.pml" "$models/pool/common.h" "$folder"
 	cd "$folder"
 	{
-		spin -DSYMMETRY "$@" -a "$model.pml" &&
+		spin -DSYMMETRY "$@" -a "${model#*/}.pml" &&
 			"$CC" -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="$megabytes" -o pan pan.c &&
 			./pan -n -w"$hash_bits" -m1000000
 	} >log 2>&1 || fail "could not be searched"

@@ -29,6 +29,14 @@
 #define LAG 1
 #endif
 
+/* The generation takes office in this epoch, and plans nothing before. A member believes that it is BELIEVED_OFFICE. */
+#ifndef OFFICE
+#define OFFICE 1
+#endif
+#ifndef BELIEVED_OFFICE
+#define BELIEVED_OFFICE OFFICE
+#endif
+
 #if SLOTS * EPOCHS > 8
 #error "A set of plans is one byte, so SLOTS * EPOCHS must be at most 8."
 #endif
@@ -109,6 +117,9 @@ typedef Member {
 	byte votedIn;      /* the latest epoch with a partial */
 	bool incomplete;   /* the disk was emptied or restored, and the member has not attested since */
 #endif
+#ifdef POOL_VOUCH
+	byte startEpoch;
+#endif
 
 #ifdef HANDOVER
 	/* The signing limit: no source over limitSource, and no epoch from limitEpoch on. limitEpoch is 0 until it is given. */
@@ -136,6 +147,10 @@ byte newest = SLOTS;
 /* Starts are not limited, unless STARTS is set to find a counterexample sooner. */
 #ifdef STARTS
 byte starts;
+#endif
+
+#ifdef POOL_VOUCH
+byte vouchedFor; /* the latest epoch that the pool's log has a vouch for */
 #endif
 
 /* What the chain has seen. */
@@ -215,7 +230,7 @@ inline start() {
 	fi;
 #endif
 
-	source = max(epoch, 1) - 1;
+	source = (epoch < BELIEVED_OFFICE -> 0 : epoch - 1);
 #ifdef SOURCE_FROM_ANY_DISK
 	select (source : 0 .. me.lowestSource);
 #endif
@@ -254,6 +269,9 @@ inline start() {
 		for (i : 0 .. EPOCHS) { me.in[i].own = NONE; me.in[i].adopted = NONE }
 		me.in[epoch].own = plan;
 		me.lowestSource = source;
+#ifdef POOL_VOUCH
+		me.startEpoch = epoch;
+#endif
 #ifdef REPORTS_OF_EARLIER_EPOCH
 		me.setIn = epoch - 1;
 #else
@@ -306,7 +324,7 @@ inline write() {
 #else
 	select (epoch : epochOf(oldest) .. epochOf(newest));
 #endif
-	require(epoch >= me.firstOwned && me.in[epoch].own == NONE);
+	require(epoch >= OFFICE && epoch >= me.firstOwned && me.in[epoch].own == NONE);
 	require(epoch >= me.latest);
 	require(me.lowestSource < epoch);
 	select (source : me.lowestSource .. epoch - 1);
@@ -512,7 +530,39 @@ inline fallByReports() {
 	fi
 }
 
-#ifdef VOUCH
+#if defined(POOL_VOUCH)
+/*
+ * The guardian vouches for the disks of all processes that started before an epoch, and is right about them.
+ * A member cannot tell that its disk is a backup, so it refuses nothing here. The epoch has begun for every member.
+ */
+inline vouchForPool() {
+#ifdef POOL_VOUCH_AHEAD
+	select (epoch : vouchedFor .. EPOCHS);
+#else
+	epoch = epochOf(oldest);
+#endif
+#ifndef POOL_VOUCH_FOR_OLD_DISK
+	for (i : 0 .. HONEST - 1) { require(members[i].startEpoch >= epoch || !members[i].incomplete) }
+#endif
+	vouchedFor = epoch
+}
+
+/* The vouch stays in the log, so each process reads it again. The process does not come to own its start epoch. */
+inline vouch() {
+	if
+#ifdef POOL_VOUCH_FOR_ITS_OWN_EPOCH
+	:: me.startEpoch <= vouchedFor && vouchedFor > 0 ->
+#else
+	:: me.startEpoch < vouchedFor ->
+#endif
+#ifdef GOAL_VOUCH
+		me.marked = me.marked || me.highestUsed < me.lowestSource;
+#endif
+		me.lowestSource = min(me.lowestSource, me.highestUsed)
+	:: else
+	fi
+}
+#elif defined(VOUCH)
 /*
  * A person vouches for the disk, and may be wrong about a restored disk if the member has attested since.
  * A vouch only allows more, so it is given after each step, wherever the member would carry it out.
@@ -645,6 +695,10 @@ inline forget() {
 #elif defined(VOUCH)
 		me.highestUsed = (me.incomplete -> 0 : me.highestUsed);
 #endif
+#ifdef POOL_VOUCH
+		me.startEpoch = (me.startEpoch < vouchedFor -> 0 : max(me.startEpoch, epochOf(oldest) - 1));
+		me.votedIn = 0;
+#endif
 #ifndef REPORTS_OF_START_EPOCH
 		me.setIn = (me.lowestSource == 0 -> 0 : me.setIn);
 #endif
@@ -703,6 +757,13 @@ active proctype committee() {
 #endif
 #ifdef VOUCH
 		:: slot = me.latest * SLOTS; act(slot) /* the start epoch has begun */
+#endif
+#ifdef POOL_VOUCH
+		:: m == 0 -> vouchForPool()
+#endif
+#ifdef PLANS_BY_SHARING
+		/* A second sharing of the generation comes into service, with plans and a store of its own. */
+		:: me.in[me.latest].own = NONE; me.storeTarget = 0; me.firstSlot = me.firstOwned * SLOTS
 #endif
 #ifdef ONE_LOWEST_SOURCE
 		/* The member adopts for another validator, whose committee has chosen a lower source. */
