@@ -15,72 +15,64 @@
 #define GENERATIONS 3
 #define NEVER 255
 
+/* What the log says of a generation. Only the epoch of a watermark matters here. */
 typedef Generation {
-	/* What the log says. Only the epoch of a watermark matters here. */
-	byte watermarks;    /* a set of epochs */
-	bool afterTakeover; /* it is the key's first generation after a takeover */
-
-	/* What no takeover undoes. */
-	byte limit;         /* the lowest epoch that the former members have stored as a limit, or NEVER */
-	byte certified;     /* the lowest epoch in any certificate, or NEVER */
-	byte plannedIn;     /* the first epoch in which the generation has planned, or NEVER */
-	byte believed       /* the latest first epoch that any log has given, together with a certificate */
+	byte first;        /* the lowest epoch in its watermarks */
+	byte last;         /* the highest */
+	bool afterTakeover /* it is the key's first generation after a takeover */
 }
 
 Generation generations[GENERATIONS];
-byte listed;   /* how many generations the log has */
+byte listed; /* how many generations the log has */
 byte epoch = 1;
 bool takenOver, takenOverSinceListing;
+
+/* Each run watches one generation. No takeover undoes any of this. */
+byte watched;
+byte limit = NEVER;     /* the lowest epoch that its former members have stored as a limit */
+byte certified = NEVER; /* the lowest epoch in any of its certificates */
+byte plannedIn = NEVER; /* the first epoch in which it has planned */
+byte believed;          /* the latest first epoch that any member has taken from any log */
 
 bool nothing_planned_before = true; /* No generation has planned before an epoch that a member takes for its first. */
 
 /* Scratch values, which are 0 between steps. */
-byte g, target, first, last, i;
+byte g, target, first, i;
 #define this generations[g]
-
-inline findFirstAndLast(set) {
-	first = NEVER;
-	last = 0;
-	for (i : 1 .. EPOCHS + 1) {
-		first = (has(set, i) -> min(first, i) : first);
-		last = (has(set, i) -> i : last)
-	}
-	skip
-}
 
 /* The witnesses check a resharing's watermark. An import's is guarded only by its owner's proof. */
 inline appendWatermark() {
 	require(g <= listed);
-	findFirstAndLast((generations[1].watermarks | generations[2].watermarks));
-	require(g == 0 || target > last && target <= epoch + 1);
+	require(g == 0 || target > max(generations[1].last, generations[2].last) && target <= epoch + 1);
 	if
 	:: g == listed ->
 		listed++;
+		this.first = target;
+#ifdef ZERO_AFTER_ONE_RESHARING
 		this.afterTakeover = takenOverSinceListing;
+#endif
 		takenOverSinceListing = false
 	:: else
 	fi;
-	add(this.watermarks, target)
+	this.first = min(this.first, target);
+	this.last = max(this.last, target)
 }
 
 /* A first limit lies in the next epoch, and a later watermark at or over it. An owner proves any watermark. */
 inline certify() {
-	require(has(this.watermarks, target));
-	if
-	:: g > 0 ->
-		require(generations[g - 1].certified != NEVER && (target == epoch + 1 || target >= this.limit));
-		this.limit = min(this.limit, target)
-	:: else
-	fi;
-	this.certified = min(this.certified, target);
+	require(g == watched && g < listed && this.first <= target && target <= this.last);
+	require(g == 0 || target == epoch + 1 || target >= limit);
+	limit = min(limit, target);
+	certified = min(certified, target);
 	placeShare()
 }
 
-/* A member puts a share in service. Its log backs the certificate. */
+/* A member puts a share in service, since its log backs the certificate. A first epoch of 0 never gives source 0. */
 inline placeShare() {
-	findFirstAndLast(this.watermarks);
 #ifdef CERTIFICATES_OWN_EPOCH
 	first = target;
+#else
+	first = this.first;
 #endif
 #ifndef ZERO_FOR_IMPORTS
 	first = (g == 0 -> 0 : first);
@@ -90,34 +82,23 @@ inline placeShare() {
 #elif !defined(ZERO_AFTER_TAKEOVER)
 	first = (takenOver -> 0 : first);
 #endif
-	this.believed = max(this.believed, first)
+	believed = max(believed, first)
 }
 
-/* The log keeps the generations before g, and of the last of those at least the first watermark. */
+/* The log keeps the generations before g, and their watermarks up to the target. */
 inline dropEntries() {
-	require(g <= listed);
+	require(g <= listed && (g == 0 || target >= generations[g - 1].first));
 	listed = g;
-	for (i : g .. GENERATIONS - 1) {
-		generations[i].watermarks = 0;
-		generations[i].afterTakeover = false
+	for (i : 0 .. GENERATIONS - 1) {
+		generations[i].first = (i < g -> generations[i].first : 0);
+		generations[i].last = (i < g -> min(generations[i].last, max(target, generations[i].first)) : 0);
+		generations[i].afterTakeover = generations[i].afterTakeover && i < g
 	}
-	if
-	:: g > 1 -> generations[g - 1].watermarks = generations[g - 1].watermarks & only(target + 1) - 1;
-		findFirstAndLast(generations[g - 1].watermarks);
-		listed = (last == 0 -> g - 1 : g)
-	:: else
-	fi
+	skip
 }
 
 active proctype steps() {
-	d_step {
-		for (g : 0 .. GENERATIONS - 1) {
-			this.limit = NEVER;
-			this.certified = NEVER;
-			this.plannedIn = NEVER
-		}
-		g = 0
-	}
+	select (watched : 0 .. GENERATIONS - 1);
 	do
 	:: atomic {
 		select (g : 0 .. GENERATIONS - 1);
@@ -126,17 +107,17 @@ active proctype steps() {
 		:: epoch < EPOCHS -> epoch++
 		:: appendWatermark()
 		:: certify()
-		:: this.certified <= epoch -> this.plannedIn = min(this.plannedIn, epoch)
+		:: certified <= epoch -> plannedIn = min(plannedIn, epoch)
 		:: dropEntries(); takenOver = true; takenOverSinceListing = true
 #ifdef FORK
 		:: dropEntries() /* another branch goes on from an earlier entry */
 #endif
 		fi;
-		check(nothing_planned_before, this.plannedIn >= this.believed);
+		check(nothing_planned_before, plannedIn >= believed);
 #ifdef GOAL_ZERO
-		goal(g == 2 && this.believed != 0 && this.certified > this.believed && this.plannedIn != NEVER);
+		goal(watched == 2 && believed != 0 && certified > believed && plannedIn != NEVER);
 #endif
-done:		g = 0; target = 0; first = 0; last = 0; i = 0
+done:		g = 0; target = 0; first = 0; i = 0
 	}
 	od
 }

@@ -55,8 +55,7 @@ typedef Mark {
 typedef Member {
 	Mark backed;  /* the lowest mark that its own partials lie under. Rule 6 allows no lower limit */
 	Mark limit;
-	byte list;    /* the committee that it has handed over to, or OLD for none */
-	bool asked    /* it has signed the handover that the pool is collecting */
+	byte list     /* the committee that it has handed over to, or OLD for none */
 }
 
 typedef Committee {
@@ -70,16 +69,13 @@ Committee committees[FIRST + 1];
 Mark signedUnder[FIRST + 1]; /* the lowest mark that a committee's signatures lie under */
 Mark certified[NEXT + 1];    /* the watermark of a committee's certificate. A later certificate may replace it */
 
-/* The pool collects one handover at a time. That loses nothing: a member signs again whatever it has once signed. */
-byte wantedFor;
-Mark wanted;
-
 bool one_successor = true; /* Only one list of generation 1 gets a certificate. */
 bool no_overlap = true;    /* Each signature lies under the watermark of every later generation's certificate. */
 
 /* Scratch values, which are 0 between steps. */
-byte m, i, committee, signers, count;
+byte m, i, committee, signers, count, wantedFor;
 Mark mark;
+#define me committees[committee].members[m]
 
 inline copy(to, from) {
 	to.source = from.source;
@@ -103,18 +99,23 @@ inline pickMark() {
 	mark.source = i
 }
 
+inline pickSigners() {
+	select (signers : 1 .. only(HONEST) - 1);
+	d_step {
+		for (i : 0 .. HONEST - 1) { count = count + has(signers, i) }
+		skip
+	}
+}
+
 /* Any f+1 members sign a vote. The variable mark is the lowest mark that the vote lies under. */
 #define signer committees[committee].members[i]
 inline sign() {
 	pickMark();
 	require(mark.target > mark.source + 1);
 	require(mark.source >= certified[committee].source && mark.target > certified[committee].target);
-	select (signers : 1 .. only(HONEST) - 1);
-	for (i : 0 .. HONEST - 1) {
-		count = count + has(signers, i);
-		require(!has(signers, i) || !isSet(signer.limit) || covers(signer.limit, mark))
-	}
+	pickSigners();
 	require(count == F + 1);
+	for (i : 0 .. HONEST - 1) { require(!has(signers, i) || !isSet(signer.limit) || covers(signer.limit, mark)) }
 	for (i : 0 .. HONEST - 1) {
 		if
 		:: has(signers, i) -> raise(signer.backed, mark)
@@ -124,73 +125,75 @@ inline sign() {
 	raise(signedUnder[committee], mark)
 }
 
-inline beginCollecting() {
-	select (wantedFor : FIRST .. LAST);
-	pickMark();
-	copy(wanted, mark);
-	for (i : 0 .. HONEST - 1) {
-		oldMembers[i].asked = false;
-		firstMembers[i].asked = false
-	}
-	skip
-}
-
 /* The checks are the same with a share and without one. */
-inline handOver(member) {
+inline handOver() {
 #ifndef SECOND_LIST
-	require(member.list == OLD || member.list == wantedFor);
+	require(me.list == OLD || me.list == wantedFor);
 #endif
 	if
-	:: isSet(member.limit) ->
+	:: isSet(me.limit) ->
 #ifndef UNDER_STORED_LIMIT
-		require(covers(wanted, member.limit));
+		require(covers(mark, me.limit));
 #endif
 #ifdef LIMIT_RISES
-		copy(member.limit, wanted);
+		copy(me.limit, mark);
 #endif
 #ifdef GOAL_LATER_WATERMARK
-		goal(wanted.target > member.limit.target && isSet(member.backed));
+		goal(mark.target > me.limit.target && isSet(me.backed));
 #endif
 		skip
 	:: else ->
 #ifndef NO_RULE_6
-		require(covers(wanted, member.backed));
+		require(covers(mark, me.backed));
 #endif
-		copy(member.limit, wanted)
+		copy(me.limit, mark)
 #ifdef ANY_LIMIT_WITHOUT_SHARE
 	:: true /* the member has no share at the moment, and so checks and stores nothing */
 #endif
 	fi;
-	member.list = wantedFor;
-	member.asked = true
+	me.list = wantedFor
 }
 
-/* A member of generation 1 must be shown that generation's certificate, and stays over its watermark. */
-inline handOverAgain() {
+/*
+ * The pool asks some members for one handover. It keeps no handover from step to step. That loses nothing, since a member
+ * signs again whatever it has once signed.
+ */
+inline collect() {
+	select (wantedFor : FIRST .. LAST);
+	committee = (wantedFor == NEXT -> FIRST : OLD);
+	pickMark();
+	/* A member must be shown the certificate of the generation that is to end, and stays over its watermark. */
 #ifndef NO_FORMER_CERTIFICATE
-	require(isSet(certified[FIRST]));
+	require(committee == OLD || isSet(certified[FIRST]));
 #endif
 #ifndef UNDER_FORMER_WATERMARK
-	require(covers(wanted, certified[FIRST]));
+	require(covers(mark, certified[committee]));
 #endif
-	handOver(firstMembers[m])
-}
-
-inline certify() {
-	for (i : 0 .. HONEST - 1) { count = count + oldMembers[i].asked + firstMembers[i].asked }
-	require(count >= HANDOVERS);
+	pickSigners();
+	require(count == 1 || count == HANDOVERS);
+	for (m : 0 .. HONEST - 1) {
+		if
+		:: has(signers, m) -> handOver()
+		:: else
+		fi
+	}
+	require(count == HANDOVERS);
 #ifdef MIXED_WATERMARKS
 	/* The liars' handovers name a lower watermark than the honest ones, and the certificate takes that. */
-	wanted.source = 0;
+	mark.source = 0;
 #endif
-	copy(certified[wantedFor], wanted)
+	copy(certified[wantedFor], mark)
 }
 
-/* A member that missed the handover takes its limit from the certificate. */
-inline learnCertificate(member) {
-	require(isSet(certified[committee]) && !isSet(member.limit));
-	copy(member.limit, certified[committee]);
-	member.list = committee
+/* A later generation's certificate gives a member a limit, or lowers the one that it has. */
+inline learnCertificate() {
+	select (m : 0 .. HONEST - 1);
+	select (i : committee + 1 .. LAST);
+	require(isSet(certified[i]) && !(committee == FIRST && i == RIVAL));
+	me.limit.source = (isSet(me.limit) -> min(me.limit.source, certified[i].source) : certified[i].source);
+	me.limit.target = (isSet(me.limit) -> min(me.limit.target, certified[i].target) : certified[i].target);
+	/* A certificate of generation 2 does not tell generation 0 who its successors were. */
+	me.list = (me.list != OLD || committee == OLD && i == NEXT -> me.list : i)
 }
 
 inline checkCertificates() {
@@ -202,36 +205,48 @@ inline checkCertificates() {
 #endif
 }
 
+/* A member that has a limit never reads its own partials again. Forgetting them merges states. */
+inline forget() {
+#if !defined(LIMIT_FORGOTTEN) && !defined(GOAL_LATER_WATERMARK)
+	for (committee : OLD .. FIRST) {
+		for (m : 0 .. HONEST - 1) {
+			if
+			:: isSet(me.limit) -> clear(me.backed)
+			:: else
+			fi
+		}
+	}
+#endif
+	skip
+}
+
 active proctype steps() {
 	do
 	:: atomic {
-		select (m : 0 .. HONEST - 1);
 		if
-		:: m == 0 -> committee = OLD; sign()
-		:: m == 0 -> beginCollecting()
-		:: m == 0 -> certify()
-		:: wantedFor == FIRST || wantedFor == RIVAL -> handOver(oldMembers[m])
-		:: select (committee : FIRST .. RIVAL); learnCertificate(oldMembers[m])
+		:: collect()
+		:: committee = OLD; sign()
+		:: committee = OLD; learnCertificate()
 #ifdef TWO_HANDOVERS
-		:: m == 0 && isSet(certified[FIRST]) -> committee = FIRST; sign()
-		:: wantedFor == NEXT -> handOverAgain()
-		:: committee = NEXT; learnCertificate(firstMembers[m])
+		:: isSet(certified[FIRST]) -> committee = FIRST; sign()
+		:: committee = FIRST; learnCertificate()
 #endif
 #ifdef LIMIT_FORGOTTEN
 		/* The limit went with a sharing, an erased share or a dropped entry, or it was not synced. */
-		:: clear(oldMembers[m].limit)
+		:: select (m : 0 .. HONEST - 1); clear(me.limit)
 #endif
 #ifdef LIST_FORGOTTEN
-		:: oldMembers[m].list = OLD
+		:: select (m : 0 .. HONEST - 1); me.list = OLD
 #endif
 		fi;
 		skip;
 		d_step {
 			checkCertificates();
+			forget();
 			sort(oldMembers);
 			sort(firstMembers)
 		}
-done:		m = 0; i = 0; committee = 0; signers = 0; count = 0; clear(mark)
+done:		m = 0; i = 0; committee = 0; signers = 0; count = 0; wantedFor = 0; clear(mark)
 	}
 	od
 }

@@ -110,7 +110,7 @@ inline appendMandate() {
 
 /* A dealing takes 2f+1 dealers. A member that would refuse the handover does not deal. */
 inline deal() {
-	openList != NO_LIST ->
+	require(openList != NO_LIST);
 	for (m : 0 .. HONEST - 1) {
 #ifdef REFUSER_DEALS
 		count++
@@ -137,7 +137,7 @@ inline pickWatermark() {
 
 /* The sharing is the one that was dealt, or the thief has made it up. */
 inline appendSharing() {
-	openList != NO_LIST ->
+	require(openList != NO_LIST);
 	pickWatermark();
 	if
 	:: loggedIsHeld = dealtTo == openList
@@ -202,7 +202,7 @@ inline tryCommand() {
 }
 
 inline nextEpoch() {
-	epoch < EPOCHS ->
+	require(epoch < EPOCHS);
 	epoch++;
 	for (i : 0 .. HONEST - 1) { fencedLate = fencedLate || members[i].fenced }
 	skip

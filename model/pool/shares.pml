@@ -29,6 +29,7 @@ typedef Member {
 
 Member members[HONEST];
 byte dealt, logged, certified;
+byte lost;     /* the log has closed its move with another outcome */
 bool diskLost; /* in this epoch */
 bool erased;
 
@@ -122,6 +123,28 @@ inline erase() {
 	erased = true
 }
 
+/* Rule 8 also guards a new member's share of the generation's earlier sharing. All members agree which that is. */
+inline dropOtherSharing() {
+	require(certified == (only(0) | only(1)) && has(me.holds, sharing));
+#ifndef EITHER_SHARING_REPLACES
+	require(sharing == 1);
+#endif
+#ifndef LATER_SHARING_REPLACES
+	countProofs(only(sharing), false);
+	require(count == SEATS);
+#endif
+	me.holds = only(sharing)
+}
+
+inline dropPending() {
+#ifdef DROP_ANY_PENDING
+	require(!has(certified, sharing));
+#else
+	require(has(lost, sharing));
+#endif
+	remove(me.holds, sharing)
+}
+
 inline loseDisk() {
 	require(LIARS == 0 && !diskLost);
 	select (kept : 0 .. 3);
@@ -145,13 +168,13 @@ inline command() {
 	if
 	:: !erased -> add(dealt, sharing)
 	:: store()
-	:: has(dealt, sharing) -> add(logged, sharing)
+	:: has(dealt & ~lost, sharing) -> add(logged, sharing)
+	:: has(dealt & ~logged, sharing) -> add(lost, sharing)
 	:: prove()
 	:: handOver()
 	:: erase()
-#ifdef LATER_SHARING_REPLACES
-	:: has(certified, 1) && has(me.holds, 1) -> remove(me.holds, 0)
-#endif
+	:: dropOtherSharing()
+	:: dropPending()
 	fi;
 	findAlive();
 	check(command_loses_nothing, alive || !wasAlive)

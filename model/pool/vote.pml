@@ -47,6 +47,7 @@
 
 #define NO_ROUND 0
 #define vote(round, entry) (((round) - 1) * 2 + (entry))
+#define votesFor(entry) (1365 << (entry)) /* every second bit: the entry's votes in all rounds */
 
 typedef Witness {
 	/* The ballot on its disk. */
@@ -55,26 +56,24 @@ typedef Witness {
 	byte lockRound;
 	byte locked;
 
-	/* The sets of votes that it has ever signed. */
+	/* The sets of votes that it has signed. */
 	short prepares;
 	short commits
 }
 
 Witness witnesses[OPERATORS];
+short quorums; /* the set of votes that 2f+1 witnesses have prepared */
+byte decided;  /* a set of entries */
 
 bool agreement = true;   /* No two entries are decided. */
 bool never_stuck = true; /* A single writer that reaches the honest witnesses gets an entry decided in its next round. */
 
 /* Scratch values, which are 0 between steps. */
-byte w, round, entry, shown, i, r, count, decided, reportedEntry, reportedRound;
+byte w, round, entry, shown, i, r, count, reportedEntry, reportedRound;
 bool approves;
 #define me witnesses[w]
 
-inline countPrepares(inRound, forEntry) {
-	count = 0;
-	for (i : 0 .. OPERATORS - 1) { count = count + has(witnesses[i].prepares, vote(inRound, forEntry)) }
-	skip
-}
+#define hasQuorum(ofRound, ofEntry) has(quorums, vote(ofRound, ofEntry))
 
 /* Rule 1. */
 #if defined(PREPARE_TWICE)
@@ -107,10 +106,7 @@ inline countPrepares(inRound, forEntry) {
 
 inline prepare() {
 	select (shown : NO_ROUND .. LAST_ROUND);
-	if
-	:: shown != NO_ROUND -> countPrepares(shown, entry); require(count >= PREPARES)
-	:: else
-	fi;
+	require(shown == NO_ROUND || hasQuorum(shown, entry));
 	approves = true;
 	require(mayPrepare);
 #ifdef GOAL_UNLOCK
@@ -123,8 +119,7 @@ inline prepare() {
 
 /* Rules 1 and 2. */
 inline commit() {
-	countPrepares(round, entry);
-	require(count >= PREPARES);
+	require(hasQuorum(round, entry));
 #ifndef COMMIT_IN_EARLIER_ROUND
 	require(round >= me.round);
 #endif
@@ -139,14 +134,17 @@ inline commit() {
 #if defined(PREPARES_DECIDE)
 #define counts(witness) has(witness.prepares, vote(r, entry))
 #elif defined(COMMITS_OF_ANY_ROUND)
-#define counts(witness) ((witness.commits & 1365 << entry) != 0) /* 1365 is every second bit */
+#define counts(witness) ((witness.commits & votesFor(entry)) != 0)
 #else
 #define counts(witness) has(witness.commits, vote(r, entry))
 #endif
 
-inline checkAgreement() {
+inline countVotes() {
 	for (entry : 0 .. 1) {
 		for (r : 1 .. LAST_ROUND) {
+			count = 0;
+			for (i : 0 .. OPERATORS - 1) { count = count + has(witnesses[i].prepares, vote(r, entry)) }
+			quorums = quorums | (count >= PREPARES -> only(vote(r, entry)) : 0);
 			count = 0;
 			for (i : 0 .. OPERATORS - 1) { count = count + counts(witnesses[i]) }
 			decided = decided | (count >= COMMITS -> only(entry) : 0)
@@ -189,15 +187,35 @@ inline tryWriter() {
 inline checkWriter() {
 	for (reportedEntry : 0 .. 1) {
 		for (reportedRound : NO_ROUND .. LAST_ROUND) {
-			countPrepares(max(reportedRound, 1), reportedEntry);
 			if
-			:: reportedRound == NO_ROUND || count >= PREPARES ->
+			:: reportedRound == NO_ROUND || hasQuorum(reportedRound, reportedEntry) ->
 				entry = reportedEntry;
 				shown = reportedRound;
 				tryWriter()
 			:: else
 			fi
 		}
+	}
+	skip
+}
+
+/* Forgets the votes that can add to no quorum any more, which merges states that behave alike. */
+inline forget() {
+#if !defined(PREPARE_IN_EARLIER_ROUND) && !defined(COMMIT_IN_EARLIER_ROUND) && !defined(LOST_VOTE)
+	round = LAST_ROUND;
+	for (w : 0 .. OPERATORS - 1) { round = min(round, max(me.round, 1)) }
+	for (w : 0 .. OPERATORS - 1) {
+		me.prepares = me.prepares & ~(only(vote(round, 0)) - 1);
+#ifndef COMMITS_OF_ANY_ROUND
+		me.commits = me.commits & ~(only(vote(round, 0)) - 1);
+#endif
+	}
+#endif
+	for (w : 0 .. OPERATORS - 1) {
+#ifndef PREPARES_DECIDE
+		me.prepares = me.prepares & ~quorums;
+#endif
+		for (entry : 0 .. 1) { me.commits = me.commits & ~(has(decided, entry) -> votesFor(entry) : 0) }
 	}
 	skip
 }
@@ -219,16 +237,15 @@ active proctype steps() {
 		fi;
 		skip;
 		d_step {
-			checkAgreement();
-#ifndef AGREEMENT_ONLY
+			countVotes();
 			checkWriter();
-#endif
+			forget();
 #if !defined(NEW_WITNESSES_DECIDE) && !defined(LOST_VOTE)
 			sort(witnesses);
 #endif
 			skip
 		}
-done:		w = 0; round = 0; entry = 0; shown = 0; i = 0; r = 0; count = 0; decided = 0; approves = false;
+done:		w = 0; round = 0; entry = 0; shown = 0; i = 0; r = 0; count = 0; approves = false;
 		reportedEntry = 0; reportedRound = 0
 	}
 	od
