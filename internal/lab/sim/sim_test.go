@@ -136,6 +136,13 @@ func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
 	reportViolations(t, Run(firstFinalitySeed+304, nil))
 }
 
+// In this seed a member restarts, and the next block is an epoch's first. Only that member has the block in time.
+// The member once refused the others' target, since no event had named the block before.
+func TestAMemberThatHasSeenNoBlockSinceItsStartKnowsTheHeadBefore(t *testing.T) {
+	t.Parallel()
+	reportViolations(t, Run(firstFinalitySeed+6081, nil))
+}
+
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
@@ -176,6 +183,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
+}
+
+// In an epoch's first slot, the three healthy members have three heads: the slot's block, its parent, and an orphan.
+func TestThreeHeadsInAnEpochsFirstSlot(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 6_405_517_529, 1, 1)
 }
 
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
