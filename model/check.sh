@@ -3,6 +3,7 @@
 # and every other search breaks just the property named here. README.md explains each search.
 #
 #   check.sh          the usual searches
+#   check.sh --pool   only those of the pool's models
 #   check.sh --deep   the searches with wider bounds, in their place
 #
 # JOBS is how many searches run at once. The default is one for each core, up to 8.
@@ -14,7 +15,9 @@ rounds   holds
 recovery holds                 -DEPOCHS=3 -DSLOTS=1
 recovery holds
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=3 -DLAG=0
+recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
 recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
@@ -67,6 +70,11 @@ recovery no_surround_vote      -DREPORT_LOWEST_WITHOUT_PLAN -DEPOCHS=3 -DSLOTS=1
 recovery no_surround_vote      -DUNSYNCED_CONFIRMATION -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
 recovery no_surround_vote      -DVOUCH_FOR_EMPTY_STORE -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DSTARTS=1
 recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
+recovery no_surround_vote      -DBELIEVED_OFFICE=3 -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_double_vote        -DPLANS_BY_SHARING -DEPOCHS=1 -DSTARTS=0
+recovery no_surround_vote      -DPOOL_VOUCH_FOR_ITS_OWN_EPOCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DPOOL_VOUCH_AHEAD -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DPOOL_VOUCH_FOR_OLD_DISK -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DLIMIT_SKIPS_PLAN -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DLIMIT_IN_THIS_EPOCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DPLAN_OVER_LIMIT -DHANDOVER -DSLOTS=1 -DLAG=0
@@ -81,6 +89,7 @@ recovery goal_unreached        -DGOAL_ROLLBACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_WAY_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_FALL -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
+recovery goal_unreached        -DGOAL_VOUCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
 recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
 clock    start_covers_the_past -DSYNC_DISTANCE -DZERO_NODES=1
 clock    start_covers_the_past -DBEGUN_BY_WALL_ALONE
@@ -111,6 +120,123 @@ snapshot delay_is_bounded      -DSTEPS_DO_NOT_ADD_UP
 snapshot goal_unreached        -DGOAL
 '
 
+# pool/README.md explains these.
+pool_searches='
+pool/handover    holds
+pool/vote        holds
+pool/vote        holds                  -DF=2 -DROUNDS=3
+pool/resharing   holds
+pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
+pool/shares      holds
+pool/shares      holds                  -DLIAR
+pool/first_epoch holds
+pool/takeover    holds
+pool/delay       holds
+pool/delay       holds                  -DTAKEOVER
+pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
+pool/mandates    holds                  -DMANDATES=4
+pool/vote        agreement              -DPREPARE_TWICE
+pool/vote        agreement              -DPREPARE_IN_EARLIER_ROUND
+pool/vote        agreement              -DCOMMIT_IN_EARLIER_ROUND
+pool/vote        agreement              -DFEW_PREPARES
+pool/vote        agreement              -DNO_LOCK
+pool/vote        agreement              -DANY_PREPARES_UNLOCK
+pool/vote        never_stuck            -DNEVER_UNLOCK
+pool/vote        agreement              -DFEW_COMMITS
+pool/vote        agreement              -DPREPARES_DECIDE
+pool/vote        agreement              -DCOMMITS_OF_ANY_ROUND
+pool/vote        never_stuck            -DWRITER_DOES_NOT_SPREAD
+pool/vote        never_stuck            -DWRITER_IGNORES_LOCKS
+pool/vote        never_stuck            -DWRITER_TAKES_ANY_LOCK
+pool/vote        never_stuck            -DJUDGE_AGAIN
+pool/vote        agreement              -DNEW_WITNESSES_DECIDE -DROUNDS=2
+pool/vote        never_stuck            -DFAR_ROUND
+pool/vote        agreement              -DLOST_VOTE -DROUNDS=2
+pool/vote        goal_unreached         -DGOAL_DECISION
+pool/vote        goal_unreached         -DGOAL_UNLOCK
+pool/vote        goal_unreached         -DGOAL_RIVAL_LOCKS
+pool/mandates    carried_out_once       -DUNCHAINED
+pool/mandates    guardian_saw_the_past  -DONLY_REPLAYS_REFUSED
+pool/mandates    mandate_stays_good     -DNAMES_THE_HEAD
+pool/mandates    carried_out_once       -DMOVE_STAYS_OPEN
+pool/mandates    one_list               -DSECOND_LIST
+pool/mandates    only_mandated_members  -DDEAL_UNMANDATED
+pool/mandates    thief_is_shut_out      -DHOT_KEY_NEEDS_ENTRY
+pool/mandates    thief_is_shut_out      -DLAST_HEARD_HOT_KEY
+pool/mandates    one_list               -DTAKEOVER_DROPS_THE_LIST
+pool/mandates    goal_unreached         -DGOAL_RIVAL_MANDATES
+pool/mandates    goal_unreached         -DGOAL_SECOND_SHARING
+pool/delay       delay_is_served        -DNO_WAIT
+pool/delay       delay_is_served        -DNO_WAIT -DTAKEOVER
+pool/delay       delay_is_served        -DAGE_FROM_THE_MANDATE
+pool/delay       delay_is_served        -DSHORTER_DELAY_AT_ONCE
+pool/delay       delay_is_served        -DSTRANGERS_AS_WITNESSES
+pool/delay       delay_is_served        -DTHIEVES=3
+pool/delay       pool_can_cancel        -DCANCELLATION_NEEDS_ENTRY
+pool/delay       cancellation_holds     -DVOTE_THOUGH_CANCELLED
+pool/delay       cancellation_holds     -DNEW_GUARDIAN_AT_ONCE
+pool/delay       cancellation_holds     -DUNSYNCED_CANCELLATION
+pool/delay       cancellation_holds     -DVOTERS_COUNT_AS_CANCELLED
+pool/delay       cancellation_holds     -DWAITS_OUTLAST_WITNESSES
+pool/delay       cancellation_holds     -DQUORUM_CANCELS
+pool/delay       goal_unreached         -DGOAL_EFFECT
+pool/delay       goal_unreached         -DGOAL_EFFECT -DTAKEOVER
+pool/delay       goal_unreached         -DGOAL_CANCELLED
+pool/takeover    fork_is_ended          -DANY_NUMBER
+pool/takeover    retired_guardian_fails -DGUARDIAN_OF_THE_KEPT_ENTRY
+pool/takeover    old_log_stands_still   -DVOTE_WHILE_WAITING
+pool/takeover    never_stuck            -DOLD_WITNESSES_ENDORSE
+pool/takeover    goal_unreached         -DGOAL_FORK_ENDED
+pool/takeover    goal_unreached         -DGOAL_STRAGGLER_MISLED
+pool/handover    no_overlap             -DNO_RULE_6
+pool/handover    no_overlap             -DUNDER_STORED_LIMIT
+pool/handover    no_overlap             -DLIMIT_RISES
+pool/handover    no_overlap             -DLIMIT_FORGOTTEN
+pool/handover    no_overlap             -DANY_LIMIT_WITHOUT_SHARE
+pool/handover    one_successor          -DSECOND_LIST
+pool/handover    one_successor          -DLIST_FORGOTTEN
+pool/handover    no_overlap             -DFEW_HANDOVERS
+pool/handover    no_overlap             -DMIXED_WATERMARKS
+pool/handover    no_overlap             -DNO_FORMER_CERTIFICATE
+pool/handover    no_overlap             -DUNDER_FORMER_WATERMARK
+pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
+pool/handover    goal_unreached         -DGOAL_CERTIFICATE
+pool/resharing   never_stuck            -DSECOND_LIST
+pool/resharing   never_stuck            -DHANDOVER_UNLOGGED
+pool/resharing   never_stuck            -DNODE_UNASKED
+pool/resharing   never_stuck            -DCLOCK_UNASKED -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
+pool/resharing   no_needless_stop       -DREFUSER_DEALS
+pool/resharing   never_stuck            -DHANDOVER_NAMES_SHARING
+pool/resharing   never_stuck            -DONLY_THE_STORED_LIMIT
+pool/resharing   never_stuck            -DFAR_WATERMARK
+pool/resharing   one_watermark_an_epoch -DSAME_EPOCH_AGAIN
+pool/resharing   never_stuck            -DNO_SECOND_DEALING
+pool/resharing   never_stuck            -DONLY_NEWEST_DEALT_AGAIN
+pool/resharing   never_stuck            -DNO_VOUCH
+pool/resharing   never_stuck            -DTAKEOVER_DROPS_THE_LIST
+pool/resharing   goal_unreached         -DGOAL_STOPPED_AT_LIMIT
+pool/resharing   goal_unreached         -DGOAL_UNEQUAL_LIMITS
+pool/shares      stops_only_for_holders -DHANDOVER_ON_FEW_PROOFS -DLIAR
+pool/shares      stops_only_for_holders -DHANDOVER_ON_OLD_PROOFS
+pool/shares      stops_only_for_holders -DNO_RECEIPTS
+pool/shares      stops_only_for_holders -DONE_PENDING_SHARE
+pool/shares      stops_only_for_holders -DDROP_ANY_PENDING
+pool/shares      command_loses_nothing  -DERASE_ON_A_QUORUM
+pool/shares      command_loses_nothing  -DERASE_ON_A_QUORUM -DLIAR
+pool/shares      command_loses_nothing  -DERASE_ON_OLD_PROOFS
+pool/shares      command_loses_nothing  -DERASE_ON_MIXED_PROOFS
+pool/shares      command_loses_nothing  -DERASE_UNCERTIFIED
+pool/shares      command_loses_nothing  -DLATER_SHARING_REPLACES
+pool/shares      command_loses_nothing  -DEITHER_SHARING_REPLACES
+pool/shares      goal_unreached         -DGOAL_ERASURE
+pool/first_epoch nothing_planned_before -DCERTIFICATES_OWN_EPOCH
+pool/first_epoch nothing_planned_before -DZERO_AFTER_TAKEOVER
+pool/first_epoch nothing_planned_before -DZERO_AFTER_ONE_RESHARING
+pool/first_epoch nothing_planned_before -DZERO_FOR_IMPORTS
+pool/first_epoch nothing_planned_before -DFORK
+pool/first_epoch goal_unreached         -DGOAL_ZERO
+'
+
 deep_searches='
 recovery holds                 -DEPOCHS=4 -DSLOTS=1
 recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
@@ -133,6 +259,7 @@ search() {
 	folder=$(mktemp -d "$scratch/XXXXXX")
 	cp "$models/$model.pml" "$models/pool/common.h" "$folder"
 	cd "$folder"
+	[ "$expected" = holds ] || set -- "$@" -DPROPERTY="$expected"
 	{
 		spin -DSYMMETRY "$@" -a "${model#*/}.pml" &&
 			"$CC" -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="$megabytes" -o pan pan.c &&
@@ -162,9 +289,10 @@ search)
 	exit
 	;;
 --deep) searches=$deep_searches megabytes=16384 hash_bits=26 ;;
-'') megabytes=3072 hash_bits=24 ;;
+--pool) searches=$pool_searches megabytes=3072 hash_bits=24 ;;
+'') searches=$searches$pool_searches megabytes=3072 hash_bits=24 ;;
 *)
-	echo "Usage: $0 [--deep]" >&2
+	echo "Usage: $0 [--pool | --deep]" >&2
 	exit 2
 	;;
 esac

@@ -1,13 +1,13 @@
 /*
- * A former member's rules for a handover, with no help from the log.
+ * A former member's rules for a handover, with no help from the log: rules 3, 5, 6 and 7 in node/keymanager/doc.go.
  *
  * A member may be shown any list of members and any watermark, at any time. So this covers every fork, every takeover
- * and every lie of the witnesses or the pool. Generation 0 hands over to generation 1, for which two lists compete.
- * With TWO_HANDOVERS the members of the first list hand over to generation 2 in their turn.
+ * and every lie of the witnesses or the pool. One generation hands over, and two lists compete to succeed it.
+ * The result for one generation is the assumption for the next: all earlier signatures lie under its watermark.
  *
- * The state is that of the 2f+1 honest members of a generation. The f liars sign everything, so f+1 honest partials
- * make a signature, and f+1 honest handovers a certificate. ../recovery.pml shows two things that are assumed here:
- * a generation does not conflict with itself, and a limit that passes its rule 6 covers what the member has backed.
+ * The state is that of the 2f+1 honest members. The f liars sign everything, so f+1 honest partials make a signature,
+ * and f+1 honest handovers make a certificate. ../recovery.pml shows two things that are assumed here: a generation
+ * does not conflict with itself, and a limit that passes rule 6 of recovery covers the member's own partials.
  */
 #include "common.h"
 
@@ -28,54 +28,39 @@
 #define HANDOVERS (F + 1)
 #endif
 
-/* The committees. FIRST and RIVAL are the two lists of generation 1. */
-#define OLD 0
-#define FIRST 1
-#define RIVAL 2
-#define NEXT 3
-
-#ifdef TWO_HANDOVERS
-#define LAST NEXT
-#else
-#define LAST RIVAL
-#endif
+#define NO_LIST 0
+#define LISTS 2
 
 /*
- * A mark splits all votes. A vote lies under it if its source is no higher and its target is lower.
- * A vote lies over it if neither is lower. A mark with target 0 is no mark.
+ * A mark is a watermark or a limit. A vote lies under a mark if the vote's source is no higher and its target is lower.
+ * A vote lies over a mark if neither is lower. A mark with target 0 is no mark.
  */
 typedef Mark {
 	byte source;
 	byte target
 }
 
-#define isSet(mark) (mark.target != 0)
+#define isSet(it) (it.target != 0)
 #define covers(high, low) (high.source >= low.source && high.target >= low.target)
 
 typedef Member {
-	Mark backed;  /* the lowest mark that its own partials lie under. Rule 6 allows no lower limit */
+	Mark partials; /* the lowest mark that its own partials lie under */
 	Mark limit;
-	byte list     /* the committee that it has handed over to, or OLD for none */
+	byte list      /* the list that it has handed over to */
 }
 
-typedef Committee {
-	Member members[HONEST]
-}
+Member members[HONEST];
+Mark own;                  /* the watermark of this generation's certificate. Until it is set, the earlier one signs on */
+Mark signatures;           /* the lowest mark that this generation's signatures lie under */
+Mark certified[LISTS + 1]; /* the watermark of a successor's certificate. Another certificate may replace it */
 
-Committee committees[FIRST + 1];
-#define oldMembers committees[OLD].members
-#define firstMembers committees[FIRST].members
-
-Mark signedUnder[FIRST + 1]; /* the lowest mark that a committee's signatures lie under */
-Mark certified[NEXT + 1];    /* the watermark of a committee's certificate. A later certificate may replace it */
-
-bool one_successor = true; /* Only one list of generation 1 gets a certificate. */
-bool no_overlap = true;    /* Each signature lies under the watermark of every later generation's certificate. */
+bool one_successor = true; /* Only one list gets a certificate. */
+bool no_overlap = true;    /* All signatures of this and earlier generations lie under the successor's watermark. */
 
 /* Scratch values, which are 0 between steps. */
-byte m, i, committee, signers, count, wantedFor;
+byte m, i, successor, chosen, count;
 Mark mark;
-#define me committees[committee].members[m]
+#define me members[m]
 
 inline copy(to, from) {
 	to.source = from.source;
@@ -99,36 +84,35 @@ inline pickMark() {
 	mark.source = i
 }
 
-inline pickSigners() {
-	select (signers : 1 .. only(HONEST) - 1);
+inline pickMembers() {
+	select (chosen : 1 .. only(HONEST) - 1);
+	skip;
 	d_step {
-		for (i : 0 .. HONEST - 1) { count = count + has(signers, i) }
+		for (m : 0 .. HONEST - 1) { count = count + has(chosen, m) }
 		skip
 	}
 }
 
-/* Any f+1 members sign a vote. The variable mark is the lowest mark that the vote lies under. */
-#define signer committees[committee].members[i]
+/* Any f+1 members sign a vote over their watermark. The variable `mark` is the lowest that the vote lies under. */
 inline sign() {
 	pickMark();
-	require(mark.target > mark.source + 1);
-	require(mark.source >= certified[committee].source && mark.target > certified[committee].target);
-	pickSigners();
+	require(mark.target > mark.source + 1 && mark.source >= own.source && mark.target > own.target);
+	pickMembers();
 	require(count == F + 1);
-	for (i : 0 .. HONEST - 1) { require(!has(signers, i) || !isSet(signer.limit) || covers(signer.limit, mark)) }
-	for (i : 0 .. HONEST - 1) {
+	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !isSet(me.limit) || covers(me.limit, mark)) }
+	for (m : 0 .. HONEST - 1) {
 		if
-		:: has(signers, i) -> raise(signer.backed, mark)
+		:: has(chosen, m) -> raise(me.partials, mark)
 		:: else
 		fi
 	}
-	raise(signedUnder[committee], mark)
+	raise(signatures, mark)
 }
 
-/* The checks are the same with a share and without one. */
+/* Rules 3 and 5. The checks are the same with a share and without one. */
 inline handOver() {
 #ifndef SECOND_LIST
-	require(me.list == OLD || me.list == wantedFor);
+	require(me.list == NO_LIST || me.list == successor);
 #endif
 	if
 	:: isSet(me.limit) ->
@@ -139,82 +123,86 @@ inline handOver() {
 		copy(me.limit, mark);
 #endif
 #ifdef GOAL_LATER_WATERMARK
-		goal(mark.target > me.limit.target && isSet(me.backed));
+		goal(mark.target > me.limit.target && isSet(signatures));
 #endif
 		skip
-	:: else ->
+	:: !isSet(me.limit) ->
 #ifndef NO_RULE_6
-		require(covers(mark, me.backed));
+		require(covers(mark, me.partials));
 #endif
 		copy(me.limit, mark)
 #ifdef ANY_LIMIT_WITHOUT_SHARE
 	:: true /* the member has no share at the moment, and so checks and stores nothing */
 #endif
 	fi;
-	me.list = wantedFor
+	me.list = successor
 }
 
 /*
- * The pool asks some members for one handover. It keeps no handover from step to step. That loses nothing, since a member
- * signs again whatever it has once signed.
+ * Rule 6. The pool asks one member for a handover, or enough members for a certificate. It keeps no handover from step
+ * to step. That loses nothing, since a member signs again whatever it has once signed.
  */
 inline collect() {
-	select (wantedFor : FIRST .. LAST);
-	committee = (wantedFor == NEXT -> FIRST : OLD);
+	select (successor : 1 .. LISTS);
 	pickMark();
-	/* A member must be shown the certificate of the generation that is to end, and stays over its watermark. */
+	/* A member must have this generation's certificate, or be shown it, and stays over its watermark. */
 #ifndef NO_FORMER_CERTIFICATE
-	require(committee == OLD || isSet(certified[FIRST]));
+	require(isSet(own));
 #endif
 #ifndef UNDER_FORMER_WATERMARK
-	require(covers(mark, certified[committee]));
+	require(covers(mark, own));
 #endif
-	pickSigners();
+	pickMembers();
 	require(count == 1 || count == HANDOVERS);
 	for (m : 0 .. HONEST - 1) {
 		if
-		:: has(signers, m) -> handOver()
+		:: has(chosen, m) -> handOver()
 		:: else
 		fi
 	}
 	require(count == HANDOVERS);
 #ifdef MIXED_WATERMARKS
-	/* The liars' handovers name a lower watermark than the honest ones, and the certificate takes that. */
-	mark.source = 0;
+	/* The liars' handovers name a lower source than the honest ones, and the certificate takes that. */
+	mark.source = own.source;
 #endif
-	copy(certified[wantedFor], mark)
+	copy(certified[successor], mark)
 }
 
 /* A later generation's certificate gives a member a limit, or lowers the one that it has. */
 inline learnCertificate() {
+	select (successor : 1 .. LISTS);
+	require(isSet(certified[successor]));
 	select (m : 0 .. HONEST - 1);
-	select (i : committee + 1 .. LAST);
-	require(isSet(certified[i]) && !(committee == FIRST && i == RIVAL));
-	me.limit.source = (isSet(me.limit) -> min(me.limit.source, certified[i].source) : certified[i].source);
-	me.limit.target = (isSet(me.limit) -> min(me.limit.target, certified[i].target) : certified[i].target);
-	/* A certificate of generation 2 does not tell generation 0 who its successors were. */
-	me.list = (me.list != OLD || committee == OLD && i == NEXT -> me.list : i)
+	if
+	:: copy(mark, certified[successor]);
+		me.list = (me.list == NO_LIST -> successor : me.list)
+	/* The certificate is of a still later generation, and so does not name our successors. */
+	:: pickMark();
+		require(covers(mark, certified[successor]))
+	fi;
+	me.limit.source = (isSet(me.limit) -> min(me.limit.source, mark.source) : mark.source);
+	me.limit.target = (isSet(me.limit) -> min(me.limit.target, mark.target) : mark.target)
 }
 
 inline checkCertificates() {
-	check(one_successor, !isSet(certified[FIRST]) || !isSet(certified[RIVAL]));
-	for (i : FIRST .. NEXT) { check(no_overlap, !isSet(certified[i]) || covers(certified[i], signedUnder[OLD])) }
-	check(no_overlap, !isSet(certified[NEXT]) || covers(certified[NEXT], signedUnder[FIRST]));
-#ifdef GOAL_THREE_GENERATIONS
-	goal(isSet(signedUnder[OLD]) && isSet(signedUnder[FIRST]) && isSet(certified[NEXT]));
+	check(one_successor, !isSet(certified[1]) || !isSet(certified[2]));
+	for (i : 1 .. LISTS) {
+		check(no_overlap, !isSet(certified[i]) || isSet(own) && covers(certified[i], own));
+		check(no_overlap, !isSet(certified[i]) || covers(certified[i], signatures))
+	}
+#ifdef GOAL_CERTIFICATE
+	goal(own.source > 0 && isSet(signatures) && isSet(certified[2]));
 #endif
 }
 
 /* A member that has a limit never reads its own partials again. Forgetting them merges states. */
 inline forget() {
-#if !defined(LIMIT_FORGOTTEN) && !defined(GOAL_LATER_WATERMARK)
-	for (committee : OLD .. FIRST) {
-		for (m : 0 .. HONEST - 1) {
-			if
-			:: isSet(me.limit) -> clear(me.backed)
-			:: else
-			fi
-		}
+#ifndef LIMIT_FORGOTTEN
+	for (m : 0 .. HONEST - 1) {
+		if
+		:: isSet(me.limit) -> clear(me.partials)
+		:: else
+		fi
 	}
 #endif
 	skip
@@ -224,29 +212,25 @@ active proctype steps() {
 	do
 	:: atomic {
 		if
+		:: !isSet(own) -> pickMark(); copy(own, mark)
+		:: isSet(own) -> sign()
 		:: collect()
-		:: committee = OLD; sign()
-		:: committee = OLD; learnCertificate()
-#ifdef TWO_HANDOVERS
-		:: isSet(certified[FIRST]) -> committee = FIRST; sign()
-		:: committee = FIRST; learnCertificate()
-#endif
+		:: learnCertificate()
 #ifdef LIMIT_FORGOTTEN
 		/* The limit went with a sharing, an erased share or a dropped entry, or it was not synced. */
 		:: select (m : 0 .. HONEST - 1); clear(me.limit)
 #endif
 #ifdef LIST_FORGOTTEN
-		:: select (m : 0 .. HONEST - 1); me.list = OLD
+		:: select (m : 0 .. HONEST - 1); me.list = NO_LIST
 #endif
 		fi;
-		skip;
+done:		skip;
 		d_step {
 			checkCertificates();
 			forget();
-			sort(oldMembers);
-			sort(firstMembers)
+			sort(members);
+			m = 0; i = 0; successor = 0; chosen = 0; count = 0; clear(mark)
 		}
-done:		m = 0; i = 0; committee = 0; signers = 0; count = 0; wantedFor = 0; clear(mark)
 	}
 	od
 }

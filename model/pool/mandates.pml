@@ -150,6 +150,9 @@ active proctype steps() {
 		:: fixedList != NO_LIST -> noteOtherEntry() /* a later watermark */
 		:: newestKey < SAFE_KEY -> newestKey++
 		:: hearHotKey()
+#ifdef TAKEOVER_DROPS_THE_LIST
+		:: fixedList = NO_LIST
+#endif
 		:: hotKey != SAFE_KEY -> jammed = true
 		fi;
 done:		m = 0; list = 0; key = 0; i = 0

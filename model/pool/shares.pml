@@ -3,8 +3,8 @@
  *
  * Two copies of the pool may deal at once, and the generation may be dealt again. Any message may be lost.
  * In each epoch one new member may lose its disk, or get an older one back. With LIAR, no disk is lost, but the fourth
- * new member proves every share and helps with none. One former member is dead, so the first erasure ends the old sharing.
- * Epochs are not counted.
+ * new member proves every share and helps with none.
+ * One former member is dead, so the first erasure ends the old sharing. Epochs are not counted.
  */
 #include "common.h"
 
@@ -33,7 +33,7 @@ byte lost;     /* the log has closed its move with another outcome */
 bool diskLost; /* in this epoch */
 bool erased;
 
-bool command_loses_nothing = true;  /* If some sharing of the key had 2f+1 honest holders before a command, one has after. */
+bool command_loses_nothing = true;  /* No command takes the key from having 2f+1 honest holders to having fewer. */
 bool stops_only_for_holders = true; /* A former member stops only for a sharing that 2f+1 held in this epoch. */
 
 /* Scratch values, which are 0 between steps. */
@@ -81,7 +81,7 @@ inline countProofs(ofSharings, earlierToo) {
 
 /* The former members store their limits, and the certificate exists. */
 inline handOver() {
-	require(has(logged, sharing) && !erased);
+	require(has(logged, sharing) && !has(certified, sharing) && !erased);
 #ifdef HANDOVER_ON_OLD_PROOFS
 	countProofs(only(sharing), true);
 #else

@@ -65,7 +65,9 @@ inline learnRetirement() {
 inline hearNotice() {
 	require(guardianSigned && isHigher(me.followed) && isHigher(me.notice));
 	me.notice = number;
-	for (i : 0 .. HONEST - 1) { count = count + (operators[i].notice != 0 && operators[i].notice != STOLEN && !operators[i].voted) }
+	for (i : 0 .. HONEST - 1) {
+		count = count + (operators[i].notice != 0 && operators[i].notice != STOLEN && !operators[i].voted)
+	}
 	announced = announced || count >= ENOUGH;
 	check(never_stuck, number != LATEST || mayEndorse)
 }

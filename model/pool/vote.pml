@@ -156,8 +156,15 @@ inline countVotes() {
 #endif
 }
 
+/* Rule 5. A witness that has not voted on this entry may lack the one before, until a writer spreads the log. */
+#ifdef WRITER_DOES_NOT_SPREAD
+#define hasEarlierEntries (me.round != NO_ROUND)
+#else
+#define hasEarlierEntries true
+#endif
+
 /*
- * Rule 5, for a writer that starts from entry and shown: those are a lock that a liar has reported, or no lock.
+ * Rule 5, for a writer to which a liar has reported a lock: `entry`, from round `shown`. That may be no lock.
  * The liars then fall silent, so every honest witness must prepare. After that, none has a reason not to commit.
  */
 inline tryWriter() {
@@ -178,7 +185,7 @@ inline tryWriter() {
 	/* The witnesses approve of the writer's own entry. At worst, they no longer approve of one that was locked. */
 	approves = shown == NO_ROUND;
 	round = ROUNDS + 1;
-	for (w : 0 .. HONEST - 1) { check(never_stuck, mayPrepare) }
+	for (w : 0 .. HONEST - 1) { check(never_stuck, hasEarlierEntries && mayPrepare) }
 #ifdef GOAL_RIVAL_LOCKS
 	for (w : 0 .. HONEST - 1) { goal(me.lockRound != NO_ROUND && me.locked != entry) }
 #endif
