@@ -29,6 +29,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied |
 | [authority](decisions/authority.md) | who may ask an operator for what |
 | [handover](decisions/handover.md) | changing a running validator's committee, so that old and new never both sign; the doppelganger check |
+| [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
 | [placement](decisions/placement.md) | choosing committees within capacities and labels |
 | [exporting-history](decisions/exporting-history.md) | why an EIP-3076 export goes by the clock, and not by the disk |
@@ -52,6 +53,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [planned-work](decisions/planned-work.md) | a stop that picks its moment, and settings that change with no restart |
 | [right-votes](decisions/right-votes.md) | holding our votes and proposals against the chain |
 | [outcomes](decisions/outcomes.md) | why a duty was missed and through whose fault, and a scorecard that Byzantine members cannot bend |
+| [concerns](decisions/concerns.md) | one list of what is wrong behind every view, and a `doctor` that rehearses a start |
 | [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
 | **The lab** | |

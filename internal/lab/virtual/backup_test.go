@@ -30,7 +30,8 @@ func expectWarnings(n *virtual.Network, o *virtual.Operator, want ...monitor.Con
 
 func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}, func(n *virtual.Network) {
+	options := virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}
+	virtual.Run(t, options, func(n *virtual.Network) {
 		o := n.Operator(4)
 		password := must(vault.ReadPassword(filepath.Join(o.Dir, "password"), "password"))
 		file := filepath.Join(n.T.TempDir(), "backup.vault")
@@ -47,7 +48,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 		}
 
 		n.Pool.Do(refreshTwo)
-		expectWarnings(n, o, monitor.NeedsBackup)
+		expectWarnings(n, o, "needs_backup")
 
 		n.RunTo(20)
 		o.Kill()
@@ -56,7 +57,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 		}
 		o.Start()
 		n.RunTo(24)
-		expectWarnings(n, o, monitor.LackingShares, monitor.NeedsBackup) // it has learned of its limits again
+		expectWarnings(n, o, "lacking_shares", "needs_backup") // it has learned of its limits again
 		if !strings.Contains(o.Metrics(), "\nsplitkey_validators_lacking_share 2\n") {
 			n.T.Errorf("it counts %d lacking shares, want 2", o.Status().Lacking)
 		}
