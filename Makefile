@@ -95,7 +95,7 @@ wrong-fields: ## every field of every beacon node's answer, wrong in every way: 
 soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)
 
-model: ## check the round rules and the recovery rules exhaustively; needs Spin
+model: ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
 	model/check.sh
 
 mutants: ## plant bugs, and see each one caught

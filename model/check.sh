@@ -249,7 +249,14 @@ recovery holds                 -DHANDOVER -DSLOTS=1
 recovery holds                 -DVOUCH -DSLOTS=1
 recovery holds                 -DEPOCHS=4 -DLAG=0
 recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
+recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0
+pool/resharing   holds -DEPOCHS=4
+pool/handover    holds -DEPOCHS=4
+pool/first_epoch holds -DEPOCHS=6
+pool/delay       holds -DF=2
+pool/vote        holds -DROUNDS=5
+pool/handover    holds -DF=2 -DEPOCHS=2
 '
 
 search() {

@@ -29,7 +29,7 @@
 #define LAG 1
 #endif
 
-/* The generation takes office in this epoch, and plans nothing before. A member believes that it is BELIEVED_OFFICE. */
+/* The generation takes office in this epoch, and plans nothing before. Its members go by BELIEVED_OFFICE. */
 #ifndef OFFICE
 #define OFFICE 1
 #endif

@@ -50,7 +50,7 @@ typedef Member {
 }
 
 Member members[HONEST];
-Mark own;                  /* the watermark of this generation's certificate. Until it is set, the earlier one signs on */
+Mark own;                  /* this generation's watermark. Until it has one, the earlier generation signs on */
 Mark signatures;           /* the lowest mark that this generation's signatures lie under */
 Mark certified[LISTS + 1]; /* the watermark of a successor's certificate. Another certificate may replace it */
 

@@ -88,7 +88,7 @@ inline handOver() {
 	countProofs(only(sharing), false);
 #endif
 #ifdef NO_RECEIPTS
-	/* Without the new members' receipts, nothing shows whose keys a sharing names. A thief proves a sharing of its own. */
+	/* Only receipts show whose keys a sharing names. Without them, a thief proves a sharing of its own. */
 	count = SEATS;
 #endif
 #ifdef HANDOVER_ON_FEW_PROOFS

@@ -66,7 +66,7 @@ short quorums; /* the set of votes that 2f+1 witnesses have prepared */
 byte decided;  /* a set of entries */
 
 bool agreement = true;   /* No two entries are decided. */
-bool never_stuck = true; /* A single writer that reaches the honest witnesses gets an entry decided in its next round. */
+bool never_stuck = true; /* A single writer that reaches the honest witnesses decides an entry in one round. */
 
 /* Scratch values, which are 0 between steps. */
 byte w, round, entry, shown, i, r, count, reportedEntry, reportedRound;
