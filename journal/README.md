@@ -78,6 +78,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [simulation](evidence/simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
+| [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
 | [endurance](evidence/endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |

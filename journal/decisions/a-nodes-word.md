@@ -54,6 +54,7 @@ The same reasoning ended an older rule, by which the node with the newest head w
 | **once the first node's head is over three slots old, by our clock** | nothing, outside a run of three empty slots | an old head for three slots, which the other members outvote |
 
 We ran the first and the last. The price of the last on a real network, where a spare is sometimes first with a late block, is not measured.
+[A review](../evidence/node-review.md) found that the last rule let a spare outvote a node that rejects a bad chain. Such a spare now gives only the head, and no source or target.
 
 A healthy node takes about a second to build a block, and the next node is asked after 250 ms. So a spare that answered at once always won, with whatever block it liked. Its answer is now kept back for 2 s.
 

@@ -47,6 +47,7 @@ So we send one after each start and in every 64th slot, and in each slot only wh
 An earlier build that ran with more is not covered, if the new build starts within a few seconds of it.
 
 **An answer from a cache is no reading.** We could have treated it like a missing header, and gone by our own clock. But a cache does not even show that the node is alive in this slot.
+[A review](../evidence/node-review.md) made one exception: `Age: 0` counts as an answer with no header, since Varnish writes that even on what it passes through.
 
 **nginx is told by the order of its headers.** It writes its own `Date` before `Connection`, and a header that it passes on after. We cannot see the order over https, and then warn in either case.
 Other proxies that replace the header go unnoticed.

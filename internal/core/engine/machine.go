@@ -39,6 +39,7 @@ type (
 	}
 	// ClocksRead answers a ReadClocks, even if no beacon node did.
 	ClocksRead struct {
+		Began    time.Duration // when the nodes were asked, on the monotonic clock
 		Readings []recovery.Reading
 		InSync   bool // one of the nodes is in sync, and not optimistic
 	}

@@ -35,7 +35,7 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 	if e.slot != nil && answer.InSync {
 		e.slot.inSync = true
 	}
-	e.recovery.HearClocks(answer.Readings)
+	e.recovery.HearClocks(answer.Began, answer.Readings)
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {

@@ -43,7 +43,7 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //
 // # The rules
 //
-//  1. A slot has begun when our wall clock says so, a node has answered a request that was sent in that slot, and every
+//  1. A slot has begun when our wall clock says so, every node was asked in that slot, one has answered, and every
 //     node that has answered has reached the slot's first second. If a node has not, we ask again shortly.
 //  2. A start is placed by the latest clock: our wall clock plus one skew, or a node's plus half a skew.
 //     LargestSkew is added to that.
@@ -71,8 +71,9 @@ type Clock struct {
 	// confirmedOrigin is our wall clock's origin when the last confirmed slot began, or at the start if that is later.
 	confirmedOrigin time.Time
 
-	nodes     []*nodeClock
-	lastAsked time.Duration // when the latest request that a node has answered since the start was sent
+	nodes []*nodeClock
+	// lastAsked is the latest moment since which every node was asked and waited for, and one has answered.
+	lastAsked time.Duration
 	slot      openSlot
 	// nodesOrigin is the origin of the slowest node that confirmed the last slot. Zero: no such node had a say.
 	nodesOrigin time.Time
@@ -147,9 +148,20 @@ func (c *Clock) Restart() {
 	}
 }
 
-// heardSinceStart reports whether any node has answered since the start.
+// heardSinceStart reports whether every node was asked since the start, and one has answered.
 func (c *Clock) heardSinceStart() bool {
-	return slices.ContainsFunc(c.nodes, func(n *nodeClock) bool { return n.heardSinceStart })
+	answered := slices.ContainsFunc(c.nodes, func(n *nodeClock) bool { return n.heardSinceStart })
+	return answered && c.lastAsked >= c.start.Mono
+}
+
+// noteAnswered takes the answer to a ReadClocks that began at a moment.
+//
+// Requests overlap, so the answer can hold a quick node's reading from a later request. The slower nodes have not had
+// their time to answer that later request, and one of them may have the only right clock.
+func (c *Clock) noteAnswered(began time.Duration, readings []Reading) {
+	for _, r := range readings {
+		c.lastAsked = max(c.lastAsked, min(r.Asked, began))
+	}
 }
 
 // nodeOf returns what is known of the node that gave a reading.
@@ -170,7 +182,6 @@ func (c *Clock) hear(n *nodeClock, r Reading) (cause string) {
 	if repeated || r.Asked < c.start.Mono { // an answer to an earlier request may be from before a snapshot was taken
 		return ""
 	}
-	c.lastAsked = max(c.lastAsked, r.Asked)
 
 	inSlot := !c.slot.start.IsZero() && r.Asked >= c.slot.openedAt
 	checksSlot := inSlot && c.slot.measurable && !n.inSlot.checked && r.Asked >= n.checkAt(c.slot)
@@ -190,14 +201,16 @@ func (c *Clock) hear(n *nodeClock, r Reading) (cause string) {
 
 // forgetNodes drops the nodes that are no longer the operator's, and those that have been silent for some time
 // while another node has answered. The readings hold the latest of each node that the operator still has.
-func (c *Clock) forgetNodes(readings []Reading, silence time.Duration) {
+// forgetNodes returns the readings of the nodes that remain.
+func (c *Clock) forgetNodes(readings []Reading, silence time.Duration) (remaining []Reading) {
 	if len(readings) == 0 {
-		return
+		return nil
 	}
+	remaining = slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return c.lastAsked-r.Answered > silence })
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *nodeClock) bool {
-		listed := slices.ContainsFunc(readings, func(r Reading) bool { return r.Node == n.last.Node })
-		return !listed || c.lastAsked-n.last.Answered > silence
+		return !slices.ContainsFunc(remaining, func(r Reading) bool { return r.Node == n.last.Node })
 	})
+	return remaining
 }
 
 // open begins to ask about the slot that our wall clock has just entered.

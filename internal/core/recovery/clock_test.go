@@ -258,7 +258,7 @@ func TestAReadingFromBeforeTheStartPlacesNothing(t *testing.T) {
 func TestARepeatedOrOvertakenReadingChangesNothing(t *testing.T) {
 	o := owner(t, 50)
 	stale := recovery.Reading{Date: o.now.Add(time.Hour), Asked: o.nodes[0].last.Asked, Answered: o.nodes[0].last.Answered}
-	o.do(func() { o.HearClocks([]recovery.Reading{stale}) })
+	o.do(func() { o.HearClocks(stale.Asked, []recovery.Reading{stale}) })
 	o.expectStart(15)
 }
 
@@ -422,4 +422,16 @@ func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A beacon client repeats a dead node's last reading for ever.
+func TestAForgottenNodesLastReadingIsNoStart(t *testing.T) {
+	o := newOperator(t, 50, midSlot)
+	o.nodes = append(o.nodes, &node{ahead: time.Hour})
+	o.start(o.disk)
+	o.run(time.Second)
+	o.nodes[1].down = true
+	o.runTo(90, midSlot)
+	expect(t, "starts", o.starts, 0)
+	o.expectStart(50)
 }

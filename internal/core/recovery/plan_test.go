@@ -134,7 +134,7 @@ func TestAPlanFromAfterTheStartRaisesTheLowestSource(t *testing.T) {
 
 func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {
 	o.t.Helper()
-	o.do(func() { o.HearClocks(o.readClocks()) })
+	o.do(o.hearClocks)
 	got, err := o.SetSigningLimit(o.validator(0), asked)
 	expect(o.t, "the error", err, nil)
 	expect(o.t, "the signing limit", got, duty.Watermark{Source: source, Target: target, Slot: o.chain.FirstSlot(target)})

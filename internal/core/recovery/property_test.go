@@ -285,7 +285,7 @@ func (h *history) complete(vote duty.Attestation) {
 
 // limit checks that a member's signing limit covers each chosen plan that it backed.
 func (h *history) limit(o *operator) {
-	o.do(func() { o.HearClocks(o.readClocks()) })
+	o.do(o.hearClocks)
 	limit, err := o.SetSigningLimit(o.validator(0), duty.Watermark{})
 	for plan, backers := range h.backers {
 		if err == nil && h.chosen(plan) && slices.Contains(backers, o) && (plan.Source > limit.Source || plan.Slot >= limit.Slot) {

@@ -186,6 +186,9 @@ func (o *operator) noteSent(frames []recovery.Outgoing) {
 	}
 }
 
+// hearClocks gives the machine the answer to a ReadClocks that began a round trip ago.
+func (o *operator) hearClocks() { o.HearClocks(o.instant().Mono-o.roundTrip, o.readClocks()) }
+
 func (o *operator) readClocks() (readings []recovery.Reading) {
 	o.readings++
 	mono := o.instant().Mono
@@ -214,7 +217,7 @@ func (o *operator) run(d time.Duration) {
 	for atOnce := 0; ; atOnce++ {
 		next, input := o.wakeAt, func() {}
 		if len(o.answers) > 0 && !o.answers[0].After(next) {
-			next, input = o.answers[0], func() { o.answers = o.answers[1:]; o.HearClocks(o.readClocks()) }
+			next, input = o.answers[0], func() { o.answers = o.answers[1:]; o.hearClocks() }
 		}
 		switch {
 		case next.After(end):

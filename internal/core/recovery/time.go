@@ -74,15 +74,16 @@ func (m *Machine) forgetTime() {
 
 // HearClocks takes the answer to a ReadClocks: the latest reading of each node that has given one.
 // A node that is missing from the answer is no longer the operator's.
-func (m *Machine) HearClocks(readings []Reading) {
+// began is when that ReadClocks was carried out, on the monotonic clock.
+func (m *Machine) HearClocks(began time.Duration, readings []Reading) {
 	m.time.reading = false
 	m.time.heardAt = m.Clock.now.Mono
-	for _, r := range readings {
+	m.Clock.noteAnswered(began, readings)
+	for _, r := range m.Clock.forgetNodes(readings, silentSlots*m.Chain.SlotLength) {
 		if cause := m.hear(r); cause != "" {
 			m.start(cause)
 		}
 	}
-	m.Clock.forgetNodes(readings, silentSlots*m.Chain.SlotLength)
 	m.keepTime()
 	m.describeClocks()
 	if m.slotIsConfirmed() {
@@ -340,8 +341,8 @@ func (m *Machine) describeClocks() {
 		clocks = append(clocks, clock)
 		if clock.Undated && !clock.Untrusted && !n.toldNoDate {
 			n.toldNoDate = true
-			m.notice(slog.LevelWarn, "beacon node %s sends no Date header, so it cannot check our clock. "+
-				"Let the header through any proxy", clock.Node)
+			m.notice(slog.LevelWarn, "beacon node %s sends no Date header of its own, so it cannot check our clock. "+
+				"Let the header through any proxy or cache", clock.Node)
 		}
 		if !clock.Delays {
 			continue

@@ -48,7 +48,7 @@ func (s SyncStatus) Reading(asked, answered time.Duration) ClockReading {
 
 // ReadClocks asks every node for the time, and returns the latest reading of each that has ever given one.
 // So a node whose reading was there before, and is missing now, has been removed or refused.
-// An answer from a cache is no reading.
+// An old answer from a cache is no reading, and a fresh one has no Date.
 // The error says that no node is in sync now. A node that is not in sync still knows the time.
 func (c *Client) ReadClocks(ctx context.Context) (readings []ClockReading, err error) {
 	err = c.readClocks(ctx)

@@ -26,8 +26,11 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
 	}
 	askNodes := ask[duty.Value]
-	if q.Kind == duty.KindProposal {
+	switch q.Kind {
+	case duty.KindProposal:
 		askNodes = askPatiently[duty.Value]
+	case duty.KindAttestation:
+		askNodes = askForVote
 	}
 	return askNodes(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
 		chain := c.chain.Load()

@@ -14,6 +14,8 @@ var (
 	errOptimistic = errors.New("the node is optimistic: its execution client has not checked its head")
 	errUnheard    = errors.New("the node has not yet said whether it is in sync")
 	errOvertaken  = errors.New("another node answered sooner")
+	errDissents   = errors.New("the node is stuck, or rejects the chain that a later node follows. " +
+		"We vote only for this node's target; if it is stuck, mend it or take it off the list")
 )
 
 // maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
@@ -25,6 +27,7 @@ type health struct {
 	head         duty.Slot // the node's head when it was last in sync
 	inSyncBefore duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
 	syncingTo    duty.Slot // where the node was bound when it last said that it was syncing; 0 if it has said otherwise since
+	dissents     bool      // since it got that head, it has named other checkpoints than a later node with a newer head
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
 
@@ -68,9 +71,11 @@ func (h *health) note(reached, head duty.Slot, problem error) {
 	h.problem = problem
 	if problem != nil {
 		h.inSyncBefore = 0
-	} else {
-		h.head, h.inSyncBefore = head, max(h.inSyncBefore, reached+1)
+		return
 	}
+	h.dissents = h.dissents && head == h.head
+	h.head = head
+	h.inSyncBefore = max(h.inSyncBefore, reached+1)
 }
 
 // checkSync reads a node's clock and head, and returns an error unless it is in sync.
@@ -86,7 +91,9 @@ func (n *node) checkSync(ctx context.Context) error {
 	if err != nil {
 		return n.failed(r, err)
 	}
-	s.Date, _ = http.ParseTime(header.Get("Date")) // zero if there is none
+	if !isCached(header) || n.clockOff {
+		s.Date, _ = http.ParseTime(header.Get("Date")) // zero if there is none
+	}
 	reading := s.Reading(asked, answered)
 	slot := reading.Reached
 	switch {
@@ -105,7 +112,7 @@ func (n *node) checkSync(ctx context.Context) error {
 		}
 		h.dateCached = isCached(header)
 		h.viaNginx = isNginx(header)
-		if asked >= h.clock.Asked && (!h.dateCached || n.clockOff) {
+		if asked >= h.clock.Asked && (isFresh(header) || n.clockOff) {
 			h.clock = reading
 		}
 	})
@@ -151,6 +158,8 @@ func (c *Client) Health() []Health {
 			all[i].Problem = errUnheard.Error()
 		case h.head < h.syncingTo: // it announces the old blocks that it imports
 			all[i].Problem = errSyncing.Error()
+		case h.dissents && n == c.passedOver():
+			all[i].Problem = errDissents.Error()
 		}
 	}
 	return all

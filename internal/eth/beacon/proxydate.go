@@ -16,7 +16,7 @@ import (
 // What is wrong in each case, and what a person should do.
 const (
 	CachedDateCause = "answers from a cache, so its clock is not read"
-	CachedDateCure  = "Have the cache pass /eth/v1/node/syncing through."
+	CachedDateCure  = "Have the cache pass /eth/v1/node/syncing through, and add no Age header."
 
 	ReplacedDateCause = "is behind an nginx on this machine, which puts this machine's time in the Date header, " +
 		"so the node cannot check our clock"
@@ -24,8 +24,12 @@ const (
 		"Over https we cannot see that setting, so the warning stays."
 )
 
-// isCached reports whether an answer has come from a cache.
+// isCached reports whether an answer has come through a cache.
 func isCached(header http.Header) bool { return len(header.Values("Age")) > 0 }
+
+// isFresh reports whether the node has given an answer within the last second.
+// Some caches, such as Varnish, write "Age: 0" even on an answer that they only pass through.
+func isFresh(header http.Header) bool { return !isCached(header) || header.Get("Age") == "0" }
 
 // isNginx reports whether nginx, or its fork OpenResty, has sent an answer.
 func isNginx(header http.Header) bool {

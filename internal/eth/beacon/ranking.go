@@ -46,6 +46,51 @@ func (c *Client) ranked() []*node {
 // preferred returns the node whose word we go by now.
 func (c *Client) preferred() *node { return c.ranked()[0] }
 
+// passedOver returns the first node that says it is in sync, if we go by a later node that has a newer head.
+// Otherwise it returns nil.
+func (c *Client) passedOver() *node {
+	preferred := c.preferred()
+	for _, n := range c.nodes() {
+		if n == preferred {
+			break
+		}
+		if n.snapshot().problem == nil {
+			return n
+		}
+	}
+	return nil
+}
+
+// askForVote is ask for attestation data. A later node can give a newer head, but never another source or target.
+//
+// A node that rejects a bad chain shows only empty slots, and nothing tells it from a node that is stuck.
+// A vote for the spare's target could help to justify that chain, so the first node keeps the last word.
+func askForVote(ctx context.Context, c *Client, q question[duty.Value]) (duty.Value, error) {
+	first := c.passedOver()
+	value, err := ask(ctx, c, q)
+	if err != nil || first == nil {
+		return value, err
+	}
+	bounded, cancel := context.WithTimeout(ctx, c.chain.Load().Span(duty.SlowAnswer))
+	defer cancel()
+	firstValue, err := q(bounded, first)
+	if err != nil {
+		return value, nil //nolint:nilerr // the first node has failed, which is what a spare is for
+	}
+	dissents := !sameCheckpoints(value, firstValue)
+	first.update(func(h *health) { h.dissents = dissents })
+	if dissents {
+		return firstValue, nil
+	}
+	return value, nil
+}
+
+func sameCheckpoints(a, b duty.Value) bool {
+	one, _ := a.(duty.Attestation)
+	other, _ := b.(duty.Attestation)
+	return one.Source == other.Source && one.Target == other.Target
+}
+
 // question puts one question to one node.
 type question[T any] func(context.Context, *node) (T, error)
 

@@ -3,12 +3,14 @@ package virtual_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -110,4 +112,52 @@ func TestASparesVetoIsNamedAndCanBeTurnedOff(t *testing.T) {
 func TestClocksThatAreBarelyAheadWaitForTheBlock(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{File: repository + "scenarios/found/barely-ahead.yaml"}, nil)
+}
+
+// Each machine's clock is 1.9 s ahead, and so is the first node, which shares that clock. Only the spare's is right.
+// The spare is further away, so one request for the time can still be under way when the slot's own is sent.
+func TestASlotWaitsForTheRightClockThoughRequestsOverlap(t *testing.T) {
+	t.Parallel()
+	const ahead = 1900 * time.Millisecond
+	const scenario = "{slots: 12, slots_per_epoch: 4, validators: 4, proposal_share: 1}"
+	options := virtual.Options{Scenario: scenario, Nodes: 2, Allow: mayMissDuties} // the audit calls every member faulty
+	for _, distance := range []time.Duration{90 * time.Millisecond, 150 * time.Millisecond, 210 * time.Millisecond} {
+		virtual.Run(t, options, func(n *virtual.Network) {
+			farAway := virtual.On("/node/syncing", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				time.Sleep(distance)
+				next.ServeHTTP(w, r)
+			})
+			// A request for a block carries the committee's signature of the RANDAO reveal.
+			notEarly := virtual.On("/validator/blocks/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				slot, _ := strconv.ParseUint(path.Base(r.URL.Path), 10, 64)
+				if early := time.Until(n.Chain.Start(duty.Slot(slot))); early > 0 {
+					n.T.Errorf("with a spare %v away, the committee signed %v before slot %d", distance, early, slot)
+				}
+				next.ServeHTTP(w, r)
+			})
+			for _, o := range n.Operators() {
+				o.SetClock(ahead)
+				o.Nodes[0].SetClock(ahead)
+				o.Nodes[0].Use(notEarly)
+				o.Nodes[1].Use(farAway)
+			}
+			n.ExpectAllLanded(4, 12)
+		})
+	}
+}
+
+// Varnish writes "Age: 0" even on an answer that it only passes through.
+func TestAnOnlyNodeBehindACacheThatPassesAnswersThroughIsUsed(t *testing.T) {
+	t.Parallel()
+	passThrough := virtual.On("/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		w.Header().Set("Age", "0")
+		next.ServeHTTP(w, r)
+	})
+	virtual.Run(t, virtual.Options{Scenario: shortSlots}, func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[0].Use(passThrough)
+		}
+		n.ExpectAllLanded(0, 16)
+		expectConcern(n, n.Operator(1).Status().Warnings, monitor.NodeClockUnread, n.Operator(1).Nodes[0])
+	})
 }

@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // requestTimes is when each operator has asked its node for attestation data, into the slot.
@@ -102,6 +104,26 @@ func TestTheSlotAfterAnOrphanedFirstBlockLands(t *testing.T) {
 func TestNodesThatRejectABadChainKeepItsTargetFromBeingSigned(t *testing.T) {
 	t.Parallel()
 	result := virtual.Run(t, foundScenario(t, "bad-chain.yaml"), nil)
+	if result.Report.WrongTargets != 0 || result.Report.Landed == 0 {
+		t.Error(result.Summary())
+	}
+}
+
+// The two members whose first nodes reject the bad chain each have a spare that follows it.
+func TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt(t *testing.T) {
+	t.Parallel()
+	options := foundScenario(t, "bad-chain.yaml")
+	options.Before = func(n *virtual.Network) {
+		for _, o := range n.Operators(3, 4) {
+			o.Configure(func(c *operator.Config) { c.Beacon = append(c.Beacon, n.Operator(1).Nodes[0].URL) })
+		}
+	}
+	result := virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(14.9)
+		if first := n.Operator(3).Status().Beacons[0]; !strings.Contains(first.Problem, "rejects") {
+			n.T.Errorf("the status says of the first node: %+v", first)
+		}
+	})
 	if result.Report.WrongTargets != 0 || result.Report.Landed == 0 {
 		t.Error(result.Summary())
 	}

@@ -197,6 +197,23 @@ func TestASpareThatIsFirstWithTheBlockCostsNothing(t *testing.T) {
 	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 16) })
 }
 
+// Most slots are empty, so the first node's head is often old. The spare claims a newer head, and names an old source.
+func TestASpareThatLiesThroughARunOfEmptySlotsCostsNothing(t *testing.T) {
+	t.Parallel()
+	const scenario = "{slots_per_epoch: 8, slots: 48, validators: 16, proposal_share: 0, empty_share: 0.7}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Nodes: 2}, func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[1].Use(virtual.Edit("/node/syncing", func(answer virtual.Object) {
+				addTo(dataOf(answer), "head_slot", 1000)
+			}))
+			o.Nodes[1].Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
+				addTo(dataOf(answer)["source"].(virtual.Object), "epoch", -1)
+			}))
+		}
+		n.ExpectAllLanded(0, 48)
+	})
+}
+
 func TestAWrongIndexFromThePoolsNodeMakesNoExit(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: "slots: 2"}, func(n *virtual.Network) {

@@ -53,7 +53,7 @@ func (d *Driver) fetch(q duty.Query) {
 }
 
 func (d *Driver) readClocks() {
-	var answer engine.ClocksRead
+	answer := engine.ClocksRead{Began: d.platform.Now().Mono}
 	d.platform.Go(d.chain.Deadline, func(ctx context.Context) {
 		readings, err := d.cfg.Beacon.ReadClocks(ctx)
 		d.complain(ctx, err)

@@ -57,7 +57,7 @@ func (s Snapshot) clockWarnings() (warnings []Concern) {
 			warn(SlowNodeClock, clock.Node, what, recovery.ClockAdvice+".")
 		}
 		if clock.Undated && !clock.Untrusted {
-			warn(NodeClockUnread, clock.Node, "sends no Date header, so it cannot check our clock",
+			warn(NodeClockUnread, clock.Node, "sends no Date header of its own, so it cannot check our clock",
 				"Let the header through any proxy.")
 		}
 	}
