@@ -206,7 +206,8 @@ func (c *Clock) forgetNodes(readings []Reading, silence time.Duration) (remainin
 	if len(readings) == 0 {
 		return nil
 	}
-	remaining = slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return c.lastAsked-r.Answered > silence })
+	isSilent := func(r Reading) bool { return c.lastAsked-r.Answered > silence }
+	remaining = slices.DeleteFunc(slices.Clone(readings), isSilent)
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *nodeClock) bool {
 		return !slices.ContainsFunc(remaining, func(r Reading) bool { return r.Node == n.last.Node })
 	})

@@ -128,7 +128,7 @@ func TestASlotWaitsForTheRightClockThoughRequestsOverlap(t *testing.T) {
 				next.ServeHTTP(w, r)
 			})
 			// A request for a block carries the committee's signature of the RANDAO reveal.
-			notEarly := virtual.On("/validator/blocks/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			inTime := virtual.On("/validator/blocks/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 				slot, _ := strconv.ParseUint(path.Base(r.URL.Path), 10, 64)
 				if early := time.Until(n.Chain.Start(duty.Slot(slot))); early > 0 {
 					n.T.Errorf("with a spare %v away, the committee signed %v before slot %d", distance, early, slot)
@@ -138,7 +138,7 @@ func TestASlotWaitsForTheRightClockThoughRequestsOverlap(t *testing.T) {
 			for _, o := range n.Operators() {
 				o.SetClock(ahead)
 				o.Nodes[0].SetClock(ahead)
-				o.Nodes[0].Use(notEarly)
+				o.Nodes[0].Use(inTime)
 				o.Nodes[1].Use(farAway)
 			}
 			n.ExpectAllLanded(4, 12)
