@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit 6267f85 · holds**
 
-**Result:** Rule 5 and the rule for split heads held. The clock and the spares had four faults, and all four are fixed. The worst let a committee sign 1.87 s before a slot, although each member had a right clock.
+**Result:** Rule 5 and the rule for split heads held. The clock and the spares had five faults, and all five are fixed. The worst let a committee sign 1.87 s before a slot, although each member had a right clock.
 One cost remains that no rule can remove: a shared spare whose clock jumps can lock a committee out while the chain does not finalise.
 
 A reviewer who had written none of it attacked four things: the new rule 5, the new clock, all else that is taken on a node's word, and the rule for split heads.
@@ -15,6 +15,7 @@ The attacks on rule 5 and on split heads were made by reading the code against t
 | high | **Requests for the time overlap.** The answer to an earlier request carried a quick node's reading from the slot's own request. The slot then began before the slower node could answer, and that node had the only right clock. A start could be placed in the same way. The argument against a second plan allows 500 ms | `TestASlotWaitsForTheRightClockThoughRequestsOverlap`: the committee signed a RANDAO reveal 1.87 s before its slot | An answer says when its request began. Only a request that began in the slot can begin the slot, and likewise for a start and a signing limit |
 | high | **A spare outvoted a node that rejects a bad chain.** Such a node shows only empty slots. After three, its operator went by the spare, which followed the bad chain. In the same way a lying spare spoilt plans in any run of empty slots | `TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt`: 48 votes for the bad target, now 0. `TestASpareThatLiesThroughARunOfEmptySlotsCostsNothing`: 60 of 96 duties, now 96 | The first node that says it is in sync is asked too, and has the last word on the source and the target. The status names it if it dissents |
 | medium | **An only node behind a cache that writes `Age: 0` gave no reading.** Varnish writes that even on what it passes through, so our advice would not have helped. We did not run Varnish itself | `TestAnOnlyNodeBehindACacheThatPassesAnswersThroughIsUsed`: 0 of 34 duties, now 34 | Such an answer counts as one with no `Date` header, and the warning stays |
+| low | **The status hid a clock that keeps jumping.** A spare swung at random between 1.9 s behind and 0.9 s ahead. That cost one member 9 starts in 40 slots, and the committee 2 of 102 duties | `TestEachFaultShowsInEachView`: no concern named the node | The warning `node_clock_jumps` names the node |
 | low | **A forgotten node's last reading was heard again.** A spare was an hour ahead at the start, and died. After its veto had lapsed, that old reading counted as a start | `TestAForgottenNodesLastReadingIsNoStart`: one start, now none | A node is forgotten before the readings are heard |
 
 The simulation could not find the first. Its nodes answer a request together, so no answer ever held a reading from another request.
@@ -29,8 +30,6 @@ The epoch landed 0 of 17 duties. Without finality, nothing landed in the two epo
 
 No rule can do better and still notice snapshots. Take a snapshot that is a second old, of a machine that also runs the first node. It shows the same readings: a steady first node, and a spare that has jumped.
 Its twin may have planned and signed in the new epoch. [safety.md](../../docs/safety.md#what-is-assumed-of-a-beacon-node) had named only the veto, and now names the start too. Members should not share a spare, or should turn its clock off.
-
-Another spare swung at random between 1.9 s behind and 0.9 s ahead. That cost one member 9 starts in 40 slots, and the committee 2 of 102 duties. The log named the node each time, but the status said "ready".
 
 ## Three cases that the author had left open
 

@@ -191,6 +191,8 @@ func (c *Clock) hear(n *nodeClock, r Reading) (cause string) {
 	jumped := r.hasSay() && n.hasJumped(r, c.slot, c.now, checksSlot)
 	n.note(r, c.now, c.start)
 	if jumped {
+		n.jumpBefore = n.lastJump
+		n.lastJump = c.now.Mono
 		n.expectedOrigin = later(c.now.origin(), r.origin())
 		c.Restart()
 		return fmt.Sprintf("the clock of beacon node %s jumped ahead", r.Name)

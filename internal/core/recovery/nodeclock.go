@@ -77,6 +77,9 @@ type nodeClock struct {
 	// expectedOrigin is the same, but no further than a skew behind our wall clock's then. Both are zero at first.
 	measuredOrigin, expectedOrigin time.Time
 
+	// lastJump and jumpBefore are when the node's clock last jumped, on the monotonic clock. Zero means never.
+	lastJump, jumpBefore time.Duration
+
 	delay      time.Duration // for how long the node held up the last slot
 	quietUntil duty.Slot     // a person has been told of a long delay, and is not told again before this slot
 	toldNoDate bool          // a person has been told that the node sends no Date header
@@ -258,6 +261,8 @@ type NodeClock struct {
 	DelayMS int64 `json:"delay_ms"`
 	// Delays says that DelayMS is more than two healthy clocks can cause.
 	Delays bool `json:"delays,omitempty"`
+	// Jumps says that the node's clock has jumped twice in the last 32 slots. Each jump counts as a start.
+	Jumps bool `json:"jumps,omitempty"`
 	// Vetoes says that the node's clock is so far from ours that nothing is signed.
 	Vetoes    bool `json:"vetoes,omitempty"`
 	Undated   bool `json:"undated,omitempty"`   // the node sends no Date header

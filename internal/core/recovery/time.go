@@ -338,6 +338,7 @@ func (m *Machine) describeClocks() {
 	clocks := make([]NodeClock, 0, len(m.Clock.nodes))
 	for _, n := range m.Clock.nodes {
 		clock := n.describe(m.Clock.now)
+		clock.Jumps = n.jumpBefore != 0 && m.Clock.now.Mono-n.jumpBefore < silentSlots*m.Chain.SlotLength
 		clocks = append(clocks, clock)
 		if clock.Undated && !clock.Untrusted && !n.toldNoDate {
 			n.toldNoDate = true

@@ -15,8 +15,7 @@ var (
 	errOptimistic = errors.New("the node is optimistic: its execution client has not checked its head")
 	errUnheard    = errors.New("the node has not yet said whether it is in sync")
 	errOvertaken  = errors.New("another node answered sooner")
-	errDissents   = errors.New("the node is stuck, or rejects the chain that a later node follows. " +
-		"We vote only for this node's target; if it is stuck, mend it or take it off the list")
+	errDissents   = errors.New("is stuck, or rejects the chain that a later node follows; we keep to its target")
 )
 
 // maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
@@ -135,6 +134,9 @@ type Health struct {
 	Head    duty.Slot `json:"head"`
 	Problem string    `json:"problem,omitempty"`
 
+	// Dissents says that the node's head is old, and that a later node with a newer head names other checkpoints.
+	Dissents bool `json:"dissents,omitempty"`
+
 	NoLiveness bool   `json:"no_liveness,omitempty"` // the node refuses liveness requests
 	Events     Events `json:"events,omitempty"`
 
@@ -170,6 +172,7 @@ func (c *Client) Health() []Health {
 			all[i].Problem = errSyncing.Error()
 		case h.dissents && n == c.passedOver():
 			all[i].Problem = errDissents.Error()
+			all[i].Dissents = true
 		}
 	}
 	return all

@@ -158,6 +158,6 @@ func TestAnOnlyNodeBehindACacheThatPassesAnswersThroughIsUsed(t *testing.T) {
 			o.Nodes[0].Use(passThrough)
 		}
 		n.ExpectAllLanded(0, 16)
-		expectConcern(n, n.Operator(1).Status().Warnings, monitor.NodeClockUnread, n.Operator(1).Nodes[0])
+		expectConcern(n, n.Operator(1).Status().Warnings, "node_clock_unread", n.Operator(1).Nodes[0])
 	})
 }

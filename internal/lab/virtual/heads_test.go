@@ -120,8 +120,9 @@ func TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt(t *testing.T) {
 	}
 	result := virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(14.9)
-		if first := n.Operator(3).Status().Beacons[0]; !strings.Contains(first.Problem, "rejects") {
-			n.T.Errorf("the status says of the first node: %+v", first)
+		lines := strings.Join(n.Operator(3).Status().ConcernLines(), "\n")
+		if !strings.Contains(lines, "rejects the chain") || !strings.Contains(lines, "Only if it is stuck") {
+			n.T.Errorf("the status says:\n%s", lines)
 		}
 	})
 	if result.Report.WrongTargets != 0 || result.Report.Landed == 0 {

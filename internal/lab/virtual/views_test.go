@@ -53,6 +53,16 @@ func spareClock(offset time.Duration) func(*virtual.Network, *virtual.Operator) 
 	return func(_ *virtual.Network, o *virtual.Operator) { o.Nodes[1].SetClock(offset) }
 }
 
+// swingSpareClock puts the spare's clock a second ahead as slots 1 and 3 begin. That is too little for a veto.
+func swingSpareClock(n *virtual.Network, o *virtual.Operator) {
+	for _, slot := range []float64{1, 3} {
+		n.RunTo(slot - 0.5)
+		o.Nodes[1].SetClock(time.Second)
+		n.RunTo(slot + 0.5)
+		o.Nodes[1].SetClock(0)
+	}
+}
+
 func stopNodes(operators ...*virtual.Operator) {
 	for _, o := range operators {
 		for _, node := range o.Nodes {
@@ -116,6 +126,9 @@ var viewedFaults = []viewedFault{
 		name: "a spare 1.9 s slow", harm: spareClock(-1900 * time.Millisecond), stopped: true,
 		concerns: "slow_node_clock", node: spareNode, never: "time service here",
 		says: "So set the clock of " + spareNode + " right",
+	}, {
+		name: "a spare whose clock keeps jumping", harm: swingSpareClock, at: 7.8,
+		concerns: "duty_missed node_clock_jumps", node: spareNode, says: "#clock=off",
 	}, {
 		name: "a spare behind a cache", stopped: true,
 		harm:     func(_ *virtual.Network, o *virtual.Operator) { o.Nodes[1].Use(cacheFor(5 * time.Second)) },

@@ -46,6 +46,7 @@ var catalogue = []check{
 	{name: "node_forks_differ", severity: warning, find: nodeForksDiffer, ofNode: true},
 	{name: "late_events", severity: warning, find: lateEvents, ofNode: true},
 	{name: "slow_node_clock", severity: warning, find: slowNodeClock, ofNode: true},
+	{name: "node_clock_jumps", severity: warning, find: nodeClockJumps, ofNode: true},
 	{name: "node_clock_unread", severity: warning, find: nodeClockUnread, ofNode: true},
 	{name: "peer_clocks", severity: warning, find: peerClocks},
 	{name: "brink", severity: warning, find: brink},

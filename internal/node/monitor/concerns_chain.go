@@ -44,8 +44,13 @@ func (s Snapshot) epoch() duty.Epoch { return s.Chain.EpochOf(s.Slot) }
 func nodeUnusable(r *review) (concerns []Concern) {
 	const fix = "Check the URL, and that the node and its execution client run and are in sync. " +
 		"Or take the node out of `beacon`, and reload."
+	// To take a node out that rejects a bad chain would have us vote for that chain.
+	const dissentFix = "See in that node's log whether it rejects blocks. Only if it is stuck, mend it or take it out."
 	for _, node := range r.Beacons {
-		if node.Problem != "" {
+		switch {
+		case node.Dissents:
+			concerns = append(concerns, aboutNode(node.Address, node.Cause(), dissentFix))
+		case node.Problem != "":
 			concerns = append(concerns, aboutNode(node.Address, "cannot be used: "+node.Cause(), fix))
 		}
 	}

@@ -55,6 +55,18 @@ func slowNodeClock(r *review) (concerns []Concern) {
 	return concerns
 }
 
+func nodeClockJumps(r *review) (concerns []Concern) {
+	const what = "has a clock that keeps jumping, and each jump costs us as much as a restart"
+	const fix = "Check its time service, and any balancer before it. Or end its URL with " + beacon.ClockOffMark +
+		" and reload."
+	for _, clock := range r.Clocks {
+		if clock.Jumps {
+			concerns = append(concerns, aboutNode(clock.Node, what, fix))
+		}
+	}
+	return concerns
+}
+
 // clockFix says which clock to mend, where a node's clock and ours differ. The other nodes and the peers are the judges.
 func (s Status) clockFix(differing recovery.NodeClock) string {
 	var withUs, withNode *beacon.Health
@@ -91,7 +103,8 @@ func (s Status) clockFix(differing recovery.NodeClock) string {
 
 func nodeClockUnread(r *review) (concerns []Concern) {
 	for _, clock := range r.Clocks {
-		if clock.Undated && !clock.Untrusted {
+		isCached := func(node beacon.Health) bool { return node.ID == clock.ID && node.DateCached }
+		if clock.Undated && !clock.Untrusted && !slices.ContainsFunc(r.Beacons, isCached) {
 			const what = "sends no Date header, so it cannot check our clock"
 			concerns = append(concerns, aboutNode(clock.Node, what, "Let the header through any proxy."))
 		}

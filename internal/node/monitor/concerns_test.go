@@ -97,6 +97,7 @@ var snapshotFaults = []snapshotFault{
 	{"node_forks_differ", 0, func(f *fixed) { f.Beacons[0].OtherForks = true }},
 	{"late_events", 0, func(f *fixed) { f.Beacons[0].Events = beacon.EventsLate }},
 	{"slow_node_clock", 0, clocks(clockAt("a", -1900*time.Millisecond))},
+	{"node_clock_jumps", 0, clocks(recovery.NodeClock{Node: "a", Jumps: true})},
 	{"node_clock_unread", 0, clocks(recovery.NodeClock{Undated: true})},
 	{"node_clock_unread", 0, func(f *fixed) { f.Beacons[0].DateCached = true }},
 	{"node_clock_unread", 0, func(f *fixed) { f.Beacons[0].DateReplaced = true }},
