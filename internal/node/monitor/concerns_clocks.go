@@ -136,7 +136,8 @@ func ClockConcerns(nodes []beacon.Health, clocks []recovery.NodeClock) []Concern
 	r.Clocks = clocks
 	r.ClockWrong = slices.ContainsFunc(clocks, func(c recovery.NodeClock) bool { return c.Vetoes })
 	for _, c := range catalogue {
-		if c.name == "clock_wrong" || c.name == "slow_node_clock" || c.name == "node_clock_unread" {
+		switch c.name {
+		case "clock_wrong", "slow_node_clock", "node_clock_jumps", "node_clock_unread":
 			r.runCheck(c)
 		}
 	}
