@@ -55,6 +55,18 @@ func slowNodeClock(r *review) (concerns []Concern) {
 	return concerns
 }
 
+func nodeClockJumps(r *review) (concerns []Concern) {
+	const what = "has a clock that keeps jumping, and each jump costs us as much as a restart"
+	const fix = "Check its time service, and any balancer before it. Or end its URL with " + beacon.ClockOffMark +
+		" and reload."
+	for _, clock := range r.Clocks {
+		if clock.Jumps {
+			concerns = append(concerns, aboutNode(clock.Node, what, fix))
+		}
+	}
+	return concerns
+}
+
 // clockFix says which clock to mend, where a node's clock and ours differ. The other nodes and the peers are the judges.
 func (s Status) clockFix(differing recovery.NodeClock) string {
 	var withUs, withNode *beacon.Health
@@ -91,7 +103,8 @@ func (s Status) clockFix(differing recovery.NodeClock) string {
 
 func nodeClockUnread(r *review) (concerns []Concern) {
 	for _, clock := range r.Clocks {
-		if clock.Undated && !clock.Untrusted {
+		isCached := func(node beacon.Health) bool { return node.ID == clock.ID && node.DateCached }
+		if clock.Undated && !clock.Untrusted && !slices.ContainsFunc(r.Beacons, isCached) {
 			const what = "sends no Date header, so it cannot check our clock"
 			concerns = append(concerns, aboutNode(clock.Node, what, "Let the header through any proxy."))
 		}
@@ -123,7 +136,8 @@ func ClockConcerns(nodes []beacon.Health, clocks []recovery.NodeClock) []Concern
 	r.Clocks = clocks
 	r.ClockWrong = slices.ContainsFunc(clocks, func(c recovery.NodeClock) bool { return c.Vetoes })
 	for _, c := range catalogue {
-		if c.name == "clock_wrong" || c.name == "slow_node_clock" || c.name == "node_clock_unread" {
+		switch c.name {
+		case "clock_wrong", "slow_node_clock", "node_clock_jumps", "node_clock_unread":
 			r.runCheck(c)
 		}
 	}
