@@ -153,7 +153,7 @@ func (o *operator) setLowestLimit(asked duty.Watermark) (duty.Watermark, error) 
 
 func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {
 	o.t.Helper()
-	o.do(func() { o.HearClocks(o.readClocks()) })
+	o.do(o.hearClocks)
 	if tooLow := o.limitAt(source, target-1); asked.Target < target {
 		err := o.SetSigningLimit(o.validator(0), tooLow)
 		expect(o.t, "a limit an epoch sooner is refused", errors.Is(err, slashing.ErrLimitTooLow), true)
