@@ -100,9 +100,14 @@ An operator that holds a cancellation still refuses the entry. If a cancellation
 - **"A cancellation beats any second entry."** Not one that 2f + 1 witnesses have prepared, since a lock must stay finishable. A witness now says whether it has voted, and the command then reports that it came too late.
 - **"A pool's definition can always hold the genesis time."** A test network starts with its first validators, so their pool is older than its genesis.
 
+Two more came from the review:
+
+- **"An operator's log is enough to know the guardian."** A member that had lost its log went back to the first guardian, and signed that guardian's exits. Its vault now remembers how recent its guardian and hot key were, and it serves no hot key until its log has caught up.
+- **"Closing the oldest connection is fair."** One host could keep every cancellation out, by calling with the reader key. Now the host with the most connections loses one. Enough hosts can still hold a notice up.
+
 ## Checks
 
 - `internal/keys/poollog`: each rule, with the witness restarted from its disk after every vote. 150 drawn schedules with f liars, of which 147 decide and none decides twice.
 - `internal/pool/logwriter`: real keepers on real files. Four racing writers; a writer that dies after each of its first 22 requests; a fork made by restores, and its takeover; a thief that jams the vote.
 - `internal/lab/virtual/thief_test.go`: both thieves against whole operators. The second test ends by letting the delay pass, and the thief then gets every key. So the test can fail.
-- `mutants/log-*.mutant`: 49 planted bugs, each caught. One survived at first, because its test accepted the commit's refusal in place of the prepare's.
+- `mutants/log-*.mutant`: one planted bug for each guard, and each is caught. One survived at first, because its test accepted the commit's refusal in place of the prepare's.

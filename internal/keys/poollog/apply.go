@@ -175,6 +175,7 @@ func (s *State) applyDelayed(order *Order) error {
 	switch {
 	case order.Guardian != nil:
 		s.Guardian = *order.Guardian
+		s.guardianHeight = s.Height
 		s.Waiting = nil // the old guardian may have been stolen, and its cancellations count no more
 		return s.Guardian.Check(s.HotKey.Key)
 	case order.Delay != nil:

@@ -77,7 +77,7 @@ func FuzzEntries(f *testing.F) {
 		}
 		_ = r.judge(drawn.Change)
 		if testpool.Append(r.Log, drawn.Change) == nil {
-			_ = drawn.Change.Summary()
+			_ = drawn.Summary()
 		}
 		head := r.Head()
 		r.restart()

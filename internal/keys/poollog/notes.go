@@ -2,6 +2,7 @@ package poollog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -117,6 +118,27 @@ func (l *Log) HotKey() HotKey {
 		return *notice.HotKey
 	}
 	return l.state.HotKey
+}
+
+// Authority says how recent a copy's guardian and hot key are. It never falls, unless the copy loses entries or notes.
+type Authority struct {
+	Takeover       Moment `codec:"1,takeover"`
+	GuardianHeight uint64 `codec:"2,guardian_height"`
+	HotKey         Moment `codec:"3,hot_key_number"`
+}
+
+// Authority returns that of this copy.
+func (l *Log) Authority() Authority {
+	return Authority{l.state.Takeover, l.state.guardianHeight, l.HotKey().Number}
+}
+
+// Before reports whether a copy with this authority may obey keys that a copy with the other knows to be replaced.
+func (a Authority) Before(other Authority) bool {
+	return cmp.Or(
+		cmp.Compare(a.Takeover, other.Takeover),
+		cmp.Compare(a.GuardianHeight, other.GuardianHeight),
+		cmp.Compare(a.HotKey, other.HotKey),
+	) < 0
 }
 
 // HotKeyNotice returns the notice of a later hot key than the entries have, or nil.

@@ -32,10 +32,11 @@ type State struct {
 	Retired   map[cluster.OperatorID]bool
 	Waiting   []Waiting // oldest first; a cancelled one stays here, since a cancellation has no entry
 
-	Policies   []PoolPolicy                   // by epoch; the first is from epoch 0
-	Vouched    duty.Epoch                     // the latest epoch that a vouch has named
-	Validators map[manifest.Digest]*Validator // by ticket
-	tickets    int                            // how many tickets the log has had
+	Policies       []PoolPolicy                   // by epoch; the first is from epoch 0
+	Vouched        duty.Epoch                     // the latest epoch that a vouch has named
+	Validators     map[manifest.Digest]*Validator // by ticket
+	guardianHeight uint64                         // of the entry that put the guardian in force
+	tickets        int                            // how many tickets the log has had
 }
 
 // Waiting is a mandate that is in the log, and holds only from its second entry.

@@ -30,7 +30,20 @@ func (p LogPosition) before(other LogPosition) bool {
 type PoolMark struct {
 	Copied  LogPosition `codec:"1,copied_at"` // we copy nothing from a log that is behind this
 	Vouched duty.Epoch  `codec:"2,vouched_epoch"`
-	Unknown codec.Unknown
+	// Authority is the latest that our log has had. A log that is behind it may obey a stolen key that was replaced.
+	Authority poollog.Authority `codec:"3,authority"`
+	Unknown   codec.Unknown
+}
+
+// NoteAuthority keeps a log's authority if it is the latest so far, and reports whether it was.
+func (c *Contents) NoteAuthority(pool manifest.Digest, authority poollog.Authority) (changed bool) {
+	mark := c.Pools[pool]
+	if !mark.Authority.Before(authority) {
+		return false
+	}
+	mark.Authority = authority
+	c.Pools[pool] = mark
+	return true
 }
 
 // Follow copies what has changed in a pool's log, and drops the pending shares that can no longer be certified.

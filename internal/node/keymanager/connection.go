@@ -1,8 +1,10 @@
 package keymanager
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -27,10 +29,11 @@ const (
 // keyapi is a method.
 type poolConnection struct {
 	*Manager
-	conn *keyapi.Conn
-	key  manifest.Key
-	pool manifest.Digest // zero until the greeting
-	log  *poollog.State  // as of the request that is being served, and nil between requests
+	conn   *keyapi.Conn
+	hangUp context.CancelFunc // ends any wait of the request that is being served
+	key    manifest.Key
+	pool   manifest.Digest // zero until the greeting
+	log    *poollog.State  // as of the request that is being served, and nil between requests
 
 	met   map[cluster.OperatorID]manifest.OperatorRecord // later records than the log's, by the pool's ids
 	open  map[manifest.Digest]*openSession
@@ -54,6 +57,9 @@ func (m *Manager) ServePool(conn *keyapi.Conn, key manifest.Key) error {
 		open:    map[manifest.Digest]*openSession{},
 		exits:   map[tbls.PublicKey]bool{},
 	}
+	ctx, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	pc.hangUp = hangUp
 	pc.begin()
 	defer pc.end()
 	for {
@@ -61,22 +67,38 @@ func (m *Manager) ServePool(conn *keyapi.Conn, key manifest.Key) error {
 		if err != nil {
 			return err
 		}
-		if err := pc.serve(r); err != nil {
+		if err := pc.serve(ctx, r); err != nil {
 			return err
 		}
 	}
 }
 
-// begin registers the connection. If its key now has too many, begin closes the oldest, which may come from a machine
-// that has died.
+// begin registers the connection. If its key now has too many, the host with the most of them loses its oldest, which
+// may come from a machine that has died. So a thief or a stranger that floods us crowds out only itself.
 func (pc *poolConnection) begin() {
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
 	pc.connections = append(pc.connections, pc)
-	same := slices.DeleteFunc(slices.Clone(pc.connections), func(other *poolConnection) bool { return other.key != pc.key })
-	for _, old := range same[:max(0, len(same)-mostConnections)] {
-		go func() { _ = old.conn.Close() }()
+	var same []*poolConnection
+	byHost := map[string]int{}
+	for _, other := range pc.connections {
+		if other.key == pc.key {
+			same = append(same, other)
+			byHost[other.host()]++
+		}
 	}
+	if len(same) <= mostConnections {
+		return
+	}
+	evicted := slices.MaxFunc(same, func(a, b *poolConnection) int { return byHost[a.host()] - byHost[b.host()] })
+	pc.connections = slices.DeleteFunc(pc.connections, func(other *poolConnection) bool { return other == evicted })
+	evicted.hangUp()
+	go func() { _ = evicted.conn.Close() }()
+}
+
+func (pc *poolConnection) host() string {
+	host, _, _ := net.SplitHostPort(pc.conn.RemoteAddr().String())
+	return host
 }
 
 func (pc *poolConnection) end() {
@@ -85,20 +107,23 @@ func (pc *poolConnection) end() {
 	pc.connections = slices.DeleteFunc(pc.connections, func(other *poolConnection) bool { return other == pc })
 }
 
-func (pc *poolConnection) serve(r keyapi.Request) error {
+func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 	if pc.pool == (manifest.Digest{}) {
 		if r.Step != keyapi.Greet.Name {
 			return errors.New("it did not greet us")
 		}
 		return keyapi.Greet.Serve(pc.conn, r, keyapi.InTurn(pc.greet))
 	}
-	handled, err := pc.Logs.Serve(pc.conn, r, pc.pool, pc.key)
+	handled, err := pc.Logs.Serve(ctx, pc.conn, r, pc.pool, pc.key)
 	if handled {
 		return err
 	}
 	// The guardian may have named another hot key since the last request.
 	if pc.Logs.Access(pc.pool, pc.key) != logkeeper.Hot {
 		return fmt.Errorf("it asked for the step %.40q, and does not hold the pool's hot key", r.Step)
+	}
+	if pc.Logs.Authority(pc.pool).Before(pc.ShareDB.Contents().Pools[pc.pool].Authority) {
+		return errors.New("our log has lost a change of the guardian or the hot key, and must get that again first")
 	}
 	pc.log = pc.Logs.State(pc.pool)
 	defer func() { pc.log = nil }()

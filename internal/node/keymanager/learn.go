@@ -91,6 +91,7 @@ func (m *Manager) followLogs() error {
 				return false
 			}
 			changed := c.Follow(log)
+			changed = c.NoteAuthority(pool, m.Logs.Authority(pool)) || changed
 			lacking += c.Lacking(log)
 			m.behind = append(m.behind, c.Behind(log)...)
 			return changed

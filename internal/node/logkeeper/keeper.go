@@ -186,6 +186,15 @@ func (k *Keeper) Access(id manifest.Digest, key manifest.Key) Access {
 	return p.access(key)
 }
 
+// Authority says how recent our copy's guardian and hot key are. It is zero for a log that we cannot read.
+func (k *Keeper) Authority(id manifest.Digest) poollog.Authority {
+	p := k.pools()[id]
+	if p == nil || p.brief() == nil {
+		return poollog.Authority{}
+	}
+	return p.brief().authority
+}
+
 // Admits reports whether the holder of a key has any business in one of our pools.
 func (k *Keeper) Admits(key manifest.Key) bool {
 	for _, p := range k.pools() {

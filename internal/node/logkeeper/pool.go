@@ -31,6 +31,7 @@ type pool struct {
 type summary struct {
 	head      poollog.Head
 	hotKey    manifest.Key
+	authority poollog.Authority
 	notices   []manifest.Digest
 	operators map[manifest.Key]bool
 }
@@ -96,6 +97,7 @@ func (p *pool) read() (*poollog.Log, error) {
 
 func (p *pool) summarise() *summary {
 	s := &summary{head: p.log.Head(), hotKey: p.log.HotKey().Key, notices: p.log.NoticeDigests()}
+	s.authority = p.log.Authority()
 	if old := p.summary.Load(); old != nil && old.head == s.head {
 		s.operators = old.operators
 	} else {
@@ -117,7 +119,7 @@ func (p *pool) report(before *poollog.State, noticesBefore []manifest.Digest) {
 		first = p.log.State().Height - 1
 	}
 	for _, entry := range p.log.Entries()[first:] {
-		log.Info("the pool's log has a new entry", "height", entry.Height, "entry", entry.Change.Summary())
+		log.Info("the pool's log has a new entry", "height", entry.Height, "entry", entry.Summary())
 	}
 	for _, notice := range p.log.Notices() {
 		if !slices.Contains(noticesBefore, notice.Digest()) {

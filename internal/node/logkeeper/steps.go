@@ -1,7 +1,9 @@
 package logkeeper
 
 import (
+	"context"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -12,6 +14,7 @@ import (
 // call is one request of a pool, from the holder of a key.
 type call struct {
 	*Keeper
+	hungUp  <-chan struct{}
 	conn    *keyapi.Conn
 	request keyapi.Request
 	pool    manifest.Digest
@@ -20,8 +23,11 @@ type call struct {
 
 // Serve answers a request if it is one of the log's steps, and reports whether it was. The caller has checked that the
 // other end holds the key. An error ends the connection.
-func (k *Keeper) Serve(conn *keyapi.Conn, r keyapi.Request, pool manifest.Digest, key manifest.Key) (bool, error) {
-	c := call{k, conn, r, pool, key}
+// The caller ends ctx when it closes the connection.
+func (k *Keeper) Serve(
+	ctx context.Context, conn *keyapi.Conn, r keyapi.Request, pool manifest.Digest, key manifest.Key,
+) (bool, error) {
+	c := call{k, ctx.Done(), conn, r, pool, key}
 	switch r.Step {
 	case keyapi.Standing.Name:
 		return true, answer(c, keyapi.Standing, standing)
@@ -55,7 +61,10 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 	return step.Serve(c.conn, c.request, keyapi.InTurn(func(question Q) (A, error) {
 		var result A
 		if access == Reader {
-			defer c.takeReadersTurn()()
+			if !c.awaitReadersTurn() {
+				return result, net.ErrClosed
+			}
+			defer c.endReadersTurn(time.Now())
 		}
 		err := c.with(c.pool, func(log *poollog.Log) (err error) {
 			result, err = do(log, question)
@@ -69,12 +78,18 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 // them together get only a small part of one processor.
 const readersRest = 9
 
-func (k *Keeper) takeReadersTurn() (end func()) {
-	k.readersTurn <- struct{}{}
-	began := time.Now()
-	return func() {
-		time.AfterFunc(readersRest*time.Since(began), func() { <-k.readersTurn })
+// awaitReadersTurn reports false if the connection is closed first, so that no closed one keeps a request in memory.
+func (c call) awaitReadersTurn() bool {
+	select {
+	case c.readersTurn <- struct{}{}:
+		return true
+	case <-c.hungUp:
+		return false
 	}
+}
+
+func (k *Keeper) endReadersTurn(began time.Time) {
+	time.AfterFunc(readersRest*time.Since(began), func() { <-k.readersTurn })
 }
 
 func standing(log *poollog.Log, _ keyapi.None) (poollog.Standing, error) { return log.Standing(), nil }

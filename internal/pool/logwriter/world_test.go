@@ -38,11 +38,11 @@ type world struct {
 	keepers map[id]*logkeeper.Keeper // nil while the operator is down
 }
 
-func inWorld(t *testing.T, operators id, script func(*world), changes ...func(*manifest.PoolDefinition)) {
+func inWorld(t *testing.T, operators id, script func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(10 * testpool.Epoch)
-		w := &world{T: t, definition: testpool.Definition(operators, changes...)}
+		w := &world{T: t, definition: testpool.Definition(operators)}
 		w.pool = w.definition.ID()
 		w.folders = map[id]string{}
 		w.keepers = map[id]*logkeeper.Keeper{}
@@ -144,19 +144,19 @@ func (c *command) serveOne(operator id, keeper *logkeeper.Keeper, conn *keyapi.C
 		welcome := func(keyapi.Greeting) (keyapi.None, error) { return keyapi.None{}, nil }
 		return keyapi.Greet.Serve(conn, request, keyapi.InTurn(welcome))
 	}
-	_, err = keeper.Serve(conn, request, c.world.pool, key)
+	_, err = keeper.Serve(c.world.Context(), conn, request, c.world.pool, key)
 	return err
 }
 
-// order drafts an order for the latest state, has these guardian keys sign it, and appends it.
-func (c *command) order(order poollog.Order, guardian ...ed25519.PrivateKey) error {
+// order drafts an order for the latest state, has the guardian sign it, and appends it.
+func (c *command) order(order poollog.Order) error {
 	return c.Append(c.world.Context(), func(state *poollog.State) (*poollog.Change, error) {
-		return &poollog.Change{Mandate: testpool.Mandate(state, order, guardian...)}, nil
+		return &poollog.Change{Mandate: testpool.Mandate(state, order)}, nil
 	})
 }
 
-func (c *command) announce(order poollog.Order, guardian ...ed25519.PrivateKey) error {
-	return c.Announce(c.world.Context(), *testpool.Mandate(c.Log.State(), order, guardian...))
+func (c *command) announce(order poollog.Order) error {
+	return c.Announce(c.world.Context(), *testpool.Mandate(c.Log.State(), order))
 }
 
 func (c *command) nameHotKey(key ed25519.PrivateKey) error {

@@ -1,0 +1,102 @@
+package keymanager_test
+
+import (
+	"crypto/ed25519"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// lose restarts a member without some of the files of its logs. Its vault stays.
+func (m *member) lose(patterns ...string) {
+	m.stop()
+	for _, pattern := range patterns {
+		for _, path := range must(filepath.Glob(filepath.Join(m.folder, pattern))) {
+			m.w.ok(os.Remove(path))
+		}
+	}
+	m.start(m.disk.Durable())
+}
+
+func (p *pool) hotKeyNotice(key ed25519.PrivateKey) poollog.Mandate {
+	time.Sleep(time.Millisecond)
+	order := poollog.HotKey{Number: poollog.MomentOf(time.Now()), Key: manifest.KeyOf(key)}
+	return p.signed(poollog.Order{HotKey: &order})
+}
+
+func TestAMemberThatHasLostItsLogObeysNoReplacedGuardian(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		key := p.create(1, 2, 3, 4).PublicKey
+		thiefsKey := newKey()
+		stolenExit := p.signed(poollog.Order{Exit: []tbls.PublicKey{key}})
+		guardian := newKey()
+		p.order(poollog.Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(guardian)}}})
+		p.append(poollog.Change{Confirm: new(p.state.LastMandate)})
+		p.op[1].lose("*.log", "*.notes")
+
+		must(ask(p.callAs(manifest.ReaderKey(p.state.Pool), 1), keyapi.Notify, p.hotKeyNotice(thiefsKey)))
+		synctest.Wait()
+		if _, err := ask(p.callAs(thiefsKey, 1), keyapi.ShowExits, stolenExit); err == nil {
+			p.Error("the replaced guardian has ordered an exit")
+		}
+
+		p.spread()
+		p.guardian = guardian
+		must(ask(p.call(1), keyapi.ShowExits, p.signed(poollog.Order{Exit: []tbls.PublicKey{key}})))
+	})
+}
+
+func TestAMemberThatHasLostItsNotesObeysNoReplacedHotKey(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		hotKey := newKey()
+		notice := p.hotKeyNotice(hotKey)
+		must(ask(p.call(1), keyapi.Notify, notice))
+		synctest.Wait()
+		p.op[1].lose("*.notes")
+		if _, err := ask(p.call(1), keyapi.Survey, tbls.PublicKey{}); err == nil {
+			p.Error("the replaced hot key is served")
+		}
+		must(ask(p.callAs(manifest.ReaderKey(p.state.Pool), 1), keyapi.Notify, notice))
+		must(ask(p.callAs(hotKey, 1), keyapi.Survey, tbls.PublicKey{}))
+	})
+}
+
+// fromHost is a connection that comes from a host of its own.
+type fromHost struct {
+	net.Conn
+	host byte
+}
+
+func (c fromHost) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host)} }
+
+func TestAFloodOfReadersCrowdsOutOnlyItsOwnHosts(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		callFrom := func(host byte) *call {
+			ours, theirs := net.Pipe()
+			p.Cleanup(func() { _ = ours.Close() })
+			reader := manifest.KeyOf(manifest.ReaderKey(p.state.Pool))
+			go func() { _ = p.op[1].manager.ServePool(&keyapi.Conn{Conn: fromHost{theirs, host}}, reader) }()
+			c := &call{Conn: &keyapi.Conn{Conn: ours}}
+			must(ask(c, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: p.state.Pool}))
+			return c
+		}
+		owner := callFrom(1)
+		first := callFrom(2)
+		for i := range byte(100) {
+			callFrom(2 + i%8)
+		}
+		synctest.Wait()
+		must(ask(owner, keyapi.Notify, p.hotKeyNotice(newKey())))
+		if _, err := ask(first, keyapi.Standing, keyapi.None{}); err == nil {
+			p.Error("the flood has lost no connection")
+		}
+	})
+}
