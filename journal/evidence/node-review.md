@@ -20,6 +20,8 @@ The attacks on rule 5 and on split heads were made by reading the code against t
 
 The simulation could not find the first. Its nodes answer a request together, so no answer ever held a reading from another request.
 
+Two planted bugs, which ignore a jump of a node's clock, were no longer caught by their seed. One of them also passed the next 2,000 seeds. The simulation's check `unnoticed` now catches both.
+
 **The second fix has a price.** Nothing tells a node that rejects a chain from one that is stuck and still claims to be in sync. Such a node now costs its member the attestations from the next epoch on, until a person acts.
 A committee can carry that member, but it cannot take back a vote that helped to justify a bad chain. A rejecting node that fails, is slow or says that it is syncing is still replaced by the spare.
 
