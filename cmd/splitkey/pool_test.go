@@ -115,7 +115,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 		{"x" + guardian, `no operator "x"`},
 	})
 	s.ok(replace+" d"+guardian, "no seat left.\nd gets no new seats")
-	s.fails("pool plan --dir p --validators 1 --size 7", "operators with room")
+	s.fails("pool plan --dir p --validators 1 --size 7", "the 4 operators with room")
 	s.ok("pool plan --dir p --validators 1 --amount 31", "WARNING: a validator never starts")
 
 	s.refuses("pool exit --dir p", []mistake{

@@ -51,7 +51,7 @@ func (f *File) Verify(checked func()) (*poollog.State, error) {
 	faults := make([]error, len(f.Validators))
 	fanout.Cores(len(faults), func(i int) {
 		c := f.Validators[i]
-		if err := verifyValidator(state, c); err != nil {
+		if err := VerifyValidator(state, c); err != nil {
 			faults[i] = fmt.Errorf("validator %v: %w", c.PublicKey, err)
 		}
 		checked()
@@ -59,7 +59,8 @@ func (f *File) Verify(checked func()) (*poollog.State, error) {
 	return state, cmp.Or(faults...)
 }
 
-func verifyValidator(state *poollog.State, c *manifest.Certificate) error {
+// VerifyValidator checks one certificate of a file against a log.
+func VerifyValidator(state *poollog.State, c *manifest.Certificate) error {
 	if err := cmp.Or(state.Backs(c), c.Verify()); err != nil {
 		return err
 	}

@@ -127,23 +127,33 @@ func (m *machine) vouch() {
 
 // outvotedFaults returns the faults that the audit would count, if it knew of baitHigher. When more than f members'
 // nodes name a higher source, the other members cannot tell whether their own nodes lag, and so delay their plans.
-// Those members then count as faulty for that epoch, in which no duty is possible anyway: a start finds no plan.
-func (s *script) outvotedFaults() (faults scenario.Faults) {
+// If more than f members then start in that epoch, they are locked out until a person vouches.
+// So in that case alone, a delaying member that starts counts as faulty for the epoch: its absence is not short.
+func (s *simulation) outvotedFaults() (faults scenario.Faults) {
 	for _, bait := range s.faults {
-		if bait.With != baitHigher {
+		slot, _ := s.chain.SlotAt(origin.Add(milliseconds(bait.FromMS)))
+		if bait.With != baitHigher || !slices.Contains(s.higherSourceEpochs, s.chain.EpochOf(slot)) {
 			continue
 		}
-		misled := func(id uint32) bool {
+		isMisled := func(id uint32) bool {
 			return slices.ContainsFunc(s.faults, func(f fault) bool {
 				return f.With == baitHigher && f.Operator == id && f.FromMS == bait.FromMS
 			})
 		}
+		staysUp := func(id uint32) bool {
+			absences := s.happened.Of(id).Doing(scenario.Kill, scenario.Pause, scenario.Clock)
+			return !slices.ContainsFunc(absences, func(f scenario.Fault) bool {
+				return f.Touches(bait.FromMS, bait.FromMS+s.epochMS())
+			})
+		}
 		for _, set := range operatorSets(s.plan) {
-			others := slices.DeleteFunc(slices.Clone(set), misled)
-			if !slices.Contains(set, bait.Operator) || len(set)-len(others) <= len(set)/3 {
+			f := len(set) / 3
+			misled := len(set) - len(slices.DeleteFunc(slices.Clone(set), isMisled))
+			started := slices.DeleteFunc(slices.Clone(set), staysUp)
+			if !slices.Contains(set, bait.Operator) || misled <= f || len(started) <= f {
 				continue
 			}
-			for _, id := range others {
+			for _, id := range slices.DeleteFunc(started, isMisled) {
 				faults = append(faults, scenario.Fault{
 					Operator: id, Do: scenario.BeaconDown, FromMS: bait.FromMS, ToMS: s.asJudged(bait.Fault).ToMS,
 				})

@@ -58,6 +58,7 @@ func (s *simulation) violate(c Check, format string, args ...any) {
 }
 
 func (s *simulation) judge() {
+	s.happened = append(s.happened, s.outvotedFaults()...)
 	s.judgeSlashable(s.byzantine)
 	if s.consensusOff {
 		s.counts.ConsensusOff++

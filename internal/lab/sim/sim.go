@@ -112,7 +112,7 @@ func (s *simulation) setUp(seed uint64) {
 	if s.handover != nil {
 		s.prepareHandover(records)
 	}
-	s.happened = append(s.nodeFaults(), s.outvotedFaults()...)
+	s.happened = s.nodeFaults()
 	for _, id := range s.plan.OperatorIDs() {
 		for _, n := range s.nodes[id] {
 			for _, f := range n.faults {

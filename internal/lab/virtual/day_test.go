@@ -48,6 +48,7 @@ func TestSevenOperators(t *testing.T) {
 		n.RunTo(float64(slots))
 		// The liar also cheats when it deals, and then gets no share. An old share waits for every new member's proof.
 		liars := n.Operator(7).Shares().Validators
+		erasures := 0
 		for _, o := range n.Operators(1, 2, 3, 4, 5, 6) {
 			vault := o.Shares()
 			for key, shares := range vault.Validators {
@@ -55,6 +56,9 @@ func TestSevenOperators(t *testing.T) {
 					n.T.Errorf("operator %d should hold the new share of %v", o.ID, key)
 				}
 				erased := len(shares.Generations) == 1
+				if erased {
+					erasures++
+				}
 				if provable := liars[key].Newest().Share != nil; erased != provable {
 					n.T.Errorf("operator %d has erased its old share of %v: %v, want %v", o.ID, key, erased, provable)
 				}
@@ -62,6 +66,9 @@ func TestSevenOperators(t *testing.T) {
 					n.T.Errorf("operator %d has no limit for its old share of %v", o.ID, key)
 				}
 			}
+		}
+		if erasures == 0 {
+			n.T.Error("no resharing reached every new member, so no erasure was checked")
 		}
 	})
 	t.Logf("%d kills\n%s", len(result.Faults.Doing(scenario.Kill)), result.Summary())

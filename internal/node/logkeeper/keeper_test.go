@@ -247,6 +247,29 @@ func TestAPoolIsServedWhileItsDefinitionIsInTheFolder(t *testing.T) {
 	})
 }
 
+func TestDefinitionsAreReadAgainOnlyWhenTheFolderChangesOrTheScanIsOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newKeeper(t.TempDir(), 1, nil)
+		save := func(operators cluster.OperatorID, folderTime int64) manifest.Digest {
+			saved := testpool.Definition(operators)
+			must(t, os.WriteFile(filepath.Join(k.Folder, "pool.json"), saved.Text(), 0o600))
+			must(t, os.Chtimes(k.Folder, time.Time{}, time.Unix(folderTime, 0)))
+			return saved.ID()
+		}
+		expect := func(when string, pool manifest.Digest, want bool) {
+			if served := k.pools()[pool] != nil; served != want {
+				t.Errorf("%s: the pool is served: %v", when, served)
+			}
+		}
+		expect("at first", save(4, 1), true)
+		expect("after a change", save(5, 2), true)
+		last := save(6, 2)
+		expect("with no sign of a change", last, false)
+		time.Sleep(2 * scanLife)
+		expect("a while later", last, true)
+	})
+}
+
 func TestSampleMessage(t *testing.T) { samples.CheckFilled(t, MessageFormat) }
 
 func FuzzFrames(f *testing.F) {

@@ -179,6 +179,22 @@ func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
 	})
 }
 
+func TestAThiefRaisesNoWatermarkOfAFinishedImport(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		c := *w.pool.Validators()[0]
+		c.LowWatermark = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+		thief := w.hotKey()
+		_ = thief.append(poollog.Change{Watermarks: outcomes(&c)})
+		_ = thief.commit(&c)
+		o := w.done(w.importKeys(keys, 0))
+		if got := w.lowWatermarkAt(1, keys).Target; got != 13 || o.Epoch != 13 {
+			w.Errorf("the members sign from epoch %d, and the pool is told %d", got, o.Epoch)
+		}
+	})
+}
+
 func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()

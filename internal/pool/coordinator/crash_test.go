@@ -6,11 +6,9 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
@@ -47,16 +45,7 @@ func (c crash) during(w *world, command func()) (happened bool) {
 		}
 		return nil
 	}
-	var idle atomic.Bool // the target's last request changes nothing, so a crash there is like one at its next step
-	w.hooks(nil, func(of id, toPool bool, b []byte) error {
-		if of == target.record.ID && !toPool {
-			idle.Store(asksFor(b, keyapi.Greet.Name) || asksFor(b, keyapi.Standing.Name))
-		}
-		if idle.Load() {
-			return step(0)
-		}
-		return step(of)
-	})
+	w.hooks(nil, func(of id, _ bool, _ []byte) error { return step(of) })
 	if c.victim != 0 {
 		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
 	}

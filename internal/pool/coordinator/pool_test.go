@@ -214,6 +214,9 @@ func TestTheLargestHonestMessagesFit(t *testing.T) {
 		for i := range c.Handovers {
 			c.Handovers[i].From = math.MaxUint32
 		}
+		// A Byzantine member may pad a certificate with as many unknown fields as a reader takes.
+		padding := slices.Concat(codec.Marshal(codec.FirstOptional), codec.Marshal(make([]byte, codec.MaxUnknown-5)))
+		c.Unknown = codec.Unknown(padding)
 		c.LowWatermark = duty.Watermark{Source: 9999999, Target: 9999999, Slot: 999999999}
 		for name, message := range map[string]any{
 			"shown": keyapi.Result[keyapi.Shown]{Answer: keyapi.Shown{Certificate: &c}},

@@ -14,9 +14,44 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
+// saveClusterFile writes the cluster file anew. After a restore of the store, and while operators are silent, the
+// present file may know more than we do. Nothing of that is dropped.
 func (p *Pool) saveClusterFile() error {
 	file := clusterfile.File{Definition: p.Definition(), Entries: p.log.Entries(), Validators: p.Validators()}
+	if p.report.CanDecide && !slices.ContainsFunc(p.validators(), p.lacksCertificate) {
+		return manifest.Save(p.path(ClusterFile), file)
+	}
+	present, err := clusterfile.Load(p.path(ClusterFile))
+	if err != nil { // there is none, or it is damaged
+		return manifest.Save(p.path(ClusterFile), file)
+	}
+	if !p.report.CanDecide && len(present.Entries) > len(file.Entries) {
+		return nil
+	}
+	file.Validators = p.newestCertificates(present.Validators)
 	return manifest.Save(p.path(ClusterFile), file)
+}
+
+// newestCertificates is Validators, but takes a published certificate if it is valid and of a later generation.
+func (p *Pool) newestCertificates(published []*manifest.Certificate) (chosen []*manifest.Certificate) {
+	byTicket := map[manifest.Digest]*manifest.Certificate{}
+	for _, c := range published {
+		if c != nil {
+			byTicket[c.Ticket] = c
+		}
+	}
+	for _, v := range p.validators() {
+		c := p.current(v)
+		other := byTicket[v.Ticket]
+		isLater := other != nil && (c == nil || other.Generation > c.Generation)
+		if isLater && clusterfile.VerifyValidator(p.State(), other) == nil {
+			c = other
+		}
+		if c != nil {
+			chosen = append(chosen, c)
+		}
+	}
+	return chosen
 }
 
 // loadDeposits learns which deposits were written: from the store, and from each batch that the store does not know.

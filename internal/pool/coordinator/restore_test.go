@@ -2,11 +2,14 @@ package coordinator_test
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -25,6 +28,7 @@ func TestAnOlderOrLostStoreIsFetchedAgain(t *testing.T) {
 		want := w.clusterFile().Text()
 		for i, store := range stores {
 			w.reopen(store)
+			w.ok(os.Remove(w.path("pool", coordinator.ClusterFile)))
 			if count := must(w.pool.Discard(w.Context())); count > 0 {
 				w.Errorf("with store %d, discard gave up %d funded validators", i, count)
 			}
@@ -166,5 +170,67 @@ func TestTwoCopiesThatCreateAtOnceWarnOfEachOthersDeposits(t *testing.T) {
 			w.Error("both copies wrote the deposits with no warning")
 		}
 		w.allCanExit(3)
+	})
+}
+
+func TestAnOldStoreDropsNothingFromTheClusterFileWhileMembersAreSilent(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), []id{5, 6, 7, 8}))
+		old := w.store()
+		w.create(four)
+		want := w.clusterFile().Text()
+		for _, m := range w.everyone() { // first the members fall silent, and then the witnesses too
+			w.nodes[m].kill()
+			if m != 4 && m != 8 {
+				continue
+			}
+			for _, store := range [][]byte{old, nil} {
+				w.reopen(store)
+				_, _ = w.pool.Create(w.Context())
+				_, _ = w.pool.Discard(w.Context())
+				if file := w.clusterFile(); !bytes.Equal(file.Text(), want) {
+					w.Fatalf("with %d operators silent, the cluster file has %d validators", m, len(file.Validators))
+				}
+			}
+		}
+	})
+}
+
+func TestAnEditedClusterFileIsNotTakenIn(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), []id{5, 6, 7, 8}))
+		w.create(four)
+		edited := w.clusterFile()
+		edited.Validators[0].Receipts[0][0]++
+		w.ok(manifest.Save(w.path("pool", coordinator.ClusterFile), edited))
+		for _, m := range four {
+			w.nodes[m].kill()
+		}
+		w.reopen(nil)
+		if len(w.clusterFileAfterResume().Validators) > 0 {
+			w.Error("an edited certificate was taken in")
+		}
+	})
+}
+
+// The power fails while one of two keys is committed, so the store has a deposit that is in no file yet.
+func TestADepositThatWasInNoBatchComesWithAWarning(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.plan(four, []id{5, 6, 7, 8})
+		var crashed []byte
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if of == 8 && !toPool && asksFor(b, keyapi.Commit.Name) {
+				crashed = w.store()
+				return errors.New("connection reset")
+			}
+			return nil
+		})
+		must(w.pool.Create(w.Context()))
+		w.hooks(nil, nil)
+		w.nodes[8].kill()
+		for range 2 { // after the crash, and after a restore of the folder as the crash left it
+			w.restoreFolder(crashed)
+			w.warnsOfDeposit(must(w.pool.Create(w.Context())))
+		}
 	})
 }

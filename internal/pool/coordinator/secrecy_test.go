@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"bytes"
 	"crypto/ecdh"
+	"crypto/hpke"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
@@ -69,6 +70,32 @@ func (g *gathering) listen(w *world) {
 	})
 }
 
+// learnDeals asks each dealer for every deal a second time, in the member's name and with a key of ours.
+// So we know the dealt values, and can search for them.
+func (g *gathering) learnDeals(w *world) {
+	w.intercept(w.everyone(), func(_ id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
+		if step != keyapi.Deal.Name {
+			return honest(qs)
+		}
+		for _, question := range qs {
+			key := must(hpke.DHKEM(ecdh.X25519()).GenerateKey())
+			request := must(codec.Unmarshal[dkg.DealRequest](question))
+			request.Key = key.PublicKey().Bytes()
+			request.Signature = manifest.Signature{}
+			statement := manifest.Hash(dkg.DealRequestFormat, request)
+			request.Signature = manifest.Sign(w.nodes[request.From].identity, statement)
+			answers, _ := honest([]codec.Raw{codec.Marshal(request)})
+			box := must(codec.Unmarshal[dkg.SealedDeal](answers[0])).Box
+			opened := must(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), statement[:], box))
+			value := must(tbls.SecretKeyFromBytes(opened))
+			g.Lock()
+			g.secrets[value.PublicKey()] = value
+			g.Unlock()
+		}
+		return honest(qs)
+	})
+}
+
 // look adds what is stored now. Nobody is taken to erase anything.
 func (g *gathering) look(w *world) {
 	g.Lock()
@@ -88,13 +115,10 @@ func (g *gathering) look(w *world) {
 	}))
 }
 
-// solve adds the value at 0 of each of the validator's own polynomials, which nobody should have.
+// solve adds each polynomial's value at 0, which nobody should have.
 // It takes a threshold of values, and no fewer may do.
 func (g *gathering) solve(t *testing.T) {
 	for _, p := range g.polynomials {
-		if p.dealer != 0 {
-			continue // its values never leave their boxes, so we know them only by their keys
-		}
 		var xs []int
 		var values []*tbls.SecretKey
 		for x := 1; x < len(p.keys); x++ {
@@ -137,7 +161,7 @@ func (g *gathering) known(party id) map[tbls.PublicKey]bool {
 	for piece := range pieces {
 		data = append(data, piece...)
 		if value, err := tbls.SecretKeyFromBytes([]byte(piece)); err == nil {
-			known[value.PublicKey()] = true // we know a dealt value only by its key
+			known[value.PublicKey()] = true // a dealer's own value is in no box, so we know it only by its key
 		}
 		if key, err := ecdh.X25519().NewPrivateKey([]byte(piece)); err == nil {
 			opens[string(key.PublicKey().Bytes())] = true
@@ -192,6 +216,7 @@ func checkSecrecy(w *world, members []id) {
 	g := &gathering{heard: map[id][]byte{}, polynomials: map[tbls.PublicKey]polynomial{},
 		secrets: map[tbls.PublicKey]*tbls.SecretKey{}, members: map[manifest.Digest]manifest.Committee{}}
 	g.listen(w)
+	g.learnDeals(w)
 	w.create(members)
 	for _, change := range []func() (*coordinator.Outcome, error){
 		func() (*coordinator.Outcome, error) { return w.pool.Replace(t.Context(), id(len(members)), 8) },
