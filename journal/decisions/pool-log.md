@@ -91,6 +91,8 @@ An operator that holds a cancellation still refuses the entry. If a cancellation
 | Ids of 64 bits or more | Every frame, log line and page would carry them |
 | **An id counts only within its pool, and links go by identity key** | Chosen. An operator gives a peer a local id if two pools clash |
 
+A committee's id now covers its members' identities. It had also chosen the first leader, and the lab's lies, so tests with fresh identities began to differ from run to run. Both now go by a hash of the ids alone, as they did before.
+
 ## Wrong guesses
 
 - **"Only a key's first resharing after a takeover can have had an earlier watermark."** A takeover can drop two generations. A restored member could then have planned a surrounding vote.

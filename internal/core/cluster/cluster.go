@@ -85,6 +85,9 @@ type Committee struct {
 	ID         CommitteeID
 	Members    []OperatorID // local ids, in the order of their ids in the pool
 	Validators []*Validator // by index
+	// Seed shifts whose turn it is to lead. Unlike ID, it is a hash of the members' ids alone, so a scenario has the
+	// same leaders in every run.
+	Seed [8]byte
 }
 
 // F returns how many faulty members the committee tolerates.
@@ -96,9 +99,9 @@ func (c *Committee) Threshold() int { return 2*c.F() + 1 }
 // Position returns an operator's place in Members, or -1.
 func (c *Committee) Position(id OperatorID) int { return slices.Index(c.Members, id) }
 
-// ordered returns v's operators in the order of their ids in the pool, and the id of their committee. Operators of two
-// pools can have the same id, so the committee's id covers the identities too.
-func (c *Cluster) ordered(v *Validator) ([]OperatorID, CommitteeID) {
+// newCommittee returns the committee of v's operators, with no validators. Operators of two pools can have the same id,
+// so the committee's id covers the identities too.
+func (c *Cluster) newCommittee(v *Validator) *Committee {
 	type seat struct{ number, local OperatorID }
 	seats := make([]seat, len(v.Operators))
 	for k, local := range v.Operators {
@@ -113,12 +116,15 @@ func (c *Cluster) ordered(v *Validator) ([]OperatorID, CommitteeID) {
 	for k, s := range seats {
 		members[k] = s.local
 		hashed = binary.BigEndian.AppendUint32(hashed, uint32(s.number))
-		if operator := c.Operator(s.local); operator != nil {
+	}
+	seed := sha256.Sum256(hashed)
+	for _, member := range members {
+		if operator := c.Operator(member); operator != nil {
 			hashed = append(hashed, operator.Identity...)
 		}
 	}
 	sum := sha256.Sum256(hashed)
-	return members, CommitteeID(sum[:])
+	return &Committee{ID: CommitteeID(sum[:]), Members: members, Seed: [8]byte(seed[:])}
 }
 
 // Cluster is a checked set of operators and validators. What its methods return must not be changed.
@@ -174,14 +180,13 @@ func assemble(network duty.Network, operators []Operator, validators []Validator
 }
 
 func (c *Cluster) committeeOf(v *Validator) *Committee {
-	members, id := c.ordered(v)
-	if known := c.byID[id]; known != nil {
+	committee := c.newCommittee(v)
+	if known := c.byID[committee.ID]; known != nil {
 		return known
 	}
-	committee := &Committee{ID: id, Members: members}
-	c.byID[id] = committee
+	c.byID[committee.ID] = committee
 	c.committees = append(c.committees, committee)
-	for _, member := range members {
+	for _, member := range committee.Members {
 		c.seats[member] = append(c.seats[member], committee)
 	}
 	return committee

@@ -47,7 +47,8 @@ func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreemen
 // Voters returns the QBFT committee of an instance. The first leader changes with every slot.
 // The first leader also differs between committees, so that no operator leads all of its committees at once.
 func Voters(c *cluster.Cluster, id wire.Instance) qbft.Committee {
-	members := c.Committee(id.Committee).Members
+	committee := c.Committee(id.Committee)
+	members := committee.Members
 	keys := make([]ed25519.PublicKey, len(members))
 	for i, member := range members {
 		keys[i] = c.Operator(member).Identity
@@ -55,7 +56,7 @@ func Voters(c *cluster.Cluster, id wire.Instance) qbft.Committee {
 	return qbft.Committee{
 		Instance:    id.Name(c.Network),
 		Keys:        keys,
-		FirstLeader: qbft.Member(firstPlace(id, len(members))),
+		FirstLeader: qbft.Member(firstPlace(committee, id)),
 		Leaderless:  id.Kind.Leaderless(),
 	}
 }

@@ -23,7 +23,7 @@ func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
 
 // inTurn returns so many members, from the instance's first place on.
 func inTurn(c *cluster.Committee, id wire.Instance, count int) []cluster.OperatorID {
-	first := firstPlace(id, len(c.Members))
+	first := firstPlace(c, id)
 	chosen := make([]cluster.OperatorID, count)
 	for i := range chosen {
 		chosen[i] = c.Members[(first+i)%len(c.Members)]

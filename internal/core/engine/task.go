@@ -68,8 +68,8 @@ func (in *instance) hear(from cluster.OperatorID) {
 func (in *instance) timeLeft() time.Duration { return in.pace.due.Sub(in.now.Wall) }
 
 // firstPlace returns the place of an instance's first leader and first collector.
-func firstPlace(id wire.Instance, members int) int {
-	return int((uint64(id.Slot) + uint64(id.Committee[0]) + id.Part) % uint64(members))
+func firstPlace(c *cluster.Committee, id wire.Instance) int {
+	return int((uint64(id.Slot) + uint64(c.Seed[0]) + id.Part) % uint64(len(c.Members)))
 }
 
 // advance takes a task as far as it can go now. It is safe to call at any time.

@@ -130,9 +130,12 @@ var ErrForged = errors.New("the entry is not one that the witnesses have decided
 
 // Offer takes those of some entries that continue the log, or that lead to a later takeover. It passes over the rest.
 func (l *Log) Offer(entries []Decided) error {
-	for len(entries) > 0 {
+	// An honest offer has at most one takeover that we cannot verify yet. Each costs many signature checks.
+	for unverified := 0; len(entries) > 0 && unverified < 2; {
 		taken, err := l.offerFirst(entries)
-		if err != nil {
+		if errors.Is(err, errUnverified) {
+			unverified++
+		} else if err != nil {
 			return err
 		}
 		entries = entries[taken:]
@@ -162,20 +165,27 @@ func (l *Log) offerFirst(entries []Decided) (int, error) {
 	return count, l.continueFrom(l.state.clone(), entries[:count])
 }
 
-// beginBranch checks a decided takeover against our own log's guardian and operators. A takeover that fails may still
-// be genuine: we may lack the entry that names its guardian. It will be offered again.
+// errUnverified is for a takeover that may still be genuine: we may lack the entry that names its guardian.
+var errUnverified = errors.New("our log's guardian and operators have not signed the takeover")
+
+// beginBranch checks a decided takeover against our own log's guardian and operators.
 func (l *Log) beginBranch(decided *Decided) error {
-	number := decided.Takeover().Number
-	if len(l.branch) > 0 && number <= l.branch[len(l.branch)-1].Takeover().Number {
+	takeover := decided.Takeover()
+	latest := l.state.Takeover
+	if len(l.branch) > 0 {
+		latest = l.branch[len(l.branch)-1].Takeover().Number
+	}
+	if takeover.Number <= latest || l.notes.cancels(decided.Digest()) {
 		return nil
 	}
 	err := errors.Join(
 		decided.checkShape(),
 		decided.Mandate.Verify(l.state.Pool, l.state.Guardian),
-		l.state.checkTakeover(decided.Takeover()),
+		l.state.checkTakeover(takeover),
+		l.state.checkQuorum(decided),
 	)
-	if err != nil || l.state.checkQuorum(decided) != nil || l.notes.cancels(decided.Digest()) {
-		return nil //nolint:nilerr // see above
+	if err != nil {
+		return errUnverified
 	}
 	l.branch = []Decided{*decided}
 	return l.followBranch()

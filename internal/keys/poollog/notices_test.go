@@ -224,8 +224,23 @@ func TestATakeoverNeedsTheGuardianAndItsOwnWitnesses(t *testing.T) {
 	earlier := r.takeover(4, firstFour, newGuardian)
 	later := r.takeover(4, otherFour, newGuardian)
 	r.must(r.Offer([]Decided{endorsed(later, 1, 2, 3), endorsed(earlier, 1, 2, 3)}))
+	expect(t, r.Hear(earlier), "or a later one")
 	if state := r.State(); !slices.Equal(state.Witnesses.IDs(), otherFour) || state.HotKey.Key != newHotKey {
 		t.Errorf("the witnesses are %v, and the hot key is %v", state.Witnesses.IDs(), state.HotKey)
+	}
+}
+
+func TestAnOfferOfJunkTakeoversIsNotCheckedToItsEnd(t *testing.T) {
+	r := newReplica(t)
+	junk := endorsed(r.takeover(0, firstFour, testpool.HotKey), 1, 2, 3)
+	good := testpool.Decide(r.State(), r.mandate(admitNine))
+	r.must(r.Offer([]Decided{junk, junk, good}))
+	if r.State().Height != 0 {
+		t.Error("it has read on after two takeovers that do not verify")
+	}
+	r.must(r.Offer([]Decided{junk, good}))
+	if r.State().Height != 1 {
+		t.Error("one takeover that it cannot verify has kept the entries out")
 	}
 }
 

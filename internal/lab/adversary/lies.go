@@ -64,6 +64,9 @@ func (a *adversary) liesFor(id wire.Instance) lies {
 
 // gangRandom returns randomness that is the same for every member of the gang that asks the same question about the same instance.
 func (a *adversary) gangRandom(id wire.Instance, question string) *rand.Rand {
+	if committee := a.Cluster.Committee(id.Committee); committee != nil {
+		id.Committee = committee.Seed // which, unlike its id, is the same in every run
+	}
 	sum := sha256.Sum256(append(id.Name(a.Cluster.Network), question...))
 	return rand.New(rand.NewPCG(a.seed, binary.LittleEndian.Uint64(sum[:])))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -58,14 +59,19 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 	if access == None {
 		return errors.New("its key is not the pool's")
 	}
-	return step.Serve(c.conn, c.request, keyapi.InTurn(func(question Q) (A, error) {
-		var result A
-		if access == Reader {
-			if !c.awaitReadersTurn() {
-				return result, net.ErrClosed
-			}
-			defer c.endReadersTurn(time.Now())
+	// A reader's turn covers the decoding and the work, but not the writing, which a reader can stall.
+	endTurn := func() {}
+	if access == Reader {
+		if !c.awaitReadersTurn() {
+			return net.ErrClosed
 		}
+		began := time.Now()
+		endTurn = sync.OnceFunc(func() { c.endReadersTurn(began) })
+	}
+	defer endTurn()
+	return step.Serve(c.conn, c.request, keyapi.InTurn(func(question Q) (A, error) {
+		defer endTurn()
+		var result A
 		err := c.with(c.pool, func(log *poollog.Log) (err error) {
 			result, err = do(log, question)
 			return err

@@ -96,7 +96,7 @@ func (c *caller) order(order poollog.Order) error {
 		HotKey: c.writer.Log.HotKeyNotice()}
 	entry.Mandate = &mandates[0]
 	proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: entry}
-	if err := ask(c.connect(1), keyapi.PrepareEntry, proposal); err != nil {
+	if err := ask(c.connect(c.state().Witnesses[0].ID), keyapi.PrepareEntry, proposal); err != nil {
 		return err
 	}
 	defer c.writer.Spread(c.w.Context())
