@@ -5,6 +5,7 @@ LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 SOAK   ?= 10m
 SEEDS  ?= 100
 PART   ?= 1/1
+HISTORIES ?= 10000
 # A count, since with a duration Go's fuzzer now and then reports its own deadline as a failure.
 FUZZ   ?= 50000x
 
@@ -13,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults seeds wrong-fields soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -85,6 +86,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
+
+histories: ## the pool and the key managers in HISTORIES drawn histories: some CPU-hours, so PART=3/20 runs one part
+	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
 
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range
 	bin/devnet soak --first $(SEEDS) --failures 10

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
@@ -49,19 +50,31 @@ var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi
 // Links wraps an operator's links, so that the operator cheats for as long as how returns any Byzantine behaviour.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
 	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) {
-		cfg.Clients = &cheat{
-			Manager: cfg.Clients.(*keymanager.Manager), identity: cfg.Identity, how: how, log: log,
-			byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{}, bySession: map[manifest.Digest]attempt{},
-		}
+		cfg.Clients = newCheat(cfg.Clients.(*keymanager.Manager), how, log)
 		return open(cfg, handler)
+	}
+}
+
+// Conn wraps one of a key manager's connections from a pool, as Links wraps them all. The number chooses the first trick.
+func Conn(conn net.Conn, m *keymanager.Manager, number int, how func() []string, log *slog.Logger) net.Conn {
+	c := newCheat(m, how, log)
+	c.firstTrick = number
+	return &poolConn{Conn: conn, cheat: c}
+}
+
+func newCheat(m *keymanager.Manager, how func() []string, log *slog.Logger) *cheat {
+	return &cheat{
+		Manager: m, identity: m.ShareDB.Contents().Identity, how: how, log: log,
+		byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{}, bySession: map[manifest.Digest]attempt{},
 	}
 }
 
 type cheat struct {
 	*keymanager.Manager
-	identity ed25519.PrivateKey
-	how      func() []string
-	log      *slog.Logger
+	identity   ed25519.PrivateKey
+	how        func() []string
+	log        *slog.Logger
+	firstTrick int
 
 	mu        sync.Mutex
 	byTicket  map[manifest.Digest]trick
@@ -89,7 +102,7 @@ func (c *cheat) chooseTrick(session dkg.Session) trick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byTicket[session.Ticket] == "" {
-		c.byTicket[session.Ticket] = tricks[len(c.byTicket)%len(tricks)]
+		c.byTicket[session.Ticket] = tricks[(c.firstTrick+len(c.byTicket))%len(tricks)]
 		c.log.Info("cheating", "by", c.byTicket[session.Ticket])
 	}
 	c.bySession[session.Digest()] = attempt{c.byTicket[session.Ticket], session.Members, forged}

@@ -1,0 +1,154 @@
+package histories
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	tallyFile = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
+	expected  = flag.Int("expect", 0, "how many histories the tally must have")
+)
+
+// The cases that a sweep must meet.
+const (
+	caseTwoCopies    = "pool: two copies run at once"
+	caseThreeCopies  = "pool: three copies run at once"
+	casePoolRestored = "pool: a copy is restored from a backup"
+	caseStoreLost    = "pool: a copy loses its store"
+	casePoolPauses   = "pool: a command stands still"
+
+	caseRivalEntries    = "log: two entries are proposed for one place"
+	caseLockFinished    = "log: a writer finishes a lock"
+	caseWitnessRestored = "log: a witness loses votes in a restore"
+	caseVotesAgain      = "log: a witness is asked to vote again after losing its vote"
+	caseNewWitnesses    = "log: the witnesses change"
+	caseLaterWatermark  = "log: a sharing gets a later watermark"
+	caseDealtAgain      = "log: a generation is dealt again"
+	caseTakeover        = "log: a takeover replaces witnesses that are gone"
+
+	caseCheatVotes      = "cheat: votes against the rules"
+	caseCheatHidesLock  = "cheat: hides its lock"
+	caseCheatHandsOver  = "cheat: hands over against the rules"
+	caseCheatMisreports = "cheat: lies about what it holds"
+
+	caseGone              = "operator: is gone for good"
+	caseWrongClock        = "operator: has a wrong clock"
+	caseClockAndNode      = "operator: has a wrong clock, and its node agrees"
+	caseShareRestoredAway = "operator: loses a share in a restore"
+	caseLimitForgotten    = "operator: loses a signing limit in a restore"
+	caseHandoverRefused   = "operator: refuses to hand over"
+	caseErased            = "operator: erases an old share"
+	caseLinksCut          = "operator: hears no other"
+	caseNoFinality        = "chain: has no finality"
+
+	caseResharedSigns = "key: signs after a resharing"
+	caseOwed          = "key: must sign once the faults end"
+	caseNeedsCommands = "key: is stopped until commands bring it back"
+	caseStranded      = "key: has lost over f listed members, and exits"
+	caseLostToFaults  = "key: has lost its threshold to faults"
+)
+
+// The cases that lie outside the promises. They are counted, and need not come up.
+const (
+	caseLostAfterProof = "outside: a fault takes new shares in the epoch of their proofs, and the old ones are erased"
+	caseTooManyForgot  = "outside: over f former members cheat or lose their limits, and could sign on"
+)
+
+const (
+	thePools    = "the pool's"
+	anOperators = "an operator's"
+)
+
+func caseOfLie(whose string, l lie) string { return fmt.Sprintf("node: %s %s", whose, l) }
+
+func caseOfTrick(trick string) string { return "cheat: " + trick }
+
+func caseOfSuccess(task string) string { return "command: " + strings.Fields(task)[0] + " succeeds" }
+
+func requiredCases() []string {
+	cases := []string{
+		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
+		caseRivalEntries, caseLockFinished, caseWitnessRestored, caseVotesAgain, caseNewWitnesses, caseLaterWatermark,
+		caseDealtAgain, caseTakeover,
+		caseCheatVotes, caseCheatHidesLock, caseCheatHandsOver, caseCheatMisreports,
+		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
+		caseErased, caseLinksCut, caseNoFinality,
+		caseResharedSigns, caseOwed, caseNeedsCommands, caseStranded, caseLostToFaults,
+	}
+	for _, kind := range taskKinds {
+		cases = append(cases, caseOfSuccess(kind))
+	}
+	for _, l := range lies {
+		cases = append(cases, caseOfLie(thePools, l), caseOfLie(anOperators, l))
+	}
+	for _, step := range steps {
+		for _, when := range []moment{before, after} {
+			cases = append(cases, trap{poolCrash, when, step, 0}.String(), trap{operatorCrash, when, step, 0}.String())
+		}
+	}
+	for _, step := range vaultSteps {
+		cases = append(cases, trap{operatorCrash, writing, step, 0}.String())
+	}
+	return cases
+}
+
+// result is one line of the tally.
+type result struct {
+	Seed   uint64
+	Failed bool
+	Cases  []string
+}
+
+// addToTally appends with one write, so that many processes can share the file.
+func addToTally(t *testing.T, r result) {
+	if *tallyFile == "" {
+		return
+	}
+	file := must(os.OpenFile(*tallyFile, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600))
+	t.Cleanup(func() { check(file.Close()) })
+	must(file.Write(append(must(json.Marshal(r)), '\n')))
+}
+
+// TestTally ends a sweep. It prints in how many histories each case came up.
+func TestTally(t *testing.T) {
+	if *expected == 0 {
+		t.Skip("make histories runs this")
+	}
+	counts := map[string]int{}
+	seeds := map[uint64]bool{}
+	var failed []uint64
+	for line := range bytes.Lines(must(os.ReadFile(*tallyFile))) {
+		var r result
+		check(json.Unmarshal(line, &r))
+		seeds[r.Seed] = true
+		if r.Failed {
+			failed = append(failed, r.Seed)
+		}
+		for _, name := range r.Cases {
+			counts[name]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%6d  %s\n", counts[name], name)
+	}
+	fmt.Printf("%6d  histories, of which %d failed\n", len(seeds), len(failed))
+	if len(seeds) < *expected {
+		t.Errorf("only %d of %d histories ran to their end", len(seeds), *expected)
+	}
+	if len(failed) > 0 {
+		t.Errorf("these seeds failed: %v", slices.Sorted(slices.Values(failed)))
+	}
+	for _, name := range requiredCases() {
+		if counts[name] == 0 {
+			t.Errorf("this case never came up: %s", name)
+		}
+	}
+}

@@ -1,0 +1,265 @@
+package histories
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// mostKeys bounds the keys that a history generates, and so its cost.
+const mostKeys = 3
+
+// poolCopy is one copy of the pool's folder.
+type poolCopy struct {
+	name   string
+	folder string
+	busy   bool
+}
+
+// task is what a staker asks of the pool.
+type task struct {
+	name string
+	do   func(context.Context, *coordinator.Pool) (*coordinator.Outcome, error)
+}
+
+// taskKinds draws each kind of task as often as it is listed.
+var taskKinds = []string{
+	"create", "import", "replace", "replace", "replace", "replace", "refresh", "refresh", "refresh", "refresh",
+	"resize", "resume", "discard", "witnesses", "add", "vouch",
+}
+
+func (w *world) drawTask(kind string, d dice) task {
+	size := pick(d, w.sizes...)
+	switch kind {
+	case "create":
+		return create(size, 1+d.IntN(2))
+	case "import":
+		return importKeys(size, some(d, 1+d.IntN(len(w.wholeKeys)), w.wholeKeys))
+	case "replace":
+		chosen := some(d, 1+d.IntN(2), w.ids())
+		return replace(chosen[0], chosen[1:]...)
+	case "refresh":
+		return refresh
+	case "resize":
+		return task{fmt.Sprint("resize ", size), func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Resize(ctx, nil, size)
+		}}
+	case "discard":
+		return discard
+	case "witnesses":
+		witnesses := some(d, size, w.ids())
+		return plain(fmt.Sprint("witnesses ", witnesses), func(ctx context.Context, p *coordinator.Pool) error {
+			return p.SetWitnesses(ctx, witnesses)
+		})
+	case "add":
+		return add(w.operators)
+	case "vouch":
+		return vouch
+	}
+	return resume
+}
+
+// plain is a task with no outcome.
+func plain(name string, do func(context.Context, *coordinator.Pool) error) task {
+	return task{name, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		return nil, do(ctx, p)
+	}}
+}
+
+func create(size, count int) task {
+	return task{fmt.Sprintf("create %d of %d", count, size),
+		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			if err := p.ReadLog(ctx); err != nil {
+				return nil, err
+			}
+			committees, err := p.ChooseCommittees([]int{size, size}[:count])
+			if err == nil && len(p.State().Validators) < mostKeys {
+				_ = p.Plan(committees, coordinator.ValidatorOptions{}) // refused while an earlier plan waits
+			}
+			return p.Create(ctx)
+		}}
+}
+
+func importKeys(size int, keys []coordinator.WholeKey) task {
+	return task{fmt.Sprintf("import %d to %d", len(keys), size),
+		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Import(ctx, keys, size, 0, coordinator.ValidatorOptions{})
+		}}
+}
+
+func replace(leaver id, with ...id) task {
+	return task{fmt.Sprint("replace ", leaver, " with ", with),
+		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Replace(ctx, leaver, with...)
+		}}
+}
+
+// add admits those of some operators that the pool has retired.
+func add(operators []*operator) task {
+	return plain("add", func(ctx context.Context, p *coordinator.Pool) error {
+		var records []manifest.OperatorRecord
+		for _, o := range operators {
+			records = append(records, o.record)
+		}
+		return p.Add(ctx, records...)
+	})
+}
+
+var (
+	refresh = task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		return p.Refresh(ctx, nil)
+	}}
+	resume = task{"resume", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		return p.Resume(ctx)
+	}}
+	discard = plain("discard", func(ctx context.Context, p *coordinator.Pool) error {
+		_, err := p.Discard(ctx)
+		return err
+	})
+	vouch = plain("vouch", func(ctx context.Context, p *coordinator.Pool) error {
+		_, err := p.Vouch(ctx)
+		return err
+	})
+)
+
+// command is one run of a task on one copy, with the faults that are drawn for it.
+type command struct {
+	task
+	w    *world
+	copy *poolCopy
+	node *beaconNode
+
+	without  []id
+	latency  time.Duration // the longest that a request takes
+	wireSeed uint64
+	traps    []*trap
+	pauseAt  int // the stage before which the pool's machine stands still, counted from 1
+	pause    time.Duration
+
+	cutOff  map[id]bool // the operators that it cannot reach
+	dialled map[id]uint64
+	cancel  context.CancelFunc
+	crashed bool
+	ended   bool
+}
+
+func (w *world) newCommand(on *poolCopy, t task, d dice) *command {
+	return &command{
+		task: t, w: w, copy: on, node: &beaconNode{w: w, whose: thePools},
+		latency: 20 * time.Millisecond, wireSeed: d.Uint64(), cutOff: map[id]bool{}, dialled: map[id]uint64{},
+	}
+}
+
+func (c *command) drawFaults(d dice) {
+	c.latency = pick(d, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, time.Second)
+	for range pick(d, 0, 1, 1, 2, 3) {
+		c.traps = append(c.traps, drawTrap(d))
+	}
+	if d.oneIn(6) {
+		c.node.lie = pick(d, lies...)
+	}
+	if d.oneIn(6) {
+		c.cutOffSome(d)
+	}
+	if d.oneIn(5) {
+		c.pauseAt = 1 + d.IntN(12)
+		c.pause = d.upTo(pick(d, slotLength, 3*epochLength))
+	}
+	if d.oneIn(3) {
+		c.without = c.w.ids() // the staker accepts a committee with no share to spare
+	}
+}
+
+func (c *command) cutOffSome(d dice) {
+	ids := some(d, pick(d, 1, 1, 2, 3), c.w.ids())
+	for _, operator := range ids {
+		c.cutOff[operator] = true
+	}
+	c.w.tell("%s cannot reach %v", c.copy.name, ids)
+}
+
+// crash keeps the copy's folder as it is now. The command runs to its end, unheard, in a folder that nobody reads.
+func (c *command) crash() {
+	if !c.crashed {
+		c.crashed = true
+		c.copy.folder = c.w.newFolder(readFiles(c.copy.folder))
+		c.cancel()
+	}
+}
+
+// run opens the copy, as a process would, and returns why the task has failed in whole or in part.
+func (c *command) run() error {
+	w := c.w
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	var folder string
+	w.locked(func() {
+		c.cancel = cancel
+		folder = c.copy.folder
+		c.noteRivals()
+		w.tell("%s begins: %s", c.copy.name, c.name)
+		if c.node.lie != "" {
+			w.tell("%s's node %s", c.copy.name, c.node.lie)
+		}
+	})
+	p, err := coordinator.Open(folder, password)
+	if err != nil {
+		w.locked(func() { w.fail("a copy of the pool cannot be opened: %v", err) })
+		return err
+	}
+	check(p.UnlockGuardian(w.guardianFile(), password))
+	p.Beacon = c.node
+	p.Dial = c.dial
+	p.Without = c.without
+	stage := 0
+	p.Progress = func(name string, _, _ int) {
+		stage++
+		if stage == c.pauseAt {
+			w.locked(func() {
+				w.tell("%s stands still for %.0f s before %s", c.copy.name, c.pause.Seconds(), name)
+				w.cameUp(casePoolPauses)
+			})
+			wait.Sleep(ctx, c.pause)
+		}
+	}
+
+	outcome, err := c.do(ctx, p)
+	state := p.State()
+	check(p.Close())
+	var details string
+	if outcome != nil {
+		err = errors.Join(err, outcome.Err())
+		details = outcome.String()
+	}
+	w.locked(func() {
+		c.ended = true
+		c.copy.busy = false
+		w.noteState(state)
+		if c.crashed {
+			return
+		}
+		w.tell("%s ends: %v\n%s", c.copy.name, err, details)
+		if err == nil {
+			w.cameUp(caseOfSuccess(c.name))
+		}
+	})
+	return err
+}
+
+func (c *command) noteRivals() {
+	rivals := 0
+	for _, other := range c.w.copies {
+		if other.busy {
+			rivals++
+		}
+	}
+	c.copy.busy = true
+	if rivals > 0 {
+		c.w.cameUp([]string{caseTwoCopies, caseThreeCopies}[rivals-1])
+	}
+}

@@ -1,0 +1,18 @@
+// Package histories runs the real pool, key managers and log keepers through drawn histories of commands and faults,
+// in virtual time. It has only tests. `make histories` runs 10,000 of them.
+//
+// A history is a few acts. In each act some faults begin or end, and then up to three copies of the pool's folder run
+// a command each, at the same time. After the last act the faults end, and a staker mends what commands can mend.
+//
+// Three promises are checked, from the operators' disks and from the messages between pool and operators:
+//
+//  1. No key has two signing committees. Nor do the witnesses decide two entries in one place of the log.
+//  2. No key that has a threshold of live shares loses that threshold through a command.
+//  3. Once the faults end, commands alone bring back every such key, unless over f of its listed members are gone.
+//
+// The operators have no engine, so a history shows who may sign and not who does. Package lab/virtual tests commands
+// beside duties.
+//
+// A seed fixes all that is drawn. Go's scheduler and the order of maps still vary, so a failure may take several
+// runs of its seed to come back. A failed history prints its story.
+package histories

@@ -1,0 +1,309 @@
+package histories
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// keyWatch is all that the operators' vaults have ever held. It checks the first two promises.
+type keyWatch struct {
+	sharings map[manifest.Digest]*sharing
+	byKey    map[tbls.PublicKey][]*sharing
+	// live has the keys of which honest operators held a threshold of shares when the world last looked.
+	live map[tbls.PublicKey]bool
+	// harmedAt is when a fault last left one of a key's sharings with under a threshold of shares.
+	harmedAt map[tbls.PublicKey]time.Time
+	// forgot has the members that a restore has robbed of a generation's signing limit.
+	forgot map[sharedb.GenerationName][]id
+}
+
+func newKeyWatch() keyWatch {
+	return keyWatch{
+		sharings: map[manifest.Digest]*sharing{},
+		byKey:    map[tbls.PublicKey][]*sharing{},
+		live:     map[tbls.PublicKey]bool{},
+		harmedAt: map[tbls.PublicKey]time.Time{},
+		forgot:   map[sharedb.GenerationName][]id{},
+	}
+}
+
+type sharing struct {
+	manifest.Sharing
+	digest        manifest.Digest
+	everHeld      map[id]bool
+	everCertified map[id]bool
+	lowWatermarks map[duty.Watermark]bool    // with which honest members have had it in service
+	signers       map[duty.Epoch]map[id]bool // the honest members that could sign an epoch's vote at any time in it
+}
+
+func (s *sharing) threshold() int { return 2*f(len(s.Members)) + 1 }
+
+func (s *sharing) String() string {
+	return fmt.Sprintf("%s generation %d (%.2x, %v)", short(s.PublicKey), s.Generation, s.digest[:], s.Members.IDs())
+}
+
+func short(key tbls.PublicKey) string { return fmt.Sprintf("key %.3x", key[:]) }
+
+// holding is what one vault holds.
+type holding struct {
+	shares    map[*sharing]bool
+	certified map[*sharing]bool // with or without a share
+	inService map[*sharing]cluster.GenerationBounds
+	peers     map[manifest.Key]id
+}
+
+func (k *keyWatch) sharingOf(s *manifest.Sharing) *sharing {
+	digest := s.Digest()
+	if k.sharings[digest] == nil {
+		k.sharings[digest] = &sharing{
+			Sharing: *s, digest: digest, everHeld: map[id]bool{}, everCertified: map[id]bool{},
+			lowWatermarks: map[duty.Watermark]bool{}, signers: map[duty.Epoch]map[id]bool{},
+		}
+		k.byKey[s.PublicKey] = append(k.byKey[s.PublicKey], k.sharings[digest])
+	}
+	return k.sharings[digest]
+}
+
+// see notes what an operator's vault holds now.
+func (o *operator) see(c *sharedb.Contents) {
+	k := &o.w.keys
+	h := holding{map[*sharing]bool{}, map[*sharing]bool{}, map[*sharing]cluster.GenerationBounds{}, c.LocalIDs()}
+	for _, pending := range c.Pending {
+		h.shares[k.sharingOf(&pending.Sharing)] = true
+	}
+	for _, v := range c.Validators {
+		for _, held := range v.Generations {
+			s := k.sharingOf(&held.Sharing)
+			h.certified[s] = true
+			if held.Share != nil {
+				h.shares[s] = true
+				s.everCertified[o.record.ID] = true
+			}
+		}
+	}
+	served, _, err := c.InService()
+	if err != nil {
+		o.w.fail("%v cannot put its shares in service: %v", o, err)
+	}
+	for _, v := range served.Validators() {
+		for _, s := range k.byKey[v.PublicKey] {
+			if slices.Equal(s.Shares, v.Shares) {
+				h.inService[s] = v.GenerationBounds
+			}
+		}
+	}
+	for s := range h.shares {
+		s.everHeld[o.record.ID] = true
+	}
+	o.contents = c
+	o.holding = h
+}
+
+// look reads every vault that has changed, and checks what the changes have done. No fault changes a vault unseen, so
+// each of them is a command's doing.
+func (w *world) look() {
+	if w.ctx.Err() != nil {
+		return
+	}
+	for _, o := range w.operators {
+		if o.process == nil || o.process.manager.ShareDB.Contents() == o.contents {
+			continue
+		}
+		before := o.holding
+		o.see(o.process.manager.ShareDB.Contents())
+		for s := range before.shares {
+			if !o.holding.shares[s] && w.isLogged(s) {
+				w.tell("%v erases its share of %v", o, s)
+				w.cameUp(caseErased)
+			}
+		}
+		for s := range o.holding.certified {
+			if !before.certified[s] {
+				w.tell("%v has the certificate of %v", o, s)
+			}
+		}
+	}
+	w.relink()
+	w.noteSigners()
+	w.checkLive()
+}
+
+func (w *world) isLogged(s *sharing) bool {
+	return slices.Contains(w.log.sharings[s.PublicKey], s.digest)
+}
+
+// isLive reports whether the log names a sharing, and a threshold of its shares is with operators that are not gone.
+// A cheat's share does not count.
+func (w *world) isLive(s *sharing) bool {
+	holders := 0
+	for _, o := range w.operators {
+		if o.holding.shares[s] && !o.gone && !o.cheatsNow() {
+			holders++
+		}
+	}
+	return holders >= s.threshold() && w.isLogged(s)
+}
+
+// checkLive is the second promise. A proof of a share is good for its epoch. So if a fault takes new shares after their
+// proofs, an old share may still be erased in that epoch, and that loss is the fault's.
+func (w *world) checkLive() {
+	for key, sharings := range w.keys.byKey {
+		live := slices.ContainsFunc(sharings, w.isLive)
+		if w.keys.live[key] && !live {
+			if w.epochAt(w.keys.harmedAt[key].Add(slotLength)) >= w.epoch() {
+				w.cameUp(caseLostAfterProof)
+			} else {
+				w.fail("lost: %s had a threshold of live shares, and has lost it through a command", short(key))
+			}
+		}
+		w.keys.live[key] = live
+	}
+}
+
+// harm lets a fault take shares and limits from an operator that is down.
+func (w *world) harm(o *operator, fault func()) {
+	w.look()
+	wasLive := slices.Collect(maps.Values(w.keys.sharings))
+	wasLive = slices.DeleteFunc(wasLive, func(s *sharing) bool { return !w.isLive(s) })
+	before := o.contents
+	held := o.holding.shares
+	fault()
+	for s := range held {
+		if !o.holding.shares[s] && w.isLogged(s) {
+			w.tell("%v loses its share of %v", o, s)
+			w.cameUp(caseShareRestoredAway)
+		}
+	}
+	for _, s := range wasLive {
+		if !w.isLive(s) {
+			w.keys.harmedAt[s.PublicKey] = time.Now()
+		}
+	}
+	for name, limit := range before.Limits {
+		if o.contents.Limits[name] != limit && !slices.Contains(w.keys.forgot[name], o.record.ID) {
+			w.cameUp(caseLimitForgotten)
+			w.keys.forgot[name] = append(w.keys.forgot[name], o.record.ID)
+		}
+	}
+	for key, sharings := range w.keys.byKey {
+		w.keys.live[key] = slices.ContainsFunc(sharings, w.isLive)
+	}
+}
+
+// allows reports whether a member with these bounds may sign this epoch's vote.
+func (w *world) allows(b cluster.GenerationBounds) bool {
+	over := w.source() >= b.LowWatermark.Source && w.epoch() >= b.LowWatermark.Target
+	under := w.source() <= b.SigningLimit.Source && w.epoch() < b.SigningLimit.Target
+	return over && (under || !b.HasSigningLimit())
+}
+
+func (w *world) noteSigners() {
+	epoch := w.epoch()
+	w.source() // fixes this epoch's
+	for _, o := range w.operators {
+		if o.process == nil || o.cheat {
+			continue
+		}
+		for s, bounds := range o.holding.inService {
+			s.lowWatermarks[bounds.LowWatermark] = true
+			if !w.allows(bounds) {
+				continue
+			}
+			if s.signers[epoch] == nil {
+				s.signers[epoch] = map[id]bool{}
+			}
+			s.signers[epoch][o.record.ID] = true
+		}
+	}
+}
+
+// signingIn returns the sharings that could sign a key's vote of an epoch. A cheat signs with any share that it has
+// ever held, at any time.
+func (w *world) signingIn(key tbls.PublicKey, epoch duty.Epoch) (signing []*sharing) {
+	for _, s := range w.keys.byKey[key] {
+		signers := len(s.signers[epoch])
+		for member := range s.everHeld {
+			if w.operator(member).cheat {
+				signers++
+			}
+		}
+		if signers >= s.threshold() {
+			signing = append(signing, s)
+		}
+	}
+	return signing
+}
+
+// checkOneCommittee is the first promise. A generation has one list of members. And every vote that one generation
+// could sign lies under each low watermark with which a later generation has been in service.
+func (w *world) checkOneCommittee() {
+	for key, sharings := range w.keys.byKey {
+		for _, a := range sharings {
+			for _, b := range sharings {
+				certified := len(a.everCertified) > 0 && len(b.everCertified) > 0
+				if certified && a.Generation == b.Generation && !a.Members.Equal(b.Members) {
+					w.fail("two committees: both %v and %v are certified", a, b)
+				}
+			}
+		}
+		for epoch := range w.sources {
+			for _, old := range w.signingIn(key, epoch) {
+				w.checkUnderSuccessors(old, epoch)
+			}
+		}
+	}
+}
+
+func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
+	if old.Generation > 0 {
+		w.cameUp(caseResharedSigns)
+	}
+	for _, next := range w.keys.byKey[old.PublicKey] {
+		for low := range next.lowWatermarks {
+			if next.Generation <= old.Generation || epoch < low.Target && w.sources[epoch] <= low.Source {
+				continue
+			}
+			if w.faultyMembers(old) > f(len(old.Members)) {
+				w.cameUp(caseTooManyForgot)
+				continue
+			}
+			w.fail("two committees: %v could sign in epoch %d with source %d, and %v signs over %+v",
+				old, epoch, w.sources[epoch], next, low)
+		}
+	}
+}
+
+// faultyMembers counts the members of a sharing that cheat, or have lost its signing limit in a restore.
+func (w *world) faultyMembers(s *sharing) (faulty int) {
+	for _, member := range s.Members.IDs() {
+		if w.operator(member).cheat || slices.Contains(w.keys.forgot[sharedb.NameOf(&s.Sharing)], member) {
+			faulty++
+		}
+	}
+	return faulty
+}
+
+// noteHandovers checks that an honest member has stored the limit that it promises.
+func (w *world) noteHandovers(p *process, request *keyapi.Request, response *keyapi.Response) {
+	for i, question := range request.Questions {
+		r := decode[keyapi.HandoverRequest](question)
+		if response.Results[i].Refusal != "" {
+			w.cameUp(caseHandoverRefused)
+			continue
+		}
+		w.tell("%v hands %s over to generation %d at %v", p, short(r.Sharing.PublicKey), r.Sharing.Generation, r.Watermark)
+		limit, stored := p.manager.ShareDB.Contents().Limits[sharedb.NameBefore(&r.Sharing)]
+		if !stored || !r.Watermark.Covers(limit.Watermark) {
+			w.fail("two committees: %v promises a signing limit that it has not stored", p)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package histories
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// logWatch is the pool's log as the witnesses' answers show it. An entry is decided once 2f+1 commits of one round
+// have been signed, even if no writer ever hears them. A place in the log goes by the entry before it.
+type logWatch struct {
+	latest   *poollog.State
+	states   map[manifest.Digest]*poollog.State  // after each decided entry
+	decided  map[manifest.Digest]manifest.Digest // by place
+	proposed map[manifest.Digest]manifest.Digest // by place: the last entry that a witness was asked about
+	commits  map[commitsOf]map[id]bool
+	sharings map[tbls.PublicKey][]manifest.Digest // those that decided entries name
+
+	asked  []askedVote
+	faulty map[manifest.Digest][]id // by place: the witnesses that have lied there, or lost a vote
+}
+
+type commitsOf struct {
+	entry manifest.Digest
+	round poollog.Moment
+}
+
+type askedVote struct {
+	witness *operator
+	place   manifest.Digest
+}
+
+func newLogWatch(first *poollog.State) logWatch {
+	return logWatch{
+		latest:   first,
+		states:   map[manifest.Digest]*poollog.State{first.Entry: first},
+		decided:  map[manifest.Digest]manifest.Digest{},
+		proposed: map[manifest.Digest]manifest.Digest{},
+		commits:  map[commitsOf]map[id]bool{},
+		sharings: map[tbls.PublicKey][]manifest.Digest{},
+		faulty:   map[manifest.Digest][]id{},
+	}
+}
+
+// ballot is what a witness is asked to vote for.
+type ballot struct {
+	phase poollog.Phase
+	round poollog.Moment
+	entry poollog.Entry
+	again bool // a writer finishes a lock
+}
+
+func ballotOf(request *keyapi.Request) (_ ballot, isVote bool) {
+	switch request.Step {
+	case keyapi.PrepareEntry.Name:
+		proposal := decode[poollog.Proposal](request.Questions[0])
+		return ballot{poollog.Prepare, proposal.Round, proposal.Entry, proposal.Prepares != nil}, true
+	case keyapi.CommitEntry.Name:
+		lock := decode[poollog.Lock](request.Questions[0])
+		return ballot{poollog.Commit, lock.Prepares.Round, lock.Entry, false}, true
+	}
+	return ballot{}, false
+}
+
+func (w *world) noteRequest(o *operator, request *keyapi.Request) {
+	b, isVote := ballotOf(request)
+	if !isVote {
+		return
+	}
+	place := b.entry.Previous
+	w.log.asked = append(w.log.asked, askedVote{o, place})
+	if last, any := w.log.proposed[place]; any && last != b.entry.Digest() {
+		w.cameUp(caseRivalEntries)
+	}
+	w.log.proposed[place] = b.entry.Digest()
+	if b.again {
+		w.cameUp(caseLockFinished)
+	}
+	if !o.cheat && slices.Contains(w.log.faulty[place], o.record.ID) {
+		w.cameUp(caseVotesAgain)
+	}
+}
+
+func (w *world) noteResponse(p *process, request *keyapi.Request, response *keyapi.Response) {
+	if request.Step == keyapi.Handover.Name && !p.cheat {
+		w.noteHandovers(p, request, response)
+	}
+	b, isVote := ballotOf(request)
+	if !isVote || b.phase != poollog.Commit || response.Results[0].Refusal != "" {
+		return
+	}
+	state := w.log.states[b.entry.Previous]
+	if state == nil {
+		w.fail("two entries: %v commits to an entry that follows an undecided one", p)
+		return
+	}
+	of := commitsOf{b.entry.Digest(), b.round}
+	if w.log.commits[of] == nil {
+		w.log.commits[of] = map[id]bool{}
+	}
+	w.log.commits[of][p.record.ID] = true
+	if len(w.log.commits[of]) == 2*f(len(state.Witnesses))+1 {
+		w.noteDecided(state, &b.entry)
+	}
+}
+
+// f is how many of so many members or witnesses may be faulty.
+func f(size int) int { return (size - 1) / 3 }
+
+func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
+	digest := entry.Digest()
+	if w.log.states[digest] != nil {
+		return
+	}
+	w.tell("entry %d: %s", entry.Height, entry.Change.Summary())
+	if _, taken := w.log.decided[entry.Previous]; taken {
+		w.fail("two entries: the witnesses have decided entry %d twice", entry.Height)
+	}
+	next, err := state.Next(entry)
+	if err != nil {
+		w.fail("the witnesses have decided an entry that breaks the log's rules: %v", err)
+		return
+	}
+	w.look() // so that no earlier change is judged with this entry's sharings
+	w.log.decided[entry.Previous] = digest
+	w.log.states[digest] = next
+	w.log.latest = next
+	if !next.Witnesses.Equal(state.Witnesses) {
+		w.cameUp(caseNewWitnesses)
+	}
+	if len(entry.Watermarks) > 0 {
+		w.cameUp(caseLaterWatermark)
+	}
+	for _, o := range entry.Sharings {
+		w.log.sharings[o.PublicKey] = append(w.log.sharings[o.PublicKey], o.Sharing)
+		generation := next.Validators[o.Ticket].Generations[o.Generation]
+		w.tell("  %s generation %d is %.2x, for %v, from %v", short(o.PublicKey), o.Generation, o.Sharing[:],
+			generation.Members, o.Watermark)
+		if len(generation.Sharings) > 1 {
+			w.cameUp(caseDealtAgain)
+		}
+	}
+	w.look()
+}
+
+// noteState takes the log with which a command has ended. Only a takeover comes with no vote.
+func (w *world) noteState(state *poollog.State) {
+	switch {
+	case w.log.states[state.Entry] != nil:
+	case state.Takeover > w.log.latest.Takeover:
+		w.cameUp(caseTakeover)
+		w.log.states[state.Entry] = state
+		w.log.latest = state
+	default:
+		w.fail("two entries: a copy of the pool has an entry %d that too few witnesses have committed", state.Height)
+	}
+}
+
+// mayFail counts a witness as faulty in some places of the log, unless one of those has f others already.
+func (w *world) mayFail(o *operator, places ...manifest.Digest) bool {
+	isNew := func(place manifest.Digest) bool {
+		state := w.log.states[place]
+		return state != nil && state.Witnesses.Has(o.record.ID) && !slices.Contains(w.log.faulty[place], o.record.ID)
+	}
+	for _, place := range places {
+		if isNew(place) && len(w.log.faulty[place]) == f(len(w.log.states[place].Witnesses)) {
+			return false
+		}
+	}
+	for _, place := range places {
+		if isNew(place) {
+			w.log.faulty[place] = append(w.log.faulty[place], o.record.ID)
+		}
+	}
+	return true
+}
+
+// forgetVotes reports whether an operator may lose the votes that it has cast since a backup.
+func (w *world) forgetVotes(o *operator, since int) bool {
+	var places []manifest.Digest
+	for _, vote := range w.log.asked[since:] {
+		if vote.witness == o {
+			places = append(places, vote.place)
+		}
+	}
+	allowed := w.mayFail(o, places...)
+	if allowed && len(places) > 0 {
+		w.cameUp(caseWitnessRestored)
+	}
+	return allowed
+}

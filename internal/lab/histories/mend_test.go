@@ -1,0 +1,200 @@
+package histories
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// mostRounds is how often the staker runs its commands, an epoch apart.
+const mostRounds = 6
+
+// endFaults brings back all but the operators that are gone. A cheat either leaves too, or turns honest.
+func (w *world) endFaults(d dice) {
+	for _, o := range w.operators {
+		if o.cheat && d.oneIn(3) {
+			o.leave()
+		}
+	}
+	w.tell("the faults end")
+	w.calm = true
+	w.linksCut = false
+	w.noFinality = false
+	for _, o := range w.operators {
+		o.clock.Store(0)
+		o.node.lie = ""
+		o.start()
+	}
+	w.look()
+}
+
+// mend is the third promise. The staker works on any one copy of the pool, however old.
+func (w *world) mend(d dice) {
+	var owed, stranded []tbls.PublicKey
+	var gone []id
+	var living []*operator
+	w.locked(func() {
+		w.endFaults(d)
+		owed, stranded = w.sortKeys()
+		living = w.living()
+		gone = slices.DeleteFunc(w.ids(), func(of id) bool { return !w.operator(of).gone })
+	})
+	on := pick(d, w.copies...)
+	run := func(t task) error {
+		c := w.newCommand(on, t, d)
+		c.without = gone
+		return c.run()
+	}
+	stopped := func() (keys []tbls.PublicKey) {
+		w.locked(func() { keys = slices.DeleteFunc(slices.Clone(owed), w.signsForGood) })
+		return keys
+	}
+
+	// An import's doppelganger check takes three epochs, and needs no command.
+	w.sleep(4 * epochLength)
+	if len(stopped()) > 0 {
+		w.locked(func() { w.cameUp(caseNeedsCommands) })
+	}
+	if err := run(takeOverIfStuck(living)); err != nil {
+		w.locked(func() { w.fail("stopped: the log cannot be taken over: %v", err) })
+	}
+	if err := run(vouch); err != nil {
+		w.locked(func() { w.fail("stopped: the witnesses decide nothing: %v", err) })
+	}
+	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
+		// Whether a command fails does not matter: it may fail for other validators.
+		_ = run(resume)
+		if round > 0 {
+			_ = run(refreshSome(stopped()))
+		}
+		w.sleepToNextEpoch()
+		w.sleep(slotLength)
+	}
+	for _, key := range stopped() {
+		w.locked(func() { w.fail("stopped: no command brings back %s\n%s", short(key), w.describe(key)) })
+	}
+	for _, key := range stranded {
+		if err := run(exit(key)); err != nil {
+			w.locked(func() { w.fail("stopped: %s cannot even exit: %v\n%s", short(key), err, w.describe(key)) })
+		}
+	}
+}
+
+// sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a
+// committee's hands, and have a threshold of live shares.
+func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
+	for _, v := range w.log.latest.InOrder() {
+		sharings := w.keys.byKey[v.PublicKey]
+		if !slices.ContainsFunc(sharings, func(s *sharing) bool { return len(s.everCertified) >= s.threshold() }) {
+			continue
+		}
+		live := slices.DeleteFunc(slices.Clone(sharings), func(s *sharing) bool { return !w.isLive(s) })
+		switch {
+		case len(live) == 0:
+			w.cameUp(caseLostToFaults)
+		case slices.ContainsFunc(live, func(s *sharing) bool { return w.hasMembers(v, s) }):
+			w.cameUp(caseOwed)
+			owed = append(owed, v.PublicKey)
+		case slices.ContainsFunc(live, w.hasCertificate):
+			w.cameUp(caseStranded)
+			stranded = append(stranded, v.PublicKey)
+		}
+	}
+	return owed, stranded
+}
+
+func (w *world) hasCertificate(s *sharing) bool {
+	return slices.ContainsFunc(w.living(), func(o *operator) bool { return o.holding.certified[s] })
+}
+
+// hasMembers reports whether at most f are gone of each list that a sharing still needs. Those are its own and every
+// later one. A sharing with no certificate also needs the members that are to hand over to it.
+func (w *world) hasMembers(v *poollog.Validator, s *sharing) bool {
+	first := s.Generation
+	if first > 0 && !w.hasCertificate(s) {
+		first--
+	}
+	return !slices.ContainsFunc(v.Generations[first:], func(g poollog.Generation) bool { return w.overFGone(g.Members) })
+}
+
+func (w *world) overFGone(members []id) bool {
+	gone := 0
+	for _, member := range members {
+		if w.operator(member).gone {
+			gone++
+		}
+	}
+	return gone > f(len(members))
+}
+
+// signsForGood reports whether a threshold of a key's members may sign now, with no limit ahead.
+func (w *world) signsForGood(key tbls.PublicKey) bool {
+	return slices.ContainsFunc(w.keys.byKey[key], func(s *sharing) bool {
+		signers := 0
+		for _, o := range w.living() {
+			bounds, served := o.holding.inService[s]
+			if served && w.allows(bounds) && !bounds.HasSigningLimit() {
+				signers++
+			}
+		}
+		return signers >= s.threshold()
+	})
+}
+
+// describe says who holds what of a key.
+func (w *world) describe(key tbls.PublicKey) (text string) {
+	for _, s := range w.keys.byKey[key] {
+		if !w.isLogged(s) {
+			continue
+		}
+		text += fmt.Sprintln(s)
+		for _, member := range s.Members.IDs() {
+			o := w.operator(member)
+			text += fmt.Sprintf("  %v: gone %v, share %v, certificate %v, bounds %v, doppelganger check %v\n", o, o.gone,
+				o.holding.shares[s], o.holding.certified[s], o.holding.inService[s], o.contents.Validators[key].Doppelganger)
+		}
+	}
+	return text
+}
+
+// takeOverIfStuck is for a log that has lost over f of its witnesses for good.
+func takeOverIfStuck(living []*operator) task {
+	return plain("takeover", func(ctx context.Context, p *coordinator.Pool) error {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		witnesses := p.State().Witnesses
+		left := slices.DeleteFunc(slices.Clone(living), func(o *operator) bool { return !witnesses.Has(o.record.ID) })
+		if len(left) >= witnesses.Threshold() {
+			return nil
+		}
+		options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
+		finished, err := p.TakeOver(ctx, options)
+		if err == nil && !finished {
+			err = errors.New("the takeover still waits")
+		}
+		return err
+	})
+}
+
+func refreshSome(keys []tbls.PublicKey) task {
+	return task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		if len(keys) == 0 {
+			return nil, nil
+		}
+		return p.Refresh(ctx, keys)
+	}}
+}
+
+func exit(key tbls.PublicKey) task {
+	return task{"exit", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		_, outcome, err := p.SignExits(ctx, []tbls.PublicKey{key})
+		return outcome, err
+	}}
+}

@@ -1,0 +1,141 @@
+package histories
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+// trap is a fault that waits for one request of a command.
+type trap struct {
+	kind trapKind
+	when moment
+	step string
+	skip int // how many requests of that step pass first
+}
+
+type trapKind string
+
+const (
+	poolCrash     trapKind = "the pool crashes"
+	operatorCrash trapKind = "an operator crashes"
+	restore       trapKind = "an operator is restored"
+	departure     trapKind = "an operator leaves for good"
+	partition     trapKind = "the pool loses some operators"
+	lateRequest   trapKind = "a request comes late"
+)
+
+type moment string
+
+const (
+	before   moment = "before"
+	writing  moment = "while it writes for"
+	after    moment = "after"           // the operator has done the step, and its answer is lost
+	answered moment = "having answered" // the pool has the answer
+)
+
+var (
+	// steps has every step of the commands that a history draws.
+	steps = slices.Concat(voteSteps, vaultSteps, []string{
+		keyapi.Greet.Name, keyapi.Standing.Name, keyapi.Fetch.Name, keyapi.Offer.Name, keyapi.Survey.Name,
+		keyapi.Show.Name, keyapi.Meet.Name, keyapi.Open.Name, keyapi.Deal.Name, keyapi.Receive.Name, keyapi.Prove.Name,
+	})
+	voteSteps  = []string{keyapi.PrepareEntry.Name, keyapi.CommitEntry.Name}
+	vaultSteps = []string{keyapi.Store.Name, keyapi.Handover.Name, keyapi.Commit.Name}
+)
+
+// drawTrap prefers the steps in which an operator promises something.
+func drawTrap(d dice) *trap {
+	t := &trap{
+		kind: pick(d, poolCrash, poolCrash, poolCrash, operatorCrash, operatorCrash, restore, restore, partition, partition,
+			lateRequest, pick(d, lateRequest, departure)),
+		when: pick(d, before, after),
+		step: pick(d, pick(d, steps, steps, voteSteps, vaultSteps, vaultSteps)...),
+		skip: d.IntN(4),
+	}
+	if slices.Contains(voteSteps, t.step) || t.step == keyapi.Offer.Name {
+		t.skip = d.IntN(12) // a command appends several entries
+	}
+	switch {
+	case t.kind == restore || t.kind == departure:
+		t.when = answered
+	case t.kind == lateRequest:
+		t.when = before
+	case t.kind == operatorCrash && slices.Contains(vaultSteps, t.step) && d.oneIn(2):
+		t.when = writing
+	}
+	return t
+}
+
+func (t trap) String() string {
+	return strings.Join([]string{string(t.kind), string(t.when), "the step", t.step}, " ")
+}
+
+// trapFor returns the trap that waits for this request, or nil.
+func (c *command) trapFor(step string) (sprung *trap) {
+	for _, t := range c.traps {
+		if t.step != step {
+			continue
+		}
+		if t.skip == 0 {
+			sprung = t
+		}
+		t.skip--
+	}
+	return sprung
+}
+
+// spring lets a trap's fault happen if its moment has come. It reports whether the message is lost.
+func (x *wire) spring(t *trap, now moment) (lost bool) {
+	o := x.process.operator
+	if t == nil || x.w.calm || x.ended || o.process != x.process {
+		return false
+	}
+	if t.when == writing && now == before {
+		x.crashWhileWriting(t)
+	}
+	if t.when != now {
+		return false
+	}
+	x.note(t)
+	switch t.kind {
+	case poolCrash:
+		x.crash()
+	case operatorCrash:
+		o.crash()
+		o.startLater()
+	case restore:
+		o.restore()
+	case departure:
+		o.leave()
+	case partition:
+		x.cutOffSome(x.dice)
+	case lateRequest:
+		return false
+	}
+	return true
+}
+
+func (x *wire) note(t *trap) {
+	x.w.tell("%s, at %v: %v", x.copy.name, x.process, t)
+	x.w.cameUp(t.String())
+}
+
+// crashWhileWriting cuts the power before one of the next operations on the operator's disk.
+func (x *wire) crashWhileWriting(t *trap) {
+	o := x.process.operator
+	left := x.dice.IntN(6)
+	o.disk.SetHook(func(memdisk.Op) error {
+		x.w.locked(func() {
+			if left == 0 && o.process == x.process && !x.w.calm {
+				x.note(t)
+				o.crash()
+				o.startLater()
+			}
+			left--
+		})
+		return nil
+	})
+}
