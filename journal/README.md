@@ -82,6 +82,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [simulation](evidence/simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
+| [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
 | [beside-a-plain-client](evidence/beside-a-plain-client.md) | our rewards beside those of Prysm's own client, with a beacon node for each member |
@@ -93,6 +94,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | **Keys** | |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the four gaps that they closed |
 | **Speed** | |
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |
 | [million](evidence/million.md) | from 40,000 validators to a million |

@@ -93,7 +93,7 @@ func TestALaterWatermarkDoesNotFreeARestoredMemberOfItsFence(t *testing.T) {
 // Any pool can have us judge a limit for any key, with any first epoch.
 func TestJudgingALimitChangesNothing(t *testing.T) {
 	o := startedIn(t, 55)
-	o.do(func() { o.HearClocks(o.readClocks()) })
+	o.do(o.hearClocks)
 	claimed := *o.validator(0)
 	claimed.Generation = 1
 	claimed.FirstEpoch = 99
