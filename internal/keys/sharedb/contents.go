@@ -120,7 +120,7 @@ type DoppelgangerState uint8
 
 const (
 	// DoppelgangerCleared may sign. Either the key was not imported, or was imported before genesis, or two whole epochs
-	// in a row were quiet, or f+1 members say that they were.
+	// in a row were quiet, or f+1 members say that they were, or the key has been reshared.
 	DoppelgangerCleared DoppelgangerState = 0
 	// DoppelgangerChecking waits for two quiet epochs.
 	DoppelgangerChecking DoppelgangerState = 1

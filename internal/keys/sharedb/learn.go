@@ -138,6 +138,10 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			first := max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs
 			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
 		}
+		// A member hands over only a key that has passed its check. So a resharing says that f+1 honest checks have.
+		if cert.Generation > 0 {
+			v.Doppelganger = DoppelgangerCheck{}
+		}
 	})
 	limited := c.EndBefore(cert.Certificate)
 	// The certificate may be older than our newest, and then its own generation has ended.
