@@ -1,5 +1,6 @@
-// Package cheat is a Byzantine operator in DKGs and resharings. A cheat stands between the honest key manager and its links,
-// and alters what the key manager tells pools. A cheat has the operator's identity key, so altered messages are still signed.
+// Package cheat is a Byzantine operator in DKGs and resharings.
+// A cheat stands between the honest key manager and its links, and alters what the key manager tells pools.
+// A cheat has the operator's identity key, so altered messages are still signed.
 package cheat
 
 import (
@@ -44,8 +45,10 @@ var tricks = []trick{
 	refuse(keyapi.Receive.Name), refuse(keyapi.Commit.Name), falseProof, refuse(keyapi.Prove.Name),
 }
 
-// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool waiting.
-var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name, "stall": keyapi.Handover.Name}
+// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool
+// waiting.
+var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name,
+	"stall": keyapi.Handover.Name}
 
 // Links wraps an operator's links, so that the operator cheats for as long as how returns any Byzantine behaviour.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
@@ -55,7 +58,8 @@ func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Ope
 	}
 }
 
-// Conn wraps one of a key manager's connections from a pool, as Links wraps them all. The number chooses the first trick.
+// Conn wraps one of a key manager's connections from a pool, as Links wraps them all. The number chooses
+// the first trick.
 func Conn(conn net.Conn, m *keymanager.Manager, number int, how func() []string, log *slog.Logger) net.Conn {
 	c := newCheat(m, how, log)
 	c.firstTrick = number
@@ -65,7 +69,8 @@ func Conn(conn net.Conn, m *keymanager.Manager, number int, how func() []string,
 func newCheat(m *keymanager.Manager, how func() []string, log *slog.Logger) *cheat {
 	return &cheat{
 		Manager: m, identity: m.ShareDB.Contents().Identity, how: how, log: log,
-		byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{}, bySession: map[manifest.Digest]attempt{},
+		byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{},
+		bySession: map[manifest.Digest]attempt{},
 	}
 }
 

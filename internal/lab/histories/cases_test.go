@@ -59,6 +59,7 @@ const (
 // The cases that lie outside the promises. They are counted, and need not come up.
 const (
 	caseLostAfterProof = "outside: a fault takes new shares in the epoch of their proofs, and the old ones are erased"
+	caseLogEnded       = "outside: under three admitted operators are left, so the log has ended"
 	caseTooManyForgot  = "outside: over f former members cheat or lose their limits, and could sign on"
 )
 

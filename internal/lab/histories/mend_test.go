@@ -38,11 +38,9 @@ func (w *world) endFaults(d dice) {
 func (w *world) mend(d dice) {
 	var owed, stranded []tbls.PublicKey
 	var gone []id
-	var living []*operator
 	w.locked(func() {
 		w.endFaults(d)
 		owed, stranded = w.sortKeys()
-		living = w.living()
 		gone = slices.DeleteFunc(w.ids(), func(of id) bool { return !w.operator(of).gone })
 	})
 	on := pick(d, w.copies...)
@@ -61,12 +59,7 @@ func (w *world) mend(d dice) {
 	if len(stopped()) > 0 {
 		w.locked(func() { w.cameUp(caseNeedsCommands) })
 	}
-	if err := run(takeOverIfStuck(living)); err != nil {
-		w.locked(func() { w.fail("stopped: the log cannot be taken over: %v", err) })
-	}
-	if err := run(vouch); err != nil {
-		w.locked(func() { w.fail("stopped: the witnesses decide nothing: %v", err) })
-	}
+	w.mendLog(run)
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)
@@ -163,25 +156,43 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 	return text
 }
 
-// takeOverIfStuck is for a log that has lost over f of its witnesses for good.
-func takeOverIfStuck(living []*operator) task {
-	return plain("takeover", func(ctx context.Context, p *coordinator.Pool) error {
-		if err := p.ReadLog(ctx); err != nil {
-			return err
+// mendLog takes over a log that has lost over f of its witnesses, and sees that it decides an entry again.
+// A takeover needs three admitted operators. With fewer the log has ended, which excuses no stopped validator.
+func (w *world) mendLog(run func(task) error) {
+	var stuck bool
+	admitted := 0
+	w.locked(func() {
+		stuck = w.overFGone(w.log.latest.Witnesses.IDs())
+		for _, o := range w.living() {
+			if w.log.latest.Admitted(o.record.ID) {
+				admitted++
+			}
 		}
-		witnesses := p.State().Witnesses
-		left := slices.DeleteFunc(slices.Clone(living), func(o *operator) bool { return !witnesses.Has(o.record.ID) })
-		if len(left) >= witnesses.Threshold() {
-			return nil
-		}
-		options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
-		finished, err := p.TakeOver(ctx, options)
-		if err == nil && !finished {
-			err = errors.New("the takeover still waits")
-		}
-		return err
 	})
+	if admitted < 3 {
+		w.locked(func() { w.cameUp(caseLogEnded) })
+		return
+	}
+	var err error
+	if stuck {
+		err = run(takeOver)
+	}
+	if err == nil {
+		err = run(vouch)
+	}
+	if err != nil {
+		w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
+	}
 }
+
+var takeOver = plain("takeover", func(ctx context.Context, p *coordinator.Pool) error {
+	options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
+	finished, err := p.TakeOver(ctx, options)
+	if err == nil && !finished {
+		err = errors.New("the takeover still waits")
+	}
+	return err
+})
 
 func refreshSome(keys []tbls.PublicKey) task {
 	return task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {

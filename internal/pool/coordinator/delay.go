@@ -52,7 +52,9 @@ func (p *Pool) Waiting() []WaitingMandate {
 func (p *Pool) Voided() (all []WaitingMandate) {
 	confirmed := p.confirmedMandates()
 	for _, w := range p.waitedFirst {
-		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
+		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool {
+			return now.Digest == w.Digest
+		})
 		if w.Mandate.IsChained() && !w.Cancelled && !stillWaits && !confirmed[w.Digest] {
 			all = append(all, describeWaiting(w))
 		}
@@ -138,7 +140,7 @@ func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
 // Cancel cancels the waiting mandates with these ids, or all if none is given. It takes no vote and no hot key.
 // It returns those that it cancelled, each with the witnesses that still leave it in doubt.
 func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
 	cancellable := p.cancellable()

@@ -88,7 +88,8 @@ func (a *attempt) newSession(j *job) (*sessionState, error) {
 	case j.generation > 0:
 		session.Previous = a.certificate(v, j.generation-1)
 		if session.Previous == nil {
-			return nil, fmt.Errorf("no member that answers has a certificate of generation %d, which must deal", j.generation-1)
+			return nil, fmt.Errorf("no member that answers has a certificate of generation %d, which must deal",
+				j.generation-1)
 		}
 	case v.Imported():
 		session.Importer = manifest.KeyOf(a.key)
@@ -141,15 +142,16 @@ func (a *attempt) whyAbort(s *sessionState) error {
 		return slices.Contains(holding, id) || slices.Contains(a.Without, id)
 	})
 	if len(lacking) > 0 && (!a.retry || len(holding) == s.Members.Threshold()) {
-		// With only a threshold of shares, any one holder could block the validator's duties, resharing and exit for good.
+		// With only a threshold of shares, any one holder could block the validator's duties, resharing and exit for
+		// good.
 		return fmt.Errorf("%s would get no share, and the committee would have none to spare; "+
 			"bring it back, replace it, or accept that with --without %[1]s", a.record(lacking[0]).Name)
 	}
 	return nil
 }
 
-// introduce is the Meet step: it sends each operator the records of all the operators that share a session with it.
-// Refusals are ignored here, because an operator has a record of each in its log.
+// introduce is the Meet step: it sends each operator the records of its fellow parties that are later than the log's.
+// Each also gets its own, so that we learn here who is out of reach.
 func (a *attempt) introduce(sessions []*sessionState) {
 	meets := map[cluster.OperatorID]map[cluster.OperatorID]bool{}
 	for _, s := range sessions {
@@ -159,7 +161,9 @@ func (a *attempt) introduce(sessions []*sessionState) {
 				meets[m.ID] = map[cluster.OperatorID]bool{}
 			}
 			for _, other := range parties {
-				meets[m.ID][other.ID] = true
+				if _, isLater := a.laterRecords[other.ID]; isLater || other == m {
+					meets[m.ID][other.ID] = true
+				}
 			}
 		}
 	}

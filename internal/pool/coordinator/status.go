@@ -61,7 +61,8 @@ type ValidatorSummary struct {
 
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
 	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
-	Fenced    []cluster.OperatorID `json:"fenced,omitempty"`    // members that wait behind their fences, and do not attest
+	// members that wait behind their fences, and do not attest
+	Fenced []cluster.OperatorID `json:"fenced,omitempty"`
 	// Stopping lists the members that have handed the validator over to a generation which has no certificate.
 	// They stop at their signing limits. StopsAt is the earliest epoch of those.
 	Stopping []cluster.OperatorID `json:"stopping,omitempty"`
@@ -83,7 +84,7 @@ func (s *ValidatorSummary) CanSign() bool { return s.Signing > 2*cluster.Tolerat
 // Summary asks every operator for its log, and every member and former member what it holds. It changes nothing there.
 // Without the hot key it says nothing of validators.
 func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return summary, err
 	}
 	summary.Log, err = p.summariseLog()
@@ -219,7 +220,8 @@ func (p *Pool) noteErasures() (store.Erasures, error) {
 	return erasures, p.store.SaveErasures(changed)
 }
 
-// oldestHeld returns the first generation of which an operator holds a share, or the current one if it holds none before.
+// oldestHeld returns the first generation of which an operator holds a share, or the current one if it holds none
+// before.
 func oldestHeld(v *validator, h *keyapi.Holding, current uint32) uint32 {
 	for number, generation := range v.Generations[:current] {
 		for _, logged := range generation.Sharings {
