@@ -76,6 +76,12 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	takeover.Kept = kept.Entry
 	if len(takeover.Witnesses) == 0 {
 		eligible := filter(p.answering(), func(r manifest.OperatorRecord) bool { return kept.Admitted(r.ID) })
+		// Three of four witnesses decide, so the fourth may be silent. The three can then admit others.
+		for _, record := range p.Operators() {
+			if len(eligible) == 3 && kept.Admitted(record.ID) && p.report.Silent[record.ID] != nil {
+				eligible = append(eligible, record)
+			}
+		}
 		takeover.Witnesses, err = chooseWitnesses(eligible, nil)
 		if err != nil {
 			return nil, err
