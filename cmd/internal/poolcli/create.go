@@ -92,6 +92,7 @@ func discardCommand(o *poolOptions) *cobra.Command {
 		Use:   "discard",
 		Short: "Give up the plan, and whatever is mandated but not dealt yet",
 		Long: `Give up the planned validators, and withdraw every mandate to create, import or reshare that has no shares yet.
+Give up each new key that a lost share or a silent member leaves with no certificate, and so with no deposit.
 No share is erased. Only what the log has takes the guardian.`,
 		Args: cobra.NoArgs,
 	}

@@ -27,6 +27,14 @@ func (p openPool) sayWaiting(all []coordinator.WaitingMandate) {
 			when = "its delay has passed"
 		}
 		cli.Say(p.cmd, "WAITING: mandate %s, to %s; %s.", w.ID, cli.Printable(w.Order), when)
+		if w.Left-w.Soonest > poollog.MaxLead {
+			cli.Say(p.cmd, "  Its witnesses disagree, or are silent. If some of them lie, IT CAN HOLD IN %v.",
+				w.Soonest.Round(time.Second))
+		}
+		if len(w.Elsewhere) > 0 {
+			cli.Say(p.cmd, "  It waits at %s, and NOT IN THIS FOLDER'S LOG. Cancel it, whoever has ordered it.",
+				p.names().list(w.Elsewhere))
+		}
 		for _, record := range w.Mandate.Admit {
 			cli.Say(p.cmd, "  %s has the identity %v", record.Name, record.Identity)
 		}

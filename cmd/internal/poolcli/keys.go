@@ -89,7 +89,7 @@ func hotKeyCommand(o *poolOptions) *cobra.Command {
 		Short: "Replace the hot key, at once",
 		Long: `Make a new hot key in this folder, and have the guardian name it. Each operator refuses the old key as soon as it
 hears of the new one. This takes no vote, no delay and no old key: a folder with only definition.json will do.
-Other copies of the folder need the new pool.vault.`,
+Other copies of the folder need the new pool.vault. Each run makes another key, so apply only the last draft.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)

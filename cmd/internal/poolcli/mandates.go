@@ -143,6 +143,7 @@ func applyCommand(o *poolOptions) *cobra.Command {
 		Use:   "apply MANDATES.json|--dropped",
 		Short: "Put signed mandates in force, and carry them out",
 		Long: `Hand mandates that "pool sign" has signed to the operators, and then do what "pool resume" does.
+This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
 A file is stale once another mandate has entered the log since its draft. Then run the first command again.`,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),

@@ -84,7 +84,7 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))
 	}
 	if len(log.Strange) > 0 {
-		cli.Say(p.cmd, "These operators say that A MANDATE WAITS which this folder has never seen: %s. "+
+		cli.Say(p.cmd, "These operators say that A MANDATE WAITS, and cannot show it: %s. "+
 			"They may be lying, or a thief of the guardian's keys may have forked the log.", names.list(log.Strange))
 	}
 	if !log.CanDecide {

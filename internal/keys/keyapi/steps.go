@@ -22,7 +22,7 @@ var (
 	Standing    = Step[None, poollog.Standing]{"standing", maxWithEntries}
 	Fetch       = Step[poollog.Head, []poollog.Decided]{"fetch", maxWithEntries} // what follows the caller's head
 	Offer       = Step[[]poollog.Decided, poollog.Head]{"offer", maxWithEntries}
-	FetchNotice = Step[manifest.Digest, poollog.Mandate]{"fetch-notice", maxWithEntries}
+	FetchNotice = Step[manifest.Digest, poollog.Mandate]{"fetch-notice", maxWithEntries} // or a mandate that waits
 	Notify      = Step[poollog.Mandate, None]{"notify", maxWithEntries}
 	Endorse     = Step[manifest.Digest, poollog.Vote]{"endorse", maxEach} // a takeover, by its mandate's digest
 )

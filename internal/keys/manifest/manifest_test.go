@@ -74,7 +74,8 @@ func TestVerifyAResharing(t *testing.T) {
 func TestVerifyAnImport(t *testing.T) {
 	for want, change := range map[string]func(*Certificate){
 		"owner did not choose":      func(c *Certificate) { c.LowWatermark.Source-- },
-		"1 members have not signed": func(c *Certificate) { c.Receipts[0] = Signature{} },
+		"2 members have not signed": func(c *Certificate) { clear(c.Receipts[:2]) },
+		"":                          func(c *Certificate) { clear(c.Receipts[:1]) },
 		"no former members":         func(c *Certificate) { c.Handovers = make([]Handover, 1) },
 	} {
 		certificate := signedSamples("").imported

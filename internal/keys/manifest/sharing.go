@@ -64,8 +64,8 @@ func (s *Sharing) sameValidator(other *Sharing) bool {
 	return sameKey && s.ValidatorParameters == other.ValidatorParameters
 }
 
-// CheckReceipts verifies the members' receipts, which are by place. Generation 0 needs one from every member, and a
-// resharing needs a threshold.
+// CheckReceipts verifies the members' receipts, which are by place. A new key needs one from every member. An import or
+// a resharing needs a threshold, so that it can be finished after the log has listed a member that then dies.
 func (s *Sharing) CheckReceipts(receipts []Signature) error {
 	if err := s.Members.Check(); err != nil {
 		return err
@@ -83,7 +83,7 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 			return fmt.Errorf("operator %d did not sign this sharing", m.ID)
 		}
 	}
-	if missing > s.Members.F() || missing > 0 && s.Generation == 0 {
+	if missing > s.Members.F() || missing > 0 && s.Generation == 0 && !s.Imported() {
 		return fmt.Errorf("%d members have not signed that they hold a share", missing)
 	}
 	return nil

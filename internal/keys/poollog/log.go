@@ -228,3 +228,9 @@ func (l *Log) HasMandate(digest manifest.Digest) bool {
 	namesIt := func(entry Decided) bool { return entry.Mandate != nil && entry.Mandate.Previous == digest }
 	return digest == l.state.LastMandate || slices.ContainsFunc(l.entries, namesIt)
 }
+
+// Confirms reports whether the log has carried out a mandate that had to wait: by its second entry, or as a takeover.
+func (l *Log) Confirms(mandate manifest.Digest) bool {
+	isSecond := func(entry Decided) bool { return entry.Confirm != nil && *entry.Confirm == mandate }
+	return slices.Contains(l.digests, mandate) || slices.ContainsFunc(l.entries, isSecond)
+}

@@ -11,8 +11,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// maxImportWatermarks bounds how often the doppelganger check of one imported sharing can begin anew.
-const maxImportWatermarks = 32
+// MaxImportWatermarks bounds how often the doppelganger check of one imported sharing can begin anew.
+const MaxImportWatermarks = 32
 
 // edit replaces a validator by a copy that the caller may change. The slices in the copy are still shared.
 func (s *State) edit(ticket manifest.Digest, key tbls.PublicKey) (*Validator, error) {
@@ -236,7 +236,7 @@ func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outc
 	switch {
 	case outcome.Generation == 0 && !v.Imported() && watermark != duty.Watermark{}:
 		return errors.New("a new key has no watermark")
-	case outcome.Generation == 0 && len(logged.Watermarks) >= maxImportWatermarks:
+	case outcome.Generation == 0 && len(logged.Watermarks) >= MaxImportWatermarks:
 		return errors.New("its sharing has too many watermarks: import it anew")
 	case outcome.Generation == 0:
 		return nil

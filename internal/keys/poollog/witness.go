@@ -60,9 +60,13 @@ func (l *Log) NoticeDigests() []manifest.Digest {
 	return digests
 }
 
-// Standing returns the standing of this copy. If too many mandates wait, it lists the latest.
+// Standing returns the standing of this copy. If too many mandates wait, it leaves out cancelled ones first, so that
+// no number of decoys can hide a mandate for good.
 func (l *Log) Standing() Standing {
 	waits := l.Waits()
+	if len(waits) > maxListed {
+		waits = slices.DeleteFunc(waits, func(w Wait) bool { return w.Cancelled })
+	}
 	standing := Standing{Head: l.Head(), Notices: l.NoticeDigests(), Waits: waits[max(0, len(waits)-maxListed):]}
 	if l.notes.Ballot.Head.Entry == l.state.Entry {
 		standing.Round = l.notes.Ballot.Round

@@ -94,6 +94,11 @@ func fetchNotice(log *poollog.Log, digest manifest.Digest) (poollog.Mandate, err
 			return notice, nil
 		}
 	}
+	for _, waiting := range log.Waiting() {
+		if waiting.Digest == digest {
+			return *waiting.Mandate, nil
+		}
+	}
 	return poollog.Mandate{}, errors.New("we hold no such notice")
 }
 

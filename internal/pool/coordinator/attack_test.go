@@ -332,3 +332,16 @@ func TestAnotherPoolCannotTakeAnOperatorsID(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherTicketWithItsKeyCanBeDiscarded(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		funded := w.create(four)[0]
+		squat := poollog.Outcome{Ticket: w.mandated(four).Ticket, PublicKey: funded.PublicKey, Sharing: manifest.Digest{1}}
+		w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{squat}}))
+		must(w.pool.Discard(w.Context()))
+		if validators := w.status().Validators; len(validators) != 1 || !validators[0].CanSign() {
+			w.Errorf("the status has %d validators", len(validators))
+		}
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+	})
+}

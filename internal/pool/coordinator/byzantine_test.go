@@ -264,3 +264,36 @@ func TestAFalseAnswerDoesNotBlockAnImportForGood(t *testing.T) {
 		w.allCanExit(1)
 	})
 }
+
+// leftToALiar has a thief of the hot key carry out a refresh that gives member 1 no share. Member 4 then says that it
+// holds its share, and neither signs nor deals. Nobody has erased an old share.
+func (w *world) leftToALiar() {
+	w.create(four)
+	w.pool.Without = []id{1}
+	w.cutAt(keyapi.Store.Name, []id{1}, func() { w.done(w.refresh(), nil) })
+	w.pool.Without = nil
+	w.pass(1)
+	falsify(w, []id{4}, keyapi.Exit, func(_ id, _ keyapi.ExitOrder, partial *keyapi.ExitPartial) { *partial = nil })
+	falsify(w, []id{4}, keyapi.Open, func(_ id, _ keyapi.Opening, joining *keyapi.Joining) { joining.Deals = false })
+}
+
+func TestOneLiarBlocksNoExitWhileTheOldSharesLive(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.leftToALiar()
+		w.allCanExit(1)
+	})
+}
+
+func TestOneLiarBlocksNoReplacementWhileTheOldSharesLive(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.leftToALiar()
+		if first := must(w.pool.Replace(w.Context(), 4, 5)); first.Err() == nil {
+			w.Error("the first command says that it is done")
+		}
+		w.pass(1)
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+		if got := w.signers(w.pool.Validators()[0]); !slices.Equal(got, []id{1, 2, 3, 5}) {
+			w.Errorf("%v hold the key", got)
+		}
+	})
+}

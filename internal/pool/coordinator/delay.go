@@ -25,13 +25,24 @@ type WaitingMandate struct {
 	Mandate poollog.Mandate `json:"-"`
 	// Left is how long it will be until 2f+1 of those who vote on it have held it for the whole delay.
 	Left time.Duration `json:"left_ns"`
+	// Soonest is how long it takes if a thief's own witnesses do not wait at all.
+	Soonest time.Duration `json:"soonest_ns"`
+	// Elsewhere is set if this folder's log would never carry the mandate out. It lists the operators whose logs would.
+	Elsewhere []cluster.OperatorID `json:"waits_only_at,omitempty"`
 	// Doubtful is set if the guardian has cancelled the mandate. It lists the witnesses that could still vote for it.
 	Doubtful []cluster.OperatorID `json:"cancelled_but_at,omitempty"`
 }
 
 func describeWaiting(w logwriter.Waiting) WaitingMandate {
-	id := fmt.Sprintf("%x", w.Digest[:6])
-	return WaitingMandate{ID: id, Order: w.Mandate.Summary(), Mandate: *w.Mandate, Left: w.Left, Doubtful: w.Doubtful}
+	return WaitingMandate{
+		ID:        fmt.Sprintf("%x", w.Digest[:6]),
+		Order:     w.Mandate.Summary(),
+		Mandate:   *w.Mandate,
+		Left:      w.Left,
+		Soonest:   w.Soonest,
+		Elsewhere: w.Elsewhere,
+		Doubtful:  w.Doubtful,
+	}
 }
 
 // cancellable returns what waited for the delay when the operators were last asked, and was not cancelled for good.
@@ -42,33 +53,22 @@ func (p *Pool) cancellable() (all []WaitingMandate) {
 	return all
 }
 
-// Waiting returns what waited for the delay when the operators were last asked, and was not cancelled.
+// Waiting returns what waited in our own log when the operators were last asked, and was not cancelled.
 func (p *Pool) Waiting() []WaitingMandate {
-	return filter(p.cancellable(), func(w WaitingMandate) bool { return len(w.Doubtful) == 0 })
+	return filter(p.cancellable(), func(w WaitingMandate) bool { return len(w.Doubtful)+len(w.Elsewhere) == 0 })
 }
 
 // Voided returns the mandates that waited when this Pool's commands began, and that now never take effect.
 // New witnesses, a new guardian and a takeover each end all that waits.
 func (p *Pool) Voided() (all []WaitingMandate) {
-	confirmed := p.confirmedMandates()
 	for _, w := range p.waitedFirst {
 		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
-		if w.Mandate.IsChained() && !w.Cancelled && !stillWaits && !confirmed[w.Digest] {
+		wasOurs := w.Mandate.IsChained() && !w.Cancelled && len(w.Elsewhere) == 0
+		if wasOurs && !stillWaits && !p.log.Confirms(w.Digest) {
 			all = append(all, describeWaiting(w))
 		}
 	}
 	return all
-}
-
-// confirmedMandates returns the mandates that have their second entries.
-func (p *Pool) confirmedMandates() map[manifest.Digest]bool {
-	confirmed := map[manifest.Digest]bool{}
-	for _, entry := range p.log.Entries() {
-		if entry.Confirm != nil {
-			confirmed[*entry.Confirm] = true
-		}
-	}
-	return confirmed
 }
 
 // confirmSoon waits for the mandates whose delay is about to end, and appends their second entries.

@@ -28,7 +28,7 @@ type Exit struct {
 // empty. The exits are valid from the current epoch. SignExits does not send them. An exit takes no entry in the log,
 // so it needs no witness.
 func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *Outcome, error) {
-	if err := p.look(ctx); err != nil {
+	if err := p.beginExiting(ctx); err != nil {
 		return nil, nil, err
 	}
 	validators, err := p.find(keys)
@@ -50,10 +50,9 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *O
 func (p *Pool) SignMandatedExits(
 	ctx context.Context, keys []tbls.PublicKey, mandates []poollog.Mandate,
 ) ([]Exit, *Outcome, error) {
-	if err := p.look(ctx); err != nil {
+	if err := p.beginExiting(ctx); err != nil {
 		return nil, nil, err
 	}
-	poollog.SignAll(mandates, p.guardians...)
 	for i := range mandates {
 		if err := p.State().CheckExit(&mandates[i]); err != nil {
 			return nil, nil, err
@@ -66,11 +65,25 @@ func (p *Pool) SignMandatedExits(
 	return p.signExits(ctx, validators, mandates)
 }
 
+// beginExiting needs no witness. It spreads the log, since a member with an old copy knows neither the present hot key
+// nor the present guardian.
+func (p *Pool) beginExiting(ctx context.Context) error {
+	if err := p.readLog(ctx); err != nil {
+		return err
+	}
+	if err := p.CheckHotKey(); err != nil {
+		return err
+	}
+	p.writer.Spread(ctx)
+	return p.survey(ctx, p.validators())
+}
+
 // exiting is one validator whose members are asked for an exit.
 type exiting struct {
 	*job
 	exit     Exit
-	partials [][]byte // by place
+	untried  []*manifest.Certificate // the sharings whose members have not been asked yet
+	partials [][]byte                // by place
 }
 
 func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates []poollog.Mandate) ([]Exit, *Outcome, error) {
@@ -89,16 +102,17 @@ func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates 
 	var jobs []*job
 	var all []*exiting
 	for _, v := range validators {
-		j := &job{ticket: v.Ticket, certificate: p.certificateForExit(v)}
+		j := &job{ticket: v.Ticket}
+		certificates := p.certificatesForExit(v)
 		jobs = append(jobs, j)
 		state, known := onChain[v.PublicKey]
 		switch {
 		case !known:
 			j.err = errors.New("the chain does not know it yet")
-		case j.certificate == nil:
+		case len(certificates) == 0:
 			j.err = errors.New("no member that answers has a certificate of it")
 		default:
-			e := &exiting{job: j, partials: make([][]byte, len(j.certificate.Members))}
+			e := &exiting{job: j, untried: certificates}
 			e.exit.Message.Epoch = now.epoch()
 			e.exit.Message.Index = state.Index
 			all = append(all, e)
@@ -108,12 +122,10 @@ func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates 
 	p.Progress("signing", 0, len(jobs))
 	conns := p.newConnections(ctx)
 	defer conns.closeAll()
-	conns.showExits(all, mandates)
-	askAll(conns, keyapi.Exit, all, (*exiting).askMembers)
-	fanout.Cores(len(all), func(i int) {
-		e := all[i]
-		e.exit.Signature, e.err = e.combine(now.ExitRoot(e.exit.Message.Epoch, e.exit.Message.Index), e.partials)
-	})
+	for open := all; len(open) > 0; {
+		conns.tryNextSharings(open, mandates, now.Chain)
+		open = filter(open, func(e *exiting) bool { return e.err != nil && len(e.untried) > 0 })
+	}
 	var exits []Exit
 	for _, e := range all {
 		if e.err == nil {
@@ -124,15 +136,36 @@ func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates 
 	return exits, outcome, err
 }
 
-// certificateForExit returns the newest certificate whose members hold enough shares. That need not be the current one:
-// if a resharing's new shares are lost, the former members have kept theirs.
-func (p *Pool) certificateForExit(v *validator) *manifest.Certificate {
+// certificatesForExit returns each certificate whose members say that they hold enough shares, the newest first.
+// One may lie, and the former members keep their shares until every new member has proved its own.
+func (p *Pool) certificatesForExit(v *validator) (held []*manifest.Certificate) {
 	for generation := range slices.Backward(v.Generations) {
-		if c := p.heldCertificate(v, uint32(generation)); c != nil {
-			return c
+		for _, s := range sharingsOf(v, uint32(generation)) {
+			holders, _ := p.countHolders(s)
+			if c := p.certificateOf(s); c != nil && holders >= s.threshold() {
+				held = append(held, c)
+			}
 		}
 	}
-	return p.current(v)
+	if c := p.current(v); c != nil && len(held) == 0 {
+		held = append(held, c) // so that the outcome names the members that fail
+	}
+	return held
+}
+
+// tryNextSharings asks the members of each validator's next untried sharing for the exit.
+func (conns *connections) tryNextSharings(all []*exiting, mandates []poollog.Mandate, chain *duty.Chain) {
+	for _, e := range all {
+		e.certificate = e.untried[0]
+		e.untried = e.untried[1:]
+		e.partials = make([][]byte, len(e.certificate.Members))
+	}
+	conns.showExits(all, mandates)
+	askAll(conns, keyapi.Exit, all, (*exiting).askMembers)
+	fanout.Cores(len(all), func(i int) {
+		e := all[i]
+		e.exit.Signature, e.err = e.combine(chain.ExitRoot(e.exit.Message.Epoch, e.exit.Message.Index), e.partials)
+	})
 }
 
 // showExits shows each member the mandates for its validators.

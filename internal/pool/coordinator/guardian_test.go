@@ -276,3 +276,28 @@ func TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch(t *testing.T) {
 		}
 	})
 }
+
+// A file of mandates passes through other hands, and only `pool sign` shows what it orders.
+func TestApplySignsNothing(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		key := w.create(four)[0].PublicKey
+		thief := w.hotKey()
+		policy := poollog.PoolPolicy{From: w.epoch() + 2, Policy: manifest.Policy{FeeRecipient: duty.Address{66}}}
+		w.refused("0 of the 1 signatures", w.pool.Apply(w.Context(), thief.mandates(poollog.Order{Policy: &policy})))
+		_, _, err := w.pool.SignMandatedExits(w.Context(), nil, thief.mandates(poollog.Order{Exit: []tbls.PublicKey{key}}))
+		w.refused("0 of the 1 signatures", err)
+	})
+}
+
+// A draft that was never signed leaves a next key in the folder, which a thief copies with the rest.
+func TestANewHotKeyIsNotOneThatLayInTheStolenFolder(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.reopenOffline()
+		w.signOffline(errorOf(w.pool.ReplaceHotKey(w.Context(), vault.Light)))
+		stolen := w.secret("pool/"+coordinator.NextKeyFile, "pool")
+		w.reopen(w.store())
+		if must(w.pool.ReplaceHotKey(w.Context(), vault.Light)) == manifest.KeyOf(stolen) {
+			w.Error("the guardian has named a key that the thief has")
+		}
+	})
+}

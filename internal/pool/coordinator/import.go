@@ -95,11 +95,21 @@ func (p *Pool) draftImports(jobs []*job, size int, options ValidatorOptions) ([]
 	}
 	for _, j := range jobs {
 		v := p.validatorOf(j)
-		if v != nil && p.firstSharesLost(v) {
+		if v != nil && (p.firstSharesLost(v) || p.watermarksUsedUp(v)) {
 			moves = append(moves, poollog.Move{Ticket: j.ticket, PublicKey: v.PublicKey, Members: v.Newest().Members})
 		}
 	}
 	return []poollog.Order{{Import: &poollog.Import{Own: options.OwnPolicy, Moves: moves}}}, nil
+}
+
+// watermarksUsedUp reports whether an import that cannot sign needs another watermark than the log would take.
+// A thief of the hot key can fill the list. A new sharing begins a new one.
+func (p *Pool) watermarksUsedUp(v *validator) bool {
+	if len(v.Generations) != 1 || v.Open != nil || len(lastSharing(v, 0).Watermarks) < poollog.MaxImportWatermarks {
+		return false
+	}
+	c := p.current(v)
+	return c == nil || len(p.summariseValidator(v, c).DoppelgangerDetected) > c.Members.F()
 }
 
 // firstSharesLost reports whether a key that was never reshared cannot sign, as its members tell it. A sharing with a

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -189,5 +190,38 @@ func TestNoKeyIsImportedWhileTooFewWitnessesAnswer(t *testing.T) {
 		_, err := w.importKeys(keys, 100)
 		w.refused("too few of the pool's witnesses", err)
 		w.oneCommittee(keys[0].Secret.PublicKey())
+	})
+}
+
+// interruptedImport imports a key, and loses the certificate before any member has it.
+func (w *world) interruptedImport(keys []coordinator.WholeKey) *manifest.Certificate {
+	c := w.uncommitted(keys)
+	w.reopen(nil)
+	return c
+}
+
+// The entry has fixed the list of members, so no other operator can take the dead one's place in the import.
+func TestAnInterruptedImportOutlivesOneMember(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		keys := oneKey()
+		dead := w.interruptedImport(keys).Members[0].ID
+		w.nodes[dead].kill()
+		must(w.importKeys(keys, 100))
+		w.pass(100 - w.epoch())
+		w.clearDoppelgangerChecks()
+		w.done(w.pool.Replace(w.Context(), dead))
+		w.allCanExit(1)
+	})
+}
+
+func TestAThiefsWatermarksBlockNoImport(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		c := w.interruptedImport(keys)
+		thief := w.hotKey()
+		for thief.append(poollog.Change{Watermarks: slices.Repeat(outcomes(c), 31)}) == nil {
+		}
+		w.done(w.importKeys(keys, 101))
+		w.allCanExit(1)
 	})
 }

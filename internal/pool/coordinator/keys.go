@@ -151,6 +151,13 @@ func (p *Pool) ReplaceHotKey(ctx context.Context, cost vault.Cost) (manifest.Key
 	if err := p.readLog(ctx); err != nil {
 		return manifest.Key{}, err
 	}
+	// A next key that no waiting takeover names is from an unused draft, and may have been stolen with the folder.
+	takeover := p.log.WaitingTakeover()
+	if p.nextKey != nil && (takeover == nil || !isKey(p.nextKey, takeover.Takeover.HotKey)) {
+		if err := os.Remove(p.path(NextKeyFile)); err != nil {
+			return manifest.Key{}, err
+		}
+	}
 	key, err := p.makeNextKey(cost)
 	if err != nil {
 		return key, err

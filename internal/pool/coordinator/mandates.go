@@ -183,12 +183,13 @@ func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
 
 // Apply puts in force mandates that were signed on other machines. It passes over those that are in force already.
 // Resume then carries out the moves that they open.
+//
+// Apply adds no signature, even with a guardian key at hand: nobody has read these mandates here.
 func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
 	if err := p.readLog(ctx); err != nil {
 		return err
 	}
 	mandates = filter(mandates, func(m poollog.Mandate) bool { return !p.log.HasMandate(m.Digest()) })
-	poollog.SignAll(mandates, p.guardians...)
 	for i := range mandates {
 		if err := mandates[i].Verify(p.State().Pool, p.State().Guardian); err != nil {
 			return fmt.Errorf("%w; nothing was changed", err)

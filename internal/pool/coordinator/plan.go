@@ -194,7 +194,8 @@ func (p *Pool) creationJobs() (jobs []*job) {
 }
 
 // Discard gives up all that is ordered and not dealt yet: the plan, and each open move. It also gives up each new key
-// that has lost its shares before any member had its certificate. It returns how many validators that concerns.
+// that has lost a share, or a member, before any member had its certificate.
+// It returns how many validators that concerns.
 func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return 0, err
@@ -204,7 +205,7 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 		for _, v := range p.validators() {
 			if v.Open != nil {
 				open = append(open, v.Ticket)
-			} else if p.lacksDeposit(v) && p.firstSharesLost(v) && !p.inService(v) {
+			} else if p.mayGiveUp(v) {
 				lost = append(lost, v.Ticket)
 			}
 		}
@@ -225,6 +226,38 @@ func (p *Pool) dropPlanIfMandated() error {
 		return nil
 	}
 	return store.SaveDocument(p.store, planFormat, nil)
+}
+
+// mayGiveUp reports whether a new key cannot be finished now, and can have had no deposit. No command reaches a key
+// that was given up, so this never rests on the word of f members.
+func (p *Pool) mayGiveUp(v *validator) bool {
+	if v.Imported() || len(v.Generations) != 1 || v.Open != nil || p.heldCertificate(v, 0) != nil {
+		return false
+	}
+	last := lastSharing(v, 0)
+	holders, shareless := p.countHolders(last)
+	lost := shareless > cluster.Tolerated(len(last.members()))
+	if lost && p.borrowsKey(v) {
+		return true
+	}
+	// A certificate needs every member's receipt.
+	lacksReceipt := p.certificateOf(last) == nil && holders < len(last.members())
+	enoughAnswer := holders+shareless >= last.threshold()
+	return (lost || lacksReceipt && enoughAnswer) && p.lacksDeposit(v) && !p.inService(v)
+}
+
+// borrowsKey reports whether a ticket with no certificate names the key of one that has. A thief of the hot key can log
+// any key, and the deposit and the shares of that key are then the other ticket's.
+func (p *Pool) borrowsKey(v *validator) bool {
+	if p.current(v) != nil {
+		return false
+	}
+	for _, other := range p.State().Validators {
+		if other.PublicKey == v.PublicKey && p.current(other) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // inService reports whether any member says that it holds a certified share. The validator may then have a deposit.

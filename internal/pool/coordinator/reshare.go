@@ -243,14 +243,37 @@ func (m *mover) runAndSurvey(jobs []*job) error {
 	if len(failed) == 0 || m.ctx.Err() != nil {
 		return nil
 	}
-	return m.survey(m.ctx, failed)
+	if err := m.survey(m.ctx, failed); err != nil {
+		return err
+	}
+	for _, j := range jobs {
+		m.discountFailedDealers(j)
+	}
+	return nil
+}
+
+// discountFailedDealers counts as silent each member that claims a share, and has just failed to deal it. If that leaves
+// too few holders, the generation before deals those shares again. Otherwise one liar could keep its seat for good.
+func (m *mover) discountFailedDealers(j *job) {
+	v := m.validatorOf(j)
+	if j.err == nil || v == nil || j.generation == 0 || int(j.generation) != len(v.Generations) {
+		return
+	}
+	dealing := m.certificate(v, newest(v))
+	for _, fault := range j.faults {
+		if dealing != nil && holds(m.holdings[v.Ticket][fault.Operator], dealing.Digest()) {
+			delete(m.holdings[v.Ticket], fault.Operator)
+		}
+	}
 }
 
 // untriedMoves returns a job for each open resharing that this command has not tried to deal.
 func (m *mover) untriedMoves() (jobs []*job) {
 	for _, v := range m.validators() {
 		if v.Open != nil && v.Open.Generation > 0 && !m.hasTried(v, v.Open.Generation, v.Open.Members) {
-			m.tried[v.Ticket] = append(m.tried[v.Ticket], *v.Open)
+			// A later generation that has failed may succeed once this one has new shares.
+			isLater := func(move poollog.OpenMove) bool { return move.Generation > v.Open.Generation }
+			m.tried[v.Ticket] = append(slices.DeleteFunc(m.tried[v.Ticket], isLater), *v.Open)
 			m.dealtNow[v.Ticket] = true
 			jobs = append(jobs, dealingJob(v))
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -166,5 +167,35 @@ func TestTwoCopiesThatCreateAtOnceWarnOfEachOthersDeposits(t *testing.T) {
 			w.Error("both copies wrote the deposits with no warning")
 		}
 		w.allCanExit(3)
+	})
+}
+
+// A key that is given up is in no command's reach, not even an exit's.
+func TestOneMembersWordGivesUpNoKeyWhileTheOthersAreSilent(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), []id{5, 6, 7, 8}))
+		w.create(four)
+		w.restoreFolder(nil)
+		w.nodes[4].change(func(c *sharedb.Contents) { clear(c.Validators) })
+		w.cutAt(keyapi.Survey.Name, []id{1, 2, 3}, func() {
+			if validators := w.status().Validators; validators[0].Needs == coordinator.NeedsDiscard {
+				w.Error("the status advises to give up a live validator")
+			}
+			must(w.pool.Discard(w.Context()))
+		})
+		w.allCanExit(1)
+	})
+}
+
+func TestANewKeyThatADeadMemberLeavesUnfinishedCanBeDiscarded(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.plan(four)
+		w.cutAt(keyapi.Commit.Name, nil, func() { must(w.pool.Create(w.Context())) })
+		w.reopen(nil)
+		w.nodes[4].kill()
+		if count := must(w.pool.Discard(w.Context())); count != 1 {
+			w.Errorf("%d keys are given up", count)
+		}
+		w.done(w.pool.Replace(w.Context(), 4, 5))
 	})
 }

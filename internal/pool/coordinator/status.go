@@ -154,7 +154,7 @@ func (p *Pool) needs(v *validator) string {
 		return NeedsImport
 	case v.Open != nil:
 		return NeedsDealing
-	case p.firstSharesLost(v) && !p.inService(v):
+	case p.firstSharesLost(v) && p.mayGiveUp(v):
 		return NeedsDiscard
 	case lost:
 		return NeedsNewShares

@@ -124,7 +124,6 @@ func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
 // Dropped returns the entries that takeovers have dropped, by height, but for those that the log has made good.
 func (p *Pool) Dropped() ([]poollog.Decided, error) {
 	dropped, err := p.store.Dropped()
-	confirmed := p.confirmedMandates()
 	return filter(dropped, func(entry poollog.Decided) bool {
 		switch {
 		case entry.Takeover() != nil:
@@ -132,7 +131,7 @@ func (p *Pool) Dropped() ([]poollog.Decided, error) {
 		case entry.Mandate != nil:
 			return !p.log.HasMandate(entry.Mandate.Digest())
 		case entry.Confirm != nil:
-			return !confirmed[*entry.Confirm]
+			return !p.log.Confirms(*entry.Confirm)
 		}
 		return slices.ContainsFunc(slices.Concat(entry.Sharings, entry.Watermarks), func(o poollog.Outcome) bool {
 			logged := loggedSharing(p.State(), o)

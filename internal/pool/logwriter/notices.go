@@ -27,12 +27,13 @@ func (w *Writer) NextNumber() poollog.Moment {
 // Announce gives a notice to every admitted operator that it reaches. It succeeds once 2f+1 witnesses hold the notice.
 // For a takeover, and for a takeover's cancellation, those are the takeover's own witnesses.
 func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
-	if report := w.Sync(ctx); report.Unsaved != nil {
-		return report.Unsaved
+	before := w.Sync(ctx)
+	if before.Unsaved != nil {
+		return before.Unsaved
 	}
 	// Only what waits can be cancelled. An operator that is behind would refuse a takeover that the others have
 	// followed.
-	if _, err := w.targetsOf(notice); err != nil {
+	if _, err := w.targetsOf(notice, before); err != nil {
 		return err
 	}
 	if err := w.Log.Hear(notice); err != nil {
@@ -40,9 +41,16 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 	}
 	refusals := w.Spread(ctx)
 	report := w.Sync(ctx)
-	targets, err := w.targetsOf(notice)
+	targets, err := w.targetsOf(notice, before)
 	if err != nil {
 		return err
+	}
+	for _, waiting := range report.Waiting {
+		if len(waiting.Elsewhere) > 0 && slices.Contains(notice.Cancel, waiting.Digest) {
+			name := w.Log.State().Operators[waiting.Elsewhere[0]].Name
+			return fmt.Errorf("the mandate to %s may still be carried out: %s says that it still waits there",
+				waiting.Mandate.Summary(), name)
+		}
 	}
 	failures := map[cluster.OperatorID]error{}
 	for _, id := range w.admitted() {
@@ -61,12 +69,16 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 	return nil
 }
 
-// targetsOf returns the mandates that a notice cancels.
-func (w *Writer) targetsOf(notice poollog.Mandate) ([]*poollog.Mandate, error) {
+// targetsOf returns the mandates of our copy that a notice cancels. It passes over those that waited elsewhere.
+func (w *Writer) targetsOf(notice poollog.Mandate, before Report) ([]*poollog.Mandate, error) {
 	waiting := w.Log.Waiting()
 	var targets []*poollog.Mandate
 	for _, digest := range notice.Cancel {
 		at := slices.IndexFunc(waiting, func(w poollog.Waiting) bool { return w.Digest == digest })
+		reported := before.find(digest)
+		if at < 0 && reported >= 0 && len(before.Waiting[reported].Elsewhere) > 0 {
+			continue
+		}
 		if at < 0 {
 			return nil, fmt.Errorf("mandate %x does not wait any more, so it is too late to cancel it", digest[:6])
 		}

@@ -20,7 +20,7 @@ type Report struct {
 	// Forked lists the operators whose entries do not fit ours. That is their word, and a takeover ends a real fork.
 	Forked  []cluster.OperatorID
 	Waiting []Waiting
-	// Strange lists the operators at which a mandate waits that our copy has never seen. That too is their word.
+	// Strange lists the operators that say a mandate waits there, and cannot show it with our guardian's signatures.
 	Strange []cluster.OperatorID
 	// CanDecide says that 2f+1 witnesses answer with our branch of the log, and that no takeover has stopped them.
 	CanDecide bool
@@ -34,9 +34,13 @@ type Waiting struct {
 	// Left is how long it takes until 2f+1 witnesses have held it for the whole delay. A silent witness counts as one
 	// that has yet to begin.
 	Left time.Duration
+	// Soonest is how long it takes if a thief's own witnesses do not wait at all.
+	Soonest time.Duration
 	// Cancelled says that we hold a cancellation, but that the Doubtful witnesses could still carry the mandate out.
 	Cancelled bool
 	Doubtful  []cluster.OperatorID
+	// Elsewhere is set if our copy would never carry the mandate out. It lists the operators whose copies still would.
+	Elsewhere []cluster.OperatorID
 }
 
 // ownWitnesses is how many witnesses a thief of the guardian may have of its own. Such a thief chooses the witnesses,
@@ -70,22 +74,15 @@ func (w *Writer) Sync(ctx context.Context) Report {
 		if w.isForked(l.standing.Head) {
 			report.Forked = append(report.Forked, id)
 		}
-		if !w.Log.Head().AheadOf(l.standing.Head) && slices.ContainsFunc(l.standing.Waits, w.isStrange) {
-			report.Strange = append(report.Strange, id)
-		}
 	}
 	report.Waiting = w.waiting()
+	w.findWaitingElsewhere(ctx, &report)
 	witnesses := w.Log.State().Witnesses
 	able := slices.DeleteFunc(witnesses.IDs(), func(id cluster.OperatorID) bool {
 		return report.Silent[id] != nil || slices.Contains(report.Forked, id)
 	})
 	report.CanDecide = len(able) >= witnesses.Threshold() && w.Log.WaitingTakeover() == nil
 	return report
-}
-
-func (w *Writer) isStrange(wait poollog.Wait) bool {
-	same := func(ours poollog.Waiting) bool { return ours.Digest == wait.Mandate }
-	return !wait.Cancelled && !slices.ContainsFunc(w.Log.Waiting(), same)
 }
 
 // isForked is for the head of an operator from which we have just fetched all that we could.
@@ -183,11 +180,18 @@ func (w *Writer) waiting() []Waiting {
 				doubtful = append(doubtful, id)
 			}
 		}
-		if ours[i].Cancelled && len(doubtful)+max(ownWitnesses, witnesses.F()) < witnesses.Threshold() {
+		honestNeeded := witnesses.Threshold() - max(ownWitnesses, witnesses.F())
+		if ours[i].Cancelled && len(doubtful) < honestNeeded {
 			continue
 		}
 		slices.Sort(left)
-		all = append(all, Waiting{mandate, left[witnesses.Threshold()-1], ours[i].Cancelled, doubtful})
+		all = append(all, Waiting{
+			Waiting:   mandate,
+			Left:      left[witnesses.Threshold()-1],
+			Soonest:   left[honestNeeded-1],
+			Cancelled: ours[i].Cancelled,
+			Doubtful:  doubtful,
+		})
 	}
 	return all
 }
@@ -216,11 +220,11 @@ func (l *link) waitFor(mandate manifest.Digest) (poollog.Wait, bool) {
 	return poollog.Wait{}, false
 }
 
-// Spread gives these operators, or all admitted ones, every entry and notice of ours that they lack. It returns the
-// error of each operator that still lacks any.
+// Spread gives these operators every entry and notice of ours that they lack. With none named, it gives them to all
+// admitted operators, and to the retired ones that still answer. It returns the error of each that still lacks any.
 func (w *Writer) Spread(ctx context.Context, ids ...cluster.OperatorID) map[cluster.OperatorID]error {
 	if len(ids) == 0 {
-		ids = w.admitted()
+		ids = cluster.Union(w.admitted(), w.answering())
 	}
 	ids = cluster.Union(ids)
 	return w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) error {
