@@ -62,7 +62,9 @@ func (p *Pool) Waiting() []WaitingMandate {
 // New witnesses, a new guardian and a takeover each end all that waits.
 func (p *Pool) Voided() (all []WaitingMandate) {
 	for _, w := range p.waitedFirst {
-		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool { return now.Digest == w.Digest })
+		stillWaits := slices.ContainsFunc(p.log.Waiting(), func(now poollog.Waiting) bool {
+			return now.Digest == w.Digest
+		})
 		wasOurs := w.Mandate.IsChained() && !w.Cancelled && len(w.Elsewhere) == 0
 		if wasOurs && !stillWaits && !p.log.Confirms(w.Digest) {
 			all = append(all, describeWaiting(w))
@@ -138,7 +140,7 @@ func (p *Pool) orderDelayed(ctx context.Context, order poollog.Order) error {
 // Cancel cancels the waiting mandates with these ids, or all if none is given. It takes no vote and no hot key.
 // It returns those that it cancelled, each with the witnesses that still leave it in doubt.
 func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, error) {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
 	cancellable := p.cancellable()

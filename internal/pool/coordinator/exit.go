@@ -24,9 +24,9 @@ type Exit struct {
 	Signature tbls.Signature `json:"signature"`
 }
 
-// SignExits has the guardian mandate, and the members sign, an exit for each of these validators, or for all if keys is
-// empty. The exits are valid from the current epoch. SignExits does not send them. An exit takes no entry in the log,
-// so it needs no witness.
+// SignExits has the guardian mandate, and the members sign, an exit for each of these validators, or for all if keys
+// is empty. The exits are valid from the current epoch. SignExits does not send them.
+// An exit takes no entry in the log, so it needs no witness.
 func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *Outcome, error) {
 	if err := p.beginExiting(ctx); err != nil {
 		return nil, nil, err
@@ -68,7 +68,7 @@ func (p *Pool) SignMandatedExits(
 // beginExiting needs no witness. It spreads the log, since a member with an old copy knows neither the present hot key
 // nor the present guardian.
 func (p *Pool) beginExiting(ctx context.Context) error {
-	if err := p.readLog(ctx); err != nil {
+	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
 	if err := p.CheckHotKey(); err != nil {
@@ -86,7 +86,9 @@ type exiting struct {
 	partials [][]byte                // by place
 }
 
-func (p *Pool) signExits(ctx context.Context, validators []*validator, mandates []poollog.Mandate) ([]Exit, *Outcome, error) {
+func (p *Pool) signExits(
+	ctx context.Context, validators []*validator, mandates []poollog.Mandate,
+) ([]Exit, *Outcome, error) {
 	now, err := p.now(ctx)
 	if err != nil {
 		return nil, nil, err
