@@ -126,3 +126,16 @@ func TestContentsComeBackFromTheVault(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, c)
 	}
 }
+
+// A newcomer that gets an import's first certificate begins a check, and may take the committee's own votes for a
+// doppelganger's. No peer could overrule that verdict once the next generation's first epoch lay after it.
+func TestAResharingEndsADoppelgangerCheck(t *testing.T) {
+	c, _, next := dealt()
+	c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) {
+		v.Doppelganger = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 2}
+	})
+	c.Learn(backed(next, 3), false)
+	if served, _, _ := c.InService(); served.During(1, 3) == nil {
+		t.Error("the new share is not in service")
+	}
+}

@@ -229,6 +229,18 @@ func TestATakeoverReplacesLostWitnessesWhileExitsGoOn(t *testing.T) {
 	})
 }
 
+func TestThreeOperatorsCanTakeOver(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), four))
+		w.nodes[1].kill()
+		w.nodes[2].kill()
+		w.takeOver(coordinator.TakeoverOptions{})
+		if !w.status().Log.CanDecide {
+			w.Error("changes still wait")
+		}
+	})
+}
+
 func TestDroppedEntriesAreListedAndAppendedAgain(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		ctx := w.Context()
@@ -277,6 +289,31 @@ func TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch(t *testing.T) {
 					w.Errorf("operator %d has %v for %+v", n.record.ID, got, want)
 				}
 			}
+		}
+	})
+}
+
+// A file of mandates passes through other hands, and only `pool sign` shows what it orders.
+func TestApplySignsNothing(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		key := w.create(four)[0].PublicKey
+		thief := w.hotKey()
+		policy := poollog.PoolPolicy{From: w.epoch() + 2, Policy: manifest.Policy{FeeRecipient: duty.Address{66}}}
+		w.refused("0 of the 1 signatures", w.pool.Apply(w.Context(), thief.mandates(poollog.Order{Policy: &policy})))
+		_, _, err := w.pool.SignMandatedExits(w.Context(), nil, thief.mandates(poollog.Order{Exit: []tbls.PublicKey{key}}))
+		w.refused("0 of the 1 signatures", err)
+	})
+}
+
+// A draft that was never signed leaves a next key in the folder, which a thief copies with the rest.
+func TestANewHotKeyIsNotOneThatLayInTheStolenFolder(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.reopenOffline()
+		w.signOffline(errorOf(w.pool.ReplaceHotKey(w.Context(), vault.Light)))
+		stolen := w.secret("pool/"+coordinator.NextKeyFile, "pool")
+		w.reopen(w.store())
+		if must(w.pool.ReplaceHotKey(w.Context(), vault.Light)) == manifest.KeyOf(stolen) {
+			w.Error("the guardian has named a key that the thief has")
 		}
 	})
 }

@@ -76,6 +76,12 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	takeover.Kept = kept.Entry
 	if len(takeover.Witnesses) == 0 {
 		eligible := filter(p.answering(), func(r manifest.OperatorRecord) bool { return kept.Admitted(r.ID) })
+		// Three of four witnesses decide, so the fourth may be silent. The three can then admit others.
+		for _, record := range p.Operators() {
+			if len(eligible) == 3 && kept.Admitted(record.ID) && p.report.Silent[record.ID] != nil {
+				eligible = append(eligible, record)
+			}
+		}
 		takeover.Witnesses, err = chooseWitnesses(eligible, nil)
 		if err != nil {
 			return nil, err
@@ -125,7 +131,6 @@ func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
 // Dropped returns the entries that takeovers have dropped, by height, but for those that the log has made good.
 func (p *Pool) Dropped() ([]poollog.Decided, error) {
 	dropped, err := p.store.Dropped()
-	confirmed := p.confirmedMandates()
 	return filter(dropped, func(entry poollog.Decided) bool {
 		switch {
 		case entry.Takeover() != nil:
@@ -133,7 +138,7 @@ func (p *Pool) Dropped() ([]poollog.Decided, error) {
 		case entry.Mandate != nil:
 			return !p.log.HasMandate(entry.Mandate.Digest())
 		case entry.Confirm != nil:
-			return !confirmed[*entry.Confirm]
+			return !p.log.Confirms(*entry.Confirm)
 		}
 		return slices.ContainsFunc(slices.Concat(entry.Sharings, entry.Watermarks), func(o poollog.Outcome) bool {
 			logged := loggedSharing(p.State(), o)

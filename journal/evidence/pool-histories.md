@@ -1,0 +1,1 @@
+# Drawn histories of the pool
