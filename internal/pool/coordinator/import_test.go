@@ -253,3 +253,38 @@ func TestAThiefsWatermarksBlockNoImport(t *testing.T) {
 		w.allCanExit(1)
 	})
 }
+
+// An import's certificate needs only a threshold of receipts. The command must not call that done.
+func TestAnImportIsDoneOnlyOnceEveryMemberHoldsAShare(t *testing.T) {
+	for name, test := range map[string]func(*world, []coordinator.WholeKey) *coordinator.Outcome{
+		"a member fails in the first dealing": func(w *world, keys []coordinator.WholeKey) (o *coordinator.Outcome) {
+			w.cutAt(keyapi.Store.Name, []id{4}, func() { o = must(w.importKeys(keys, 100)) })
+			return o
+		},
+		"a member is dead": func(w *world, keys []coordinator.WholeKey) *coordinator.Outcome {
+			w.nodes[4].kill()
+			return must(w.importKeys(keys, 100))
+		},
+		"a member has lost its share": func(w *world, keys []coordinator.WholeKey) *coordinator.Outcome {
+			w.interruptedImport(keys)
+			w.losePending(4)
+			return must(w.importKeys(keys, 100))
+		},
+		"a member dies after an interruption": func(w *world, keys []coordinator.WholeKey) *coordinator.Outcome {
+			w.interruptedImport(keys)
+			w.losePending(4)
+			w.nodes[4].kill()
+			return must(w.importKeys(keys, 100))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				keys := oneKey()
+				o := test(w, keys)
+				if o.Err() == nil && len(w.signers(w.pool.Validators()[0])) < 4 {
+					w.Errorf("only %v hold the key, and the command says %q", w.signers(w.pool.Validators()[0]), o)
+				}
+			})
+		})
+	}
+}
