@@ -82,6 +82,7 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, th
 	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
 
 key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
+	go test -count=1 ./internal/pool/coordinator -run NoCrash -crash-stride 1
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim -timeout 30m
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml

@@ -9,7 +9,7 @@ The store is an SQLite cache in a program of its own, so an operator pays nothin
 
 | Test, in `lab/virtual/commands_test.go` | Before | Now |
 |---|---|---|
-| Two copies import 12 keys at once | all 12 were dealt to two committees, and for 4 of them both committees had a threshold | one committee each, and both commands succeed |
+| Two copies import 12 keys at once | all 12 were dealt to two committees, and for 5 of them both committees had a threshold | one committee each, and both commands succeed |
 | Two copies replace one operator at once | 9 of 63 duties landed, and running either command again did not help | all landed |
 | A replacement is interrupted, the newcomer dies, and a member is restored | after the second run 0 of 50 duties landed, and the exit failed | the second run refuses; all land, and the exit is signed |
 | One member is dead, and one has a clock a day ahead | 0 of 26 duties landed after the clock was mended | all land, since nobody has stored a limit |
@@ -70,7 +70,7 @@ One draft holds all that a command needs. `replace` has the new witnesses, the r
 
 - **Appending the dropped mandates again is not enough after a takeover.** If the members have erased their old shares, nobody can deal the dropped resharing again. The pool could then neither move the key nor exit it. `apply --dropped` now appends the sharings too.
 - **A digest does not say whose sharing it is.** A thief of the hot key logged a funded validator's digest under another ticket, and the cluster file listed that key twice. Logged under the next generation, it would have looked like shares that everybody holds.
-- **A member that came back dropped a certificate that reached it before its entries,** and never asked again. It went on with its old share until its next restart.
+- **A member that came back dropped a certificate that reached it before its entries,** and never asked again. It went on with its old share until a link came up again.
 - A deposit that was signed early in a command was lost with its job, when a later job for the same validator failed. The command then crashed.
 
 `mutants/command-*.mutant` plants nine bugs in the pool's own guards, and each is caught. One survived at first: no test had a member miss only the commit of a resharing, before the key's deposit.

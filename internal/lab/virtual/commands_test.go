@@ -21,9 +21,10 @@ import (
 
 var firstFour = []uint32{1, 2, 3, 4}
 
-func replace(leaver, newcomer cluster.OperatorID) virtual.Command {
+// replaceFour gives the seats of operator 4 to another.
+func replaceFour(newcomer cluster.OperatorID) virtual.Command {
 	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		return p.Replace(ctx, leaver, newcomer)
+		return p.Replace(ctx, 4, newcomer)
 	}
 }
 
@@ -134,12 +135,12 @@ func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
 		}
 		second := n.Pool.Copy()
 		together(
-			func() { try(n, n.Pool, virtual.Before(keyapi.Handover.Name, lateTo(3, 4), replace(4, 5))) },
-			func() { try(n, second, virtual.Before(keyapi.Handover.Name, lateTo(1, 2), replace(4, 6))) },
+			func() { try(n, n.Pool, virtual.Before(keyapi.Handover.Name, lateTo(3, 4), replaceFour(5))) },
+			func() { try(n, second, virtual.Before(keyapi.Handover.Name, lateTo(1, 2), replaceFour(6))) },
 		)
 		n.RunTo(30)
-		try(n, n.Pool, replace(4, 5))
-		try(n, second, replace(4, 6))
+		try(n, n.Pool, replaceFour(5))
+		try(n, second, replaceFour(6))
 		n.Operator(4).Kill()
 		n.ExpectAllLanded(0, 56)
 	})
@@ -152,14 +153,14 @@ func TestAResharingWhoseNewSharesAreLostErasesNoOldOne(t *testing.T) {
 		n.RunTo(2)
 		restored := n.Operator(1)
 		backup := restored.BackUp()
-		try(n, n.Pool, virtual.Before(keyapi.Handover.Name, hangUp, replace(4, 5)))
+		try(n, n.Pool, virtual.Before(keyapi.Handover.Name, hangUp, replaceFour(5)))
 		n.Operator(5).Kill()
 		restored.Kill()
 		restored.RestoreAll(backup)
 		restored.Start()
 
 		n.RunTo(10)
-		if try(n, n.Pool, replace(4, 5)) {
+		if try(n, n.Pool, replaceFour(5)) {
 			n.T.Error("the command succeeded with two new shares of four")
 		}
 		n.ExpectAllLanded(16, 60)
@@ -178,13 +179,13 @@ func TestAReplacementBesideADeadMemberAndAWrongClockStopsNoValidator(t *testing.
 		n.Operator(4).Kill()
 		n.Operator(3).SetClock(24 * time.Hour)
 		n.RunTo(3)
-		try(n, n.Pool, replace(4, 5))
+		try(n, n.Pool, replaceFour(5))
 		n.RunTo(6)
 		n.Operator(3).SetClock(0)
 		n.RunTo(47.9)
 		n.ExpectAllLanded(24, 47) // with no command in between
 
-		n.Pool.Do(replace(4, 5))
+		n.Pool.Do(replaceFour(5))
 		n.RunTo(71.9)
 		n.Operator(1).Kill() // from here on, every signature needs the newcomer
 		n.ExpectAllLanded(48, 88)
@@ -209,7 +210,7 @@ events:
 		n.Operator(4).Kill()
 		n.Operator(3).Restart(3 * n.Chain.SlotLength) // over an epoch's edge, and too few others are left to free it
 		n.RunTo(42)
-		if try(n, n.Pool, replace(4, 5)) {
+		if try(n, n.Pool, replaceFour(5)) {
 			n.T.Error("a member behind its fence has handed over")
 		}
 
@@ -232,7 +233,7 @@ events:
 
 		vouchForAll(n)
 		n.ExpectAllLanded(80, 88)
-		n.Pool.Do(replace(4, 5))
+		n.Pool.Do(replaceFour(5))
 		n.RunTo(111.9)
 		n.Operator(1).Kill() // from here on, every signature needs the newcomer
 		n.ExpectAllLanded(88, 120)

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -14,6 +15,9 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
+
+// The stride is odd, so that it meets both requests and answers.
+var crashStride = flag.Int("crash-stride", 3, "crash at every so many steps; `make key-faults` crashes at each")
 
 // crash happens at a given step of one party.
 // A step is a message to or from the pool, or an operation on the party's vault.
@@ -82,7 +86,7 @@ func everyCrash(t *testing.T, operators int, victims []id, try func(*world, cras
 		t.Run(fmt.Sprint("victim ", victim), func(t *testing.T) {
 			t.Parallel()
 			step := 0
-			for more := true; more && !t.Failed(); step++ {
+			for more := true; more && !t.Failed(); step += *crashStride {
 				t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
 					shape{operators: operators, capacity: 1}.run(t, func(w *world) {
 						more = try(w, crash{victim, step})
