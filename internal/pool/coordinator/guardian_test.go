@@ -229,6 +229,18 @@ func TestATakeoverReplacesLostWitnessesWhileExitsGoOn(t *testing.T) {
 	})
 }
 
+func TestThreeOperatorsCanTakeOver(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), four))
+		w.nodes[1].kill()
+		w.nodes[2].kill()
+		w.takeOver(coordinator.TakeoverOptions{})
+		if !w.status().Log.CanDecide {
+			w.Error("changes still wait")
+		}
+	})
+}
+
 func TestDroppedEntriesAreListedAndAppendedAgain(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		ctx := w.Context()
