@@ -202,7 +202,7 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyMendsWhatItLeaves(t *testing.T) {
 		}
 
 		// An open mandate does not let the thief choose the members. It can only carry the mandate out halfway.
-		try(n, n.Pool, virtual.Before(keyapi.Open.Name, hangUp, replace(4, 5)))
+		try(n, n.Pool, virtual.Before(keyapi.Open.Name, hangUp, replaceFour(5)))
 		if th.harvest() > 0 {
 			n.T.Fatal("the thief has turned an open mandate to its own operators")
 		}

@@ -88,7 +88,7 @@ func (c *caller) mandates(order poollog.Order) []poollog.Mandate {
 	return mandates
 }
 
-// order asks the witnesses to prepare an order's entry, and if operator 1 does, appends that entry.
+// order asks a witness to prepare an order's entry, and if it does, appends that entry.
 func (c *caller) order(order poollog.Order) error {
 	c.writer.Sync(c.w.Context())
 	mandates := c.mandates(order)
@@ -96,7 +96,7 @@ func (c *caller) order(order poollog.Order) error {
 		HotKey: c.writer.Log.HotKeyNotice()}
 	entry.Mandate = &mandates[0]
 	proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: entry}
-	if err := ask(c.connect(1), keyapi.PrepareEntry, proposal); err != nil {
+	if err := ask(c.connect(c.state().Witnesses[0].ID), keyapi.PrepareEntry, proposal); err != nil {
 		return err
 	}
 	defer c.writer.Spread(c.w.Context())
