@@ -88,7 +88,7 @@ func (c *caller) mandates(order poollog.Order) []poollog.Mandate {
 	return mandates
 }
 
-// order asks the witnesses to prepare an order's entry, and if operator 1 does, appends that entry.
+// order asks a witness to prepare an order's entry, and if it does, appends that entry.
 func (c *caller) order(order poollog.Order) error {
 	c.writer.Sync(c.w.Context())
 	mandates := c.mandates(order)
