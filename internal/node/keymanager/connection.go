@@ -37,7 +37,7 @@ type poolConnection struct {
 
 	met   map[cluster.OperatorID]manifest.OperatorRecord // later records than the log's, by the pool's ids
 	open  map[manifest.Digest]*openSession
-	exits map[tbls.PublicKey]bool // the validators whose exit the guardian has mandated
+	exits map[tbls.PublicKey]error // the exits that a mandate names, each with why we still refuse it, or nil
 }
 
 // openSession is our side of a session.
@@ -55,7 +55,7 @@ func (m *Manager) ServePool(conn *keyapi.Conn, key manifest.Key) error {
 		key:     key,
 		met:     map[cluster.OperatorID]manifest.OperatorRecord{},
 		open:    map[manifest.Digest]*openSession{},
-		exits:   map[tbls.PublicKey]bool{},
+		exits:   map[tbls.PublicKey]error{},
 	}
 	ctx, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
@@ -158,7 +158,7 @@ func (pc *poolConnection) serveHotKey(r keyapi.Request) error {
 	case keyapi.ListPeerStats.Name:
 		return keyapi.ListPeerStats.Serve(pc.conn, r, pc.peerStats)
 	case keyapi.ShowExits.Name:
-		return keyapi.ShowExits.Serve(pc.conn, r, keyapi.InTurn(pc.showExits))
+		return keyapi.ShowExits.Serve(pc.conn, r, pc.showExits)
 	case keyapi.Exit.Name:
 		return keyapi.Exit.Serve(pc.conn, r, pc.exit)
 	}

@@ -3,9 +3,12 @@ package keymanager
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -61,17 +64,63 @@ func (pc *poolConnection) show(names []keyapi.SharingName) ([]keyapi.Shown, []er
 }
 
 // showExits serves the ShowExits step. We note only keys of which we have a share, which bounds the memory.
-func (pc *poolConnection) showExits(mandate poollog.Mandate) (none keyapi.None, _ error) {
-	if err := pc.log.CheckExit(&mandate); err != nil {
-		return none, err
-	}
+//
+// An exit takes no entry, so only our own log says who the guardian is. That log may be from a backup, and name a
+// guardian that was stolen and replaced. So a mandate counts only once we have caught up with an honest member.
+func (pc *poolConnection) showExits(mandates []poollog.Mandate) ([]keyapi.None, []error) {
+	// An operator that has just started needs a moment to hear from its peers.
+	const (
+		longest = 3 * time.Second
+		pause   = 50 * time.Millisecond
+	)
+	end := time.Now().Add(longest)
 	c := pc.ShareDB.Contents()
-	for _, key := range mandate.Exit {
-		if _, known := pc.validator(c, key); known {
-			pc.exits[key] = true
+	ids := c.LocalIDs()
+	return keyapi.InTurn(func(mandate poollog.Mandate) (none keyapi.None, _ error) {
+		if err := pc.log.CheckExit(&mandate); err != nil {
+			return none, err
 		}
-	}
-	return none, nil
+		refusals := map[tbls.PublicKey]error{}
+		for _, key := range mandate.Exit {
+			validator, known := pc.validator(c, key)
+			if !known {
+				continue
+			}
+			for !pc.hasCaughtUp(validator, ids) && time.Now().Before(end) {
+				time.Sleep(pause)
+			}
+			refusals[key] = nil
+			if !pc.hasCaughtUp(validator, ids) {
+				refusals[key] = errNotCaughtUp
+			}
+		}
+		// The entries with which we have caught up may name another guardian.
+		log := pc.Logs.State(pc.pool)
+		if log == nil {
+			return none, errNotServed
+		}
+		if err := log.CheckExit(&mandate); err != nil {
+			return none, err
+		}
+		maps.Copy(pc.exits, refusals)
+		return none, nil
+	})(mandates)
+}
+
+var errNotCaughtUp = errors.New("since our start, too few fellow members have confirmed that our log is current: " +
+	"try again once we have links to them")
+
+// hasCaughtUp reports whether our log has come as far as those of f+1 other members of a sharing that we hold.
+func (pc *poolConnection) hasCaughtUp(v sharedb.ValidatorShares, ids map[manifest.Key]cluster.OperatorID) bool {
+	return slices.ContainsFunc(v.Generations, func(held sharedb.CertifiedShare) bool {
+		confirmed := 0
+		for _, member := range held.Members {
+			if member != pc.self.Member() && pc.Logs.CaughtUpWith(ids[member.Identity], pc.pool) {
+				confirmed++
+			}
+		}
+		return confirmed > held.Members.F()
+	})
 }
 
 // exit serves the Exit step with our partial signatures.
@@ -89,8 +138,12 @@ func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial,
 		if !known {
 			return nil, sharedb.ErrUnknown
 		}
-		if !pc.exits[o.PublicKey] {
+		refusal, mandated := pc.exits[o.PublicKey]
+		if !mandated {
 			return nil, errors.New("an exit takes a mandate of the pool's guardian")
+		}
+		if refusal != nil {
+			return nil, refusal
 		}
 		if validator.Indexed && validator.Index != o.Index {
 			return nil, fmt.Errorf("its index is %d by our beacon node, and %d by the pool's", validator.Index, o.Index)

@@ -74,8 +74,9 @@ type gossip struct {
 	filled    chan struct{}
 	malformed badframes.Count
 
-	mu    sync.Mutex
-	inbox map[cluster.OperatorID][][]byte // a nil frame stands for a new link
+	mu         sync.Mutex
+	inbox      map[cluster.OperatorID][][]byte // a nil frame stands for a new link
+	firstHeads map[source]poollog.Head         // the first that each peer has told us since our start
 
 	// Only Run uses these.
 	claims     map[source]*claim
@@ -87,6 +88,7 @@ func newGossip() gossip {
 		changed:    make(chan struct{}, 1),
 		filled:     make(chan struct{}, 1),
 		inbox:      map[cluster.OperatorID][][]byte{},
+		firstHeads: map[source]poollog.Head{},
 		claims:     map[source]*claim{},
 		answeredAt: map[source]time.Time{},
 	}
@@ -198,9 +200,11 @@ func (k *Keeper) handle(from source, msg *message) error {
 	if p == nil || p.brief() == nil {
 		return nil
 	}
-	switch {
-	case msg.Holds == nil:
+	if msg.Holds == nil {
 		return k.take(p, from, msg)
+	}
+	k.gossip.noteHead(from, msg.Holds.Head)
+	switch {
 	case msg.Holds.Asks:
 		k.answer(p, from, msg.Holds)
 	case !msg.Holds.exceeds(p.brief()):
@@ -211,6 +215,27 @@ func (k *Keeper) handle(from source, msg *message) error {
 		k.gossip.claims[from].holding = *msg.Holds
 	}
 	return nil
+}
+
+func (g *gossip) noteHead(from source, head poollog.Head) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, heard := g.firstHeads[from]; !heard {
+		g.firstHeads[from] = head
+	}
+}
+
+// CaughtUpWith reports whether a peer has told us of its copy of a log since our start, and ours has come as far.
+// A disk cannot show that it is current, so only peers can. An operator with no links has nobody to wait for.
+func (k *Keeper) CaughtUpWith(peer cluster.OperatorID, pool manifest.Digest) bool {
+	if k.Peers == nil {
+		return true
+	}
+	k.gossip.mu.Lock()
+	theirs, heard := k.gossip.firstHeads[source{peer, pool}]
+	k.gossip.mu.Unlock()
+	p := k.pools()[pool]
+	return heard && p != nil && p.brief() != nil && !theirs.AheadOf(p.brief().head)
 }
 
 func (h *holding) exceeds(ours *summary) bool {

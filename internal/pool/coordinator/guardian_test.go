@@ -3,6 +3,9 @@ package coordinator_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -315,5 +319,75 @@ func TestANewHotKeyIsNotOneThatLayInTheStolenFolder(t *testing.T) {
 		if must(w.pool.ReplaceHotKey(w.Context(), vault.Light)) == manifest.KeyOf(stolen) {
 			w.Error("the guardian has named a key that the thief has")
 		}
+	})
+}
+
+// Each member in turn comes back with no log. A thief of the replaced keys collects one partial signature at a time.
+func TestARestoredMemberObeysNoReplacedGuardian(t *testing.T) {
+	for _, backup := range []string{"current", "old"} {
+		t.Run(backup+" vault", func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				key := w.create(four)[0].PublicKey
+				thief := w.bothKeys()
+				exit := thief.mandates(poollog.Order{Exit: []tbls.PublicKey{key}})[0]
+				oldVaults := map[id]*memdisk.Disk{}
+				for m, n := range w.nodes {
+					oldVaults[m] = n.disk.Durable()
+				}
+				w.replaceBothKeys()
+
+				for m, n := range w.nodes {
+					w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil) // the thief is quicker than the peers
+					n.kill()
+					n.loseLog(exit.Pool)
+					if backup == "old" {
+						n.disk = oldVaults[m]
+					}
+					n.start()
+					conn := thief.connect(m)
+					_ = ask(conn, keyapi.ShowExits, exit)
+					if ask(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: key}) == nil {
+						w.Errorf("%s has signed an exit for the replaced guardian", n.record.Name)
+					}
+					w.hooks(nil, nil)
+					w.pass(1)
+				}
+				w.allCanExit(1)
+			})
+		})
+	}
+}
+
+func (w *world) replaceBothKeys() {
+	next := must(coordinator.MakeGuardianKey(w.path("next"), password, vault.Light))
+	w.ok(w.pool.SetGuardian(w.Context(), manifest.Guardian{Threshold: 1, Keys: []manifest.Key{next}}))
+	time.Sleep(poolDelay)
+	w.done(w.pool.Resume(w.Context()))
+	w.reopenOffline()
+	w.ok(w.pool.UnlockGuardian(w.path("next"), password))
+	w.ok(errorOf(w.pool.ReplaceHotKey(w.Context(), vault.Light)))
+	w.pass(1)
+}
+
+// loseLog is for an operator that is down.
+func (n *node) loseLog(pool manifest.Digest) {
+	n.last.running.Wait()
+	for _, path := range must(filepath.Glob(filepath.Join(n.folder, fmt.Sprintf("%x.*", pool[:])))) {
+		n.w.ok(os.Remove(path))
+	}
+}
+
+func TestAnExitBringsBackALogThatEveryMemberHasLost(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.replaceBothKeys()
+		for _, n := range w.nodes {
+			n.kill()
+			n.loseLog(w.pool.State().Pool)
+		}
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.allCanExit(1)
 	})
 }

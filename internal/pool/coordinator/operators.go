@@ -55,6 +55,11 @@ func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
 	if at < 0 {
 		at = slices.IndexFunc(records, func(r manifest.OperatorRecord) bool { return fmt.Sprint(r.ID) == name })
 	}
+	isNamed := func(r manifest.OperatorRecord) bool { return r.Name == name }
+	if at < 0 && slices.ContainsFunc(p.waitingForAdmission(), isNamed) {
+		return manifest.OperatorRecord{},
+			fmt.Errorf("the admission of %s still waits: after the pool's delay, run `splitkey pool resume`", name)
+	}
 	if at < 0 {
 		return manifest.OperatorRecord{},
 			fmt.Errorf("the pool has no operator %q; `splitkey pool add` admits one, after the pool's delay", name)
