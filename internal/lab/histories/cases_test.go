@@ -26,13 +26,15 @@ const (
 	casePoolPauses   = "pool: a command stands still"
 
 	caseRivalEntries    = "log: two entries are proposed for one place"
+	caseSameRound       = "log: two entries are proposed in one round"
+	caseDropped         = "log: a takeover drops a sharing or a watermark"
 	caseLockFinished    = "log: a writer finishes a lock"
 	caseWitnessRestored = "log: a witness loses votes in a restore"
 	caseVotesAgain      = "log: a witness is asked to vote again after losing its vote"
 	caseNewWitnesses    = "log: the witnesses change"
 	caseLaterWatermark  = "log: a sharing gets a later watermark"
 	caseDealtAgain      = "log: a generation is dealt again"
-	caseTakeover        = "log: a takeover replaces witnesses that are gone"
+	caseTakeover        = "log: a takeover is finished"
 
 	caseCheatVotes      = "cheat: votes against the rules"
 	caseCheatHidesLock  = "cheat: hides its lock"
@@ -60,6 +62,8 @@ const (
 const (
 	caseLostAfterProof = "outside: a fault takes new shares in the epoch of their proofs, and the old ones are erased"
 	caseLogEnded       = "outside: under three admitted operators are left, so the log has ended"
+	caseImportedTwice  = "outside: a takeover drops an import, and the key gets a second committee"
+	caseStalled        = "outside: a takeover drops a key's entries, and the key stays stopped"
 	caseTooManyForgot  = "outside: over f former members cheat or lose their limits, and could sign on"
 )
 
@@ -78,7 +82,7 @@ func requiredCases() []string {
 	cases := []string{
 		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
 		caseRivalEntries, caseLockFinished, caseWitnessRestored, caseVotesAgain, caseNewWitnesses, caseLaterWatermark,
-		caseDealtAgain, caseTakeover,
+		caseDealtAgain, caseTakeover, caseSameRound, caseDropped,
 		caseCheatVotes, caseCheatHidesLock, caseCheatHandsOver, caseCheatMisreports,
 		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
 		caseErased, caseLinksCut, caseNoFinality,

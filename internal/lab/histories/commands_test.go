@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -58,6 +60,8 @@ func (w *world) drawTask(kind string, d dice) task {
 		})
 	case "add":
 		return add(w.operators)
+	case "takeover":
+		return takeOver(uint64(d.IntN(5)))
 	case "vouch":
 		return vouch
 	}
@@ -110,6 +114,24 @@ func add(operators []*operator) task {
 	})
 }
 
+// takeOver drops the log's last entries, although the command warns against that.
+func takeOver(dropped uint64) task {
+	return plain(fmt.Sprint("takeover that drops ", dropped), func(ctx context.Context, p *coordinator.Pool) error {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		finished, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
+			Keep:    new(p.State().Height - min(dropped, p.State().Height)),
+			Cost:    vault.Light,
+			Confirm: func([]poollog.Decided) error { return nil },
+		})
+		if err == nil && !finished {
+			err = errors.New("the takeover still waits")
+		}
+		return err
+	})
+}
+
 var (
 	refresh = task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 		return p.Refresh(ctx, nil)
@@ -136,6 +158,7 @@ type command struct {
 
 	without  []id
 	latency  time.Duration // the longest that a request takes
+	inStep   bool          // only votes take time, so that commands which start together choose the same round
 	wireSeed uint64
 	traps    []*trap
 	pauseAt  int // the stage before which the pool's machine stands still, counted from 1
@@ -239,7 +262,7 @@ func (c *command) run() error {
 	w.locked(func() {
 		c.ended = true
 		c.copy.busy = false
-		w.noteState(state)
+		w.noteCopy(state)
 		if c.crashed {
 			return
 		}

@@ -47,7 +47,12 @@ func runHistory(t *testing.T, seed uint64) {
 		w.sleep(d.upTo(5 * epochLength))
 		beginning = ""
 	}
-	for range 3 + d.IntN(5) {
+	withTakeover := d.split().oneIn(8)
+	for i := range 3 + d.IntN(5) {
+		if withTakeover && i == 2 {
+			w.locked(func() { w.takeoverBegun = true })
+			w.act("takeover", d.split())
+		}
 		w.act(beginning, d.split())
 		beginning = ""
 	}
@@ -81,8 +86,13 @@ func (w *world) act(kind string, d dice) {
 		}
 	})
 	var running sync.WaitGroup
+	inStep := d.oneIn(5)
 	for _, c := range commands {
 		start := d.upTo(pick(d, time.Millisecond, 200*time.Millisecond, 2*time.Second, 2*slotLength))
+		if inStep {
+			c.inStep = true
+			start = 0
+		}
 		running.Go(func() {
 			w.sleep(start)
 			_ = c.run() // a command may fail while there are faults

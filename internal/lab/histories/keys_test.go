@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -247,11 +248,20 @@ func (w *world) signingIn(key tbls.PublicKey, epoch duty.Epoch) (signing []*shar
 // could sign lies under each low watermark with which a later generation has been in service.
 func (w *world) checkOneCommittee() {
 	for key, sharings := range w.keys.byKey {
-		for _, a := range sharings {
-			for _, b := range sharings {
-				certified := len(a.everCertified) > 0 && len(b.everCertified) > 0
-				if certified && a.Generation == b.Generation && !a.Members.Equal(b.Members) {
-					w.fail("two committees: both %v and %v are certified", a, b)
+		dropped := w.log.dropped(key)
+		if len(dropped) > 0 {
+			w.cameUp(caseDropped)
+		}
+		certified := slices.DeleteFunc(slices.Clone(sharings), func(s *sharing) bool { return len(s.everCertified) == 0 })
+		imports := slices.DeleteFunc(slices.Clone(certified), func(s *sharing) bool { return s.Generation > 0 })
+		if len(imports) > 1 && slices.ContainsFunc(dropped, func(o poollog.Outcome) bool { return o.Generation == 0 }) {
+			w.cameUp(caseImportedTwice)
+			continue
+		}
+		for _, a := range certified {
+			for _, b := range certified {
+				if a.Generation == b.Generation && !a.Members.Equal(b.Members) {
+					w.failTwoLists(a, b, len(dropped) > 0)
 				}
 			}
 		}
@@ -263,6 +273,16 @@ func (w *world) checkOneCommittee() {
 	}
 }
 
+// failTwoLists excuses nothing while the log is whole. After a takeover only the former members' limits keep a
+// generation to one list, so over f of them must not have lost theirs.
+func (w *world) failTwoLists(a, b *sharing, afterTakeover bool) {
+	if afterTakeover && w.faultyMembers(a.Former, sharedb.NameBefore(&a.Sharing)) > f(len(a.Former)) {
+		w.cameUp(caseTooManyForgot)
+		return
+	}
+	w.fail("two committees: both %v and %v are certified", a, b)
+}
+
 func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 	if old.Generation > 0 {
 		w.cameUp(caseResharedSigns)
@@ -272,7 +292,7 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 			if next.Generation <= old.Generation || epoch < low.Target && w.sources[epoch] <= low.Source {
 				continue
 			}
-			if w.faultyMembers(old) > f(len(old.Members)) {
+			if w.faultyMembers(old.Members, sharedb.NameOf(&old.Sharing)) > f(len(old.Members)) {
 				w.cameUp(caseTooManyForgot)
 				continue
 			}
@@ -282,10 +302,10 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 	}
 }
 
-// faultyMembers counts the members of a sharing that cheat, or have lost its signing limit in a restore.
-func (w *world) faultyMembers(s *sharing) (faulty int) {
-	for _, member := range s.Members.IDs() {
-		if w.operator(member).cheat || slices.Contains(w.keys.forgot[sharedb.NameOf(&s.Sharing)], member) {
+// faultyMembers counts the members of a generation that cheat, or have lost its signing limit in a restore.
+func (w *world) faultyMembers(members manifest.Committee, name sharedb.GenerationName) (faulty int) {
+	for _, member := range members.IDs() {
+		if w.operator(member).cheat || slices.Contains(w.keys.forgot[name], member) {
 			faulty++
 		}
 	}

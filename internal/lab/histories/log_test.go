@@ -13,17 +13,18 @@ import (
 // have been signed, even if no writer ever hears them. A place in the log goes by the entry before it.
 type logWatch struct {
 	latest   *poollog.State
-	states   map[manifest.Digest]*poollog.State  // after each decided entry
-	decided  map[manifest.Digest]manifest.Digest // by place
-	proposed map[manifest.Digest]manifest.Digest // by place: the last entry that a witness was asked about
-	commits  map[commitsOf]map[id]bool
+	states   map[manifest.Digest]*poollog.State // after each decided entry
+	entries  map[manifest.Digest]*poollog.Entry // all that were decided, or endorsed
+	decided  map[manifest.Digest]bool           // by place
+	proposed map[manifest.Digest]proposal       // by place: what a witness was last asked about
+	commits  map[proposal]map[id]bool
 	sharings map[tbls.PublicKey][]manifest.Digest // those that decided entries name
 
 	asked  []askedVote
 	faulty map[manifest.Digest][]id // by place: the witnesses that have lied there, or lost a vote
 }
 
-type commitsOf struct {
+type proposal struct {
 	entry manifest.Digest
 	round poollog.Moment
 }
@@ -37,9 +38,10 @@ func newLogWatch(first *poollog.State) logWatch {
 	return logWatch{
 		latest:   first,
 		states:   map[manifest.Digest]*poollog.State{first.Entry: first},
-		decided:  map[manifest.Digest]manifest.Digest{},
-		proposed: map[manifest.Digest]manifest.Digest{},
-		commits:  map[commitsOf]map[id]bool{},
+		entries:  map[manifest.Digest]*poollog.Entry{},
+		decided:  map[manifest.Digest]bool{},
+		proposed: map[manifest.Digest]proposal{},
+		commits:  map[proposal]map[id]bool{},
 		sharings: map[tbls.PublicKey][]manifest.Digest{},
 		faulty:   map[manifest.Digest][]id{},
 	}
@@ -56,8 +58,8 @@ type ballot struct {
 func ballotOf(request *keyapi.Request) (_ ballot, isVote bool) {
 	switch request.Step {
 	case keyapi.PrepareEntry.Name:
-		proposal := decode[poollog.Proposal](request.Questions[0])
-		return ballot{poollog.Prepare, proposal.Round, proposal.Entry, proposal.Prepares != nil}, true
+		asked := decode[poollog.Proposal](request.Questions[0])
+		return ballot{poollog.Prepare, asked.Round, asked.Entry, asked.Prepares != nil}, true
 	case keyapi.CommitEntry.Name:
 		lock := decode[poollog.Lock](request.Questions[0])
 		return ballot{poollog.Commit, lock.Prepares.Round, lock.Entry, false}, true
@@ -66,16 +68,22 @@ func ballotOf(request *keyapi.Request) (_ ballot, isVote bool) {
 }
 
 func (w *world) noteRequest(o *operator, request *keyapi.Request) {
+	if request.Step == keyapi.Offer.Name {
+		w.noteTakeovers(decode[[]poollog.Decided](request.Questions[0]))
+	}
 	b, isVote := ballotOf(request)
 	if !isVote {
 		return
 	}
 	place := b.entry.Previous
 	w.log.asked = append(w.log.asked, askedVote{o, place})
-	if last, any := w.log.proposed[place]; any && last != b.entry.Digest() {
+	if last, asked := w.log.proposed[place]; asked && last.entry != b.entry.Digest() {
 		w.cameUp(caseRivalEntries)
+		if last.round == b.round {
+			w.cameUp(caseSameRound)
+		}
 	}
-	w.log.proposed[place] = b.entry.Digest()
+	w.log.proposed[place] = proposal{b.entry.Digest(), b.round}
 	if b.again {
 		w.cameUp(caseLockFinished)
 	}
@@ -97,7 +105,7 @@ func (w *world) noteResponse(p *process, request *keyapi.Request, response *keya
 		w.fail("two entries: %v commits to an entry that follows an undecided one", p)
 		return
 	}
-	of := commitsOf{b.entry.Digest(), b.round}
+	of := proposal{b.entry.Digest(), b.round}
 	if w.log.commits[of] == nil {
 		w.log.commits[of] = map[id]bool{}
 	}
@@ -116,7 +124,7 @@ func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
 		return
 	}
 	w.tell("entry %d: %s", entry.Height, entry.Change.Summary())
-	if _, taken := w.log.decided[entry.Previous]; taken {
+	if w.log.decided[entry.Previous] {
 		w.fail("two entries: the witnesses have decided entry %d twice", entry.Height)
 	}
 	next, err := state.Next(entry)
@@ -125,9 +133,8 @@ func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
 		return
 	}
 	w.look() // so that no earlier change is judged with this entry's sharings
-	w.log.decided[entry.Previous] = digest
-	w.log.states[digest] = next
-	w.log.latest = next
+	w.log.decided[entry.Previous] = true
+	w.log.add(entry, next)
 	if !next.Witnesses.Equal(state.Witnesses) {
 		w.cameUp(caseNewWitnesses)
 	}
@@ -146,17 +153,48 @@ func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
 	w.look()
 }
 
-// noteState takes the log with which a command has ended. Only a takeover comes with no vote.
-func (w *world) noteState(state *poollog.State) {
-	switch {
-	case w.log.states[state.Entry] != nil:
-	case state.Takeover > w.log.latest.Takeover:
+func (l *logWatch) add(entry *poollog.Entry, after *poollog.State) {
+	l.entries[after.Entry] = entry
+	l.states[after.Entry] = after
+	if after.Takeover >= l.latest.Takeover {
+		l.latest = after
+	}
+}
+
+// noteTakeovers takes the entries that come with no vote.
+func (w *world) noteTakeovers(entries []poollog.Decided) {
+	for _, decided := range entries {
+		kept := w.log.states[decided.Previous]
+		if decided.Takeover() == nil || kept == nil || w.log.states[decided.Digest()] != nil {
+			continue
+		}
+		w.tell("entry %d: %s", decided.Height, decided.Change.Summary())
 		w.cameUp(caseTakeover)
-		w.log.states[state.Entry] = state
-		w.log.latest = state
-	default:
+		w.log.add(&decided.Entry, must(kept.Next(&decided.Entry)))
+	}
+}
+
+// noteCopy checks the log with which a command has ended.
+func (w *world) noteCopy(state *poollog.State) {
+	if w.log.states[state.Entry] == nil && state.Takeover == 0 {
 		w.fail("two entries: a copy of the pool has an entry %d that too few witnesses have committed", state.Height)
 	}
+}
+
+// dropped returns the sharings and watermarks of a key that takeovers have dropped from the log.
+func (l *logWatch) dropped(key tbls.PublicKey) (outcomes []poollog.Outcome) {
+	kept := map[manifest.Digest]bool{}
+	for at := l.latest.Entry; l.entries[at] != nil; at = l.entries[at].Previous {
+		kept[at] = true
+	}
+	for digest, entry := range l.entries {
+		for _, outcome := range slices.Concat(entry.Sharings, entry.Watermarks) {
+			if !kept[digest] && outcome.PublicKey == key {
+				outcomes = append(outcomes, outcome)
+			}
+		}
+	}
+	return outcomes
 }
 
 // mayFail counts a witness as faulty in some places of the log, unless one of those has f others already.

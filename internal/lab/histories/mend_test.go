@@ -2,12 +2,10 @@ package histories
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -40,7 +38,6 @@ func (w *world) mend(d dice) {
 	var gone []id
 	w.locked(func() {
 		w.endFaults(d)
-		owed, stranded = w.sortKeys()
 		gone = slices.DeleteFunc(w.ids(), func(of id) bool { return !w.operator(of).gone })
 	})
 	on := pick(d, w.copies...)
@@ -56,10 +53,11 @@ func (w *world) mend(d dice) {
 
 	// An import's doppelganger check takes three epochs, and needs no command.
 	w.sleep(4 * epochLength)
+	w.mendLog(run)
+	w.locked(func() { owed, stranded = w.sortKeys() })
 	if len(stopped()) > 0 {
 		w.locked(func() { w.cameUp(caseNeedsCommands) })
 	}
-	w.mendLog(run)
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)
@@ -70,13 +68,22 @@ func (w *world) mend(d dice) {
 		w.sleep(slotLength)
 	}
 	for _, key := range stopped() {
-		w.locked(func() { w.fail("stopped: no command brings back %s\n%s", short(key), w.describe(key)) })
+		w.locked(func() { w.failStopped(key, "no command brings it back") })
 	}
 	for _, key := range stranded {
 		if err := run(exit(key)); err != nil {
-			w.locked(func() { w.fail("stopped: %s cannot even exit: %v\n%s", short(key), err, w.describe(key)) })
+			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })
 		}
 	}
+}
+
+// failStopped excuses only a key whose entries a takeover has dropped, as that command warns.
+func (w *world) failStopped(key tbls.PublicKey, why string) {
+	if len(w.log.dropped(key)) > 0 {
+		w.cameUp(caseStalled)
+		return
+	}
+	w.fail("stopped: %s: %s\n%s", short(key), why, w.describe(key))
 }
 
 // sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a
@@ -113,7 +120,7 @@ func (w *world) hasMembers(v *poollog.Validator, s *sharing) bool {
 	if first > 0 && !w.hasCertificate(s) {
 		first--
 	}
-	return !slices.ContainsFunc(v.Generations[first:], func(g poollog.Generation) bool { return w.overFGone(g.Members) })
+	return !slices.ContainsFunc(v.Generations[min(int(first), len(v.Generations)):], func(g poollog.Generation) bool { return w.overFGone(g.Members) })
 }
 
 func (w *world) overFGone(members []id) bool {
@@ -156,13 +163,14 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 	return text
 }
 
-// mendLog takes over a log that has lost over f of its witnesses, and sees that it decides an entry again.
+// mendLog takes over a log that has lost over f of its witnesses, or for which a takeover may wait.
+// It then sees that the log decides an entry again.
 // A takeover needs three admitted operators. With fewer the log has ended, which excuses no stopped validator.
 func (w *world) mendLog(run func(task) error) {
 	var stuck bool
 	admitted := 0
 	w.locked(func() {
-		stuck = w.overFGone(w.log.latest.Witnesses.IDs())
+		stuck = w.takeoverBegun || w.overFGone(w.log.latest.Witnesses.IDs())
 		for _, o := range w.living() {
 			if w.log.latest.Admitted(o.record.ID) {
 				admitted++
@@ -175,7 +183,7 @@ func (w *world) mendLog(run func(task) error) {
 	}
 	var err error
 	if stuck {
-		err = run(takeOver)
+		err = run(takeOver(0))
 	}
 	if err == nil {
 		err = run(vouch)
@@ -184,15 +192,6 @@ func (w *world) mendLog(run func(task) error) {
 		w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
 	}
 }
-
-var takeOver = plain("takeover", func(ctx context.Context, p *coordinator.Pool) error {
-	options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
-	finished, err := p.TakeOver(ctx, options)
-	if err == nil && !finished {
-		err = errors.New("the takeover still waits")
-	}
-	return err
-})
 
 func refreshSome(keys []tbls.PublicKey) task {
 	return task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {

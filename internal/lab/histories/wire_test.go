@@ -93,7 +93,9 @@ func (x *wire) carryOne() error {
 	if lost {
 		return errLost
 	}
-	w.sleep(x.dice.upTo(x.latency))
+	if !x.inStep || slices.Contains(voteSteps, request.Step) {
+		w.sleep(x.dice.upTo(x.latency))
+	}
 	if sprung != nil && sprung.kind == lateRequest {
 		w.sleep(x.dice.upTo(pick(x.dice, 3*time.Second, 20*time.Second, 2*epochLength)))
 	}

@@ -52,16 +52,17 @@ type world struct {
 	copies    []*poolCopy
 
 	// mu guards the fields below, and all that changes in an operator or a command. Nobody sleeps with it.
-	mu          sync.Mutex
-	calm        bool // the faults have ended
-	linksCut    bool // no operator hears another
-	noFinality  bool
-	sources     map[duty.Epoch]duty.Epoch // the source of each epoch's votes
-	indices     map[tbls.PublicKey]duty.ValidatorIndex
-	poolBackups []files
-	folders     int
-	log         logWatch
-	keys        keyWatch
+	mu            sync.Mutex
+	calm          bool // the faults have ended
+	linksCut      bool // no operator hears another
+	noFinality    bool
+	sources       map[duty.Epoch]duty.Epoch // the source of each epoch's votes
+	indices       map[tbls.PublicKey]duty.ValidatorIndex
+	takeoverBegun bool
+	poolBackups   []files
+	folders       int
+	log           logWatch
+	keys          keyWatch
 
 	story    []string
 	cases    map[string]bool
