@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -26,8 +26,11 @@ demo: build ## a small network with a crash and a Byzantine operator
 	bin/devnet run scenarios/demo.yaml --out runs/demo
 
 # The tests of e2e/ keep real time, so nothing else runs beside them. `make test` runs only these, which have time to spare.
-FIRST_SCENARIOS := tiny|kill-stale|kill-power-loss|one-of-four-equivocates|twin|full-disk
+FIRST_SCENARIOS := tiny|kill-power-loss
 FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn
+
+# These try many seeds, or every step of a command. `make sweeps` runs them, so that `make test` fits two cores.
+SWEEPS := ^TestPromisesHold.|^TestOneSeedGivesOneTrace|^TestNoCrash|MoreRightHeads|^TestEachFaultShowsInEachView
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
 TEST_LOGS   = runs/$@
@@ -38,10 +41,13 @@ summarise   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json
 test: ## unit tests, the simulation, whole operators in virtual time, and a few scenarios as real processes
 	@$(start-logs)
 	@status=0; \
-	$(call go-test,packages,-timeout 30m -parallel 8 ./cmd/... ./internal/...) || status=1; \
+	$(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...) || status=1; \
 	echo "A few scenarios follow, in real time: about a minute."; \
 	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)') || status=1; \
 	$(summarise) && exit $$status
+
+sweeps: ## the tests that try many seeds, or a crash at every step: two minutes of one core
+	go test -timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...
 
 scenarios: ## every test with real processes, as many at once as the cores can carry: 25 minutes on two cores
 	@$(start-logs)

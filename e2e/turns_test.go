@@ -24,7 +24,7 @@ const (
 	// Some tests take all the processor that they can get.
 	browserWork     = 2 * roomOfACore
 	walkThroughWork = 2 * roomOfACore // each of its commands derives a key from a password
-	stageWork       = roomOfACore
+	stageWork       = 90              // five operators that restart, and a pool
 )
 
 var (

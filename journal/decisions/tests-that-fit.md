@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit 2209362 · holds**
 
-**Result:** `make test` no longer runs the real-time scenarios beside other work, and runs only nine of them. `make scenarios` runs them all, half as many at once as before. No scenario was dropped or changed.
+**Result:** `make test` no longer runs the real-time scenarios beside other work, and runs only five of them. `make scenarios` runs them all, half as many at once as before. No scenario was dropped or changed.
 
 ## The problem
 
@@ -45,7 +45,10 @@ We found no fault of the operator. We cannot exclude one in `two-clocks-ahead`, 
 | Everything in `make test`, at a load that two cores can carry | over 20 min | Too slow to run before each change |
 | **The packages first, then a few scenarios alone; the rest in `make scenarios`** | 5.5 to 6.5 min, with the new tests of this round | Chosen |
 
-The few are those with the most time to spare, and they cover what only a real process shows: a DKG over sockets, kills, a power cut, a full disk, a twin, a liar, the order of fsync and send, and a blocked log.
+The few are those with the most time to spare, and they cover what only a real process shows: a DKG over sockets, kills, an old disk, a power cut, a liar, the order of fsync and send, and a blocked log.
 New tests of whole operators go into [virtual time](virtual-time.md), where load cannot fail them.
+
+The pool's log then brought SQLite and a minute more of tests, and the slowest machine took 7 min 53 s. Leaving out `go vet` gained nothing that we could measure.
+So the tests that only repeat a check over many seeds or steps moved to `make sweeps`. One pattern in the Makefile both skips them here and runs them there, so none can fall between the two. `.ci/run` runs all three targets.
 
 **Wrong guess:** that `nice` keeps a heavy test out of the way at no cost. It does keep it out of the way, and then the heavy test is the one that times out.
