@@ -93,6 +93,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [second-check](evidence/second-check.md) | each promise again under the epoch plan: a second judge, storm, real power cuts, and two findings about healthy clocks |
 | [recovery-runs](evidence/recovery-runs.md) | churn, storm and the simulation on the finished epoch plan, and what still fails |
 | **Keys** | |
+| [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the four gaps that they closed |

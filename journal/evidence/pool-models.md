@@ -46,6 +46,6 @@ The code drops only the earlier sharing, in the log's order. That order turned o
 ## What this does not show
 
 The models are written by hand, and were compared with the code by reading. Nothing checks that the two stay alike.
-The commands themselves are not modelled. A review then found that the cancel command could not name a mandate that waited only on another branch, which `delay.pml` takes for granted.
+The commands themselves are not modelled. A review then found that the cancel command could not name a mandate that waited only on another branch, which `delay.pml` takes for granted. That is [fixed](pool-log-review.md).
 That the models' results add up to the whole is argued, and not searched. The README says what each assumes and leaves out.
 Only the vote, the delay and the handover were searched with seven members, and nothing with 10 or 13.
