@@ -101,6 +101,8 @@ A committee's id now covers its members' identities. It had also chosen the firs
 - **"At most f witnesses lie."** That thief can also seat two of its own among four. So the status goes on showing a cancelled mandate until two liars could no longer carry it out.
 - **"A cancellation beats any second entry."** Not one that 2f + 1 witnesses have prepared, since a lock must stay finishable. A witness now says whether it has voted, and the command then reports that it came too late.
 - **"A pool's definition can always hold the genesis time."** A test network starts with its first validators, so their pool is older than its genesis.
+- **"A takeover can always find witnesses among the admitted operators."** A replacement retires the leaver before its seats have moved. In drawn histories, two witnesses then died, and under three admitted operators were left beside a stopped validator.
+  A takeover may now name a retired operator that still has a seat. The price is that such an operator still counts towards a thief's three.
 
 Two more came from the review:
 

@@ -166,11 +166,6 @@ func LoadPoolDefinition(path string) (PoolDefinition, error) {
 	return loadVerified(path, poolDefinitionFormat)
 }
 
-// PeekPoolDefinition reads a definition, and does not verify it.
-func PeekPoolDefinition(path string) (*PoolDefinition, error) {
-	return Load(path, poolDefinitionFormat)
-}
-
 // Text returns the text form, which Save writes.
 func (d PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&d) }
 

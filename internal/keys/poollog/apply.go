@@ -51,7 +51,7 @@ func (s *State) checkQuorum(decided *Decided) error {
 		// Rule 7: these are the witnesses from before the entry.
 		return decided.Quorum.Check(s.Witnesses, Commit, decided.Digest())
 	}
-	witnesses, err := s.witnessesFrom(takeover.Witnesses)
+	witnesses, err := s.witnessesFrom(takeover.Witnesses, s.Serving)
 	if err != nil {
 		return err
 	}
@@ -209,13 +209,16 @@ func (s *State) retire(id cluster.OperatorID) error {
 	return nil
 }
 
-func (s *State) witnessesFrom(ids []cluster.OperatorID) (manifest.Committee, error) {
+// witnessesFrom returns these operators as witnesses, if each is eligible.
+func (s *State) witnessesFrom(
+	ids []cluster.OperatorID, eligible func(cluster.OperatorID) bool,
+) (manifest.Committee, error) {
 	witnesses, err := s.Operators.Committee(ids)
 	if err != nil {
 		return nil, fmt.Errorf("the witnesses: %w", err)
 	}
 	for _, id := range ids {
-		if s.Retired[id] {
+		if !eligible(id) {
 			return nil, fmt.Errorf("%s is retired, and cannot be a witness", s.Operators[id].Name)
 		}
 	}
@@ -226,7 +229,7 @@ func (s *State) witnessesFrom(ids []cluster.OperatorID) (manifest.Committee, err
 // that had missed it.
 func (s *State) setWitnesses(ids []cluster.OperatorID) (err error) {
 	s.Waiting = nil
-	s.Witnesses, err = s.witnessesFrom(ids)
+	s.Witnesses, err = s.witnessesFrom(ids, s.Admitted)
 	return err
 }
 
@@ -234,17 +237,21 @@ func (s *State) checkTakeover(takeover *Takeover) error {
 	if takeover.Number <= s.Takeover {
 		return errors.New("the log has followed this takeover already, or a later one")
 	}
-	_, err := s.witnessesFrom(takeover.Witnesses)
+	_, err := s.witnessesFrom(takeover.Witnesses, s.Serving)
 	return cmp.Or(err, s.Guardian.Check(takeover.HotKey))
 }
 
 // takeOver leaves the chain of mandates as it is, so that dropped mandates can be appended again.
+// It admits its witnesses again, if they were retired.
 func (s *State) takeOver(takeover *Takeover) error {
 	if err := s.checkTakeover(takeover); err != nil {
 		return err
 	}
 	s.Takeover = takeover.Number
 	s.HotKey = HotKey{takeover.Number, takeover.HotKey}
+	for _, id := range takeover.Witnesses {
+		delete(s.Retired, id)
+	}
 	return s.setWitnesses(takeover.Witnesses)
 }
 

@@ -282,3 +282,18 @@ func TestATakeoverEndsAFork(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The pool retires an operator before its seats have moved. If the witnesses are then lost, it may be needed again.
+func TestATakeoverMayNameARetiredOperatorOnlyWhileThatHasASeat(t *testing.T) {
+	r := withKey(t)
+	r.order(Order{Witnesses: ids{1, 2, 7, 8}})
+	r.order(Order{Retire: ids{3, 4, 5}})
+	r.refuses(r.mandate(Order{Witnesses: ids{1, 2, 3, 8}}), "cannot be a witness")
+	expect(t, r.Hear(r.takeover(4, otherFour)), "op5 is retired")
+	takeover := r.takeover(4, ids{1, 2, 3, 8})
+	r.must(r.Hear(takeover))
+	r.must(r.Offer([]Decided{endorsed(takeover, 1, 2, 3)}))
+	if state := r.State(); state.Takeover == 0 || !state.Admitted(3) || state.Admitted(4) {
+		t.Errorf("the takeover's number is %d, and these are retired: %v", state.Takeover, state.Retired)
+	}
+}

@@ -134,6 +134,17 @@ func (s *State) Admitted(id cluster.OperatorID) bool {
 	return known && !s.Retired[id]
 }
 
+// Serving reports whether an operator is admitted, or is retired and still has a seat. A takeover may name such an
+// operator. So any validator that has a threshold of its members left also has enough witnesses for its log.
+func (s *State) Serving(id cluster.OperatorID) bool {
+	if s.Retired[id] {
+		for range s.Seats(id) {
+			return true
+		}
+	}
+	return s.Admitted(id)
+}
+
 // InOrder returns the validators in the order of their first mandates.
 func (s *State) InOrder() []*Validator {
 	return slices.SortedFunc(maps.Values(s.Validators), func(a, b *Validator) int { return a.Position - b.Position })

@@ -165,19 +165,19 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 
 // mendLog takes over a log that has lost over f of its witnesses, or for which a takeover may wait.
 // It then sees that the log decides an entry again.
-// A takeover needs three admitted operators. With fewer the log has ended, which excuses no stopped validator.
+// A takeover needs three serving operators. With fewer the log has ended, which excuses no stopped validator.
 func (w *world) mendLog(run func(task) error) {
 	var stuck bool
-	admitted := 0
+	serving := 0
 	w.locked(func() {
 		stuck = w.takeoverBegun || w.overFGone(w.log.latest.Witnesses.IDs())
 		for _, o := range w.living() {
-			if w.log.latest.Admitted(o.record.ID) {
-				admitted++
+			if w.log.latest.Serving(o.record.ID) {
+				serving++
 			}
 		}
 	})
-	if admitted < 3 {
+	if serving < 3 {
 		w.locked(func() { w.cameUp(caseLogEnded) })
 		return
 	}

@@ -75,20 +75,13 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	}
 	takeover.Kept = kept.Entry
 	if len(takeover.Witnesses) == 0 {
-		eligible := filter(p.answering(), func(r manifest.OperatorRecord) bool { return kept.Admitted(r.ID) })
-		// Three of four witnesses decide, so the fourth may be silent. The three can then admit others.
-		for _, record := range p.Operators() {
-			if len(eligible) == 3 && kept.Admitted(record.ID) && p.report.Silent[record.ID] != nil {
-				eligible = append(eligible, record)
-			}
-		}
-		takeover.Witnesses, err = chooseWitnesses(eligible, nil)
+		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept), nil)
 		if err != nil {
 			return nil, err
 		}
 	}
 	for _, id := range takeover.Witnesses {
-		if !kept.Admitted(id) {
+		if !kept.Serving(id) {
 			return nil, fmt.Errorf("operator %d is not admitted at entry %d, so it cannot be a witness",
 				id, kept.Height)
 		}
@@ -101,6 +94,33 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 		takeover.HotKey, err = p.makeNextKey(options.Cost)
 	}
 	return takeover, err
+}
+
+// candidatesAfter returns the operators from which to choose the witnesses of a takeover that keeps a state. As a rule
+// those are the admitted ones that answer. Three of four witnesses decide, so the fourth may be silent. A retired
+// operator that still has a seat is the last resort, since the takeover admits it again.
+func (p *Pool) candidatesAfter(kept *poollog.State) []manifest.OperatorRecord {
+	const fewest = 4
+	var candidates, retired, silent []manifest.OperatorRecord
+	for _, record := range p.Operators() {
+		_, answers := p.report.Heads[record.ID]
+		switch {
+		case !kept.Serving(record.ID):
+		case !answers:
+			silent = append(silent, record)
+		case kept.Admitted(record.ID) && p.State().Admitted(record.ID):
+			candidates = append(candidates, record)
+		default:
+			retired = append(retired, record)
+		}
+	}
+	needed := min(len(retired), max(0, fewest-1-len(candidates)))
+	candidates = append(candidates, retired[:needed]...)
+	spare := slices.Concat(silent, retired[needed:])
+	if len(candidates) == fewest-1 && len(spare) > 0 {
+		candidates = append(candidates, spare[0])
+	}
+	return candidates
 }
 
 // finishTakeover finishes this folder's takeover, if its delay has passed or is about to. It reports whether it did.

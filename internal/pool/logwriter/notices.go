@@ -53,7 +53,7 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 		}
 	}
 	failures := map[cluster.OperatorID]error{}
-	for _, id := range w.admitted() {
+	for _, id := range w.serving() {
 		if err := w.linkTo(id).checkHolds(&notice, w.Log); err != nil {
 			failures[id] = cmp.Or(report.Silent[id], refusals[id], err)
 		}

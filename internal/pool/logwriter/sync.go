@@ -49,12 +49,12 @@ const ownWitnesses = 2
 
 // Sync takes from the admitted operators every entry and notice that our copy lacks. It changes no operator.
 func (w *Writer) Sync(ctx context.Context) Report {
-	w.forgive(w.admitted())
+	w.forgive(w.serving())
 	report := Report{Heads: map[cluster.OperatorID]poollog.Head{}, Silent: map[cluster.OperatorID]error{}}
 	asked := map[cluster.OperatorID]bool{}
 	for {
 		// The entries that we fetch may admit more operators, who may have more entries.
-		fresh := slices.DeleteFunc(w.admitted(), func(id cluster.OperatorID) bool { return asked[id] })
+		fresh := slices.DeleteFunc(w.serving(), func(id cluster.OperatorID) bool { return asked[id] })
 		if len(fresh) == 0 {
 			break
 		}
@@ -64,7 +64,7 @@ func (w *Writer) Sync(ctx context.Context) Report {
 		w.askEach(ctx, fresh, len(fresh), askStanding)
 		report.Unsaved = errors.Join(report.Unsaved, w.pull(ctx, slices.Sorted(maps.Keys(asked))))
 	}
-	for _, id := range w.admitted() {
+	for _, id := range w.serving() {
 		l := w.linkTo(id)
 		if l.standing == nil {
 			report.Silent[id] = l.whySilent()
@@ -224,7 +224,7 @@ func (l *link) waitFor(mandate manifest.Digest) (poollog.Wait, bool) {
 // admitted operators, and to the retired ones that still answer. It returns the error of each that still lacks any.
 func (w *Writer) Spread(ctx context.Context, ids ...cluster.OperatorID) map[cluster.OperatorID]error {
 	if len(ids) == 0 {
-		ids = cluster.Union(w.admitted(), w.answering())
+		ids = cluster.Union(w.serving(), w.answering())
 	}
 	ids = cluster.Union(ids)
 	return w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) error {

@@ -81,11 +81,11 @@ func (w *Writer) forgive(ids []cluster.OperatorID) {
 	}
 }
 
-// admitted returns the operators that are not retired.
-func (w *Writer) admitted() []cluster.OperatorID {
+// serving returns the operators that are admitted, or that still have a seat.
+func (w *Writer) serving() []cluster.OperatorID {
 	state := w.Log.State()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(state.Operators)), func(id cluster.OperatorID) bool {
-		return state.Retired[id]
+		return !state.Serving(id)
 	})
 }
 
