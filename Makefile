@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz clean
+.PHONY: build help demo test scenarios virtual-scenarios heads day sweeps race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -58,6 +58,10 @@ heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traf
 day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: three minutes
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225
 
+sweeps: ## what `make test` only samples: a crash at every step of a pool's command, and more wrong fields: three minutes of one core
+	go test -count=1 -timeout 1h ./internal/pool/coordinator -run NoCrash -crash-stride 1
+	go test -count=1 -timeout 1h ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8
+
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
 
@@ -83,7 +87,6 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, th
 	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
 
 key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
-	go test -count=1 ./internal/pool/coordinator -run NoCrash -crash-stride 1
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim -timeout 30m
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml

@@ -29,10 +29,8 @@ var (
 		"run part `I/N` of all cases of wrong fields, such as 1/1 or 3/16, and not the small sample")
 	casePattern = flag.String("wrong-fields-match", "",
 		"with -wrong-fields, run only the cases whose names match this `regexp`")
+	sampleSize = flag.Int("wrong-fields-sample", 5, "how many cases the small sample has")
 )
-
-// sampleSize is how many cases `make test` runs.
-const sampleSize = 5
 
 // lie is one case.
 type lie struct {
@@ -167,7 +165,7 @@ func chooseLies(t *testing.T, all []lie) []lie {
 	if *shard == "" {
 		all = slices.DeleteFunc(all, func(l lie) bool { return l.hash() > math.MaxUint64/100 }) // less to sort
 		slices.SortFunc(all, func(a, b lie) int { return cmp.Compare(a.hash(), b.hash()) })
-		return all[:sampleSize]
+		return all[:*sampleSize]
 	}
 	var part, parts uint64
 	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil || part < 1 || part > parts {

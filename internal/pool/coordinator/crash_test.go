@@ -15,7 +15,7 @@ import (
 )
 
 // The stride is odd, so that it meets both requests and answers.
-var crashStride = flag.Int("crash-stride", 3, "crash at every so many steps; `make key-faults` crashes at each")
+var crashStride = flag.Int("crash-stride", 3, "crash at every so many steps; `make sweeps` crashes at each")
 
 // crash happens at a given step of one party.
 // A step is a message to or from the pool, or an operation on the party's vault.
