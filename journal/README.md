@@ -84,6 +84,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
 | [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
+| [changed-tests](evidence/changed-tests.md) | an independent check of every test that was moved, ported, replaced or deleted since `cfc4093` |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
 | [beside-a-plain-client](evidence/beside-a-plain-client.md) | our rewards beside those of Prysm's own client, with a beacon node for each member |

@@ -16,6 +16,7 @@ recovery holds                 -DEPOCHS=3 -DSLOTS=1
 recovery holds
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DEPOCHS=4 -DLAG=0
 recovery holds                 -DEPOCHS=3 -DLAG=0
 recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
@@ -247,7 +248,6 @@ clock    holds                 -DNODES=3 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
 recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
 recovery holds                 -DHANDOVER -DSLOTS=1
 recovery holds                 -DVOUCH -DSLOTS=1
-recovery holds                 -DEPOCHS=4 -DLAG=0
 recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
@@ -185,6 +186,14 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	guardian := guardianOf("p")
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p"+guardian, "Made 2 validators")
+	if said := s.run("verify p/cluster.json", "is valid", false); strings.Contains(said, "WARNING") {
+		t.Errorf("a whole file gets a warning:\n%s", said)
+	}
+	shortened, err := clusterfile.Load("p/cluster.json")
+	s.must(err)
+	shortened.Validators = shortened.Validators[1:]
+	s.must(manifest.Save("shortened.json", shortened))
+	s.ok("verify shortened.json", "its log has 1 validator more")
 
 	// A lost store knows of no validator, and "all" must still mean both.
 	// They have no deposit, so the chain refuses them.

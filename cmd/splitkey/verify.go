@@ -42,6 +42,10 @@ you know.`,
 		cli.DescribeDefinition(cmd, file.Definition)
 		cli.Say(cmd, "The cluster file is valid: %s, %s.",
 			cli.Counted(len(file.Validators), "validator"), cli.Counted(len(state.Operators), "operator"))
+		if lacking := file.Lacks(state); lacking > 0 {
+			cli.Say(cmd, "WARNING: its log has %s more, with no certificate in this file. "+
+				"Either they are not finished, or somebody has removed them.", cli.Counted(lacking, "validator"))
+		}
 		if *deposits == "" {
 			return nil
 		}

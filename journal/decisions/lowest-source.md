@@ -62,7 +62,7 @@ Seeds from 7,000,000,000 run for 20 to 40 epochs, with finality coming and going
 - **Seed 7000000304: a bug that real networks would meet.** Without finality a plan may wait for the epoch's second slot. Two members whose block came late decided on the others' value 50 ms before they wrote their plans.
   The signer refused, and nobody asked it again. The engine now asks again once a plan allows the vote, which also helps a member that adopts in the middle of a slot.
 - **Seeds 7000000212 and 7000000500: the first lock-out, by a road that we had not seen.** Two nodes of four name a higher source. The other two members then take their own nodes for lagging, and delay their plans.
-  One member of each pair restarts, so f + 1 have started with the higher plan or none. The simulation had called the second restart harmless, and now counts the delaying members as faulty for that epoch.
+  One member of each pair restarts, so f + 1 have started with the higher plan or none. The simulation had called the second restart harmless, and now counts a delaying member that starts as faulty for that epoch, if f + 1 members start in it.
   We kept the delay. A member cannot tell this case from old-source.yaml with f liars in place of the dead members, and there a plan that is written at once costs the epoch with only f faulty.
   Two things did change. The delay ends once the validator's slot is past. And the log no longer advises a vouch in this case, but says to compare the nodes.
 - **Seeds 7000004229, 7000004685 and 7000006081,** from a later run of thousands. A member restarts, and the next block is an epoch's first. A new stream of events names no root, so the member did not know the head before that block,

@@ -59,6 +59,20 @@ func (f *File) Verify(checked func()) (*poollog.State, error) {
 	return state, cmp.Or(faults...)
 }
 
+// Lacks counts the validators that have a key by the log, and no certificate in the file. The file must be verified.
+func (f *File) Lacks(state *poollog.State) (count int) {
+	listed := map[manifest.Digest]bool{}
+	for _, c := range f.Validators {
+		listed[c.Ticket] = true
+	}
+	for ticket, v := range state.Validators {
+		if len(v.Generations) > 0 && !v.GivenUp && !listed[ticket] {
+			count++
+		}
+	}
+	return count
+}
+
 // VerifyValidator checks one certificate of a file against a log.
 func VerifyValidator(state *poollog.State, c *manifest.Certificate) error {
 	if err := cmp.Or(state.Backs(c), c.Verify()); err != nil {

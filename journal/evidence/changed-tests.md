@@ -1,0 +1,54 @@
+# Was any test weakened?
+
+Between `cfc4093` and the pool's log, 65 test names vanished, and many more tests were ported or changed.
+Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
+No scenario file has changed. `make scenarios` runs every test of `e2e/`, and `.ci/run` calls it.
+
+## Weakened, and restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The cluster file stands in for silent members | It was deleted, since the pool no longer reads that file. But the pool still wrote it. | **Restored, it failed:** with an old store and silent members, a command left 0 validators in `cluster.json`. The pool now keeps each valid certificate and a longer log. The test of an edited file is back too. |
+| `TestThePoolAndAnyFOperatorsKnowTooLittle` | It no longer knew the dealt values, just as all of them began to cross the pool. **It passed with each value planted in the clear after its box.** | It opens a second copy of each deal. That planted bug fails it. It checks each dealer's threshold again. |
+| The pool's two sweeps of crashes | They skipped two kinds of request, and then two steps of three. No target of `.ci/run` ran the rest. | They skip no request. `make sweeps` crashes at every step, and `.ci/run` calls it. |
+| The simulation's judge, after seeds 7000000212 and 7000000500 | It counted every delaying member as faulty whenever over f nodes were baited. | It does so only if a node did name a higher source, over f members start in that epoch, and that member is one of them. That is the known lock-out. The first 600 seeds of the range pass. |
+| A cluster file with validators removed | `verify` had refused it, and now called it valid. | The file has no signature, and an unfinished validator is rightly absent. So `verify` warns, and counts them. |
+| The folder of pools is read again; a former member is a passive peer | Both were deleted with no replacement, though the code stayed. | Both are back. |
+| A deposit that is in no batch; a thief's watermark on a finished import; a padded certificate fits; a replaced operator gets no seat | Each was lost in a merge of tests, or could no longer fail. | All four are back. |
+| `TestSevenOperators` | It would have passed with no erasure at all. | It wants at least one. |
+| `TestWrongFields`' sample | 5 cases, where it had 8. | `make sweeps` runs the 8. |
+| Spin: `EPOCHS=4 LAG=0` | It had left `make model`. | It is back. |
+
+## Weakened, and not restored
+
+The new rule 5 makes each search of `recovery.pml` 3 to 15 times larger, and four deep searches were dropped.
+`EPOCHS=3` and `F=2 HANDOVER SLOTS=1 LAG=0` are left out, as [the models' page](../../model/README.md) says.
+`HANDOVER EPOCHS=3 LAG=0` and `F=2 EPOCHS=4 SLOTS=1 LAG=0` have only narrower searches in their place.
+
+## Looser, because the rule has changed
+
+| Test | The new rule |
+|---|---|
+| A member whose node announces no block votes only when the wait ends | Nobody asks for attestation data before the block or the wait's end. |
+| A node with no block of the epoch contradicts nothing | That holds only in an epoch's first slot. The opposite is tested for later slots. |
+| The audit excuses a member that is behind | The format's third edition says so. Its other changes are stricter. |
+| A step of our clock is a start over two skews, not one. A clock that is ahead stops at 2 s, not 1 s. `doctor` follows. | Two legal steps must be no start, and a clock 1 to 2 s ahead only delays. The new bound on steps is tested to 1 ms. |
+| A spare with the block sooner is not asked, and a fork that only a spare lists stops nothing | While the first node is healthy, a spare's wrong answer costs no duty. |
+| `TestWrongFields` allows a wrong source, only where every member's first node lies | A wrong vote that is not slashable may be signed if 2f + 1 members' nodes lie. |
+| Recovery's property test counts backers, not writers. `PLAN_OLD_EPOCH` is gone. | The sources of signatures never fall. Writing a plan binds nobody. |
+| A vouch for an emptied store is refused | That vouch was the fault. |
+| An old share is kept while the liar has no new one, in `TestSevenOperators` and `e2e/replace_test.go` | A member erases only on proofs from every new member. Both tests want a stored limit either way. |
+| Random histories allow two sharings for one list of members | Lost shares are dealt again to the same members. |
+| An import's certificate needs a threshold of receipts | One dead member must not block an import for good. A new test shows that the command is still done only once every member holds a share. |
+
+## As strict
+
+| Test | Why |
+|---|---|
+| The simulation's judge, after seed 2233439229 | It judges the vote by the committee that can have signed it. No vote goes unjudged. |
+| The lie in `finality_test.go` | It now covers exactly the one epoch that the test names. The expectations are the same. |
+| Mutants `adopts-an-earlier-epoch` and `few-confirmations` | Planted again, each fails its unit test, and also `TestNoHistoryEndsInASlashing`. |
+| Mutant `limit-lost-at-restart` | Planted again, it fails its unit test. A stored limit that loses its source on the way to the engine fails two tests of the key manager. |
+| The two mutants of a node's clock that jumps | The bugs are the same, and a check that fires sooner catches them. |
+| `TestARestoredOperatorLearnsFromAnyPeer` | The old world let a stranger's frame through, which no real link does. |
+| The rest of the coordinator's attacks, the DKG's cheats, and the engine's and the adversary's tests on the real driver | Each old case has a new one, or attacked the registry or the inventory, which are gone. |
