@@ -2,7 +2,7 @@
 
 Between `cfc4093` and the pool's log, 65 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
-No scenario file has changed. `make scenarios` runs every test of `e2e/`, and `.ci/run` calls it.
+No scenario file has changed. All that has left `make test` is in `make scenarios` or `make sweeps`, and `.ci/run` calls both.
 
 ## Weakened, and restored
 
