@@ -162,7 +162,7 @@ func (g *gathering) most(knows map[id]map[tbls.PublicKey]bool, ofTheValidator bo
 	for _, p := range g.polynomials {
 		known := 0
 		for x, value := range p.keys {
-			if slices.ContainsFunc(append(gang, thePool), func(party id) bool { return knows[party][value] }) {
+			if slices.ContainsFunc(slices.Concat(gang, []id{thePool}), func(party id) bool { return knows[party][value] }) {
 				if known++; x == 0 {
 					known = len(p.keys)
 				}
