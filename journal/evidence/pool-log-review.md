@@ -4,7 +4,7 @@ A reviewer who wrote none of it tried to slash, lose, stop and steal a key. The 
 It read all of `internal/keys` but `migrate`, the log keeper, the key manager, the writer, the coordinator, the store and the pool's commands.
 It held that code against the design's rules, wrote attacks on real key managers and log keepers, and used the real commands.
 
-It found no way to slash a validator within the stated assumptions. It found two ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
+It found no way to slash a validator within the stated assumptions. It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
 
 ## Findings
 
@@ -23,6 +23,7 @@ Each test is in `internal/pool/coordinator`. Each failed before its fix, with th
 | 7 | A copy of the folder has no store and no deposits. Three members are silent, and the fourth lies or has lost its disk | the status advised `pool discard`, which gave up the live key: "0 exits, want 1" | Giving up never rests on the word of f members | `TestOneMembersWordGivesUpNoKeyWhileTheOthersAreSilent` |
 | 8 | An unused draft has left `pool.next.vault` in the folder, which is then stolen | `pool hot-key` named the key that the thief had | Each run makes another key, unless a waiting takeover names the last one | `TestANewHotKeyIsNotOneThatLayInTheStolenFolder` |
 | 9 | A thief of the hot key logs a funded key under a new ticket. Or a member dies between a new key's entry and its certificate | `pool discard` passed the ticket over, and every later `pool replace` failed | `pool discard` gives up both | `TestAnotherTicketWithItsKeyCanBeDiscarded`, `TestANewKeyThatADeadMemberLeavesUnfinishedCanBeDiscarded` |
+| 10 | A thief of the guardian orders a resharing of a key that was given up. That gives its retired members a seat again, so they can endorse a takeover | "a takeover may name the retired operator at once" | The log refuses that order | `TestAKeyThatWasGivenUpGivesNoRetiredOperatorASeatAgain` |
 
 Findings 1, 4 and 7 have one cause: the pool took its own copy, or one member's word, for the truth.
 The fix of finding 6 has a price. A member that has had no link to f + 1 fellows since its start signs no exit.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -111,6 +112,10 @@ func (s *State) openResharing(move Move) error {
 func (s *State) open(v *Validator, move Move) error {
 	if _, err := s.Operators.Committee(move.Members); err != nil {
 		return err
+	}
+	// The key's seats count again from here on, and a seat lets a takeover name a retired operator.
+	if v.GivenUp && slices.ContainsFunc(v.Newest().Members, func(id cluster.OperatorID) bool { return s.Retired[id] }) {
+		return fmt.Errorf("validator %v was given up, and one of its members is retired", v.PublicKey)
 	}
 	if int(move.Generation) < len(v.Generations) {
 		// The main rule: each generation of a key has one list of members.

@@ -129,3 +129,23 @@ func TestTwoLyingWitnessesDoNotHideThatTheDelayIsEnding(t *testing.T) {
 		}
 	})
 }
+
+// A takeover may name a retired operator that has a seat. With three operators of its own, a thief waits for nothing.
+func TestAKeyThatWasGivenUpGivesNoRetiredOperatorASeatAgain(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.plan(four)
+		w.cutAt(keyapi.Commit.Name, nil, func() { must(w.pool.Create(w.Context())) })
+		w.reopen(nil)
+		w.losePending(four...)
+		must(w.pool.Discard(w.Context()))
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+
+		thief := w.bothKeys()
+		v := thief.state().InOrder()[0]
+		move := poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1, Members: four}
+		_ = thief.order(poollog.Order{Reshare: []poollog.Move{move}})
+		if thief.state().Serving(4) {
+			w.Error("a takeover may name the retired operator at once")
+		}
+	})
+}
