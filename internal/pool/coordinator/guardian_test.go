@@ -241,6 +241,24 @@ func TestThreeOperatorsCanTakeOver(t *testing.T) {
 	})
 }
 
+func TestATakeoverFallsBackOnARetiredOperatorThatStillHasASeat(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), []id{1, 2, 5, 6}))
+		w.create(four)
+		w.cutAt(keyapi.Open.Name, nil, func() { _, _ = w.pool.Replace(w.Context(), 3) })
+		for _, gone := range []id{4, 5, 6} {
+			w.nodes[gone].kill()
+		}
+		if w.pool.State().Admitted(3) {
+			w.Fatal("operator 3 is not retired")
+		}
+		w.takeOver(coordinator.TakeoverOptions{})
+		if !w.status().Log.CanDecide {
+			w.Error("changes still wait")
+		}
+	})
+}
+
 func TestDroppedEntriesAreListedAndAppendedAgain(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		ctx := w.Context()
