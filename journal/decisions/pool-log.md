@@ -53,7 +53,7 @@ The log is never pruned. Our next idea is to fold, at an operator that is no wit
 
 - The log goes by ticket, and not by public key. Otherwise a made-up "new key" could squat a key that was about to be imported.
 - `State.Find` compares the sharing itself with the mandate, whenever a member or a command uses one.
-- Either of the two newest generations can be dealt again, so a made-up one cannot hide a real one that has lost its shares.
+- Any generation but the first can be dealt again, so a made-up one cannot hide a real one that has lost its shares. At first only the two newest could: [drawn histories](../evidence/pool-histories.md) found keys that this left stopped.
 
 We weighed having the witnesses check the members' receipts instead. That is 160,000 signatures at each witness for the same pool, and a Byzantine member's receipt proves nothing anyway.
 

@@ -92,8 +92,8 @@ func (s *State) openImports(order *Import) error {
 	})
 }
 
-// openResharing allows the next generation, and another dealing of either of the two newest. The newest alone would
-// not do: a thief of the hot key can log a sharing that nobody holds.
+// openResharing allows the next generation, and another dealing of any earlier one but the first. The newest alone
+// would not do: the only shares left of a key may be older, and a thief of the hot key can log one that nobody holds.
 func (s *State) openResharing(move Move) error {
 	v, err := s.edit(move.Ticket, move.PublicKey)
 	if err != nil {
@@ -101,7 +101,7 @@ func (s *State) openResharing(move Move) error {
 	}
 	next := uint64(len(v.Generations))
 	asked := uint64(move.Generation)
-	if asked == 0 || asked > next || asked+2 < next {
+	if asked == 0 || asked > next {
 		return fmt.Errorf("validator %v has %d generations, so generation %d cannot be dealt", v.PublicKey, next, asked)
 	}
 	return s.open(v, move)

@@ -126,16 +126,16 @@ func TestEachGenerationHasOneListOfMembers(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNextGenerationAndTheTwoNewestAreDealt(t *testing.T) {
+func TestNeitherTheFirstGenerationNorOneBeyondTheNextIsDealt(t *testing.T) {
 	r := withKey(t)
 	for generation := uint32(1); generation <= 3; generation++ {
 		r.order(reshare(generation, firstFour))
 		r.change(Change{Sharings: outcome(generation, 1, duty.Epoch(4+generation))})
 	}
-	for _, generation := range []uint32{0, 1, 5, 1<<32 - 1} {
+	for _, generation := range []uint32{0, 5, 1<<32 - 1} {
 		r.refuses(r.mandate(reshare(generation, firstFour)), "cannot be dealt")
 	}
-	for _, generation := range []uint32{2, 3, 4} {
+	for _, generation := range []uint32{1, 2, 3, 4} {
 		r.order(reshare(generation, firstFour))
 	}
 	r.refuses(Change{Sharings: outcome(3, 9, 20)}, "no mandate for it is open")

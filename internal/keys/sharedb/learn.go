@@ -46,6 +46,8 @@ type Backed struct {
 	*manifest.Certificate
 	Logged     *poollog.Generation
 	FirstEpoch duty.Epoch
+	// Superseded says that the log has two later generations. The first of those has had a certificate.
+	Superseded bool
 	Policies   []duty.PolicyChange
 	Records    []manifest.OperatorRecord // of its members and former members
 }
@@ -59,6 +61,7 @@ func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
 		Certificate: cert,
 		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
 		FirstEpoch:  log.FirstEpoch(&cert.Sharing),
+		Superseded:  len(log.Validators[cert.Ticket].Generations) > int(cert.Generation)+2,
 		Policies:    policiesOf(log, cert.Ticket),
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {
@@ -143,6 +146,10 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			v.Doppelganger = DoppelgangerCheck{}
 		}
 	})
+	if cert.Superseded && share != nil {
+		// We may have lost this generation's limit, and know of no later one. The share only deals the next.
+		c.End(NameOf(&cert.Sharing), cert.LowWatermark, nil)
+	}
 	limited := c.EndBefore(cert.Certificate)
 	// The certificate may be older than our newest, and then its own generation has ended.
 	c.EndBefore(&c.Validators[cert.PublicKey].Newest().Certificate)

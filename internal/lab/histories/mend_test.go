@@ -58,6 +58,13 @@ func (w *world) mend(d dice) {
 	if len(stopped()) > 0 {
 		w.locked(func() { w.cameUp(caseNeedsCommands) })
 	}
+	// The status tells the staker to import a key again if members have seen a doppelganger.
+	for _, whole := range w.wholeKeys {
+		if slices.Contains(stopped(), whole.Secret.PublicKey()) {
+			_ = run(importKeys(w.sizes[0], []coordinator.WholeKey{whole}))
+			w.sleep(4 * epochLength)
+		}
+	}
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)

@@ -174,7 +174,13 @@ func (p *Pool) considerRenewal(j *job) {
 		return
 	}
 	maySign := summary.Signing + len(summary.Silent) + len(summary.Fenced) + len(summary.Stopping)
-	if c.Generation > 0 || maySign > c.Members.F() {
+	// A later start holds only if at most f members may sign already. To restart a check, it is enough that the
+	// committee does not sign: the members would take its votes for a doppelganger's.
+	mostSigning := c.Members.F()
+	if c.LowWatermark.Covers(j.atLeast) {
+		mostSigning = c.Members.Threshold() - 1
+	}
+	if c.Generation > 0 || maySign > mostSigning {
 		j.fail(errors.New("some members do not answer, or sign already, and those take no later start; " +
 			"if the key still runs elsewhere, stop that at once"))
 		return

@@ -217,6 +217,12 @@ func (m *mover) move() error {
 	for _, v := range unfinished {
 		jobs = append(jobs, finishingJob(v))
 	}
+	for _, v := range filter(m.validators(), func(v *validator) bool { return m.lastJob(v.Ticket) == nil }) {
+		if generation, found := m.earlierGenerationToFinish(v); found {
+			jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.ticket == v.Ticket })
+			jobs = append(jobs, &job{ticket: v.Ticket, generation: generation})
+		}
+	}
 	for m.ctx.Err() == nil {
 		if err := m.runAndSurvey(jobs); err != nil {
 			return err
@@ -237,22 +243,22 @@ func (m *mover) move() error {
 	return nil
 }
 
-// runAndSurvey runs jobs, and asks the members of those that failed what they hold now.
+// runAndSurvey runs jobs. If one fails, or leaves later generations to deal, it asks the members what they hold now.
 func (m *mover) runAndSurvey(jobs []*job) error {
 	if err := m.run(jobs); err != nil {
 		return err
 	}
-	var failed []*validator
+	var unfinished []*validator
 	for _, j := range jobs {
 		v := m.validatorOf(j)
-		if j.err != nil && v != nil {
-			failed = append(failed, v)
+		if v != nil && (j.err != nil || j.generation < newest(v)) {
+			unfinished = append(unfinished, v)
 		}
 	}
-	if len(failed) == 0 || m.ctx.Err() != nil {
+	if len(unfinished) == 0 || m.ctx.Err() != nil {
 		return nil
 	}
-	if err := m.survey(m.ctx, failed); err != nil {
+	if err := m.survey(m.ctx, unfinished); err != nil {
 		return err
 	}
 	for _, j := range jobs {
@@ -365,7 +371,7 @@ func (m *mover) whyNotCertified(v *validator) error {
 // generationToDealAgain finds a generation whose new shares are lost, and that the generation before can deal again.
 // Enough of its members must answer, so that shares which are only out of reach do not count as lost.
 func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found bool) {
-	for generation = newest(v); generation > 0 && generation+2 > newest(v); generation-- {
+	for generation = newest(v); generation > 0; generation-- {
 		last := lastSharing(v, generation)
 		holders, shareless := p.countHolders(last)
 		if holders >= last.threshold() || p.heldCertificate(v, generation) != nil {
@@ -373,6 +379,22 @@ func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found boo
 		}
 		if p.heldCertificate(v, generation-1) != nil {
 			return generation, holders+shareless >= last.threshold()
+		}
+	}
+	return 0, false
+}
+
+// earlierGenerationToFinish finds a generation that was dealt again because all later shares are lost, and whose new
+// shares have no certificate yet.
+func (p *Pool) earlierGenerationToFinish(v *validator) (generation uint32, found bool) {
+	for number := len(v.Generations) - 1; number > 0; number-- {
+		generation = uint32(number)
+		if p.heldCertificate(v, generation) != nil {
+			break
+		}
+		last := lastSharing(v, generation)
+		if holders, _ := p.countHolders(last); holders >= last.threshold() {
+			return generation, generation < newest(v)
 		}
 	}
 	return 0, false

@@ -2,12 +2,15 @@ package coordinator_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -263,5 +266,89 @@ func TestANewKeyThatADeadMemberLeavesUnfinishedCanBeDiscarded(t *testing.T) {
 			w.Errorf("%d keys are given up", count)
 		}
 		w.done(w.pool.Replace(w.Context(), 4, 5))
+	})
+}
+
+// loseGeneration takes one generation's shares from some members, as a restore would.
+func (w *world) loseGeneration(key tbls.PublicKey, generation uint32, members ...id) {
+	for _, m := range members {
+		w.nodes[m].change(func(c *sharedb.Contents) {
+			c.Change(key, func(v *sharedb.ValidatorShares) {
+				lost := func(s sharedb.CertifiedShare) bool { return s.Generation == generation }
+				v.Generations = slices.DeleteFunc(v.Generations, lost)
+			})
+		})
+	}
+}
+
+func TestAKeyWhoseOnlyThresholdIsOfAnOldGenerationComesBack(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		key := w.create(four)[0].PublicKey
+		for range 3 {
+			w.done(w.refresh(), nil)
+			w.pass(1)
+		}
+		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil) // no peer tells the restored members of a change
+		for generation := uint32(1); generation <= 3; generation++ {
+			w.loseGeneration(key, generation, 1, 2)
+		}
+		for _, m := range []id{1, 2} {
+			w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Limits) })
+		}
+		w.reopen(nil)
+		w.allCanExit(1)
+
+		w.fails("run the command again then", must(w.pool.Resume(w.Context())))
+		carrier := w.nodes[1].stored().Validators[key].Latest(1)
+		if limit, stored := w.nodes[1].limit(&carrier.Certificate); !stored || !carrier.LowWatermark.Covers(limit) {
+			w.Error("a share of generation 1 may sign, while the log has generation 3")
+		}
+		for range 2 {
+			w.pass(1)
+			must(w.pool.Resume(w.Context()))
+		}
+		if c := w.pool.Validators()[0]; c.Generation != 3 || !slices.Equal(w.signers(c), four) {
+			w.Errorf("%v hold generation %d", w.signers(c), c.Generation)
+		}
+	})
+}
+
+func TestAnInterruptedSecondDealingOfAnEarlierGenerationIsFinished(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		key := w.create(four)[0].PublicKey
+		for range 2 {
+			w.done(w.refresh(), nil)
+			w.pass(1)
+		}
+		w.hooks(func(_, _ id, _ []byte) []byte { return nil }, nil)
+		w.loseGeneration(key, 1, 1, 2)
+		w.loseGeneration(key, 2, 1, 2)
+		w.cutAt(keyapi.Handover.Name, four, func() { must(w.pool.Resume(w.Context())) })
+		for range 2 {
+			w.pass(1)
+			must(w.pool.Resume(w.Context()))
+		}
+		if c := w.pool.Validators()[0]; c.Generation != 2 || !slices.Equal(w.signers(c), four) {
+			w.Errorf("%v hold generation %d", w.signers(c), c.Generation)
+		}
+	})
+}
+
+// Members that are restored into their check see their own committee's votes. One member cannot overrule them.
+func TestAnImportBeginsItsCheckAgainWhileTooFewMembersSign(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := []coordinator.WholeKey{{Secret: must(tbls.GenerateKey(rand.Reader))}}
+		w.done(w.importKeys(keys, 0))
+		w.pass(4)
+		seen := sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: w.epoch() - 1}
+		w.setDoppelganger(1, seen)
+		w.setDoppelganger(2, seen)
+		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.nodes[4].kill()
+		must(w.importKeys(keys, 0))
+		check := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Doppelganger
+		if check.State != sharedb.DoppelgangerChecking {
+			w.Errorf("the check is %+v", check)
+		}
 	})
 }

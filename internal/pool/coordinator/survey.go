@@ -70,8 +70,7 @@ type wanted struct {
 func (conns *connections) fetchCertificates(validators []*validator, askEvery bool) error {
 	var all []*wanted
 	for _, v := range validators {
-		firstKept := max(0, len(v.Generations)-store.KeptGenerations)
-		for generation := firstKept; generation < len(v.Generations); generation++ {
+		for generation := conns.firstNeeded(v); generation < len(v.Generations); generation++ {
 			for _, s := range sharingsOf(v, uint32(generation)) {
 				if w := conns.want(s); w != nil {
 					all = append(all, w)
@@ -101,6 +100,20 @@ func (conns *connections) fetchCertificates(validators []*validator, askEvery bo
 		}
 	}
 	return conns.keepCertificates(found)
+}
+
+// firstNeeded returns the earliest generation whose certificates a command may need. That is the first which the store
+// keeps, unless the members say that only an earlier one has enough shares left.
+func (p *Pool) firstNeeded(v *validator) int {
+	firstKept := max(0, len(v.Generations)-store.KeptGenerations)
+	for generation := range slices.Backward(v.Generations) {
+		for _, s := range sharingsOf(v, uint32(generation)) {
+			if holders, _ := p.countHolders(s); holders >= s.threshold() {
+				return max(0, min(firstKept, generation-1))
+			}
+		}
+	}
+	return firstKept
 }
 
 // want returns nil unless an operator may have a better certificate of a sharing than we have.

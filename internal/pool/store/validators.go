@@ -6,8 +6,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// KeptGenerations is how many of a validator's generations have their certificates kept. The two newest can be dealt
-// again, and the one before them then deals.
+// KeptGenerations is how many of a validator's generations have their certificates kept. A command that needs an earlier
+// one fetches it from the members.
 const KeptGenerations = 3
 
 // Certificates returns every stored certificate. The log need not back them all, since a takeover can drop entries.
