@@ -46,8 +46,9 @@ test: ## unit tests, the simulation, whole operators in virtual time, and a few 
 	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)') || status=1; \
 	$(summarise) && exit $$status
 
-sweeps: ## the tests that try many seeds, or a crash at every step: two minutes of one core
+sweeps: ## the tests that try many seeds, or a crash at every step: four minutes of one core
 	go test -timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...
+	go test -timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8
 
 scenarios: ## every test with real processes, as many at once as the cores can carry: 25 minutes on two cores
 	@$(start-logs)
@@ -89,7 +90,6 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, th
 	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
 
 key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
-	go test -count=1 ./internal/pool/coordinator -run NoCrash -crash-stride 1
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim -timeout 30m
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
