@@ -19,6 +19,7 @@ Each test is in `internal/pool/coordinator`. Each failed before its fix, with th
 | 3 | One holder of a guardian key, or whoever can write to the folder, swaps a file of mandates. The owner runs `pool apply FILE --guardian` | a policy and an exit were signed unseen, and carried out | `pool apply` signs nothing in a file | `TestApplySignsNothing` |
 | 4 | A resharing leaves three holders, which a thief of the hot key can arrange. One claims its share, and neither signs nor deals | no exit and no replacement, though all four old shares lived | An exit tries each held sharing. A member that fails to deal counts as silent, so the generation before deals again | `TestOneLiarBlocksNoExitWhileTheOldSharesLive`, `TestOneLiarBlocksNoReplacementWhileTheOldSharesLive` |
 | 5 | An import is interrupted after its entry, and one member dies. Or a thief of the hot key fills its list of watermarks | "its import is unfinished", or "too many watermarks", at every try | An import's certificate takes a threshold of receipts. A full list leads to a new dealing | `TestAnInterruptedImportOutlivesOneMember`, `TestAThiefsWatermarksBlockNoImport` |
+| | A thief of the hot key logs a false sharing for an import, and one member dies | "it takes 4 of the 4 members", at every try | `pool import --without` deals again to the rest | `TestAnImportThatAThiefHasSpoiltIsDealtAgainWithoutADeadMember` |
 | 6 | The guardian was stolen and replaced. Members are restored, one at a time, and the thief asks each before its peers reach it | all four signed an exit for the replaced guardian | The vault remembers a change of keys. That alone failed with an old vault. So a member also catches up with f + 1 fellows before it signs an exit | `TestARestoredMemberObeysNoReplacedGuardian` |
 | 7 | A copy of the folder has no store and no deposits. Three members are silent, and the fourth lies or has lost its disk | the status advised `pool discard`, which gave up the live key: "0 exits, want 1" | Giving up never rests on the word of f members | `TestOneMembersWordGivesUpNoKeyWhileTheOthersAreSilent` |
 | 8 | An unused draft has left `pool.next.vault` in the folder, which is then stolen | `pool hot-key` named the key that the thief had | Each run makes another key, unless a waiting takeover names the last one | `TestANewHotKeyIsNotOneThatLayInTheStolenFolder` |
@@ -32,8 +33,6 @@ The fix of finding 6 has a price. A member that has had no link to f + 1 fellows
 
 These were read in the code, and have no test. None slashes a validator, or loses or shows a key.
 
-- **An import cannot be dealt again while a listed member is dead.** It must be, if a thief of the hot key has logged a false sharing, or if a second member has lost its share.
-  The staker keeps the whole key. The cure is a dealing that may leave out f members, as a resharing may with `--without`.
 - **Some 16 addresses can still crowd out the reader key**, and a thief of the hot key can crowd out that key too. A notice needs to reach only one operator, which passes it on.
 - **An entry that was locked before a new hot key, and that confirms a new guardian, voids that key's notice.** The old hot key then counts again. Every command says so, and the new guardian can name another key at once.
 - **`pool guardian` takes public keys on trust.** A mistyped key is found only when the old guardian is gone. The new keys could sign the mandate too.

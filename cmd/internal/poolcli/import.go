@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
@@ -44,12 +45,12 @@ If the operators have refused the key, stop the other client and import the key 
 	validatorOptionFlags(cmd, &options)
 	cmd.MarkFlagsOneRequired("history", "no-history")
 	cmd.MarkFlagsMutuallyExclusive("history", "no-history")
-	o.mandateFlags(cmd)
+	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if *history == "" && !*noHistory {
 			return errors.New("name the keys' history with --history")
 		}
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			password, err := cli.AskPassword(vault.ReadPassword, *passwordFile, "keystores' password",
 				"keystore-password-file")
 			if err != nil {

@@ -99,11 +99,11 @@ func (c *Coordinator) Holding() (ids []cluster.OperatorID) {
 	return ids
 }
 
-// Err returns why the session can no longer succeed, or nil. A new key needs every member and every dealer. A
-// resharing needs a threshold of each.
+// Err returns why the session can no longer succeed, or nil. A new key needs every member and every dealer.
+// A resharing needs a threshold of each, and an import a threshold of members.
 func (c *Coordinator) Err() error {
 	holders := len(c.Members)
-	if c.Previous != nil {
+	if !c.MakesKey() {
 		holders = c.Members.Threshold()
 	}
 	if have := len(c.Holding()); have < holders {
@@ -230,7 +230,7 @@ func (c *Coordinator) Close() (*manifest.Sharing, []manifest.Signature, error) {
 			c.Exclude(c.Members[place].ID, errors.New("it signed another sharing than the rest"))
 		}
 	}
-	if c.Previous == nil && slices.Contains(receipts, manifest.Signature{}) {
+	if c.MakesKey() && slices.Contains(receipts, manifest.Signature{}) {
 		return nil, nil, errors.New("not every member has stored its share")
 	}
 	return c.sharings[agreed], receipts, nil

@@ -75,6 +75,9 @@ func (s *Session) needed() int {
 	return len(s.Dealers())
 }
 
+// MakesKey reports whether the session makes a new key, and is neither an import nor a resharing.
+func (s *Session) MakesKey() bool { return s.Previous == nil && !s.Imported() }
+
 // Generation returns the generation that the session deals.
 func (s *Session) Generation() uint32 {
 	if s.Previous == nil {

@@ -40,7 +40,7 @@ func (conns *connections) commit(jobs []*job) {
 	fanout.Cores(len(jobs), func(i int) { jobs[i].err = conns.confirm(jobs[i], answers[jobs[i]]) })
 }
 
-// confirm fails unless enough members hold their shares: all for generation 0, and a threshold after a resharing.
+// confirm fails unless enough members hold their shares: a threshold, or all if all were dealt generation 0.
 // The answers are by place. If the validator lacks its deposit, confirm also combines the deposit's signature.
 func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error) {
 	c := j.certificate
@@ -52,7 +52,8 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 			holders++
 		}
 	}
-	if holders < c.Members.Threshold() || holders < len(c.Members) && c.Generation == 0 {
+	needsAll := c.Generation == 0 && c.FullyHeld()
+	if holders < c.Members.Threshold() || holders < len(c.Members) && needsAll {
 		return errors.New("too few of its members have confirmed that they hold a share")
 	}
 	if !conns.lacksDeposit(conns.validatorOf(j)) {

@@ -288,3 +288,23 @@ func TestAnImportIsDoneOnlyOnceEveryMemberHoldsAShare(t *testing.T) {
 		})
 	}
 }
+
+func TestAnImportThatAThiefHasSpoiltIsDealtAgainWithoutADeadMember(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		keys := oneKey()
+		w.cutAt(keyapi.Open.Name, nil, func() { must(w.importKeys(keys, 100)) })
+		session := w.openSession()
+		junk := poollog.Outcome{Ticket: session.Ticket, PublicKey: keys[0].Secret.PublicKey(), Sharing: manifest.Digest{1}}
+		w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{junk}}))
+		dead := session.Members[0].ID
+		w.nodes[dead].kill()
+
+		w.fails("--without", must(w.importKeys(keys, 100)))
+		w.pool.Without = []id{dead}
+		w.done(w.importKeys(keys, 100))
+		w.pass(100 - w.epoch())
+		w.clearDoppelgangerChecks()
+		w.done(w.pool.Replace(w.Context(), dead))
+		w.allCanExit(1)
+	})
+}

@@ -133,11 +133,15 @@ func errTooSoon(epoch duty.Epoch) error {
 
 // whyAbort returns why a session should not go on, or nil. A resharing may leave a member with no share in two cases:
 // the staker allowed that with --without, or this is a retry and more than a threshold of members still get a share.
+// So may an import, once the log has fixed its members.
 func (a *attempt) whyAbort(s *sessionState) error {
-	if err := s.Err(); err != nil || s.Previous == nil {
+	if err := s.Err(); err != nil || s.MakesKey() {
 		return err
 	}
 	holding := s.Holding()
+	if s.Previous == nil && !s.listFixed && len(holding) < len(s.Members) {
+		return errors.New("a member does not take part: bring it back, or replace it")
+	}
 	lacking := slices.DeleteFunc(s.Members.IDs(), func(id cluster.OperatorID) bool {
 		return slices.Contains(holding, id) || slices.Contains(a.Without, id)
 	})
