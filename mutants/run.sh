@@ -7,6 +7,7 @@
 # and the first seed to try (from), which is the one that last caught it.
 # One that names a scenario must also get a validator slashed in it.
 # Where the simulation cannot see a bug, the mutant names a package and a test instead.
+# A mutant with a seed (history) must also break a promise (broken) in the drawn histories from that seed on.
 # The source tree is never changed: the mutated file reaches the compiler through `go build -overlay`.
 # SEEDS is how many seeds a mutant may survive, and CORES how many cores to use.
 set -euo pipefail
@@ -67,6 +68,19 @@ catch_in_simulation() {
 	echo "  the unmutated build passes seeds $from to $seed"
 }
 
+# A history does not replay exactly, so the search goes on to later seeds.
+catch_in_histories() {
+	local finding seed
+	local -x GOMAXPROCS=1
+	expect 1 "$name survived $seeds histories" go test -vet=off -overlay "$work/overlay.json" -timeout 0 \
+		./internal/lab/histories -run '^TestHistories$' -seed "$history" -histories "$seeds"
+	finding=$(grep -m 1 -o "seed [0-9]*: $broken: .*" "$work/log") || fail "$name fails a history, but not by '$broken'"
+	echo "  caught: history with $finding"
+	seed=${finding#seed }
+	expect 0 "the unmutated build fails that history" go test ./internal/lab/histories -seed "${seed%%:*}" -histories 1
+	echo "  the unmutated build passes it"
+}
+
 catch_in_devnet() {
 	local slashed
 	expect 1 "$name survived $scenario" "$work/mutant/devnet" run "$scenario" --keys dealer --out "$work/run-mutant"
@@ -79,16 +93,17 @@ catch_in_devnet() {
 
 # try plants one bug, in a shell and a folder of its own.
 try() {
-	local name=$1 work=$top/$1 from=1 file old new check scenario package test
+	local name=$1 work=$top/$1 from=1 file old new check scenario package test history broken
 	mkdir "$work"
 	[ -f "mutants/$name.mutant" ] || fail "there is no mutants/$name.mutant"
 	# shellcheck source=/dev/null
 	. "mutants/$name.mutant"
 	echo "$name: $(sed -n '1s/^# //p' "mutants/$name.mutant")"
 	mutate
+	[ -z "${history:-}" ] || catch_in_histories
 	if [ -n "${test:-}" ]; then
 		catch_in_test
-	else
+	elif [ -z "${history:-}" ]; then
 		expect 0 "$name does not build" go build -overlay "$work/overlay.json" -o "$work/mutant/" ./cmd/devnet ${scenario:+./cmd/splitkey}
 		catch_in_simulation
 		[ -z "${scenario:-}" ] || catch_in_devnet

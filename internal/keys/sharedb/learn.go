@@ -2,6 +2,7 @@ package sharedb
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -112,12 +113,12 @@ func (c *Contents) IsNews(cert *manifest.Certificate) bool {
 		return true
 	}
 	digest := cert.Digest()
-	if held := v.Find(digest); held != nil {
+	_, awaited := c.Pending[digest]
+	if held := v.Find(digest); held != nil && !awaited {
 		// An import may be certified again with a higher low watermark, as long as we have signed nothing.
 		higher := cert.LowWatermark != held.LowWatermark && cert.LowWatermark.Covers(held.LowWatermark)
 		return higher && cert.Generation == 0 && v.Doppelganger.State != DoppelgangerCleared
 	}
-	_, awaited := c.Pending[digest]
 	return awaited || cert.Generation >= v.Newest().Generation
 }
 
@@ -161,6 +162,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
 	if held := v.Find(cert.Digest()); held != nil {
 		held.Certificate = *cert.Certificate
+		held.Share = cmp.Or(held.Share, share) // a slow member may store its share after the certificate
 	} else {
 		v.Generations = append(v.Generations, CertifiedShare{
 			Certificate: *cert.Certificate,

@@ -139,3 +139,16 @@ func TestAResharingEndsADoppelgangerCheck(t *testing.T) {
 		t.Error("the new share is not in service")
 	}
 }
+
+// A slow member may get a sharing's certificate from a peer, and only then the request to store its share.
+func TestAShareThatComesAfterItsCertificateGoesIntoService(t *testing.T) {
+	c, _, next := dealt()
+	late := c.Pending[next.Digest()]
+	clear(c.Pending)
+	c.Learn(backed(next, 3), false)
+	c.Pending[next.Digest()] = late
+	c.Learn(backed(next, 3), false)
+	if served, _, _ := c.InService(); served.During(1, 3) == nil || len(c.Pending) > 0 {
+		t.Error("the share is still pending")
+	}
+}
