@@ -1,6 +1,6 @@
 # Was any test weakened?
 
-Between `cfc4093` and the pool's log, 65 test names vanished, and many more tests were ported or changed.
+Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
 No scenario file has changed. All that has left `make test` is in `make scenarios` or `make sweeps`, and `.ci/run` calls both.
 
@@ -21,7 +21,7 @@ No scenario file has changed. All that has left `make test` is in `make scenario
 
 ## Weakened, and not restored
 
-The new rule 5 makes each search of `recovery.pml` 3 to 15 times larger, and four deep searches were dropped.
+The new rule 5 makes each search of `recovery.pml` up to 15 times larger, and four deep searches were dropped.
 `EPOCHS=3` and `F=2 HANDOVER SLOTS=1 LAG=0` are left out, as [the models' page](../../model/README.md) says.
 `HANDOVER EPOCHS=3 LAG=0` and `F=2 EPOCHS=4 SLOTS=1 LAG=0` have only narrower searches in their place.
 
@@ -49,6 +49,6 @@ The new rule 5 makes each search of `recovery.pml` 3 to 15 times larger, and fou
 | The lie in `finality_test.go` | It now covers exactly the one epoch that the test names. The expectations are the same. |
 | Mutants `adopts-an-earlier-epoch` and `few-confirmations` | Planted again, each fails its unit test, and also `TestNoHistoryEndsInASlashing`. |
 | Mutant `limit-lost-at-restart` | Planted again, it fails its unit test. A stored limit that loses its source on the way to the engine fails two tests of the key manager. |
-| The two mutants of a node's clock that jumps | The bugs are the same, and a check that fires sooner catches them. |
+| The two mutants of a node's clock that jumps | The bugs are the same. Planted again, both fail the check `unnoticed`, at its first seed. |
 | `TestARestoredOperatorLearnsFromAnyPeer` | The old world let a stranger's frame through, which no real link does. |
 | The rest of the coordinator's attacks, the DKG's cheats, and the engine's and the adversary's tests on the real driver | Each old case has a new one, or attacked the registry or the inventory, which are gone. |

@@ -123,7 +123,7 @@ func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
 	if w.log.states[digest] != nil {
 		return
 	}
-	w.tell("entry %d: %s", entry.Height, entry.Change.Summary())
+	w.tell("entry %d: %s", entry.Height, entry.Summary())
 	if w.log.decided[entry.Previous] {
 		w.fail("two entries: the witnesses have decided entry %d twice", entry.Height)
 	}
@@ -168,7 +168,7 @@ func (w *world) noteTakeovers(entries []poollog.Decided) {
 		if decided.Takeover() == nil || kept == nil || w.log.states[decided.Digest()] != nil {
 			continue
 		}
-		w.tell("entry %d: %s", decided.Height, decided.Change.Summary())
+		w.tell("entry %d: %s", decided.Height, decided.Summary())
 		w.cameUp(caseTakeover)
 		w.log.add(&decided.Entry, must(kept.Next(&decided.Entry)))
 	}

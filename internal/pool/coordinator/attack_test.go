@@ -173,7 +173,7 @@ func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
 		w.refused("owner", thief.commit(&c))
 		w.reopen(nil) // so the pool makes the certificate anew, with the thief's watermark last in the log
 		o := w.done(w.importKeys(keys, 100))
-		if got := w.lowWatermarkAt(1, keys).Target; got != 100 || o.Epoch != 100 {
+		if got := w.lowWatermark(keys).Target; got != 100 || o.Epoch != 100 {
 			w.Errorf("the members sign from epoch %d, and the pool is told %d", got, o.Epoch)
 		}
 	})
@@ -189,7 +189,7 @@ func TestAThiefRaisesNoWatermarkOfAFinishedImport(t *testing.T) {
 		_ = thief.append(poollog.Change{Watermarks: outcomes(&c)})
 		_ = thief.commit(&c)
 		o := w.done(w.importKeys(keys, 0))
-		if got := w.lowWatermarkAt(1, keys).Target; got != 13 || o.Epoch != 13 {
+		if got := w.lowWatermark(keys).Target; got != 13 || o.Epoch != 13 {
 			w.Errorf("the members sign from epoch %d, and the pool is told %d", got, o.Epoch)
 		}
 	})

@@ -66,8 +66,9 @@ func TestImport(t *testing.T) {
 	})
 }
 
-func (w *world) lowWatermarkAt(m id, keys wholeKeys) duty.Watermark {
-	return w.nodes[m].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark
+// lowWatermark returns the one that operator 1 has stored.
+func (w *world) lowWatermark(keys wholeKeys) duty.Watermark {
+	return w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark
 }
 
 func TestASecondImportKeepsItsHistory(t *testing.T) {
@@ -77,7 +78,7 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 		older := w.store()
 		keys[0].History = duty.Watermark{Source: 19, Target: 21}
 		w.done(w.importKeys(keys, 30))
-		if watermark := w.lowWatermarkAt(1, keys); watermark.Source != 19 || watermark.Target != 30 {
+		if watermark := w.lowWatermark(keys); watermark.Source != 19 || watermark.Target != 30 {
 			w.Errorf("the members' low watermark is %+v", watermark)
 		}
 		w.reopen(older)
@@ -101,7 +102,7 @@ func TestAnImportThatLosesARaceKeepsItsHistory(t *testing.T) {
 			return slow(ctx, to, key)
 		}
 		w.done(w.importKeys(wholeKeys{{Secret: keys[0].Secret, History: duty.Watermark{Source: 19, Target: 21}}}, 0))
-		if watermark := w.lowWatermarkAt(1, keys); watermark.Source != 19 || len(other.Validators()) != 1 {
+		if watermark := w.lowWatermark(keys); watermark.Source != 19 || len(other.Validators()) != 1 {
 			w.Errorf("the members' low watermark is %+v", watermark)
 		}
 	})
