@@ -40,20 +40,23 @@ func (conns *connections) commit(jobs []*job) {
 	fanout.Cores(len(jobs), func(i int) { jobs[i].err = conns.confirm(jobs[i], answers[jobs[i]]) })
 }
 
-// confirm fails unless enough members hold their shares: a threshold, or all if all were dealt generation 0.
+// confirm fails unless enough members hold their shares: all for generation 0, and a threshold after a resharing.
+// An import may do without the members that the staker has named.
 // The answers are by place. If the validator lacks its deposit, confirm also combines the deposit's signature.
 func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error) {
 	c := j.certificate
 	holders := 0
+	lacksMember := false
 	partials := make([][]byte, len(answers))
 	for place, a := range answers {
 		partials[place] = a.Deposit
 		if a.Holds {
 			holders++
+		} else if !c.Imported() || !slices.Contains(conns.Without, c.Members[place].ID) {
+			lacksMember = true
 		}
 	}
-	needsAll := c.Generation == 0 && c.FullyHeld()
-	if holders < c.Members.Threshold() || holders < len(c.Members) && needsAll {
+	if holders < c.Members.Threshold() || lacksMember && c.Generation == 0 {
 		return errors.New("too few of its members have confirmed that they hold a share")
 	}
 	if !conns.lacksDeposit(conns.validatorOf(j)) {
