@@ -31,10 +31,12 @@ The fix of finding 6 has a price. A member that has had no link to f + 1 fellows
 
 ## Left as it is
 
-These were read in the code, and have no test. None slashes a validator, or loses or shows a key.
+These were read in the code, and have no test. None was shown to slash a validator, or to lose or show a key.
 
 - **Some 16 addresses can still crowd out the reader key**, and a thief of the hot key can crowd out that key too. A notice needs to reach only one operator, which passes it on.
 - **An entry that was locked before a new hot key, and that confirms a new guardian, voids that key's notice.** The old hot key then counts again. Every command says so, and the new guardian can name another key at once.
+- **A share with two later generations in the log gets its own low watermark as its limit.** That assumes a certificate of the first of those, and a thief of the guardian can log both with none.
+  A late certificate then stores a limit in the past, and the next handover is not held against rule 6.
 - **`pool guardian` takes public keys on trust.** A mistyped key is found only when the old guardian is gone. The new keys could sign the mandate too.
 
 ## What held
