@@ -105,7 +105,30 @@ func (s *State) openResharing(move Move) error {
 	if asked == 0 || asked > next {
 		return fmt.Errorf("validator %v has %d generations, so generation %d cannot be dealt", v.PublicKey, next, asked)
 	}
+	if asked+1 < next {
+		if err := s.checkReturning(v, move.Generation); err != nil {
+			return err
+		}
+	}
 	return s.open(v, move)
+}
+
+// checkReturning keeps a thief of the guardian from dealing a past generation to operators that have left the pool.
+// The last but one may have under a threshold of those, so that what a thief of the hot key has left is mended with no
+// delay. An earlier one may have none.
+func (s *State) checkReturning(v *Validator, generation uint32) error {
+	members := v.Generations[generation].Members
+	left := slices.DeleteFunc(slices.Clone(members), s.Serving)
+	most := 0
+	if int(generation)+2 == len(v.Generations) {
+		most = 2 * cluster.Tolerated(len(members))
+	}
+	if len(left) > most {
+		return fmt.Errorf("generation %d of validator %v lists %s, which has left the pool: "+
+			"admit it again with `splitkey pool add`, even if it no longer runs",
+			generation, v.PublicKey, s.Operators[left[0]].Name)
+	}
+	return nil
 }
 
 // open makes a move the validator's open one, in place of any other.

@@ -428,3 +428,18 @@ func TestTheLargestOrdersAreSplitIntoEntriesThatFit(t *testing.T) {
 	_, err := Draft(r.State(), reshare(1, firstFour))
 	expect(t, err, "no validator of this pool")
 }
+
+func TestAPastGenerationIsNotDealtToOperatorsThatHaveLeft(t *testing.T) {
+	r := withKey(t)
+	withFive := []cluster.OperatorID{1, 2, 3, 5}
+	deal := func(generation uint32, members []cluster.OperatorID) {
+		r.order(reshare(generation, members))
+		r.change(Change{Sharings: outcome(generation, 1, duty.Epoch(4+generation))})
+	}
+	deal(1, withFive)
+	deal(2, firstFour)
+	r.order(Order{Retire: []cluster.OperatorID{5}})
+	r.order(reshare(1, withFive))
+	deal(3, firstFour)
+	r.refuses(r.mandate(reshare(1, withFive)), "has left the pool")
+}

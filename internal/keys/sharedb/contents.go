@@ -101,6 +101,9 @@ type CertifiedShare struct {
 	Rank int `codec:"4,rank"`
 	// FirstEpoch is as in cluster.GenerationBounds.
 	FirstEpoch duty.Epoch `codec:"5,first_epoch"`
+	// Superseded says that the log had two later generations when the certificate came. We may have lost this
+	// generation's limit, so the share signs no duty. It can deal the next generation again, or sign an exit.
+	Superseded bool `codec:"6,superseded"`
 	Unknown    codec.Unknown
 }
 

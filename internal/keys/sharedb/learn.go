@@ -47,7 +47,7 @@ type Backed struct {
 	*manifest.Certificate
 	Logged     *poollog.Generation
 	FirstEpoch duty.Epoch
-	// Superseded says that the log has two later generations. The first of those has had a certificate.
+	// Superseded says that the log has two later generations.
 	Superseded bool
 	Policies   []duty.PolicyChange
 	Records    []manifest.OperatorRecord // of its members and former members
@@ -147,10 +147,6 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			v.Doppelganger = DoppelgangerCheck{}
 		}
 	})
-	if cert.Superseded && share != nil {
-		// We may have lost this generation's limit, and know of no later one. The share only deals the next.
-		c.End(NameOf(&cert.Sharing), cert.LowWatermark, nil)
-	}
 	limited := c.EndBefore(cert.Certificate)
 	// The certificate may be older than our newest, and then its own generation has ended.
 	c.EndBefore(&c.Validators[cert.PublicKey].Newest().Certificate)
@@ -168,6 +164,7 @@ func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
 			Certificate: *cert.Certificate,
 			Share:       share,
 			FirstEpoch:  cert.FirstEpoch,
+			Superseded:  cert.Superseded,
 		})
 	}
 	v.follow(cert.Generation, cert.Logged)

@@ -32,7 +32,7 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 		}
 		for i := range v.Generations {
 			s := &v.Generations[i]
-			if s.Share == nil || s != v.Latest(s.Generation) {
+			if s.Share == nil || s.Superseded || s != v.Latest(s.Generation) {
 				continue
 			}
 			validator := c.Describe(v, s.Generation)

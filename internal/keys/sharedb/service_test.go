@@ -60,7 +60,7 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 			c.End(sharedb.NameBefore(&next), duty.Watermark{Target: 2}, next.Members)
 		}, []int{0, 0, -1, -1}},
 		{func() {
-			c.Learn(backed(next, 3), false)
+			c.Learn(backed(next), false)
 		}, []int{0, 0, -1, 1}},
 		{func() { c.Erase([]*sharedb.CertifiedShare{&c.Validators[next.PublicKey].Generations[0]}) }, []int{0, 0, -1, 1}},
 		{func() { c.Erase([]*sharedb.CertifiedShare{c.Validators[next.PublicKey].Newest()}) }, []int{-1, -1, -1, 1}},
@@ -99,9 +99,10 @@ func TestASigningLimitOfZeroStopsOnlyItsValidator(t *testing.T) {
 }
 
 // backed returns a sharing's certificate, for a log that has only this sharing in its generation.
-func backed(s manifest.Sharing, from duty.Epoch) sharedb.Backed {
+// backed gives a sharing a certificate from epoch 3.
+func backed(s manifest.Sharing) sharedb.Backed {
 	return sharedb.Backed{
-		Certificate: &manifest.Certificate{Sharing: s, LowWatermark: duty.Watermark{Target: from}},
+		Certificate: &manifest.Certificate{Sharing: s, LowWatermark: duty.Watermark{Target: 3}},
 		Logged:      &poollog.Generation{Sharings: []poollog.LoggedSharing{{Digest: s.Digest()}}},
 	}
 }
@@ -134,7 +135,7 @@ func TestAResharingEndsADoppelgangerCheck(t *testing.T) {
 	c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) {
 		v.Doppelganger = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 2}
 	})
-	c.Learn(backed(next, 3), false)
+	c.Learn(backed(next), false)
 	if served, _, _ := c.InService(); served.During(1, 3) == nil {
 		t.Error("the new share is not in service")
 	}
@@ -145,9 +146,9 @@ func TestAShareThatComesAfterItsCertificateGoesIntoService(t *testing.T) {
 	c, _, next := dealt()
 	late := c.Pending[next.Digest()]
 	clear(c.Pending)
-	c.Learn(backed(next, 3), false)
+	c.Learn(backed(next), false)
 	c.Pending[next.Digest()] = late
-	c.Learn(backed(next, 3), false)
+	c.Learn(backed(next), false)
 	if served, _, _ := c.InService(); served.During(1, 3) == nil || len(c.Pending) > 0 {
 		t.Error("the share is still pending")
 	}

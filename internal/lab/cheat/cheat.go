@@ -45,6 +45,14 @@ var tricks = []trick{
 	refuse(keyapi.Receive.Name), refuse(keyapi.Commit.Name), falseProof, refuse(keyapi.Prove.Name),
 }
 
+// Tricks names each trick, as a cheat's log does.
+func Tricks() (names []string) {
+	for _, t := range tricks {
+		names = append(names, string(t))
+	}
+	return names
+}
+
 // silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool
 // waiting.
 var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name,

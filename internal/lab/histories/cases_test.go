@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/cheat"
 )
 
 var (
@@ -90,6 +92,9 @@ func requiredCases() []string {
 	}
 	for _, kind := range taskKinds {
 		cases = append(cases, caseOfSuccess(kind))
+	}
+	for _, trick := range cheat.Tricks() {
+		cases = append(cases, caseOfTrick(trick))
 	}
 	for _, l := range lies {
 		cases = append(cases, caseOfLie(thePools, l), caseOfLie(anOperators, l))

@@ -48,9 +48,7 @@ func (w *world) drawTask(kind string, d dice) task {
 	case "refresh":
 		return refresh
 	case "resize":
-		return task{fmt.Sprint("resize ", size), func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return p.Resize(ctx, nil, size)
-		}}
+		return resize(size)
 	case "discard":
 		return discard
 	case "witnesses":
@@ -93,6 +91,13 @@ func importKeys(size int, keys []coordinator.WholeKey) task {
 	return task{fmt.Sprintf("import %d to %d", len(keys), size),
 		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 			return p.Import(ctx, keys, size, 0, coordinator.ValidatorOptions{})
+		}}
+}
+
+func resize(size int) task {
+	return task{fmt.Sprint("resize ", size),
+		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Resize(ctx, nil, size)
 		}}
 }
 

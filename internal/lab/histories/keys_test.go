@@ -19,10 +19,8 @@ import (
 type keyWatch struct {
 	sharings map[manifest.Digest]*sharing
 	byKey    map[tbls.PublicKey][]*sharing
-	// live has the keys of which honest operators held a threshold of shares when the world last looked.
-	live map[tbls.PublicKey]bool
-	// harmedAt is when a fault last left one of a key's sharings with under a threshold of shares.
-	harmedAt map[tbls.PublicKey]time.Time
+	// live has each key's newest sharing that was live when the world last looked.
+	live map[tbls.PublicKey]*sharing
 	// forgot has the members that a restore has robbed of a generation's signing limit.
 	forgot map[sharedb.GenerationName][]id
 }
@@ -31,8 +29,7 @@ func newKeyWatch() keyWatch {
 	return keyWatch{
 		sharings: map[manifest.Digest]*sharing{},
 		byKey:    map[tbls.PublicKey][]*sharing{},
-		live:     map[tbls.PublicKey]bool{},
-		harmedAt: map[tbls.PublicKey]time.Time{},
+		live:     map[tbls.PublicKey]*sharing{},
 		forgot:   map[sharedb.GenerationName][]id{},
 	}
 }
@@ -40,6 +37,7 @@ func newKeyWatch() keyWatch {
 type sharing struct {
 	manifest.Sharing
 	digest        manifest.Digest
+	harmedAt      time.Time // when a fault last left it with under a threshold of live shares
 	everHeld      map[id]bool
 	everCertified map[id]bool
 	lowWatermarks map[duty.Watermark]bool    // with which honest members have had it in service
@@ -158,16 +156,30 @@ func (w *world) isLive(s *sharing) bool {
 // proofs, an old share may still be erased in that epoch, and that loss is the fault's.
 func (w *world) checkLive() {
 	for key, sharings := range w.keys.byKey {
-		live := slices.ContainsFunc(sharings, w.isLive)
-		if w.keys.live[key] && !live {
-			if w.epochAt(w.keys.harmedAt[key].Add(slotLength)) >= w.epoch() {
-				w.cameUp(caseLostAfterProof)
-			} else {
-				w.fail("lost: %s had a threshold of live shares, and has lost it through a command", short(key))
-			}
+		was := w.keys.live[key]
+		w.keys.live[key] = w.newestLive(key)
+		if was == nil || w.keys.live[key] != nil {
+			continue
 		}
-		w.keys.live[key] = live
+		justHarmed := func(next *sharing) bool {
+			inThisEpoch := !next.harmedAt.IsZero() && w.epochAt(next.harmedAt.Add(slotLength)) >= w.epoch()
+			return next != was && next.Generation >= was.Generation && inThisEpoch
+		}
+		if slices.ContainsFunc(sharings, justHarmed) {
+			w.cameUp(caseLostAfterProof)
+		} else {
+			w.fail("lost: %s had a threshold of live shares, and has lost it through a command", short(key))
+		}
 	}
+}
+
+func (w *world) newestLive(key tbls.PublicKey) (newest *sharing) {
+	for _, s := range w.keys.byKey[key] {
+		if w.isLive(s) && (newest == nil || s.Generation >= newest.Generation) {
+			newest = s
+		}
+	}
+	return newest
 }
 
 // harm lets a fault take shares and limits from an operator that is down.
@@ -186,7 +198,7 @@ func (w *world) harm(o *operator, fault func()) {
 	}
 	for _, s := range wasLive {
 		if !w.isLive(s) {
-			w.keys.harmedAt[s.PublicKey] = time.Now()
+			s.harmedAt = time.Now()
 		}
 	}
 	for name, limit := range before.Limits {
@@ -195,8 +207,8 @@ func (w *world) harm(o *operator, fault func()) {
 			w.keys.forgot[name] = append(w.keys.forgot[name], o.record.ID)
 		}
 	}
-	for key, sharings := range w.keys.byKey {
-		w.keys.live[key] = slices.ContainsFunc(sharings, w.isLive)
+	for key := range w.keys.byKey {
+		w.keys.live[key] = w.newestLive(key)
 	}
 }
 
@@ -252,7 +264,8 @@ func (w *world) checkOneCommittee() {
 		if len(dropped) > 0 {
 			w.cameUp(caseDropped)
 		}
-		certified := slices.DeleteFunc(slices.Clone(sharings), func(s *sharing) bool { return len(s.everCertified) == 0 })
+		neverCertified := func(s *sharing) bool { return len(s.everCertified) == 0 }
+		certified := slices.DeleteFunc(slices.Clone(sharings), neverCertified)
 		imports := slices.DeleteFunc(slices.Clone(certified), func(s *sharing) bool { return s.Generation > 0 })
 		if len(imports) > 1 && slices.ContainsFunc(dropped, func(o poollog.Outcome) bool { return o.Generation == 0 }) {
 			w.cameUp(caseImportedTwice)
@@ -320,7 +333,8 @@ func (w *world) noteHandovers(p *process, request *keyapi.Request, response *key
 			w.cameUp(caseHandoverRefused)
 			continue
 		}
-		w.tell("%v hands %s over to generation %d at %v", p, short(r.Sharing.PublicKey), r.Sharing.Generation, r.Watermark)
+		w.tell("%v hands %s over to generation %d at %v",
+			p, short(r.Sharing.PublicKey), r.Sharing.Generation, r.Watermark)
 		limit, stored := p.manager.ShareDB.Contents().Limits[sharedb.NameBefore(&r.Sharing)]
 		if !stored || !r.Watermark.Covers(limit.Watermark) {
 			w.fail("two committees: %v promises a signing limit that it has not stored", p)

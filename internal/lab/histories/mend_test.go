@@ -68,6 +68,9 @@ func (w *world) mend(d dice) {
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)
+		if round == 1 {
+			_ = run(add(w.operators)) // a past generation is dealt again only to operators that are admitted
+		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))
 		}
@@ -127,7 +130,8 @@ func (w *world) hasMembers(v *poollog.Validator, s *sharing) bool {
 	if first > 0 && !w.hasCertificate(s) {
 		first--
 	}
-	return !slices.ContainsFunc(v.Generations[min(int(first), len(v.Generations)):], func(g poollog.Generation) bool { return w.overFGone(g.Members) })
+	needed := v.Generations[min(int(first), len(v.Generations)):] // a takeover may have dropped some
+	return !slices.ContainsFunc(needed, func(g poollog.Generation) bool { return w.overFGone(g.Members) })
 }
 
 func (w *world) overFGone(members []id) bool {
@@ -163,8 +167,9 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 		text += fmt.Sprintln(s)
 		for _, member := range s.Members.IDs() {
 			o := w.operator(member)
-			text += fmt.Sprintf("  %v: gone %v, share %v, certificate %v, bounds %v, doppelganger check %v\n", o, o.gone,
-				o.holding.shares[s], o.holding.certified[s], o.holding.inService[s], o.contents.Validators[key].Doppelganger)
+			text += fmt.Sprintf("  %v: gone %v, share %v, certificate %v, bounds %v, doppelganger check %v\n",
+				o, o.gone, o.holding.shares[s], o.holding.certified[s], o.holding.inService[s],
+				o.contents.Validators[key].Doppelganger)
 		}
 	}
 	return text

@@ -55,7 +55,8 @@ func (w *world) newOperator(number id, spec duty.ChainSpec, d dice) *operator {
 	o.node = &beaconNode{w: w, whose: anOperators}
 	_, o.identity, _ = ed25519.GenerateKey(nil) // never fails
 	o.record = must(manifest.OperatorRecord{
-		ID: number, Name: fmt.Sprint("op", number), Network: network, ConfirmedSpec: spec, Address: "host:1", Capacity: 20,
+		ID: number, Name: fmt.Sprint("op", number), Network: network, ConfirmedSpec: spec,
+		Address: "host:1", Capacity: 20,
 	}.Sign(o.identity))
 	o.see(must(sharedb.Create(o.disk, password, vault.Light, sharedb.NewContents(o.identity, o.record))).Contents())
 	return o
@@ -189,7 +190,8 @@ func (w *world) relink() {
 		}
 		for _, peer := range w.operators {
 			local := o.holding.peers[peer.record.Identity]
-			if peer == o || peer.process == nil || w.linksCut || local == 0 || peer.holding.peers[o.record.Identity] == 0 {
+			acquainted := peer != o && local != 0 && peer.holding.peers[o.record.Identity] != 0
+			if !acquainted || peer.process == nil || w.linksCut {
 				delete(o.process.links, peer)
 			} else if o.process.links[peer] != peer.process {
 				o.process.links[peer] = peer.process
@@ -226,11 +228,12 @@ func (p *process) Send(to id, frame []byte) {
 }
 
 func (p *process) Chain() *duty.Chain                                { return p.w.chain }
-func (p *process) Now() time.Time                                    { return time.Now().Add(time.Duration(p.clock.Load())) }
 func (p *process) NoLiveness() bool                                  { return false }
 func (p *process) Fenced() []duty.ValidatorIndex                     { return nil }
 func (p *process) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
 func (p *process) ExpectHandovers()                                  {}
+
+func (p *process) Now() time.Time { return time.Now().Add(time.Duration(p.clock.Load())) }
 
 // Placed is always true, which leaves a wrong clock for the key manager to find.
 func (p *process) Placed() bool { return true }

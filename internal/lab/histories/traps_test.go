@@ -49,8 +49,8 @@ var (
 // drawTrap prefers the steps in which an operator promises something.
 func drawTrap(d dice) *trap {
 	t := &trap{
-		kind: pick(d, poolCrash, poolCrash, poolCrash, operatorCrash, operatorCrash, restore, restore, partition, partition,
-			lateRequest, pick(d, lateRequest, departure)),
+		kind: pick(d, poolCrash, poolCrash, poolCrash, operatorCrash, operatorCrash, restore, restore,
+			partition, partition, lateRequest, pick(d, lateRequest, departure)),
 		when: pick(d, before, after),
 		step: pick(d, pick(d, steps, steps, voteSteps, vaultSteps, vaultSteps)...),
 		skip: d.IntN(4),

@@ -30,7 +30,9 @@ type wire struct {
 	toOperator net.Conn
 }
 
-func (c *command) dial(_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+func (c *command) dial(
+	_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey,
+) (*keyapi.Conn, error) {
 	w := c.w
 	var p *process
 	var d dice

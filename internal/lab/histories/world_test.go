@@ -102,7 +102,8 @@ func check(err error) {
 	}
 }
 
-// newWorld draws the operators, and makes their pool. No committee can have over f cheats: with two, all have seven seats.
+// newWorld draws the operators, and makes their pool.
+// No committee can have over f cheats: with two, all have seven seats.
 func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 	spec := duty.ChainSpec{
 		GenesisTime:    uint32(time.Now().Add(-firstEpoch*epochLength - d.upTo(epochLength)).Unix()),
@@ -224,7 +225,8 @@ func (w *world) tell(format string, args ...any) {
 	epoch := w.epoch()
 	into := time.Since(w.chain.Start(w.chain.FirstSlot(epoch)))
 	line := strings.TrimSpace(fmt.Sprintf(format, args...))
-	w.story = append(w.story, fmt.Sprintf("%d+%05.2f %s", epoch, into.Seconds(), strings.ReplaceAll(line, "\n", "\n\t\t")))
+	line = strings.ReplaceAll(line, "\n", "\n\t\t")
+	w.story = append(w.story, fmt.Sprintf("%d+%05.2f %s", epoch, into.Seconds(), line))
 }
 
 // cameUp notes that a case has come up in this history.

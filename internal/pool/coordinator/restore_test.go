@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -299,8 +300,10 @@ func TestAKeyWhoseOnlyThresholdIsOfAnOldGenerationComesBack(t *testing.T) {
 		w.allCanExit(1)
 
 		w.fails("run the command again then", must(w.pool.Resume(w.Context())))
-		carrier := w.nodes[1].stored().Validators[key].Latest(1)
-		if limit, stored := w.nodes[1].limit(&carrier.Certificate); !stored || !carrier.LowWatermark.Covers(limit) {
+		restored := w.nodes[1].stored().Clone()
+		restored.Change(key, func(v *sharedb.ValidatorShares) { v.Indexed = true })
+		served, _, _ := restored.InService()
+		if slices.ContainsFunc(served.Validators(), func(v *cluster.Validator) bool { return v.Generation == 1 }) {
 			w.Error("a share of generation 1 may sign, while the log has generation 3")
 		}
 		for range 2 {
