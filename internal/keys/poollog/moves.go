@@ -122,6 +122,12 @@ func (s *State) open(v *Validator, move Move) error {
 		if !slices.Equal(move.Members, v.Generations[move.Generation].Members) {
 			return fmt.Errorf("generation %d of validator %v belongs to other members", move.Generation, v.PublicKey)
 		}
+		// Those who have left would get the whole key, with no delay.
+		left := slices.DeleteFunc(slices.Clone(move.Members), s.Serving)
+		if len(left) > 2*cluster.Tolerated(len(move.Members)) {
+			return fmt.Errorf("%d members of generation %d of validator %v have left the pool: admit one again first",
+				len(left), move.Generation, v.PublicKey)
+		}
 	} else if err := s.checkNewcomers(v, move); err != nil {
 		return err
 	}

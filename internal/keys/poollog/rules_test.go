@@ -428,3 +428,17 @@ func TestTheLargestOrdersAreSplitIntoEntriesThatFit(t *testing.T) {
 	_, err := Draft(r.State(), reshare(1, firstFour))
 	expect(t, err, "no validator of this pool")
 }
+
+// A thief of the guardian may have taken over the machines of operators that left long ago.
+func TestAnOldListIsNotDealtAgainOnceAThresholdOfItHasLeft(t *testing.T) {
+	r := withKey(t)
+	oldList := ids{1, 6, 7, 8}
+	r.order(reshare(1, oldList))
+	r.change(Change{Sharings: outcome(1, 2, 5)})
+	r.order(reshare(2, firstFour))
+	r.change(Change{Sharings: outcome(2, 3, 6)})
+	r.order(Order{Retire: ids{6, 7}})
+	r.order(reshare(1, oldList))
+	r.order(Order{Retire: ids{8}})
+	r.refuses(r.mandate(reshare(1, oldList)), "have left the pool")
+}
