@@ -57,6 +57,9 @@ The watermark is always the next epoch, so the handover and the commit must fit 
 Now a command waits for the next epoch if less is left than its busiest operator may need, up to two fifths of an epoch. It also lets an epoch's first slot and a half pass, since the first block may bring a new source.
 With epochs of 4 s and real processes, 21 seats moved in 3.6 s, and no attestation was lost.
 
+We first let a second attempt wait in the same way. That was wrong, because by then some former members may have stopped for the logged watermark.
+With one member dead and another restarting during the handover, 25 validators lost an epoch. Now the command asks again each second for its timeout, and waits only when it needs a new watermark.
+
 ## A guardian that is offline
 
 | Option | |

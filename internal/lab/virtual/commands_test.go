@@ -146,6 +146,43 @@ func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
 	})
 }
 
+// Operator 4 is dead, and operator 3 restarts just as it is asked for its handover. The other two have stopped at the
+// watermark by then, so the command must get the third handover before the epoch ends.
+func TestARestartDuringAHandoverStopsNoValidator(t *testing.T) {
+	t.Parallel()
+	for name, slot := range map[string]float64{"early in the epoch": 2, "late in the epoch": 6.5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 16}", Committee: firstFour}
+			virtual.Run(t, options, func(n *virtual.Network) {
+				n.Operator(4).Kill()
+				n.RunTo(slot)
+				killed := make(chan struct{})
+				kill := sync.OnceFunc(func() {
+					time.Sleep(4 * time.Second)
+					n.Operator(3).Kill()
+					close(killed)
+				})
+				killThree := func(id cluster.OperatorID) error {
+					if id == 3 {
+						kill()
+					}
+					return nil
+				}
+				together(
+					func() { try(n, n.Pool, virtual.Before(keyapi.Handover.Name, killThree, replaceFour(5))) },
+					func() {
+						<-killed
+						time.Sleep(3 * time.Second)
+						n.Operator(3).Start()
+					},
+				)
+				n.ExpectAllLanded(8, 16)
+			})
+		})
+	}
+}
+
 func TestAResharingWhoseNewSharesAreLostErasesNoOldOne(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 64}", Committee: firstFour}

@@ -49,8 +49,9 @@
 //  5. Commit (commit). The new members sign from the watermark on. The former members erase their old shares once
 //     every new member has proved its share anew. A member that misses this step hears of it from its peers.
 //
-// If too few hand over in time, a later attempt appends a later watermark (renewWatermarks). If the new shares are
-// lost, a new mandate deals the same generation to the same members (generationToDealAgain).
+// If too few hand over, the pool asks again for a while (insistOnHandovers). Once the watermark's epoch has begun, an
+// attempt appends a later one (renewWatermarks). If the new shares are lost, a new mandate deals the same generation to
+// the same members (generationToDealAgain).
 //
 // If the pool stops between steps 4 and 5, the validator misses duties from the watermark on, until a command finishes
 // the job. It is never slashed for that, and [Pool.Summary] shows it.

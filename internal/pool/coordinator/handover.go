@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -114,15 +115,22 @@ func (a *attempt) handOver(jobs []*job) {
 }
 
 // renewWatermarks appends a watermark for each sharing whose last one is for an epoch that has begun.
+// It waits for no epoch if all watermarks still lie ahead, because former members may have stopped for them.
 func (a *attempt) renewWatermarks(jobs []*job) {
 	isStale := func(j *job, next duty.Epoch) bool {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
 		return err == nil && logged.Watermarks[len(logged.Watermarks)-1].Target < next
 	}
-	if a.chain.Chain != nil && !a.epochEnded() {
-		if !slices.ContainsFunc(jobs, func(j *job) bool { return isStale(j, a.chain.epoch()+1) }) {
+	if a.chain.Chain == nil || a.epochEnded() {
+		now, err := a.now(a.ctx)
+		if err != nil {
+			failAll(jobs, err)
 			return
 		}
+		a.chain = now
+	}
+	if !slices.ContainsFunc(jobs, func(j *job) bool { return isStale(j, a.chain.epoch()+1) }) {
+		return
 	}
 	next, err := a.chooseWatermark(jobs)
 	if err != nil {
@@ -137,6 +145,27 @@ func (a *attempt) renewWatermarks(jobs []*job) {
 			j.fail(errTooSoon(a.validatorOf(j).LastEpoch()))
 		}
 	}
+}
+
+// handoverPause is the time between two requests for a handover that is missing.
+const handoverPause = time.Second
+
+// insistOnHandovers tries again the jobs that some former members have handed over, but too few. Their validators would
+// stop at the watermark, and the other members may only be restarting. It gives up after the pool's timeout.
+func (r *runner) insistOnHandovers(jobs []*job) error {
+	for began := time.Now(); time.Since(began) < r.Timeout && r.ctx.Err() == nil; {
+		jobs = filter(jobs, func(j *job) bool { return j.stopping && j.err != nil && !j.noRetry })
+		if len(jobs) == 0 {
+			break
+		}
+		wait.Sleep(r.ctx, handoverPause)
+		maps.DeleteFunc(r.failures, func(id cluster.OperatorID, _ []error) bool { return r.report.Silent[id] == nil })
+		a := &attempt{runner: r, retry: true}
+		if err := a.run(jobs); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *handing) prove(ask asker[keyapi.ProofRequest, tbls.Signature]) {
@@ -180,6 +209,7 @@ func (h *handing) askFormerMembers(ask asker[keyapi.HandoverRequest, manifest.Ha
 func (h *handing) certify() {
 	needed := h.dealt.Former.Threshold()
 	if len(h.handovers) < needed {
+		h.stopping = h.stopping || len(h.handovers) > 0
 		h.err = fmt.Errorf("too few of its former members handed it over, "+
 			"and those that did stop signing in epoch %d or before: run this again soon",
 			h.request.Watermark.Target)

@@ -29,6 +29,7 @@ type job struct {
 	dealt       *manifest.Certificate // a sharing and its receipts, with nothing else yet
 	mandate     manifest.Digest       // whose move we have dealt
 	madeNow     bool                  // this command made the key, so its deposit cannot have been sent
+	stopping    bool                  // a former member has handed over, though too few had for a certificate
 	certificate *manifest.Certificate
 	deposit     *deposit.Data
 
@@ -189,6 +190,9 @@ func (r *runner) runBatch(batch []*job) error {
 		}
 		a := &attempt{runner: r, retry: attempts > 1}
 		if err := a.run(open); err != nil {
+			return err
+		}
+		if err := r.insistOnHandovers(open); err != nil {
 			return err
 		}
 		failed := filter(open, func(j *job) bool { return j.err != nil && !j.noRetry })
