@@ -163,14 +163,14 @@ func TestARestartDuringAHandoverStopsNoValidator(t *testing.T) {
 					n.Operator(3).Kill()
 					close(killed)
 				})
-				killThree := func(id cluster.OperatorID) error {
+				command := virtual.Before(keyapi.Handover.Name, func(id cluster.OperatorID) error {
 					if id == 3 {
 						kill()
 					}
 					return nil
-				}
+				}, replaceFour(5))
 				together(
-					func() { try(n, n.Pool, virtual.Before(keyapi.Handover.Name, killThree, replaceFour(5))) },
+					func() { try(n, n.Pool, command) },
 					func() {
 						<-killed
 						time.Sleep(3 * time.Second)
