@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,12 @@ const (
 	secret     = "hunter2-hunter2"
 	withdrawal = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed" // an example of EIP-55
 )
+
+func TestMain(m *testing.M) {
+	// With one thread, `splitkey run` would start this program afresh in the middle of a test.
+	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)))
+	m.Run()
+}
 
 // shell is an empty folder with password files, beside a chain.
 type shell struct {

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -76,7 +77,7 @@ func (s *script) nodeFaults() (faults scenario.Faults) {
 	for _, id := range s.plan.OperatorIDs() {
 		for _, n := range s.nodes[id] {
 			silences := n.faults.Doing(scenario.BeaconDown)
-			for _, f := range n.faults.Doing(scenario.Clock) {
+			for _, f := range slices.Concat(n.faults.Doing(scenario.Clock), s.sharedWrongClocks(id, n)) {
 				for _, silence := range silences {
 					if silence.Touches(f.ToMS, f.ToMS+s.plan.SlotMS) {
 						f.ToMS = silence.ToMS
@@ -88,4 +89,21 @@ func (s *script) nodeFaults() (faults scenario.Faults) {
 		}
 	}
 	return faults
+}
+
+// sharedWrongClocks returns the faults of an operator's clock that a node on its machine showed, and then fell silent in.
+// That node's last reading stays wrong when the machine's clock is put right.
+func (s *script) sharedWrongClocks(id uint32, n node) (shared scenario.Faults) {
+	for _, f := range s.faults {
+		if !n.local || f.Operator != id || f.Do != scenario.Clock || milliseconds(f.OffsetMS) < maxSkew {
+			continue
+		}
+		outlasts := func(silence scenario.Fault) bool {
+			return f.FromMS < silence.FromMS && silence.FromMS <= f.ToMS && f.ToMS < silence.ToMS
+		}
+		if slices.ContainsFunc(n.faults.Doing(scenario.BeaconDown), outlasts) {
+			shared = append(shared, f.Fault)
+		}
+	}
+	return shared
 }

@@ -197,6 +197,12 @@ func TestAVoteIsHeldAgainstTheGenerationThatSignedIt(t *testing.T) {
 	runSeeds(t, 2_233_439_229, 1, 1)
 }
 
+// A node on a member's machine falls silent while that machine's clock is far ahead, and keeps its veto afterwards.
+func TestASilentNodeOnAMachineWithAWrongClockCountsAsAWrongClock(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 3_734_772_404, 1, 1)
+}
+
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
 // The other two are asked for a signing limit at once, and once gave one that was too low.
 func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
