@@ -75,6 +75,18 @@ One draft holds all that a command needs. `replace` has the new witnesses, the r
 
 `mutants/command-*.mutant` plants nine bugs in the pool's own guards, and each is caught. One survived at first: no test had a member miss only the commit of a resharing, before the key's deposit.
 
+## `make key-faults` on the log
+
+| Part | Result |
+|---|---|
+| A kill at every step, of every victim | Passed: 486 kills |
+| `replace-300-seats.yaml` | Passed: 35,785 of 35,797 eligible duties, none slashed |
+| `replace-three-liars.yaml`, first run | **Failed** the audit's liveness: 33,757 of 34,421 eligible duties (98.07%) |
+| The same, once more, at a63b8fb | Passed: 34,347 of 34,420 (99.79%) |
+
+The first run shared the machine with a run of 600 operators, whose load average rose past 600. It lost slots 72 and 73 (62 and 219 of 520 attestations), long after the commands had ended, also in committees with no faulty member.
+The second run began when those operators had stopped, with the same scenario, seed and limits, and on later code. So starvation is the likely cause, and is not proved: the dead operator also returns at slot 68.
+
 ## Left open
 
 - A takeover that drops a finished resharing needs a folder that still has the dropped entries. The operators do not keep them.
