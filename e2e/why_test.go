@@ -77,15 +77,15 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	r := committee(t, oneFaultAfterAnother, "--keys", "dkg", "--no-partials")
 	defer r.interrupt()
 	r.await("cluster.json")
-	// expect takes the witnesses' endings in any order, since the collectors take turns.
-	expect := func(fault string, slot duty.Slot, witnesses []uint32, want ...string) {
+	// expect takes the observers' endings in any order, since the collectors take turns.
+	expect := func(fault string, slot duty.Slot, observers []uint32, want ...string) {
 		t.Helper()
 		var got []string
-		for _, id := range witnesses {
+		for _, id := range observers {
 			got = append(got, r.ending(id, slot))
 		}
 		if slices.Sort(got); !slices.Equal(got, want) {
-			t.Errorf("%s, slot %d: operators %v say %q, want %q", fault, slot, witnesses, got, want)
+			t.Errorf("%s, slot %d: operators %v say %q, want %q", fault, slot, observers, got, want)
 		}
 	}
 	answers := func(id uint32, path string, wantCode int, want string) {

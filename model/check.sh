@@ -32,8 +32,8 @@ clock    holds
 clock    holds                 -DSYNC_DISTANCE
 rounds   agreement             -DSMALL_QUORUM
 rounds   agreement             -DUNJUSTIFIED
-rounds   agreement             -DF_WITNESSES
-rounds   agreement             -DSTALE_WITNESS
+rounds   agreement             -DF_VOTERS
+rounds   agreement             -DSTALE_VOTER
 rounds   agreement             -DNO_UNOPPOSED
 rounds   agreement             -DF_CLAIMS
 rounds   leader_can_propose    -DVOTE_TWICE

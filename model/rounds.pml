@@ -16,10 +16,10 @@
 #define QUORUM 3
 #endif
 
-#ifdef F_WITNESSES
-#define WITNESSES 1
+#ifdef F_VOTERS
+#define VOTERS 1
 #else
-#define WITNESSES 2
+#define VOTERS 2
 #endif
 
 #ifdef F_CLAIMS
@@ -66,18 +66,18 @@ bool agreement = true, validity = true, first_hand = true, leader_can_propose = 
  * from their Prepares or from their reports. Every honest member has 1 and 2 at first hand here, which lets it do most.
  */
 inline support(v) {
-	witnesses = 1;
+	voters = 1;
 	for (m : 0 .. HONEST - 1) {
 		voted = false;
 		for (r : 1 .. ROUNDS) {
 			voted = voted || (log[r].prepare[m] & v) != 0
 		}
-		witnesses = witnesses + voted
+		voters = voters + voted
 	}
-	justified = justified && (v != HEARSAY || witnesses >= SUPPORTERS)
+	justified = justified && (v != HEARSAY || voters >= SUPPORTERS)
 }
 
-#if defined(STALE_WITNESS)
+#if defined(STALE_VOTER)
 #define testifies(r, p) true
 #elif defined(LAST_VOTE_ONLY)
 #define testifies(r, p) (r == round[me] - 1)
@@ -93,7 +93,7 @@ inline support(v) {
 inline justify(v, liar) {
 	justified = round[me] == 1;
 	for (p : 0 .. round[me] - 1) {
-		claimed = liar; unopposed = liar; witnesses = liar;
+		claimed = liar; unopposed = liar; voters = liar;
 		for (m : 0 .. HONEST - 1) {
 			prepared = 0; voted = false;
 			for (r : 1 .. round[me] - 1) {
@@ -105,16 +105,16 @@ inline justify(v, liar) {
 				same = prepared == p && (p == 0 || log[p].commit[m] == v);
 				claimed = claimed || same;
 				unopposed = unopposed + (prepared < p || same);
-				witnesses = witnesses + voted
+				voters = voters + voted
 			:: else
 			fi
 		}
 #if defined(UNJUSTIFIED)
 		justified = true
 #elif defined(NO_UNOPPOSED)
-		justified = justified || (p == 0 -> unopposed >= QUORUM : claimed && witnesses >= WITNESSES)
+		justified = justified || (p == 0 -> unopposed >= QUORUM : claimed && voters >= VOTERS)
 #else
-		justified = justified || unopposed >= QUORUM && (p == 0 || claimed && witnesses >= WITNESSES)
+		justified = justified || unopposed >= QUORUM && (p == 0 || claimed && voters >= VOTERS)
 #endif
 	}
 }
@@ -170,7 +170,7 @@ inline act() {
 }
 
 active [HONEST] proctype member() {
-	byte value, p, m, r, prepared, unopposed, witnesses;
+	byte value, p, m, r, prepared, unopposed, voters;
 	bool justified, claimed, voted, same;
 
 end:	do
@@ -191,7 +191,7 @@ end:	do
 			fi;
 			act()
 		fi;
-		value = 0; p = 0; m = 0; r = 0; prepared = 0; unopposed = 0; witnesses = 0;
+		value = 0; p = 0; m = 0; r = 0; prepared = 0; unopposed = 0; voters = 0;
 		justified = false; claimed = false; voted = false; same = false
 	}
 	od

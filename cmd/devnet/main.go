@@ -116,7 +116,9 @@ func jobFlags(cmd *cobra.Command) func(scenarioFile string) (devnet.Job, error) 
 	dir := cmd.Flags().String("out", "", "the folder for the record: new, empty, or an earlier record")
 	seed := cmd.Flags().Uint64("seed", 0, "draw committees and faults from this seed, not the scenario's")
 	noPartials := cmd.Flags().Bool("no-partials", false, "do not record partials, for a timed run")
-	dialects := cmd.Flags().StringSlice("dialects", nil, "the beacon nodes speak these dialects, not the scenario's: distance, zero, caching, or a list such as distance,zero")
+	dialects := cmd.Flags().StringSlice("dialects", nil,
+		"the beacon nodes speak these dialects, not the scenario's: "+
+			"distance, zero, caching, or a list such as distance,zero")
 	require(cmd, "out")
 	return func(scenarioFile string) (devnet.Job, error) {
 		job := devnet.Job{Dir: *dir, NoPartials: *noPartials, Out: cmd.OutOrStdout()}

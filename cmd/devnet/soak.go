@@ -95,7 +95,8 @@ func (s soak) run(ctx context.Context, seed func(uint64) uint64, out io.Writer) 
 	for result := range sim.Soak(ctx, seed, s.seeds, s.cores) {
 		total.Add(result.Counts)
 		if s.report(out, result) {
-			if failed++; failed == s.failures {
+			failed++
+			if failed == s.failures {
 				break
 			}
 		}

@@ -165,7 +165,8 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
 		e := exits[i]
 		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
-			if refused++; refused <= mostListed {
+			refused++
+			if refused <= mostListed {
 				cmd.PrintErrf("validator %d: %v\n", e.Message.Index, err)
 			}
 		}

@@ -38,7 +38,8 @@ func (w *textWriter) open(bracket byte) {
 }
 
 func (w *textWriter) close(bracket byte) {
-	if w.depth--; !w.empty {
+	w.depth--
+	if !w.empty {
 		w.newLine()
 	}
 	w.text, w.empty = append(w.text, bracket), false

@@ -7,17 +7,17 @@ import (
 )
 
 // room bounds a set of inbound connections: those of strangers, of one peer, or of the clients with one key.
-// A connection can lose its place only to another in the same room.
+// A connection can be evicted only by another in the same room.
 type room struct {
-	mu       sync.Mutex
-	capacity int
-	places   []place // oldest first
-	byHost   map[netip.Addr]*int
+	mu        sync.Mutex
+	capacity  int
+	occupants []occupant // oldest first
+	byHost    map[netip.Addr]*int
 }
 
-type place struct {
+type occupant struct {
 	socket *socket
-	ofHost *int // how many places the socket's host has
+	ofHost *int // how many occupants come from the socket's host
 }
 
 func (r *room) resize(capacity int) {
@@ -38,9 +38,9 @@ func (r *room) enter(s *socket) {
 		r.byHost[host] = new(int)
 	}
 	*r.byHost[host]++
-	r.places = append(r.places, place{s, r.byHost[host]})
-	if len(r.places) > r.capacity {
-		evicted := slices.MaxFunc(r.places, func(a, b place) int { return *a.ofHost - *b.ofHost }).socket
+	r.occupants = append(r.occupants, occupant{s, r.byHost[host]})
+	if len(r.occupants) > r.capacity {
+		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return *a.ofHost - *b.ofHost }).socket
 		evicted.hangUp()
 		r.remove(evicted)
 	}
@@ -54,12 +54,13 @@ func (r *room) leave(s *socket) {
 }
 
 func (r *room) remove(s *socket) {
-	i := slices.IndexFunc(r.places, func(p place) bool { return p.socket == s })
+	i := slices.IndexFunc(r.occupants, func(o occupant) bool { return o.socket == s })
 	if i < 0 {
 		return
 	}
-	if *r.places[i].ofHost--; *r.places[i].ofHost == 0 {
+	*r.occupants[i].ofHost--
+	if *r.occupants[i].ofHost == 0 {
 		delete(r.byHost, s.remote())
 	}
-	r.places = slices.Delete(r.places, i, i+1)
+	r.occupants = slices.Delete(r.occupants, i, i+1)
 }

@@ -25,7 +25,7 @@ func (t *task) done(v duty.ValidatorIndex) bool {
 
 // recipients returns who gets our partials: the collectors and, if we are a collector, the next member too.
 // That makes f+1 other members, so a healthy member sees every partial that we release.
-// Two conflicting partials therefore never go unwitnessed.
+// Two conflicting partials therefore never go unseen.
 func (t *task) recipients() []cluster.OperatorID {
 	to := Collectors(t.committee, t.id)
 	if t.collector != nil && len(to) < len(t.committee.Members) {

@@ -64,7 +64,7 @@ func (r roles) spoil(from *member, how func(wire.Frame)) {
 
 func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 	blames := func(end string, m *member) string { return fmt.Sprintf("%s[%d]", end, m.Self) }
-	for name, arrange := range map[string]func(r roles) (witness *member, want string){
+	for name, arrange := range map[string]func(r roles) (observer *member, want string){
 		"a collector":  func(r roles) (*member, string) { return r.collector, "submitted" },
 		"no collector": func(r roles) (*member, string) { return r.third, "signed" },
 		"one dead": func(r roles) (*member, string) {
@@ -151,8 +151,8 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 			n := newNetwork(t, 4)
 			first := n.collectors(firstSlot)[0]
 			next := func(i cluster.OperatorID) *member { return n.members[(first+i-1)%4+1] }
-			witness, want := arrange(roles{n, next(0), next(1), next(2), next(3)})
-			n.expectEnd(witness, firstSlot, want)
+			observer, want := arrange(roles{n, next(0), next(1), next(2), next(3)})
+			n.expectEnd(observer, firstSlot, want)
 		})
 	}
 }

@@ -96,8 +96,8 @@ func (c *Committee) Bound(reports []RoundChangeReport, d Digest) bool {
 			return false
 		}
 		unopposed := count(reports, func(r RoundChangeReport) bool { return r.Prepared < p || r.Prepared == p && r.Digest == d })
-		witnesses := count(reports, func(r RoundChangeReport) bool { return slices.Contains(r.Voted[p-1:], d) })
-		return unopposed >= c.Quorum() && witnesses > c.F()
+		voters := count(reports, func(r RoundChangeReport) bool { return slices.Contains(r.Voted[p-1:], d) })
+		return unopposed >= c.Quorum() && voters > c.F()
 	})
 }
 

@@ -15,7 +15,7 @@ const (
 	stepPrepared         // the round that its first report claims
 	stepValue            // a word of the vocabulary, and above that a bit that sends it along
 	stepReporters        // a bit for each signer of a report
-	stepWitnesses        // a bit for each of them that voted for the value
+	stepVoters           // a bit for each of them that voted for the value
 	stepLength
 )
 
@@ -71,7 +71,7 @@ func (c *cast) fuzzed(step []byte) qbft.Message {
 	prepared := qbft.Round(step[stepPrepared])
 	for signer := range qbft.Member(8) {
 		if step[stepReporters]>>signer&1 != 0 {
-			voted := slices.Repeat([]string{value}, int(step[stepWitnesses]>>signer&1*step[stepRound]))
+			voted := slices.Repeat([]string{value}, int(step[stepVoters]>>signer&1*step[stepRound]))
 			m.Reports = append(m.Reports, c.claim(signer, m.Round, prepared, value, voted...).Reports...)
 			prepared = 0
 		}

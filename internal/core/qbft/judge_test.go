@@ -38,7 +38,7 @@ func TestAProposalsReportsCountAsVotesForHearsay(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	for secondVote, want := range map[string][]string{"a": {"PREPARE(2, a)"}, "b": nil} {
 		a := c.actor(3).judges("a", qbft.Hearsay).timesOut().says("ROUND-CHANGE(2)")
-		a.hears(c.proposal(2, "a", c.witness(0, 2, "a"), c.witness(1, 2, secondVote), c.witness(2, 2, "b")))
+		a.hears(c.proposal(2, "a", c.unprepared(0, 2, "a"), c.unprepared(1, 2, secondVote), c.unprepared(2, 2, "b")))
 		a.says(want...)
 	}
 }
@@ -47,7 +47,7 @@ func TestALeaderSeesWhichValuesItsReportsProve(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	leader := c.actor(1).offers("b")
 	leader.hears(c.prepares(1, "b", 2)...).hears(c.prepares(1, "a", 0, 3)...)
-	leader.hears(c.witness(0, 2, "a"), c.witness(2, 2, "b"))
+	leader.hears(c.unprepared(0, 2, "a"), c.unprepared(2, 2, "b"))
 	want := []qbft.Candidate{{Value: []byte("b"), Proven: true}, {Value: []byte("a")}}
 	if !reflect.DeepEqual(leader.judge.candidates, want) {
 		t.Errorf("the candidates are %+v, want %+v", leader.judge.candidates, want)

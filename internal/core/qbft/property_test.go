@@ -89,7 +89,7 @@ func (a attack) earlierRound(r qbft.Round) qbft.Round {
 func (a attack) falseReport(byzantine qbft.Member, r, prepared qbft.Round, value string) letter {
 	voted := slices.Repeat([]string{value}, int(r))
 	if prepared == 0 {
-		return a.witness(byzantine, r, voted...)
+		return a.unprepared(byzantine, r, voted...)
 	}
 	return a.claim(byzantine, r, prepared, value, voted...)
 }

@@ -113,7 +113,9 @@ func TestRuleUponQuorumOfRoundChangesLeaderProposesItsInput(t *testing.T) {
 
 func TestRuleLeaderWaitsForAnInputUnlessAValueWasPrepared(t *testing.T) {
 	c := newCast(t, 4)
-	waiting := func() *actor { return c.actor(1).hears(c.witness(2, 2, "a"), c.witness(3, 2)).says("ROUND-CHANGE(2)") }
+	waiting := func() *actor {
+		return c.actor(1).hears(c.unprepared(2, 2, "a"), c.unprepared(3, 2)).says("ROUND-CHANGE(2)")
+	}
 	waiting().offers("b").says("PROPOSE(2, b)", "PREPARE(2, b)")
 	waiting().hears(c.claim(0, 2, 1, "a", "a")).says("PROPOSE(2, a)", "PREPARE(2, a)")
 }
@@ -121,20 +123,20 @@ func TestRuleLeaderWaitsForAnInputUnlessAValueWasPrepared(t *testing.T) {
 func TestRuleLeaderMayNeedMoreThanAQuorumOfReports(t *testing.T) {
 	c := newCast(t, 4)
 	waiting := func() *actor {
-		return c.actor(1).offers("b").hears(c.claim(0, 2, 1, "a", "a"), c.witness(2, 2)).says("ROUND-CHANGE(2)")
+		return c.actor(1).offers("b").hears(c.claim(0, 2, 1, "a", "a"), c.unprepared(2, 2)).says("ROUND-CHANGE(2)")
 	}
 	waiting().hears(c.claim(3, 2, 1, "a", "a")).says("PROPOSE(2, a)", "PREPARE(2, a)") // the claim was true
-	waiting().hears(c.witness(3, 2)).says("PROPOSE(2, b)", "PREPARE(2, b)")            // it was a lie
+	waiting().hears(c.unprepared(3, 2)).says("PROPOSE(2, b)", "PREPARE(2, b)")         // it was a lie
 }
 
 func TestRuleLeaderIsNotStoppedByABadReport(t *testing.T) {
 	c := newCast(t, 4)
-	forged := c.witness(0, 2)
+	forged := c.unprepared(0, 2)
 	forged.Reports[0].Signature[0]++
-	leader := c.actor(1).offers("b").timesOut().hears(c.witness(2, 2)).says("ROUND-CHANGE(2)")
-	leader.refuses(forged, qbft.ErrSignature).hears(c.witness(3, 2)).says("PROPOSE(2, b)", "PREPARE(2, b)")
+	leader := c.actor(1).offers("b").timesOut().hears(c.unprepared(2, 2)).says("ROUND-CHANGE(2)")
+	leader.refuses(forged, qbft.ErrSignature).hears(c.unprepared(3, 2)).says("PROPOSE(2, b)", "PREPARE(2, b)")
 
-	c.actor(1).offers("b").hears(c.claim(0, 2, 1, invalid, invalid), c.witness(2, 2, invalid), c.witness(3, 2)).
+	c.actor(1).offers("b").hears(c.claim(0, 2, 1, invalid, invalid), c.unprepared(2, 2, invalid), c.unprepared(3, 2)).
 		says("ROUND-CHANGE(2)", "PROPOSE(2, b)", "PREPARE(2, b)")
 }
 
@@ -159,7 +161,7 @@ func TestRuleMemberThatDecidedKeepsVotingButHasNoTimer(t *testing.T) {
 	c := newCast(t, 4)
 	m := c.actor(3).hears(c.firstProposal("a")).hears(c.commits(1, "a", 0, 1, 2)...).decides("a").timesOut().says("PREPARE(1, a)")
 	m.hears(c.prepares(1, "a", 0, 1)...).says("COMMIT(1, a)")
-	m.hears(c.proposal(2, "a", c.claim(0, 2, 1, "a", "a"), c.witness(1, 2, "a"), c.witness(2, 2))).hears(c.prepares(2, "a", 0, 1)...)
+	m.hears(c.proposal(2, "a", c.claim(0, 2, 1, "a", "a"), c.unprepared(1, 2, "a"), c.unprepared(2, 2))).hears(c.prepares(2, "a", 0, 1)...)
 	m.says("ROUND-CHANGE(2, 1, a; voted a in 1)", "PREPARE(2, a)", "COMMIT(2, a)")
 }
 
@@ -167,14 +169,14 @@ func TestRuleMemberThatDecidedKeepsVotingButHasNoTimer(t *testing.T) {
 
 func TestRuleJustifiedProposalBringsAMemberIntoItsRound(t *testing.T) {
 	c := newCast(t, 4)
-	m := c.actor(3).hears(c.proposal(3, "a", c.witness(0, 3, "a"), c.witness(1, 3), c.claim(2, 3, 1, "a", "a")))
+	m := c.actor(3).hears(c.proposal(3, "a", c.unprepared(0, 3, "a"), c.unprepared(1, 3), c.claim(2, 3, 1, "a", "a")))
 	m.says("ROUND-CHANGE(3)", "PREPARE(3, a)").stands(qbft.Phase{Round: 3, Underway: true, Proposed: true})
 }
 
-func TestRuleWitnessesVotedInTheClaimedRoundOrLater(t *testing.T) {
+func TestRuleVotersVotedInTheClaimedRoundOrLater(t *testing.T) {
 	c := newCast(t, 4)
 	proposal := func(voted ...string) letter {
-		return c.proposal(4, "a", c.claim(0, 4, 2, "a", nothing, "a"), c.witness(1, 4, voted...), c.witness(3, 4))
+		return c.proposal(4, "a", c.claim(0, 4, 2, "a", nothing, "a"), c.unprepared(1, 4, voted...), c.unprepared(3, 4))
 	}
 	c.actor(2).hears(proposal("b", "a", "b"))
 	c.actor(2).hears(proposal("b", "b", "a"))
@@ -235,7 +237,7 @@ func TestRoundsEndAtMaxRound(t *testing.T) {
 	c := newCast(t, 4)
 	m := c.actor(2).hears(c.roundChanges(qbft.MaxRound, 0, 1)...).says("ROUND-CHANGE(16)")
 	m.timesOut().says().stands(qbft.Phase{Round: qbft.MaxRound, Underway: true})
-	m.refuses(c.addressed(2, c.witness(1, qbft.MaxRound+1)), qbft.ErrMalformed)
+	m.refuses(c.addressed(2, c.unprepared(1, qbft.MaxRound+1)), qbft.ErrMalformed)
 }
 
 func TestOnlyTheLeaderMayPropose(t *testing.T) {
@@ -262,7 +264,7 @@ func TestSignatureCoversEveryField(t *testing.T) {
 		})
 	}
 	c := newCast(t, 4)
-	stale := c.witness(0, 2)
+	stale := c.unprepared(0, 2)
 	stale.Reports[0].Round, stale.Reports[0].Voted = 3, make([]qbft.Digest, 2)
 	c.actor(3).refuses(c.proposal(3, "b", append(c.roundChanges(3, 1, 2), stale)...), qbft.ErrSignature)
 }
@@ -272,7 +274,7 @@ func TestMessageCountsOnlyFromItsOwnLink(t *testing.T) {
 	for _, link := range []qbft.Member{3, 4, qbft.Everyone} {
 		c.actor(3).refuses(c.vote(qbft.Prepare, link, 1, "a"), qbft.ErrMalformed)
 	}
-	c.actor(1).refuses(letter{2, c.witness(0, 2).Message}, qbft.ErrMalformed)
+	c.actor(1).refuses(letter{2, c.unprepared(0, 2).Message}, qbft.ErrMalformed)
 }
 
 func TestUnknownTypeOrMisplacedPartIsMalformed(t *testing.T) {
@@ -281,7 +283,7 @@ func TestUnknownTypeOrMisplacedPartIsMalformed(t *testing.T) {
 		l.Value, l.Reports = []byte(value), reports
 		return l
 	}
-	report := c.witness(0, 2).Reports[0]
+	report := c.unprepared(0, 2).Reports[0]
 	for _, l := range []letter{
 		c.vote(0, 0, 1, "a"),
 		c.vote(qbft.Decided+1, 0, 1, "a"),
@@ -291,13 +293,13 @@ func TestUnknownTypeOrMisplacedPartIsMalformed(t *testing.T) {
 		with(c.vote(qbft.Commit, 0, 1, "a"), "a"),
 		with(c.vote(qbft.Commit, 0, 2, "a"), nothing, report),
 		with(c.vote(qbft.Decided, 0, 2, "a"), "a", report),
-		c.proposal(1, "a", c.witness(0, 1)),
-		with(c.witness(0, 1), nothing),
-		c.witness(0, 3), // a report, though we do not lead
-		with(c.witness(0, 2), nothing),
-		with(c.witness(0, 2), "a", report),
-		with(c.witness(0, 2), nothing, report, c.witness(2, 2).Reports[0]),
-		with(c.witness(0, 2), nothing, c.claim(0, 2, 1, "a").Reports...),
+		c.proposal(1, "a", c.unprepared(0, 1)),
+		with(c.unprepared(0, 1), nothing),
+		c.unprepared(0, 3), // a report, though we do not lead
+		with(c.unprepared(0, 2), nothing),
+		with(c.unprepared(0, 2), "a", report),
+		with(c.unprepared(0, 2), nothing, report, c.unprepared(2, 2).Reports[0]),
+		with(c.unprepared(0, 2), nothing, c.claim(0, 2, 1, "a").Reports...),
 	} {
 		c.actor(1).refuses(l, qbft.ErrMalformed)
 	}

@@ -112,11 +112,11 @@ func (c *cast) decided(value string, from ...qbft.Member) []letter {
 
 // roundChanges come from members that never voted or prepared.
 func (c *cast) roundChanges(r qbft.Round, from ...qbft.Member) []letter {
-	return each(from, func(m qbft.Member) letter { return c.witness(m, r) })
+	return each(from, func(m qbft.Member) letter { return c.unprepared(m, r) })
 }
 
-// witness comes from a member that never prepared. Its votes start with round 1.
-func (c *cast) witness(from qbft.Member, r qbft.Round, voted ...string) letter {
+// unprepared comes from a member that never prepared. Its votes start with round 1.
+func (c *cast) unprepared(from qbft.Member, r qbft.Round, voted ...string) letter {
 	return c.claim(from, r, 0, nothing, voted...)
 }
 

@@ -35,7 +35,7 @@ func TestShippedBugDecidedValueTakenUncheckedFromAJustification(t *testing.T) {
 // and one that binds it. forge is given the reports of a valid one, by members 0, 1 and 2.
 func refusesForgedQuorums(c *cast, why error, forge func(justified []letter) []letter) {
 	c.t.Helper()
-	for _, justified := range [][]letter{c.roundChanges(2, 0, 1, 2), {c.claim(0, 2, 1, "a", "a"), c.witness(1, 2, "a"), c.witness(2, 2)}} {
+	for _, justified := range [][]letter{c.roundChanges(2, 0, 1, 2), {c.claim(0, 2, 1, "a", "a"), c.unprepared(1, 2, "a"), c.unprepared(2, 2)}} {
 		c.actor(3).hears(c.proposal(2, "a", justified...))
 		c.actor(3).refuses(c.proposal(2, "a", forge(justified)...), why)
 	}
@@ -45,7 +45,7 @@ func TestShippedBugJustificationReplayedFromAnotherDuty(t *testing.T) {
 	c, other := newCast(t, 4), newCast(t, 4)
 	other.Instance = []byte("that duty")
 	refusesForgedQuorums(c, qbft.ErrSignature, func(q []letter) []letter { return append(q[:2], other.sign(q[2])) })
-	c.actor(1).refuses(other.witness(0, 2), qbft.ErrSignature)
+	c.actor(1).refuses(other.unprepared(0, 2), qbft.ErrSignature)
 }
 
 func TestShippedBugJustificationWithNoQuorum(t *testing.T) {
@@ -79,7 +79,7 @@ func TestJustificationHoldsOnlyMatchingReportsOfMembers(t *testing.T) {
 func TestShippedBugPreparedClaimWithNoProof(t *testing.T) {
 	c := newCast(t, 7)
 	proposal := func(third string) letter {
-		return c.proposal(2, "a", c.claim(0, 2, 1, "a", "a"), c.claim(1, 2, 1, "a", "a"), c.witness(2, 2, third), c.witness(3, 2), c.witness(4, 2))
+		return c.proposal(2, "a", c.claim(0, 2, 1, "a", "a"), c.claim(1, 2, 1, "a", "a"), c.unprepared(2, 2, third), c.unprepared(3, 2), c.unprepared(4, 2))
 	}
 	c.actor(6).hears(proposal("a"))
 	c.actor(6).refuses(proposal("b"), qbft.ErrUnjustified)
@@ -96,7 +96,7 @@ func TestShippedBugPreparedClaimForARoundThatIsNotEarlier(t *testing.T) {
 	for _, prepared := range []qbft.Round{2, 3} {
 		claim := c.claim(0, 2, prepared, "a", "a")
 		c.actor(1).refuses(claim, qbft.ErrMalformed)
-		c.actor(3).refuses(c.proposal(2, "a", claim, c.witness(1, 2, "a"), c.witness(2, 2, "a")), qbft.ErrMalformed)
+		c.actor(3).refuses(c.proposal(2, "a", claim, c.unprepared(1, 2, "a"), c.unprepared(2, 2, "a")), qbft.ErrMalformed)
 	}
 }
 
@@ -106,13 +106,13 @@ func TestShippedBugLeaderIgnoresTheHighestPreparedValue(t *testing.T) {
 	for _, claims := range [][]letter{{lower, higher}, {higher, lower}} {
 		c.actor(2).offers("c").hears(claims...).says("ROUND-CHANGE(3)", "PROPOSE(3, b)", "PREPARE(3, b)")
 
-		opening := append(claims, c.witness(2, 3))
+		opening := append(claims, c.unprepared(2, 3))
 		c.actor(3).refuses(c.proposal(3, "c", opening...), qbft.ErrUnjustified)
 		c.actor(3).refuses(c.proposal(3, "a", opening...), qbft.ErrUnjustified)
 	}
 
 	// Nor may it set a claim of its own against one of the same round.
-	c.actor(3).refuses(c.proposal(2, "b", c.claim(0, 2, 1, "a", "a"), c.claim(1, 2, 1, "b", "b"), c.witness(2, 2, "b")), qbft.ErrUnjustified)
+	c.actor(3).refuses(c.proposal(2, "b", c.claim(0, 2, 1, "a", "a"), c.claim(1, 2, 1, "b", "b"), c.unprepared(2, 2, "b")), qbft.ErrUnjustified)
 }
 
 func TestShippedBugEmptyProposalAccepted(t *testing.T) {

@@ -143,7 +143,8 @@ func (m *Machine) slotIsConfirmed() bool {
 
 // keepTime does all that the passing of time calls for, apart from the catch-up.
 func (m *Machine) keepTime() {
-	c, t := m.Clock, &m.time
+	c := m.Clock
+	t := &m.time
 	m.since.headAhead = m.since.headAhead || m.headIsAhead()
 	m.judgeClocks()
 
@@ -206,7 +207,8 @@ func (m *Machine) nextSlotAt() time.Duration {
 
 // nextRequest returns when the nodes' clocks are next read, besides the request with which each slot begins.
 func (m *Machine) nextRequest() time.Duration {
-	c, t := m.Clock, &m.time
+	c := m.Clock
+	t := &m.time
 	switch {
 	case t.reading:
 		return never
@@ -241,7 +243,8 @@ func (m *Machine) someNodeIsFarOff() bool {
 
 // nextRequestInSlot returns when to ask again about a slot that the nodes have not confirmed.
 func (m *Machine) nextRequestInSlot() time.Duration {
-	c, t := m.Clock, &m.time
+	c := m.Clock
+	t := &m.time
 	nobodyAnswered := c.lastAsked < t.askedAt
 	switch {
 	case nobodyAnswered && !c.now.Wall.Before(m.Chain.Due(t.firstUnopenedSlot-1)):
@@ -269,7 +272,8 @@ func (m *Machine) nextRequestAround(expectedAt time.Duration) time.Duration {
 // While our clock seems behind, each slot's requests begin a step before the moment that the last slot showed.
 // Otherwise one request is sent now and then. Safety does not rest on any of them.
 func (m *Machine) nextEarlyRequest() time.Duration {
-	c, t := m.Clock, &m.time
+	c := m.Clock
+	t := &m.time
 	step := c.maxSkew / 8
 	lead := c.Lead()
 	start := m.Chain.Start(t.firstUnopenedSlot)

@@ -108,7 +108,8 @@ func (c *Client) each(ctx context.Context, put func(context.Context, *node) erro
 			}
 			errs = append(errs, r.err)
 			if r.awaited {
-				if awaited--; awaited == 0 {
+				awaited--
+				if awaited == 0 {
 					impatient = time.After(c.hedgeDelay()) // the rest may hang, and the caller can try again
 				}
 			}

@@ -104,7 +104,8 @@ func (f *follower) noteEvent(n *node, h head) (news bool) {
 	return news
 }
 
-// watch returns why a stream should be given up. If the last stream missed a block, watch polls until this one is prompt.
+// watch returns why a stream should be given up.
+// If the last stream missed a block, watch polls until this one is prompt.
 func (f *follower) watch(ctx context.Context, n *node, heard <-chan duty.Slot, opened func()) error {
 	if n.snapshot().polled {
 		if err := f.poll(ctx, n, heard, opened); err != nil {
@@ -178,7 +179,10 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 
 // streamHeads reports head events until the stream fails, and returns why it did. Only ctx bounds the stream's silence.
 func (n *node) streamHeads(ctx context.Context, opened func(), report func(head)) error {
-	r := request{path: "/eth/v1/events?topics=head", accept: "text/event-stream", limit: math.MaxInt64, timeout: math.MaxInt64}
+	r := request{
+		path: "/eth/v1/events?topics=head", accept: "text/event-stream",
+		limit: math.MaxInt64, timeout: math.MaxInt64,
+	}
 	stream, err := n.open(ctx, r)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ type pairing struct {
 // leftOver makes as many pairs as there can be, and returns the faults that have no partner.
 func (p *pairing) leftOver() (recorded, planned scenario.Faults) {
 	for i, f := range p.recorded {
-		if !p.place(i, map[int]bool{}) {
+		if !p.pair(i, map[int]bool{}) {
 			recorded = append(recorded, f)
 		}
 	}
@@ -109,8 +109,8 @@ func (p *pairing) leftOver() (recorded, planned scenario.Faults) {
 	return recorded, planned
 }
 
-// place finds a partner for a recorded fault. It takes a free one if it can, and else moves an earlier fault aside.
-func (p *pairing) place(i int, tried map[int]bool) bool {
+// pair finds a partner for a recorded fault. It takes a free one if it can, and else moves an earlier fault aside.
+func (p *pairing) pair(i int, tried map[int]bool) bool {
 	var taken []int
 	for k, planned := range p.planned {
 		if tried[k] || !explains(planned, p.recorded[i]) {
@@ -124,7 +124,7 @@ func (p *pairing) place(i int, tried map[int]bool) bool {
 		taken = append(taken, k)
 	}
 	for _, k := range taken {
-		if p.place(p.partner[k], tried) {
+		if p.pair(p.partner[k], tried) {
 			p.partner[k] = i
 			return true
 		}

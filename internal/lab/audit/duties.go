@@ -80,7 +80,8 @@ func (r *run) busiest() (busiest uint32) {
 	seats := map[uint32]int{}
 	for _, v := range r.validators {
 		for _, id := range v.Operators {
-			if seats[id]++; seats[id] > seats[busiest] {
+			seats[id]++
+			if seats[id] > seats[busiest] {
 				busiest = id
 			}
 		}

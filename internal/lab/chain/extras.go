@@ -87,7 +87,8 @@ func (rec *recorder) landExtra(e extra) string {
 func (rec *recorder) closeExtras(s duty.Slot, stats *SlotStats) {
 	slot := rec.votePool.slot(s)
 	for v := range slot.syncMembers {
-		if stats.SyncMessages.Owed++; slot.done[extraDuty{kind: ethspec.SyncMessage, validator: v}] {
+		stats.SyncMessages.Owed++
+		if slot.done[extraDuty{kind: ethspec.SyncMessage, validator: v}] {
 			stats.SyncMessages.Landed++
 		}
 	}

@@ -61,7 +61,8 @@ type score struct {
 }
 
 func (s *score) add(slot duty.Slot, done bool) {
-	if s.due++; !done {
+	s.due++
+	if !done {
 		s.missed = append(s.missed, slot)
 	}
 }
@@ -83,7 +84,10 @@ func (s score) String() string {
 }
 
 func (e *evidence) judge(exits []index) []finding {
-	return []finding{e.finality(), e.attestations(), e.emptySlots(), e.proposals(index.ours, promised), e.payloads(), e.syncBits(), e.aggregates(), e.gossip(), e.exits(exits), e.slashed()}
+	return []finding{
+		e.finality(), e.attestations(), e.emptySlots(), e.proposals(index.ours, promised), e.payloads(),
+		e.syncBits(), e.aggregates(), e.gossip(), e.exits(exits), e.slashed(),
+	}
 }
 
 // finality asks for the most that there can be: all but the last two epochs, and none before epoch 2.

@@ -27,7 +27,8 @@ func (l lag) in(slot uint64) time.Duration {
 	return l.least + time.Duration(draw*float64(l.jitter))
 }
 
-// startLaggingNode starts a node whose only peer is the home node. All that it hears comes late, and what it says does not.
+// startLaggingNode starts a node whose only peer is the home node.
+// All that it hears comes late, and what it says does not.
 func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (node, error) {
 	door := n.site.nextPort()
 	listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, string(door)))

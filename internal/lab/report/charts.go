@@ -216,7 +216,8 @@ func newSpread(result *audit.Result) (s spread) {
 	stressed := make([]int64, len(all))
 	for _, o := range result.Outcomes {
 		if landed(o) {
-			if all[o.LatencyMS/width]++; o.Stressed {
+			all[o.LatencyMS/width]++
+			if o.Stressed {
 				stressed[o.LatencyMS/width]++
 			}
 		}

@@ -75,7 +75,8 @@ func causes(outcomes []audit.Outcome) []cause {
 			continue
 		}
 		c := o.Miss.Cause
-		if misses[c]++; misses[c] == 1 {
+		misses[c]++
+		if misses[c] == 1 {
 			eligible[c], faults[c] = o.Eligible, map[string]int{}
 		}
 		for _, trouble := range o.Miss.Troubles {

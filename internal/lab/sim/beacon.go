@@ -145,7 +145,7 @@ func (c *client) Submit(_ context.Context, done []duty.Signed) error {
 	}
 	c.p.after(c.p.upTo(beaconDelay), func() {
 		for _, s := range done {
-			c.p.witnessSubmission(s)
+			c.p.observeSubmission(s)
 		}
 	})
 	return c.answer()

@@ -104,8 +104,9 @@ func (a *scriptWriter) plotRestartAtTheEdge(set []uint32) {
 	a.add(a.bait(with, max(restartAt, 0), a.epochMS()), set...)
 }
 
-// plotSilentNode sets a committee's machines ahead, each with a node on it. Each member's other node shows that the clock is
-// wrong, and then falls silent. Once the clocks are right again, the disks go back, and the slots truly come.
+// plotSilentNode sets a committee's machines ahead, each with a node on it.
+// Each member's other node shows that the clock is wrong, and then falls silent.
+// Once the clocks are right again, the disks go back, and the slots truly come.
 // No other fault may restart a member meanwhile: a node that has not answered since the start has no say.
 func (a *scriptWriter) plotSilentNode(set []uint32) {
 	slot := a.plan.SlotMS

@@ -55,8 +55,8 @@ func (p *process) fetchSum(q duty.Query) (duty.Value, error) {
 	return nil, errNoAnswer
 }
 
-// witnessExtra takes a valid signature that cannot be slashed.
-func (s *simulation) witnessExtra(done duty.Signed) {
+// observeExtra takes a valid signature that cannot be slashed.
+func (s *simulation) observeExtra(done duty.Signed) {
 	d := done.Duty
 	if origin.Add(s.now).After(s.dueAt(d.Kind, d.Slot)) {
 		return

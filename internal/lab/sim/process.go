@@ -122,7 +122,7 @@ func (s *simulation) gang() map[cluster.OperatorID]adversary.Accomplice {
 	return gang
 }
 
-// watchedMachine shows the witness what an engine hears, plans and decides.
+// watchedMachine shows the observer what an engine hears, plans and decides.
 type watchedMachine struct {
 	engine.Machine
 	p *process
@@ -135,24 +135,24 @@ func (w watchedMachine) Step(now engine.Instant, event engine.Event) []engine.Ac
 		p.After(0, func() { p.dictate(answer.Query, answer.Value) })
 	}
 	if saved, ok := event.(engine.PlansSaved); ok && saved.Err == nil && saved.Number == p.lastSave {
-		p.witnessSaved()
+		p.observeSaved()
 	}
 	actions := w.Machine.Step(now, event)
 	p.watchRollback(actions)
-	p.witnessStart()
+	p.observeStart()
 	for _, action := range actions {
 		switch a := action.(type) {
 		case engine.Sign:
-			p.witnessDecision(a.Requests)
+			p.observeDecision(a.Requests)
 		case engine.SavePlans:
 			p.lastSave = a.Number
-			p.witnessPlans()
+			p.observePlans()
 		}
 	}
 	return actions
 }
 
-// watchedSigner shows the witness what is signed, and gives the signer's disk its delays and faults.
+// watchedSigner shows the observer what is signed, and gives the signer's disk its delays and faults.
 type watchedSigner struct {
 	*slashing.Signer
 	p *process
@@ -161,7 +161,7 @@ type watchedSigner struct {
 func (w watchedSigner) Sign(requests []slashing.SignRequest) (results []slashing.SignResult) {
 	seats, vault, promised := w.p.driver.InService(), w.p.volume.vault, w.p.promised
 	if w.p.onDisk(func() { results = w.Signer.Sign(requests) }); !w.p.killed {
-		w.p.witnessSigning(seats, vault, promised, results)
+		w.p.observeSigning(seats, vault, promised, results)
 	}
 	return results
 }
@@ -187,7 +187,7 @@ func (c cachedCombiner) Run(jobs []engine.Combine) (results []engine.Combined) {
 func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	frame, _, _ := wire.Decode(encoded) // the adversary's frames need not decode
 	if partials, ok := frame.(*wire.Partials); ok && !p.lies {
-		p.witnessRelease(partials)
+		p.observeRelease(partials)
 	}
 	if vote, ok := frame.(*wire.Consensus); ok && !p.lies && !p.mayVote(vote) {
 		return

@@ -63,7 +63,8 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 		e.note(Failure, "Set beacon to a node's URL.", "none is named")
 	}
 	if e.record.ChainSpec().IsZero() {
-		e.note(Failure, "Run `splitkey chain-spec confirm`.", "nobody has confirmed the chain spec to hold the nodes against")
+		e.note(Failure, "Run `splitkey chain-spec confirm`.",
+			"nobody has confirmed the chain spec to hold the nodes against")
 		return nil
 	}
 	readings := make([]reading, len(e.Config.Beacon))

@@ -85,7 +85,8 @@ func (e *exam) rehearse() {
 		e.note(Warning, "Name the password's file with --password-file.",
 			"the vault and the slashing store were not opened, for want of the password")
 	case errors.Is(err, vault.ErrPassword), errors.Is(err, vault.ErrNoTerminal):
-		e.note(Failure, "Put the vault's password in a private file, and name that with password_file.", cannotStart, err)
+		e.note(Failure, "Put the vault's password in a private file, and name that with password_file.",
+			cannotStart, err)
 	case err != nil:
 		e.note(Failure, "Mend that before the next start. The runbook says how to restore each file.", cannotStart, err)
 	case found.CorruptStore:
@@ -100,7 +101,8 @@ func (e *exam) rehearse() {
 func (e *exam) runFolder() {
 	dir := e.path(operator.RunDir)
 	if err := disk.CheckLock(dir); err != nil {
-		e.note(Failure, "Delete "+dir+", which holds nothing that lasts, or give it to the operator's user.", cannotStart, err)
+		e.note(Failure, "Delete "+dir+", which holds nothing that lasts, or give it to the operator's user.",
+			cannotStart, err)
 		return
 	}
 	if _, err := os.Stat(dir); err != nil { // the first start makes it

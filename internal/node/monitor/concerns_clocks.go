@@ -48,7 +48,8 @@ func clockWrong(r *review) (concerns []Concern) {
 func slowNodeClock(r *review) (concerns []Concern) {
 	for _, clock := range r.Clocks {
 		if clock.Delays && !clock.Vetoes {
-			what := fmt.Sprintf("holds up each slot by %v: its clock is behind", time.Duration(clock.DelayMS)*time.Millisecond)
+			what := fmt.Sprintf("holds up each slot by %v: its clock is behind",
+				time.Duration(clock.DelayMS)*time.Millisecond)
 			concerns = append(concerns, aboutNode(clock.Node, what, r.clockFix(clock)))
 		}
 	}
@@ -67,7 +68,8 @@ func nodeClockJumps(r *review) (concerns []Concern) {
 	return concerns
 }
 
-// clockFix says which clock to mend, where a node's clock and ours differ. The other nodes and the peers are the judges.
+// clockFix says which clock to mend, where a node's clock and ours differ.
+// The other nodes and the peers are the judges.
 func (s Status) clockFix(differing recovery.NodeClock) string {
 	var withUs, withNode *beacon.Health
 	for _, node := range s.Beacons {

@@ -63,7 +63,8 @@ func lastTwoAre(slots []tracker.Slot, is func(tracker.Slot) bool) bool {
 
 func storeSetAside(r *review) []Concern {
 	const fix = "Check the disk, and do not vouch for it. The warning ends with the next start."
-	return when(r.SetAside != "", fix, "the slashing store was corrupt at this start, and was set aside as %s", r.SetAside)
+	return when(r.SetAside != "", fix,
+		"the slashing store was corrupt at this start, and was set aside as %s", r.SetAside)
 }
 
 func lackingShares(r *review) []Concern {

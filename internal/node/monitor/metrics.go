@@ -79,11 +79,14 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
 	e.family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
 	e.family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
-	e.family("splitkey_validators_lacking_share", "Validators that a pool counts on us for, with no share here.")(s.Lacking)
+	e.family("splitkey_validators_lacking_share",
+		"Validators that a pool counts on us for, with no share here.")(s.Lacking)
 	e.family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
 	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(r.risk.Brink)
-	e.family("splitkey_validators_stopped", "Validators with more failing members than they can bear, or for which we cannot sign.")(r.risk.Stopped)
-	e.family("splitkey_validators_stopped_here", "Stopped validators for which enough other members may still sign.")(r.risk.StoppedHere)
+	e.family("splitkey_validators_stopped",
+		"Validators with more failing members than they can bear, or for which we cannot sign.")(r.risk.Stopped)
+	e.family("splitkey_validators_stopped_here",
+		"Stopped validators for which enough other members may still sign.")(r.risk.StoppedHere)
 	e.family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
 	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
 	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
@@ -152,7 +155,8 @@ func (e exposition) nodeConcerns(s Status) {
 	holds := e.family("splitkey_beacon_node_concern", "1 while this problem or warning is about the beacon node.")
 	for i, node := range s.Beacons {
 		for _, name := range namesOf(func(c check) bool { return c.ofNode }) {
-			found := slices.ContainsFunc(s.Concerns(), func(c Concern) bool { return c.Name == name && c.Node == node.Address })
+			found := slices.ContainsFunc(s.Concerns(),
+				func(c Concern) bool { return c.Name == name && c.Node == node.Address })
 			holds(found, "node", node.Address, "place", fmt.Sprint(i+1), "concern", string(name))
 		}
 	}
@@ -186,7 +190,8 @@ func (e exposition) duties(totals tracker.Totals) {
 func (e exposition) onChain(c tracker.OnChain) {
 	e.family("splitkey_votes_judged_total", "Our attestations that were held against the chain.")(c.Votes.Judged)
 	e.family("splitkey_votes_right_head_total", "Judged attestations that named the right head.")(c.Votes.RightHead)
-	e.family("splitkey_votes_right_target_total", "Judged attestations that named the right target.")(c.Votes.RightTarget)
+	e.family("splitkey_votes_right_target_total",
+		"Judged attestations that named the right target.")(c.Votes.RightTarget)
 	e.family("splitkey_votes_unjudged_total", "Attestations whose part of the chain no node showed.")(c.Votes.Unjudged)
 	proposals := e.family("splitkey_proposals_total", "Proposals that our validators owed, by what the chain showed.")
 	proposals(c.Proposals.Included, "outcome", "included")

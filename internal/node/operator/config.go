@@ -129,7 +129,8 @@ func (c Config) check() error {
 	case c.AttestationWait < 0 || c.Deadline != 0 && c.AttestationWait >= c.Deadline:
 		return fmt.Errorf("attestation_wait is %v; it must lie between 0 and the deadline", c.AttestationWait)
 	case c.MaxClockSkew < 10*time.Millisecond || c.MaxClockSkew > recovery.LargestSkew:
-		return fmt.Errorf("max_clock_skew is %v; make it from 10ms to %v, or leave it out", c.MaxClockSkew, recovery.LargestSkew)
+		return fmt.Errorf("max_clock_skew is %v; make it from 10ms to %v, or leave it out",
+			c.MaxClockSkew, recovery.LargestSkew)
 	case slices.ContainsFunc(c.StatusHosts, func(name string) bool { return strings.ContainsAny(name, "/* ") }):
 		return fmt.Errorf("status_hosts is %q; give whole host names, such as splitkey.example.org", c.StatusHosts)
 	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":

@@ -116,7 +116,8 @@ func Run(
 	o.pinned = newPinnedBeacon(o.node, dir, o.record)
 	o.platform = newPlatform(ctx, seams)
 	o.driver = driver.New(driver.Config{
-		Self: o.record.ID, Platform: o.platform, Beacon: o.pinned, Log: log.Logger, Seams: driver.Seams{Machine: seams.Machine},
+		Self: o.record.ID, Platform: o.platform, Beacon: o.pinned, Log: log.Logger,
+		Seams:        driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
 		ChainTimeout: config.pace(), OnChain: o.onChain,
 	})

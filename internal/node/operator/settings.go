@@ -43,7 +43,9 @@ var Settings = []Setting{
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
-	{"attestation_wait", Duration, "how long to wait for the slot's block, if the pool has not said (default: a third of the slot, or half of a set deadline)"},
+	{"attestation_wait", Duration,
+		"how long to wait for the slot's block, if the pool has not said " +
+			"(default: a third of the slot, or half of a set deadline)"},
 }
 
 // Override is a setting's value from outside the file.

@@ -82,7 +82,8 @@ type Slot struct {
 	Tally
 	SlowestMS float64 `json:"slowest_ms"` // when we were done with its last attestation
 	Released  int     `json:"-"`          // partials of our own. A collector can submit without one
-	// Unsynced counts the duties for which our store was too slow. A collector can finish those with the others' partials.
+	// Unsynced counts the duties for which our store was too slow.
+	// A collector can finish those with the others' partials.
 	Unsynced int `json:"-"`
 }
 

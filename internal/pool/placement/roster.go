@@ -108,7 +108,8 @@ func (r *roster) search(members []int, size int, candidates []int, steps *int) [
 	}
 	var failed []int // whoever has the same labels would fail too
 	for i, o := range candidates {
-		if *steps--; *steps <= 0 {
+		*steps--
+		if *steps <= 0 {
 			break
 		}
 		if !r.admits(members, size, o) || slices.ContainsFunc(failed, func(f int) bool { return slices.Equal(r.has[f], r.has[o]) }) {

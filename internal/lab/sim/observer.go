@@ -76,8 +76,8 @@ func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 	return e.ballotFor[key]
 }
 
-// witnessDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
-func (p *process) witnessDecision(requests []slashing.SignRequest) {
+// observeDecision looks before the signer does, so the slashing store cannot hide a failure of consensus.
+func (p *process) observeDecision(requests []slashing.SignRequest) {
 	for _, r := range requests {
 		c := p.committeeOf(r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
@@ -85,8 +85,8 @@ func (p *process) witnessDecision(requests []slashing.SignRequest) {
 	}
 }
 
-// witnessStart wants a start slot that covers all that an earlier process can have taken for begun.
-func (p *process) witnessStart() {
+// observeStart wants a start slot that covers all that an earlier process can have taken for begun.
+func (p *process) observeStart() {
 	state := p.honest.State()
 	if state.Placed && p.world.Start(state.StartSlot+1) <= p.launched+maxSkew && !p.byzantine[uint32(p.id)] {
 		p.violate(EarlyStart, "operator %d was launched at %v, and placed its start in slot %d", p.id, p.launched, state.StartSlot)
@@ -99,8 +99,8 @@ type planKey struct {
 	epoch      duty.Epoch
 }
 
-// witnessPlans holds the plans that a process has just written against those of the operator's other images.
-func (p *process) witnessPlans() {
+// observePlans holds the plans that a process has just written against those of the operator's other images.
+func (p *process) observePlans() {
 	if p.byzantine[uint32(p.id)] {
 		return
 	}
@@ -123,12 +123,12 @@ func (p *process) witnessPlans() {
 	}
 }
 
-// witnessSaved follows a save that no later plan of the process has overtaken.
-func (p *process) witnessSaved() {
+// observeSaved follows a save that no later plan of the process has overtaken.
+func (p *process) observeSaved() {
 	maps.DeleteFunc(p.unsavedPlans, func(_ planKey, writer *process) bool { return writer == p })
 }
 
-func (p *process) witnessSigning(seats *cluster.Cluster, vault *sharedb.Contents, promised bool, results []slashing.SignResult) {
+func (p *process) observeSigning(seats *cluster.Cluster, vault *sharedb.Contents, promised bool, results []slashing.SignResult) {
 	for _, r := range results {
 		if r.Err != nil {
 			p.log("operator %d: refuses for validator %d %v: %v", p.id, r.Duty.Validator, described{r.Message}, r.Err)
@@ -173,8 +173,8 @@ func (p *process) checkWindow(verb string, k duty.Kind, s duty.Slot) {
 	}
 }
 
-// witnessRelease sees the partials that leave an operator, whether or not they arrive.
-func (p *process) witnessRelease(f *wire.Partials) {
+// observeRelease sees the partials that leave an operator, whether or not they arrive.
+func (p *process) observeRelease(f *wire.Partials) {
 	p.checkWindow("released", f.Instance.Kind, f.Instance.Slot)
 	if k := f.Instance.Kind; k != duty.KindAttestation && k != duty.KindProposal {
 		return
@@ -211,14 +211,14 @@ func covers(watermark duty.Watermark, m duty.Message) bool {
 	return watermark.Slot > ethspec.SlotOf(m)
 }
 
-func (s *simulation) witnessSubmission(done duty.Signed) {
+func (s *simulation) observeSubmission(done duty.Signed) {
 	v, m := s.keys.Cluster.Validator(done.Duty.Validator), done.Message
 	if !s.verify(v, m, done.Signature) {
 		return
 	}
 	if k := m.Kind(); k != duty.KindAttestation && k != duty.KindProposal {
 		s.log("chain: has validator %d's %v of slot %d", v.Index, k, done.Duty.Slot)
-		s.witnessExtra(done)
+		s.observeExtra(done)
 		return
 	}
 	if b := s.ballot(v.Index, m); !b.onChain {
