@@ -2,10 +2,12 @@
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN CGO_CFLAGS='-O2 -D__BLST_PORTABLE__' go build -trimpath -tags netgo,osusergo -ldflags '-linkmode external -extldflags -static' -o /image/splitkey ./cmd/splitkey
+RUN CGO_CFLAGS='-O2 -D__BLST_PORTABLE__' go build -trimpath -tags netgo,osusergo -ldflags '-linkmode external -extldflags -static' \
+    -o /image/ ./cmd/splitkey ./cmd/splitkey-pool
 RUN install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt && install -d -m 700 -o 65532 -g 65532 /image/operator
 
-# One static program, the certificates for a beacon node behind HTTPS, and no shell.
+# Two static programs, the certificates for a beacon node behind HTTPS, and no shell.
+# `splitkey pool` starts the second program. An operator never runs it.
 FROM scratch
 COPY --from=build /image /
 USER 65532:65532
