@@ -6,6 +6,7 @@ Each entry opens with two lines. The first gives the date and the commit at whic
 The second gives the result. A note on a later change names that change's own commit or entry.
 Every hash is a commit of this repository, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
 The entries use today's words and paths. Quoted output, and commands in an account of a past run, are as they were at the time.
+Older entries speak of the pool's *registry* (its own list of operators and validators) and *inventory* (asking every operator what it holds). [The pool's log](decisions/pool-log.md) has replaced both.
 
 ## Decisions
 
@@ -17,17 +18,17 @@ One entry for each design decision: the problem, every option tried with its num
 | **Safety** | |
 | [epoch-plan](decisions/epoch-plan.md) | what a restarted operator may sign, against a rival rule |
 | [lowest-source](decisions/lowest-source.md) | a way back from a plan that was never used: reports, confirmations that bind, and the vouch |
-| [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
+| [time](decisions/time.md) | which clocks count, and our first way to read a beacon node's from the Date header (that way is replaced by the next) |
 | [date-header](decisions/date-header.md) | why we no longer estimate a clock from that header; spares' vetoes; what is promised of snapshots |
 | [a-nodes-word](decisions/a-nodes-word.md) | the chain spec, forks, indices, limits and spares: nothing is kept for good on a beacon node's word |
-| [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
+| [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks (replaced by epoch-plan and time) |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
 | [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch: the first rule, and why it was withdrawn |
 | [split-heads](decisions/split-heads.md) | when to ask for attestation data, and which head a committee names when its nodes differ |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | **Keys** | |
-| [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied |
-| [authority](decisions/authority.md) | who may ask an operator for what |
+| [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied (partly replaced by pool-log) |
+| [authority](decisions/authority.md) | who may ask an operator for what (mostly replaced by pool-log) |
 | [handover](decisions/handover.md) | changing a running validator's committee, so that old and new never both sign; the doppelganger check |
 | [pool-log](decisions/pool-log.md) | one log for all of a pool's decisions: witnesses, mandates, the delay and the takeover; the first idea, which failed |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |

@@ -19,7 +19,7 @@ The *lab* is all of these tools. *Full size* is 40,000 validators on 600 operato
 
 | Word | Meaning |
 |---|---|
-| seat | one operator's place in one validator's committee |
+| seat | one operator's membership of one validator's committee |
 | partial | short for partial signature: one member's signature with its share |
 | Byzantine, faulty, healthy | a Byzantine operator runs the lab's *adversary* (the scenario keyword is `lie`), or runs twice under one identity (a *twin*). A faulty one is Byzantine, or is down, slow, cut off or otherwise harmed. The rest are healthy |
 | recovering | back from a kill, a pause or a wrong clock, and not yet given the chance to catch up |
@@ -32,7 +32,9 @@ The *lab* is all of these tools. *Full size* is 40,000 validators on 600 operato
 | fence, catch-up, vouch | a starting operator assumes that it has signed all that it could have: that is its fence. It lowers the fence by asking its peers (the catch-up), or when a person vouches for its disk |
 | collector | one of the f + 1 members that combine a duty's partials and submit the signature |
 | engine, frame, link | the engine is an operator's logic, as a state machine. A frame is one message on the link between two operators |
-| pool, guardian | the pool is the staker's side, which plans validators and coordinates their distributed key generation (DKG). Resharings and imports run the same protocol. The guardian is the pool's second key, which every resharing needs |
+| pool, guardian | the pool is the staker's side, which plans validators and coordinates their distributed key generation (DKG). Resharings and imports run the same protocol. The guardian is the set of keys that signs the pool's *mandates*, and can stay offline. The *hot key* only carries mandates out |
+| log, witness | the pool's log lists all that the pool has decided. A few of its operators, the witnesses, vote on each entry |
+| plain client | an ordinary validator client, with a whole key and one beacon node |
 | certificate, vault | a certificate is the signed statement of a validator's key, committee and generation of shares. The vault is the encrypted file that holds an operator's *share database* |
 | dealer | in a DKG, a party that splits a secret. "Keys from a dealer" means that the lab split whole keys itself, with no DKG |
 
@@ -69,3 +71,20 @@ The packages moved into six folders, and private words gave way to [the field's 
 [Strangers](decisions/strangers.md) and [a Byzantine member's largest blocks](decisions/liars-blocks.md) can no longer hold up the votes.
 The simulation now runs [the operator's own driver](decisions/one-driver.md), and real committees were [stopped and restarted by signal](evidence/short-absences.md).
 [A review](evidence/recovery-review.md) and [a second check](evidence/second-check.md) found more to mend, and [the last runs](evidence/recovery-runs.md) have the figures. [Blind votes](decisions/blind-votes.md) were left open, and were later forbidden.
+
+**9. What real beacon nodes do.** The lab's beacon node had always been prompt and honest. On Prysm, with one member's node 0.3 s ahead of the others, our votes earned [0.77 of a plain client's](evidence/beside-a-plain-client.md).
+We had asked for attestation data before the block came, and Prysm kept its first answer. [The lab learnt](decisions/third-edition.md) late, empty and orphaned blocks, and the engine was [split into parts](decisions/engine-parts.md).
+It now [asks later, and names the newest head that f + 1 members had](decisions/split-heads.md). The same run then earned 1.00, and one with blocks near the wait's end 1.02.
+Operators also [see blocks behind a buffering proxy](decisions/late-events.md), [count their right votes](decisions/right-votes.md), and [pick their moment to stop](decisions/planned-work.md).
+
+**10. Nothing for good on a node's word.** A spare node with a false genesis time got 8 of 8 test validators slashed. The chain spec is now [built in or signed](decisions/a-nodes-word.md), and a test spoils each field of each answer in turn.
+That test is cheap because whole operators now run in [virtual time](decisions/virtual-time.md), which also let [the tests fit a small machine](decisions/tests-that-fit.md).
+Two parts of recovery got new designs. A plan that was never used [no longer locks its member out](decisions/lowest-source.md), and we [stopped estimating a clock](decisions/date-header.md) from the Date header.
+[A review](evidence/node-review.md) found five faults in the clock and the spares, all since fixed. Every view of an operator now shows [one list of concerns](decisions/concerns.md).
+We also mended two losses of the move to CBOR: [signed records outlive a version](decisions/lasting-records.md), and [a decoder's memory is bounded](decisions/dense-input.md).
+
+**11. One log for the pool.** Each copy of a pool's folder had its own memory. With every operator honest, two copies could give one key to two committees, and a thief of both the pool's keys had every whole key in under a second.
+Now each decision is an entry in [one log](decisions/pool-log.md), on which witnesses vote. Our first rule for that vote failed in a model, and [the models](evidence/pool-models.md) of the second closed four more gaps.
+The guardian stays offline, and a new operator gets no share before a delay has passed. [Members](decisions/members-rules.md) erase an old share only on proof of the new ones, and [the pool's store](decisions/pool-commands.md) is only a cache.
+[A review](evidence/pool-log-review.md) made ten findings, and [drawn histories](evidence/pool-histories.md) of commands and faults found more. [A check of the changed tests](evidence/changed-tests.md) restored some that the rewrite had weakened, and one of those then failed.
+The price is that a pool's changes wait while over f witnesses are down, and that making keys costs more CPU and memory.

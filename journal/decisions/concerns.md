@@ -1,5 +1,9 @@
 # One list of concerns
 
+**2027-01-05 · commit 5db0164 · holds**
+
+**Result:** The status, its page, `/readyz`, the metrics and `doctor` all show one list of what is wrong. `doctor` rehearses a start, and now fails for 11 folders that it had called fit to start.
+
 ## The problem
 
 An operator can be asked how it is in five ways: `splitkey status`, its page, `/readyz`, the metrics and `splitkey doctor`.

@@ -1,6 +1,6 @@
 # A first round with no leader
 
-**2027-01-04 · commit 8e5b86a · holds**
+**2027-01-04 · commit 8e5b86a · holds. [split-heads](split-heads.md) says what follows a split first round today**
 
 **Result:** The first round of consensus on an attestation has no leader. Storm's stressed p99 fell from 1,629 to 752 ms.
 

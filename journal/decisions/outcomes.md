@@ -1,6 +1,6 @@
 # Saying why a duty was missed
 
-**2027-01-04 · commit 6ba761b · holds**
+**2027-01-04 · commit 6ba761b · holds. [concerns](concerns.md) and [right-votes](right-votes.md) add to it**
 
 **Result:** The engine notes times during each duty, and reports one duty trace at the deadline, from which the tracker names the reason and the culprits of a miss. That costs 2 to 3% of CPU and under 1 MiB.
 

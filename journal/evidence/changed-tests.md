@@ -1,5 +1,9 @@
 # Was any test weakened?
 
+**2027-01-05 · commit a63b8fb · holds**
+
+**Result:** Yes, several were, and they are restored. One of them then failed, and showed that a command could empty the pool's cluster file.
+
 Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
 No scenario file has changed. All that has left `make test` is in `make scenarios` or `make sweeps`, and `.ci/run` calls both.

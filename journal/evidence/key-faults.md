@@ -1,6 +1,6 @@
 # Byzantine members, kills and power cuts in DKGs
 
-**2027-01-04 · commit 90309e4 · holds**
+**2027-01-04 · commit 90309e4 · holds for that commit. [pool-log](../decisions/pool-log.md) has since replaced the registry, and changed the steps of a DKG**
 
 **Result:** 172 kills and four series of 40 power cuts during DKGs lost no share and wrote no deposit too early. The tests found two bugs, both fixed: a replacement that kept choosing a bad operator, and a validator stuck for ever.
 

@@ -1,8 +1,8 @@
 # The review of DKGs and authority
 
-**2027-01-05 · commit 9c92ac1 · holds, except that one fix was lost for a time: see [the last section](#are-they-still-fixed)**
+**2027-01-05 · commit 9c92ac1 · the findings hold, but [pool-log](../decisions/pool-log.md) has replaced the registry and the inventory, and so the fixes to those. One other fix was lost for a time: see [the last section](#are-they-still-fixed)**
 
-**Result:** Four reviews found some fifty faults, none in the cryptography. The worst let a pool that was restored from a backup give one imported key to two committees, and one way to do that remains.
+**Result:** Four reviews found some fifty faults, none in the cryptography. The worst let a pool that was restored from a backup give one imported key to two committees, and one way to do that remained until the pool's log.
 
 A reviewer who had written none of it attacked the DKG in these roles: up to f members, the pool, another pool, a thief of the pool key or of the guardian, and a stranger. Each finding came with a test
 that failed; they are now `internal/pool/coordinator/attack_test.go`, `internal/keys/dkg/rushing_test.go` and `internal/base/p2p/stranger_test.go`. The reviewer found no way to a slashable pair or to

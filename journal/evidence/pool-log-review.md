@@ -1,10 +1,14 @@
 # A review of the pool's log
 
+**2027-01-05 · commit 0bedc59 · holds**
+
+**Result:** The review found no way to slash a validator within the stated assumptions. It made ten findings that tests show, and all ten are fixed.
+
 A reviewer who wrote none of it tried to slash, lose, stop and steal a key. The review began at 2088df1.
 It read all of `internal/keys` but `migrate`, the log keeper, the key manager, the writer, the coordinator, the store and the pool's commands.
 It held that code against the design's rules, wrote attacks on real key managers and log keepers, and used the real commands.
 
-It found no way to slash a validator within the stated assumptions. It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
+It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
 
 ## Findings
 

@@ -1,6 +1,6 @@
 # The review of the epoch plan and the clocks
 
-**2027-01-04 · commit 83ffb9d · holds**
+**2027-01-04 · commit 83ffb9d · holds for that commit. [lowest-source](../decisions/lowest-source.md) and [date-header](../decisions/date-header.md) have since replaced rule 5 and the reading of clocks; [node-review](node-review.md) reviews those**
 
 **Result:** No run got a validator slashed, and the proof holds. Three findings let an operator sign with a wrong clock although one of its nodes was right; two are fixed, and the promise was narrowed for the third. One loss of eligible duties remains.
 

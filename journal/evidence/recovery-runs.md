@@ -1,6 +1,6 @@
 # The last runs of the epoch plan
 
-**2027-01-04 · commit eacf7f4 · holds with an exception**
+**2027-01-04 · commit eacf7f4 · holds for that commit. [lowest-source](../decisions/lowest-source.md), [date-header](../decisions/date-header.md) and [tests-that-fit](../decisions/tests-that-fit.md) came later**
 
 **Result:** churn.yaml and storm.yaml landed every eligible duty, and 5.2 million simulated duties with restored disks gave nothing slashable. `make soak` still fails, and so did `make test` on two cores.
 
