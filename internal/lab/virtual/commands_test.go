@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -143,6 +144,40 @@ func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
 		try(n, second, replaceFour(6))
 		n.Operator(4).Kill()
 		n.ExpectAllLanded(0, 56)
+	})
+}
+
+// The first copy has asked the members what they hold before the second copy reshares the other validators.
+func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 6, validators: 12, slots_per_epoch: 8, slots: 8}"}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		others := slices.DeleteFunc(n.Pool.Keys(), func(key tbls.PublicKey) bool {
+			_, seated := n.Operator(4).Shares().Validators[key]
+			return seated
+		})
+		replace := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Replace(ctx, 4)
+		}
+		refresh := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			time.Sleep(time.Second)
+			return p.Refresh(ctx, others)
+		}
+		second := n.Pool.Copy()
+		together(
+			func() { try(n, n.Pool, virtual.Before(keyapi.Open.Name, pause(5*time.Second), replace)) },
+			func() { try(n, second, refresh) },
+		)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			err := p.ReadLog(ctx)
+			for _, v := range p.State().InOrder() {
+				if v.Open != nil || len(v.Generations) != 2 {
+					n.T.Errorf("a validator has %d generations, and the open move %v", len(v.Generations), v.Open)
+				}
+			}
+			return nil, err
+		})
 	})
 }
 

@@ -227,6 +227,9 @@ func (m *mover) move() error {
 		if err := m.runAndSurvey(jobs); err != nil {
 			return err
 		}
+		if err := m.surveyRivalsChanges(); err != nil {
+			return err
+		}
 		var refused []*job
 		unordered := m.orderAfresh(m.ctx, func() (orders []poollog.Order, err error) {
 			orders, refused, err = m.draftMoves()
@@ -265,6 +268,19 @@ func (m *mover) runAndSurvey(jobs []*job) error {
 		m.discountFailedDealers(j)
 	}
 	return nil
+}
+
+// surveyRivalsChanges asks the members about the validators that another copy of the pool has changed meanwhile.
+// By the members' earlier answers, the new shares of those validators would look lost.
+func (m *mover) surveyRivalsChanges() error {
+	changed := filter(m.changedSinceSurvey(), func(v *validator) bool {
+		last := m.lastJob(v.Ticket)
+		return last == nil || last.generation < newest(v)
+	})
+	if len(changed) == 0 || m.ctx.Err() != nil {
+		return nil
+	}
+	return m.survey(m.ctx, changed)
 }
 
 // discountFailedDealers counts as silent each member that claims a share, and has just failed to deal it. If that leaves
