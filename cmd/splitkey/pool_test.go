@@ -72,7 +72,7 @@ func TestInitRefusesWhatWouldBeRegretted(t *testing.T) {
 		{"--guardian usb/", "not a folder"},
 		{"--guardian p", "not a folder"},
 		{"--guardian-key 0x12", "no public key"},
-		{"--guardian-key " + manifest.KeyOf(newKey()).String() + " --guardian-threshold 2", "is impossible"},
+		{"--guardian-key " + s.guardianKey("one") + " --guardian-threshold 2", "is impossible"},
 		{guardianOf("q") + " --delay 1000h", "does not lie between"},
 	})
 	for _, path := range []string{"q/pool.vault", "q.guardian"} {
@@ -138,13 +138,38 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails("pool policy --dir p --graffiti x --from-epoch 1"+guardian, "comes too late")
 }
 
+// A guardian whose keys nobody has can never be replaced.
+func TestAMistypedGuardianKeyIsRefused(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	key := s.guardianKey("one")
+	typed := []string{key[:len("0x")+64], key[:len(key)-1]}
+	for _, at := range []int{2, 40, 65, len(key) - 1} {
+		other := "0"
+		if key[at] == '0' {
+			other = "1"
+		}
+		typed = append(typed, key[:at]+other+key[at+1:])
+	}
+	for _, text := range typed {
+		s.fails(initPoolOf("q", s.founders()...)+" --guardian-key "+text, "checksum")
+		s.fails("pool guardian --dir p --keys "+key+","+text+guardianOf("p"), "key 2 of --keys")
+	}
+	s.ok(initPoolOf("q", s.founders()...)+" --guardian-key "+key, "a guardian of 1 of 1 key")
+}
+
+// guardianKey makes a key in a file, and returns what its holder would send to the pool.
+func (s *shell) guardianKey(name string) string {
+	return strings.Fields(s.run("pool guardian-key"+guardianOf(name), "0x", false))[0]
+}
+
 func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
 	s := newShell(t)
 	operators := []string{"a", "b", "c", "d"}
 	s.runOperators(operators...)
 	var keys []string
 	for _, name := range []string{"one", "two", "three"} {
-		keys = append(keys, strings.Fields(s.run("pool guardian-key"+guardianOf(name), "0x", false))[0])
+		keys = append(keys, s.guardianKey(name))
 	}
 	s.ok("pool guardian-key"+guardianOf("one"), keys[0])
 	s.ok(initPoolOf("p", operators...)+" --guardian-key "+strings.Join(keys, ","), "a guardian of 2 of 3 keys")

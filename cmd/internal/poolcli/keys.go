@@ -2,7 +2,9 @@ package poolcli
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +20,7 @@ func guardianKeyCommand(o *poolOptions) *cobra.Command {
 		Short: "Make one guardian key in a file, and print its public key; it needs no network and no folder",
 		Long: `Make a key for a guardian of several, or for a new guardian.
 If the file exists, print the key that it holds.
-Give the public key to "pool init" or to "pool guardian".`,
+Give the whole line, which ends in a checksum, to "pool init" or to "pool guardian".`,
 		Example: "  splitkey pool guardian-key --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
 	}
@@ -28,12 +30,18 @@ Give the public key to "pool init" or to "pool guardian".`,
 		return o.eachGuardianFile(vault.ChoosePassword, func(path string, password vault.Password) error {
 			key, err := coordinator.MakeGuardianKey(path, password, vault.Strong)
 			if err == nil {
-				cli.Say(cmd, "%v", key)
+				cli.Say(cmd, "%s", withChecksum(key))
 			}
 			return err
 		})
 	}
 	return cmd
+}
+
+// withChecksum is how a guardian key is handed on. A mistyped one would show only once the old guardian is gone.
+func withChecksum(key manifest.Key) string {
+	sum := sha256.Sum256(key[:])
+	return fmt.Sprintf("%v-%x", key, sum[:4])
 }
 
 // guardianKeyFlags adds the flags that name a guardian by its public keys. The returned function reads them.
@@ -46,9 +54,14 @@ func guardianKeyFlags(cmd *cobra.Command, keyFlag, thresholdFlag string) func() 
 			guardian.Threshold = len(*texts)/2 + 1
 		}
 		for i, text := range *texts {
-			if guardian.Keys[i].UnmarshalText([]byte(text)) != nil {
+			digits, _, _ := strings.Cut(text, "-")
+			if guardian.Keys[i].UnmarshalText([]byte(digits)) != nil {
 				return guardian, fmt.Errorf("key %d of --%s is no public key, which has 0x and 64 hex digits",
 					i+1, keyFlag)
+			}
+			if !strings.EqualFold(text, withChecksum(guardian.Keys[i])) {
+				return guardian, fmt.Errorf("key %d of --%s has a typing error, or lacks its checksum: "+
+					"give the whole line that `splitkey pool guardian-key` prints", i+1, keyFlag)
 			}
 		}
 		return guardian, nil
@@ -60,7 +73,8 @@ func guardianCommand(o *poolOptions) *cobra.Command {
 		Use:   "guardian",
 		Short: "Replace the guardian's keys, after the pool's delay",
 		Long: `The present guardian names the next. Keep the present keys until "pool status" shows that nothing waits.
-Check the new keys with care: a guardian whose keys nobody has can never be replaced, and no validator could exit.`,
+A checksum catches a mistyped key. But first have each holder run "pool guardian-key" on its file once more:
+a guardian whose keys nobody can open can never be replaced, and no validator could exit.`,
 		Example: "  splitkey pool guardian --keys 0x...,0x...,0x... " +
 			"--threshold 2 --guardian /media/usb/guardian.vault",
 		Args: cobra.NoArgs,
