@@ -37,7 +37,7 @@ These were read in the code, and have no test. None was shown to slash a validat
 - **An entry that was locked before a new hot key, and that confirms a new guardian, voids that key's notice.** The old hot key then counts again. Every command says so, and the new guardian can name another key at once.
 - **A share with two later generations in the log gets its own low watermark as its limit.** That assumes a certificate of the first of those, and a thief of the guardian can log both with none.
   A late certificate then stores a limit in the past, and the next handover is not held against rule 6.
-- **`pool guardian` takes public keys on trust.** A mistyped key is found only when the old guardian is gone. The new keys could sign the mandate too.
+- **`pool guardian` does not prove that anybody can open the new keys.** A mistyped key is now refused by its checksum (`TestAMistypedGuardianKeyIsRefused`, which failed before). The new keys could sign the mandate too.
 
 ## What held
 
