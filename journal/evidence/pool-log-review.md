@@ -8,7 +8,7 @@ It found no way to slash a validator within the stated assumptions. It found thr
 
 ## Findings
 
-Each test is in `internal/pool/coordinator`. Each failed before its fix, with the words shown, but for the last of finding 1: that one uses a field which the fix added.
+Each test is in `internal/pool/coordinator`, unless its row says otherwise. Each failed before its fix, with the words shown, but for the last of finding 1: that one uses a field which the fix added.
 
 | | Attack | Before | Fix | Test |
 |---|---|---|---|---|
@@ -25,18 +25,21 @@ Each test is in `internal/pool/coordinator`. Each failed before its fix, with th
 | 8 | An unused draft has left `pool.next.vault` in the folder, which is then stolen | `pool hot-key` named the key that the thief had | Each run makes another key, unless a waiting takeover names the last one | `TestANewHotKeyIsNotOneThatLayInTheStolenFolder` |
 | 9 | A thief of the hot key logs a funded key under a new ticket. Or a member dies between a new key's entry and its certificate | `pool discard` passed the ticket over, and every later `pool replace` failed | `pool discard` gives up both | `TestAnotherTicketWithItsKeyCanBeDiscarded`, `TestANewKeyThatADeadMemberLeavesUnfinishedCanBeDiscarded` |
 | 10 | A thief of the guardian orders a resharing of a key that was given up. That gives its retired members a seat again, so they can endorse a takeover | "a takeover may name the retired operator at once" | The log refuses that order | `TestAKeyThatWasGivenUpGivesNoRetiredOperatorASeatAgain` |
+| 11 | A thief of the guardian deals an old generation again, whose members have left and are now its own | the log took the mandate | The log refuses once a threshold of the list has left. [safety.md](../../docs/safety.md#what-a-thief-can-do) has what remains | `TestAnOldListIsNotDealtAgainOnceAThresholdOfItHasLeft`, in `keys/poollog` |
+| 12 | A thief of the guardian logs two made-up generations. A late certificate then stored a limit in the past, so the next handover skipped rule 6 | read in the code. The fix came before its test | Such a share is marked as superseded, and gets no limit | `TestMadeUpGenerationsGiveAMemberNoLimitThatSkipsRule6`, in `node/keymanager` |
+| 13 | The second entry of a new guardian is locked before a new hot key is named, and so voids that key's notice | the replaced hot key counted again | An operator that has seen this obeys no hot key, until the new guardian names one | `TestAChangeOfGuardianBringsNoReplacedHotKeyBack`, in `keys/poollog` |
 
 Findings 1, 4 and 7 have one cause: the pool took its own copy, or one member's word, for the truth.
 The fix of finding 6 has a price. A member that has had no link to f + 1 fellows since its start signs no exit.
 
 ## Left as it is
 
-These were read in the code, and have no test. None was shown to slash a validator, or to lose or show a key.
+These were read in the code. None was shown to slash a validator, or to lose or show a key.
 
 - **Some 16 addresses can still crowd out the reader key**, and a thief of the hot key can crowd out that key too. A notice needs to reach only one operator, which passes it on.
-- **An entry that was locked before a new hot key, and that confirms a new guardian, voids that key's notice.** The old hot key then counts again. Every command says so, and the new guardian can name another key at once.
-- **A share with two later generations in the log gets its own low watermark as its limit.** That assumes a certificate of the first of those, and a thief of the guardian can log both with none.
-  A late certificate then stores a limit in the past, and the next handover is not held against rule 6.
+  An operator cannot tell the owner from a thief before it has read the notice, so any bounded room can be flooded. More places would only raise the rate that it takes.
+  Today the flood must bring 16 new connections within the owner's two round trips, at every operator at once: `TestAConnectionOutlastsAllButOneRoomfulFromNewHosts`.
+  A notice in the caller's first bytes would end this. But that changes the links' handshake, and lets any stranger cost 16 signature checks. We have not built it.
 - **`pool guardian` takes public keys on trust.** A mistyped key is found only when the old guardian is gone. The new keys could sign the mandate too.
 
 ## What held

@@ -26,7 +26,9 @@ type Notes struct {
 	Cancellations []Mandate `codec:"3,cancellations"`   // oldest first
 	Holds         []hold    `codec:"4,holds"`
 	Ballot        ballot    `codec:"5,ballot"`
-	Unknown       codec.Unknown
+	// Voided is the number of a hot key whose notice a change of guardian has voided. No earlier key counts again.
+	Voided  Moment `codec:"6,voided_hot_key"`
+	Unknown codec.Unknown
 }
 
 // hold says since when we have had a mandate that waits for the delay.
@@ -72,6 +74,11 @@ func (l *Log) tidied(notes Notes) Notes {
 	state := l.state
 	void := func(notice Mandate) bool { return notice.Verify(state.Pool, state.Guardian) != nil }
 	notes.Cancellations = slices.DeleteFunc(notes.Cancellations, void)
+	// A copy that is only catching up may have had the notice from a thief of the old guardian, and so just forgets it.
+	servedDelay := func(h hold) bool { return !l.now().Before(h.Since.Time().Add(state.Delay)) }
+	if notes.HotKey != nil && void(*notes.HotKey) && slices.ContainsFunc(notes.Holds, servedDelay) {
+		notes.Voided = max(notes.Voided, notes.HotKey.HotKey.Number)
+	}
 	if notes.HotKey != nil && (void(*notes.HotKey) || state.HotKey.replaces(*notes.HotKey.HotKey)) {
 		notes.HotKey = nil
 	}
@@ -112,10 +119,13 @@ func waitingIn(state *State, notes *Notes) []Waiting {
 	return append(slices.Clip(state.Waiting), Waiting{notes.Takeover.Digest(), notes.Takeover, state.Delay})
 }
 
-// HotKey returns the key that may carry out mandates now.
+// HotKey returns the key that may carry out mandates now. The key is zero if none may, until the guardian names one.
 func (l *Log) HotKey() HotKey {
 	if notice := l.HotKeyNotice(); notice != nil {
 		return *notice.HotKey
+	}
+	if l.state.HotKey.Number < l.notes.Voided {
+		return HotKey{Number: l.notes.Voided}
 	}
 	return l.state.HotKey
 }

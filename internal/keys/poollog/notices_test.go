@@ -297,3 +297,21 @@ func TestATakeoverMayNameARetiredOperatorOnlyWhileThatHasASeat(t *testing.T) {
 		t.Errorf("the takeover's number is %d, and these are retired: %v", state.Takeover, state.Retired)
 	}
 }
+
+// 2f+1 witnesses had prepared the second entry before the notice came, so that entry does not carry the notice.
+func TestAChangeOfGuardianBringsNoReplacedHotKeyBack(t *testing.T) {
+	r := newReplica(t)
+	change := r.order(toNewGuardian)
+	r.now = r.now.Add(manifest.DefaultDelay)
+	r.must(r.Hear(r.notice(Order{HotKey: &HotKey{MomentOf(r.now), newHotKey}})))
+	r.change(Change{Confirm: &change})
+	r.restart()
+	if key := r.HotKey().Key; key != (manifest.Key{}) {
+		t.Fatalf("the hot key is %v, and the replaced one was %v", key, r.definition.HotKey)
+	}
+	admission := r.mandate(admitNine, newGuardian)
+	expect(t, r.judge(admission), "the hot key that we know")
+
+	r.must(r.Hear(r.notice(Order{HotKey: &HotKey{MomentOf(r.now) + 1, newHotKey}}, newGuardian)))
+	r.must(r.judge(admission))
+}

@@ -77,26 +77,65 @@ type fromHost struct {
 
 func (c fromHost) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host)} }
 
+// readFrom calls operator 1 with the reader key.
+func (p *pool) readFrom(host byte) *call {
+	ours, theirs := net.Pipe()
+	p.Cleanup(func() { _ = ours.Close() })
+	reader := manifest.KeyOf(manifest.ReaderKey(p.state.Pool))
+	go func() { _ = p.op[1].manager.ServePool(&keyapi.Conn{Conn: fromHost{theirs, host}}, reader) }()
+	c := &call{Conn: &keyapi.Conn{Conn: ours}}
+	must(ask(c, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: p.state.Pool}))
+	return c
+}
+
 func TestAFloodOfReadersCrowdsOutOnlyItsOwnHosts(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		callFrom := func(host byte) *call {
-			ours, theirs := net.Pipe()
-			p.Cleanup(func() { _ = ours.Close() })
-			reader := manifest.KeyOf(manifest.ReaderKey(p.state.Pool))
-			go func() { _ = p.op[1].manager.ServePool(&keyapi.Conn{Conn: fromHost{theirs, host}}, reader) }()
-			c := &call{Conn: &keyapi.Conn{Conn: ours}}
-			must(ask(c, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: p.state.Pool}))
-			return c
-		}
-		owner := callFrom(1)
-		first := callFrom(2)
+		owner := p.readFrom(1)
+		first := p.readFrom(2)
 		for i := range byte(100) {
-			callFrom(2 + i%8)
+			p.readFrom(2 + i%8)
 		}
 		synctest.Wait()
 		must(ask(owner, keyapi.Notify, p.hotKeyNotice(newKey())))
 		if _, err := ask(first, keyapi.Standing, keyapi.None{}); err == nil {
 			p.Error("the flood has lost no connection")
 		}
+	})
+}
+
+// Whoever has more addresses than an operator has places must still outrun the owner's two round trips.
+func TestAConnectionOutlastsAllButOneRoomfulFromNewHosts(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		for host := range byte(40) {
+			p.readFrom(host)
+		}
+		owner := p.readFrom(100)
+		for host := range byte(15) {
+			p.readFrom(200 + host)
+		}
+		synctest.Wait()
+		must(ask(owner, keyapi.Notify, p.hotKeyNotice(newKey())))
+	})
+}
+
+// A thief of the guardian can log later generations that nobody holds.
+func TestMadeUpGenerationsGiveAMemberNoLimitThatSkipsRule6(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		first := p.handOver(p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 4), 1, 2, 3)
+		madeUp := *first
+		for range 2 {
+			p.nextEpoch()
+			p.orderResharing(&madeUp, 1, 2, 3, 4)
+			madeUp.Generation++
+			outcome := poollog.OutcomeOf(&madeUp.Sharing, p.watermark())
+			p.append(poollog.Change{Sharings: []poollog.Outcome{outcome}})
+		}
+		p.commit(first, 1, 2, 3, 4)
+		p.expectNoLimit(1, first)
+
+		p.nextEpoch()
+		second := p.begin(first, 1, 2, 3, 4)
+		p.op[1].set(func() { p.op[1].lowestSource = p.epoch() })
+		p.refused("may have signed over", p.askHandover(1, p.handoverRequest(second)))
 	})
 }

@@ -139,6 +139,8 @@ func (p *pool) brief() *summary {
 func (p *pool) access(key manifest.Key) Access {
 	s := p.brief()
 	switch {
+	case key == manifest.Key{}:
+		return None // zero stands for no hot key, and anybody can sign for it
 	case s != nil && key == s.hotKey:
 		return Hot
 	case key == p.readerKey:

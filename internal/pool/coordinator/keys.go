@@ -114,6 +114,9 @@ func (p *Pool) CheckHotKey() error {
 	if isKey(p.key, p.log.HotKey().Key) {
 		return nil
 	}
+	if p.log.HotKey().Key == (manifest.Key{}) {
+		return fmt.Errorf("%w: the new guardian has yet to name one, with `splitkey pool hot-key`", ErrNotHot)
+	}
 	return fmt.Errorf("%w, which is %v. Copy %s from the folder that has it, "+
 		"or make a new one with `splitkey pool hot-key`. "+
 		"If nobody of yours named that key, the guardian's keys are stolen: see `splitkey pool status` at once",
