@@ -1,10 +1,14 @@
 # A review of the pool's log
 
+**2027-01-05 · commit 0bedc59 · holds**
+
+**Result:** The review found no way to slash a validator within the stated assumptions. It made ten findings that tests show, and all ten are fixed.
+
 A reviewer who wrote none of it tried to slash, lose, stop and steal a key. The review began at 2088df1.
 It read all of `internal/keys` but `migrate`, the log keeper, the key manager, the writer, the coordinator, the store and the pool's commands.
 It held that code against the design's rules, wrote attacks on real key managers and log keepers, and used the real commands.
 
-It found no way to slash a validator within the stated assumptions. It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
+It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
 
 ## Findings
 
@@ -40,7 +44,7 @@ These were read in the code. None was shown to slash a validator, or to lose or 
   An operator cannot tell the owner from a thief before it has read the notice, so any bounded room can be flooded. More places would only raise the rate that it takes.
   Today the flood must bring 16 new connections within the owner's two round trips, at every operator at once: `TestAConnectionOutlastsAllButOneRoomfulFromNewHosts`.
   A notice in the caller's first bytes would end this. But that changes the links' handshake, and lets any stranger cost 16 signature checks. We have not built it.
-- **`pool guardian` takes public keys on trust.** A mistyped key is found only when the old guardian is gone. The new keys could sign the mandate too.
+- **`pool guardian` does not prove that anybody can open the new keys.** A mistyped key is now refused by its checksum (`TestAMistypedGuardianKeyIsRefused`, which failed before). The new keys could sign the mandate too.
 
 ## What held
 
