@@ -240,6 +240,7 @@ pool/first_epoch goal_unreached         -DGOAL_ZERO
 
 deep_searches='
 recovery holds                 -DEPOCHS=4 -DSLOTS=1
+recovery holds                 -DHANDOVER -DEPOCHS=3 -DLAG=0
 recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
 recovery holds                 -DF=2 -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DF=2 -DEPOCHS=1

@@ -21,13 +21,12 @@ No scenario file has changed. All that has left `make test` is in `make scenario
 | A deposit that is in no batch; a thief's watermark on a finished import; a padded certificate fits; a replaced operator gets no seat | Each was lost in a merge of tests, or could no longer fail. | All four are back. |
 | `TestSevenOperators` | It would have passed with no erasure at all. | It wants at least one. |
 | `TestWrongFields`' sample | 5 cases, where it had 8. | `make sweeps` runs the 8. |
-| Spin: `EPOCHS=4 LAG=0` | It had left `make model`. | It is back. |
+| Spin: `EPOCHS=4 LAG=0`, and `HANDOVER EPOCHS=3 LAG=0` | The first had left `make model`, and the second the deep searches. | Both are back. The second holds in 41,716,259 states. |
 
 ## Weakened, and not restored
 
-The new rule 5 makes each search of `recovery.pml` up to 15 times larger, and four deep searches were dropped.
-`EPOCHS=3` and `F=2 HANDOVER SLOTS=1 LAG=0` are left out, as [the models' page](../../model/README.md) says.
-`HANDOVER EPOCHS=3 LAG=0` and `F=2 EPOCHS=4 SLOTS=1 LAG=0` have only narrower searches in their place.
+The new rule 5 makes a search of `recovery.pml` up to 15 times larger, and three deep searches are no longer run to the end:
+`EPOCHS=3`, `F=2 HANDOVER SLOTS=1 LAG=0` and `F=2 EPOCHS=4 SLOTS=1 LAG=0`. [The models' page](../../model/README.md) lists them as left out.
 
 ## Looser, because the rule has changed
 
@@ -44,6 +43,9 @@ The new rule 5 makes each search of `recovery.pml` up to 15 times larger, and fo
 | An old share is kept while the liar has no new one, in `TestSevenOperators` and `e2e/replace_test.go` | A member erases only on proofs from every new member. Both tests want a stored limit either way. |
 | Random histories allow two sharings for one list of members | Lost shares are dealt again to the same members. |
 | An import's certificate needs a threshold of receipts | One dead member must not block an import for good. A new test shows that the command is still done only once every member holds a share. |
+| The simulation's judge, after seeds 3734772404 and 8362298735, excuses a member whose local node fell silent under a clock that was far ahead | A node's last reading keeps its veto. The excuse lasts as long as the silence, though the veto ends after 32 slots. |
+| The log lets any past resharing be dealt again | A key whose only threshold is of an old generation must come back. Two new tests hold what the refusal protected. |
+| Drawn histories: the staker may also import again and add operators, and a takeover needs three serving operators | Commands alone must bring a validator back, and these are commands. Only a takeover that drops a key's entries excuses its stop, as that command warns. |
 
 ## As strict
 
