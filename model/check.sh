@@ -135,7 +135,12 @@ pool/takeover    holds
 pool/delay       holds
 pool/delay       holds                  -DTAKEOVER
 pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
+pool/delay       holds                  -DRIVAL
+pool/delay       holds                  -DRIVAL -DTAKEOVER
 pool/mandates    holds                  -DMANDATES=4
+pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
+pool/seats       holds
+pool/hot_key     holds
 pool/vote        agreement              -DPREPARE_TWICE
 pool/vote        agreement              -DPREPARE_IN_EARLIER_ROUND
 pool/vote        agreement              -DCOMMIT_IN_EARLIER_ROUND
@@ -180,9 +185,34 @@ pool/delay       cancellation_holds     -DUNSYNCED_CANCELLATION
 pool/delay       cancellation_holds     -DVOTERS_COUNT_AS_CANCELLED
 pool/delay       cancellation_holds     -DWAITS_OUTLAST_WITNESSES
 pool/delay       cancellation_holds     -DQUORUM_CANCELS
+pool/delay       delay_is_served        -DSTATUS_OF_OWN_BRANCH -DRIVAL
+pool/delay       delay_is_served        -DRETIRED_UNASKED -DRIVAL
+pool/delay       delay_is_served        -DRETIRED_UNASKED -DTAKEOVER
+pool/delay       delay_is_served        -DSILENCE_CANCELS -DRIVAL
+pool/delay       pool_can_cancel        -DCANCELS_ON_OWN_BRANCH -DRIVAL
+pool/delay       pool_can_cancel        -DRETIRED_UNTOLD -DRIVAL
 pool/delay       goal_unreached         -DGOAL_EFFECT
 pool/delay       goal_unreached         -DGOAL_EFFECT -DTAKEOVER
 pool/delay       goal_unreached         -DGOAL_CANCELLED
+pool/delay       goal_unreached         -DGOAL_CANCELLED -DRIVAL
+pool/seats       never_stuck            -DONLY_ADMITTED_ENDORSE
+pool/seats       no_way_back            -DANY_RETIRED_ENDORSES
+pool/seats       no_way_back            -DWITNESSES_STAY_RETIRED
+pool/seats       no_way_back            -DRETIRED_NEWCOMERS
+pool/seats       no_way_back            -DGIVEN_UP_KEY_RETURNS
+pool/seats       never_stuck            -DONLY_TWO_NEWEST_DEALT_AGAIN
+pool/seats       leavers_get_no_key     -DTHRESHOLD_MAY_HAVE_LEFT
+pool/seats       old_lists_stay_shut    -DOLD_LIST_WITH_LEAVERS
+pool/seats       no_way_back            -DOPEN_MOVE_UNCOUNTED
+pool/seats       goal_unreached         -DGOAL_RETIRED_WITNESS
+pool/seats       goal_unreached         -DGOAL_OLD_GENERATION
+pool/seats       goal_unreached         -DGOAL_LEAVERS_ARE_DEALT
+pool/hot_key     thief_is_shut_out      -DVOID_NOTICE_FORGOTTEN
+pool/hot_key     straggler_catches_up   -DSTRAGGLER_VOIDS_TOO
+pool/hot_key     thief_is_shut_out      -DVAULT_NOTES_NOTHING
+pool/hot_key     straggler_catches_up   -DHOT_KEY_BEFORE_GUARDIAN
+pool/hot_key     thief_is_shut_out      -DWARNED_STRAGGLER
+pool/hot_key     goal_unreached         -DGOAL_NO_HOT_KEY
 pool/takeover    fork_is_ended          -DANY_NUMBER
 pool/takeover    retired_guardian_fails -DGUARDIAN_OF_THE_KEPT_ENTRY
 pool/takeover    old_log_stands_still   -DVOTE_WHILE_WAITING
@@ -200,6 +230,8 @@ pool/handover    no_overlap             -DFEW_HANDOVERS
 pool/handover    no_overlap             -DMIXED_WATERMARKS
 pool/handover    no_overlap             -DNO_FORMER_CERTIFICATE
 pool/handover    no_overlap             -DUNDER_FORMER_WATERMARK
+pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCHS=2
+pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
 pool/handover    goal_unreached         -DGOAL_CERTIFICATE
 pool/resharing   never_stuck            -DSECOND_LIST

@@ -1,15 +1,16 @@
 # Models of the pool's log
 
-**2027-01-05 · commit c626399 · holds, after four fixes**
+**2027-01-05 · commits c626399 and 5f2a5a1 · holds, after five fixes**
 
 **Result:** The vote, the mandates, the delay, the takeover, the resharing and the pool-wide vouch hold in every state within the bounds.
 The first build (b29a852) had four gaps: two could get a validator slashed, and two let a thief pass a cancellation. All four are closed.
+A [second comparison](#the-second-comparison) found a fifth, in a cancellation on a rival branch. That is closed too.
 Each rule breaks a property when it is dropped, so no rule goes. [model/pool/README.md](../../model/pool/README.md) has the models and the state counts.
 
 ## What was run
 
-`model/check.sh --pool` runs 113 searches: 13 of the real rules, 84 with a rule weakened or an assumption broken, and 16 that find a run in which a case comes up.
-It took 53 s on 5 shared cores. Eight more searches in `recovery.pml` cover the pool-wide vouch, a generation's first epoch, and a second sharing.
+`model/check.sh --pool` runs 145 searches: 18 of the real rules, 106 with a rule weakened or an assumption broken, and 21 that find a run in which a case comes up.
+It took 72 s on 5 shared cores. Eight more searches in `recovery.pml` cover the pool-wide vouch, a generation's first epoch, and a second sharing.
 
 ## The four gaps
 
@@ -26,12 +27,36 @@ Each stays in the models as a switch.
 The first two cures cost little. Without source 0, a new generation is fenced only if its member has started since the last justified epoch, and a vouch mends that.
 The third costs an honest pool a second wait, if it replaces a witness while an admission waits.
 
+## The second comparison
+
+[The review](pool-log-review.md) and [the drawn histories](pool-histories.md) changed the rules after e2d0419. A checker who wrote neither the code nor the first models compared them again, up to 5f2a5a1.
+That added 32 searches, which take about 16 s on 5 cores.
+
+| Change | Model | Result |
+|---|---|---|
+| A takeover may name a retired operator that has a seat | `seats.pml`, which is new, and `delay.pml` | holds, if an open move counts as a seat |
+| Any generation may be dealt again, unless too many of its members have left | `seats.pml` | holds, on the same condition |
+| A share that comes after two later generations signs no duty | `handover.pml` with `DEALT_AGAIN` | holds |
+| A change of guardian, or a lost log, brings no replaced hot key back | `hot_key.pml`, which is new | holds, but not for a straggler |
+| The pool sees and cancels what waits on a rival branch | `delay.pml` with `RIVAL` | **failed**, and is fixed |
+| An import takes a threshold of receipts | none | only read; nothing found |
+
+**The fifth gap.** One honest operator shows a mandate on a rival branch, and is cut off before the cancellation reaches it.
+The command asked again, saw nothing waiting, and reported success. That operator and the thief's two could then carry the mandate out.
+It was seen in the code, and `SILENCE_CANCELS` confirmed it. `TestACancellationThatMissesTheRivalBranchFails` then printed "the pool has cancelled 1 mandates, and witness 2 has then voted for one".
+Since 5f2a5a1 the command fails unless each operator that showed the mandate holds the cancellation. The checker wrote that fix.
+
+**An open move is as good as a seat.** Retiring an operator closes no move that names it, so the hot key alone can still give it a share (`OPEN_MOVE_UNCOUNTED`).
+`pool replace` orders its leaver's moves anew, which makes this rare. The rule stays, and [safety.md](../../docs/safety.md#what-a-thief-can-do) now counts such an operator.
+
 ## What the rules do not survive
 
 - A fork of the log, together with a restored member and f liars, can get a reshared key slashed (`FORK`). A fork alone cannot.
 - A takeover that drops a sharing's entry can stall that resharing, or let a key be imported twice (`TAKEOVER_DROPS_THE_LIST`).
 - A pool-wide vouch while a member runs from a backup can get a validator slashed (`POOL_VOUCH_FOR_OLD_DISK`).
 - An operator that lacks a change of guardian follows the retired guardian's takeover, if that has 2f+1 endorsements (`GOAL_STRAGGLER_MISLED`).
+- A change of guardian can void the notice of a new hot key. An operator that has not held that change for the whole delay then obeys the replaced key, until the new guardian names another (`WARNED_STRAGGLER`).
+- The generation before the newest can be dealt again to 2f members that have left (`GOAL_LEAVERS_ARE_DEALT`).
 
 ## How the models were cut
 
@@ -46,6 +71,6 @@ The code drops only the earlier sharing, in the log's order. That order turned o
 ## What this does not show
 
 The models are written by hand, and were compared with the code by reading. Nothing checks that the two stay alike.
-The commands themselves are not modelled. A review then found that the cancel command could not name a mandate that waited only on another branch, which `delay.pml` takes for granted. That is [fixed](pool-log-review.md).
+The commands themselves are not modelled. A review then found that the cancel command could not name a mandate that waited only on another branch, which `delay.pml` took for granted. That is [fixed](pool-log-review.md), and now modelled.
 That the models' results add up to the whole is argued, and not searched. The README says what each assumes and leaves out.
 Only the vote, the delay and the handover were searched with seven members, and nothing with 10 or 13.

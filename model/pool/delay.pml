@@ -4,6 +4,7 @@
  * A thief has the hot key, the guardian's quorum, and THIEVES admitted operators. It wants one mandate to take effect.
  * That mandate is an admission, a new guardian or a shorter delay, which the witnesses must prepare a second entry for.
  * With TAKEOVER it is a takeover, which its own witnesses must endorse. The thief picks the witnesses.
+ * With RIVAL it waits only on a branch that the pool's copy lacks. The pool's branch may have retired any operator.
  *
  * The mandate counts as in effect at the first quorum, since rule 6 of the vote lets nobody stop it after that.
  * Votes of different rounds add up here, which only helps the thief. Nothing rests on agreement, so forks are covered.
@@ -38,6 +39,7 @@
 
 typedef Operator {
 	bool witness;
+	bool retired;   /* on the pool's branch */
 	bool holds;     /* it has the first entry, or the notice of the takeover */
 	byte age;       /* for how many ticks it has had that */
 	bool cancelled;
@@ -63,6 +65,27 @@ bool pool_can_cancel = true;    /* Nothing takes effect that the pool has cancel
 byte o, i, count, seated;
 #define me operators[o]
 
+/* The pool asks every operator, and fetches a mandate that its own copy does not have. */
+#if defined(STATUS_OF_OWN_BRANCH)
+#define isAsked(it) false
+#elif defined(RETIRED_UNASKED)
+#define isAsked(it) (!it.retired)
+#else
+#define isAsked(it) true
+#endif
+
+#ifdef RETIRED_UNTOLD
+#define isTold(it) (!it.retired)
+#else
+#define isTold(it) true
+#endif
+
+#ifdef RIVAL
+#define shows(it) (isAsked(it) && it.holds && (!it.cancelled || it.voted))
+#else
+#define shows(it) (isAsked(it) && it.holds)
+#endif
+
 /* Any admitted operators may become the witnesses, with no delay. A takeover names its witnesses once and for all. */
 inline changeWitnesses() {
 #ifdef TAKEOVER
@@ -82,7 +105,7 @@ inline tick() {
 	count = 0;
 	for (i : 0 .. HONEST - 1) {
 		operators[i].age = min(operators[i].age + operators[i].holds, DELAY);
-		count = count + operators[i].holds
+		count = count + shows(operators[i])
 	}
 	shownFor = min(shownFor + (count > 0), DELAY)
 }
@@ -106,8 +129,10 @@ inline voteForIt() {
 	me.voted = true
 }
 
-#ifdef CANCELLATION_NEEDS_ENTRY
+#if defined(CANCELLATION_NEEDS_ENTRY)
 #define cancellationCounts (!jammed)
+#elif defined(CANCELS_ON_OWN_BRANCH)
+#define cancellationCounts false
 #else
 #define cancellationCounts true
 #endif
@@ -120,7 +145,9 @@ inline hearCancellation() {
 
 inline cancelEverywhere() {
 	ordered && shownFor < DELAY ->
-	for (i : 0 .. HONEST - 1) { operators[i].cancelled = operators[i].cancelled || cancellationCounts }
+	for (i : 0 .. HONEST - 1) {
+		operators[i].cancelled = operators[i].cancelled || cancellationCounts && isTold(operators[i])
+	}
 	cancelledInTime = true
 }
 
@@ -138,6 +165,25 @@ inline reportCancelled() {
 	goal(shownFor == DELAY && liars == THIEVES);
 #endif
 	saidCancelled = true
+}
+
+/*
+ * The pool does not know a rival branch's witnesses, so it goes by the operators that have shown the mandate.
+ * Operator o may fall silent once it has been asked. The thief can then show it the mandate, and the delay begins anew.
+ */
+inline reportCancelledElsewhere() {
+	for (i : 0 .. HONEST - 1) {
+		require(i == o || operators[i].cancelled && !operators[i].voted)
+	}
+#ifndef SILENCE_CANCELS
+	require(!shows(me));
+#endif
+	require(ordered);
+#ifdef GOAL_CANCELLED
+	goal(shownFor == DELAY && me.witness && me.retired && me.holds);
+#endif
+	saidCancelled = saidCancelled || me.cancelled && !me.voted;
+	shownFor = 0
 }
 
 /* The thief keeps the last vote to itself for as long as it likes. */
@@ -169,8 +215,15 @@ active proctype steps() {
 		:: voteForIt()
 		:: hearCancellation()
 		:: cancelEverywhere()
+#ifdef RIVAL
+		:: reportCancelledElsewhere()
+#else
 		:: reportCancelled()
+#endif
 		:: takeEffect()
+#if defined(RIVAL) || defined(TAKEOVER)
+		:: !ordered -> me.retired = true
+#endif
 #ifdef CANCELLATION_NEEDS_ENTRY
 		:: jammed = true
 #endif

@@ -8,6 +8,7 @@
  * The state is that of the 2f+1 honest members. The f liars sign everything, so f+1 honest partials make a signature,
  * and f+1 honest handovers make a certificate. ../recovery.pml shows two things that are assumed here: a generation
  * does not conflict with itself, and a limit that passes rule 6 of recovery covers the member's own partials.
+ * With DEALT_AGAIN, members get shares of this generation long after it has ended.
  */
 #include "common.h"
 
@@ -47,6 +48,9 @@ typedef Member {
 	Mark partials; /* the lowest mark that its own partials lie under */
 	Mark limit;
 	byte list      /* the list that it has handed over to */
+#ifdef DEALT_AGAIN
+	; bool superseded
+#endif
 }
 
 Member members[HONEST];
@@ -100,6 +104,9 @@ inline sign() {
 	pickMembers();
 	require(count == F + 1);
 	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !isSet(me.limit) || covers(me.limit, mark)) }
+#if defined(DEALT_AGAIN) && !defined(SUPERSEDED_SIGNS)
+	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !me.superseded) }
+#endif
 	for (m : 0 .. HONEST - 1) {
 		if
 		:: has(chosen, m) -> raise(me.partials, mark)
@@ -184,6 +191,28 @@ inline learnCertificate() {
 	me.limit.target = (isSet(me.limit) -> min(me.limit.target, mark.target) : mark.target)
 }
 
+#ifdef DEALT_AGAIN
+/*
+ * The log has two later generations, which may be made up, and a member gets another share of this one.
+ * Once a successor has a certificate, any number of members may have lost their limits by then.
+ */
+inline getSupersededShare() {
+	require(isSet(own));
+	select (m : 0 .. HONEST - 1);
+	if
+	:: isSet(certified[1]) || isSet(certified[2]) -> clear(me.limit)
+	:: true
+	fi;
+#ifdef SUPERSEDED_BY_A_LIMIT
+	if
+	:: !isSet(me.limit) -> copy(me.limit, own)
+	:: else
+	fi;
+#endif
+	me.superseded = true
+}
+#endif
+
 inline checkCertificates() {
 	check(one_successor, !isSet(certified[1]) || !isSet(certified[2]));
 	for (i : 1 .. LISTS) {
@@ -197,7 +226,7 @@ inline checkCertificates() {
 
 /* A member that has a limit never reads its own partials again. Forgetting them merges states. */
 inline forget() {
-#ifndef LIMIT_FORGOTTEN
+#if !defined(LIMIT_FORGOTTEN) && !defined(DEALT_AGAIN)
 	for (m : 0 .. HONEST - 1) {
 		if
 		:: isSet(me.limit) -> clear(me.partials)
@@ -216,6 +245,9 @@ active proctype steps() {
 		:: isSet(own) -> sign()
 		:: collect()
 		:: learnCertificate()
+#ifdef DEALT_AGAIN
+		:: getSupersededShare()
+#endif
 #ifdef LIMIT_FORGOTTEN
 		/* The limit went with a sharing, an erased share or a dropped entry, or it was not synced. */
 		:: select (m : 0 .. HONEST - 1); clear(me.limit)
