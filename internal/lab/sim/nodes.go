@@ -70,6 +70,9 @@ func (m *machine) date(n node) time.Time {
 	return shown.Truncate(time.Second)
 }
 
+// vetoSlots is for how long a node that has fallen silent may keep its veto, by docs/safety.md.
+const vetoSlots = 32
+
 // nodeFaults returns the nodes' wrong clocks as the audit would count them, if it knew of several nodes.
 // An operator stops signing while any node's clock disagrees with its own, so that is a faulty clock of the operator's.
 // The fault lasts until the node's clock is next read, which each slot begins with. A silent node is no fault, since another one answers.
@@ -80,7 +83,8 @@ func (s *script) nodeFaults() (faults scenario.Faults) {
 			for _, f := range slices.Concat(n.faults.Doing(scenario.Clock), s.sharedWrongClocks(id, n)) {
 				for _, silence := range silences {
 					if silence.Touches(f.ToMS, f.ToMS+s.plan.SlotMS) {
-						f.ToMS = silence.ToMS
+						vetoEndsMS := silence.FromMS + (vetoSlots+1)*s.plan.SlotMS
+						f.ToMS = max(f.ToMS, min(silence.ToMS, vetoEndsMS))
 					}
 				}
 				f.Operator, f.OffsetMS, f.ToMS = id, s.plan.EndMS(), f.ToMS+s.plan.SlotMS
