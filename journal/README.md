@@ -97,6 +97,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the seven faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the four gaps that they closed |
 | **Speed** | |
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |

@@ -1,1 +1,107 @@
-# Drawn histories of the pool
+# The pool in drawn histories
+
+A directed test tries what its author thought of. `make histories` draws commands and faults instead, and runs the real coordinator, SQLite store, key managers, log keepers and chain followers through them in virtual time.
+Its author wrote none of those. The code is in [`internal/lab/histories`](../../internal/lab/histories/doc.go). A history takes about 0.6 s of one core.
+
+## What is drawn
+
+A history has 5 to 9 operators, 4 or 7 witnesses, and a few keys on committees of 4 or 7. In each of its 3 to 8 acts, up to three copies of the pool's folder run a command at once.
+
+| | |
+|---|---|
+| Commands | create, import, replace, refresh, resize, resume, discard, witnesses, add and vouch. One history in eight has a takeover that drops up to four entries |
+| The pool | crashes before or after any step, stands still for up to three epochs, loses some operators, is restored from any backup, or loses its store. Its requests may arrive after it has crashed |
+| Operators | crash before or after any step, or between two writes of the vault. They get back an old vault, an old log or both, have wrong clocks, lose their links, or leave for good |
+| Witnesses | lie, or lose votes in a restore. At most f do so for any one entry |
+| Beacon nodes | the pool's and the operators' lie in nine ways, past the checks of the beacon client. Finality comes and goes |
+| Cheats | one, or two where all committees have seven seats. They use the tricks of `lab/cheat`, vote for anything, hide locks, hand over against the rules, and lie about what they hold |
+
+## What is checked
+
+The checks read the vaults and the messages. They take no command's word.
+
+1. **No key has two signing committees.** Each generation has one list of members. Every vote that one generation could have signed lies under each low watermark of a later one. A cheat counts as signing with every share that it ever held.
+   No two entries get 2f + 1 commits for one place in the log, whether or not a writer hears those commits.
+2. **No key loses its threshold of live shares through a command.** That is checked at every change of a vault. A cheat's share does not count.
+3. **Once the faults end, commands bring back every key that has such a threshold**, from any one copy of the folder. If over f of its listed members are gone, the key must still exit.
+
+## What it found
+
+No history gave a key two committees, or lost one, inside the assumptions of [docs/safety.md](../../docs/safety.md). Seven faults left a validator or the log stopped for good. Each now has a directed test.
+
+| First seen in | Fault | Cure |
+|---|---|---|
+| 2 of 250 | A newcomer to an imported key got the first certificate, began a doppelganger check, and saw the committee's own votes. After the resharing no peer could overrule that | a resharing's certificate ends the check |
+| 1 of 250 | A takeover wanted four operators that answer, though three decide | the fourth may be silent |
+| 1 of 10,000 | `replace` retires an operator before its seats have moved. Two witnesses then died, and too few admitted operators were left for a takeover | a takeover may name a retired operator that still has a seat |
+| 3 of 10,000 | Two members were restored into an import's check, and saw their own committee. A second import was refused, since one member was gone and one could sign | a check may begin again whenever the committee cannot sign |
+| 1 of 10,000 | A second dealing of the generation before the newest was interrupted. Commands finished only the newest | they finish that one too |
+| 2 of 10,000 | The only threshold left was three or more generations old. Only the two newest could be dealt again, and the key could not even exit | any generation but the first can be dealt again |
+| 1 of 2,000 | A member stored its share after it had the certificate. The share stayed pending for good, yet counted as held, so nothing was dealt again | the certificate takes it when it comes again |
+
+**The sixth cure took three tries.** Members that lost a generation's shares have often lost its limit too, so new shares of a past generation must not sign.
+We first stored a limit for them. A review pointed out that a stored limit lets the next handover skip rule 6, so the share now carries a mark instead.
+A second review saw that a thief of the guardian could deal an old list to operators that have left. So a generation before the two newest is dealt only if none of its members has left.
+The Spin models cover only the two newest generations.
+
+**The test was wrong three times**, each time in what its staker does after the faults. No draw was narrowed.
+It demanded a takeover even with under three operators left in the pool; that now counts as a case, and excuses no stopped validator. It never imported a key again, as the status advises.
+And it ruled out a takeover too early: in 1 of 20,000 histories its first command finished a locked entry, which named two witnesses that had died since.
+
+## The sweep
+
+At `a63b8fb`: 20,000 histories, of which 1 failed. That was the test's third mistake. The sweep also fails if one of its cases never comes up. Some of them:
+
+| Case | Histories |
+|---|---|
+| two copies run at once | 18,528 |
+| three copies run at once | 7,639 |
+| a copy is restored from a backup | 16,966 |
+| two entries are proposed for one place | 5,938 |
+| two entries are proposed in one round | 2,673 |
+| a witness is asked to vote again after losing its vote | 851 |
+| a generation is dealt again | 1,564 |
+| a takeover drops a sharing or a watermark | 1,059 |
+| a cheat votes against the rules | 2,176 |
+| an operator loses a share in a restore | 8,808 |
+| an operator erases an old share | 7,026 |
+| a key signs after a resharing | 10,560 |
+| a key is stopped until commands bring it back | 1,462 |
+| a key has lost over f listed members, and exits | 38 |
+| a key has lost its threshold to faults | 3,286 |
+| each crash of the pool or an operator, at each of 16 steps | 57 to 1,175 |
+| each lie of a beacon node | 738 to 1,503 |
+
+## Outside the promises
+
+These are drawn and counted, and fail no history. docs/safety.md names each of the first four.
+
+| Case | Histories |
+|---|---|
+| over f former members cheat or lose their limits, and could sign on | 21 |
+| a fault takes new shares in the epoch of their proofs, and the old ones are erased | 22 |
+| a takeover drops an import, and the key gets a second committee | 12 |
+| a takeover drops a key's entries, and the key stays stopped | 29 |
+| under three serving operators are left, so the log has ended | 23 |
+
+## Planted bugs
+
+`make mutants` runs the histories against thirteen planted bugs. The seed is the first that caught the bug in one run.
+
+| Promise | Planted bug, and seed |
+|---|---|
+| one entry in each place | `log-no-lock` 10, `log-two-prepares` 17, `log-earlier-round` 33 |
+| one committee | `handover-before-the-limit` 2, `low-watermark-not-in-service` 2, `stored-limit-not-in-service` 3, `stored-limit-rises` 3, `refused-limit-ignored` 10 |
+| no loss | `logged-pending-share-dropped` 2, `erases-without-proofs` 4 |
+| commands mend | `never-dealt-again` 4, `log-writer-ignores-locks` 10, `no-later-watermark` 70 |
+
+Fourteen others survived 150 to 400 histories, and only their directed tests catch them. Most guard against a writer that lies or a disk that fails, and no history draws those:
+`log-small-quorum`, `log-old-prepares-unlock`, `log-judges-again`, `log-vote-not-saved`, `log-mandate-twice`, `log-mandate-stays-open`, `few-proofs`, `limit-with-any-source`, `watermark-under-the-limit` and `promises-the-asked-limit`.
+The rest need faults to meet more closely than they did: `erases-on-a-threshold`, `erases-on-old-proofs`, `two-lists-of-members` and `takeover-drops-shares`.
+
+## What it does not show
+
+- The operators have no engine. A stand-in applies rule 6 of `core/recovery` with the true epoch and source, so the fence and `FirstEpoch` are not tested here.
+- The pool's clock is always right, and the pool never crashes inside a write to its store. The operators' logs are on a real file system, so a crash does not lose their unsynced writes.
+- A seed fixes the draws and the keys, but not Go's scheduler or the order of maps. So a failure may need several runs of its seed, and the test prints the story of each history that fails.
+  The three seeds of `make test` passed 100 runs of 100.

@@ -200,9 +200,17 @@ func (w *world) mendLog(run func(task) error) {
 	if err == nil {
 		err = run(vouch)
 	}
-	if err != nil {
-		w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
+	if err == nil {
+		return
 	}
+	// A command first finishes a locked entry, and that one may name witnesses which have gone since.
+	var lostNow bool
+	w.locked(func() { lostNow = !stuck && w.overFGone(w.log.latest.Witnesses.IDs()) })
+	if lostNow {
+		w.mendLog(run)
+		return
+	}
+	w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
 }
 
 func refreshSome(keys []tbls.PublicKey) task {
