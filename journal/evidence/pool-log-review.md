@@ -1,10 +1,14 @@
 # A review of the pool's log
 
+**2027-01-05 · commit 0bedc59 · holds**
+
+**Result:** The review found no way to slash a validator within the stated assumptions. It made ten findings that tests show, and all ten are fixed.
+
 A reviewer who wrote none of it tried to slash, lose, stop and steal a key. The review began at 2088df1.
 It read all of `internal/keys` but `migrate`, the log keeper, the key manager, the writer, the coordinator, the store and the pool's commands.
 It held that code against the design's rules, wrote attacks on real key managers and log keepers, and used the real commands.
 
-It found no way to slash a validator within the stated assumptions. It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
+It found three ways past the delay's safeguard, two to misuse the guardian, and several to lose or stall a key.
 
 ## Findings
 
@@ -37,7 +41,7 @@ These were read in the code, and have no test. None was shown to slash a validat
 - **An entry that was locked before a new hot key, and that confirms a new guardian, voids that key's notice.** The old hot key then counts again. Every command says so, and the new guardian can name another key at once.
 - **A share with two later generations in the log gets its own low watermark as its limit.** That assumes a certificate of the first of those, and a thief of the guardian can log both with none.
   A late certificate then stores a limit in the past, and the next handover is not held against rule 6.
-- **`pool guardian` takes public keys on trust.** A mistyped key is found only when the old guardian is gone. The new keys could sign the mandate too.
+- **`pool guardian` does not prove that anybody can open the new keys.** A mistyped key is now refused by its checksum (`TestAMistypedGuardianKeyIsRefused`, which failed before). The new keys could sign the mandate too.
 
 ## What held
 
