@@ -273,14 +273,17 @@ func (m *mover) runAndSurvey(jobs []*job) error {
 // surveyRivalsChanges asks the members about the validators that another copy of the pool has changed meanwhile.
 // By the members' earlier answers, the new shares of those validators would look lost.
 func (m *mover) surveyRivalsChanges() error {
-	changed := filter(m.changedSinceSurvey(), func(v *validator) bool {
-		last := m.lastJob(v.Ticket)
-		return last == nil || last.generation < newest(v)
-	})
+	changed := filter(m.changedSinceSurvey(), func(v *validator) bool { return !m.justDone(v) })
 	if len(changed) == 0 || m.ctx.Err() != nil {
 		return nil
 	}
 	return m.survey(m.ctx, changed)
+}
+
+// justDone reports whether this command has finished a validator's newest generation.
+func (m *mover) justDone(v *validator) bool {
+	last := m.lastJob(v.Ticket)
+	return last != nil && last.err == nil && last.generation == newest(v)
 }
 
 // discountFailedDealers counts as silent each member that claims a share, and has just failed to deal it. If that leaves
@@ -353,8 +356,7 @@ func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error)
 // nextMove returns the move that a validator needs next. It returns no members if the validator needs none.
 func (m *mover) nextMove(v *validator) (generation uint32, members []cluster.OperatorID, err error) {
 	last := m.lastJob(v.Ticket)
-	justDone := last != nil && last.err == nil && last.generation == newest(v)
-	if lost, found := m.generationToDealAgain(v); found && !justDone {
+	if lost, found := m.generationToDealAgain(v); found && !m.justDone(v) {
 		return lost, v.Generations[lost].Members, nil
 	}
 	if m.lacksCertificate(v) {
