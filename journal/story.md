@@ -86,5 +86,5 @@ We also mended two losses of the move to CBOR: [signed records outlive a version
 **11. One log for the pool.** Each copy of a pool's folder had its own memory. With every operator honest, two copies could give one key to two committees, and a thief of both the pool's keys had every whole key in under a second.
 Now each decision is an entry in [one log](decisions/pool-log.md), on which witnesses vote. Our first rule for that vote failed in a model, and [the models](evidence/pool-models.md) of the second closed four more gaps.
 The guardian stays offline, and a new operator gets no share before a delay has passed. [Members](decisions/members-rules.md) erase an old share only on proof of the new ones, and [the pool's store](decisions/pool-commands.md) is only a cache.
-[A review](evidence/pool-log-review.md) made ten findings, and [drawn histories](evidence/pool-histories.md) of commands and faults found more. [A check of the changed tests](evidence/changed-tests.md) restored some that the rewrite had weakened, and one of those then failed.
+[A review](evidence/pool-log-review.md) led to thirteen fixes, and [drawn histories](evidence/pool-histories.md) of commands and faults to seven more. [A check of the changed tests](evidence/changed-tests.md) restored some that the rewrite had weakened, and one of those then failed.
 The price is that a pool's changes wait while over f witnesses are down, and that making keys costs more CPU and memory.

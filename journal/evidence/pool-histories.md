@@ -1,5 +1,9 @@
 # The pool in drawn histories
 
+**2027-01-05 · commit e9e7dac · holds**
+
+**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed.
+
 A directed test tries what its author thought of. `make histories` draws commands and faults instead, and runs the real coordinator, SQLite store, key managers, log keepers and chain followers through them in virtual time.
 Its author wrote none of those. The code is in [`internal/lab/histories`](../../internal/lab/histories/doc.go). A history takes about 0.6 s of one core.
 

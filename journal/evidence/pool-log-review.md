@@ -1,8 +1,8 @@
 # A review of the pool's log
 
-**2027-01-05 · commit 0bedc59 · holds**
+**2027-01-05 · commit e0e84b2 · holds**
 
-**Result:** The review found no way to slash a validator within the stated assumptions. It made ten findings that tests show, and all ten are fixed.
+**Result:** The review found no way to slash a validator within the stated assumptions. Thirteen findings are fixed, each with a test. [What is left](#left-as-it-is) is listed.
 
 A reviewer who wrote none of it tried to slash, lose, stop and steal a key. The review began at 2088df1.
 It read all of `internal/keys` but `migrate`, the log keeper, the key manager, the writer, the coordinator, the store and the pool's commands.
