@@ -30,7 +30,10 @@ FIRST_SCENARIOS := tiny|kill-power-loss
 FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn
 
 # These try many seeds, or every step of a command. `make sweeps` runs them, so that `make test` fits two cores.
-SWEEPS := ^TestPromisesHold.|^TestOneSeedGivesOneTrace|^TestNoCrash|MoreRightHeads|^TestEachFaultShowsInEachView
+sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSecondImport WrongFields$$ \
+	ACommitteeNamesMoreRightHeads ACommitteeThatIsStoppedAndStarted EachFaultShowsInEachView AddingAndRemovingNodes \
+	APlanThatComesAfterTheDecision ASnapshotOfAProcessThatCarriedOn ASnapshotsClockThatIsPutRight SeedsThat
+SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
 TEST_LOGS   = runs/$@
@@ -38,10 +41,11 @@ start-logs  = rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/te
 go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/testsummary
 summarise   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json
 
+# A larger heap spares the compiler and the tests much of their garbage collection.
 test: ## unit tests, the simulation, whole operators in virtual time, and a few scenarios as real processes
 	@$(start-logs)
 	@status=0; \
-	$(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...) || status=1; \
+	GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...) || status=1; \
 	echo "A few scenarios follow, in real time: about a minute."; \
 	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)') || status=1; \
 	$(summarise) && exit $$status

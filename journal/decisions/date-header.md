@@ -70,3 +70,11 @@ Other proxies that replace the header go unnoticed.
 
 A snapshot whose monotonic clock ran on looks like a sleep, unless it missed a timer by a second. Waking several times a second would shorten that gap, and would cost CPU in every slot. We did not build it.
 [safety.md](../../docs/safety.md#snapshots) has the whole promise.
+
+## A later finding: a snapshot that sleeps through its own correction
+
+In seed 8000000420, two members were resumed 3.3 s behind, near an epoch's edge. Their clocks were put right while they slept, since by their own clocks the edge was still over 3 s away.
+They noticed the step only in the next epoch, and lost that epoch. Nothing was slashable.
+
+An operator now also looks at its wall clock every 250 ms, through the 2 s before the edge's last 3 s. Nine seconds would cover more, but took a quiet operator from 9 to 12.5 wake-ups a slot in the test of its rest, which allows 10.
+So a snapshot of over 5 s that is put right at such a moment can still cost an epoch.

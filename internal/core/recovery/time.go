@@ -33,6 +33,10 @@ const (
 	edgeLength       = 3 * time.Second
 	edgePause        = 50 * time.Millisecond
 	edgeRequestPause = 190 * time.Millisecond
+	// A resumed snapshot's clock is behind, and does not know that the edge is near.
+	// So for approachLength before that, our wall clock is looked at every approachPause.
+	approachLength = 2 * time.Second
+	approachPause  = 250 * time.Millisecond
 	// A wall clock that is far off is looked at every farOffPause, since it may be put right at any moment.
 	// Around the last moment at which that costs no epoch, it is looked at every lastChancePause.
 	farOffPause     = 100 * time.Millisecond
@@ -380,6 +384,8 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	case m.someNodeIsFarOff():
 		wait = min(wait, farOffPause)
 	}
+	untilApproach := m.untilEdge() - approachLength
+	wait = min(wait, max(untilApproach, approachPause))
 	return min(wait, max(m.untilEdge(), edgePause))
 }
 

@@ -203,6 +203,12 @@ func TestASilentNodeOnAMachineWithAWrongClockCountsAsAWrongClock(t *testing.T) {
 	runSeeds(t, 3_734_772_404, 1, 1)
 }
 
+// Two snapshots of 3.3 s are resumed near an epoch's edge. Their clocks are put right while the processes sleep.
+func TestASnapshotsClockThatIsPutRightBeforeTheEdgeCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 8_000_000_420, 1, 1)
+}
+
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
 // The other two are asked for a signing limit at once, and once gave one that was too low.
 func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
