@@ -50,7 +50,7 @@ And it ruled out a takeover too early: in 1 of 20,000 histories its first comman
 
 ## The sweep
 
-At `a63b8fb`: 20,000 histories, of which 1 failed. That was the test's third mistake. The sweep also fails if one of its cases never comes up. Some of them:
+At `a63b8fb`: 20,000 histories, of which 1 failed. That was the test's third mistake. That commit had only the first try at the sixth cure; with the last, at `e9e7dac`, 1,500 of 1,500 passed. The sweep also fails if one of its cases never comes up. Some of them:
 
 | Case | Histories |
 |---|---|
