@@ -55,6 +55,7 @@ func (r *run) outranDisk(p *signed) string {
 }
 
 // cameLate excuses a partial whose sender or receiver was faulty for its slot.
+// Real packets can be under way for long, so with them the moment at which the partial left counts.
 func (r *run) cameLate(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
 	due := r.dueMS(p)
@@ -63,8 +64,18 @@ func (r *run) cameLate(p *signed) string {
 		return unhealthy(f) && f.Touches(r.cluster.StartMS(slot)-r.cluster.SlotMS, r.cluster.DueMS(slot))
 	}
 	for _, got := range p.receipts {
-		if got.atMS > limit && !slices.ContainsFunc(r.faults[p.from], excuses) && !slices.ContainsFunc(r.faults[got.by], excuses) {
-			return fmt.Sprintf("which reached operator %d %d ms after the deadline though neither was faulty", got.by, got.atMS-due)
+		moment := got.atMS
+		verb := "reached"
+		if got.sentMS != 0 && r.scenario.RealPackets() {
+			moment = got.sentMS
+			verb = "left for"
+		}
+		if moment <= limit {
+			continue
+		}
+		if !slices.ContainsFunc(r.faults[p.from], excuses) && !slices.ContainsFunc(r.faults[got.by], excuses) {
+			return fmt.Sprintf("which %s operator %d %d ms after the deadline though neither was faulty",
+				verb, got.by, moment-due)
 		}
 	}
 	return ""

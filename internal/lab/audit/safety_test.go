@@ -134,6 +134,12 @@ func TestUnsafeRelease(t *testing.T) {
 	late := func(ms int64, more func(*fixture)) func(*fixture) {
 		return func(f *fixture) { f.release(1, vote(1), ms, 2); more(f) }
 	}
+	sent := func(ms int64, lossPercent float64) func(*fixture) {
+		return func(f *fixture) {
+			f.scenario.Network.LossPercent = lossPercent
+			f.release(1, vote(1), limit+500, 2).SentMS = at(1, ms)
+		}
+	}
 	unsafe := []Rule{UnsafeRelease}
 	tryEach(t, 4, []planted{
 		{"killed all window", during(scenario.Kill, 0, deadlineMS, 0), unsafe},
@@ -161,6 +167,12 @@ func TestUnsafeRelease(t *testing.T) {
 			f.fault(2, scenario.Clock, at(0, 0), at(2, 0)).OffsetMS = 2000
 		}), unsafe},
 		{"late", late(limit+1, func(*fixture) {}), unsafe},
+		{"sent in time, over real packets", sent(limit, 1), nil},
+		{"sent late, over real packets", sent(limit+1, 1), unsafe},
+		{"sent in time, with no real packets to blame", sent(limit, 0), unsafe},
+		{"late over real packets, with no stamp", late(limit+1, func(f *fixture) {
+			f.scenario.Network.LossPercent = 1
+		}), unsafe},
 		{"nearly late", late(limit, func(*fixture) {}), nil},
 		{"late from a slow sender", late(limit+1, during(scenario.Slow, 0, 1, 9000)), nil},
 		{"late to a receiver paused after the deadline", late(limit+1, func(f *fixture) {

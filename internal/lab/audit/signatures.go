@@ -26,8 +26,9 @@ type claim struct {
 
 // sighting is one arrival of a signature.
 type sighting struct {
-	atMS int64
-	by   uint32
+	atMS   int64
+	by     uint32
+	sentMS int64 // 0 if the record does not say
 }
 
 // signed is a signature, or a partial one, on a known message.
@@ -53,7 +54,7 @@ func (r *run) loadSignatures(dir string) error {
 		if i == 0 {
 			errs[i] = record.Submissions.Each(dir, func(s record.Submission) {
 				if v := r.byIndex[s.Validator]; v != nil && s.Message != nil {
-					v.add(claim{theChain, s.Message, string(s.Signature)}, sighting{s.AtMS, theChain})
+					v.add(claim{theChain, s.Message, string(s.Signature)}, sighting{atMS: s.AtMS, by: theChain})
 				}
 			})
 			return
@@ -61,7 +62,7 @@ func (r *run) loadSignatures(dir string) error {
 		file := files[i-1]
 		errs[i] = file.Each(func(p record.Partial) {
 			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && v.hasMember(p.From) {
-				v.add(claim{p.From, p.Message, string(p.Signature)}, sighting{p.AtMS, file.Receiver})
+				v.add(claim{p.From, p.Message, string(p.Signature)}, sighting{p.AtMS, file.Receiver, p.SentMS})
 			}
 		})
 	})

@@ -54,6 +54,11 @@ func Gather(dir string, folders []string, outside string) error {
 	if err := coverOnce(s.Plan, g.hosts); err != nil {
 		return fmt.Errorf("give each host's record folder once: %w", err)
 	}
+	if s.stampsPartials() {
+		if err := stampPartials(dir); err != nil {
+			return fmt.Errorf("adding sent_ms to the partials: %w", err)
+		}
+	}
 	g.run.BaitsServed = uint64(g.chain.Stats.BaitsServed)
 	g.run.ChainCPUS = g.chain.CPUS
 	g.run.UnitMS /= float64(len(g.hosts))

@@ -66,7 +66,7 @@ func Host(ctx context.Context, cfg HostConfig) error {
 		return err
 	}
 	defer group.Close()
-	if err := runHost(ctx, cfg, s, group); err != nil {
+	if err := runHost(ctx, cfg, s, group, new(plainFabric)); err != nil {
 		return err
 	}
 	return cfg.handIn(ctx, s)
@@ -110,6 +110,7 @@ type host struct {
 	HostConfig
 	setup     *setup
 	group     *machine.Group
+	fabric    fabric
 	journal   *journal
 	past      *history // of this run, before a power cut
 	members   map[uint32]*member
@@ -121,13 +122,13 @@ type host struct {
 	fail      context.CancelCauseFunc
 }
 
-func runHost(ctx context.Context, cfg HostConfig, s *setup, group *machine.Group) (err error) {
+func runHost(ctx context.Context, cfg HostConfig, s *setup, group *machine.Group, over fabric) (err error) {
 	lock, err := disk.Lock(filepath.Join(cfg.Record, hostDir))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	h := &host{HostConfig: cfg, setup: s, group: group}
+	h := &host{HostConfig: cfg, setup: s, group: group, fabric: over}
 	if h.journal, h.past, err = openJournal(cfg.Record); err != nil {
 		return err
 	}
@@ -260,6 +261,7 @@ func (h *host) setUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	h.fabric.start(zero)
 	if err := h.confirmChainSpec(ctx, identities); err != nil {
 		return err
 	}
@@ -277,7 +279,7 @@ func (h *host) askCounters(ctx context.Context) map[uint32]counted {
 		if !h.members[id].awake() {
 			return nil
 		}
-		if report, err := statusOf(ctx, h.members[id].dir()); err == nil {
+		if report, err := h.members[id].status(ctx); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
 			counters[id] = counted{report.Counters, report.Total.Reasons}

@@ -99,8 +99,35 @@ func (m *member) kill(f planned) (then func()) {
 		if f.Graceful { // the process may sign until it exits
 			at = time.Now()
 		}
-		return errors.Join(m.host.noteBegan(f, at), m.unpublish(), m.damage(f))
+		return errors.Join(m.host.noteBegan(f, at), m.unpublish(), m.damage(f), m.move(f))
 	})
+}
+
+// move gives an operator that is down a new address, if its kill says so. As a person would, move changes the
+// operator's own record and settings. Nobody else is told.
+func (m *member) move(f planned) error {
+	if !f.Move {
+		return nil
+	}
+	address, err := m.host.fabric.move(m.id)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(m.dir(), operator.ConfigFile)
+	config, err := operator.LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	config.Listen = operator.ListenFor(address)
+	if err := config.Save(path); err != nil {
+		return err
+	}
+	cmd := exec.Command(m.host.Programs.Splitkey, "record", "--dir", m.dir(), "--address", address)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for the launcher alone
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("moving operator %d: %w: %s", m.id, err, output)
+	}
+	return nil
 }
 
 // restart is the step that ends a kill.
@@ -229,7 +256,11 @@ func (m *member) spawn(dir, name string, syncedCopy faults.SyncedCopy) (_ *proce
 	if dir != m.dir() {
 		owner = machine.Nobody // a twin is another process, and has no right to pinned cores
 	}
-	child, err := m.host.group.Start(cmd, owner)
+	var child *machine.Process
+	err = m.host.fabric.enter(m.id, func() (err error) {
+		child, err = m.host.group.Start(cmd, owner)
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("starting operator %s: %w", name, err)
 	}

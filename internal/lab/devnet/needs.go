@@ -15,6 +15,9 @@ const (
 	diskOfSeat      = 2 << 10 // its folder holds the whole committee's keys
 	diskOfPartial   = 700
 	spareFiles      = 32
+
+	// filesOfNamespace are the launcher's for one operator: mostly the sockets and pipes on the way to its beacon node.
+	filesOfNamespace = 40
 )
 
 // workload is what the plan asks of each operator, by id.
@@ -49,6 +52,9 @@ func (l workload) needs(operators Range, noPartials bool) machine.Needs {
 	needs := machine.Needs{
 		OpenFilesEach: spareFiles + 4*int64(operators.size()), // the launcher's, or the chain's
 		ReservedCores: mostCoresPinned(faults),
+	}
+	if l.plan.RealPackets() {
+		needs.OpenFilesEach += filesOfNamespace * int64(operators.size())
 	}
 	epochs := int64(l.plan.Slots/l.plan.SlotsPerEpoch + 1)
 	for id := range operators.each {

@@ -27,20 +27,32 @@ type briefing struct {
 	Chain      string
 	Zero       time.Time          // when measured slot 0 begins, if the host knows yet
 	Record     string             // the folder for its partials; empty to leave them out
+	Sent       string             // the folder for the partials that it sends; empty to leave them out
 	SyncedCopy faults.SyncedCopy  // empty for a twin, which no kill touches
 	Adversary  *adversaryBriefing // for a Byzantine operator
 }
 
 // needsSeams reports whether an operator cannot run as the plain `splitkey run`.
 func (s *setup) needsSeams(id uint32) bool {
-	return !s.NoPartials || s.Plan.Network.MaxRTTMS() > 0 || slices.ContainsFunc(s.Plan.Faults.Of(id), faults.InProcess)
+	timetable := s.timetable(id)
+	return !s.NoPartials || timetable.Network.MaxRTTMS() > 0 || len(timetable.Faults) > 0
+}
+
+// timetable returns what the seams of an operator must do. Where real packets carry the network's delays and faults,
+// the seams leave those out.
+func (s *setup) timetable(id uint32) *faults.Timetable {
+	own := s.Plan.Faults.Of(id).Where(faults.InProcess)
+	t := &faults.Timetable{Operator: id, Faults: own, Network: s.Plan.Network, SlotMS: s.Plan.SlotMS}
+	if s.Plan.RealPackets() {
+		t.Faults = slices.DeleteFunc(own, faults.OnNetwork)
+		t.Network = scenario.Default().Network
+	}
+	return t
 }
 
 func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
-	plan := h.setup.Plan
-	own := plan.Faults.Of(id).Where(faults.InProcess)
 	b := briefing{
-		Timetable:  &faults.Timetable{Operator: id, Faults: own, Network: plan.Network, SlotMS: plan.SlotMS},
+		Timetable:  h.setup.timetable(id),
 		Chain:      h.setup.Chain,
 		Zero:       h.zero,
 		SyncedCopy: syncedCopy,
@@ -48,7 +60,10 @@ func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
 	if !h.setup.NoPartials {
 		b.Record = h.Record
 	}
-	if len(own.Doing(scenario.Lie)) > 0 {
+	if h.setup.stampsPartials() {
+		b.Sent = h.path(sentDir)
+	}
+	if len(b.Timetable.Faults.Doing(scenario.Lie)) > 0 {
 		b.Adversary = h.adversaryBriefing()
 	}
 	return b
@@ -98,21 +113,34 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 	}
 	seams.Links = b.Timetable.Links(p2p.Open)
 	if b.Record != "" {
-		partials, err := record.CreatePartials(b.Record, b.Timetable.Operator) // unbuffered, so it needs no closing
+		keep, err := b.keepPartials(b.Record, fail)
 		if err != nil {
 			return seams, err
 		}
-		seams.Links = faults.Tap(seams.Links, func(received ...record.Partial) {
-			if err := partials.Append(received...); err != nil {
-				fail(fmt.Errorf("recording partials: %w", err))
-			}
-		})
+		seams.Links = faults.Tap(seams.Links, keep)
+	}
+	if b.Sent != "" {
+		keep, err := b.keepPartials(b.Sent, fail)
+		if err != nil {
+			return seams, err
+		}
+		seams.Links = faults.TapSent(seams.Links, b.Timetable.Operator, keep)
 	}
 	if b.Adversary == nil {
 		return seams, nil
 	}
 	err := b.Adversary.wrap(&seams, b.Timetable, log)
 	return seams, err
+}
+
+// keepPartials starts a file of partials in dir, and returns what adds to it.
+func (b *briefing) keepPartials(dir string, fail func(error)) (func(...record.Partial), error) {
+	file, err := record.CreatePartials(dir, b.Timetable.Operator) // unbuffered, so it needs no closing
+	return func(partials ...record.Partial) {
+		if err := file.Append(partials...); err != nil {
+			fail(fmt.Errorf("recording partials: %w", err))
+		}
+	}, err
 }
 
 // learnStart asks the chain until it knows when slot 0 begins, and starts the timetable.

@@ -44,6 +44,10 @@ type Placement struct {
 
 // Prepare writes the folders for a run over several machines. Operator i listens on basePort + i.
 func Prepare(ctx context.Context, job Job, chainAddress string, hosts []Placement, basePort int) error {
+	if job.Plan.RealPackets() || len(job.Plan.Moves()) > 0 {
+		return errors.New("only `devnet run` can make loss_percent, uplink_mbit, nat and move: " +
+			"use that command, or remove them")
+	}
 	if _, _, err := net.SplitHostPort(chainAddress); err != nil {
 		return fmt.Errorf("the chain's address must be HOST:PORT: %w", err)
 	}

@@ -9,8 +9,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/packets"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -29,23 +29,30 @@ func Run(ctx context.Context, job Job, programs Programs) (err error) {
 	if err := workloadOf(job.Plan).needs(everyone(job.Plan), job.NoPartials).Check(job.Dir); err != nil {
 		return err
 	}
-	ports, err := machine.ReservePorts(1 + job.Plan.Operators)
+	ports, err := machine.ReservePorts(1 + job.Plan.Operators + len(job.Plan.Moves()))
 	if err != nil {
 		return err
 	}
 	defer ports.Close()
-	if err := prepare(ctx, job, ports.Addresses[0], ports.Addresses[1:]); err != nil {
+	chainAddress := ports.Addresses[0]
+	over, addresses, err := openFabric(job.Plan, chainAddress, ports.Addresses[1:])
+	if err != nil {
+		return err
+	}
+	defer over.close()
+	if err := prepare(ctx, job, chainAddress, addresses); err != nil {
 		return err
 	}
 	debug.FreeOSMemory() // the dealer's is of more use to the operators
-	if err := launch(ctx, job, programs); err != nil {
+	if err := launch(ctx, job, programs, over); err != nil {
 		return err
 	}
+	over.report(job.Out)
 	return Gather(job.Dir, []string{job.Dir}, "")
 }
 
 // launch runs the chain as a child, and is itself the host of every operator.
-func launch(ctx context.Context, job Job, programs Programs) error {
+func launch(ctx context.Context, job Job, programs Programs, over fabric) error {
 	s, err := loadSetup(job.Dir)
 	if err != nil {
 		return err
@@ -78,11 +85,12 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	if job.DKG {
 		cfg.whenChainKnown = func() error { return giveGenesisToPool(job.Dir) }
 		cfg.whenAllUp = func(ctx context.Context) error {
-			if err := createKeys(ctx, job, s.network(), sockets.TCP); err != nil {
+			if err := createKeys(ctx, job, s.network(), over.socketsOf(packets.Pool)); err != nil {
 				return err
 			}
 			debug.FreeOSMemory()
-			if first, err := monitor.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile)); err == nil {
+			first, err := monitor.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile))
+			if err == nil && !s.Plan.RealPackets() { // no browser can reach into a namespace
 				say(job.Out, "Operator 1's status page, while this runs: %s", first.URL())
 			}
 			return startChain()
@@ -90,7 +98,7 @@ func launch(ctx context.Context, job Job, programs Programs) error {
 	} else if err := startChain(); err != nil {
 		return err
 	}
-	if err := runHost(ctx, cfg, s, group); err != nil {
+	if err := runHost(ctx, cfg, s, group, over); err != nil {
 		return err
 	}
 	select {

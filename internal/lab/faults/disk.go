@@ -30,7 +30,7 @@ type faultyFS struct {
 func (f faultyFS) full() bool { return len(f.timetable.Active(scenario.FullDisk)) > 0 }
 
 // stall comes before the real fsync, so that nothing is durable while the operator waits.
-func (f faultyFS) stall() { time.Sleep(f.timetable.delay(scenario.SlowDisk)) }
+func (f faultyFS) stall() { time.Sleep(f.timetable.Delay(scenario.SlowDisk)) }
 
 func (f faultyFS) Create(name string) (disk.File, error) {
 	if f.full() {

@@ -119,7 +119,7 @@ func TestOverlappingSlowDisksAddUp(t *testing.T) {
 
 func TestDelayEndsASlotAfterItsEvent(t *testing.T) {
 	timetable := during(scenario.Fault{Do: scenario.Slow, Details: scenario.Details{DelayMS: 5 * hourMS}})
-	if delay := timetable.delay(scenario.Slow); delay > time.Hour+time.Second || delay < 50*time.Minute {
+	if delay := timetable.Delay(scenario.Slow); delay > time.Hour+time.Second || delay < 50*time.Minute {
 		t.Errorf("delay is %v", delay)
 	}
 }

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -66,15 +65,13 @@ func (l *links) Frame(from p2p.ID, frame []byte) {
 		l.arrive(from, frame, time.Now())
 		return
 	}
-	network := l.timetable.Network
-	jitter := time.Duration(rand.Float64() * network.JitterMS * float64(time.Millisecond))
-	l.route(from).in.push(frame, network.OneWay(uint32(from), l.timetable.Operator)+jitter)
+	l.route(from).in.push(frame, l.timetable.Network.DrawOneWay(uint32(from), l.timetable.Operator))
 }
 
 // arrive tells a tap when the frame came off the link, which is long ago if this process was paused meanwhile.
 func (l *links) arrive(from p2p.ID, frame []byte, at time.Time) {
 	switch t, tapped := l.Handler.(tap); {
-	case l.timetable.cutOff(from, scenario.DirectionIn):
+	case l.timetable.CutOff(uint32(from), scenario.DirectionIn):
 	case tapped:
 		t.frameAt(from, frame, at)
 	default:
@@ -85,7 +82,7 @@ func (l *links) arrive(from p2p.ID, frame []byte, at time.Time) {
 func (l *links) Send(to p2p.ID, frame []byte) {
 	if l.slow {
 		out := l.route(to).out
-		if delay := l.timetable.delay(scenario.Slow); delay > 0 || !out.idle() {
+		if delay := l.timetable.Delay(scenario.Slow); delay > 0 || !out.idle() {
 			out.offer(frame, delay)
 			return
 		}
@@ -94,7 +91,7 @@ func (l *links) Send(to p2p.ID, frame []byte) {
 }
 
 func (l *links) leave(to p2p.ID, frame []byte) {
-	if !l.timetable.cutOff(to, scenario.DirectionOut) {
+	if !l.timetable.CutOff(uint32(to), scenario.DirectionOut) {
 		l.Links.Send(to, frame)
 	}
 }
@@ -104,7 +101,8 @@ func (l *links) Close() error {
 	return l.Links.Close()
 }
 
-// cutOff reports whether frames in this direction go nowhere now.
-func (t *Timetable) cutOff(peer p2p.ID, direction string) bool {
-	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition), func(f scenario.Fault) bool { return f.CutsOff(uint32(peer), direction) })
+// CutOff reports whether the traffic with a peer, in this direction, goes nowhere now.
+func (t *Timetable) CutOff(peer uint32, direction string) bool {
+	cuts := func(f scenario.Fault) bool { return f.CutsOff(peer, direction) }
+	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition), cuts)
 }

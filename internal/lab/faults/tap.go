@@ -27,6 +27,35 @@ func (t tap) frameAt(from p2p.ID, frame []byte, at time.Time) {
 	t.Handler.Frame(from, frame)
 }
 
+// TapSent passes the attestation and block partials of each frame that the operator sends to keep, before the frame
+// leaves. In those partials AtMS is that moment, and To is set.
+func TapSent(open Opener, self uint32, keep func(...record.Partial)) Opener {
+	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) {
+		links, err := open(cfg, handler)
+		if err != nil {
+			return nil, err
+		}
+		return sentTap{links, p2p.ID(self), keep}, nil
+	}
+}
+
+type sentTap struct {
+	p2p.Links
+	self p2p.ID
+	keep func(...record.Partial)
+}
+
+func (t sentTap) Send(to p2p.ID, frame []byte) {
+	partials := partialsIn(t.self, frame, time.Now())
+	for i := range partials {
+		partials[i].To = uint32(to)
+	}
+	if len(partials) > 0 {
+		t.keep(partials...)
+	}
+	t.Links.Send(to, frame)
+}
+
 func partialsIn(from p2p.ID, frame []byte, at time.Time) []record.Partial {
 	decoded, _, err := wire.Decode(frame)
 	partials, ok := decoded.(*wire.Partials)

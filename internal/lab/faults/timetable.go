@@ -22,10 +22,15 @@ type Timetable struct {
 // InProcess reports whether a fault needs a seam.
 func InProcess(f scenario.Fault) bool {
 	switch f.Do {
-	case scenario.Isolate, scenario.Partition, scenario.Slow, scenario.SlowDisk, scenario.FullDisk, scenario.Clock, scenario.Lie:
+	case scenario.SlowDisk, scenario.FullDisk, scenario.Clock, scenario.Lie:
 		return true
 	}
-	return f.Disk == scenario.DiskPowerLoss
+	return OnNetwork(f) || f.Disk == scenario.DiskPowerLoss
+}
+
+// OnNetwork reports whether a fault drops or delays traffic. With real packets, such a fault needs no seam.
+func OnNetwork(f scenario.Fault) bool {
+	return f.Do == scenario.Isolate || f.Do == scenario.Partition || f.Do == scenario.Slow
 }
 
 // Start says when measured slot 0 begins. Until then no fault is in force.
@@ -48,9 +53,9 @@ func (t *Timetable) active(do ...scenario.Action) (active scenario.Faults, nowMS
 
 func (t *Timetable) has(do ...scenario.Action) bool { return len(t.Faults.Doing(do...)) > 0 }
 
-// delay adds up the delays of one action that are in force. No delay lasts more than a slot beyond its event,
+// Delay adds up the delays of one action that are in force. No delay lasts more than a slot beyond its event,
 // because by then the audit counts the operator as healthy.
-func (t *Timetable) delay(do scenario.Action) time.Duration {
+func (t *Timetable) Delay(do scenario.Action) time.Duration {
 	active, nowMS := t.active(do)
 	var sum, lastMS int64
 	for _, f := range active {

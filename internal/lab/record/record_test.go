@@ -16,7 +16,11 @@ import (
 var (
 	vote     = duty.Attestation{Slot: 9, Index: 1, Head: duty.Root{1}, Source: duty.Checkpoint{Epoch: 1}, Target: duty.Checkpoint{Epoch: 2}}
 	header   = duty.Header{Slot: 9, Proposer: 4, ParentRoot: duty.Root{1}, StateRoot: duty.Root{2}, BodyRoot: duty.Root{3}}
-	partials = []Partial{{1, 2, Attestation, 4, vote, Hex{5}}, {2, 3, Proposal, 4, header, Hex{6}}, {3, 3, Proposal, 4, nil, Hex{7}}}
+	partials = []Partial{
+		{1, 2, Attestation, 4, vote, Hex{5}, 0, 0},
+		{2, 3, Proposal, 4, header, Hex{6}, 1, 0},
+		{3, 3, Proposal, 4, nil, Hex{7}, 0, 2},
+	}
 )
 
 func must(t testing.TB, err error) {

@@ -50,6 +50,9 @@ type Partial struct {
 	Validator duty.ValidatorIndex `json:"validator"`
 	Message   duty.Message        `json:"message"` // nil if the receiver never learnt it
 	Signature Hex                 `json:"signature"`
+
+	SentMS int64  `json:"sent_ms,omitempty"` // when it left the sender; only with real packets
+	To     uint32 `json:"to,omitempty"`      // only in the sender's own notes, from which SentMS is taken
 }
 
 // anyMessage has the fields of both kinds of message, so that a line is parsed in one pass.

@@ -20,6 +20,9 @@ const (
 	maxSkew       = 1000
 	maxWeight     = 1e12
 	maxFaults     = 1_000_000
+
+	leastUplinkMbit = 0.001
+	maxUplinkMbit   = 1_000_000
 )
 
 func (s *Scenario) check() error {
@@ -122,10 +125,18 @@ func (n Network) check() error {
 			return err
 		}
 	}
-	return within("jitter_ms", n.JitterMS, 0, maxSlotMS)
+	if n.UplinkMbit != 0 {
+		if err := within("uplink_mbit (0 for no limit)", n.UplinkMbit, leastUplinkMbit, maxUplinkMbit); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(within("jitter_ms", n.JitterMS, 0, maxSlotMS), within("loss_percent", n.LossPercent, 0, 100))
 }
 
 func (s *Scenario) checkTimes(e Event) error {
+	if e.Do == NAT && (e.At != 0 || e.For != nil || e.Every != nil) {
+		return errors.New("nat lasts the whole run: give it `at: 0`, and neither for nor every")
+	}
 	if err := within("at", e.At, 0, maxSlots); err != nil { // one past the last slot never happens
 		return err
 	}

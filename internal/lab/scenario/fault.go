@@ -20,6 +20,7 @@ const (
 	Lie        Action = "lie"
 	LateBlock  Action = "late_block"
 	Pin        Action = "pin"
+	NAT        Action = "nat"
 	Fork       Action = "fork"
 	Bait       Action = "bait"
 	Reshuffle  Action = "reshuffle"
@@ -56,6 +57,7 @@ var actions = map[Action]struct {
 	Lie:        {countsAs: Byzantine, keys: []string{"how"}},
 	LateBlock:  {keys: []string{"lag_ms"}},
 	Pin:        {keys: []string{"cores"}},
+	NAT:        {},
 	Fork:       {countsAs: Faulty},
 	Bait:       {countsAs: Faulty, keys: []string{"with"}},
 	Reshuffle:  {wholeChain: true},
@@ -124,6 +126,7 @@ type Details struct {
 	Disk       string  `yaml:"disk,omitempty" json:"disk,omitempty"`
 	StaleSlots float64 `yaml:"stale_slots,omitempty" json:"stale_slots,omitempty"`
 	Graceful   bool    `yaml:"graceful,omitempty" json:"graceful,omitempty"` // a kill by SIGTERM
+	Move       bool    `yaml:"move,omitempty" json:"move,omitempty"`         // back at a new address
 	Direction  string  `yaml:"direction,omitempty" json:"direction,omitempty"`
 	DelayMS    int64   `yaml:"delay_ms,omitempty" json:"delay_ms,omitempty"`
 	OffsetMS   int64   `yaml:"offset_ms,omitempty" json:"offset_ms,omitempty"`

@@ -121,26 +121,18 @@ func notBuilt(name, feature string) error {
 }
 
 func (n *Network) read(node *yaml.Node) error {
-	var lossPercent, uplinkMbit float64
-	_, err := fields{"rtt_ms": &n.RTTMS, "jitter_ms": &n.JitterMS, "loss_percent": &lossPercent, "uplink_mbit": &uplinkMbit}.read(node)
-	switch {
-	case err != nil:
-		return err
-	case lossPercent != 0:
-		return notBuilt("loss_percent", "the loss of real packets")
-	case uplinkMbit != 0:
-		return notBuilt("uplink_mbit", "a limit on real packets")
-	}
-	return nil
+	_, err := fields{
+		"rtt_ms": &n.RTTMS, "jitter_ms": &n.JitterMS, "loss_percent": &n.LossPercent, "uplink_mbit": &n.UplinkMbit,
+	}.read(node)
+	return err
 }
 
 func (e *Event) read(node *yaml.Node) error {
 	var who yaml.Node
-	var move bool
 	all := fields{"at": &e.At, "for": &e.For, "every": &e.Every, "who": &who, "do": &e.Do}
 	details := fields{
 		"disk": &e.Disk, "stale_slots": &e.StaleSlots, "graceful": &e.Graceful, "direction": &e.Direction, "delay_ms": &e.DelayMS,
-		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With, "move": &move,
+		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With, "move": &e.Move,
 	}
 	maps.Copy(all, details)
 	given, err := all.read(node)
@@ -151,12 +143,6 @@ func (e *Event) read(node *yaml.Node) error {
 		if details[key] != nil && e.Do.Known() && !slices.Contains(actions[e.Do].keys, key) {
 			return fmt.Errorf("the key %q does not go with `do: %s`: remove it", key, e.Do)
 		}
-	}
-	if e.Do == "nat" {
-		return notBuilt("`do: nat`", "an operator behind NAT")
-	}
-	if move {
-		return notBuilt("move", "a restart at a new address")
 	}
 	if e.Do == Kill && e.Disk == "" {
 		e.Disk = DiskIntact

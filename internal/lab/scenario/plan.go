@@ -40,8 +40,35 @@ func (s *Scenario) Plan() (*Plan, error) {
 		}
 	}
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
+	if err := p.checkReachable(); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
+
+// leastReachable is how many operators a run with NAT must leave for the others to call.
+const leastReachable = 2
+
+func (p *Plan) checkReachable() error {
+	if len(p.Faults.Doing(NAT)) == 0 {
+		return nil
+	}
+	touched := map[uint32]bool{}
+	_, faults := p.Faults.SplitHealthyClocks(p.SlotMS)
+	for _, f := range faults {
+		if f.Do == NAT || f.Do.CountsAs() != Healthy {
+			touched[f.Operator] = true
+		}
+	}
+	if free := p.Operators - len(touched); free < leastReachable {
+		return fmt.Errorf("with nat, %d operators must be free of nat, of move and of every other fault, and %d are: "+
+			"raise operators, or give the events fewer", leastReachable, free)
+	}
+	return nil
+}
+
+// Moves returns the kills after which an operator is at a new address.
+func (p *Plan) Moves() Faults { return p.Faults.Where(func(f Fault) bool { return f.Move }) }
 
 // Byzantine returns the operators that are Byzantine at any time of the run.
 func (p *Plan) Byzantine() map[uint32]bool { return p.Faults.Byzantine(p.SlotMS) }

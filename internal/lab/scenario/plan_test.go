@@ -206,3 +206,21 @@ func TestHealthyClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestNATLeavesTwoOperatorsFree(t *testing.T) {
+	for event, allowed := range map[string]bool{
+		"{who: {ids: [1]}, do: pause}":                        true,
+		"{who: all, do: late_block, lag_ms: 5}":               true,
+		"{who: all, do: clock, offset_ms: 5}":                 true,
+		"{who: {ids: [3]}, do: nat}":                          false,
+		"{who: {ids: [3]}, do: pause}":                        false,
+		"{who: {ids: [3]}, do: kill, for: 1, move: true}":     false,
+		"{who: {ids: [3]}, do: lie, how: silent, at: 63.999}": false,
+	} {
+		const shape = "validators: 4\noperators: 4\ncommittee_sizes: {4: 1}\n"
+		_, err := parse(t, shape+"events: [{who: {ids: [1, 2]}, do: nat}, "+event+"]").Plan()
+		if allowed != (err == nil) {
+			t.Errorf("%s: got %v", event, err)
+		}
+	}
+}

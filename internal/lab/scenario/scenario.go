@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -40,10 +41,13 @@ type Scenario struct {
 	Events         []Event `yaml:"events"`
 }
 
-// Network gives the delays between operators.
+// Network gives the conditions between operators.
 type Network struct {
 	RTTMS    [][]float64 `yaml:"rtt_ms,flow"` // between regions
 	JitterMS float64     `yaml:"jitter_ms"`   // random extra on each one-way trip
+
+	LossPercent float64 `yaml:"loss_percent"` // see LossShare
+	UplinkMbit  float64 `yaml:"uplink_mbit"`  // what one operator can send to all the others together; 0: no limit
 }
 
 // Event is something that happens to some operators, or to the chain. Its times are in slots.
@@ -155,6 +159,26 @@ func (n Network) Region(operator uint32) int { return int(operator) % len(n.RTTM
 // OneWay returns the delay from one operator to another, before jitter.
 func (n Network) OneWay(from, to uint32) time.Duration {
 	return time.Duration(n.RTTMS[n.Region(from)][n.Region(to)] / 2 * float64(time.Millisecond))
+}
+
+// DrawOneWay returns the delay of one trip from one operator to another, with its jitter.
+func (n Network) DrawOneWay(from, to uint32) time.Duration {
+	return n.OneWay(from, to) + time.Duration(rand.Float64()*n.JitterMS*float64(time.Millisecond))
+}
+
+// LossShare returns the share of the packets from one operator to another that are lost.
+// Packets are lost between regions, and not inside one. With only one region, every path loses them.
+func (n Network) LossShare(from, to uint32) float64 {
+	if len(n.RTTMS) > 1 && n.Region(from) == n.Region(to) {
+		return 0
+	}
+	return n.LossPercent / 100
+}
+
+// RealPackets reports whether the scenario's network can be made only of real packets.
+func (s *Scenario) RealPackets() bool {
+	hasNAT := slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == NAT })
+	return s.Network.LossPercent > 0 || s.Network.UplinkMbit > 0 || hasNAT
 }
 
 // MaxRTTMS returns the longest that a round trip can take, jitter included.
