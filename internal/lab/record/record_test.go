@@ -19,7 +19,7 @@ var (
 	partials = []Partial{
 		{1, 2, Attestation, 4, vote, Hex{5}, 0, 0},
 		{2, 3, Proposal, 4, header, Hex{6}, 1, 0},
-		{3, 3, Proposal, 4, nil, Hex{7}, 0, 2},
+		{3, 3, Proposal, 4, nil, Hex{7}, 0, 0},
 	}
 )
 
@@ -39,6 +39,9 @@ func TestKeysAreTheFormats(t *testing.T) {
 		`{"kind":"proposal","validator":1,"slot":2}`:                                                Duty{Proposal, 1, 2},
 		`{"at_ms":3,"from":3,"kind":"proposal","validator":4,"message":null,"signature":"0x07"}`:    partials[2],
 		`{"at_ms":1,"kind":"proposal","validator":2,"message":null,"signature":"0x","verdict":"a"}`: Submission{1, Proposal, 2, nil, nil, "a"},
+		`{"at_ms":2,"from":0,"kind":"proposal","validator":0,"message":null,"signature":"0x","sent_ms":1}`: Partial{
+			AtMS: 2, Kind: Proposal, SentMS: 1,
+		},
 		`{"operator":1,"do":"kill","from_ms":2,"to_ms":3,"disk":"empty"}`: scenario.Fault{
 			Operator: 1, Do: scenario.Kill, FromMS: 2, ToMS: 3, Details: scenario.Details{Disk: scenario.DiskEmpty},
 		},
