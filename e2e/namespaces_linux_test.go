@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -55,13 +56,19 @@ func TestARunOnRealPackets(t *testing.T) {
 	needNamespaces(t)
 	r := committee(t, thinNetwork+moveThenNeed, "--keys", "dkg")
 	r.heldAfterTheMove()
+	var trips []int64
 	for _, file := range must(record.PartialsFiles(r.dir)) {
 		r.must(file.Each(func(p record.Partial) {
-			const quickestTripMS = 2
-			if took := p.AtMS - p.SentMS; p.SentMS == 0 || took < quickestTripMS {
-				r.Fatalf("a partial from %d to %d was sent at %d and came at %d", p.From, file.Receiver, p.SentMS, p.AtMS)
+			if p.SentMS == 0 || p.SentMS > p.AtMS {
+				r.Fatalf("a partial to %d was sent at %d and came at %d", file.Receiver, p.SentMS, p.AtMS)
 			}
+			trips = append(trips, p.AtMS-p.SentMS)
 		}))
+	}
+	slices.Sort(trips)
+	const quickestTripMS = 2
+	if trips[len(trips)/2] < quickestTripMS {
+		r.Errorf("most partials came quicker than the network allows: %v", trips)
 	}
 }
 

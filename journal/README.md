@@ -63,6 +63,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
 | [third-edition](decisions/third-edition.md) | late, empty and orphaned blocks in the lab, and where the scenario format is open |
 | [virtual-time](decisions/virtual-time.md) | whole operators and a pool inside a test; the bugs of a handover that only they catch |
+| [real-packets](decisions/real-packets.md) | lost packets, thin uplinks and NAT in the lab, and how the product does on them before any cure |
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
 | [tests-that-fit](decisions/tests-that-fit.md) | tests that a small machine cannot fail |
 | [ten-minutes](decisions/ten-minutes.md) | the earlier way to fit the tests onto two cores (replaced by the one above) |
