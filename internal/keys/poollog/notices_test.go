@@ -224,8 +224,23 @@ func TestATakeoverNeedsTheGuardianAndItsOwnWitnesses(t *testing.T) {
 	earlier := r.takeover(4, firstFour, newGuardian)
 	later := r.takeover(4, otherFour, newGuardian)
 	r.must(r.Offer([]Decided{endorsed(later, 1, 2, 3), endorsed(earlier, 1, 2, 3)}))
+	expect(t, r.Hear(earlier), "or a later one")
 	if state := r.State(); !slices.Equal(state.Witnesses.IDs(), otherFour) || state.HotKey.Key != newHotKey {
 		t.Errorf("the witnesses are %v, and the hot key is %v", state.Witnesses.IDs(), state.HotKey)
+	}
+}
+
+func TestAnOfferOfJunkTakeoversIsNotCheckedToItsEnd(t *testing.T) {
+	r := newReplica(t)
+	junk := endorsed(r.takeover(0, firstFour, testpool.HotKey), 1, 2, 3)
+	good := testpool.Decide(r.State(), r.mandate(admitNine))
+	r.must(r.Offer([]Decided{junk, junk, good}))
+	if r.State().Height != 0 {
+		t.Error("it has read on after two takeovers that do not verify")
+	}
+	r.must(r.Offer([]Decided{junk, good}))
+	if r.State().Height != 1 {
+		t.Error("one takeover that it cannot verify has kept the entries out")
 	}
 }
 
@@ -265,5 +280,20 @@ func TestATakeoverEndsAFork(t *testing.T) {
 	}
 	if _, err := Fold(kept.definition, forked.disk.Entries); err != nil {
 		t.Error(err)
+	}
+}
+
+// The pool retires an operator before its seats have moved. If the witnesses are then lost, it may be needed again.
+func TestATakeoverMayNameARetiredOperatorOnlyWhileThatHasASeat(t *testing.T) {
+	r := withKey(t)
+	r.order(Order{Witnesses: ids{1, 2, 7, 8}})
+	r.order(Order{Retire: ids{3, 4, 5}})
+	r.refuses(r.mandate(Order{Witnesses: ids{1, 2, 3, 8}}), "cannot be a witness")
+	expect(t, r.Hear(r.takeover(4, otherFour)), "op5 is retired")
+	takeover := r.takeover(4, ids{1, 2, 3, 8})
+	r.must(r.Hear(takeover))
+	r.must(r.Offer([]Decided{endorsed(takeover, 1, 2, 3)}))
+	if state := r.State(); state.Takeover == 0 || !state.Admitted(3) || state.Admitted(4) {
+		t.Errorf("the takeover's number is %d, and these are retired: %v", state.Takeover, state.Retired)
 	}
 }

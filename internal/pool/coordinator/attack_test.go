@@ -179,6 +179,22 @@ func TestAThiefSetsNoWatermarkOnAnImport(t *testing.T) {
 	})
 }
 
+func TestAThiefRaisesNoWatermarkOfAFinishedImport(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		c := *w.pool.Validators()[0]
+		c.LowWatermark = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+		thief := w.hotKey()
+		_ = thief.append(poollog.Change{Watermarks: outcomes(&c)})
+		_ = thief.commit(&c)
+		o := w.done(w.importKeys(keys, 0))
+		if got := w.lowWatermarkAt(1, keys).Target; got != 13 || o.Epoch != 13 {
+			w.Errorf("the members sign from epoch %d, and the pool is told %d", got, o.Epoch)
+		}
+	})
+}
+
 func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()
@@ -338,5 +354,18 @@ func TestAnotherPoolCannotTakeAnOperatorsID(t *testing.T) {
 		if got := w.signers(w.pool.Validators()[0]); len(got) != 4 || len(o.Blamed) > 0 {
 			w.Errorf("no member is faulty, yet only %v hold a share\n%v", got, o)
 		}
+	})
+}
+
+func TestAnotherTicketWithItsKeyCanBeDiscarded(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		funded := w.create(four)[0]
+		squat := poollog.Outcome{Ticket: w.mandated(four).Ticket, PublicKey: funded.PublicKey, Sharing: manifest.Digest{1}}
+		w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{squat}}))
+		must(w.pool.Discard(w.Context()))
+		if validators := w.status().Validators; len(validators) != 1 || !validators[0].CanSign() {
+			w.Errorf("the status has %d validators", len(validators))
+		}
+		w.done(w.pool.Replace(w.Context(), 4, 5))
 	})
 }

@@ -2,18 +2,20 @@ package coordinator_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
+
+// The stride is odd, so that it meets both requests and answers.
+var crashStride = flag.Int("crash-stride", 3, "crash at every so many steps; `make key-faults` crashes at each")
 
 // crash happens at a given step of one party.
 // A step is a message to or from the pool, or an operation on the party's vault.
@@ -47,16 +49,7 @@ func (c crash) during(w *world, command func()) (happened bool) {
 		}
 		return nil
 	}
-	var idle atomic.Bool // the target's last request changes nothing, so a crash there is like one at its next step
-	w.hooks(nil, func(of id, toPool bool, b []byte) error {
-		if of == target.record.ID && !toPool {
-			idle.Store(asksFor(b, keyapi.Greet.Name) || asksFor(b, keyapi.Standing.Name))
-		}
-		if idle.Load() {
-			return step(0)
-		}
-		return step(of)
-	})
+	w.hooks(nil, func(of id, _ bool, _ []byte) error { return step(of) })
 	if c.victim != 0 {
 		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
 	}
@@ -82,7 +75,7 @@ func everyCrash(t *testing.T, operators int, victims []id, try func(*world, cras
 		t.Run(fmt.Sprint("victim ", victim), func(t *testing.T) {
 			t.Parallel()
 			step := 0
-			for more := true; more && !t.Failed(); step++ {
+			for more := true; more && !t.Failed(); step += *crashStride {
 				t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
 					shape{operators: operators, capacity: 1}.run(t, func(w *world) {
 						more = try(w, crash{victim, step})

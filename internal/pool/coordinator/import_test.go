@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -218,4 +219,72 @@ func TestNoKeyIsImportedWhileTooFewWitnessesAnswer(t *testing.T) {
 		w.refused("too few of the pool's witnesses", err)
 		w.oneCommittee(keys[0].Secret.PublicKey())
 	})
+}
+
+// interruptedImport imports a key, and loses the certificate before any member has it.
+func (w *world) interruptedImport(keys []coordinator.WholeKey) *manifest.Certificate {
+	c := w.uncommitted(keys)
+	w.reopen(nil)
+	return c
+}
+
+// The entry has fixed the list of members, so no other operator can take the dead one's place in the import.
+func TestAnInterruptedImportOutlivesOneMember(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		keys := oneKey()
+		dead := w.interruptedImport(keys).Members[0].ID
+		w.nodes[dead].kill()
+		must(w.importKeys(keys, 100))
+		w.pass(100 - w.epoch())
+		w.clearDoppelgangerChecks()
+		w.done(w.pool.Replace(w.Context(), dead))
+		w.allCanExit(1)
+	})
+}
+
+func TestAThiefsWatermarksBlockNoImport(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		c := w.interruptedImport(keys)
+		thief := w.hotKey()
+		for thief.append(poollog.Change{Watermarks: slices.Repeat(outcomes(c), 31)}) == nil {
+		}
+		w.done(w.importKeys(keys, 101))
+		w.allCanExit(1)
+	})
+}
+
+// An import's certificate needs only a threshold of receipts. The command must not call that done.
+func TestAnImportIsDoneOnlyOnceEveryMemberHoldsAShare(t *testing.T) {
+	for name, test := range map[string]func(*world, []coordinator.WholeKey) *coordinator.Outcome{
+		"a member fails in the first dealing": func(w *world, keys []coordinator.WholeKey) (o *coordinator.Outcome) {
+			w.cutAt(keyapi.Store.Name, []id{4}, func() { o = must(w.importKeys(keys, 100)) })
+			return o
+		},
+		"a member is dead": func(w *world, keys []coordinator.WholeKey) *coordinator.Outcome {
+			w.nodes[4].kill()
+			return must(w.importKeys(keys, 100))
+		},
+		"a member has lost its share": func(w *world, keys []coordinator.WholeKey) *coordinator.Outcome {
+			w.interruptedImport(keys)
+			w.losePending(4)
+			return must(w.importKeys(keys, 100))
+		},
+		"a member dies after an interruption": func(w *world, keys []coordinator.WholeKey) *coordinator.Outcome {
+			w.interruptedImport(keys)
+			w.losePending(4)
+			w.nodes[4].kill()
+			return must(w.importKeys(keys, 100))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				keys := oneKey()
+				o := test(w, keys)
+				if o.Err() == nil && len(w.signers(w.pool.Validators()[0])) < 4 {
+					w.Errorf("only %v hold the key, and the command says %q", w.signers(w.pool.Validators()[0]), o)
+				}
+			})
+		})
+	}
 }
