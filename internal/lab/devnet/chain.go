@@ -91,7 +91,8 @@ func runSlots(ctx context.Context, s *setup, client *chain.Client, out io.Writer
 	if err != nil {
 		return result, err
 	}
-	say(out, "All operators are ready. Slot 0 begins in %.0f s, and %d slots take %v", time.Until(zero).Seconds(), s.Plan.Slots, millis(s.Plan.EndMS()))
+	say(out, "All operators are ready. Slot 0 begins in %.0f s, and %d slots take %v",
+		time.Until(zero).Seconds(), s.Plan.Slots, millis(s.Plan.EndMS()))
 	result = chainResult{Run: s.ID, ReadyMS: ready.UnixMilli(), ZeroMS: zero.UnixMilli()}
 	if err := machine.SleepUntil(ctx, zero.Add(-millis(measuringLeadMS))); err != nil {
 		return result, err

@@ -23,7 +23,7 @@ const (
 	heartbeatFile                             = "host/heartbeat"
 	liesFile                                  = "host/lies"
 	scratchDir                                = "host/scratch" // synced copies, stale copies and twins, while the run lasts
-	sentDir                                   = "host/sent"    // with real packets, the partials that each operator sent, until Gather has used them
+	sentDir                                   = "host/sent"    // the senders' notes, until Gather has made sent_ms of them
 	logsDir                                   = "logs"
 )
 
