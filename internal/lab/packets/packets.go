@@ -72,7 +72,12 @@ func Open(plan *scenario.Plan) (*Network, error) {
 func (n *Network) Host(id uint32) *Host { return n.hosts[id] }
 
 // Start says when measured slot 0 begins, from which the plan's events count.
+// Start also clears the counts, since a set-up takes all the cores that it can get.
 func (n *Network) Start(zero time.Time) {
+	c := &n.counts
+	for _, count := range []*atomic.Int64{&c.delivered, &c.late, &c.lost, &c.overflowed, &c.cutOff, &c.unasked} {
+		count.Store(0)
+	}
 	for _, h := range n.hosts {
 		h.timetable.Start(zero)
 	}

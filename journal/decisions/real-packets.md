@@ -1,0 +1,58 @@
+# Real packets in the lab
+
+## The problem
+
+The devnet delayed whole frames inside the receiver. Its links had no window, no loss and no bandwidth, and every operator could reach every other.
+So the lab could not show what a real network does to large blocks, to the tail of the latency, or to operators at home. No cure could be measured.
+
+The scenario format asks for IP packets of at most 1,500 bytes under the kernel's own TCP and UDP, with each operator in a network namespace of its own.
+The kernel that we work on has namespaces, veth and TUN, but no netem.
+
+## The options
+
+Only the last one was built. The others were weighed on paper, so they have no numbers.
+
+| Option | Against it |
+|---|---|
+| A model of TCP's window and loss in the seam | It would measure our model. It cannot judge a cure that uses UDP, or that changes a socket's options |
+| veth and a bridge, with netem, tbf and nftables | No netem here. Named namespaces and rules outlive a SIGKILL. Each event of a scenario needs a command, run on time |
+| The same, with vde's `wirefilter` for the delay | Two more processes for each operator. One delay for a host's whole link, where `rtt_ms` has one for each pair of regions |
+| **One TUN device in each namespace, and a router in the launcher** | Each packet passes through a Go process, which a busy machine can make late. NAT is our own code, and not the kernel's |
+
+The router needs no program but ours. It reads the same timetable as the seams, so `isolate`, `partition` and `slow` fall on every packet, whatever transport or relay a cure will use.
+Its namespaces have no names and end with their last process, so there is no clean-up that could be missed. To keep its weakness in sight, each run counts the packets that came over 10 ms late.
+
+## Smaller choices
+
+- **The beacon node** is behind a TCP relay on each namespace's loopback. Blocks of 3 MB then stay out of the router, and the operator's settings stay as they were.
+- **`sent_ms`** could have travelled in a trailer on each frame. That would change the bytes whose cost we measure. So senders note their partials, and the notes are matched after the run.
+- **NAT** is the strictest common kind: a new port for each flow, open only to the address and port that were called. A cure that passes needs no luck with punching holes.
+- **A move alone needs no namespace.** The operator gets a new port on loopback, and the old one refuses calls. With real packets it gets a new IP address, and the old one is silent.
+- **The set-up** used to wait for every link. Two operators behind NAT never link today, so it now starts without such links after 15 s. Otherwise there would be no record to judge.
+
+Where the format is open, we read it so:
+
+- Loss "between regions" spares two operators of one region. A scenario with only one region loses packets on every path, or the key would do nothing.
+- An uplink queues for at most 100 ms, and counts whole IP packets.
+- The pool is no operator. Nothing delays its packets, but it cannot get through NAT.
+- The "other faults" of which two operators must be free are the events that count as faulty or Byzantine.
+
+## Is the lab true?
+
+`go test ./e2e/ -run TestPackets -v`, through the kernel's sockets, while other work kept all 32 cores busy:
+
+| Asked for | Measured |
+|---|---|
+| round trips of 10, 30 and 200 ms | medians of 11.6, 31.6 and 201.5 ms; with no delay, 0.02 to 0.05 ms |
+| 3% loss | 313 and 298 of 10,000 datagrams, one figure for each way; 0 inside a region |
+| an uplink of 10 Mbit/s | three receivers of UDP got 10.00 Mbit/s together; TCP carried 9.50 Mbit/s, in packets of at most 1,500 bytes |
+| NAT | no call got in by TCP or UDP, from an operator, the pool or another NAT; answers did |
+
+Five bugs were planted together, to see the tests fail: half the loss, twice the delay, an uplink 14% too fast, a NAT that admits anybody at an open port, and an `isolate` that ignores the receiver. Each failed its test.
+
+What the lab still assumes: losses are independent, where real ones come in bursts. Nothing limits a downlink, and nothing reorders. There is no IPv6.
+TCP uses the machine's congestion control, which was BBR for all figures here. Most Linux machines use CUBIC, which a loss slows more.
+
+## Before any cure
+
+RESULTS
