@@ -6,6 +6,7 @@ Each entry opens with two lines. The first gives the date and the commit at whic
 The second gives the result. A note on a later change names that change's own commit or entry.
 Every hash is a commit of this repository, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
 The entries use today's words and paths. Quoted output, and commands in an account of a past run, are as they were at the time.
+Older entries speak of the pool's *registry* (its own list of operators and validators) and *inventory* (asking every operator what it holds). [The pool's log](decisions/pool-log.md) has replaced both.
 
 ## Decisions
 
@@ -17,17 +18,17 @@ One entry for each design decision: the problem, every option tried with its num
 | **Safety** | |
 | [epoch-plan](decisions/epoch-plan.md) | what a restarted operator may sign, against a rival rule |
 | [lowest-source](decisions/lowest-source.md) | a way back from a plan that was never used: reports, confirmations that bind, and the vouch |
-| [time](decisions/time.md) | which clocks count, and reading a beacon node's from the Date header |
+| [time](decisions/time.md) | which clocks count, and our first way to read a beacon node's from the Date header (that way is replaced by the next) |
 | [date-header](decisions/date-header.md) | why we no longer estimate a clock from that header; spares' vetoes; what is promised of snapshots |
 | [a-nodes-word](decisions/a-nodes-word.md) | the chain spec, forks, indices, limits and spares: nothing is kept for good on a beacon node's word |
-| [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks |
+| [fence](decisions/fence.md) | the first rule for a restarted operator, and all that we got wrong about clocks (replaced by epoch-plan and time) |
 | [slashing-store](decisions/slashing-store.md) | our own log, against bbolt and Pebble |
 | [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch: the first rule, and why it was withdrawn |
 | [split-heads](decisions/split-heads.md) | when to ask for attestation data, and which head a committee names when its nodes differ |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | **Keys** | |
-| [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied |
-| [authority](decisions/authority.md) | who may ask an operator for what |
+| [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied (partly replaced by pool-log) |
+| [authority](decisions/authority.md) | who may ask an operator for what (mostly replaced by pool-log) |
 | [handover](decisions/handover.md) | changing a running validator's committee, so that old and new never both sign; the doppelganger check |
 | [pool-log](decisions/pool-log.md) | one log for all of a pool's decisions: witnesses, mandates, the delay and the takeover; the first idea, which failed |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
@@ -85,6 +86,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
 | [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
+| [changed-tests](evidence/changed-tests.md) | an independent check of every test that was moved, ported, replaced or deleted since `cfc4093` |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
 | [beside-a-plain-client](evidence/beside-a-plain-client.md) | our rewards beside those of Prysm's own client, with a beacon node for each member |
@@ -94,8 +96,10 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [second-check](evidence/second-check.md) | each promise again under the epoch plan: a second judge, storm, real power cuts, and two findings about healthy clocks |
 | [recovery-runs](evidence/recovery-runs.md) | churn, storm and the simulation on the finished epoch plan, and what still fails |
 | **Keys** | |
+| [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the seven faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the four gaps that they closed |
 | **Speed** | |
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |

@@ -16,6 +16,7 @@ recovery holds                 -DEPOCHS=3 -DSLOTS=1
 recovery holds
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DEPOCHS=4 -DLAG=0
 recovery holds                 -DEPOCHS=3 -DLAG=0
 recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
@@ -31,8 +32,8 @@ clock    holds
 clock    holds                 -DSYNC_DISTANCE
 rounds   agreement             -DSMALL_QUORUM
 rounds   agreement             -DUNJUSTIFIED
-rounds   agreement             -DF_WITNESSES
-rounds   agreement             -DSTALE_WITNESS
+rounds   agreement             -DF_VOTERS
+rounds   agreement             -DSTALE_VOTER
 rounds   agreement             -DNO_UNOPPOSED
 rounds   agreement             -DF_CLAIMS
 rounds   leader_can_propose    -DVOTE_TWICE
@@ -239,6 +240,7 @@ pool/first_epoch goal_unreached         -DGOAL_ZERO
 
 deep_searches='
 recovery holds                 -DEPOCHS=4 -DSLOTS=1
+recovery holds                 -DHANDOVER -DEPOCHS=3 -DLAG=0
 recovery holds                 -DF=2 -DBLOCKS -DHANDOVER
 recovery holds                 -DF=2 -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DF=2 -DEPOCHS=1
@@ -247,7 +249,6 @@ clock    holds                 -DNODES=3 -DCOARSE -DROUND_TRIP=0 -DSECONDS=2
 recovery no_surround_vote      -DVOUCH_BEFORE_EPOCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DCURRENT_DISKS
 recovery holds                 -DHANDOVER -DSLOTS=1
 recovery holds                 -DVOUCH -DSLOTS=1
-recovery holds                 -DEPOCHS=4 -DLAG=0
 recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0

@@ -57,6 +57,9 @@ The watermark is always the next epoch, so the handover and the commit must fit 
 Now a command waits for the next epoch if less is left than its busiest operator may need, up to two fifths of an epoch. It also lets an epoch's first slot and a half pass, since the first block may bring a new source.
 With epochs of 4 s and real processes, 21 seats moved in 3.6 s, and no attestation was lost.
 
+We first let a second attempt wait in the same way. That was wrong, because by then some former members may have stopped for the logged watermark.
+With one member dead and another restarting during the handover, 25 validators lost an epoch. Now the command asks again each second for its timeout, and waits only when it needs a new watermark.
+
 ## A guardian that is offline
 
 | Option | |
@@ -74,6 +77,18 @@ One draft holds all that a command needs. `replace` has the new witnesses, the r
 - A deposit that was signed early in a command was lost with its job, when a later job for the same validator failed. The command then crashed.
 
 `mutants/command-*.mutant` plants nine bugs in the pool's own guards, and each is caught. One survived at first: no test had a member miss only the commit of a resharing, before the key's deposit.
+
+## `make key-faults` on the log
+
+| Part | Result |
+|---|---|
+| A kill at every step, of every victim | Passed: 486 kills |
+| `replace-300-seats.yaml` | Passed: 35,785 of 35,797 eligible duties, none slashed |
+| `replace-three-liars.yaml`, first run | **Failed** the audit's liveness: 33,757 of 34,421 eligible duties (98.07%) |
+| The same, once more, at a63b8fb | Passed: 34,347 of 34,420 (99.79%) |
+
+The first run shared the machine with a run of 600 operators, whose load average rose past 600. It lost slots 72 and 73 (62 and 219 of 520 attestations), long after the commands had ended, also in committees with no faulty member.
+The second run began when those operators had stopped, with the same scenario, seed and limits, and on later code. So starvation is the likely cause, and is not proved: the dead operator also returns at slot 68.
 
 ## Left open
 

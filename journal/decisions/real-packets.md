@@ -55,4 +55,24 @@ TCP uses the machine's congestion control, which was BBR for all figures here. M
 
 ## Before any cure
 
-RESULTS
+**`home.yaml`, `lossy.yaml` and `far.yaml` all exit 1 today, on every seed tried.** So no test suite runs them. No run had a finding other than liveness.
+
+Each scenario ran at its full size, on seeds 1, 2 and 3. `home.yaml` had `--keys dealer`. The builds were e58824d and, for seed 3 and `far.yaml`'s seed 2, 4a182c3.
+
+| Scenario | Exits | Eligible duties landed, % | Eligible proposals landed | Stressed p99, ms |
+|---|---|---|---|---|
+| `home.yaml` | 1, 1, 1 | 80.63, 79.82, 80.89 | 0 of 59, 0 of 62, 0 of 57 | missed |
+| the same without `nat`, seed 1 | 1 | 97.00 | 0 of 59 | missed |
+| `lossy.yaml` | 1, 1, 1 | 99.93, 99.92, 99.96 | 55 of 60, 55 of 61, 58 of 61 | 1,050, 1,116, 1,108 |
+| the same with no loss | 0, 1, 0 | 100, 99.96, 100 | 60 of 60, 58 of 61, 61 of 61 | 642, 623, 625 |
+| `far.yaml`, which has no real packets | 1, 1, 1 | 92.69, 92.08, 90.32 | 64 of 64 each | missed |
+
+- **With keys from a DKG, which is the default, `home.yaml` exits 2** (seed 1). The pool cannot call operators behind NAT, so it reached only 8 of its 13 witnesses.
+- No block of `home.yaml` lands. One copy of its 2.9 MB takes 1.2 s of a 20 Mbit/s uplink, after a build of 1.1 s.
+- NAT costs `home.yaml` 16 points more. Among the misses is a committee of four with two members behind NAT and nobody faulty.
+- A loss of 3% multiplies the stressed p99 by 1.64, 1.79 and 1.77. The aim is 1.15. But what fails `lossy.yaml` is its proposals, of only 128 KiB.
+- With no loss, seed 2 still missed three proposals. The Byzantine operator sat in each of those committees.
+- `far.yaml` is worse than the 95.9% that an earlier build had. We have not looked for the cause.
+
+The machine was shared with other work, and four runs went at once. The load average was several hundred during seed 1, and 18 to 55 during seed 3.
+In seed 3, 0.2 to 0.6% of the packets came late. The earlier seeds had up to 9%, but their counts include the set-up. The seeds agree all the same.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -92,8 +93,8 @@ func (s *State) openImports(order *Import) error {
 	})
 }
 
-// openResharing allows the next generation, and another dealing of either of the two newest. The newest alone would
-// not do: a thief of the hot key can log a sharing that nobody holds.
+// openResharing allows the next generation, and another dealing of any earlier one but the first. The newest alone
+// would not do: the only shares left of a key may be older, and a thief of the hot key can log one that nobody holds.
 func (s *State) openResharing(move Move) error {
 	v, err := s.edit(move.Ticket, move.PublicKey)
 	if err != nil {
@@ -101,8 +102,17 @@ func (s *State) openResharing(move Move) error {
 	}
 	next := uint64(len(v.Generations))
 	asked := uint64(move.Generation)
-	if asked == 0 || asked > next || asked+2 < next {
+	if asked == 0 || asked > next {
 		return fmt.Errorf("validator %v has %d generations, so generation %d cannot be dealt", v.PublicKey, next, asked)
+	}
+	if asked+2 < next {
+		// Former members may be a thief's by now. State.open allows a few of them in the two newest generations.
+		left := slices.DeleteFunc(slices.Clone(v.Generations[asked].Members), s.Serving)
+		if len(left) > 0 {
+			return fmt.Errorf("generation %d of validator %v lists %s, which has left the pool: "+
+				"admit it again with `splitkey pool add`, even if it no longer runs",
+				asked, v.PublicKey, s.Operators[left[0]].Name)
+		}
 	}
 	return s.open(v, move)
 }
@@ -112,10 +122,20 @@ func (s *State) open(v *Validator, move Move) error {
 	if _, err := s.Operators.Committee(move.Members); err != nil {
 		return err
 	}
+	// The key's seats count again from here on, and a seat lets a takeover name a retired operator.
+	if v.GivenUp && slices.ContainsFunc(v.Newest().Members, func(id cluster.OperatorID) bool { return s.Retired[id] }) {
+		return fmt.Errorf("validator %v was given up, and one of its members is retired", v.PublicKey)
+	}
 	if int(move.Generation) < len(v.Generations) {
 		// The main rule: each generation of a key has one list of members.
 		if !slices.Equal(move.Members, v.Generations[move.Generation].Members) {
 			return fmt.Errorf("generation %d of validator %v belongs to other members", move.Generation, v.PublicKey)
+		}
+		// Those who have left would get the whole key, with no delay.
+		left := slices.DeleteFunc(slices.Clone(move.Members), s.Serving)
+		if len(left) > 2*cluster.Tolerated(len(move.Members)) {
+			return fmt.Errorf("%d members of generation %d of validator %v have left the pool: admit one again first",
+				len(left), move.Generation, v.PublicKey)
 		}
 	} else if err := s.checkNewcomers(v, move); err != nil {
 		return err

@@ -126,16 +126,16 @@ func TestEachGenerationHasOneListOfMembers(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNextGenerationAndTheTwoNewestAreDealt(t *testing.T) {
+func TestNeitherTheFirstGenerationNorOneBeyondTheNextIsDealt(t *testing.T) {
 	r := withKey(t)
 	for generation := uint32(1); generation <= 3; generation++ {
 		r.order(reshare(generation, firstFour))
 		r.change(Change{Sharings: outcome(generation, 1, duty.Epoch(4+generation))})
 	}
-	for _, generation := range []uint32{0, 1, 5, 1<<32 - 1} {
+	for _, generation := range []uint32{0, 5, 1<<32 - 1} {
 		r.refuses(r.mandate(reshare(generation, firstFour)), "cannot be dealt")
 	}
-	for _, generation := range []uint32{2, 3, 4} {
+	for _, generation := range []uint32{1, 2, 3, 4} {
 		r.order(reshare(generation, firstFour))
 	}
 	r.refuses(Change{Sharings: outcome(3, 9, 20)}, "no mandate for it is open")
@@ -427,4 +427,33 @@ func TestTheLargestOrdersAreSplitIntoEntriesThatFit(t *testing.T) {
 	}
 	_, err := Draft(r.State(), reshare(1, firstFour))
 	expect(t, err, "no validator of this pool")
+}
+
+func TestAPastGenerationIsNotDealtToOperatorsThatHaveLeft(t *testing.T) {
+	r := withKey(t)
+	withFive := []cluster.OperatorID{1, 2, 3, 5}
+	deal := func(generation uint32, members []cluster.OperatorID) {
+		r.order(reshare(generation, members))
+		r.change(Change{Sharings: outcome(generation, 1, duty.Epoch(4+generation))})
+	}
+	deal(1, withFive)
+	deal(2, firstFour)
+	r.order(Order{Retire: []cluster.OperatorID{5}})
+	r.order(reshare(1, withFive))
+	deal(3, firstFour)
+	r.refuses(r.mandate(reshare(1, withFive)), "has left the pool")
+}
+
+// A thief of the guardian may have taken over the machines of operators that left long ago.
+func TestAnOldListIsNotDealtAgainOnceAThresholdOfItHasLeft(t *testing.T) {
+	r := withKey(t)
+	oldList := ids{1, 6, 7, 8}
+	r.order(reshare(1, oldList))
+	r.change(Change{Sharings: outcome(1, 2, 5)})
+	r.order(reshare(2, firstFour))
+	r.change(Change{Sharings: outcome(2, 3, 6)})
+	r.order(Order{Retire: ids{6, 7}})
+	r.order(reshare(1, oldList))
+	r.order(Order{Retire: ids{8}})
+	r.refuses(r.mandate(reshare(1, oldList)), "have left the pool")
 }

@@ -2,6 +2,7 @@ package sharedb
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -46,6 +47,8 @@ type Backed struct {
 	*manifest.Certificate
 	Logged     *poollog.Generation
 	FirstEpoch duty.Epoch
+	// Superseded says that the log has two later generations.
+	Superseded bool
 	Policies   []duty.PolicyChange
 	Records    []manifest.OperatorRecord // of its members and former members
 }
@@ -59,6 +62,7 @@ func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
 		Certificate: cert,
 		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
 		FirstEpoch:  log.FirstEpoch(&cert.Sharing),
+		Superseded:  len(log.Validators[cert.Ticket].Generations) > int(cert.Generation)+2,
 		Policies:    policiesOf(log, cert.Ticket),
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {
@@ -109,12 +113,12 @@ func (c *Contents) IsNews(cert *manifest.Certificate) bool {
 		return true
 	}
 	digest := cert.Digest()
-	if held := v.Find(digest); held != nil {
+	_, awaited := c.Pending[digest]
+	if held := v.Find(digest); held != nil && !awaited {
 		// An import may be certified again with a higher low watermark, as long as we have signed nothing.
 		higher := cert.LowWatermark != held.LowWatermark && cert.LowWatermark.Covers(held.LowWatermark)
 		return higher && cert.Generation == 0 && v.Doppelganger.State != DoppelgangerCleared
 	}
-	_, awaited := c.Pending[digest]
 	return awaited || cert.Generation >= v.Newest().Generation
 }
 
@@ -154,11 +158,13 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
 	if held := v.Find(cert.Digest()); held != nil {
 		held.Certificate = *cert.Certificate
+		held.Share = cmp.Or(held.Share, share) // a slow member may store its share after the certificate
 	} else {
 		v.Generations = append(v.Generations, CertifiedShare{
 			Certificate: *cert.Certificate,
 			Share:       share,
 			FirstEpoch:  cert.FirstEpoch,
+			Superseded:  cert.Superseded,
 		})
 	}
 	v.follow(cert.Generation, cert.Logged)

@@ -58,9 +58,19 @@ func (w *world) mend(d dice) {
 	if len(stopped()) > 0 {
 		w.locked(func() { w.cameUp(caseNeedsCommands) })
 	}
+	// The status tells the staker to import a key again if members have seen a doppelganger.
+	for _, whole := range w.wholeKeys {
+		if slices.Contains(stopped(), whole.Secret.PublicKey()) {
+			_ = run(importKeys(w.sizes[0], []coordinator.WholeKey{whole}))
+			w.sleep(4 * epochLength)
+		}
+	}
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)
+		if round == 1 {
+			_ = run(add(w.operators)) // a past generation is dealt again only to operators that are admitted
+		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))
 		}
@@ -120,7 +130,8 @@ func (w *world) hasMembers(v *poollog.Validator, s *sharing) bool {
 	if first > 0 && !w.hasCertificate(s) {
 		first--
 	}
-	return !slices.ContainsFunc(v.Generations[min(int(first), len(v.Generations)):], func(g poollog.Generation) bool { return w.overFGone(g.Members) })
+	needed := v.Generations[min(int(first), len(v.Generations)):] // a takeover may have dropped some
+	return !slices.ContainsFunc(needed, func(g poollog.Generation) bool { return w.overFGone(g.Members) })
 }
 
 func (w *world) overFGone(members []id) bool {
@@ -156,8 +167,9 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 		text += fmt.Sprintln(s)
 		for _, member := range s.Members.IDs() {
 			o := w.operator(member)
-			text += fmt.Sprintf("  %v: gone %v, share %v, certificate %v, bounds %v, doppelganger check %v\n", o, o.gone,
-				o.holding.shares[s], o.holding.certified[s], o.holding.inService[s], o.contents.Validators[key].Doppelganger)
+			text += fmt.Sprintf("  %v: gone %v, share %v, certificate %v, bounds %v, doppelganger check %v\n",
+				o, o.gone, o.holding.shares[s], o.holding.certified[s], o.holding.inService[s],
+				o.contents.Validators[key].Doppelganger)
 		}
 	}
 	return text
@@ -188,9 +200,17 @@ func (w *world) mendLog(run func(task) error) {
 	if err == nil {
 		err = run(vouch)
 	}
-	if err != nil {
-		w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
+	if err == nil {
+		return
 	}
+	// A command first finishes a locked entry, and that one may name witnesses which have gone since.
+	var lostNow bool
+	w.locked(func() { lostNow = !stuck && w.overFGone(w.log.latest.Witnesses.IDs()) })
+	if lostNow {
+		w.mendLog(run)
+		return
+	}
+	w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
 }
 
 func refreshSome(keys []tbls.PublicKey) task {

@@ -66,8 +66,9 @@ func TestImport(t *testing.T) {
 	})
 }
 
-func (w *world) lowWatermarkAt(m id, keys wholeKeys) duty.Watermark {
-	return w.nodes[m].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark
+// lowWatermark returns the one that operator 1 has stored.
+func (w *world) lowWatermark(keys wholeKeys) duty.Watermark {
+	return w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().LowWatermark
 }
 
 func TestASecondImportKeepsItsHistory(t *testing.T) {
@@ -77,7 +78,7 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 		older := w.store()
 		keys[0].History = duty.Watermark{Source: 19, Target: 21}
 		w.done(w.importKeys(keys, 30))
-		if watermark := w.lowWatermarkAt(1, keys); watermark.Source != 19 || watermark.Target != 30 {
+		if watermark := w.lowWatermark(keys); watermark.Source != 19 || watermark.Target != 30 {
 			w.Errorf("the members' low watermark is %+v", watermark)
 		}
 		w.reopen(older)
@@ -101,7 +102,7 @@ func TestAnImportThatLosesARaceKeepsItsHistory(t *testing.T) {
 			return slow(ctx, to, key)
 		}
 		w.done(w.importKeys(wholeKeys{{Secret: keys[0].Secret, History: duty.Watermark{Source: 19, Target: 21}}}, 0))
-		if watermark := w.lowWatermarkAt(1, keys); watermark.Source != 19 || len(other.Validators()) != 1 {
+		if watermark := w.lowWatermark(keys); watermark.Source != 19 || len(other.Validators()) != 1 {
 			w.Errorf("the members' low watermark is %+v", watermark)
 		}
 	})
@@ -287,4 +288,24 @@ func TestAnImportIsDoneOnlyOnceEveryMemberHoldsAShare(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnImportThatAThiefHasSpoiltIsDealtAgainWithoutADeadMember(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		keys := oneKey()
+		w.cutAt(keyapi.Open.Name, nil, func() { must(w.importKeys(keys, 100)) })
+		session := w.openSession()
+		junk := poollog.Outcome{Ticket: session.Ticket, PublicKey: keys[0].Secret.PublicKey(), Sharing: manifest.Digest{1}}
+		w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{junk}}))
+		dead := session.Members[0].ID
+		w.nodes[dead].kill()
+
+		w.fails("--without", must(w.importKeys(keys, 100)))
+		w.pool.Without = []id{dead}
+		w.done(w.importKeys(keys, 100))
+		w.pass(100 - w.epoch())
+		w.clearDoppelgangerChecks()
+		w.done(w.pool.Replace(w.Context(), dead))
+		w.allCanExit(1)
+	})
 }
