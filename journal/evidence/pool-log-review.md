@@ -32,18 +32,23 @@ Each test is in `internal/pool/coordinator`, unless its row says otherwise. Each
 | 11 | A thief of the guardian deals an old generation again, whose members have left and are now its own | the log took the mandate | The log refuses once a threshold of the list has left. [safety.md](../../docs/safety.md#what-a-thief-can-do) has what remains | `TestAnOldListIsNotDealtAgainOnceAThresholdOfItHasLeft`, in `keys/poollog` |
 | 12 | A thief of the guardian logs two made-up generations. A late certificate then stored a limit in the past, so the next handover skipped rule 6 | read in the code. The fix came before its test | Such a share is marked as superseded, and gets no limit | `TestMadeUpGenerationsGiveAMemberNoLimitThatSkipsRule6`, in `node/keymanager` |
 | 13 | The second entry of a new guardian is locked before a new hot key is named, and so voids that key's notice | the replaced hot key counted again | An operator that has seen this obeys no hot key, until the new guardian names one | `TestAChangeOfGuardianBringsNoReplacedHotKeyBack`, in `keys/poollog` |
+| 14 | Some 16 addresses crowd out the reader key at every operator, and so hold up a notice | the command failed, and left nothing to send | The command leaves the signed notice in a file. One operator takes it with `splitkey hear`, and passes it on | `TestARunningOperatorTakesANoticeFromAFile`, in `cmd/splitkey`. `TestNoticesInAFileReachEveryWitnessThroughOneOperator` uses what the fix added |
 
 Findings 1, 4 and 7 have one cause: the pool took its own copy, or one member's word, for the truth.
 The fix of finding 6 has a price. A member that has had no link to f + 1 fellows since its start signs no exit.
+
+Finding 14 has no fix within the connections. An operator cannot tell the owner from a thief before it has read the notice, so any bounded room can be flooded.
+A notice in the caller's first bytes would change the links' handshake, and let any stranger cost 16 signature checks. So the file goes round the connections.
+A flood must bring 16 new connections within the owner's two round trips, at every operator at once: `TestAConnectionOutlastsAllButOneRoomfulFromNewHosts`. It can still do this:
+
+- It delays a notice until a person has carried the file. The notice then spreads only along links, which join operators that share a validator.
+- It keeps the pool from reading the log. The pool cannot cancel a mandate that it has never seen, nor check that its file has arrived. `pool status` shows that the operators are silent.
+- It holds up what needs the witnesses' answers. `pool takeover` drafts no notice while its witnesses are silent, and cannot finish.
 
 ## Left as it is
 
 These were read in the code. None was shown to slash a validator, or to lose or show a key.
 
-- **Some 16 addresses can still crowd out the reader key**, and a thief of the hot key can crowd out that key too. A notice needs to reach only one operator, which passes it on.
-  An operator cannot tell the owner from a thief before it has read the notice, so any bounded room can be flooded. More places would only raise the rate that it takes.
-  Today the flood must bring 16 new connections within the owner's two round trips, at every operator at once: `TestAConnectionOutlastsAllButOneRoomfulFromNewHosts`.
-  A notice in the caller's first bytes would end this. But that changes the links' handshake, and lets any stranger cost 16 signature checks. We have not built it.
 - **`pool guardian` does not prove that anybody can open the new keys.** A mistyped key is now refused by its checksum (`TestAMistypedGuardianKeyIsRefused`, which failed before). The new keys could sign the mandate too.
 
 ## What held

@@ -79,6 +79,24 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 		"  2. here, with the signed file:  splitkey pool apply %[2]s", err, path)
 }
 
+// saveIfUnheard writes the notices that have reached too few witnesses, and says how to go on.
+// It returns any other error as it is.
+func (o *poolOptions) saveIfUnheard(err error) error {
+	unheard, isUnheard := errors.AsType[*coordinator.UnheardError](err)
+	if !isUnheard {
+		return err
+	}
+	digest := unheard.Notices[0].Digest()
+	name := fmt.Sprintf("notice-%x.json", digest[:6])
+	path := filepath.Join(o.path("mandates"), name)
+	if saveErr := manifest.Save(path, poollog.MandateFile{Mandates: unheard.Notices}); saveErr != nil {
+		return errors.Join(err, saveErr)
+	}
+	return fmt.Errorf("%w\nSend %s to any one operator, who runs:  splitkey hear %s\n"+
+		"The file is signed, and holds no secret. That operator passes it on to those that it shares validators with, "+
+		"and they to theirs. If in doubt, send it to each witness", err, path, name)
+}
+
 func signCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sign MANDATES.json",

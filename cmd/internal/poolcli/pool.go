@@ -156,7 +156,7 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 		cli.Say(cmd, "The mandate to %s no longer waits, since the witnesses or the guardian have changed. "+
 			"If you want it, order it again.", cli.Printable(w.Order))
 	}
-	return o.saveIfUnsigned(err)
+	return o.saveIfUnheard(o.saveIfUnsigned(err))
 }
 
 // withOperators is withPool for work that names operators. It first reads the log, which may have admitted them.

@@ -12,7 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-var mandateFileFormat = codec.Define[MandateFile]("mandate file", 1)
+// MandateFileFormat is that of a MandateFile.
+var MandateFileFormat = codec.Define[MandateFile]("mandate file", 1)
 
 // MandateFile carries mandates to the guardian's machine and back.
 type MandateFile struct {
@@ -22,7 +23,7 @@ type MandateFile struct {
 
 // LoadMandateFile reads a mandate file, and checks only that each mandate has one order.
 func LoadMandateFile(path string) (*MandateFile, error) {
-	file, err := manifest.Load(path, mandateFileFormat)
+	file, err := manifest.Load(path, MandateFileFormat)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +36,7 @@ func LoadMandateFile(path string) (*MandateFile, error) {
 }
 
 // Text returns the text form, which manifest.Save writes.
-func (f MandateFile) Text() []byte { return mandateFileFormat.EncodeText(&f) }
+func (f MandateFile) Text() []byte { return MandateFileFormat.EncodeText(&f) }
 
 // SignAll adds the signatures of these guardian keys to each mandate.
 func SignAll(mandates []Mandate, guardianKeys ...ed25519.PrivateKey) {

@@ -8,7 +8,7 @@ import (
 
 func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, mandateFormat)
-	samples.CheckText(t, mandateFileFormat, samples.Fill[MandateFile]())
+	samples.CheckText(t, MandateFileFormat, samples.Fill[MandateFile]())
 	samples.CheckFilled(t, entryFormat)
 	samples.CheckFilled(t, DecidedFormat)
 	samples.CheckFilled(t, voteFormat)

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -163,6 +164,31 @@ func (k *Keeper) with(id manifest.Digest, use func(*poollog.Log) error) error {
 		return errNotServed
 	}
 	return p.with(use)
+}
+
+// Hear saves notices that have come in a file, and so passes them on to our peers.
+// It saves none unless the guardian in our copy of the log has signed them all.
+func (k *Keeper) Hear(notices []poollog.Mandate) error {
+	if len(notices) == 0 {
+		return errors.New("the file holds no notice")
+	}
+	return k.with(notices[0].Pool, func(log *poollog.Log) error {
+		state := log.State()
+		for _, notice := range notices {
+			if !notice.IsNotice() {
+				return errors.New("the file holds a mandate that is no notice: that one is for `splitkey pool apply`")
+			}
+			if err := notice.Verify(state.Pool, state.Guardian); err != nil {
+				return fmt.Errorf("%w; nothing was changed, so ask the pool for the file again", err)
+			}
+		}
+		for _, notice := range notices {
+			if err := log.Hear(notice); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // Access is what a caller may do in a pool.

@@ -12,6 +12,7 @@ import (
 	"os"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -63,7 +64,7 @@ func (c *Client) Duties(ctx context.Context, slot, validator string) ([]tracker.
 func (c *Client) URL() string { return c.contact.URL }
 
 func get[T any](ctx context.Context, c *Client, path string) (answer T, err error) {
-	body, err := c.call(ctx, http.MethodGet, path)
+	body, err := c.call(ctx, http.MethodGet, path, nil)
 	if err == nil {
 		err = json.Unmarshal(body, &answer)
 	}
@@ -72,21 +73,27 @@ func get[T any](ctx context.Context, c *Client, path string) (answer T, err erro
 
 // Vouch drops the operator's present fence.
 func (c *Client) Vouch(ctx context.Context) error {
-	_, err := c.call(ctx, http.MethodPost, vouchPath)
+	_, err := c.call(ctx, http.MethodPost, vouchPath, nil)
 	return err
 }
 
 // Reload has the operator read its configuration file again. After an error, nothing has changed.
 func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
-	body, err := c.call(ctx, http.MethodPost, reloadPath)
+	body, err := c.call(ctx, http.MethodPost, reloadPath, nil)
 	if err == nil {
 		err = json.Unmarshal(body, &outcome)
 	}
 	return outcome, err
 }
 
-func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.contact.URL+path, nil)
+// Hear gives the operator a pool's notices. Once it returns nil, they are on the operator's disk.
+func (c *Client) Hear(ctx context.Context, notices *poollog.MandateFile) error {
+	_, err := c.call(ctx, http.MethodPost, hearPath, poollog.MandateFileFormat.Encode(notices))
+	return err
+}
+
+func (c *Client) call(ctx context.Context, method, path string, content []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.contact.URL+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -24,7 +25,9 @@ type id = cluster.OperatorID
 
 type fixed struct{ Snapshot }
 
-func (f *fixed) Observe() Snapshot         { return f.Snapshot }
+func (f *fixed) Observe() Snapshot          { return f.Snapshot }
+func (*fixed) Hear([]poollog.Mandate) error { return nil }
+
 func (*fixed) Vouch(context.Context) error { return nil }
 
 func (*fixed) Reload(context.Context) (Reloaded, error) { return Reloaded{}, nil }

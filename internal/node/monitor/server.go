@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // Operator is what the service speaks for.
@@ -21,6 +23,7 @@ type Operator interface {
 	Observe() Snapshot
 	Vouch(context.Context) error
 	Reload(context.Context) (Reloaded, error)
+	Hear(notices []poollog.Mandate) error
 }
 
 // ErrUnplaced says that a vouching came too soon to count.
@@ -45,8 +48,9 @@ type Server struct {
 func Serve(over sockets.Network, address string, hosts []string, contactFile string, op Operator) (*Server, error) {
 	s := &Server{over: over, contactFile: contactFile, token: rand.Text()}
 	mux := routes(op)
-	mux.Handle("POST "+vouchPath, s.command(func(ctx context.Context) (any, error) { return nil, op.Vouch(ctx) }))
-	mux.Handle("POST "+reloadPath, s.command(func(ctx context.Context) (any, error) { return op.Reload(ctx) }))
+	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) { return nil, op.Vouch(r.Context()) }))
+	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
+	mux.Handle("POST "+hearPath, s.command(func(r *http.Request) (any, error) { return nil, hear(op, r.Body) }))
 	s.routes = mux
 	s.http = &http.Server{
 		Handler:      http.HandlerFunc(s.serve),
@@ -63,19 +67,32 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) { (*s.handler.Load()).ServeHTTP(w, r) }
 
 // command serves a request that changes something, and so needs the token.
-func (s *Server) command(do func(context.Context) (answer any, err error)) http.HandlerFunc {
+func (s *Server) command(do func(*http.Request) (answer any, err error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1 {
 			http.Error(w, "wrong token", http.StatusUnauthorized)
 			return
 		}
-		answer, err := do(r.Context())
+		answer, err := do(r)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		} else if answer != nil {
 			reply(w, answer)
 		}
 	}
+}
+
+func hear(op Operator, body io.Reader) error {
+	const mostBytes = 16 << 20
+	data, err := io.ReadAll(io.LimitReader(body, mostBytes))
+	if err != nil {
+		return err
+	}
+	file, err := poollog.MandateFileFormat.Decode(data)
+	if err != nil {
+		return err
+	}
+	return op.Hear(file.Mandates)
 }
 
 func (s *Server) answerTo(address string, hosts []string) {

@@ -61,5 +61,6 @@ const (
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
 	reloadPath   = "/v1/reload"
+	hearPath     = "/v1/hear"
 	vouchPath    = "/v1/vouch"
 )

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
@@ -60,6 +61,9 @@ func (o *operator) Observe() monitor.Snapshot {
 	s.State = o.driver.State()
 	return s
 }
+
+// Hear implements monitor.Operator.
+func (o *operator) Hear(notices []poollog.Mandate) error { return o.logs.Hear(notices) }
 
 // Vouch implements monitor.Operator.
 func (o *operator) Vouch(context.Context) error {

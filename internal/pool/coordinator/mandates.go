@@ -167,13 +167,37 @@ func (p *Pool) orderAfresh(ctx context.Context, compose func() ([]poollog.Order,
 	}
 }
 
+// UnheardError says that some signed notices have reached too few witnesses. An operator can take them from a file.
+type UnheardError struct {
+	Notices []poollog.Mandate
+	Cause   error
+}
+
+func (e *UnheardError) Error() string { return e.Cause.Error() }
+func (e *UnheardError) Unwrap() error { return e.Cause }
+
+// announce gives signed notices to the operators.
+func (p *Pool) announce(ctx context.Context, notices []poollog.Mandate) error {
+	var failures error
+	var unheard []poollog.Mandate
+	for _, notice := range notices {
+		err := p.writer.Announce(ctx, notice)
+		// A notice that our own copy has refused is not worth sending.
+		if err != nil && slices.Contains(p.log.NoticeDigests(), notice.Digest()) {
+			unheard = append(unheard, notice)
+		}
+		// A new hot key is promoted even if too few operators have heard of it, since those that have obey no other.
+		failures = errors.Join(failures, err, p.promoteNextKey())
+	}
+	if len(unheard) > 0 {
+		return &UnheardError{Notices: unheard, Cause: failures}
+	}
+	return failures
+}
+
 // enact announces the notices among some signed mandates, and appends the others to the log.
 func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
-	var unheard error
-	for _, notice := range filter(mandates, func(m poollog.Mandate) bool { return m.IsNotice() }) {
-		// A new hot key is promoted even if too few operators have heard of it, since those that have obey no other.
-		unheard = errors.Join(unheard, p.writer.Announce(ctx, notice), p.promoteNextKey())
-	}
+	unheard := p.announce(ctx, filter(mandates, func(m poollog.Mandate) bool { return m.IsNotice() }))
 	chained := filter(mandates, func(m poollog.Mandate) bool { return m.IsChained() })
 	if len(chained) == 0 || unheard != nil {
 		return unheard
