@@ -1,5 +1,10 @@
 # Real packets in the lab
 
+**2027-01-05 · commit 4a182c3 · holds**
+
+**Result:** The devnet puts loss, thin uplinks and NAT on real IP packets, and delivers what a scenario asks for.
+On them the product lands no block of `home.yaml`, and 3% loss raises the stressed p99 by three quarters. Nothing is cured yet.
+
 ## The problem
 
 The devnet delayed whole frames inside the receiver. Its links had no window, no loss and no bandwidth, and every operator could reach every other.
