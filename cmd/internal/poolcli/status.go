@@ -128,6 +128,7 @@ func notesOn(v coordinator.ValidatorSummary, names operatorNames) (notes []strin
 		"%s is still running the doppelganger check":                                v.DoppelgangerChecking,
 		"%s cannot run the doppelganger check":                                      v.DoppelgangerBlocked,
 		"%s FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign": v.DoppelgangerDetected,
+		"%s is retired, but still has a seat: run `splitkey pool replace` again":    v.Retired,
 		"%s has not confirmed that its old share is erased":                         v.Unerased,
 	} {
 		for _, id := range ids {

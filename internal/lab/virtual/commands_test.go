@@ -181,6 +181,25 @@ func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 	})
 }
 
+func TestTheStatusNamesARetiredOperatorThatKeepsItsSeat(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 8}", Committee: firstFour}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		try(n, n.Pool, virtual.Before(keyapi.Open.Name, hangUp, replaceFour(5)))
+		if retired := summary(n).Validators[0].Retired; len(retired) > 0 {
+			n.T.Errorf("the status names %v, though a mandate is open to move it", retired)
+		}
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			_, err := p.Discard(ctx)
+			return nil, err
+		})
+		if retired := summary(n).Validators[0].Retired; !slices.Equal(retired, []cluster.OperatorID{4}) {
+			n.T.Errorf("the status names %v as retired, want operator 4", retired)
+		}
+	})
+}
+
 // Operator 4 is dead, and operator 3 restarts just as it is asked for its handover. The other two have stopped at the
 // watermark by then, so the command must get the third handover before the epoch ends.
 func TestARestartDuringAHandoverStopsNoValidator(t *testing.T) {

@@ -61,6 +61,8 @@ type ValidatorSummary struct {
 
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
 	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
+	// Retired lists the members that the pool began to replace, and that no mandate is open to move.
+	Retired []cluster.OperatorID `json:"retired,omitempty"`
 	// members that wait behind their fences, and do not attest
 	Fenced []cluster.OperatorID `json:"fenced,omitempty"`
 	// Stopping lists the members that have handed the validator over to a generation which has no certificate.
@@ -141,6 +143,7 @@ func (p *Pool) summariseValidator(v *validator, c *manifest.Certificate) Validat
 		sharing = c.Digest()
 	}
 	s.Members = v.Generations[s.Generation].Members
+	s.Retired = filter(intended(v), func(id cluster.OperatorID) bool { return p.State().Retired[id] })
 	for _, id := range s.Members {
 		s.note(id, sharing, p.holdings[v.Ticket][id])
 	}
