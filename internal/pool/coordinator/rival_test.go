@@ -1,7 +1,9 @@
 package coordinator_test
 
 import (
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,6 +81,44 @@ func TestAnAdmissionOnARivalBranchIsShownAndCancelled(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Witness 2 shows the admission, and is cut off before the cancellation reaches it.
+func TestACancellationThatMissesTheRivalBranchFails(t *testing.T) {
+	shape{operators: 5, capacity: 10, strangers: 1}.run(t, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), four))
+		thief := w.bothKeys()
+		admission, admitting := thief.decide(thief.state(), poollog.Order{Admit: w.records(6)}, 2, 3, 4)
+		rival, _ := thief.decide(thief.state(), poollog.Order{Witnesses: []id{1, 3, 4, 5}}, 1, 3, 4)
+		dropFrames := func(_, _ id, _ []byte) []byte { return nil }
+		w.hooks(dropFrames, nil)
+		w.ok(ask(thief.connect(2), keyapi.Offer, []poollog.Decided{admission}))
+		for _, m := range []id{1, 3, 4, 5} {
+			w.ok(ask(thief.connect(m), keyapi.Offer, []poollog.Decided{rival}))
+		}
+		var cut atomic.Bool
+		w.hooks(dropFrames, func(m id, toPool bool, message []byte) error {
+			if !toPool && asksFor(message, keyapi.Notify.Name) {
+				cut.Store(true)
+			}
+			if m == 2 && cut.Load() {
+				return net.ErrClosed
+			}
+			return nil
+		})
+		cancelled, err := w.pool.Cancel(w.Context(), nil)
+		w.hooks(dropFrames, nil)
+
+		time.Sleep(poolDelay)
+		second := poollog.Entry{Height: admitting.Height + 1, Previous: admitting.Entry}
+		second.Confirm = &admitting.LastMandate
+		proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: second}
+		w.ok(ask(thief.connect(2), keyapi.PrepareEntry, proposal))
+		if err == nil {
+			w.Fatalf("the pool has cancelled %d mandates, and witness 2 has then voted for one", len(cancelled))
+		}
+		w.refused("may still be carried out", err)
+	})
 }
 
 // The pool's copy holds a later takeover, and so refuses the earlier one. The thief needs no operator for this.

@@ -52,6 +52,9 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 				waiting.Mandate.Summary(), name)
 		}
 	}
+	if err := w.checkHeldElsewhere(&notice, before); err != nil {
+		return err
+	}
 	failures := map[cluster.OperatorID]error{}
 	for _, id := range w.serving() {
 		if err := w.linkTo(id).checkHolds(&notice, w.Log); err != nil {
@@ -64,6 +67,23 @@ func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
 	for _, target := range targets {
 		if err := w.tooFew(w.witnessesOf(target), failures); err != nil {
 			return fmt.Errorf("the mandate to %s may still be carried out: %w", target.Summary(), err)
+		}
+	}
+	return nil
+}
+
+// checkHeldElsewhere fails unless a cancellation is at work at each operator that has shown its mandate on another
+// branch. An operator that has fallen silent since then lists nothing, and may still vote for the mandate.
+func (w *Writer) checkHeldElsewhere(notice *poollog.Mandate, before Report) error {
+	for _, waiting := range before.Waiting {
+		if !slices.Contains(notice.Cancel, waiting.Digest) {
+			continue
+		}
+		for _, id := range waiting.Elsewhere {
+			if err := w.linkTo(id).checkHolds(notice, w.Log); err != nil {
+				return fmt.Errorf("the mandate to %s may still be carried out: it waited at %s: %w",
+					waiting.Mandate.Summary(), w.Log.State().Operators[id].Name, err)
+			}
 		}
 	}
 	return nil
