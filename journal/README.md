@@ -64,6 +64,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
 | [third-edition](decisions/third-edition.md) | late, empty and orphaned blocks in the lab, and where the scenario format is open |
 | [virtual-time](decisions/virtual-time.md) | whole operators and a pool inside a test; the bugs of a handover that only they catch |
+| [real-packets](decisions/real-packets.md) | lost packets, thin uplinks and NAT in the lab, and how the product does on them before any cure |
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |
 | [tests-that-fit](decisions/tests-that-fit.md) | tests that a small machine cannot fail |
 | [ten-minutes](decisions/ten-minutes.md) | the earlier way to fit the tests onto two cores (replaced by the one above) |
@@ -98,6 +99,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the seven faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the five gaps that they closed |
 | **Speed** | |
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |
