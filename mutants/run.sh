@@ -50,7 +50,9 @@ mutate() {
 }
 
 catch_in_test() {
-	expect 1 "$name survived $test" env RAPID_NOFAILFILE=1 go test -vet=off -overlay "$work/overlay.json" -run "^$test\$" "$package"
+	# Tests draw fresh keys, and the keys can decide which member is asked first. So a test gets five chances.
+	expect 1 "$name survived $test" env RAPID_NOFAILFILE=1 go test -vet=off -overlay "$work/overlay.json" \
+		-count 5 -failfast -run "^$test\$" "$package"
 	grep -q -- "^--- FAIL: $test " "$work/log" || fail "$name fails $package, but not by $test"
 	echo "  caught: $test fails"
 	expect 0 "the unmutated build fails $test" go test -run "^$test\$" "$package"

@@ -214,6 +214,16 @@ func TestAByzantineMemberPutsNoCertificateInTheStore(t *testing.T) {
 				w.Errorf("it took %s", name)
 			}
 		}
+
+		// The pool asks one member first, by chance. So only when all lie is it sure to be shown the false one.
+		w.reopen(nil)
+		falsify(w, four, keyapi.Show, func(_ id, _ keyapi.SharingName, s *keyapi.Shown) { s.Certificate = &unsigned })
+		w.status()
+		for _, stored := range w.pool.Validators() {
+			if err := stored.Verify(); err != nil {
+				w.Errorf("it stored a certificate that does not verify: %v", err)
+			}
+		}
 	})
 }
 
