@@ -3,6 +3,7 @@
 **2027-01-05 · commit a63b8fb · holds**
 
 **Result:** Yes, several were, and they are restored. One of them then failed, and showed that a command could empty the pool's cluster file.
+[A second check](#a-second-check-at-dd0dfc4) found no more weakened tests, and left five findings open.
 
 Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
@@ -58,3 +59,43 @@ The new rule 5 makes a search of `recovery.pml` up to 15 times larger, and three
 | The two mutants of a node's clock that jumps | The bugs are the same. Planted again, both fail the check `unnoticed`, at its first seed. |
 | `TestARestoredOperatorLearnsFromAnyPeer` | The old world let a stranger's frame through, which no real link does. |
 | The rest of the coordinator's attacks, the DKG's cheats, and the engine's and the adversary's tests on the real driver | Each old case has a new one, or attacked the registry or the inventory, which are gone. |
+
+## A second check, at `dd0dfc4`
+
+Another reader, who had written none of it, read the tests' difference from `427b7f4`, and the whole judge of `lab/histories`.
+No test was weakened to hide a failure. But one excuse of that judge covers a real way to stop a validator.
+Each trial below used a scratch copy of one file. No Go code has changed.
+
+### Open
+
+1. **A takeover that drops a key's entries can leave that validator stopped, and no command that we tried brings it back.**
+   The histories excuse that, in 29 of 20,000. Their staker never runs `pool apply --dropped`, which the status advises.
+   We ran those 29 seeds with no excuse, and 21 failed. We then also appended the dropped entries from every copy, and 24 failed.
+   A seed does not fix the schedule, so the two counts do not show that appending harms. It did mend seed 1579, three times of three.
+   In 7 of the 24, no member of the key was gone. In seed 10939, all four members hold certified shares of generation 1, and two have stored a limit.
+   `resume` and `refresh` there say "it holds no share". We did not find out whether any copy still knew the dropped entries.
+   So "commands alone bring back every such validator" does not hold after such a takeover.
+   [The histories' entry](pool-histories.md) says that `docs/safety.md` names this case. That page says only that a *fork* can stall a resharing.
+   The excuse also takes any dropped entry of the key, even one that the staker's own last takeover drops.
+2. **The present code has not met 10,000 histories.** The 20,000 ran at `a63b8fb`. The rule for old generations and the judge have both changed since, and 1,500 ran after that.
+3. **No test sends a wrong token to the status port.** With the comparison planted to accept any token, the tests of `node/monitor` pass. We found no such test elsewhere.
+   That token guards `vouch`, `reload` and `hear`.
+4. **`splitkey hear` believes whoever listens on the port.** The contact file outlives the server. We closed the server, and let a stranger answer 200 on its port: the client reported success.
+   So while the operator is down, another local user can make the command say that an urgent notice is saved. The command should first see that the folder's lock is held.
+5. **The histories' `sortKeys` passes over some keys without counting them.** Those are live sharings with no certificate and over f listed members gone, and keys that a takeover has dropped whole.
+
+### Verdicts
+
+| What | Verdict |
+|---|---|
+| Histories: a takeover is demanded only with three serving operators | Right. Three must endorse one, and each stopped key still fails the history. |
+| Histories: the staker imports again, and admits operators again | Right, since these are commands. Importing again assumes that the staker has kept the whole key. The histories' entry omits the admission, which is a fourth change. |
+| Histories: a takeover after a locked entry has named dead witnesses | As strict. It is tried once, only with over f witnesses gone, and the log must then decide. Seed 4561 passes. |
+| Histories: new shares lost in the epoch of their proofs; over f former members without their limits; a dropped import | These are exceptions to the three promises, and `docs/safety.md` states each. The first excuse has become narrower. The last skips every check of that key's committees. |
+| The parser's four "not built" cases | As strict. Those keys are built, and five cases refuse their bad values. |
+| The audit judges a late partial by `sent_ms` | Looser, as the scenario format demands, and only with real packets. A partial with no stamp is judged by its arrival. Four new cases hold that. |
+| `SWEEPS` | Nothing is lost. `make test` skips, and `make sweeps` runs, one pattern over the same packages. It matches 22 tests, and `.ci/run` calls both targets. |
+| The simulation's excuse for a silent node | Stricter. It now ends 33 slots after the silence began, plus the slot that every such fault gets. The veto lasts 32. This replaces the last sentence of its row above. |
+| `logwriter`'s `checkHeldElsewhere` | Sound. Silence, a missing notice and an earlier vote each fail the command. The notice is spread first, so a liar can only make the command report a failure. It covers only operators that answered the announcement's first poll. |
+| `splitkey hear`, against a web page or a local user | Neither can give the operator a notice. No token or a wrong one gets 401, a preflight 405, and a foreign host name 403. The token's file has mode 0600, and the page, the status and the metrics do not show the token. |
+| `splitkey hear`, with a bad file | Harmless. An empty body, 17 MiB of noise, a torn file, another pool's notice and an old hot key are all refused. A file with one forged notice saves none. |
