@@ -1,6 +1,8 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -49,4 +51,16 @@ func TestARunningOperatorTakesANoticeFromAFile(t *testing.T) {
 	if err != nil || len(notes) != 1 {
 		t.Errorf("the operator's notes are %v (%v)", notes, err)
 	}
+}
+
+func TestAStrangerOnAStoppedOperatorsPortIsNotBelieved(t *testing.T) {
+	s := newShell(t)
+	s.formPool("p", s.founders()[:4]...)
+	stranger := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer stranger.Close()
+	if err := os.MkdirAll(filepath.Join("f1", operator.RunDir), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	s.write(filepath.Join("f1", operator.StatusFile), `{"url": "`+stranger.URL+`", "token": "old"}`)
+	s.fails("hear --dir f1 "+s.unheardHotKey("p"), "splitkey run")
 }

@@ -57,7 +57,7 @@ func statusCommand(o *options) *cobra.Command {
 // withOperator returns the action of a command that speaks to the running operator.
 func (o *options) withOperator(do func(*cobra.Command, *monitor.Client) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, _ []string) error {
-		client, err := monitor.Find(o.path(operator.StatusFile))
+		client, err := operator.Find(o.dir)
 		if err == nil {
 			err = do(cmd, client)
 		}

@@ -16,6 +16,16 @@ import (
 var ErrNotServing = errors.New("another process holds this folder's lock, but serves no status. " +
 	"It may be starting, waiting for its password, or hung. Do not start a second one: read its log")
 
+// Find returns a client of the operator that runs in a folder.
+// A killed operator leaves its address behind, and anybody may since have taken that port. So the lock must be held.
+func Find(dir string) (*monitor.Client, error) {
+	client, err := monitor.Find(filepath.Join(dir, StatusFile))
+	if err == nil && disk.CheckLock(filepath.Join(dir, RunDir)) == nil {
+		return nil, monitor.ErrNotRunning
+	}
+	return client, err
+}
+
 // ExplainSilence returns ErrNotServing in place of monitor.ErrNotRunning, if a process holds the folder's lock.
 func ExplainSilence(dir string, err error) error {
 	if errors.Is(err, monitor.ErrNotRunning) && errors.Is(disk.CheckLock(filepath.Join(dir, RunDir)), disk.ErrLocked) {
