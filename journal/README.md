@@ -105,6 +105,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |
 | [million](evidence/million.md) | from 40,000 validators to a million |
 | [last-benchmark](evidence/last-benchmark.md) | `make bench` at `21a2ca4`, and what makes a slow run slow |
+| [storm-after-the-third-edition](evidence/storm-after-the-third-edition.md) | storm beside `cfc4093`: as fast, with 15 to 20% more CPU, and where that goes |
 | **Readers** | |
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
