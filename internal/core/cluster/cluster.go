@@ -228,6 +228,9 @@ func (c *Cluster) Validator(index duty.ValidatorIndex) *Validator {
 // Committees returns all committees, by the index of their first validator.
 func (c *Cluster) Committees() []*Committee { return c.committees }
 
+// CommitteesOf returns the committees in which an operator sits, in the order of Committees.
+func (c *Cluster) CommitteesOf(id OperatorID) []*Committee { return c.seats[id] }
+
 // Committee returns nil for an unknown id.
 func (c *Cluster) Committee(id CommitteeID) *Committee { return c.byID[id] }
 

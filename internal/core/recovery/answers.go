@@ -54,10 +54,8 @@ func (m *Machine) HearFrame(from cluster.OperatorID, frame wire.PlanFrame) (with
 
 // sharedWith returns each generation of which both we and another operator are members.
 func (m *Machine) sharedWith(member cluster.OperatorID) (shared []*cluster.Validator) {
-	for _, committee := range m.cluster.Committees() {
-		if committee.Position(member) >= 0 {
-			shared = append(shared, committee.Validators...)
-		}
+	for _, committee := range m.cluster.CommitteesOf(member) {
+		shared = append(shared, committee.Validators...)
 	}
 	return shared
 }
