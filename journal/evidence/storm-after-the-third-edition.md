@@ -1,6 +1,6 @@
 # Storm after the third edition
 
-**2027-01-05 · commit 7559004 · holds**
+**2027-01-05 · commit 2340658 · holds**
 
 **Result:** Storm is as fast as at `cfc4093`, but costs the operators 15 to 20% more CPU. That misses the limit of 10%.
 The largest cause that we found is one request for reports to every peer, in the epoch after a start. We have not won that CPU back.
@@ -46,7 +46,7 @@ With 60 operators and a whole epoch of 6 s slots:
 | Build | Operators' CPU, s | The chain's CPU, s |
 |---|---|---|
 | `cfc4093` | 58.1 | 7.16 |
-| `7559004` | 60.3 | 7.98 |
+| `2340658` | 60.3 | 7.98 |
 | the same, with no requests for headers | 60.5 | 7.58 |
 | with no headers, and asking for reports only after the planned slot | 58.9 | 7.47 |
 
@@ -54,7 +54,7 @@ With a tenth of the peers, the rise is 4%. The headers explain half of the chain
 
 ## What we changed, and what we did not
 
-- **Changed:** an answer with reports looks up the committees that we share with the asker (`7559004`). It used to scan all of ours.
+- **Changed:** an answer with reports looks up the committees that we share with the asker (`2340658`). It used to scan all of ours.
   The gain is too small to show in these runs: making the answer was 6% of an exchange in the profile. Most of the rest is the two frames.
 - **Not changed:** asking only after the planned slot. It removes nearly all the requests, since a signature sets the lowest source anyway, and safety does not rest on the asking.
   But `TestAfterAStartReportsAreAskedForInEachEpochUntilAPlanIsUsed` fails with it, and with reason. A member that restarts in the meantime may report a higher source, and so keep ours from falling.
