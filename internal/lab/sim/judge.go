@@ -159,6 +159,9 @@ func (s *simulation) judgeCheckpoints() {
 		if len(b.signers[1]) > 0 || s.successions[b.validator] != nil && !byFormer {
 			members = s.handover.Successors
 		}
+		if s.baitedWhenSigning(b, members) {
+			continue
+		}
 		if timeline.WrongTarget(vote, members) {
 			s.violate(WrongTarget, "operators %v signed validator %d's %v, whose target root is %.10s",
 				members, b.validator, described{vote}, vote.Target.Root)
@@ -167,6 +170,19 @@ func (s *simulation) judgeCheckpoints() {
 			s.violate(WrongSource, "operators %v signed validator %d's %v", members, b.validator, described{vote})
 		}
 	}
+}
+
+// baitedWhenSigning reports whether 2f + 1 members' nodes offered bait at the moment when a vote reached the chain.
+// The audit's rule looks no further than the slot's deadline. But a snapshot that has not noticed its age still
+// takes that slot for the present one.
+func (s *simulation) baitedWhenSigning(b *ballot, members []uint32) bool {
+	baited := map[uint32]bool{}
+	for _, f := range s.faults {
+		if f.Do == scenario.Bait && slices.Contains(members, f.Operator) && f.Active(b.arrived.Milliseconds()) {
+			baited[f.Operator] = true
+		}
+	}
+	return len(baited) >= 2*cluster.Tolerated(len(members))+1
 }
 
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.

@@ -52,6 +52,7 @@ type ballot struct {
 	signers   [2][]cluster.OperatorID // by generation: who released a partial, Byzantine members aside
 	forgetful []cluster.OperatorID    // those that had promised a signing limit, and had an older vault since
 	onChain   bool
+	arrived   time.Duration // when the chain got it
 }
 
 // signerState is how an honest signer stood when it made a partial.
@@ -224,6 +225,7 @@ func (s *simulation) observeSubmission(done duty.Signed) {
 	if b := s.ballot(v.Index, m); !b.onChain {
 		s.log("chain: has validator %d's %v", v.Index, described{m})
 		b.onChain = true
+		b.arrived = s.now
 	}
 	task := duty.Duty{Kind: m.Kind(), Slot: ethspec.SlotOf(m), Validator: v.Index}
 	if !origin.Add(s.now).After(s.dueAt(task.Kind, task.Slot)) {

@@ -209,6 +209,12 @@ func TestASnapshotsClockThatIsPutRightBeforeTheEdgeCostsNoEpoch(t *testing.T) {
 	runSeeds(t, 8_000_000_420, 1, 1)
 }
 
+// Three snapshots of 5.9 s are resumed after a slot's deadline, and sign the bait that all their nodes then offer.
+func TestSeedsThatSignBaitAfterTheDeadline(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 8_462_882_762, 1, 1)
+}
+
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
 // The other two are asked for a signing limit at once, and once gave one that was too low.
 func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
