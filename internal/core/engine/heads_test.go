@@ -233,3 +233,15 @@ func TestAClockThatIsAheadAsksAboutNoSlotThatHasNotBegun(t *testing.T) {
 	}
 	n.expectLanded("xxxx")
 }
+
+// The late member's node gets each block after the wait's end, so the member has no standing data.
+// The others' votes are held until that node answers. They must count before the member casts its own.
+func TestALateMemberFollowsTheVotesThatCameBeforeItsNodeAnswered(t *testing.T) {
+	n := newChainNetwork(t, 4)
+	n.kill(1)
+	n.members[2].blockLag = afterWait
+	n.expectHeads(slotsPerEpoch+1, 0)
+	if n.highestRound != 1 {
+		t.Errorf("the members reached round %d, want a decision in the first", n.highestRound)
+	}
+}

@@ -153,6 +153,9 @@ func (e *Engine) agree(t *task) {
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 	}
 	t.agreement.see(view)
+	if t.id.Kind.WaitsForHead() {
+		e.releaseHeld(t) // before our own vote, which follows f+1 members if we have heard them
+	}
 	if t.own != nil {
 		t.agreement.offer(t.own)
 	}
