@@ -77,7 +77,7 @@ Each scenario ran at its full size, on seeds 1, 2 and 3. `home.yaml` had `--keys
 - NAT costs `home.yaml` 16 points more. Among the misses is a committee of four with two members behind NAT and nobody faulty.
 - A loss of 3% multiplies the stressed p99 by 1.64, 1.79 and 1.77. The aim is 1.15. But what fails `lossy.yaml` is its proposals, of only 128 KiB.
 - With no loss, seed 2 still missed three proposals. The Byzantine operator sat in each of those committees.
-- `far.yaml` is worse than the 95.9% that an earlier build had. We have not looked for the cause.
+- `far.yaml` is worse than the 95.9% that an earlier build had. [Split heads](split-heads.md) has the cause and its fix.
 
 The machine was shared with other work, and four runs went at once. The load average was several hundred during seed 1, and 18 to 55 during seed 3.
 In seed 3, 0.2 to 0.6% of the packets came late. The earlier seeds had up to 9%, but their counts include the set-up. The seeds agree all the same.

@@ -69,6 +69,36 @@ That rule could cost an honest leader its round, in two ways.
 - **No head has f + 1 votes.** The leader then proposes the target as the head. Every member has that block, and the vote still earns the rewards for its source and its target.
   A sync message has no target, so there a member also accepts a head that its node has had before.
 
+## A late member voted before it had counted the others' votes
+
+With the changes above, `far.yaml` landed 2 to 4 points fewer of its duties. Its late nodes get each block after the wait's end, so their members never have standing data.
+Such a member holds the others' votes until its node answers. It then cast its own vote first, for the old head, and read the held votes afterwards. So it never followed f + 1 members.
+With two liars of seven, that one vote splits the first round, and the later rounds often do not fit before the deadline.
+
+Since commit c4adca4 the held votes count first. Before it, `TestALateMemberFollowsTheVotesThatCameBeforeItsNodeAnswered` reached round 3.
+
+| `far.yaml`, real processes, seeds 1, 2 and 3 | Eligible duties landed, % | Right heads, of 1,920 |
+|---|---|---|
+| before this decision (cfc4093) | 96.47, 94.10, 94.05 | 1,436, 1,271, 1,255 |
+| with the fault, from [real packets](real-packets.md) | 92.69, 92.08, 90.32 | 1,315, 1,063, 1,055 |
+| the held votes first (c4adca4) | 97.27, 94.30, 93.64 | 1,488, 1,211, 1,225 |
+
+Each figure is one run. The first and last rows had `--keys dealer --no-partials`, and the middle row ran on a busier machine.
+So we also ran the same seeds in virtual time, with 64 validators and 192 slots.
+
+| In virtual time | Missed, of 1,728 duties | Right heads, of 1,152 |
+|---|---|---|
+| the engine before (9c92ac1) | 45 | 777 |
+| with the fault | 72 | 660 |
+| with the fault, and a leader that waits for no report | 70 | 630 |
+| the held votes first | 51 | 732 |
+
+We had suspected the leader's wait for reports. It costs almost no duties, and it gains heads.
+With the fix, `make heads` still gives 14,694 right heads and no miss, and none of 1,660 seeds from 6,000,000,000 failed.
+
+**`far.yaml` still fails its 99%, as it did at cfc4093.** We have not traced the small gap that is left in virtual time.
+Our guess is that a member with no standing data follows the others only at the wait's end, where it used to follow at once.
+
 ## What failed, and our wrong guesses
 
 - **We expected the majority to beat the leader's own head.** It gained 7 heads of 15,271. Most splits of four members are two against two, where there is no majority.
