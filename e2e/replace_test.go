@@ -65,6 +65,9 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	command(append([]string{"create"}, flags...)...)
 	node, err := url.Parse(config.Beacon[0])
 	r.must(err)
+	if len(depositFiles(dir)) < 2 {
+		t.Fatal("`pool create` made no validator")
+	}
 	if output, err := exec.Command(filepath.Join(bin, "devnet"), "deposit", "--chain", node.Host, depositFiles(dir)[1]).CombinedOutput(); err != nil {
 		t.Errorf("deposit: %v\n%s", err, output)
 	}

@@ -204,7 +204,9 @@ func (r *runner) runBatch(batch []*job) error {
 			break // interrupted
 		}
 		movedOn := func(j *job) bool { return r.validatorOf(j) != before.Validators[j.ticket] }
-		if attempts >= leastAttempts && !a.epochEnded() && !slices.ContainsFunc(failed, movedOn) {
+		// Members that stall can make an epoch end in every attempt. So that counts only while attempts finish jobs.
+		cutShort := a.epochEnded() && len(failed) < len(open)
+		if attempts >= leastAttempts && !cutShort && !slices.ContainsFunc(failed, movedOn) {
 			break
 		}
 	}
