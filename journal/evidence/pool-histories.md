@@ -1,8 +1,8 @@
 # The pool in drawn histories
 
-**2027-01-05 · commit e9e7dac · holds**
+**2027-01-05 · commit e9e7dac · holds, but for a takeover that drops entries**
 
-**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed.
+**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed. An eighth is open: a takeover that drops a key's entries can leave it stopped.
 
 A directed test tries what its author thought of. `make histories` draws commands and faults instead, and runs the real coordinator, SQLite store, key managers, log keepers and chain followers through them in virtual time.
 Its author wrote none of those. The code is in [`internal/lab/histories`](../../internal/lab/histories/doc.go). A history takes about 0.6 s of one core.
@@ -87,6 +87,13 @@ These are drawn and counted, and fail no history. docs/safety.md names each of t
 | a takeover drops an import, and the key gets a second committee | 12 |
 | a takeover drops a key's entries, and the key stays stopped | 29 |
 | under three serving operators are left, so the log has ended | 23 |
+
+**The fourth is an open fault, not an assumption.** The third promise does not hold after a takeover that drops a key's sharing or watermark.
+The staker of those histories never ran `pool apply --dropped`. With that command, 24 of the 29 still left a validator stopped, and 7 of those had no member gone. We found three causes:
+
+1. A dropped mandate fits only while no other mandate has followed the takeover. Its sharings then do not fit either.
+2. Only the pool's store keeps dropped entries. A store that is lost or restored forgets them.
+3. A later command can give the same generation to other members, while the former members have handed over to the dropped list.
 
 ## Planted bugs
 
