@@ -76,6 +76,7 @@ Each trial below used a scratch copy of one file. No Go code has changed.
    `resume` and `refresh` there say "it holds no share". We did not find out whether any copy still knew the dropped entries.
    So "commands alone bring back every such validator" does not hold after such a takeover.
    [The histories' entry](pool-histories.md) says that `docs/safety.md` names this case. That page says only that a *fork* can stall a resharing.
+   [That entry](pool-histories.md#outside-the-promises) has the cure that followed this check, and the 8 that remain.
    The excuse also takes any dropped entry of the key, even one that the staker's own last takeover drops.
 2. **The present code has not met 10,000 histories.** The 20,000 ran at `a63b8fb`. The rule for old generations and the judge have both changed since, and 1,500 ran after that.
 3. **No test sends a wrong token to the status port.** With the comparison planted to accept any token, the tests of `node/monitor` pass. We found no such test elsewhere.

@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit e9e7dac · holds, but for a takeover that drops entries**
 
-**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed. An eighth is open: a takeover that drops a key's entries can leave it stopped.
+**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed. An eighth is only partly cured: a takeover that drops a key's entries can leave it stopped.
 
 A directed test tries what its author thought of. `make histories` draws commands and faults instead, and runs the real coordinator, SQLite store, key managers, log keepers and chain followers through them in virtual time.
 Its author wrote none of those. The code is in [`internal/lab/histories`](../../internal/lab/histories/doc.go). A history takes about 0.6 s of one core.
@@ -88,12 +88,30 @@ These are drawn and counted, and fail no history. docs/safety.md names each of t
 | a takeover drops a key's entries, and the key stays stopped | 29 |
 | under three serving operators are left, so the log has ended | 23 |
 
-**The fourth is an open fault, not an assumption.** The third promise does not hold after a takeover that drops a key's sharing or watermark.
+**The fourth is a fault, not an assumption.** The third promise does not hold after a takeover that drops a key's sharing or watermark.
 The staker of those histories never ran `pool apply --dropped`. With that command, 24 of the 29 still left a validator stopped, and 7 of those had no member gone. We found three causes:
 
-1. A dropped mandate fits only while no other mandate has followed the takeover. Its sharings then do not fit either.
+1. A dropped mandate fits only while no other mandate has followed the takeover. After one, its sharings did not fit either.
 2. Only the pool's store keeps dropped entries. A store that is lost or restored forgets them.
 3. A later command can give the same generation to other members, while the former members have handed over to the dropped list.
+
+**The first cause is cured.** `pool apply --dropped` now has the guardian order a dropped sharing's move again, under the log's usual rules. It leaves out what a replaced guardian had ordered.
+We also found that the command could log a dropped sharing under a later move's members. It now finds each sharing's own move. Three directed tests failed before these cures.
+
+The staker now runs that command on every copy of the folder. The judge excuses a stopped key only for a reason in this table. In one run of the 29 seeds, 21 ended with no stopped validator. With the old command, 5 had.
+
+| Why the key stays stopped | Of the 29 | Why no command mends it |
+|---|---|---|
+| no copy of the pool knows the dropped entry | 5 | Operators do not keep dropped entries. **This is still a gap**: a command might rebuild them from what the members hold, and none does |
+| the log has a later watermark for the key | 1 | Watermarks only rise. We did not try to log the dropped sharing with a new one |
+| the key was imported again | 1 | The takeover warns against that, and the dropped sharing must not outrank the new one |
+| over f members of a dropped sharing are gone | 1 | The promise leaves that out. The judge does not ask such a key to exit |
+| the log has given the generation to other members | 0 | A generation has one list of members |
+
+With this code and this judge, seeds 1 to 8,821 then passed, and the time ran out. In 18 of them the staker ran the command, and 4 left a key stopped for one of these reasons.
+One of the 4 is seed 7032, which had come back in the run of the 29: a seed does not fix the schedule.
+
+The judge does not prove that the reason which it finds is the one that stopped the key. Nothing yet keeps other commands from running before `pool apply --dropped`.
 
 ## Planted bugs
 

@@ -165,7 +165,8 @@ func applyCommand(o *poolOptions) *cobra.Command {
 		Long: `Hand mandates that "pool sign" has signed to the operators, and then do what "pool resume" does.
 This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
-A file is stale once another mandate has entered the log since its draft. Then run the first command again.`,
+A file is stale once another mandate has entered the log since its draft. Then run the first command again.
+With --dropped, the guardian may have to sign again the moves that the dropped sharings had closed.`,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
 	dropped := cmd.Flags().Bool("dropped", false, "append again the entries that a takeover has dropped")
@@ -208,7 +209,7 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		for _, entry := range dropped {
 			cli.Say(cmd, "Entry %d was %s.", entry.Height, cli.Printable(entry.Summary()))
 		}
-		if err := cli.Confirm(cmd, "append them again, as far as they still fit", "yes"); err != nil {
+		if err := cli.Confirm(cmd, "append them again, and order their moves again where need be", "yes"); err != nil {
 			return err
 		}
 		if err := p.AppendDropped(ctx); err != nil {

@@ -58,6 +58,22 @@ func (w *world) mend(d dice) {
 	if len(stopped()) > 0 {
 		w.locked(func() { w.cameUp(caseNeedsCommands) })
 	}
+	// The status tells the staker to append dropped entries again. Only a copy that once had them knows them.
+	appendDropped := func() {
+		keys := stopped()
+		var needed bool
+		w.locked(func() {
+			needed = slices.ContainsFunc(keys, func(key tbls.PublicKey) bool { return len(w.log.dropped(key)) > 0 })
+		})
+		if needed {
+			for _, each := range w.copies {
+				c := w.newCommand(each, w.appendDropped(), d)
+				c.without = gone
+				_ = c.run()
+			}
+		}
+	}
+	appendDropped()
 	// The status tells the staker to import a key again if members have seen a doppelganger.
 	for _, whole := range w.wholeKeys {
 		if slices.Contains(stopped(), whole.Secret.PublicKey()) {
@@ -70,6 +86,7 @@ func (w *world) mend(d dice) {
 		_ = run(resume)
 		if round == 1 {
 			_ = run(add(w.operators)) // a past generation is dealt again only to operators that are admitted
+			appendDropped()
 		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))
@@ -87,13 +104,65 @@ func (w *world) mend(d dice) {
 	}
 }
 
-// failStopped excuses only a key whose entries a takeover has dropped, as that command warns.
+// failStopped excuses only a key with a dropped sharing or watermark that no command can make good.
 func (w *world) failStopped(key tbls.PublicKey, why string) {
-	if len(w.log.dropped(key)) > 0 {
-		w.cameUp(caseStalled)
-		return
+	for _, o := range w.log.dropped(key) {
+		if excuse := w.whyBeyondMending(o); excuse != "" {
+			w.tell("%s stays stopped: %s", short(key), excuse)
+			w.cameUp(caseStalled)
+			return
+		}
 	}
 	w.fail("stopped: %s: %s\n%s", short(key), why, w.describe(key))
+}
+
+// whyBeyondMending returns why a dropped outcome stops its key for good, or "" if it need not.
+func (w *world) whyBeyondMending(o poollog.Outcome) string {
+	s := w.keys.sharings[o.Sharing]
+	v := w.log.latest.Validators[o.Ticket]
+	if s == nil || v == nil {
+		return ""
+	}
+	if w.overFGone(s.Members.IDs()) {
+		return "over f members of a dropped sharing are gone"
+	}
+	if int(o.Generation) < len(v.Generations) {
+		generation := v.Generations[o.Generation]
+		if logged := generation.Sharing(o.Sharing); logged != nil && slices.Contains(logged.Watermarks, o.Watermark) {
+			return ""
+		}
+		if !slices.Equal(generation.Members, s.Members.IDs()) {
+			return "the log has given the generation to other members" // and a generation has one list
+		}
+	}
+	if o.Generation == 0 && len(v.Generations) > 0 && v.Generations[0].Sharing(o.Sharing) == nil {
+		return "the key was imported again" // against the takeover's warning
+	}
+	if !w.log.remembered[o] {
+		return "no copy of the pool knows the dropped entry"
+	}
+	if o.Generation > 0 && o.Watermark.Target <= v.LastEpoch() {
+		return "the log has a later watermark" // and watermarks only rise
+	}
+	return ""
+}
+
+// appendDropped also notes which dropped outcomes the copy knows.
+func (w *world) appendDropped() task {
+	return plain("apply --dropped", func(ctx context.Context, p *coordinator.Pool) error {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		dropped := must(p.Dropped())
+		w.locked(func() {
+			for _, entry := range dropped {
+				for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
+					w.log.remembered[o] = true
+				}
+			}
+		})
+		return p.AppendDropped(ctx)
+	})
 }
 
 // sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a

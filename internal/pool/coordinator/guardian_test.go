@@ -409,3 +409,66 @@ func TestAnExitBringsBackALogThatEveryMemberHasLost(t *testing.T) {
 		w.allCanExit(1)
 	})
 }
+
+func TestADroppedResharingIsAppendedAgainAfterAnotherMandate(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		ctx := w.Context()
+		w.create(four)
+		kept := w.pool.State().Height
+		for range 2 {
+			w.done(w.refresh(), nil)
+			w.pass(1)
+			w.eraseOldShares()
+		}
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		must(w.pool.Vouch(ctx))
+		w.ok(w.pool.AppendDropped(ctx))
+		w.done(w.pool.Resume(ctx))
+		if v := w.status().Validators[0]; !v.CanSign() || v.Generation != 2 {
+			w.Fatalf("the status says %+v", v)
+		}
+		height := w.pool.State().Height
+		w.ok(w.pool.AppendDropped(ctx))
+		if w.pool.State().Height != height {
+			w.Error("a second run has appended more entries")
+		}
+		w.allCanExit(1)
+	})
+}
+
+func TestADroppedSharingIsNotAppendedForOtherMembers(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		ctx := w.Context()
+		w.create(four)
+		kept := w.pool.State().Height + 1 // the mandate stays
+		w.done(w.refresh(), nil)
+		w.pass(1)
+		w.eraseOldShares()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		_, _ = w.pool.Replace(ctx, 4, 5) // it opens a move to other members, and nobody can deal that
+		w.ok(w.pool.AppendDropped(ctx))
+		generations := w.pool.State().InOrder()[0].Generations
+		if len(generations) != 2 || !slices.Equal(generations[1].Members, four) {
+			w.Fatalf("the log has the generations %+v", generations)
+		}
+		w.done(w.pool.Resume(ctx))
+		w.allCanExit(1)
+	})
+}
+
+func TestKeysThatWereDroppedWholeComeBackAfterAnotherMandate(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		ctx := w.Context()
+		kept := w.pool.State().Height
+		w.create(four)
+		w.done(w.importKeys(oneKey(), 0))
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		must(w.pool.Vouch(ctx))
+		w.ok(w.pool.AppendDropped(ctx))
+		if logged := len(w.pool.State().Validators); logged != 2 {
+			w.Fatalf("the log has %d validators", logged)
+		}
+		w.done(w.pool.Resume(ctx))
+		w.allCanExit(2)
+	})
+}
