@@ -159,7 +159,7 @@ func (s *simulation) judgeCheckpoints() {
 		if len(b.signers[1]) > 0 || s.successions[b.validator] != nil && !byFormer {
 			members = s.handover.Successors
 		}
-		if s.baitedWhenSigning(b, members) {
+		if s.signedBySnapshotsUnderBait(b, vote.Slot) {
 			continue
 		}
 		if timeline.WrongTarget(vote, members) {
@@ -172,17 +172,26 @@ func (s *simulation) judgeCheckpoints() {
 	}
 }
 
-// baitedWhenSigning reports whether 2f + 1 members' nodes offered bait at the moment when a vote reached the chain.
-// The audit's rule looks no further than the slot's deadline. But a snapshot that has not noticed its age still
-// takes that slot for the present one.
-func (s *simulation) baitedWhenSigning(b *ballot, members []uint32) bool {
-	baited := map[uint32]bool{}
-	for _, f := range s.faults {
-		if f.Do == scenario.Bait && slices.Contains(members, f.Operator) && f.Active(b.arrived.Milliseconds()) {
-			baited[f.Operator] = true
+// signedBySnapshotsUnderBait reports whether a vote was made after its deadline, by resumed snapshots under bait.
+// The audit's rule looks no further than the deadline. But a snapshot that has not noticed its age still takes that slot
+// for the present one. Every honest signer must have been such a snapshot, at the moment when it released its partial.
+func (s *simulation) signedBySnapshotsUnderBait(b *ballot, slot duty.Slot) bool {
+	due := s.dueAt(duty.KindAttestation, slot)
+	for id, at := range b.released {
+		var baited, onOldTime bool
+		for _, f := range s.faults {
+			if f.Operator != uint32(id) {
+				continue
+			}
+			nowMS := at.Milliseconds()
+			baited = baited || f.Do == scenario.Bait && f.Active(nowMS)
+			onOldTime = onOldTime || f.snapshot && f.ToMS <= nowMS && nowMS < f.ToMS+f.oldTimeMS
+		}
+		if !baited || !onOldTime || !origin.Add(at).After(due) {
+			return false
 		}
 	}
-	return len(baited) >= 2*cluster.Tolerated(len(members))+1
+	return len(b.released) > 0
 }
 
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.

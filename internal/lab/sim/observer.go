@@ -52,7 +52,7 @@ type ballot struct {
 	signers   [2][]cluster.OperatorID // by generation: who released a partial, Byzantine members aside
 	forgetful []cluster.OperatorID    // those that had promised a signing limit, and had an older vault since
 	onChain   bool
-	arrived   time.Duration // when the chain got it
+	released  map[cluster.OperatorID]time.Duration // when each signer first released its partial
 }
 
 // signerState is how an honest signer stood when it made a partial.
@@ -71,7 +71,7 @@ func newEvidence() evidence {
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 	key := statement{v, m}
 	if e.ballotFor[key] == nil {
-		e.ballotFor[key] = &ballot{statement: key}
+		e.ballotFor[key] = &ballot{released: map[cluster.OperatorID]time.Duration{}, statement: key}
 		e.ballots = append(e.ballots, e.ballotFor[key])
 	}
 	return e.ballotFor[key]
@@ -197,6 +197,7 @@ func (p *process) observeRelease(f *wire.Partials) {
 		}
 		if b := p.ballot(v.Index, f.Message); !slices.Contains(b.signers[v.Generation], p.id) {
 			p.log("operator %d: releases for validator %d %v", p.id, v.Index, described{f.Message})
+			b.released[p.id] = p.now
 			if b.signers[v.Generation] = append(b.signers[v.Generation], p.id); made.forgetful {
 				b.forgetful = append(b.forgetful, p.id)
 			}
@@ -225,7 +226,6 @@ func (s *simulation) observeSubmission(done duty.Signed) {
 	if b := s.ballot(v.Index, m); !b.onChain {
 		s.log("chain: has validator %d's %v", v.Index, described{m})
 		b.onChain = true
-		b.arrived = s.now
 	}
 	task := duty.Duty{Kind: m.Kind(), Slot: ethspec.SlotOf(m), Validator: v.Index}
 	if !origin.Add(s.now).After(s.dueAt(task.Kind, task.Slot)) {

@@ -118,7 +118,8 @@ func TestAnOperatorWithNothingToWaitForStopsAtOnce(t *testing.T) {
 
 func TestAStopWaitsForTheSlotsAggregatesAndContributions(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "validators: 32\nslots: 12\naggregation: true\nsync_committee: 32"}
+	// Fresh keys select one position in eight to contribute. Of 32 positions, one run in 25 had none in slot 10.
+	options := virtual.Options{Scenario: "validators: 32\nslots: 12\naggregation: true\nsync_committee: 160"}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(10.1)
 		var aggregates, contributions atomic.Int32
