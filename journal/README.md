@@ -95,6 +95,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [last-check](evidence/last-check.md) | each promise, checked against records of `21a2ca4` |
 | [second-check](evidence/second-check.md) | each promise again under the epoch plan: a second judge, storm, real power cuts, and two findings about healthy clocks |
 | [recovery-runs](evidence/recovery-runs.md) | churn, storm and the simulation on the finished epoch plan, and what still fails |
+| [third-check](evidence/third-check.md) | each promise again under the third edition and the pool's log: a new judge, 20 scenarios, real power cuts, and three findings about resharings |
 | **Keys** | |
 | [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
