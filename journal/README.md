@@ -90,6 +90,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
 | [beside-a-plain-client](evidence/beside-a-plain-client.md) | our rewards beside those of Prysm's own client, with a beacon node for each member |
+| [third-edition-runs](evidence/third-edition-runs.md) | the last runs on the third edition, the new rule 5 and the pool's log, and what is still missed |
 | [endurance](evidence/endurance.md) | a rolling restart, and 2,048 slots of faults in search of leaks |
 | [short-absences](evidence/short-absences.md) | whole committees of real processes, stopped and restarted by signal, under the old rule and the new |
 | [last-check](evidence/last-check.md) | each promise, checked against records of `21a2ca4` |

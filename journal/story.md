@@ -88,3 +88,5 @@ Now each decision is an entry in [one log](decisions/pool-log.md), on which witn
 The guardian stays offline, and a new operator gets no share before a delay has passed. [Members](decisions/members-rules.md) erase an old share only on proof of the new ones, and [the pool's store](decisions/pool-commands.md) is only a cache.
 [A review](evidence/pool-log-review.md) led to thirteen fixes, and [drawn histories](evidence/pool-histories.md) of commands and faults to seven more. [A check of the changed tests](evidence/changed-tests.md) restored some that the rewrite had weakened, and one of those then failed.
 The price is that a pool's changes wait while over f witnesses are down, and that making keys costs more CPU and memory.
+
+[The last runs](evidence/third-edition-runs.md) say what holds after these three chapters, and what is still missed or open.

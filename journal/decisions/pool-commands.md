@@ -90,6 +90,9 @@ One draft holds all that a command needs. `replace` has the new witnesses, the r
 The first run shared the machine with a run of 600 operators, whose load average rose past 600. It lost slots 72 and 73 (62 and 219 of 520 attestations), long after the commands had ended, also in committees with no faulty member.
 The second run began when those operators had stopped, with the same scenario, seed and limits, and on later code. So starvation is the likely cause, and is not proved: the dead operator also returns at slot 68.
 
+**Later, at `76e54db`, the same scenario failed for a real reason.** The liars' stalling made an epoch end in every attempt, and that always earned the batch another one. `pool replace` took over 160 s.
+An epoch's end now earns another attempt only if the last one finished a job. The command then took 82 to 86 s, and the scenario passed four times of four.
+
 ## Left open
 
 - A takeover that drops a finished resharing needs a folder that still has the dropped entries. The operators do not keep them.

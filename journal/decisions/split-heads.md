@@ -109,7 +109,9 @@ Our guess is that a member with no standing data follows the others only at the 
 - **"Every member has the target" is false in an epoch's first slot** (seed 6405517529). Three members had the slot's block, its parent, and an orphan between them, and no round got three votes.
   A member that lacks the slot's block now takes either of its node's last two heads at first hand. A liar gains nothing by that: with one such honest member, it already had f + 1 votes for an old target.
 
-**Left open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.
+**Left open.** [Seed 7000005288](../evidence/third-edition-runs.md#nodes-clocks-and-finality) misses a duty, in a split of three against two beside two faulty members.
+
+**Also open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.
 
 **Three missed proposals.** `lossy.yaml` with no loss missed those of slots 45, 52 and 55 on seed 2, beside a `mixed` liar.
 We ran that seed without `uplink_mbit` too, and so without real packets. Then cfc4093 landed all 61 eligible proposals. Commit c4adca4 missed none up to slot 55, where we stopped it.

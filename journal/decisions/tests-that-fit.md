@@ -42,8 +42,8 @@ We found no fault of the operator. We cannot exclude one in `two-clocks-ahead`, 
 | Option | Two cores, empty cache | |
 |---|---|---|
 | As before: fill the scenarios' pauses with other tests | 9 to 12 min | Failed 11 times of 16 |
-| Everything in `make test`, at a load that two cores can carry | over 20 min | Too slow to run before each change |
-| **The packages first, then a few scenarios alone; the rest in `make scenarios`** | 5.5 to 6.5 min, with the new tests of this round | Chosen |
+| Everything in `make test`, at a load that two cores can carry | over 30 min | Too slow to run before each change |
+| **The packages first, then a few scenarios alone; the rest in `make scenarios`** | 5.2 to 7.6 min | Chosen |
 
 The few are those with the most time to spare, and they cover what only a real process shows: a DKG over sockets, kills, an old disk, a power cut, a liar, the order of fsync and send, and a blocked log.
 New tests of whole operators go into [virtual time](virtual-time.md), where load cannot fail them.
@@ -52,3 +52,5 @@ The pool's log then brought SQLite and a minute more of tests, and the slowest m
 So the tests that only repeat a check over many seeds or steps moved to `make sweeps`. One pattern in the Makefile both skips them here and runs them there, so none can fall between the two. `.ci/run` runs all three targets.
 
 **Wrong guess:** that `nice` keeps a heavy test out of the way at no cost. It does keep it out of the way, and then the heavy test is the one that times out.
+
+[The last runs](../evidence/third-edition-runs.md) has every result.

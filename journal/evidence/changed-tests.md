@@ -100,3 +100,13 @@ Each trial below used a scratch copy of one file. No Go code has changed.
 | `logwriter`'s `checkHeldElsewhere` | Sound. Silence, a missing notice and an earlier vote each fail the command. The notice is spread first, so a liar can only make the command report a failure. It covers only operators that answered the announcement's first poll. |
 | `splitkey hear`, against a web page or a local user | Neither can give the operator a notice. No token or a wrong one gets 401, a preflight 405, and a foreign host name 403. The token's file has mode 0600, and the page, the status and the metrics do not show the token. |
 | `splitkey hear`, with a bad file | Harmless. An empty body, 17 MiB of noise, a torn file, another pool's notice and an old hot key are all refused. A file with one forged notice saves none. |
+
+## The last three changes
+
+Another independent reader judged these at `e424b27`, by reading.
+
+| Change | Verdict |
+|---|---|
+| The test of a stop has 160 sync positions, where it had 32 | The same assertions. With more contributors, "at least one" would miss a stop that loses only some |
+| The simulation excuses a wrong checkpoint if every honest signer was a snapshot on its old time, under bait, after the deadline | Accepted. Our first form of this excuse was too wide |
+| The histories' excuse after a takeover that drops entries | Stricter than before |
