@@ -19,7 +19,7 @@ After `68cb925`, only the pool's commands, tests and documents changed. After `b
 | `76e54db` | `make test`, on 16 fresh machines | 16 of 16 | 5.2 to 7.6 |
 | `76e54db` | `make scenarios`, on 4 fresh machines | 4 of 4 | 27 to 29 |
 | `b4d950c` | `make test`, on the same 16 machines | **15 of 16** | 5.2 to 6.8 |
-| `e424b27` | `make test`, on the same 16 machines | not finished when this was written |
+| `e424b27` | `make test`, on the same 16 machines | 16 of 16 | 5.3 to 6.3 |
 
 Those machines lack Chromium and promtool, so the tests that need them skipped. `.ci/run` runs them.
 
@@ -41,7 +41,7 @@ Seven whole operators in virtual time, at `76e54db`: `make day` landed 4,500 of 
 | storm.yaml, at `a2c034e` | stressed p99 1.03 times that of `cfc4093`; **CPU 1.15 times, for a limit of 1.10** ([why](storm-after-the-third-edition.md)) |
 
 At `76e54db` the three ratios were 1.0000, 1.0000 and 1.0463, with every block. The run with kills lost one block of 128 there, which we did not trace.
-[beside-a-plain-client.md](beside-a-plain-client.md) describes the runs on Prysm. `make stops` passed at `76e54db`.
+[beside-a-plain-client.md](beside-a-plain-client.md) describes the runs on Prysm. `make stops` passed at `b4d950c`.
 
 ## Nodes, clocks and finality
 
@@ -53,7 +53,7 @@ At `76e54db` the three ratios were 1.0000, 1.0000 and 1.0463, with every block. 
 | `76e54db` | 8,100 seeds from 7,000,000,000 | 5,538,856 duties, no failure. 75% had consensus on, and 28% had to land |
 | `b4d950c` | the same 8,100 seeds | nothing slashable, but **seed 7000005288 misses one duty** |
 | `68cb925` | `make soak SOAK=20m`, on 8 cores | exit 0: 8,854 seeds, 2,369,741 duties |
-| `68cb925` | `make wrong-fields` | not finished when this was written |
+| `68cb925` | `make wrong-fields` | 32,525 cases, no failure |
 
 **Churn's seed 2.** One member restarts 720 ms before the edge of the epoch in which finality stops. Its start is now placed after that edge, so its committees with a dead member stay fenced: 72 duties.
 A start now always assumes that an earlier image allowed the largest skew, which closed a way to a second block. On churn's short slots that adds 125 ms, and with the default skew nothing.
