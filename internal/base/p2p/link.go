@@ -56,9 +56,6 @@ func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 }
 
 func (l *link) send(e entry) {
-	if l.sendQUICDatagrams(e.frame) {
-		return
-	}
 	n := l.peer.network
 	n.dropped.Add(l.queue.expire(e.sent.Add(-4 * n.timeout))) // a slot old, and of no use
 	if !l.queue.push(e) {
@@ -188,9 +185,6 @@ func (l *link) takeSignal() (signal header) {
 func (l *link) read() {
 	l.busy.Store(true)
 	l.peer.network.handler.Linked(l.peer.ID)
-	if quicTrial == "datagrams" {
-		go l.readQUICDatagrams()
-	}
 	err := readFrames(l, l)
 	if errors.Is(err, io.EOF) {
 		err = nil

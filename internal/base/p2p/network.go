@@ -57,10 +57,6 @@ func Open(cfg Config, handler Handler) (Links, error) {
 	if err := cfg.check(); err != nil {
 		return nil, fmt.Errorf("p2p: %w", err)
 	}
-	cfg, err := tryQUIC(cfg)
-	if err != nil {
-		return nil, err
-	}
 	listener, err := cmp.Or(cfg.Sockets, sockets.TCP).Listen(cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("p2p: cannot listen for peers: %w", err)
