@@ -111,7 +111,7 @@ func (p *peer) receive(s *socket, exchange *proofs) error {
 		return err
 	}
 	p.callers.leave(s) // a link must not be evicted
-	return p.attach(s, conn, claimed.incarnation)
+	return p.attach(s, conn, claimed)
 }
 
 // allowHandshake decides whether to run TLS with p, which knocked when p.serial was serial.

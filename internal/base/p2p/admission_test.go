@@ -155,3 +155,42 @@ func TestMutePeersDoNotUseUpTheDials(t *testing.T) {
 	}
 	a.run(peers...).awaitLinks(10)
 }
+
+func TestOnlyANeighbouringVersionIsTaken(t *testing.T) {
+	t.Parallel()
+	for version, taken := range map[int]bool{
+		OldestVersion - 1: false,
+		OldestVersion:     true,
+		Version + 1:       true,
+		Version + 2:       false,
+	} {
+		sent := hello{ahead: version - Version}
+		read, err := readHello(bytes.NewReader(sent.bytes()), sent.network)
+		if (err == nil) != taken || taken && read != sent {
+			t.Errorf("version %d: read %+v, with the error %v", version, read, err)
+		}
+	}
+}
+
+func TestAPeerOfTheNextVersionLinksAndIsKnownForIt(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1).run(listed(2, nowhere))
+	if version := n.VersionOf(2); version != 0 {
+		t.Errorf("a peer with no link has version %d", version)
+	}
+	next := peerTwo(1)
+	next.ahead = 1
+	conn := tls.Client(prove(t, n, next, 2), must(newTLSConfig(key(2))))
+	must(0, next.write(conn))
+	eventually(t, "the peer's version is known", func() bool { return n.VersionOf(2) == Version+1 })
+}
+
+func TestAVersionCannotBeLoweredOnItsWay(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, 1).run(listed(2, nowhere))
+	conn := tls.Client(prove(t, n, peerTwo(1), 2), must(newTLSConfig(key(2))))
+	next := peerTwo(1)
+	next.ahead = 1
+	must(0, next.write(conn))
+	n.awaitLog("was altered")
+}

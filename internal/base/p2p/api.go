@@ -69,6 +69,9 @@ type Links interface {
 	// SetPeers replaces the list of peers, and leaves alone the links of those that stay with
 	// the same identity. A faulty list changes nothing.
 	SetPeers([]Peer) error
+	// VersionOf returns the version of a peer's build, or 0 while the peer has no link.
+	// A frame that a version brought in may be sent only to a peer that has that version, or a later one.
+	VersionOf(peer ID) int
 	Stats() Stats
 	Close() error
 }

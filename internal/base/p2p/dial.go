@@ -175,5 +175,5 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
-	return p.attach(s, conn, claimed.incarnation)
+	return p.attach(s, conn, claimed)
 }

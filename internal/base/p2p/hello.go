@@ -8,10 +8,18 @@ import (
 	"io"
 )
 
-// Version is that of the links, and of all frames that they carry. Raise it with any change to either.
-const Version = 8
+// Two builds link if their versions differ by one at most. The later build then speaks the earlier version.
+// docs/formats.md says how to change the links or a frame.
+const (
+	// Version is that of the links, and of all frames that they carry.
+	Version = 9
+	// OldestVersion is the earliest version that this build speaks.
+	OldestVersion = max(firstReleased, Version-1)
 
-// Every version of the protocol starts with the magic and its number.
+	firstReleased = 9
+)
+
+// Every version of the protocol starts with this hello, so its layout never changes.
 const (
 	magic      = "splitkey"
 	prefixSize = len(magic) + 2
@@ -25,6 +33,7 @@ var errRefused = errors.New("link refused")
 // TLS is spent on a peer that is absent, paused or unwelcome; and again
 // inside TLS, which ties it to the link.
 type hello struct {
+	ahead       int // the sender's version less ours: -1, 0 or 1
 	network     [32]byte
 	id          ID
 	incarnation uint64 // drawn at each start, so it tells apart two processes of one operator
@@ -40,13 +49,15 @@ func publicKey(own ed25519.PrivateKey) [ed25519.PublicKeySize]byte {
 	return [ed25519.PublicKeySize]byte(own[ed25519.SeedSize:])
 }
 
+func (h hello) version() int { return Version + h.ahead }
+
 func (h hello) isClient() bool { return h.id == 0 && h.incarnation == 0 }
 
 func (h hello) names(key ed25519.PublicKey) bool { return key.Equal(ed25519.PublicKey(h.key[:])) }
 
 func (h hello) bytes() []byte {
 	b := append(make([]byte, 0, helloSize), magic...)
-	b = binary.BigEndian.AppendUint16(b, Version)
+	b = binary.BigEndian.AppendUint16(b, uint16(h.version()))
 	b = append(b, h.network[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.id))
 	b = binary.BigEndian.AppendUint64(b, h.incarnation)
@@ -58,7 +69,7 @@ func (h hello) write(w io.Writer) error {
 	return err
 }
 
-// readHello reads a hello, and refuses one of another protocol, version or network.
+// readHello reads a hello, and refuses one of another protocol or network, or of a version too far from ours.
 func readHello(r io.Reader, network [32]byte) (hello, error) {
 	var b [helloSize]byte
 	n, err := io.ReadAtLeast(r, b[:], prefixSize)
@@ -68,7 +79,8 @@ func readHello(r io.Reader, network [32]byte) (hello, error) {
 	if string(b[:len(magic)]) != magic {
 		return hello{}, fmt.Errorf("%w: the other side is not a Splitkey operator; check the address", errRefused)
 	}
-	if version := binary.BigEndian.Uint16(b[len(magic):]); version != Version {
+	version := int(binary.BigEndian.Uint16(b[len(magic):]))
+	if version < OldestVersion || version > Version+1 {
 		return hello{}, fmt.Errorf("%w: the other side speaks protocol version %d and we speak %d; upgrade the older one",
 			errRefused, version, Version)
 	}
@@ -77,6 +89,7 @@ func readHello(r io.Reader, network [32]byte) (hello, error) {
 	}
 	body := b[prefixSize:]
 	h := hello{
+		ahead:       version - Version,
 		network:     [32]byte(body),
 		id:          ID(binary.BigEndian.Uint32(body[32:])),
 		incarnation: binary.BigEndian.Uint64(body[36:]),

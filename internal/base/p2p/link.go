@@ -25,6 +25,7 @@ type link struct {
 	socket      *socket
 	conn        *tls.Conn
 	incarnation uint64
+	version     int    // the peer's, which may be later than ours
 	serial      header // the peer's serial when this link came up
 
 	ctx  context.Context // ends when the link is dropped

@@ -104,7 +104,7 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 				claimed := must(exchange.knock(b.entry().Identity))
 				p, conn := a.peers()[ids[1]], tls.Client(s, a.tls)
 				if exchange.awaitAnswer() == nil && exchange.prove(stepConfirmation) == nil && repeatHellos(conn, a.self, claimed) == nil {
-					must(0, p.attach(s, conn, claimed.incarnation))
+					must(0, p.attach(s, conn, claimed))
 				}
 			}
 			return a.linkUps.Load() > 5

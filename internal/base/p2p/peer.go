@@ -91,7 +91,8 @@ func (p *peer) send(frame []byte) {
 }
 
 // attach makes a link of an authenticated connection.
-func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
+func (p *peer) attach(s *socket, conn *tls.Conn, proven hello) error {
+	incarnation := proven.incarnation
 	if err := s.trust(); err != nil {
 		return err
 	}
@@ -103,6 +104,7 @@ func (p *peer) attach(s *socket, conn *tls.Conn, incarnation uint64) error {
 	p.makeRoom(incarnation)
 	p.serial = (p.serial + 1).argument()
 	l := newLink(p, s, conn, incarnation)
+	l.version = proven.version()
 	older := slices.Clone(p.links)
 	p.links = append(p.links, l)
 	for _, old := range older {
