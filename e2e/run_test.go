@@ -58,9 +58,14 @@ func start(t *testing.T, scenario string, flags ...string) *run {
 }
 
 func startIn(t *testing.T, dir, scenario string, flags ...string) *run {
+	return startProgram(t, filepath.Join(bin, "devnet"), dir, scenario, flags...)
+}
+
+func startProgram(t *testing.T, devnet, dir, scenario string, flags ...string) *run {
 	takeTurn(t, workOf(t, scenario))
 	r := &run{T: t, dir: dir}
-	r.cmd = exec.CommandContext(t.Context(), filepath.Join(bin, "devnet"), append([]string{"run", scenario, "--out", r.dir, "--keys", "dealer"}, flags...)...)
+	arguments := append([]string{"run", scenario, "--out", r.dir, "--keys", "dealer"}, flags...)
+	r.cmd = exec.CommandContext(t.Context(), devnet, arguments...)
 	r.cmd.Stdout, r.cmd.Stderr = &r.output, &r.output
 	r.must(r.cmd.Start())
 	return r

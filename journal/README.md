@@ -43,10 +43,12 @@ One entry for each design decision: the problem, every option tried with its num
 | [checking-partials](decisions/checking-partials.md) | checking partial signatures by a pairing, or against each other |
 | [signing-from-a-table](decisions/signing-from-a-table.md) | signing one message with many shares, in constant time (replaced by the next) |
 | [a-cheaper-table](decisions/a-cheaper-table.md) | halving a partial signature's cost again |
+| [a-table-for-the-few](decisions/a-table-for-the-few.md) | when our own arithmetic on shares is worth its risk, and a test of its constant time |
 | [wasted-pairings](decisions/wasted-pairings.md) | what really slowed the largest operator |
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
+| [upgrades](decisions/upgrades.md) | a release that speaks to the one before, so that members upgrade with no agreed moment |
 | [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |

@@ -103,6 +103,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			rows = append(rows, "\t"+p.String())
 		}
 	}
+	rows = append(rows, "Releases\t"+v.Releases)
 	cli.Table(cmd, append(rows, "More\t"+url))
 
 	var explained []tracker.Reason

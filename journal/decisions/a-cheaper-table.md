@@ -1,6 +1,6 @@
 # A cheaper table
 
-**2027-01-04 · commit 976e338 · holds**
+**2027-01-04 · commit 976e338 · holds, but [the table now serves only large operators](a-table-for-the-few.md)**
 
 **Result:** A partial signature takes 42 µs, down from 77. The scenario clusters then costs 2.1 units of CPU a duty, and meets its target of 2.5.
 

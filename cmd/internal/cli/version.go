@@ -19,8 +19,8 @@ func VersionCommand() *cobra.Command {
 		Use:   "version",
 		Short: "Print the build, and the versions of the formats that it speaks and stores",
 		Long: `Print the build, and the versions of the formats that it speaks and stores.
-A build refuses any version that it does not list.
-Two builds that print the same formats can run side by side, and take over each other's folders.`,
+Two builds work together if their versions of the links, and of the pool's requests, differ by one at most.
+A build converts the files of the release before it, and refuses any version of a file that it does not list.`,
 		Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
 			Say(cmd, "splitkey %s, built with %s for %s/%s",

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -73,6 +74,20 @@ func (p openPool) printStatus(_ *cobra.Command, status coordinator.Summary) {
 	}
 }
 
+// sayReleases says nothing while every operator that answers runs this command's own release.
+func (p openPool) sayReleases(releases map[string][]cluster.OperatorID) {
+	others := slices.Sorted(maps.Keys(releases))
+	others = slices.DeleteFunc(others, func(release string) bool { return release == buildinfo.Version() })
+	for _, release := range others[:min(len(others), mostListed)] {
+		ids := releases[release]
+		named := p.names().list(ids[:min(len(ids), mostListed)])
+		if len(ids) > mostListed {
+			named += fmt.Sprintf(" and %d more", len(ids)-mostListed)
+		}
+		cli.Say(p.cmd, "Release %s, which is not this command's, runs at %s.", release, named)
+	}
+}
+
 func (p openPool) printLog(log coordinator.LogSummary) {
 	names := p.names()
 	state := p.State()
@@ -81,6 +96,7 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	if len(log.Silent) > 0 {
 		cli.Say(p.cmd, "These operators do not answer: %s.", names.list(log.Silent))
 	}
+	p.sayReleases(log.Releases)
 	if len(log.Forked) > 0 {
 		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))

@@ -5,20 +5,31 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+// plainSignatures is how often blst's own code signs one message, before the signing table takes over.
+// The table is our own arithmetic on shares. For fewer signatures it would save 4 ms at most: not worth the risk.
+const plainSignatures = 32
+
 // lastDigest is the message that was last signed for one kind of duty. A slot's attestations mostly share one.
 type lastDigest struct {
-	message duty.Message
-	digest  *tbls.Digest
+	message    duty.Message
+	digest     *tbls.Digest
+	signatures int
 }
 
-// digest hashes and tabulates a message once for all its signatures. The table is repaid by the second.
+// NeverUseTable has blst's own code make every signature. Call it before the first Sign.
+func (s *Signer) NeverUseTable() { s.noTable = true }
+
+// digest hashes a message once for all its signatures.
 func (s *Signer) digest(r SignRequest) *tbls.Digest {
 	last := s.digests[r.Duty.Kind]
 	if last.message != r.Message {
 		root := s.chain.SigningRoot(r.Message)
 		last = lastDigest{message: r.Message, digest: tbls.Hash(root[:])}
-		last.digest.Tabulate()
-		s.digests[r.Duty.Kind] = last
 	}
+	if last.signatures == plainSignatures && !s.noTable {
+		last.digest.Tabulate()
+	}
+	last.signatures++
+	s.digests[r.Duty.Kind] = last
 	return last.digest
 }

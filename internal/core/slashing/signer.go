@@ -57,6 +57,7 @@ type Signer struct {
 	chain   *duty.Chain
 	now     func() time.Time
 	digests map[duty.Kind]lastDigest
+	noTable bool
 }
 
 // NewSigner returns a signer for the validators of a cluster.

@@ -10,11 +10,21 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// Version is the version of the steps, with their questions and answers.
-const Version = 4
+// A pool and an operator work together if their versions differ by one at most. The later of them adapts.
+const (
+	// Version is the version of the steps, with their questions and answers.
+	Version = 4
+	// OldestVersion is the earliest version that this build speaks.
+	OldestVersion = max(firstReleased, Version-1)
+
+	firstReleased = 4
+)
+
+// Speaks reports whether this build can work with a pool or an operator of a version.
+func Speaks(version int) bool { return OldestVersion <= version && version <= Version+1 }
 
 // Greet is the first step on every connection.
-var Greet = Step[Greeting, None]{"greet", maxEach}
+var Greet = Step[Greeting, Welcome]{"greet", maxEach}
 
 // The steps of the log that anybody may ask for, since what they bring carries its own proof. Package node/logkeeper
 // answers them. A request has one question.
@@ -66,6 +76,13 @@ type None struct{}
 type Greeting struct {
 	Version int             `codec:"1,steps_version"`
 	Pool    manifest.Digest `codec:"3,pool_id"`
+	Unknown codec.Unknown
+}
+
+// Welcome is an operator's answer to a Greeting. A pool may ask only for the steps of that Version, or an earlier one.
+type Welcome struct {
+	Version int    `codec:"1,steps_version"`
+	Release string `codec:"2,release"`
 	Unknown codec.Unknown
 }
 

@@ -81,7 +81,11 @@ func (d *Driver) startEngine() {
 	}
 	d.honest = engine.New(cfg, d.clock)
 	d.machine = d.cfg.Seams.Machine(d.honest, cfg)
-	d.signer = d.cfg.Seams.Signer(slashing.NewSigner(inService, shares, cfg.Guard, d.chain, d.platform.Wall))
+	signer := slashing.NewSigner(inService, shares, cfg.Guard, d.chain, d.platform.Wall)
+	if d.cfg.NoSigningTable {
+		signer.NeverUseTable()
+	}
+	d.signer = d.cfg.Seams.Signer(signer)
 	d.duties = tracker.New(d.cfg.Self, d.chain)
 	d.makeQueues()
 	d.noteNewShares()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
@@ -190,15 +191,15 @@ func refuseAll(refusals []error, err error) {
 
 var errNotServed = errors.New("we do not serve this pool")
 
-func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.None, _ error) {
-	if g.Version != keyapi.Version {
+func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.Welcome, _ error) {
+	if !keyapi.Speaks(g.Version) {
 		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", keyapi.Version, g.Version)
 	}
 	if pc.Logs.Access(g.Pool, pc.key) == logkeeper.None {
 		return none, errors.New("we do not serve this pool, or this is not its hot key")
 	}
 	pc.pool = g.Pool
-	return none, nil
+	return keyapi.Welcome{Version: keyapi.Version, Release: buildinfo.Version()}, nil
 }
 
 // meet serves the Meet step. One of the pool's operators may have moved, and signed a later record than the log has.

@@ -51,6 +51,8 @@ var catalogue = []check{
 	{name: "node_clock_jumps", severity: warning, find: nodeClockJumps, ofNode: true},
 	{name: "node_clock_unread", severity: warning, find: nodeClockUnread, ofNode: true},
 	{name: "peer_clocks", severity: warning, find: peerClocks},
+	{name: "timing_differs", severity: warning, find: timingDiffers},
+	{name: "upgrade_due", severity: warning, find: upgradeDue},
 	{name: "brink", severity: warning, find: brink},
 	{name: "peers_failing", severity: warning, find: peersFailing},
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},

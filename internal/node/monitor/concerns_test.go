@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
 func forkAt(epoch duty.Epoch) func(*fixed) {
@@ -105,6 +107,11 @@ var snapshotFaults = []snapshotFault{
 	{"node_clock_unread", 0, func(f *fixed) { f.Beacons[0].DateReplaced = true }},
 	{"peer_clocks", 0, func(f *fixed) { f.PeersAheadMS = 1500 }},
 	{"peer_clocks", 0, func(f *fixed) { f.PeersAheadMS = -1500 }},
+	{"timing_differs", 0, func(f *fixed) { f.Profiles = map[cluster.OperatorID]profiles.Profile{2: {DeadlineMS: 900}} }},
+	{"", 0, func(f *fixed) {
+		f.Profiles = map[cluster.OperatorID]profiles.Profile{2: {Release: "v2", BeaconNodes: 2}}
+	}},
+	{"upgrade_due", 0, func(f *fixed) { f.Versions = map[cluster.OperatorID]int{2: p2p.Version + 1} }},
 	{"doppelganger", 0, func(f *fixed) { f.DoppelgangerDetected = 1 }},
 	{"!no_liveness", 0, func(f *fixed) { f.DoppelgangerChecking = 1; f.Beacons[0].NoLiveness = true }},
 }

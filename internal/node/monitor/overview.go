@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -20,6 +21,8 @@ type Overview struct {
 	Name string `json:"name"`
 	// ClockTexts says in words how the clock of each of Beacons stands.
 	ClockTexts []string `json:"clock_texts"`
+	// Releases says in words which releases we and the peers run.
+	Releases string `json:"releases"`
 
 	// These are zero until it knows its chain.
 	NowMS         int64  `json:"now_ms"` // Unix, by its own clock
@@ -44,6 +47,9 @@ type Peer struct {
 	Linked  bool               `json:"linked"`
 	Conduct tracker.Conduct    `json:"conduct"` // in its last attestation with us; lying, if it has lied of late
 	tracker.ConductCounts
+
+	Version int               `json:"version"`           // of its links; 0 while it has none
+	Profile *profiles.Profile `json:"profile,omitempty"` // as it last told us
 }
 
 // Risk counts the validators that have members failing: unlinked, absent, late or lying, or we ourselves.
@@ -75,6 +81,9 @@ type Snapshot struct {
 	Tracker *tracker.Tracker
 	Store   string // its folder
 
+	Profiles map[cluster.OperatorID]profiles.Profile
+	Versions map[cluster.OperatorID]int // of each peer's links
+
 	LogLinesDropped uint64
 
 	// Nil until the engine runs.
@@ -101,6 +110,7 @@ func (s Snapshot) overview() Overview {
 		Peers:   r.peers[:min(len(r.peers), mostPeers)],
 		Risk:    r.risk,
 	}
+	o.Releases = r.describeReleases()
 	for _, node := range s.Beacons {
 		o.ClockTexts = append(o.ClockTexts, s.describeClock(node))
 	}
@@ -151,7 +161,20 @@ func (s Snapshot) rankPeers() []Peer {
 		}
 		_, unlinked := slices.BinarySearch(s.Links.Unlinked, p2p.ID(id))
 		record, conduct := s.Records[id], conducts[id]
-		peers = append(peers, Peer{id, record.Name, record.Address, seats, !unlinked, cmp.Or(conduct.Conduct, tracker.Unjudged), conduct.ConductCounts})
+		peer := Peer{
+			ID:            id,
+			Name:          record.Name,
+			Address:       record.Address,
+			Seats:         seats,
+			Linked:        !unlinked,
+			Conduct:       cmp.Or(conduct.Conduct, tracker.Unjudged),
+			ConductCounts: conduct.ConductCounts,
+			Version:       s.Versions[id],
+		}
+		if profile, known := s.Profiles[id]; known {
+			peer.Profile = &profile
+		}
+		peers = append(peers, peer)
 	}
 	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
 	return peers

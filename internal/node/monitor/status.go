@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -28,6 +29,8 @@ type Status struct {
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
 	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	Profile profiles.Profile `json:"profile"` // our release and settings, as the peers learn them
 
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
 	Lacking     int  `json:"validators_lacking_share"`

@@ -40,6 +40,7 @@ type Config struct {
 	Deadline        time.Duration `yaml:"deadline,omitempty"`
 	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
 	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
+	SigningTable    string        `yaml:"signing_table,omitempty"`
 	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
 	LogFormat       string        `yaml:"log_format,omitempty"`
 
@@ -133,6 +134,8 @@ func (c Config) check() error {
 			c.MaxClockSkew, recovery.LargestSkew)
 	case slices.ContainsFunc(c.StatusHosts, func(name string) bool { return strings.ContainsAny(name, "/* ") }):
 		return fmt.Errorf("status_hosts is %q; give whole host names, such as splitkey.example.org", c.StatusHosts)
+	case !slices.Contains([]string{"", "auto", "off"}, c.SigningTable):
+		return fmt.Errorf("signing_table is %q; make it auto or off", c.SigningTable)
 	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":
 		return fmt.Errorf("log_format is %q; make it text or json", c.LogFormat)
 	}

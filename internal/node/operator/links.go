@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
 // openLinks holds the peer list's lock, so that a client who calls at once waits until there are links.
@@ -26,6 +27,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Log:      o.log.Logger,
 		Peers:    o,
 	})
+	o.profiles = profiles.NewExchange(o.config.profile(), o.Send)
 	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger})
 	o.links, err = o.seams.Links(p2p.Config{
 		Self:     p2p.ID(o.record.ID),
@@ -66,6 +68,8 @@ func (o *operator) Frame(from p2p.ID, frame []byte) {
 		o.keyManager.Frame(cluster.OperatorID(from), frame)
 	case len(frame) > 0 && frame[0] == logkeeper.Tag:
 		o.logs.Frame(cluster.OperatorID(from), frame)
+	case len(frame) > 0 && frame[0] == profiles.Tag:
+		o.profiles.Frame(cluster.OperatorID(from), frame)
 	default:
 		o.driver.Receive(cluster.OperatorID(from), frame)
 	}
@@ -82,6 +86,7 @@ func (o *operator) MaxFrame(from p2p.ID) int {
 // Linked implements p2p.Handler.
 func (o *operator) Linked(peer p2p.ID) {
 	o.log.Debug("linked", "peer", peer)
+	o.profiles.Linked(cluster.OperatorID(peer))
 	o.logs.Linked(cluster.OperatorID(peer))
 	o.keyManager.Linked(cluster.OperatorID(peer))
 }

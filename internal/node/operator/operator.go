@@ -27,6 +27,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
 // Seams are where the lab can replace the clocks, the network, the disk, the links or the engine.
@@ -67,6 +68,7 @@ type operator struct {
 	shareDB    *sharedb.DB
 	logs       *logkeeper.Keeper
 	keyManager *keymanager.Manager
+	profiles   *profiles.Exchange
 	peerList   peerList
 	poolFiles  poolFiles
 	seams      Seams
@@ -119,7 +121,8 @@ func Run(
 		Self: o.record.ID, Platform: o.platform, Beacon: o.pinned, Log: log.Logger,
 		Seams:        driver.Seams{Machine: seams.Machine},
 		MaxClockSkew: config.MaxClockSkew, AttestationWait: config.AttestationWait, Preferences: config.Preferences,
-		ChainTimeout: config.pace(), OnChain: o.onChain,
+		NoSigningTable: config.SigningTable == "off",
+		ChainTimeout:   config.pace(), OnChain: o.onChain,
 	})
 	ended := make(chan error, 1)
 	background.Go(func() { ended <- o.platform.run(o.driver.Start) })

@@ -87,6 +87,7 @@ func (o *operator) reload(ctx context.Context, inForce Config) (next Config, out
 		return next, outcome, errors.Join(err, o.monitor.Move(inForce.StatusListen, inForce.StatusHosts))
 	}
 	o.log.SetFormat(next.logFormat)
+	o.profiles.Change(next.profile())
 	o.platform.Post(func() { o.driver.Reconfigure(next.AttestationWait, next.Preferences) })
 	return next, outcome, nil
 }
@@ -97,6 +98,7 @@ func (o *operator) withoutRestart(wanted, inForce Config) Config {
 	next.Listen = inForce.Listen             // peers know it from the operator record
 	next.PasswordFile = inForce.PasswordFile // it is read only at the start
 	next.MaxClockSkew = inForce.MaxClockSkew // our start was placed by it
+	next.SigningTable = inForce.SigningTable // the signer is made at the start
 	next.Deadline = inForce.Deadline         // the chain and the links are timed by it
 	if wanted.Deadline != inForce.Deadline || o.Chain() == nil {
 		next.AttestationWait = inForce.AttestationWait // it cannot be checked against the deadline in force

@@ -42,6 +42,7 @@ var Settings = []Setting{
 	{"graffiti", Text, "what its validators write in their blocks, if their pool has not said"},
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
+	{"signing_table", Text, "off: sign with blst's own code, however many shares sign one message (default: auto)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
 	{"attestation_wait", Duration,
 		"how long to wait for the slot's block, if the pool has not said " +

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
@@ -56,6 +58,8 @@ func (o *operator) Observe() monitor.Snapshot {
 		LastReload: o.lastReload.Load(),
 		FileLimit:  monitor.FileLimit(),
 	}
+	s.Profile = o.profiles.Own()
+	s.Profiles = o.profiles.Peers()
 	s.NoChainSpec = o.pinned.waiting()
 	s.Lacking = o.keyManager.Lacking()
 	s.NeedsBackup = needsBackup(o.dir, o.shareDB.Contents())
@@ -68,6 +72,10 @@ func (o *operator) Observe() monitor.Snapshot {
 	o.peerList.mu.Lock()
 	s.Records, s.Seats = o.peerList.records, o.peerList.seats
 	o.peerList.mu.Unlock()
+	s.Versions = map[cluster.OperatorID]int{}
+	for peer := range s.Seats {
+		s.Versions[peer] = o.links.VersionOf(p2p.ID(peer))
+	}
 	s.State = o.driver.State()
 	return s
 }

@@ -36,6 +36,8 @@ type LogSummary struct {
 	Strange   []cluster.OperatorID `json:"strange,omitempty"` // at these a mandate waits that we have never seen
 	Waiting   []WaitingMandate     `json:"waiting,omitempty"`
 	Dropped   []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
+
+	Releases map[string][]cluster.OperatorID `json:"releases"` // which operators say that they run each
 }
 
 // What a validator may be waiting for.
@@ -125,6 +127,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 		Strange:   p.report.Strange,
 		Forked:    p.report.Forked,
 		Waiting:   p.cancellable(),
+		Releases:  p.report.Releases,
 	}
 	dropped, err := p.Dropped()
 	for _, entry := range dropped {

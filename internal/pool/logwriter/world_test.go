@@ -141,7 +141,7 @@ func (c *command) serveOne(operator id, keeper *logkeeper.Keeper, conn *keyapi.C
 		return io.EOF
 	}
 	if request.Step == keyapi.Greet.Name {
-		welcome := func(keyapi.Greeting) (keyapi.None, error) { return keyapi.None{}, nil }
+		welcome := func(keyapi.Greeting) (keyapi.Welcome, error) { return keyapi.Welcome{}, nil }
 		return keyapi.Greet.Serve(conn, request, keyapi.InTurn(welcome))
 	}
 	_, err = keeper.Serve(c.world.Context(), conn, request, c.world.pool, key)

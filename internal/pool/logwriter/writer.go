@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -45,6 +46,7 @@ type link struct {
 	hot    bool  // the connection is the hot key's
 	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
 
+	release  string // as the operator last said
 	standing *poollog.Standing
 }
 
@@ -130,6 +132,7 @@ func (l *link) greet(ctx context.Context, key ed25519.PrivateKey) error {
 		return err
 	}
 	l.conn = conn
+	l.release = buildinfo.Sanitise(result.Answer.Release)
 	l.hot = key.Equal(w.Key)
 	return nil
 }

@@ -19,7 +19,7 @@ export function showPeers(o, unfolded) {
   const rate = (n, peer) => el("td.number", n ? fraction(n, peer.duties) : el("span.quiet", "–"));
   const headings = [["th", "Peer"], ["th", "Now"], ["th.number.wide", "Seats"], ["th.number", "Absent"], ["th.number", "Late"], ["th.number", "Lies"]];
   showList("peers", unfolded, o.peers, o.links.peers, headings, peer => [
-    rowHead(el("span", { title: `${peer.id} at ${peer.address}` }, o.nameOf(peer.id))),
+    rowHead(el("span", { title: `${peer.id} at ${peer.address}, release ${peer.profile?.release ?? "unknown"}` }, o.nameOf(peer.id))),
     el("td", el("span.tags", !peer.linked && tag("bad", "unlinked"), o.links.twins?.includes(peer.id) && tag("bad", "twin"),
       (peer.linked || peer.conduct === "lying") && (peer.conduct === "unjudged" ? tag("idle", "linked") : tag(tones[peer.conduct], peer.conduct)))),
     el("td.number.wide", count(peer.seats)), rate(peer.absent, peer), rate(peer.late, peer),

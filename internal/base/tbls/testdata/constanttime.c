@@ -1,0 +1,21 @@
+// Multiplies by a scalar that Valgrind's memcheck takes for undefined.
+// Memcheck then reports every branch and every address that depends on the scalar.
+#include <valgrind/memcheck.h>
+
+#include "comb.h"
+
+const affine *blst_p2_affine_generator(void);
+
+int main(void) {
+	static comb table;
+	comb_fill(&table, blst_p2_affine_generator());
+
+	uint8_t scalar[32];
+	for (int i = 0; i < 32; i++)
+		scalar[i] = 3 * i + 1;
+	VALGRIND_MAKE_MEM_UNDEFINED(scalar, sizeof scalar);
+
+	jacobian product;
+	comb_multiply(&product, &table, scalar);
+	return 0;
+}

@@ -1,0 +1,30 @@
+package slashing
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+func TestTheTableServesOnlyAMessageThatIsSignedOften(t *testing.T) {
+	chain := &duty.Chain{SlotsPerEpoch: 32}
+	chain.SetForks([]duty.Fork{{Name: duty.Fulu}})
+	request := SignRequest{Duty: duty.Duty{Kind: duty.KindAttestation}, Message: duty.Attestation{}}
+	root := chain.SigningRoot(request.Message)
+	plain := tbls.Hash(root[:])
+
+	for _, allowed := range []bool{true, false} {
+		signer := NewSigner(nil, nil, nil, chain, nil)
+		if !allowed {
+			signer.NeverUseTable()
+		}
+		for made := range 2 * plainSignatures {
+			hasTable := !reflect.DeepEqual(signer.digest(request), plain)
+			if want := allowed && made >= plainSignatures; hasTable != want {
+				t.Fatalf("table allowed: %v; after %d signatures, table used: %v", allowed, made, hasTable)
+			}
+		}
+	}
+}

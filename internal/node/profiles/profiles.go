@@ -1,0 +1,106 @@
+// Package profiles tells each peer which release we run, and with which settings. It also keeps what the peers tell us.
+//
+// A profile is its sender's word. It is shown to people, and nothing that signs may depend on it.
+package profiles
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+)
+
+// Tag is the first byte of a frame that holds a profile. No other frame starts with it.
+const Tag = 0x82
+
+// maxFrame bounds what we keep for a peer. It leaves room for the fields of later releases.
+const maxFrame = 1024
+
+// Format is that of a frame, after its Tag.
+var Format = codec.Define[Profile]("profile", 1)
+
+// Profile is an operator's release, and those of its settings that concern the other members.
+// A setting of 0 was left to the chain or the pool.
+type Profile struct {
+	Release           string        `codec:"1,release" json:"release"`
+	DeadlineMS        uint32        `codec:"2,deadline_ms" json:"deadline_ms"`
+	AttestationWaitMS uint32        `codec:"3,attestation_wait_ms" json:"attestation_wait_ms"`
+	MaxClockSkewMS    uint32        `codec:"4,max_clock_skew_ms" json:"max_clock_skew_ms"`
+	BeaconNodes       uint32        `codec:"5,beacon_nodes" json:"beacon_nodes"`
+	Unknown           codec.Unknown `json:"-"`
+}
+
+// SameTiming reports whether two operators begin and end a duty at the same moments.
+func (p Profile) SameTiming(other Profile) bool {
+	return p.DeadlineMS == other.DeadlineMS && p.AttestationWaitMS == other.AttestationWaitMS
+}
+
+// Exchange holds our own profile, and the latest of each peer. It is safe for concurrent use.
+type Exchange struct {
+	send func(to cluster.OperatorID, frame []byte)
+
+	mu    sync.Mutex
+	own   Profile
+	peers map[cluster.OperatorID]Profile
+}
+
+// NewExchange returns an Exchange that has heard of no peer yet.
+func NewExchange(own Profile, send func(to cluster.OperatorID, frame []byte)) *Exchange {
+	return &Exchange{send: send, own: own, peers: map[cluster.OperatorID]Profile{}}
+}
+
+// Own returns our profile.
+func (e *Exchange) Own() Profile {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.own
+}
+
+// Peers returns the latest profile of each peer that has sent one.
+func (e *Exchange) Peers() map[cluster.OperatorID]Profile {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return maps.Clone(e.peers)
+}
+
+// Linked sends our profile over a peer's new link.
+func (e *Exchange) Linked(peer cluster.OperatorID) {
+	own := e.Own()
+	e.send(peer, Format.Append([]byte{Tag}, &own))
+}
+
+// Change replaces our profile, and sends the new one to each peer that we have heard from.
+func (e *Exchange) Change(own Profile) {
+	e.mu.Lock()
+	e.own = own
+	e.mu.Unlock()
+	for peer := range e.Peers() {
+		e.Linked(peer)
+	}
+}
+
+// Frame takes a peer's profile. If the frame cannot be read, the peer has no profile until it sends another.
+func (e *Exchange) Frame(from cluster.OperatorID, frame []byte) {
+	profile, readable := decode(frame)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if readable {
+		e.peers[from] = profile
+	} else {
+		delete(e.peers, from)
+	}
+}
+
+func decode(frame []byte) (_ Profile, readable bool) {
+	if len(frame) == 0 || len(frame) > maxFrame {
+		return Profile{}, false
+	}
+	profile, err := Format.Decode(frame[1:])
+	if err != nil {
+		return Profile{}, false
+	}
+	profile.Release = buildinfo.Sanitise(profile.Release)
+	return *profile, true
+}
