@@ -1,6 +1,6 @@
 # A table for the few
 
-**2027-01-05 · commit HASH · holds**
+**2027-01-05 · commit 266a2a5 · holds**
 
 **Result:** blst's own code makes the first 32 signatures on each message, so an ordinary operator never runs our arithmetic on its shares. A setting turns the table off, and a test checks its constant time.
 

@@ -1,6 +1,6 @@
 # Upgrades with no agreed moment
 
-**2027-01-05 · commit HASH · holds**
+**2027-01-05 · commit 266a2a5 · holds**
 
 **Result:** Two builds link if their versions differ by one at most, and the later build adapts. With one member of four dead, the other three moved one by one to a release with another frame and another store. No eligible duty was missed.
 
