@@ -141,7 +141,7 @@ func (a *agreement) decision() duty.Value {
 // relay sends what consensus has to say.
 func (a *agreement) relay(out []qbft.Outgoing) {
 	for _, o := range out {
-		frame := &wire.Consensus{Instance: a.id, Message: o.Message}
+		frame := &wire.Consensus{Instance: a.id, Message: o.Message, Delays: a.meters.delays()}
 		if o.To == qbft.Everyone {
 			a.broadcast(a.committee.Members, frame)
 		} else {

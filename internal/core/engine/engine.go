@@ -5,6 +5,7 @@
 // The [Engine] follows the slots, and makes a task for each committee and kind of duty. The work is in its parts:
 //
 //   - an agreement runs one task's consensus, and its roundTimer gives up on a leader;
+//   - a tripMeter measures the round trip to one peer, for those timers;
 //   - a collector turns one task's partials into signatures;
 //   - the inbox holds the frames that come before their task is ready;
 //   - permission.go answers the question "may we act now?" for all of them.
@@ -75,6 +76,7 @@ type peer struct {
 	account      account   // of the peer's frames in the inbox
 	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
+	meter        tripMeter
 }
 
 // New returns an engine, which signs nothing until the beacon nodes' clocks have placed its start.
@@ -199,8 +201,10 @@ func (e *Engine) onFrame(r Received) {
 		return
 	}
 	from.clock.note(sent.Sub(e.now.Wall))
+	from.meter.note(frame, sent, e.now.Wall)
 	switch frame := frame.(type) {
 	case *wire.Consensus:
+		e.measureRoundTrip(from, frame)
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})

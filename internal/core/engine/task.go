@@ -35,6 +35,7 @@ type instance struct {
 	id        wire.Instance
 	committee *cluster.Committee
 	pace      pace
+	meters    tripMeters
 	heard     placeSet // the other members that have sent something for this task, and so are alive
 	trace     *TaskTrace
 }
@@ -52,6 +53,7 @@ func (e *Engine) newTask(id wire.Instance) *task {
 		instance:    instance{stepper: &e.stepper, id: id, committee: committee, pace: paceOf(e.Config, id)},
 		partialSets: map[duty.ValidatorIndex]*partialSet{},
 	}
+	t.meters = e.tripMetersOf(committee)
 	if slices.Contains(Collectors(committee, id), e.Self) {
 		t.collector = &collector{instance: &t.instance, suspects: e.suspects}
 	}

@@ -79,7 +79,7 @@ func (c *coder) moment(field *time.Time) {
 }
 
 // number codes a varint. One that does not fit the field is malformed.
-func number[T ~uint8 | ~uint32 | ~uint64](c *coder, field *T) {
+func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *coder, field *T) {
 	if !c.reading {
 		c.bytes = binary.AppendUvarint(c.bytes, uint64(*field))
 		return

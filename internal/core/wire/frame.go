@@ -55,6 +55,7 @@ func (id Instance) Name(network duty.Network) []byte {
 type Consensus struct {
 	Instance Instance
 	qbft.Message
+	Delays []Delay // of each member's latest frame to the sender, by the members' places
 }
 
 // Partials are the sender's partial signatures on one message.
@@ -135,6 +136,7 @@ func (f *Consensus) code(c *coder) {
 	codeDigest(c, &f.Digest)
 	list(c, &f.Reports, maxMembers, codeReport)
 	c.blob(&f.Value)
+	list(c, &f.Delays, maxMembers, number)
 }
 
 func (f *Partials) code(c *coder) {

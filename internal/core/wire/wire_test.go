@@ -45,7 +45,7 @@ func consensus(reports, votes int, value []byte) *wire.Consensus {
 	for range reports {
 		m.Reports = append(m.Reports, report)
 	}
-	return &wire.Consensus{Instance: instance(duty.KindAttestation), Message: m}
+	return &wire.Consensus{Instance: instance(duty.KindAttestation), Message: m, Delays: []wire.Delay{0, 1, 140, 65535}}
 }
 
 // longestPlan takes the most bytes that a plan can.
