@@ -45,6 +45,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"twin_reported": "it takes a peer that lies in the links' own signals",
 	"doppelganger":  "it takes an imported keystore",
 	"no_liveness":   "it takes an imported keystore",
+	"upgrade_due":   "it takes a build of the next release",
 }
 
 func event(text string) string { return "events: [{" + text + "}]" }
@@ -269,6 +270,12 @@ var viewedFaults = []viewedFault{
 			reload(n, o, func(c *operator.Config) { c.MaxClockSkew = 300 * time.Millisecond })
 		},
 		concerns: "stale_settings", says: "max_clock_skew",
+	}, {
+		name: "a peer that waits less for the block",
+		harm: func(n *virtual.Network, _ *virtual.Operator) {
+			reload(n, n.Operators(2)[0], func(c *operator.Config) { c.AttestationWait = time.Second })
+		},
+		concerns: "timing_differs", says: "attestation_wait",
 	}, {
 		name: "a restart", at: 1.3,
 		harm: func(n *virtual.Network, o *virtual.Operator) {
