@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // A line of strace: the thread, the time, and a call that starts or, after another thread's, resumes.
@@ -19,6 +22,8 @@ var traced = regexp.MustCompile(`^(\d+) +([\d.]+) (?:<\.\.\. (\w+) resumed>|(\w+
 // bytes, and nothing else that goes to a peer comes near half of that. Two members collect, so the
 // operator sends its partials to another in every slot. Each fsync is held up for 200 ms,
 // so that a partial which did not wait for it would be sure to overtake it.
+//
+// On a stream such a frame is one long write. By datagram it is cut up, and begins with a datagram of the full size.
 func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("strace"); err != nil {
@@ -33,7 +38,8 @@ func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
 	tracePath := filepath.Join(t.TempDir(), "trace")
 	// With -yy, strace would hold the operator for seconds while it looked through the host's sockets.
 	output, err := exec.Command("strace", "-f", "-ttt", "-y", "-s", "5", "-o", tracePath, "-p", pid,
-		"-e", "trace=write,writev,fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=200000").CombinedOutput()
+		"-e", "trace=write,writev,sendmmsg,fsync,fdatasync", "-e", "abbrev=none",
+		"-e", "inject=fsync,fdatasync:delay_enter=200000").CombinedOutput()
 	if strings.Contains(string(output), "not permitted") {
 		t.Skip("skipped: this user may not trace processes")
 	}
@@ -62,7 +68,8 @@ func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
 			if syncing[thread] = strings.Contains(rest, "unfinished"); strings.Contains(rest, "= 0") {
 				syncedIn = wroteIn
 			}
-		case strings.HasPrefix(file, "socket:") && strings.Contains(rest, `"\27\3\3`) && writeSize(rest) > 1600:
+		case strings.HasPrefix(file, "socket:") && strings.Contains(rest, `"\27\3\3`) && writeSize(rest) > 1600,
+			strings.Contains(rest, fmt.Sprintf("iov_len=%d}", sockets.MaxDatagram)) && call+resumed == "sendmmsg":
 			slotsWithPartials[slot] = true
 			if syncedIn != slot {
 				t.Errorf("this went out before the slot's record was synced: %s", line)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -103,6 +104,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			rows = append(rows, "\t"+p.String())
 		}
 	}
+	rows = append(rows, "Datagrams\t"+datagramsOf(v.Links))
 	rows = append(rows, "Releases\t"+v.Releases)
 	cli.Table(cmd, append(rows, "More\t"+url))
 
@@ -196,4 +198,16 @@ func printTimelines(cmd *cobra.Command, duties []tracker.Duty) {
 			}
 		}
 	}
+}
+
+// datagramsOf says which way the links carry short frames.
+func datagramsOf(links p2p.Stats) string {
+	text := fmt.Sprintf("with %d of %d linked peers", links.Linked-len(links.StreamOnly), links.Linked)
+	if links.Linked > 0 && len(links.StreamOnly) == links.Linked {
+		return text + "; open the port for UDP too, or each lost packet delays a duty"
+	}
+	if links.Datagrams.Copies > 1 {
+		text += fmt.Sprintf("; packets were lost lately, so each frame is sent %d times", links.Datagrams.Copies)
+	}
+	return text
 }

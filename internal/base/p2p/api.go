@@ -1,10 +1,11 @@
 // Package p2p keeps one authenticated, encrypted link to each listed peer and
 // carries opaque frames over it.
 //
-// A link is TCP and TLS 1.3 between pinned Ed25519 identities. Delivery is best
-// effort: frames keep their order on a link and are never repeated, but those
-// under way when a link breaks are lost. An idle link costs one parked
-// goroutine and no traffic. journal/decisions/links.md has the reasons and the numbers.
+// A link is TCP and TLS 1.3 between pinned Ed25519 identities. Where UDP gets through, short frames go
+// beside that stream, by package datagram. Delivery is best effort. Frames may overtake each other, and very rarely
+// one comes twice. Those under way when a link breaks are lost. An idle link costs one parked goroutine,
+// and no traffic unless it must keep a NAT open.
+// journal/decisions/links.md has the reasons and the numbers.
 package p2p
 
 import (
@@ -12,6 +13,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/datagram"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
@@ -85,4 +87,7 @@ type Stats struct {
 	SelfTwinReporters []ID   `json:"self_twin_reporters,omitempty"` // peers that say so of us; any one of them may be lying
 	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, or no such peer
 	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
+
+	StreamOnly []ID           `json:"stream_only,omitempty"` // linked peers with which datagrams do not get through
+	Datagrams  datagram.Stats `json:"datagrams"`
 }

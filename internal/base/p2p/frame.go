@@ -25,6 +25,8 @@ const (
 	signalPing header = 0x80 << 24 // the argument is to be echoed
 	signalPong header = 0x81 << 24
 	signalTwin header = 0x82 << 24 // argument 1: "two processes hold your identity"; 0: "no longer"
+	// signalRepair says that the next frame was first sent by datagram. The argument is its datagram.Repair.Number.
+	signalRepair header = 0x90 << 24
 
 	argumentMask header = 1<<24 - 1
 )
@@ -57,7 +59,7 @@ func readFrames(r io.Reader, to receiver) error {
 			return err
 		}
 		switch h := header(binary.BigEndian.Uint32(raw[:])); {
-		case h.kind() > signalTwin:
+		case h.kind() > signalTwin && h.kind() != signalRepair:
 			return fmt.Errorf("unknown signal %#x", uint32(h))
 		case h.isSignal():
 			to.signal(h)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/datagram"
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
@@ -31,6 +32,9 @@ type link struct {
 	ctx  context.Context // ends when the link is dropped
 	stop context.CancelFunc
 	busy atomic.Bool // the reader waits for the Handler or the Budget, not for the peer
+
+	flow   *datagram.Flow // nil without UDP; the reader sets it once, with peer.mu held
+	repair header         // the signal that has announced the next frame as a repair, or zero; only the reader uses it
 
 	// The rest is guarded by peer.mu.
 	queue      queue
@@ -57,12 +61,15 @@ func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 }
 
 func (l *link) send(e entry) {
+	l.expectAnswer(e.sent)
+	if l.flow != nil && l.flow.Send(e.frame, e.sent) {
+		return
+	}
 	n := l.peer.network
 	n.dropped.Add(l.queue.expire(e.sent.Add(-4 * n.timeout))) // a slot old, and of no use
 	if !l.queue.push(e) {
 		n.dropped.Add(1)
 	}
-	l.expectAnswer(e.sent)
 	l.wakeWriter()
 }
 
@@ -75,6 +82,9 @@ func (l *link) retire() {
 	l.retired = true
 	l.stopAlarm()
 	_ = l.socket.SetDeadline(time.Now().Add(lingerTime)) // fails only on a closed socket
+	if l.flow != nil {
+		l.flow.Retire()
+	}
 	l.peer.passOnQueue(l)
 	l.wakeWriter()
 }
@@ -92,6 +102,9 @@ func (l *link) drop(reason error) {
 	l.stopAlarm()
 	l.stop()
 	l.socket.hangUp()
+	if l.flow != nil {
+		l.flow.Close()
+	}
 	p.passOnQueue(l)
 	p.reviewLinks()
 }
@@ -111,6 +124,7 @@ func (l *link) finish(direction *bool, err error) {
 
 func (l *link) wakeWriter() {
 	owes := !l.queue.empty() || l.ping != 0 || l.pong != 0 || l.toldTwin != l.peer.twins || l.retired
+	owes = owes || l.flow != nil && l.flow.HasRepairs()
 	if owes && !l.writing && !l.writeDone {
 		l.writing = true
 		go l.write()
@@ -149,15 +163,19 @@ func (l *link) write() {
 func (l *link) fill(record []byte) (filled, rest []byte, goodbye bool) {
 	l.peer.mu.Lock()
 	defer l.peer.mu.Unlock()
-	for len(record)+headerSize <= cap(record) {
+	for len(record)+2*headerSize <= cap(record) { // a repair has two headers
 		if signal := l.takeSignal(); signal != 0 {
 			record = signal.appendTo(record)
 			continue
 		}
-		if l.queue.empty() {
+		signal, frame := l.takeRepair()
+		if signal != 0 {
+			record = signal.appendTo(record)
+		} else if !l.queue.empty() {
+			frame = l.queue.pop().frame
+		} else {
 			break
 		}
-		frame := l.queue.pop().frame
 		record = header(len(frame)).appendTo(record)
 		n := min(len(frame), cap(record)-len(record))
 		record, rest = append(record, frame[:n]...), frame[n:]
@@ -186,9 +204,13 @@ func (l *link) takeSignal() (signal header) {
 func (l *link) read() {
 	l.busy.Store(true)
 	l.peer.network.handler.Linked(l.peer.ID)
+	l.startFlow()
 	err := readFrames(l, l)
 	if errors.Is(err, io.EOF) {
 		err = nil
+	}
+	if err == nil && l.flow != nil {
+		l.flow.AwaitDelivery()
 	}
 	l.finish(&l.readDone, err)
 }
@@ -228,9 +250,14 @@ func (l *link) spend(budget *bucket, n int) error {
 
 // A link is the receiver of its own frames.
 
-func (l *link) admit() error       { return l.spend(&l.peer.frames, 1) }
-func (l *link) maxFrame() int      { return l.peer.network.handler.MaxFrame(l.peer.ID) }
-func (l *link) frame(frame []byte) { l.peer.network.handler.Frame(l.peer.ID, frame) }
+func (l *link) admit() error  { return l.spend(&l.peer.frames, 1) }
+func (l *link) maxFrame() int { return l.peer.network.handler.MaxFrame(l.peer.ID) }
+
+func (l *link) frame(frame []byte) {
+	if !l.isRepeated() {
+		l.peer.network.handler.Frame(l.peer.ID, frame)
+	}
+}
 
 var errOversize = errors.New("it is too long, since we expect no block from that operator now")
 
@@ -254,6 +281,8 @@ func (l *link) signal(h header) {
 		// A peer therefore cannot switch its twins on and off to fill our log.
 		l.aliveAt = max(l.aliveAt, min(h.argument(), l.peer.serial))
 		l.peer.reviewTwins()
+	case signalRepair:
+		l.repair = h
 	case signalTwin:
 		l.noteTwinReport(h.argument() != 0)
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/badframes"
+	"github.com/splitkey/splitkey/internal/base/datagram"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
@@ -34,6 +35,7 @@ type network struct {
 	tls      *tls.Config
 	sockets  sockets.Network
 	listener net.Listener
+	port     *datagram.Port // nil without UDP
 
 	listMu sync.Mutex               // held while the list is replaced
 	list   atomic.Pointer[peerList] // never changed in place, so Send needs no lock
@@ -57,7 +59,8 @@ func Open(cfg Config, handler Handler) (Links, error) {
 	if err := cfg.check(); err != nil {
 		return nil, fmt.Errorf("p2p: %w", err)
 	}
-	listener, err := cmp.Or(cfg.Sockets, sockets.TCP).Listen(cfg.Listen)
+	cfg.Sockets = cmp.Or(cfg.Sockets, sockets.TCP)
+	listener, err := cfg.Sockets.Listen(cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("p2p: cannot listen for peers: %w", err)
 	}
@@ -117,8 +120,13 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.list.Store(&peerList{})
+	n.port, err = openPort(cfg, listener)
+	if err != nil {
+		n.log.Warn("cannot listen for UDP, so links use TCP alone, and a lost packet will delay a duty", "error", err)
+	}
 	if err := n.SetPeers(cfg.Peers); err != nil {
 		n.stop()
+		n.closePort()
 		return nil, err
 	}
 	go n.accept()
@@ -176,7 +184,11 @@ func (n *network) Stats() Stats {
 	for _, p := range n.peers() {
 		p.report(&s)
 	}
+	if n.port != nil {
+		s.Datagrams = n.port.Stats()
+	}
 	slices.Sort(s.Unlinked)
+	slices.Sort(s.StreamOnly)
 	slices.Sort(s.Twins)
 	slices.Sort(s.SelfTwinReporters)
 	return s
@@ -184,6 +196,7 @@ func (n *network) Stats() Stats {
 
 func (n *network) Close() error {
 	n.stop()
+	n.closePort()
 	err := n.listener.Close()
 	for _, p := range n.peers() {
 		p.close()

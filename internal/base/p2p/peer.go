@@ -216,6 +216,9 @@ func (p *peer) report(s *Stats) {
 	s.Peers++
 	if p.linked() {
 		s.Linked++
+		if !p.usesDatagrams() {
+			s.StreamOnly = append(s.StreamOnly, p.ID)
+		}
 	} else {
 		s.Unlinked = append(s.Unlinked, p.ID)
 	}

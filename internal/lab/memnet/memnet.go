@@ -1,7 +1,7 @@
 // Package memnet is a network in memory. All of its waits are on channels and timers, so it works in virtual time.
 //
-// A stream keeps its order, loses nothing, and takes Latency to cross. A scenario's delays and partitions are not here:
-// package faults adds those.
+// A stream keeps its order, loses nothing, and takes Latency to cross. So does a datagram, unless a test drops it.
+// A scenario's delays and partitions are not here: package faults adds those to every frame, whichever way it goes.
 package memnet
 
 import (
@@ -29,6 +29,8 @@ type Network struct {
 	mu        sync.Mutex
 	listeners map[netip.AddrPort]*listener
 	portsUsed int
+	drop      func(from, to netip.AddrPort) bool
+	udp       sync.Map // of *udp, by netip.AddrPort
 }
 
 // Host is one process's access to the network. It is a sockets.Network.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/datagram"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -217,9 +218,20 @@ func (e exposition) phases(totals tracker.Totals) {
 	}
 }
 
+func (e exposition) datagrams(s datagram.Stats) {
+	datagrams := e.family("splitkey_datagrams_total", "Datagrams to and from peers.")
+	datagrams(s.Sent, "fate", "sent")
+	datagrams(s.Received, "fate", "received")
+	datagrams(s.Refused, "fate", "refused")
+	e.family("splitkey_datagram_repairs_total", "Frames that were sent again on a stream.")(s.Repairs)
+	e.family("splitkey_datagram_copies", "How often each short frame is sent. Over 1 means recent losses.")(s.Copies)
+}
+
 func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
 	e.family("splitkey_peers", "Operators that we sit with.")(s.Links.Peers)
 	e.family("splitkey_peers_linked", "Peers with a link that answers.")(s.Links.Linked)
+	e.family("splitkey_peers_stream_only", "Linked peers with which we use no datagrams.")(len(s.Links.StreamOnly))
+	e.datagrams(s.Links.Datagrams)
 	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(s.Links.Twins))
 	e.family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(s.Links.SelfTwinReporters))
 	counts := map[tracker.Conduct]int{}

@@ -21,6 +21,7 @@ export function showPeers(o, unfolded) {
   showList("peers", unfolded, o.peers, o.links.peers, headings, peer => [
     rowHead(el("span", { title: `${peer.id} at ${peer.address}, release ${peer.profile?.release ?? "unknown"}` }, o.nameOf(peer.id))),
     el("td", el("span.tags", !peer.linked && tag("bad", "unlinked"), o.links.twins?.includes(peer.id) && tag("bad", "twin"),
+      o.links.stream_only?.includes(peer.id) && tag("idle", "no\u00a0UDP"),
       (peer.linked || peer.conduct === "lying") && (peer.conduct === "unjudged" ? tag("idle", "linked") : tag(tones[peer.conduct], peer.conduct)))),
     el("td.number.wide", count(peer.seats)), rate(peer.absent, peer), rate(peer.late, peer),
     el("td.number", peer.lies ? el("span.loud.bad", count(peer.lies)) : el("span.quiet", "–")),
