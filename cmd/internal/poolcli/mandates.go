@@ -92,7 +92,8 @@ func (o *poolOptions) saveIfUnheard(err error) error {
 	if saveErr := manifest.Save(path, poollog.MandateFile{Mandates: unheard.Notices}); saveErr != nil {
 		return errors.Join(err, saveErr)
 	}
-	return fmt.Errorf("%w\nSend %s to any one operator, who runs:  splitkey hear %s\n"+
+	return fmt.Errorf("%w\nIf a flood keeps this folder out, see `splitkey pool pass --help`.\n"+
+		"Send %s to any one operator, who runs:  splitkey hear %s\n"+
 		"The file is signed, and holds no secret. That operator passes it on to those that it shares validators with, "+
 		"and they to theirs. If in doubt, send it to each witness", err, path, name)
 }

@@ -41,6 +41,7 @@ type poolOptions struct {
 	guardians             []string
 	guardianPasswordFiles []string
 	draftFile             string
+	passFile              string
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.
@@ -69,7 +70,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
-		takeoverCommand(o), cli.VersionCommand())
+		takeoverCommand(o), passCommand(o), cli.VersionCommand())
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil,
 		"a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
 	cmd.PersistentPreRun = func(*cobra.Command, []string) {
@@ -79,6 +80,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 	}
 	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout,
 		"how long an operator may take over a small request")
+	cmd.PersistentFlags().StringVar(&o.passFile, "pass", "", "a `FILE` from pool pass, to get through a flood")
 	return cmd
 }
 
@@ -140,6 +142,9 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	if err != nil {
 		return err
 	}
+	if err := o.choosePass(p.Pool); err != nil {
+		return err
+	}
 	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
@@ -152,6 +157,10 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	p.Timeout = o.timeout
 	p.Progress = shown.Show
 	err = work(ctx, p)
+	if o.passFile != "" && p.HasVoidPass() {
+		cmd.PrintErrf("%s is not from a key of this pool's guardian, and did not count. "+
+			"Make another with `splitkey pool pass`.\n", o.passFile)
+	}
 	for _, w := range p.Voided() {
 		cli.Say(cmd, "The mandate to %s no longer waits, since the witnesses or the guardian have changed. "+
 			"If you want it, order it again.", cli.Printable(w.Order))

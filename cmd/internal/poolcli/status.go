@@ -81,6 +81,9 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	if len(log.Silent) > 0 {
 		cli.Say(p.cmd, "These operators do not answer: %s.", names.list(log.Silent))
 	}
+	if len(log.Silent) > 0 && !log.CanDecide {
+		cli.Say(p.cmd, "%s", aboutFloods)
+	}
 	if len(log.Forked) > 0 {
 		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))

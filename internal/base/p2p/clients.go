@@ -14,6 +14,8 @@ import (
 
 // ClientHandler receives callers that are no operators, such as a pool, on the port of the links.
 type ClientHandler interface {
+	// ShowPass comes before Admits, if the knock has brought a pass. Anybody can send one, so a refusal must be cheap.
+	ShowPass(key ed25519.PublicKey, pass []byte)
 	// Admits is asked for any key that has signed a knock. Anybody can make a key, so a refusal must be cheap.
 	Admits(key ed25519.PublicKey) bool
 	// Serve has the connection, with no deadline, until Serve returns or the Links are closed.
@@ -42,13 +44,30 @@ type clientRooms struct {
 
 func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
 	fresh := &clientRooms{calling: room{capacity: maxClients}, served: room{capacity: maxClients}}
-	rooms, _ := n.clientRooms.LoadOrStore(string(key), fresh)
+	rooms, known := n.clientRooms.LoadOrStore(string(key), fresh)
+	if !known {
+		n.closeUnadmittedRooms()
+	}
 	return rooms.(*clientRooms)
+}
+
+// closeUnadmittedRooms bounds the rooms by the keys that are admitted now, however many have come and gone.
+func (n *network) closeUnadmittedRooms() {
+	for key, rooms := range n.clientRooms.Range {
+		if !n.clients.Admits(ed25519.PublicKey(key.(string))) {
+			n.clientRooms.Delete(key)
+			rooms.(*clientRooms).calling.close()
+			rooms.(*clientRooms).served.close()
+		}
+	}
 }
 
 // receiveClient returns when the client has been served.
 func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	key := ed25519.PublicKey(exchange.other.key[:])
+	if n.clients != nil && len(exchange.pass) > 0 {
+		n.clients.ShowPass(key, exchange.pass)
+	}
 	if n.clients == nil || !n.clients.Admits(key) {
 		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
@@ -81,6 +100,14 @@ func Call(
 	ctx context.Context, over sockets.Network, address string,
 	identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey,
 ) (*tls.Conn, error) {
+	return CallWithPass(ctx, over, address, identity, network, own, nil)
+}
+
+// CallWithPass is Call with a pass of up to 255 bytes, which says why the operator should admit the key.
+func CallWithPass(
+	ctx context.Context, over sockets.Network, address string,
+	identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey, pass []byte,
+) (*tls.Conn, error) {
 	if len(own) != ed25519.PrivateKeySize || len(identity) != ed25519.PublicKeySize {
 		return nil, errors.New("a call needs an Ed25519 key on each side")
 	}
@@ -96,7 +123,7 @@ func Call(
 	}
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
 	conn := tls.Client(raw, pin(config, identity))
-	err = introduce(conn, identity, &proofs{conn: raw, identity: own, own: clientHello(network, own)})
+	err = introduce(conn, identity, &proofs{conn: raw, identity: own, own: clientHello(network, own), pass: pass})
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, limited.Err())
 	}

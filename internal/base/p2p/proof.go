@@ -15,6 +15,8 @@ import (
 //	callee → caller   hello, verdict, nonce, answer
 //	caller → callee   confirmation, and then TLS
 //
+// A client puts its pass between its hello and its nonce: one byte for the length, which may be zero, and the pass.
+//
 // The knock comes with the caller's first bytes, so a real caller never waits among strangers.
 // An eavesdropper can repeat a knock, so a knock earns only a place to wait in.
 // The answer and the confirmation cover the other side's nonce, and cannot be repeated.
@@ -44,6 +46,7 @@ type proofs struct {
 	identity   ed25519.PrivateKey
 	own, other hello  // before its knock, a caller knows only the other side's key
 	nonces     []byte // the caller's, and then the callee's
+	pass       []byte // a client's, if it has one
 }
 
 // signed returns what a step's signature covers. The prefix keeps it apart from all else that an identity signs.
@@ -65,6 +68,11 @@ func (p *proofs) prove(s step, prefix ...byte) error {
 
 // check reads the other side's part of a step, and verifies it with the key in that side's hello.
 func (p *proofs) check(s step) error {
+	if s == stepKnock && p.other.isClient() {
+		if err := p.readPass(); err != nil {
+			return err
+		}
+	}
 	proof := make([]byte, proofSize)
 	if s == stepConfirmation {
 		proof = proof[nonceSize:]
@@ -80,10 +88,24 @@ func (p *proofs) check(s step) error {
 	return nil
 }
 
+func (p *proofs) readPass() error {
+	var length [1]byte
+	if _, err := io.ReadFull(p.conn, length[:]); err != nil {
+		return err
+	}
+	p.pass = make([]byte, length[0])
+	_, err := io.ReadFull(p.conn, p.pass)
+	return err
+}
+
 // knock sends the caller's first bytes, and returns the callee's hello, which is not proven yet.
 func (p *proofs) knock(callee ed25519.PublicKey) (_ hello, err error) {
 	p.other.key = [ed25519.PublicKeySize]byte(callee)
-	if err := p.prove(stepKnock, p.own.bytes()...); err != nil {
+	opening := p.own.bytes()
+	if p.own.isClient() {
+		opening = slices.Concat(opening, []byte{byte(len(p.pass))}, p.pass)
+	}
+	if err := p.prove(stepKnock, opening...); err != nil {
 		return hello{}, err
 	}
 	p.other, err = readHello(p.conn, p.own.network)

@@ -46,6 +46,16 @@ func (r *room) enter(s *socket) {
 	}
 }
 
+// close hangs up on every occupant, and on all that enter later.
+func (r *room) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.capacity = 0
+	for _, o := range r.occupants {
+		o.socket.hangUp()
+	}
+}
+
 // leave takes s out, if it is still there.
 func (r *room) leave(s *socket) {
 	r.mu.Lock()

@@ -102,6 +102,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckFilled(t, handoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)
 	samples.CheckFilled(t, shareProofFormat)
+	samples.CheckFilled(t, passFormat)
 	samples.CheckFilled(t, importTicketFormat)
 	ticket := ImportTicket(tbls.PublicKey{1})
 	samples.Same(t, "import-ticket.digest", ticket[:])

@@ -80,6 +80,13 @@ func (n *Network) Operators(ids ...uint32) []*Operator {
 	return chosen
 }
 
+// Stranger returns the network as one more machine sees it. The run's end closes that machine's connections.
+func (n *Network) Stranger(ip netip.Addr) *memnet.Host {
+	host := n.wires.Host(ip)
+	context.AfterFunc(n.ctx, host.Close)
+	return host
+}
+
 // Now returns the true time, in slots.
 func (n *Network) Now() float64 { return float64(time.Since(zero)) / float64(n.Chain.SlotLength) }
 

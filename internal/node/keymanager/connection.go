@@ -118,6 +118,14 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 	if handled {
 		return err
 	}
+	// A request outlives its connection. Without this bound, a thief could pile up work by calling again and again.
+	working := pc.workingFor(pc.pool)
+	select {
+	case working <- struct{}{}:
+		defer func() { <-working }()
+	case <-ctx.Done():
+		return net.ErrClosed
+	}
 	// The guardian may have named another hot key since the last request.
 	if pc.Logs.Access(pc.pool, pc.key) != logkeeper.Hot {
 		return fmt.Errorf("it asked for the step %.40q, and does not hold the pool's hot key", r.Step)
@@ -131,6 +139,15 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 		return errNotServed
 	}
 	return pc.serveHotKey(r)
+}
+
+func (m *Manager) workingFor(pool manifest.Digest) chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.working[pool] == nil {
+		m.working[pool] = make(chan struct{}, mostConnections)
+	}
+	return m.working[pool]
 }
 
 func (pc *poolConnection) serveHotKey(r keyapi.Request) error {

@@ -76,8 +76,9 @@ type Manager struct {
 	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
 	mu          sync.Mutex
-	dealt       map[manifest.Digest]bool // recent sessions; a second dealing in one would look Byzantine
-	connections []*poolConnection        // oldest first
+	dealt       map[manifest.Digest]bool          // recent sessions; a second dealing in one would look Byzantine
+	connections []*poolConnection                 // oldest first
+	working     map[manifest.Digest]chan struct{} // by pool: a value for each request of the hot key that is being served
 }
 
 // New returns a Manager. It handles no frame from a peer until Run is called.
@@ -89,6 +90,15 @@ func New(cfg Config) *Manager {
 		clearedBy: map[tbls.PublicKey]map[cluster.OperatorID]bool{},
 		learned:   make(chan struct{}, 1),
 		dealt:     map[manifest.Digest]bool{},
+		working:   map[manifest.Digest]chan struct{}{},
+	}
+}
+
+// ShowPass implements p2p.ClientHandler.
+func (m *Manager) ShowPass(key ed25519.PublicKey, encoded []byte) {
+	pass, err := manifest.ParsePass(encoded)
+	if err == nil {
+		m.Logs.ShowPass(manifest.Key(key), pass)
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package logkeeper keeps an operator's copy of the log of each pool that the operator serves. It answers the log's
 // steps, votes if the operator is a witness, and passes entries and notices on to the operator's peers.
 //
-// Package keys/poollog has the rules. Here are the files (files.go), the steps (steps.go), and the peers (peers.go).
+// Package keys/poollog has the rules. Here are the files (files.go), the steps (steps.go), the callers' passes
+// (passes.go), and the peers (peers.go).
 package logkeeper
 
 import (
@@ -42,7 +43,7 @@ type Keeper struct {
 	Config
 	changed     chan struct{}
 	gossip      gossip
-	readersTurn chan struct{} // holds a value while a reader is served, and for a while after
+	readersTurn turn // taken while a reader is served, and for a while after
 
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time
@@ -72,7 +73,7 @@ func New(cfg Config) *Keeper {
 		Config:      cfg,
 		changed:     make(chan struct{}, 1),
 		gossip:      newGossip(),
-		readersTurn: make(chan struct{}, 1),
+		readersTurn: newTurn(),
 		known:       map[manifest.Digest]*pool{},
 	}
 }
@@ -199,6 +200,8 @@ const (
 	None Access = iota
 	// Reader may read the log, and bring what the guardian or the witnesses have signed.
 	Reader
+	// PassHolder may do the same as a Reader, and waits behind no Reader.
+	PassHolder
 	// Hot may ask for every step.
 	Hot
 )

@@ -20,6 +20,8 @@ type pool struct {
 	definition manifest.PoolDefinition
 	readerKey  manifest.Key
 	summary    atomic.Pointer[summary] // nil until the log has been read once
+	hotTurn    turn
+	passes     passes
 
 	mu      sync.Mutex
 	log     *poollog.Log // nil while it is only on disk
@@ -31,6 +33,7 @@ type pool struct {
 type summary struct {
 	head      poollog.Head
 	hotKey    manifest.Key
+	guardian  []manifest.Key
 	authority poollog.Authority
 	notices   []manifest.Digest
 	operators map[manifest.Key]bool
@@ -38,7 +41,8 @@ type summary struct {
 
 func newPool(k *Keeper, definition manifest.PoolDefinition) *pool {
 	id := definition.ID()
-	return &pool{keeper: k, id: id, definition: definition, readerKey: manifest.KeyOf(manifest.ReaderKey(id))}
+	readerKey := manifest.KeyOf(manifest.ReaderKey(id))
+	return &pool{keeper: k, id: id, definition: definition, readerKey: readerKey, hotTurn: newTurn()}
 }
 
 // with calls use with the log, and then tells the operator of any change.
@@ -98,6 +102,7 @@ func (p *pool) read() (*poollog.Log, error) {
 func (p *pool) summarise() *summary {
 	s := &summary{head: p.log.Head(), hotKey: p.log.HotKey().Key, notices: p.log.NoticeDigests()}
 	s.authority = p.log.Authority()
+	s.guardian = p.log.State().Guardian.Keys
 	if old := p.summary.Load(); old != nil && old.head == s.head {
 		s.operators = old.operators
 	} else {
@@ -145,8 +150,24 @@ func (p *pool) access(key manifest.Key) Access {
 		return Hot
 	case key == p.readerKey:
 		return Reader
+	case s != nil && p.passes.turnOf(key, s.guardian) != nil:
+		return PassHolder
 	}
 	return None
+}
+
+// turnOf returns the turn for which the holder of a key must wait, or nil for a stranger.
+func (p *pool) turnOf(key manifest.Key) turn {
+	switch p.access(key) {
+	case Hot:
+		return p.hotTurn
+	case Reader:
+		return p.keeper.readersTurn
+	case PassHolder:
+		return p.passes.turnOf(key, p.brief().guardian)
+	default:
+		return nil
+	}
 }
 
 // dropIfIdle frees the memory of a log that nobody has used for a while.

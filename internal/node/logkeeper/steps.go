@@ -55,19 +55,11 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 	if len(c.request.Questions) != 1 {
 		return errors.New("a step of the log takes one question")
 	}
-	access := c.Access(c.pool, c.caller)
-	if access == None {
-		return errors.New("its key is not the pool's")
+	endTurn, err := c.awaitTurn()
+	if err != nil {
+		return err
 	}
-	// A reader's turn covers the decoding and the work, but not the writing, which a reader can stall.
-	endTurn := func() {}
-	if access == Reader {
-		if !c.awaitReadersTurn() {
-			return net.ErrClosed
-		}
-		began := time.Now()
-		endTurn = sync.OnceFunc(func() { c.endReadersTurn(began) })
-	}
+	// The turn covers the decoding and the work, but not the writing, which a caller can stall.
 	defer endTurn()
 	return step.Serve(c.conn, c.request, keyapi.InTurn(func(question Q) (A, error) {
 		defer endTurn()
@@ -84,18 +76,36 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 // them together get only a small part of one processor.
 const readersRest = 9
 
-// awaitReadersTurn reports false if the connection is closed first, so that no closed one keeps a request in memory.
-func (c call) awaitReadersTurn() bool {
-	select {
-	case c.readersTurn <- struct{}{}:
-		return true
-	case <-c.hungUp:
-		return false
-	}
-}
+// turn lets one request at a time at a log. The hot key, each pass, and all readers together have one each.
+// So a request waits behind one request of each other kind of caller, however many those send.
+type turn chan struct{}
 
-func (k *Keeper) endReadersTurn(began time.Time) {
-	time.AfterFunc(readersRest*time.Since(began), func() { <-k.readersTurn })
+func newTurn() turn { return make(turn, 1) }
+
+// awaitTurn fails if the connection is closed first, so that no closed one keeps a request in memory.
+// The function that it returns may be called twice.
+func (c call) awaitTurn() (endTurn func(), _ error) {
+	p := c.pools()[c.pool]
+	if p == nil {
+		return nil, errNotServed
+	}
+	ours := p.turnOf(c.caller)
+	if ours == nil {
+		return nil, errors.New("its key is not the pool's")
+	}
+	select {
+	case ours <- struct{}{}:
+	case <-c.hungUp:
+		return nil, net.ErrClosed
+	}
+	began := time.Now()
+	return sync.OnceFunc(func() {
+		if ours == c.readersTurn {
+			time.AfterFunc(readersRest*time.Since(began), func() { <-ours })
+		} else {
+			<-ours
+		}
+	}), nil
 }
 
 func standing(log *poollog.Log, _ keyapi.None) (poollog.Standing, error) { return log.Standing(), nil }

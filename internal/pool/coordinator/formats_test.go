@@ -10,6 +10,7 @@ import (
 
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
+	samples.CheckText(t, passFileFormat, samples.Fill[PassFile]())
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 
 	p := samples.Fill[plan]()

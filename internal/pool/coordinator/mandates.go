@@ -24,7 +24,7 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 	dial := func(ctx context.Context, logged manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 		return p.Dial(ctx, p.latest(logged), key)
 	}
-	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, Dial: dial, Timeout: p.Timeout}
+	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, PassKey: p.passKey, Dial: dial, Timeout: p.Timeout}
 	err := p.catchUp(ctx)
 	if first {
 		p.waitedFirst = p.report.Waiting

@@ -61,6 +61,8 @@ type Pool struct {
 	key       ed25519.PrivateKey   // nil if the folder has lost its hot key
 	nextKey   ed25519.PrivateKey   // nil unless NextKeyFile exists
 	guardians []ed25519.PrivateKey // those of the guardian's keys that are at hand
+	passKey   ed25519.PrivateKey   // nil unless a pass is in use
+	pass      manifest.Pass
 
 	// What the store holds.
 	certificates map[manifest.Digest]*manifest.Certificate // by sharing
@@ -163,7 +165,7 @@ func (p *Pool) dial(
 	ctx context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey,
 ) (*keyapi.Conn, error) {
 	network := record.Network.GenesisValidatorsRoot
-	conn, err := p2p.Call(ctx, p.Sockets, record.Address, record.Identity[:], network, key)
+	conn, err := p2p.CallWithPass(ctx, p.Sockets, record.Address, record.Identity[:], network, key, p.passFor(key))
 	if err != nil {
 		return nil, err
 	}

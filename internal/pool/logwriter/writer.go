@@ -28,6 +28,8 @@ import (
 type Writer struct {
 	Log *poollog.Log
 	Key ed25519.PrivateKey // the hot key; without it, the Writer can do all but Append
+	// PassKey, if set, is a key for which Dial shows a pass.
+	PassKey ed25519.PrivateKey
 	// Dial connects to an operator, as the holder of a key. The record is the log's, and the caller may know a later
 	// one.
 	Dial    func(context.Context, manifest.OperatorRecord, ed25519.PrivateKey) (*keyapi.Conn, error)
@@ -97,14 +99,20 @@ func (l *link) hangUp() {
 	l.standing = nil
 }
 
-// connect prefers the hot key, since any stranger can crowd out the reader key's connections. An operator may not know
-// our hot key yet, so unless needsHot is set, connect then tries the reader key.
+// connect prefers a pass, since a thief can crowd out the hot key's connections, and any stranger the reader key's.
+// An operator may not know our guardian or our hot key yet, so unless needsHot is set, connect tries each in turn.
 func (l *link) connect(ctx context.Context, needsHot bool) error {
 	if l.conn != nil && (l.hot || !needsHot) {
 		return nil
 	}
 	l.hangUp()
 	w := l.writer
+	if w.PassKey != nil && !needsHot {
+		err := l.greet(ctx, w.PassKey)
+		if err == nil || isTimeout(err) {
+			return err
+		}
+	}
 	if w.Key != nil {
 		err := l.greet(ctx, w.Key)
 		if err == nil || needsHot || isTimeout(err) {

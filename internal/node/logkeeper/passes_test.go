@@ -1,0 +1,40 @@
+package logkeeper
+
+import (
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+)
+
+func TestOnlyTheLatestPassesOfTheGuardianCount(t *testing.T) {
+	folder := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(folder, "pool.json"), definition.Text(), 0o600))
+	k := newKeeper(folder, 1, nil)
+	holder := func(number uint64) manifest.Key { return manifest.Key{1, byte(number)} }
+	show := func(signer ed25519.PrivateKey, number uint64) {
+		k.ShowPass(holder(number), manifest.SignPass(signer, holder(number), number))
+	}
+
+	show(testpool.HotKey, 1)
+	k.ShowPass(holder(1), manifest.SignPass(testpool.GuardianKey, holder(2), 1))
+	if k.Admits(holder(1)) {
+		t.Error("the hot key's pass counts, or another holder's")
+	}
+
+	for number := range uint64(passesKept + 1) {
+		show(testpool.GuardianKey, number)
+	}
+	show(testpool.GuardianKey, 0)
+	if k.Admits(holder(0)) {
+		t.Error("a guardian key gets any number of places")
+	}
+	for number := uint64(1); number <= passesKept; number++ {
+		if k.Access(poolID, holder(number)) != PassHolder {
+			t.Errorf("pass %d does not count", number)
+		}
+	}
+}
