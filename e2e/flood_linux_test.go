@@ -29,6 +29,51 @@ func (manyHosts) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return (&net.Dialer{LocalAddr: from}).DialContext(ctx, "tcp", address)
 }
 
+// fromAfar is the network of a caller whose round trips take a quarter of a second.
+type fromAfar struct{ sockets.Network }
+
+type distantConn struct {
+	net.Conn
+	hasRead bool
+}
+
+func (fromAfar) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := sockets.TCP.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &distantConn{Conn: conn}, nil
+}
+
+func (c *distantConn) Read(b []byte) (int, error) {
+	c.hasRead = true
+	return c.Conn.Read(b)
+}
+
+// Write is late with each reply. The first bytes follow the connection at once, as real ones do.
+func (c *distantConn) Write(b []byte) (int, error) {
+	if c.hasRead {
+		time.Sleep(250 * time.Millisecond)
+	}
+	c.hasRead = false
+	return c.Conn.Write(b)
+}
+
+// silentFromAfar returns how many operators do not answer a distant caller.
+func (s *stage) silentFromAfar(pass *coordinator.PassFile) (silent int) {
+	s.withPool(func(p *coordinator.Pool) error {
+		p.Sockets = fromAfar{}
+		if pass != nil {
+			p.UsePass(pass)
+		}
+		summary, err := p.Summary(s.Context())
+		silent = len(summary.Log.Silent)
+		return err
+	})
+	s.Logf("from afar, with a pass %v: %d operators are silent", pass != nil, silent)
+	return silent
+}
+
 // hotKey returns the pool's hot key, as a thief of the folder has it.
 func (s *stage) hotKey() (stolen ed25519.PrivateKey) {
 	var first sync.Once
@@ -86,7 +131,7 @@ func TestAPassGetsThroughAFlood(t *testing.T) {
 	pool := func(flags []string, args ...string) string {
 		t.Helper()
 		began := time.Now()
-		output, code := splitkey(t, "", slices.Concat([]string{"pool"}, args, folder, flags)...)
+		output, code := splitkey(t, "take over\n", slices.Concat([]string{"pool"}, args, folder, flags)...)
 		t.Logf("pool %s: exit %d after %v\n%s", args[0], code, time.Since(began).Round(time.Millisecond), output)
 		if code != 0 {
 			t.FailNow()
@@ -101,13 +146,17 @@ func TestAPassGetsThroughAFlood(t *testing.T) {
 	s.eventually("the flood is under way", func() bool { return calls.Load() > 1000 })
 	began := time.Now()
 	before := calls.Load()
-	pool(nil, "status") // with no pass, luck decides who answers
-	withPass := []string{"--pass", s.path("pass.json")}
-	for range 5 {
-		status := pool(withPass, "status")
-		if !strings.Contains(status, "WAITING") || strings.Contains(status, "do not answer") {
-			t.Error("the flood keeps a caller with a pass from an operator")
+	if silent := s.silentFromAfar(nil); silent == 0 {
+		t.Error("every operator answers a caller with no pass, so the flood is too weak to prove anything")
+	}
+	for range 3 {
+		if silent := s.silentFromAfar(must(coordinator.LoadPass(s.path("pass.json")))); silent > 0 {
+			t.Error("the flood keeps a distant caller with a pass from an operator")
 		}
+	}
+	withPass := []string{"--pass", s.path("pass.json")}
+	if status := pool(withPass, "status"); !strings.Contains(status, "WAITING") {
+		t.Error("the flood hides the mandate")
 	}
 	pool(guardian, "cancel", "--all")
 	if strings.Contains(pool(withPass, "status"), "WAITING") {

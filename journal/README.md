@@ -32,6 +32,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [handover](decisions/handover.md) | changing a running validator's committee, so that old and new never both sign; the doppelganger check |
 | [pool-log](decisions/pool-log.md) | one log for all of a pool's decisions: witnesses, mandates, the delay and the takeover; the first idea, which failed |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
+| [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
 | [placement](decisions/placement.md) | choosing committees within capacities and labels |

@@ -113,7 +113,7 @@ A committee's id now covers its members' identities. It had also chosen the firs
 Two more came from the review:
 
 - **"An operator's log is enough to know the guardian."** A member that had lost its log went back to the first guardian, and signed that guardian's exits. Its vault now remembers how recent its guardian and hot key were, and it serves no hot key until its log has caught up.
-- **"Closing the oldest connection is fair."** One host could keep every cancellation out, by calling with the reader key. Now the host with the most connections loses one. Enough hosts can still hold a notice up.
+- **"Closing the oldest connection is fair."** One host could keep every cancellation out, by calling with the reader key. Now the host with the most connections loses one. Enough hosts could still hold a notice up, until there were [passes](passes.md).
 
 ## Checks
 

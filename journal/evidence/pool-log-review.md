@@ -37,13 +37,8 @@ Each test is in `internal/pool/coordinator`, unless its row says otherwise. Each
 Findings 1, 4 and 7 have one cause: the pool took its own copy, or one member's word, for the truth.
 The fix of finding 6 has a price. A member that has had no link to f + 1 fellows since its start signs no exit.
 
-Finding 14 has no fix within the connections. An operator cannot tell the owner from a thief before it has read the notice, so any bounded room can be flooded.
-A notice in the caller's first bytes would change the links' handshake, and let any stranger cost 16 signature checks. So the file goes round the connections.
-A flood must bring 16 new connections within the owner's two round trips, at every operator at once: `TestAConnectionOutlastsAllButOneRoomfulFromNewHosts`. It can still do this:
-
-- It delays a notice until a person has carried the file. The notice then spreads only along links, which join operators that share a validator.
-- It keeps the pool from reading the log. The pool cannot cancel a mandate that it has never seen, nor check that its file has arrived. `pool status` shows that the operators are silent.
-- It holds up what needs the witnesses' answers. `pool takeover` drafts no notice while its witnesses are silent, and cannot finish.
+The file of finding 14 left three things open: a flood delayed a notice until a person had carried it, hid a waiting mandate, and held up a takeover.
+We thought that no fix lay within the connections, and were wrong. [A pass](../decisions/passes.md) closes all three.
 
 ## Left as it is
 
