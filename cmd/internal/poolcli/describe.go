@@ -93,6 +93,9 @@ func describeMoves(cmd *cobra.Command, moves []poollog.Move) {
 func describePolicy(policy manifest.Policy) string {
 	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v",
 		policy.FeeRecipient, policy.Graffiti, policy.Builder)
+	if policy.Builders != "" {
+		text += fmt.Sprintf(", builders %q", policy.Builders.URLs())
+	}
 	if policy.GasLimit != 0 {
 		text += fmt.Sprintf(", gas limit %d", policy.GasLimit)
 	}

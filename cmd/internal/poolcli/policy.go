@@ -20,7 +20,9 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags.Var(addressFlag{&policy.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
 	flags.StringVar(&policy.Graffiti, "graffiti", "",
 		"the graffiti of blocks; if it is empty, each operator's own counts")
-	flags.BoolVar(&policy.Builder, "builder", false, "register with builders, and take their blinded blocks")
+	flags.BoolVar(&policy.Builder, "builder", false, "take builders' blocks, and from Gloas on their bids")
+	flags.StringVar((*string)(&policy.Builders), "builder-urls", "",
+		"with --builder, the builders to ask for bids from Gloas on, with spaces between them")
 	flags.Uint64Var(&policy.GasLimit, "gas-limit", 0, "the gas limit to ask builders for; 0 for the usual one")
 	flags.DurationVar(&policy.AttestationWait, "attestation-wait", 0,
 		"how long into a slot the members wait for its block; 0 leaves that to each operator")
@@ -37,6 +39,9 @@ func changePolicy(cmd *cobra.Command, policy *manifest.Policy, given manifest.Po
 	}
 	if changed("builder") {
 		policy.Builder = given.Builder
+	}
+	if changed("builder-urls") {
+		policy.Builders = given.Builders
 	}
 	if changed("gas-limit") {
 		policy.GasLimit = given.GasLimit
@@ -71,7 +76,7 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 		}
 		anyChanged := func(names ...string) bool { return slices.ContainsFunc(names, cmd.Flags().Changed) }
 		ofValidators := anyChanged("fee-recipient", "graffiti")
-		ofPoolOnly := anyChanged("builder", "gas-limit", "attestation-wait")
+		ofPoolOnly := anyChanged("builder", "builder-urls", "gas-limit", "attestation-wait")
 		switch {
 		case len(keys) > 0 && ofPoolOnly:
 			return errors.New("a validator can have only a fee recipient and graffiti of its own")

@@ -70,7 +70,7 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
 // A block is judged by the query alone, and so only once.
 func (a *agreement) see(view duty.View) {
-	changed := a.id.Kind.WaitsForHead() && view != a.view
+	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
 	if changed {
 		a.misfit = nil

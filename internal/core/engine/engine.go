@@ -52,7 +52,9 @@ type Engine struct {
 	duties   map[duty.Slot][]duty.Duty
 	listed   map[dutyList]bool       // for State alone
 	proofs   map[turn]tbls.Signature // from early selections
+	auths    map[builderTurn]tbls.Signature
 	head     Head
+	payload  PayloadStatus // the node's latest word on a payload
 	heads    headLog
 	lastData duty.Attestation // the beacon node's latest attestation data
 	slot     *slot            // nil before genesis
@@ -88,6 +90,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		duties:  map[duty.Slot][]duty.Duty{},
 		listed:  map[dutyList]bool{},
 		proofs:  map[turn]tbls.Signature{},
+		auths:   map[builderTurn]tbls.Signature{},
 		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
 	e.recovery = recovery.New(recovery.Config{
@@ -111,6 +114,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.onFrame(event)
 	case Head:
 		e.onHead(event)
+	case PayloadStatus:
+		e.onPayloadStatus(event)
 	case ClocksRead:
 		e.onClocksRead(event)
 	case PlansSaved:
@@ -158,7 +163,8 @@ func (e *Engine) takeUpSettings(s duty.Slot) {
 		e.nextSettings = nil
 	}
 	e.AttestationWait = cmp.Or(e.poolsWait(s), e.ownWait)
-	e.recovery.AskAfter = e.askAfter()
+	e.recovery.AskAfter = e.Chain.Hasten(e.askAfter(), s)
+	e.AttestationWait = e.Chain.Hasten(e.AttestationWait, s)
 }
 
 // poolsWait returns how long the pools of a slot's duties want us to wait for its block, or zero if none has said.

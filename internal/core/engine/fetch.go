@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"errors"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -47,7 +49,7 @@ func (e *Engine) fetchAhead() {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
-	e.request(e.fetchOf(duty.Query{Kind: d.Kind, Slot: d.Slot}, d))
+	e.request(e.fetchOf(e.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{}), d))
 }
 
 func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
@@ -88,7 +90,9 @@ func (e *Engine) onFetched(answer Fetched) {
 		f.err = checkValue(e.Chain, answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
 	}
 	if f.err != nil {
-		e.counters.BeaconErrors++
+		if !errors.Is(f.err, duty.ErrNoBlock) {
+			e.counters.BeaconErrors++
+		}
 		f.retryAt = e.afterFetchPause()
 	} else {
 		e.takeAnswer(f, answer.Value)
@@ -127,7 +131,7 @@ func (e *Engine) carryOver(s duty.Slot) duty.Value {
 		return nil
 	}
 	data.Slot = s
-	return data
+	return e.withPayloadStatus(data)
 }
 
 // standingView returns the view by which we judge values until the node has answered a query.

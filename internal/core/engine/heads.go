@@ -76,6 +76,9 @@ type choice struct {
 // and the other members would then refuse the proposal.
 func (a *agreement) Choose(own []byte, candidates []qbft.Candidate) []byte {
 	a.choice.pending = false
+	if a.id.Kind == duty.KindPayloadAttestation {
+		return a.choosePayloadAttestation(candidates)
+	}
 	if !a.id.Kind.WaitsForHead() {
 		return own
 	}

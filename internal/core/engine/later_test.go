@@ -112,7 +112,7 @@ func (b *busyNetwork) valueFor(id cluster.OperatorID, q duty.Query) (duty.Value,
 		if err := sum.Data.UnmarshalSSZ(vote.Bytes()); err != nil {
 			return nil, err
 		}
-		return duty.NewAggregate(&electra.AggregateAndProof{AggregatorIndex: phase0.ValidatorIndex(q.Aggregator), SelectionProof: phase0.BLSSignature(q.Proof), Aggregate: sum})
+		return duty.NewAggregate(duty.Fulu, &electra.AggregateAndProof{AggregatorIndex: phase0.ValidatorIndex(q.Aggregator), SelectionProof: phase0.BLSSignature(q.Proof), Aggregate: sum})
 	}
 	return nil, errors.New("no such votes")
 }

@@ -37,6 +37,11 @@ type (
 		Slot duty.Slot
 		Root duty.Root // zero if the node did not say
 	}
+	// PayloadStatus says whether the beacon node has the payload of its head block.
+	PayloadStatus struct {
+		Block   duty.Root
+		Present bool
+	}
 	// ClocksRead answers a ReadClocks, even if no beacon node did.
 	ClocksRead struct {
 		Began    time.Duration // when the nodes were asked, on the monotonic clock
@@ -87,6 +92,7 @@ type (
 func (Tick) isEvent()              {}
 func (Received) isEvent()          {}
 func (Head) isEvent()              {}
+func (PayloadStatus) isEvent()     {}
 func (ClocksRead) isEvent()        {}
 func (PlansSaved) isEvent()        {}
 func (ExpectHandovers) isEvent()   {}

@@ -186,6 +186,8 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.value, Signature: *set.signature}})
 	case t.id.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)
+	case t.id.Kind == duty.KindBuilderAuth:
+		e.keepAuth(set.duty, t.message.(duty.BuilderAuth), *set.signature)
 	default:
 		e.wakeAt(e.now.Wall) // another duty needs this signature
 	}

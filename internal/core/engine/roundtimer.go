@@ -87,7 +87,7 @@ func paceOf(cfg Config, id wire.Instance) pace {
 	switch length := due.Sub(opens); {
 	case opens.After(cfg.Chain.Start(id.Slot)):
 		wait = length / 8 // for a selection
-	case length < cfg.Chain.Deadline:
+	case length < cfg.Chain.DeadlineIn(id.Slot):
 		wait = length / 2 // for a block to be built
 	}
 	return pace{opens, opens.Add(wait), due}

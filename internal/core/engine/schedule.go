@@ -58,6 +58,7 @@ func (s *slot) addMilestone(moment time.Time) {
 func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	registers := func(d duty.Duty) bool { return e.policyOf(d).Builder }
 	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], registers)
+	all = append(all, e.preparations(s)...)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 

@@ -80,7 +80,7 @@ func (e *Engine) waitForBlock() {
 // A member whose own clock is a little ahead would otherwise offer the old head just before the block comes.
 // A member whose clock is a little behind would leave the others too little time before their deadline.
 func (e *Engine) waitEnds() time.Time {
-	lead := min(e.recovery.Clock.Lead(), (e.Chain.Deadline-e.AttestationWait)/2)
+	lead := min(e.recovery.Clock.Lead(), (e.Chain.DeadlineIn(e.slot.number)-e.AttestationWait)/2)
 	return e.Chain.Start(e.slot.number).Add(e.AttestationWait + lead)
 }
 
@@ -159,6 +159,7 @@ func (e *Engine) doPeriodicJobs() {
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool {
 		return t.slot < number || t.slot > number+duty.SelectionLead
 	})
+	maps.DeleteFunc(e.auths, func(t builderTurn, _ tbls.Signature) bool { return t.slot <= number })
 	e.compareClocks()
 }
 

@@ -14,7 +14,10 @@ func (e *Engine) OwesDuties() bool {
 		return false
 	}
 	for _, d := range e.agenda(e.slot.number) {
-		if !d.Kind.Submitted() || d.Kind.Unhurried() || e.past(d.Kind, d.Slot) || e.knownUnselected(d) {
+		if !d.Kind.Submitted() || d.Kind.Unhurried() || e.past(d.Kind, d.Slot) {
+			continue
+		}
+		if e.knownUnselected(d) || e.owedNothing(d) {
 			continue
 		}
 		t := e.slot.taskByID[e.instanceOf(d)]

@@ -123,11 +123,14 @@ func (e *Engine) prepareQuery(t *task) {
 	}
 	t.before = e.taskBefore(d)
 	t.query = e.Chain.NewQuery(d, e.proposerConfigOf(d), needed, about)
+	if d.Kind == duty.KindProposal {
+		t.query.Builders = e.buildersToAsk(d)
+	}
 }
 
 func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	v := e.validatorOf(d)
-	epoch := e.Chain.EpochOf(d.Slot)
+	epoch := e.Chain.EpochOf(d.PolicySlot())
 	return e.Preferences.For(v.PublicKey, v.PolicyAt(epoch), epoch)
 }
 
@@ -153,7 +156,7 @@ func (e *Engine) agree(t *task) {
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 	}
 	t.agreement.see(view)
-	if t.id.Kind.WaitsForHead() {
+	if t.id.Kind.Observed() {
 		e.releaseHeld(t) // before our own vote, which follows f+1 members if we have heard them
 	}
 	if t.own != nil {
@@ -175,7 +178,7 @@ func (e *Engine) mayJoin(t *task, view duty.View) bool {
 	if !view.Complete() {
 		return false
 	}
-	if !e.opened(t) && !e.inbox.has(t.id) {
+	if (!e.opened(t) || e.sawNoBlock(t)) && !e.inbox.has(t.id) {
 		return false // we have nothing to offer yet, and nothing to judge
 	}
 	act := toBegin

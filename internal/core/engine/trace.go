@@ -105,6 +105,9 @@ func (e *Engine) settle(until time.Time) {
 					continue
 				}
 			}
+			if e.owedNothing(d) {
+				continue
+			}
 			traces = append(traces, e.dutyTrace(d))
 		}
 	}

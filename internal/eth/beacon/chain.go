@@ -49,6 +49,7 @@ type spec struct {
 	Deneb     *duty.Version `json:"DENEB_FORK_VERSION"`
 	Electra   *duty.Version `json:"ELECTRA_FORK_VERSION"`
 	Fulu      *duty.Version `json:"FULU_FORK_VERSION"`
+	Gloas     *duty.Version `json:"GLOAS_FORK_VERSION"`
 }
 
 // Claim is what one node says that its chain is.

@@ -64,8 +64,7 @@ func (s dutySource) fetch(ctx context.Context, id listID, timeout time.Duration)
 }
 
 func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.Slot, timeout time.Duration) (dutyList, error) {
-	role := map[duty.Kind]string{duty.KindAttestation: "attester", duty.KindProposal: "proposer", duty.KindSyncMessage: "sync"}[id.kind]
-	r := request{path: fmt.Sprintf("/eth/v1/validator/duties/%s/%d", role, id.epoch), timeout: timeout}
+	r := request{path: s.pathOf(id), timeout: timeout}
 	if id.kind != duty.KindProposal {
 		r.body, r.limit = s.indices, maxAnswer+maxDutyBytes*int64(len(s.validators))
 	}
@@ -80,6 +79,25 @@ func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.
 		}
 		return list, nil
 	})
+}
+
+func (s dutySource) pathOf(id listID) string {
+	roles := map[duty.Kind]string{
+		duty.KindAttestation:        "attester",
+		duty.KindProposal:           "proposer",
+		duty.KindSyncMessage:        "sync",
+		duty.KindPayloadAttestation: "ptc",
+	}
+	version := 1
+	if id.needsPreferences(s.chain) {
+		version = 2 // the first version names another dependent root than the preferences need
+	}
+	return fmt.Sprintf("/eth/v%d/validator/duties/%s/%d", version, roles[id.kind], id.epoch)
+}
+
+// needsPreferences reports whether the list is of proposers that sign preferences.
+func (id listID) needsPreferences(chain *duty.Chain) bool {
+	return id.kind == duty.KindProposal && chain.RulesIn(id.epoch).Has(duty.KindProposerPreferences)
 }
 
 // parse returns our validators' duties in some slots, each once. A validator may have

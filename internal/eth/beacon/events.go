@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,10 +29,25 @@ type head struct {
 	CurrentRoot  duty.Root `json:"current_duty_dependent_root"`
 	Optimistic   bool      `json:"execution_optimistic"`
 
+	payload string // payloadEmpty or payloadFull, or empty if the node has not said
+
 	// A head that was found by polling has no dependent roots, but names its parent.
 	polled bool
 	parent duty.Root
 }
+
+// The statuses of a head's payload.
+const (
+	payloadEmpty = "empty"
+	payloadFull  = "full"
+)
+
+// The topics that announce a head. The second also has the status of the head's payload, and is sent again when the
+// payload comes. Nodes that are older than Gloas refuse it.
+const (
+	headTopic   = "head"
+	headV2Topic = "head_v2"
+)
 
 // stream keeps a node's event stream open, which is also its health check.
 func (f *follower) stream(ctx context.Context, n *node) {
@@ -179,11 +196,16 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 
 // streamHeads reports head events until the stream fails, and returns why it did. Only ctx bounds the stream's silence.
 func (n *node) streamHeads(ctx context.Context, opened func(), report func(head)) error {
-	r := request{
-		path: "/eth/v1/events?topics=head", accept: "text/event-stream",
-		limit: math.MaxInt64, timeout: math.MaxInt64,
+	topic := headTopic
+	if slices.ContainsFunc(n.snapshot().forks, func(f duty.Fork) bool { return f.Rules().SeparatePayload }) {
+		topic = headV2Topic
 	}
+	r := eventsRequest(topic)
 	stream, err := n.open(ctx, r)
+	if topic == headV2Topic && refusedWith(err, http.StatusBadRequest) {
+		r = eventsRequest(headTopic)
+		stream, err = n.open(ctx, r)
+	}
 	if err != nil {
 		return err
 	}
@@ -192,25 +214,32 @@ func (n *node) streamHeads(ctx context.Context, opened func(), report func(head)
 	return n.failed(r, readHeads(stream, report))
 }
 
+func eventsRequest(topic string) request {
+	return request{
+		path: "/eth/v1/events?topics=" + topic, accept: "text/event-stream",
+		limit: math.MaxInt64, timeout: math.MaxInt64,
+	}
+}
+
 // readHeads parses server-sent events.
 func readHeads(stream io.Reader, report func(head)) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxEvent)
-	var isHead bool
+	var topic string
 	var data []byte
 	for lines.Scan() {
 		field, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
 		switch {
 		case string(field) == "event":
-			isHead = string(bytes.TrimSpace(value)) == "head"
+			topic = string(bytes.TrimSpace(value))
 		case string(field) == "data":
 			if data = append(data, value...); len(data) > maxEvent {
 				return bufio.ErrTooLong
 			}
 		case len(lines.Bytes()) == 0:
-			if isHead {
-				var h head
-				if err := json.Unmarshal(data, &h); err != nil {
+			if topic == headTopic || topic == headV2Topic {
+				h, err := parseHeadEvent(topic, data)
+				if err != nil {
 					return fmt.Errorf("head event: %w", err)
 				}
 				if h.Slot > maxSlot {
@@ -218,8 +247,35 @@ func readHeads(stream io.Reader, report func(head)) error {
 				}
 				report(h)
 			}
-			isHead, data = false, data[:0]
+			topic = ""
+			data = data[:0]
 		}
 	}
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+func parseHeadEvent(topic string, data []byte) (h head, err error) {
+	if topic == headTopic {
+		err = json.Unmarshal(data, &h)
+		return h, err
+	}
+	var event struct {
+		Data struct {
+			head
+			ThisEpochRoot duty.Root `json:"current_epoch_dependent_root"`
+			NextEpochRoot duty.Root `json:"next_epoch_dependent_root"`
+			PayloadStatus string    `json:"payload_status"`
+		}
+	}
+	if err := json.Unmarshal(data, &event); err != nil {
+		return head{}, err
+	}
+	h = event.Data.head
+	h.PreviousRoot = event.Data.ThisEpochRoot
+	h.CurrentRoot = event.Data.NextEpochRoot
+	h.payload = event.Data.PayloadStatus
+	if h.payload != payloadEmpty && h.payload != payloadFull {
+		return head{}, fmt.Errorf("we do not understand the payload status %.20q", h.payload)
+	}
+	return h, nil
 }

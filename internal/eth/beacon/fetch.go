@@ -21,8 +21,7 @@ const maxBlockAnswer = 48 << 20
 
 // Fetch returns the value for a query, from a node that is neither syncing nor optimistic.
 func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
-	r, parse := questionFor(q)
-	if parse == nil {
+	if !q.Kind.Agreed() {
 		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
 	}
 	askNodes := ask[duty.Value]
@@ -41,7 +40,11 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if err := n.checkSyncIn(ctx, q.Slot); err != nil {
 			return nil, err
 		}
+		r, parse := questionFor(q, chain.RulesIn(epoch))
 		body, header, err := n.call(ctx, r)
+		if q.Kind == duty.KindPayloadAttestation && refusedWith(err, http.StatusNoContent) {
+			return nil, n.failed(r, duty.ErrNoBlock)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -59,6 +62,13 @@ type queryAnswer struct {
 	fork   string
 	body   []byte
 	header http.Header
+}
+
+func (answer queryAnswer) checkBlocksFork() error {
+	if version := answer.header.Get(versionHeader); !strings.EqualFold(version, answer.fork) {
+		return fmt.Errorf("the block is of fork %.20q, not %s", version, answer.fork)
+	}
+	return nil
 }
 
 // parser reads the value in an answer.
@@ -79,11 +89,18 @@ func (parse parser) run(answer queryAnswer) (value duty.Value, err error) {
 }
 
 // questionFor returns a nil parser for a kind that has no value to fetch.
-func questionFor(q duty.Query) (request, parser) {
+func questionFor(q duty.Query, rules *duty.Rules) (request, parser) {
 	at := func(format string, args ...any) request { return request{path: fmt.Sprintf(format, args...)} }
+	if rules.SeparatePayload {
+		if r, parse := gloasQuestionFor(q); parse != nil {
+			return r, parse
+		}
+	}
 	switch q.Kind {
 	case duty.KindAttestation:
 		return at("/eth/v1/validator/attestation_data?slot=%d&committee_index=0", q.Slot), parseAttestation
+	case duty.KindPayloadAttestation:
+		return at("/eth/v1/validator/payload_attestation_data?slot=%d", q.Slot), parsePayloadAttestation
 	case duty.KindSyncMessage:
 		return at("/eth/v1/beacon/blocks/head/root"), parseHead
 	case duty.KindAggregate:
@@ -106,7 +123,8 @@ func questionFor(q duty.Query) (request, parser) {
 
 func parseAttestation(answer queryAnswer) (duty.Value, error) {
 	data, err := parseData[duty.Attestation](answer.body)
-	if err == nil && (data.Index != 0 || data.Head == duty.Root{}) {
+	hasPayloadStatus := data.Index == 1 && duty.Fork{Name: answer.fork}.Rules().SeparatePayload
+	if err == nil && (data.Index != 0 && !hasPayloadStatus || data.Head == duty.Root{}) {
 		err = fmt.Errorf("%+v is not attestation data", data)
 	}
 	return data, err
@@ -125,7 +143,7 @@ func parseAggregate(answer queryAnswer) (duty.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	a, err := duty.NewAggregate(&electra.AggregateAndProof{
+	a, err := duty.NewAggregate(answer.fork, &electra.AggregateAndProof{
 		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
 	})
 	if err == nil && a.Data.Root() != answer.About {
@@ -150,8 +168,8 @@ func parseContribution(answer queryAnswer) (duty.Value, error) {
 
 // parseBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
 func parseBlock(answer queryAnswer) (duty.Value, error) {
-	if version := answer.header.Get(versionHeader); !strings.EqualFold(version, answer.fork) {
-		return nil, fmt.Errorf("the block is of fork %.20q, not %s", version, answer.fork)
+	if err := answer.checkBlocksFork(); err != nil {
+		return nil, err
 	}
 	blinded, ssz := answer.header.Get(blindedHeader) == "true", strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
 	switch {

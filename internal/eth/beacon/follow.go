@@ -16,6 +16,8 @@ import (
 type Listener interface {
 	// Head gives the slot of the node's head block, and its root if the node has named that. A slot may repeat, or be lower than the last.
 	Head(duty.Slot, duty.Root)
+	// PayloadStatus says whether a block's payload is present. It comes before the block's Head, if the node has said.
+	PayloadStatus(block duty.Root, present bool)
 	// Duties replaces one kind's duties for an epoch. The list includes slots that are past.
 	Duties(duty.Kind, duty.Epoch, []duty.Duty)
 	// Misnamed gives validators whose index, by the node, is not theirs. They get no duties.
@@ -171,6 +173,9 @@ func (f *follower) passOnHead() {
 		return
 	}
 	delete(f.heads, n)
+	if h.payload != "" {
+		f.listener.PayloadStatus(h.Block, h.payload == payloadFull)
+	}
 	if !h.polled {
 		f.lists.HearHead(n.id, h.Slot, h.Block, h.PreviousRoot, h.CurrentRoot)
 		return

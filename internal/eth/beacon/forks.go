@@ -15,11 +15,15 @@ type fork struct {
 // schedule lists forks from the oldest to the newest, whatever order the node gave, and names those that we sign for.
 // A change of blob parameters may be listed too. It repeats a version, and changes no signature.
 func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
-	known := []*duty.Version{s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
+	known := []*duty.Version{s.Gloas, s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
 	age := func(v duty.Version) int { // -1 for one that is newer than all
 		return slices.IndexFunc(known, func(k *duty.Version) bool { return k != nil && *k == v })
 	}
-	names := map[int]string{0: duty.Fulu, 1: duty.Electra}
+	names := map[int]string{}
+	signedFor := duty.ForkNames()
+	for i, name := range signedFor {
+		names[len(signedFor)-1-i] = name
+	}
 	var schedule []duty.Fork
 	for _, f := range forks {
 		if f.Epoch <= maxSlot { // else it has no date yet
@@ -31,7 +35,9 @@ func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
 }
 
 // withBuiltInForks returns the schedule to go by on a node's word.
-// On a known network, the node can only add forks after the built-in ones, and we sign for none of those.
+// On a known network, the node can only add forks after the built-in ones.
+// We sign for such a fork if we know its rules, and it is not a built-in fork's name again.
+// A wrong date can cost duties. It cannot get a validator slashed, since the slashing store ignores forks.
 func withBuiltInForks(claim Claim) []duty.Fork {
 	known, ok := claim.Network.Known()
 	if !ok {
@@ -40,9 +46,13 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 	schedule := slices.Clone(known.Forks)
 	newest := schedule[len(schedule)-1]
 	for _, f := range claim.forks {
-		if f.Epoch > newest.Epoch && f.Version != newest.Version {
-			schedule = append(schedule, duty.Fork{Version: f.Version, Epoch: f.Epoch})
+		if f.Epoch <= newest.Epoch || f.Version == newest.Version {
+			continue
 		}
+		if slices.ContainsFunc(known.Forks, func(builtIn duty.Fork) bool { return builtIn.Name == f.Name }) {
+			f.Name = ""
+		}
+		schedule = append(schedule, f)
 	}
 	return schedule
 }

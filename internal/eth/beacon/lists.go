@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -28,6 +29,7 @@ type Lists struct {
 type listState struct {
 	current       bool      // the listener has the list, and nothing has cast doubt on it
 	dependentRoot duty.Root // of that list
+	fork          string    // of the list's epoch, when the list was first wanted
 	fetching      bool
 	headMeanwhile *head         // the latest head that came while fetching
 	retryAt       time.Duration // on the monotonic clock
@@ -70,7 +72,7 @@ func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty
 			state.headMeanwhile = &h
 		}
 	}
-	for _, id := range []listID{{duty.KindAttestation, epoch}, {duty.KindProposal, epoch}, {duty.KindAttestation, epoch + 1}} {
+	for _, id := range l.wanted(epoch) {
 		if state := l.states[id]; state != nil && state.current && l.outdates(h, id, state.dependentRoot) {
 			state.current = false
 			l.withdraw(id)
@@ -119,10 +121,15 @@ func (l *Lists) withdraw(id listID) {
 
 // outdates reports whether a head shows that a list with this dependent root is of another branch.
 func (l *Lists) outdates(h head, id listID, root duty.Root) bool {
-	switch epoch := l.chain.EpochOf(h.Slot); id {
-	case listID{duty.KindAttestation, epoch}:
+	epoch := l.chain.EpochOf(h.Slot)
+	switch {
+	case id.kind == duty.KindSyncMessage:
+		return false
+	case id.kind == duty.KindProposal && !id.needsPreferences(l.chain):
+		return id.epoch == epoch && root != h.CurrentRoot
+	case id.epoch == epoch:
 		return root != h.PreviousRoot
-	case listID{duty.KindProposal, epoch}, listID{duty.KindAttestation, epoch + 1}:
+	case id.epoch == epoch+1:
 		return root != h.CurrentRoot
 	}
 	return false
@@ -151,8 +158,9 @@ func (l *Lists) Due(wall time.Time, mono time.Duration) (requests []ListRequest,
 	}
 	idle = min(l.chain.Start(slot+1).Sub(wall), l.chain.SlotLength)
 	for _, id := range l.wanted(epoch) {
-		if l.states[id] == nil {
-			l.states[id] = &listState{}
+		fork := l.chain.RulesIn(id.epoch).Name
+		if l.states[id] == nil || l.states[id].fork != fork {
+			l.states[id] = &listState{fork: fork}
 		}
 		state := l.states[id]
 		if state.current || state.fetching {
@@ -175,8 +183,12 @@ func (l *Lists) Due(wall time.Time, mono time.Duration) (requests []ListRequest,
 // wanted returns the lists to have in an epoch.
 func (l *Lists) wanted(epoch duty.Epoch) []listID {
 	ids := []listID{{duty.KindProposal, epoch}, {duty.KindAttestation, epoch}, {duty.KindAttestation, epoch + 1}}
-	if l.chain.ForkAt(epoch).Name != duty.Electra { // before Fulu, proposers are drawn as their epoch begins
+	rules := l.chain.RulesIn(epoch)
+	if rules.ProposerLookahead {
 		ids = append(ids, listID{duty.KindProposal, epoch + 1})
+	}
+	if rules.Has(duty.KindPayloadAttestation) { // a node may not know the first committees before the fork
+		ids = append(ids, listID{duty.KindPayloadAttestation, epoch}, listID{duty.KindPayloadAttestation, epoch + 1})
 	}
 	if l.chain.SyncCommitteeSize > 0 {
 		ids = append(ids, listID{duty.KindSyncMessage, epoch}, listID{duty.KindSyncMessage, epoch + 1})
@@ -192,8 +204,19 @@ func (l *Lists) Fetched(r ListRequest, dependentRoot duty.Root, duties []duty.Du
 	if state := r.state; l.Awaits(r) {
 		state.fetching, state.dependentRoot = false, dependentRoot
 		state.current = state.headMeanwhile == nil || !l.outdates(*state.headMeanwhile, listID{r.Kind, r.Epoch}, dependentRoot)
+		if (listID{r.Kind, r.Epoch}).needsPreferences(l.chain) {
+			duties = withDependentRoot(duties, dependentRoot)
+		}
 		l.listener.Duties(r.Kind, r.Epoch, duties)
 	}
+}
+
+func withDependentRoot(duties []duty.Duty, root duty.Root) []duty.Duty {
+	duties = slices.Clone(duties)
+	for i := range duties {
+		duties[i].DependentRoot = root
+	}
+	return duties
 }
 
 // Failed says that a request has failed, at a moment of the monotonic clock. The list is due again after a pause.

@@ -10,6 +10,7 @@ import (
 
 type deafListener struct{ Listener }
 
+func (deafListener) PayloadStatus(duty.Root, bool)             {}
 func (deafListener) Head(duty.Slot, duty.Root)                 {}
 func (deafListener) Duties(duty.Kind, duty.Epoch, []duty.Duty) {}
 

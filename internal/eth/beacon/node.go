@@ -70,9 +70,10 @@ type request struct {
 	body        []byte
 	contentType string
 	accept      string
-	fork        string        // whose types the body has
-	limit       int64         // of the answer's size
-	timeout     time.Duration // the longest silence before or within the answer
+	fork        string            // whose types the body has
+	headers     map[string]string // any others
+	limit       int64             // of the answer's size
+	timeout     time.Duration     // the longest silence before or within the answer
 }
 
 // failed says which call an error belongs to.
@@ -145,6 +146,9 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 		}
 		if r.fork != "" {
 			out.Header.Set(versionHeader, r.fork)
+		}
+		for name, value := range r.headers {
+			out.Header.Set(name, value)
 		}
 		a.Response, err = n.http.Do(out) //nolint:bodyclose // closed with the answer
 	}

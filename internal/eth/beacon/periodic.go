@@ -21,12 +21,14 @@ const reviewSlots = 32
 var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
 
 // prepare tells every node the validators' fee recipients. A node forgets them after two epochs, and when it restarts.
+// From Gloas on, a node takes them from the proposer preferences.
 func (f *follower) prepare(ctx context.Context) error {
 	set := f.client.validators.Load()
-	if len(set.validators) == 0 {
+	epoch := f.nextBlocksEpoch()
+	if len(set.validators) == 0 || f.chain.RulesIn(epoch).Has(duty.KindProposerPreferences) {
 		return nil
 	}
-	body := set.preparation(f.nextBlocksEpoch())
+	body := set.preparation(epoch)
 	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: body})
 }
 

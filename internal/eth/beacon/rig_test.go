@@ -170,6 +170,8 @@ func (r *rig) Head(s duty.Slot, root duty.Root) {
 
 func (r *rig) Trouble(error) { r.locked(func() { r.troubles++ }) }
 
+func (r *rig) PayloadStatus(duty.Root, bool) {}
+
 func (r *rig) Misnamed([]tbls.PublicKey) {}
 
 func (r *rig) Notice(_ slog.Level, text string) { r.locked(func() { r.notices += text + "\n" }) }

@@ -9,6 +9,7 @@ import (
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -29,8 +30,8 @@ type singleAttestation struct {
 	Signature tbls.Signature      `json:"signature"`
 }
 
-// Submit publishes duties done, through every node: each block in a request of its own, and one request for each other kind.
-// A failure does not hold back the rest.
+// Submit publishes duties done, through every node: each block or envelope in a request of its own,
+// and one request for each other kind. A failure does not hold back the rest.
 func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 	chain, err := c.Chain(ctx)
 	if err != nil {
@@ -40,8 +41,8 @@ func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 	lists := map[list][]any{}
 	var sends []func() error
 	for _, s := range done {
-		fork := chain.ForkAt(chain.EpochOf(s.Duty.Slot)).Name
-		if s.Duty.Kind == duty.KindProposal {
+		fork := chain.ForkAt(chain.EpochOf(s.Duty.PolicySlot())).Name
+		if s.Duty.Kind == duty.KindProposal || s.Duty.Kind == duty.KindEnvelope {
 			sends = append(sends, func() error { return c.submitBlock(ctx, s, fork) })
 		} else if path, item := itemFor(s); item != nil {
 			lists[list{path, fork}] = append(lists[list{path, fork}], item)
@@ -72,9 +73,15 @@ func itemFor(s duty.Signed) (path string, item any) {
 			object{"slot": number(v.Slot), "beacon_block_root": v.Head, "validator_index": number(s.Duty.Validator), "signature": s.Signature}
 	case duty.Contribution:
 		return "/eth/v1/validator/contribution_and_proofs", signed{v.Spec(), s.Signature}
+	case duty.PayloadAttestation:
+		return "/eth/v1/beacon/pool/payload_attestations",
+			object{"validator_index": number(s.Duty.Validator), "data": v, "signature": s.Signature}
 	}
-	if registration, ok := s.Message.(duty.Registration); ok {
-		return "/eth/v1/validator/register_validator", signed{registration, s.Signature}
+	switch m := s.Message.(type) {
+	case duty.Registration:
+		return "/eth/v1/validator/register_validator", signed{m, s.Signature}
+	case duty.ProposerPreferences:
+		return "/eth/v1/validator/proposer_preferences", signed{m, s.Signature}
 	}
 	return "", nil
 }
@@ -91,6 +98,16 @@ func (c *Client) submitBlock(ctx context.Context, s duty.Signed, fork string) (e
 			KZGProofs:   v.Contents().KZGProofs,
 			Blobs:       v.Contents().Blobs,
 		}
+	case *duty.BidBlock:
+		r.path = "/eth/v2/beacon/blocks"
+		block = &gloas.SignedBeaconBlock{Message: v.Spec(), Signature: signature}
+		if v.BuilderURL != "" {
+			r.headers = map[string]string{builderURLHeader: v.BuilderURL} // the node then tells that builder at once
+		}
+	case *duty.Envelope:
+		r.path = "/eth/v1/beacon/execution_payload_envelopes"
+		r.headers = map[string]string{blobsIncludedHeader: "true"}
+		block = v.WithSignature(s.Signature)
 	default:
 		return fmt.Errorf("%T is not a block", v)
 	}
@@ -100,7 +117,7 @@ func (c *Client) submitBlock(ctx context.Context, s duty.Signed, fork string) (e
 	return c.tell(ctx, func(ctx context.Context, n *node) error {
 		err := n.post(ctx, r)
 		if refusedWith(err, http.StatusUnsupportedMediaType) {
-			return n.post(ctx, request{path: r.path, fork: fork, body: encode(block)})
+			return n.post(ctx, request{path: r.path, fork: fork, headers: r.headers, body: encode(block)})
 		}
 		return err
 	})

@@ -1,5 +1,7 @@
 package duty
 
+import "slices"
+
 // Agenda returns all that may be done in a slot, given the duties that the beacon node issued for it and for
 // the slot SelectionLead later. A duty comes after the one that it needs. Most aggregates on it will not be selected.
 func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda []Duty) {
@@ -14,7 +16,7 @@ func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda 
 		if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 {
 			add(d.As(KindAggregate))
 		}
-		if d.Kind == KindAttestation && registers(d) {
+		if d.Kind == KindAttestation && c.RulesAt(d.Slot).Has(KindRegistration) && registers(d) {
 			add(d.As(KindRegistration)) // which makes it once an epoch, and spreads them evenly
 		}
 		for subnet := range uint64(SyncSubnets) {
@@ -27,6 +29,32 @@ func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda 
 		if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 {
 			d.Slot -= SelectionLead
 			add(d.As(KindEarlySelection))
+		}
+	}
+	return agenda
+}
+
+// PreparationLeads returns how many slots ahead of a proposal it is prepared for, the longest lead first.
+// The first time gives builders an epoch's notice. The others make up for a miss, a reorg, or a restart of a node.
+func (c *Chain) PreparationLeads() []Slot {
+	epoch := Slot(c.SlotsPerEpoch)
+	return slices.Compact([]Slot{epoch, max(epoch/4, 1), 1})
+}
+
+// Preparations returns what is signed in slot s for a later proposal, whose policy names so many builders.
+func (c *Chain) Preparations(proposal Duty, s Slot, builders int) (agenda []Duty) {
+	rules := c.RulesAt(proposal.Slot)
+	ahead := Duty{Slot: s, Validator: proposal.Validator, ProposalSlot: proposal.Slot}
+	if rules.Has(KindProposerPreferences) {
+		preferences := ahead.As(KindProposerPreferences)
+		preferences.DependentRoot = proposal.DependentRoot
+		agenda = append(agenda, preferences)
+	}
+	if rules.Has(KindBuilderAuth) {
+		for place := range uint64(min(builders, MaxBuilders)) {
+			auth := ahead.As(KindBuilderAuth)
+			auth.CommitteeIndex = place
+			agenda = append(agenda, auth)
 		}
 	}
 	return agenda

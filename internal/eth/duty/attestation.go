@@ -57,12 +57,20 @@ func (a Attestation) Check(c *Chain, d Duty) error {
 	return cmp.Or(
 		differs("kind", a.Kind(), d.Kind),
 		differs("slot", a.Slot, d.Slot),
-		differs("index", a.Index, 0),
+		a.checkIndex(c.RulesAt(d.Slot)),
 		differs("target epoch", a.Target.Epoch, c.EpochOf(d.Slot)),
 	)
 }
 
-// Fits implements Value. Honest nodes can differ on the head, so that is left to View.FirstHand.
+// checkIndex allows 1, for a head whose payload is present, only where the payload is apart from its block.
+func (a Attestation) checkIndex(rules *Rules) error {
+	if a.Index == 1 && rules.SeparatePayload {
+		return nil
+	}
+	return differs("index", a.Index, 0)
+}
+
+// Fits implements Value. Honest nodes can differ on the head and on its payload, so those are left to View.FirstHand.
 //
 // A vote for another target than our node's would help to justify a chain that our node does not follow.
 // A node that rejects a bad chain shows only empty slots, so a node with no block of the epoch is no exception.
@@ -78,9 +86,11 @@ func (a Attestation) Fits(v View) error {
 	if a.Target.Root != own.Target.Root && !v.LacksFirstBlock && !v.hadBeforeEpoch(a.Target.Root) {
 		return differs("target root", a.Target.Root, own.Target.Root)
 	}
+	if !rulesOf(v.Fork).SeparatePayload && a.Index != own.Index {
+		return differs("index", a.Index, own.Index)
+	}
 	return cmp.Or(
 		differs("slot", a.Slot, v.Slot),
-		differs("index", a.Index, own.Index),
 		differs("source", a.Source, own.Source),
 		differs("target epoch", a.Target.Epoch, own.Target.Epoch),
 	)

@@ -57,5 +57,9 @@ func (b *BlindedBlock) Fits(v View) error {
 	if !v.Builder {
 		return errors.New("the block is blinded, and we use no builder")
 	}
-	return cmp.Or(b.header.fits(v), differs("RANDAO reveal", tbls.Signature(b.block.Body.RANDAOReveal), v.RandaoReveal))
+	return cmp.Or(
+		v.checkPayloadInBlock(),
+		b.header.fits(v),
+		differs("RANDAO reveal", tbls.Signature(b.block.Body.RANDAOReveal), v.RandaoReveal),
+	)
 }

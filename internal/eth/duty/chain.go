@@ -29,7 +29,7 @@ type Chain struct {
 	Genesis               time.Time
 	SlotLength            time.Duration
 	SlotsPerEpoch         uint64
-	Deadline              time.Duration // attestations are due this long after their slot starts
+	Deadline              time.Duration // of attestations, before Gloas. DeadlineIn gives a slot's own
 	ProposalDeadline      time.Duration // if proposals are due sooner
 	GenesisValidatorsRoot Root
 	GenesisForkVersion    Version
@@ -56,7 +56,7 @@ func (c *Chain) SlotAt(t time.Time) (Slot, bool) {
 func (c *Chain) Start(s Slot) time.Time { return c.Genesis.Add(time.Duration(s) * c.SlotLength) }
 
 // Due returns the moment from which nothing slashable may be signed for a slot, and aggregation starts.
-func (c *Chain) Due(s Slot) time.Time { return c.Start(s).Add(c.Deadline) }
+func (c *Chain) Due(s Slot) time.Time { return c.Start(s).Add(c.DeadlineIn(s)) }
 
 // EpochOf returns the epoch that holds a slot.
 func (c *Chain) EpochOf(s Slot) Epoch { return Epoch(uint64(s) / c.SlotsPerEpoch) }

@@ -15,13 +15,21 @@ const (
 	syncMessageDomain   domainType = 7
 	syncSelectionDomain domainType = 8
 	contributionDomain  domainType = 9
-	builderDomain       domainType = 1 << 24
+
+	envelopeDomain        domainType = 11
+	payloadAttesterDomain domainType = 12
+	preferencesDomain     domainType = 13
+
+	// applicationMask marks the domains that the chain itself never checks. They are the same under every fork.
+	applicationMask   domainType = 1 << 24
+	builderDomain                = applicationMask
+	builderAuthDomain            = applicationMask | 11
 )
 
 // domain is the specification's get_domain for a kind of duty.
 func (c *Chain) domain(k Kind, e Epoch) Root {
-	if kinds[k].domain == builderDomain {
-		return computeDomain(builderDomain, c.GenesisForkVersion, Root{})
+	if kinds[k].domain&applicationMask != 0 {
+		return computeDomain(kinds[k].domain, c.GenesisForkVersion, Root{})
 	}
 	return computeDomain(kinds[k].domain, c.ForkAt(e).Version, c.GenesisValidatorsRoot)
 }

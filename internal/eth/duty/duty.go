@@ -21,6 +21,11 @@ const (
 	KindSyncSelection  Kind = 8
 	KindContribution   Kind = 9
 	KindRegistration   Kind = 10
+
+	KindPayloadAttestation  Kind = 12
+	KindProposerPreferences Kind = 13
+	KindBuilderAuth         Kind = 14
+	KindEnvelope            Kind = 15
 )
 
 // traits is all that the pipeline needs to know about a kind.
@@ -55,6 +60,21 @@ var kinds = [256]traits{
 	KindSyncSelection:  syncSelectionTraits,
 	KindContribution:   contributionTraits,
 	KindRegistration:   registrationTraits,
+
+	KindPayloadAttestation:  payloadAttestationTraits,
+	KindProposerPreferences: proposerPreferencesTraits,
+	KindBuilderAuth:         builderAuthTraits,
+	KindEnvelope:            envelopeTraits,
+}
+
+// Kinds returns every kind of duty.
+func Kinds() (known []Kind) {
+	for number := range kinds {
+		if Kind(number).Known() {
+			known = append(known, Kind(number))
+		}
+	}
+	return known
 }
 
 // Known reports whether k is a kind of duty at all.
@@ -69,6 +89,9 @@ func (k Kind) String() string {
 
 // WaitsForHead reports whether the duty opens with the slot's block rather than with the slot.
 func (k Kind) WaitsForHead() bool { return kinds[k].waitsForHead }
+
+// Observed reports whether the value is what the member's own node has seen of the slot's block or its payload.
+func (k Kind) Observed() bool { return k.WaitsForHead() || k == KindPayloadAttestation }
 
 // Slashable reports whether two signatures of this kind can conflict.
 func (k Kind) Slashable() bool { return kinds[k].slashable }
@@ -102,7 +125,15 @@ type Duty struct {
 	CommitteeLength  uint64 // of that beacon committee
 	CommitteesAtSlot uint64
 	Subnets          uint8 // for a sync message, bit i: the validator has a place in subnet i
+
+	// Proposer preferences and a builder auth are made ahead of their proposal. Slot is when they are made.
+	// For a builder auth, CommitteeIndex is the builder's place in the policy's list.
+	ProposalSlot  Slot
+	DependentRoot Root // of the list of proposers, for a proposal and its preferences, from Gloas on
 }
+
+// PolicySlot returns the slot whose policy the duty follows.
+func (d Duty) PolicySlot() Slot { return max(d.Slot, d.ProposalSlot) }
 
 // As returns the duty of another kind that goes with d.
 func (d Duty) As(k Kind) Duty {
@@ -152,13 +183,16 @@ type Query struct {
 	Kind Kind
 	Slot Slot
 
+	// Fork is the name of the slot's fork, for a proposal or an attestation.
+	Fork string
+
 	// For a proposal only.
 	Proposer     ValidatorIndex
 	FeeRecipient Address
 	RandaoReveal tbls.Signature
 	Graffiti     Graffiti
-	Builder      bool   // a blinded block will do
-	Fork         string // its name, which says how many proofs a blob has
+	Builder      bool            // a builder's block or bid will do
+	Builders     *[]AskedBuilder // nil if the node is to ask none. It is a pointer so that queries can be compared
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex
@@ -172,6 +206,8 @@ type Query struct {
 func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, about Root) Query {
 	q := Query{Kind: d.Kind, Slot: d.Slot}
 	switch d.Kind {
+	case KindAttestation:
+		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindProposal:
 		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, config.FeeRecipient, needed, config.Graffiti, config.Builder
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name

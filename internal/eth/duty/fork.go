@@ -6,12 +6,6 @@ import (
 	"slices"
 )
 
-// The forks that we sign for, by the Beacon API's names.
-const (
-	Electra = "electra"
-	Fulu    = "fulu"
-)
-
 // Fork is a version of the chain's rules, from an epoch on.
 type Fork struct {
 	Name    string // empty for one that we do not sign for

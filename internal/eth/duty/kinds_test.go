@@ -17,6 +17,10 @@ var kindNames = map[Kind]string{
 	8:  "sync selection",
 	9:  "contribution",
 	10: "registration",
+	12: "payload attestation",
+	13: "proposer preferences",
+	14: "builder auth",
+	15: "envelope",
 }
 
 func TestEachKindKeepsItsNumber(t *testing.T) {

@@ -29,7 +29,7 @@ var (
 )
 
 func aggregateWith(committees, bits byte) (Aggregate, error) {
-	return NewAggregate(&electra.AggregateAndProof{AggregatorIndex: 7, SelectionProof: [96]byte{8}, Aggregate: &electra.Attestation{
+	return NewAggregate(Fulu, &electra.AggregateAndProof{AggregatorIndex: 7, SelectionProof: [96]byte{8}, Aggregate: &electra.Attestation{
 		Data: vote.spec(), AggregationBits: bitfield.Bitlist{bits}, CommitteeBits: bitfield.Bitvector64{committees, 0, 0, 0, 0, 0, 0, 0},
 	}})
 }
@@ -250,7 +250,7 @@ func TestSignaturesOfARealValidatorClient(t *testing.T) {
 		}
 	}
 	for _, signed := range sent[electra.SignedAggregateAndProof](t, "v2_validator_aggregate_and_proofs") {
-		a := must(NewAggregate(signed.Message))
+		a := must(NewAggregate(Fulu, signed.Message))
 		verify(a.Aggregator, a, signed.Signature)
 		verify(a.Aggregator, Selection{a.Data.Slot}, a.Spec().SelectionProof)
 		noError(t, a.Check(c, Duty{Kind: KindAggregate, Slot: 21, Validator: 58, CommitteeLength: 2}))

@@ -3,6 +3,8 @@ package duty
 import (
 	"slices"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
 )
 
 // Policy is what a validator's pool decides for it, so that the members of its committee cannot differ.
@@ -16,6 +18,10 @@ type Policy struct {
 	GasLimit uint64 `codec:"4,gas_limit" json:"gas_limit,omitempty"`
 	// AttestationWait is how long into a slot the members wait for its block. Zero leaves that to each operator.
 	AttestationWait time.Duration `codec:"5,attestation_wait_ns" json:"attestation_wait_ns,omitempty"`
+	// Builders are asked for bids from Gloas on, if Builder is set. Bids that come by gossip count without them.
+	Builders BuilderList `codec:"100,builders" json:"builders,omitempty"`
+
+	Unknown codec.Unknown `json:"-"`
 }
 
 // PolicyChange is a policy that holds from an epoch, until the next change.

@@ -102,6 +102,9 @@ func NewBlock(contents *fulu.BlockContents) (*Block, error) {
 }
 
 func parseBlock(b []byte) (Value, error) {
+	if rules, ssz := cutMark(b); rules.SeparatePayload {
+		return ParseBidBlock(ssz)
+	}
 	if ssz, blinded := bytes.CutPrefix(b, []byte(blindedMark)); blinded {
 		return ParseBlindedBlock(ssz)
 	}
@@ -148,6 +151,7 @@ func (b *Block) Fits(v View) error {
 		proofs *= proofsPerBlob
 	}
 	return cmp.Or(
+		v.checkPayloadInBlock(),
 		b.header.fits(v),
 		differs("number of blobs", len(b.contents.Blobs), len(body.BlobKZGCommitments)),
 		differs("number of KZG proofs", len(b.contents.KZGProofs), proofs),

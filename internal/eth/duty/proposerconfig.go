@@ -39,6 +39,7 @@ type ProposerConfig struct {
 	FeeRecipient Address
 	Graffiti     Graffiti
 	Builder      bool
+	Builders     BuilderList
 	GasLimit     uint64
 	Since        Epoch // from which the pool has wanted this
 }
@@ -64,6 +65,7 @@ func (p Preferences) For(key tbls.PublicKey, inForce PolicyChange, epoch Epoch) 
 		FeeRecipient: policy.FeeRecipient,
 		Graffiti:     graffiti,
 		Builder:      policy.Builder && buildersKnow,
+		Builders:     policy.Builders,
 		GasLimit:     cmp.Or(policy.GasLimit, defaultGasLimit),
 		Since:        inForce.From,
 	}

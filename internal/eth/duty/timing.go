@@ -79,7 +79,7 @@ var spans = [...]fraction{
 	KeyWorkDelay:   ofSlot(1, 2),   // 6 s
 }
 
-// Span returns how long a span lasts on this chain.
+// Span returns how long a span lasts on this chain. No fork changes that.
 func (c *Chain) Span(s Span) time.Duration {
 	length := spans[s]
 	whole := c.Deadline

@@ -34,13 +34,16 @@ func HeadOf(value Value) (head Root, votes bool) {
 // FirstHand reports whether our own node has validated the blocks that a value votes for.
 // The value must fit the view.
 func (v View) FirstHand(value Value) bool {
+	if vote, ok := value.(PayloadAttestation); ok {
+		return vote.FirstHand(v)
+	}
 	if _, votes := HeadOf(value); !votes {
 		return true
 	}
 	// Nodes that lack an epoch's first block may differ on the block before it too, and then need one that all have had.
 	// A member that has the first block offers no such help, so a liar gains nothing where all honest members have it.
 	vote, attests := value.(Attestation)
-	if attests && v.LacksFirstBlock && vote.Head == vote.Target.Root && v.hadBeforeEpoch(vote.Head) {
+	if attests && v.LacksFirstBlock && vote.Head == vote.Target.Root && vote.Index == 0 && v.hadBeforeEpoch(vote.Head) {
 		return true
 	}
 	return value == v.Own || value == v.CommonVote()
@@ -53,6 +56,7 @@ func (v View) FirstHand(value Value) bool {
 func (v View) CommonVote() Value {
 	if vote, attests := v.Own.(Attestation); attests {
 		vote.Head = vote.Target.Root
+		vote.Index = 0 // which claims no payload
 		return vote
 	}
 	return v.Own

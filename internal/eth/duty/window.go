@@ -9,10 +9,12 @@ import (
 type phase uint8
 
 const (
-	attesting   phase = iota // from the slot's start until aggregation starts
-	proposing                // from the slot's start, and on a real chain half as long
-	aggregating              // the rest of the slot
-	idling                   // the second half of that rest, when the aggregates are out of the way
+	attesting        phase = iota // from the slot's start until aggregation starts
+	proposing                     // from the slot's start, and on a real chain half as long
+	aggregating                   // the rest of the slot
+	idling                        // the second half of that rest, when the aggregates are out of the way
+	revealing                     // from the slot's start until its payload is due
+	attestingPayload              // from then until the payload attestations are due
 )
 
 // Unhurried reports whether nobody waits for the signature within its slot.
@@ -23,13 +25,23 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 	start, end := c.Start(s), c.Start(s+1)
 	switch kinds[k].phase {
 	case proposing:
-		return start, start.Add(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)))
+		return start, start.Add(c.Hasten(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)), s))
 	case aggregating:
 		return c.Due(s), end
 	case idling:
-		return c.Due(s).Add((c.SlotLength - c.Deadline) / 2), end
+		return c.Due(s).Add((c.SlotLength - c.DeadlineIn(s)) / 2), end
+	case revealing:
+		return start, c.into(s, c.RulesAt(s).payloadDue)
+	case attestingPayload:
+		rules := c.RulesAt(s)
+		return c.into(s, rules.payloadDue), c.into(s, rules.payloadAttestationDue)
 	}
 	return start, c.Due(s)
+}
+
+// into returns the moment that lies so many basis points into a slot.
+func (c *Chain) into(s Slot, basisPoints time.Duration) time.Time {
+	return c.Start(s).Add(c.SlotLength * basisPoints / wholeSlot)
 }
 
 // DueAt returns the moment from which a duty may no longer be signed.

@@ -41,5 +41,5 @@ func (p Policy) Check(spec duty.ChainSpec) error {
 	case p.AttestationWait < 0 || p.AttestationWait >= deadline:
 		return fmt.Errorf("an attestation wait of %v does not end before the deadline, %v", p.AttestationWait, deadline)
 	}
-	return nil
+	return p.Builders.Check()
 }

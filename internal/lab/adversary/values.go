@@ -128,7 +128,7 @@ func editSum(m duty.Message, name int) duty.Value {
 		a.SelectionProof[95] ^= proof
 		a.Aggregate.Data.Slot += phase0.Slot(slot)
 		a.AggregatorIndex += phase0.ValidatorIndex(aggregator)
-		edited, _ := duty.NewAggregate(a)
+		edited, _ := duty.NewAggregate(m.Fork(), a)
 		return edited
 	case duty.Contribution:
 		c := m.Spec()

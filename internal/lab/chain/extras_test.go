@@ -58,8 +58,8 @@ func TestVerdictsOnExtras(t *testing.T) {
 	falseProof.SelectionProof = falseSum.Aggregate.Signature
 	outsider.Validator = b.world.Owed(d.Slot + 1)[1].Validator
 	want := []string{"refused: the sum of the votes is false", "refused: the selection proof is false", "not owed", "accepted", "repeat"}
-	b.submit(t, d, ok(duty.NewAggregate(falseSum)))
-	b.submit(t, d, ok(duty.NewAggregate(falseProof)))
+	b.submit(t, d, ok(duty.NewAggregate(duty.Fulu, falseSum)))
+	b.submit(t, d, ok(duty.NewAggregate(duty.Fulu, falseProof)))
 	b.submit(t, outsider, sum(1, outsider, data.Root()))
 	b.submit(t, d, partial)
 	b.submit(t, d, whole)

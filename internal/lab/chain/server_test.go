@@ -221,6 +221,8 @@ func (listener) Head(duty.Slot, duty.Root) {}
 
 func (listener) Trouble(error) {}
 
+func (listener) PayloadStatus(duty.Root, bool) {}
+
 func (listener) Misnamed([]tbls.PublicKey) {}
 
 func (listener) Notice(slog.Level, string) {}

@@ -47,7 +47,8 @@ func (p *process) fetchSum(q duty.Query) (duty.Value, error) {
 	aggregator, proof := phase0.ValidatorIndex(q.Aggregator), phase0.BLSSignature(q.Proof)
 	if q.Kind == duty.KindAggregate {
 		if sum := p.pool.Aggregate(uint32(p.id), q.Slot, q.CommitteeIndex, q.About); sum != nil {
-			return duty.NewAggregate(&electra.AggregateAndProof{AggregatorIndex: aggregator, Aggregate: sum, SelectionProof: proof})
+			proven := &electra.AggregateAndProof{AggregatorIndex: aggregator, Aggregate: sum, SelectionProof: proof}
+			return duty.NewAggregate(p.chain.RulesAt(q.Slot).Name, proven)
 		}
 	} else if sum := p.pool.Contribution(uint32(p.id), q.Slot, q.CommitteeIndex, q.About); sum != nil {
 		return duty.NewContribution(&altair.ContributionAndProof{AggregatorIndex: aggregator, Contribution: sum, SelectionProof: proof})

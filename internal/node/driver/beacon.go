@@ -22,6 +22,10 @@ type listener struct{ *Driver }
 
 func (l listener) Head(s duty.Slot, root duty.Root) { l.post(engine.Head{Slot: s, Root: root}) }
 
+func (l listener) PayloadStatus(block duty.Root, present bool) {
+	l.post(engine.PayloadStatus{Block: block, Present: present})
+}
+
 func (l listener) Duties(k duty.Kind, e duty.Epoch, duties []duty.Duty) {
 	l.post(engine.Duties{Kind: k, Epoch: e, Duties: duties})
 }

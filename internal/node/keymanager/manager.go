@@ -166,6 +166,6 @@ func (m *Manager) waitForAttestations() {
 		return
 	}
 	if slot, begun := chain.SlotAt(now); begun {
-		time.Sleep(chain.Start(slot).Add(min(chain.Deadline, chain.Span(duty.KeyWorkDelay))).Sub(now))
+		time.Sleep(chain.Start(slot).Add(min(chain.DeadlineIn(slot), chain.Span(duty.KeyWorkDelay))).Sub(now))
 	}
 }

@@ -173,7 +173,7 @@ func (e exposition) finality(f Finality) {
 // duties writes every series from the start, so that increase() sees the first miss.
 func (e exposition) duties(totals tracker.Totals) {
 	ended := e.family("splitkey_duties_total", "Duties, by how they ended for this operator.")
-	for kind := duty.KindAttestation; kind.Known(); kind++ {
+	for _, kind := range duty.Kinds() {
 		if !kind.Submitted() {
 			continue
 		}

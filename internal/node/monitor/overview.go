@@ -109,7 +109,8 @@ func (s Snapshot) overview() Overview {
 		o.GenesisMS = c.Genesis.UnixMilli()
 		o.SlotsPerEpoch = c.SlotsPerEpoch
 		o.SlotMS = c.SlotLength.Milliseconds()
-		o.DeadlineMS = c.Deadline.Milliseconds()
+		slot, _ := c.SlotAt(s.Now)
+		o.DeadlineMS = c.DeadlineIn(slot).Milliseconds()
 	}
 	return o
 }

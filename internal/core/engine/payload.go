@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"errors"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has the votes on a payload that comes apart from its block, as it does from Gloas on.
+//
+// A payload attestation is agreed on as an attestation is. Each member asks its node once the payload is due,
+// and votes for the answer in a round with no leader. If that round is split, the next leader proposes the fullest
+// vote that f + 1 members have cast, or else the empty vote.
+
+func (e *Engine) onPayloadStatus(status PayloadStatus) {
+	e.payload = status
+	if e.slot == nil {
+		return
+	}
+	if data, standing := e.slot.standingData.(duty.Attestation); standing {
+		e.slot.standingData = e.withPayloadStatus(data)
+	}
+}
+
+// withPayloadStatus gives attestation data for an older head the index that our node would give it now.
+// The node's last answer may not have that index: a vote for the slot's own block always has 0.
+func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
+	if !e.Chain.RulesAt(data.Slot).SeparatePayload || e.payload.Block != data.Head {
+		return data
+	}
+	data.Index = 0
+	if e.payload.Present {
+		data.Index = 1
+	}
+	return data
+}
+
+// sawNoBlock reports whether our node has said that there is no block for a task's payload attestation.
+func (e *Engine) sawNoBlock(t *task) bool {
+	f := e.slot.fetches[t.query]
+	return f != nil && errors.Is(f.err, duty.ErrNoBlock)
+}
+
+// owedNothing reports whether a duty is a payload attestation in a slot that, for all we know, has no block.
+func (e *Engine) owedNothing(d duty.Duty) bool {
+	if d.Kind != duty.KindPayloadAttestation {
+		return false
+	}
+	t := e.slot.taskByID[e.instanceOf(d)]
+	return t != nil && t.message == nil && e.sawNoBlock(t)
+}
+
+// choosePayloadAttestation is Choose for a payload attestation.
+func (a *agreement) choosePayloadAttestation(candidates []qbft.Candidate) []byte {
+	var best *qbft.Candidate
+	bestClaims := -1
+	mostClaims := -1 // of any candidate, whether or not it is proven yet
+	for _, c := range candidates {
+		value, err := a.parse(c.Value)
+		if err != nil {
+			continue
+		}
+		claims := value.(duty.PayloadAttestation).Claims()
+		mostClaims = max(mostClaims, claims)
+		if c.Proven && claims > bestClaims {
+			best = &c
+			bestClaims = claims
+		}
+	}
+	if mostClaims > bestClaims && a.putChoiceOff() {
+		return nil
+	}
+	if best != nil {
+		return best.Value
+	}
+	if own, answered := a.view.Own.(duty.PayloadAttestation); answered {
+		return own.Empty().Bytes()
+	}
+	return nil
+}

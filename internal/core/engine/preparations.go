@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has what is signed ahead of a proposal from Gloas on: its preferences, and an auth for each builder.
+
+// builderTurn names one validator's auth for one builder and slot.
+type builderTurn struct {
+	turn
+	data string
+}
+
+// preparations returns the duties of a slot that prepare for later proposals.
+func (e *Engine) preparations(s duty.Slot) (agenda []duty.Duty) {
+	for _, lead := range e.Chain.PreparationLeads() {
+		for _, d := range e.duties[s+lead] {
+			if d.Kind != duty.KindProposal {
+				continue
+			}
+			// The generation that holds the key now signs, under the policy of the proposal's epoch.
+			signer := duty.Duty{Slot: s, Validator: d.Validator, ProposalSlot: d.Slot}
+			if e.validatorOf(signer) != nil {
+				agenda = append(agenda, e.Chain.Preparations(d, s, len(e.builderURLs(signer)))...)
+			}
+		}
+	}
+	return agenda
+}
+
+// builderURLs returns the builders that the policy of a duty has us ask.
+func (e *Engine) builderURLs(d duty.Duty) []string {
+	config := e.proposerConfigOf(d)
+	if !config.Builder {
+		return nil
+	}
+	return config.Builders.URLs()
+}
+
+func (e *Engine) keepAuth(d duty.Duty, auth duty.BuilderAuth, signature tbls.Signature) {
+	e.auths[builderTurn{turn{auth.Slot, d.Validator}, auth.Data}] = signature
+}
+
+// buildersToAsk returns the builders for which a proposal has an auth, or nil.
+// A member that has just started may have none. Its node then weighs only the bids that gossip has brought.
+func (e *Engine) buildersToAsk(proposal duty.Duty) *[]duty.AskedBuilder {
+	var asked []duty.AskedBuilder
+	for _, url := range e.builderURLs(proposal) {
+		auth := duty.BuilderAuthFor(url, proposal.Slot)
+		signature, signed := e.auths[builderTurn{turn{proposal.Slot, proposal.Validator}, auth.Data}]
+		if signed {
+			asked = append(asked, duty.AskedBuilder{URL: url, Signature: signature})
+		}
+	}
+	if len(asked) == 0 {
+		return nil
+	}
+	return &asked
+}

@@ -1,0 +1,140 @@
+package beacon
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/base/sparsejson"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has the requests and answers that Gloas has changed or added.
+
+const (
+	payloadIncludedHeader = "Eth-Execution-Payload-Included"
+	blobsIncludedHeader   = "Eth-Blob-Data-Included"
+	builderURLHeader      = "Eth-Builder-Url"
+
+	// evenBoost has a node weigh a builder's bid at its face value against the node's own payload.
+	evenBoost = 100
+)
+
+// gloasQuestionFor returns a nil parser for a question that Gloas has not changed.
+func gloasQuestionFor(q duty.Query) (request, parser) {
+	switch q.Kind {
+	case duty.KindAttestation:
+		return request{path: fmt.Sprintf("/eth/v1/validator/attestation_data?slot=%d", q.Slot)}, parseAttestation
+	case duty.KindProposal:
+		// We ask for the payload too, since the envelope may be published through another member's node.
+		r := request{
+			path:   fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true", q.Slot, q.RandaoReveal),
+			body:   encode(builderConfigFor(q)),
+			fork:   q.Fork,
+			accept: contentSSZ + ";q=1.0," + contentJSON + ";q=0.9",
+			limit:  maxBlockAnswer,
+		}
+		if q.Graffiti != (duty.Graffiti{}) {
+			r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
+		}
+		return r, parseBidBlock
+	}
+	return request{}, nil
+}
+
+// builderConfigFor says which bids a node should weigh. It counts no payment that the chain does not enforce.
+func builderConfigFor(q duty.Query) *gloas.BuilderConfig {
+	if !q.Builder {
+		return &gloas.BuilderConfig{} // with no boost, the node takes its own payload, whatever a builder bids
+	}
+	config := &gloas.BuilderConfig{BuilderBoostFactor: evenBoost}
+	if q.Builders == nil {
+		return config
+	}
+	for _, builder := range *q.Builders {
+		auth := duty.BuilderAuthFor(builder.URL, q.Slot)
+		config.Builders = append(config.Builders, &gloas.BuilderEntry{
+			URL: []byte(builder.URL),
+			Auth: &gloas.SignedBuilderRequestAuth{
+				Message:   &gloas.BuilderRequestAuth{Data: []byte(auth.Data), Slot: phase0.Slot(auth.Slot)},
+				Signature: phase0.BLSSignature(builder.Signature),
+			},
+			BuilderBoostFactor: evenBoost,
+		})
+	}
+	return config
+}
+
+func parseBidBlock(answer queryAnswer) (duty.Value, error) {
+	if err := answer.checkBlocksFork(); err != nil {
+		return nil, err
+	}
+	read := readBareBlock
+	if strings.EqualFold(answer.header.Get(payloadIncludedHeader), "true") {
+		read = readBlockWithEnvelope
+	}
+	isSSZ := strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
+	block, err := read(answer.body, isSSZ)
+	if err != nil {
+		return nil, err
+	}
+	if block.SelfBuilt() && block.Envelope == nil {
+		return nil, errors.New("the block is self-built, and comes without the payload that we asked for")
+	}
+	block.BuilderURL = answer.header.Get(builderURLHeader)
+	return block, nil
+}
+
+func readBareBlock(body []byte, isSSZ bool) (*duty.BidBlock, error) {
+	if isSSZ {
+		return duty.ParseBidBlock(body)
+	}
+	block, err := parseData[gloas.BeaconBlock](body)
+	if err != nil {
+		return nil, err
+	}
+	return duty.NewBidBlock(&block)
+}
+
+func readBlockWithEnvelope(body []byte, isSSZ bool) (*duty.BidBlock, error) {
+	var contents apigloas.BlockContents
+	var err error
+	if isSSZ {
+		err = contents.UnmarshalSSZ(body)
+	} else {
+		contents, err = parseData[apigloas.BlockContents](body)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return duty.NewSelfBuiltBlock(&contents)
+}
+
+// parsePayloadAttestation requires both statements, since a missing one would read as "it did not come".
+func parsePayloadAttestation(answer queryAnswer) (duty.Value, error) {
+	if err := sparsejson.Check(answer.body, sparsejson.Objects); err != nil {
+		return nil, err
+	}
+	var stated struct {
+		Version string
+		Data    struct {
+			Present   *bool `json:"payload_present"`
+			Available *bool `json:"blob_data_available"`
+		}
+	}
+	if err := json.Unmarshal(answer.body, &stated); err != nil {
+		return nil, err
+	}
+	if !strings.EqualFold(stated.Version, answer.fork) {
+		return nil, fmt.Errorf("the payload attestation is of fork %.20q, not %s", stated.Version, answer.fork)
+	}
+	if stated.Data.Present == nil || stated.Data.Available == nil {
+		return nil, errors.New("the answer does not say whether the payload and the blobs have come")
+	}
+	return parseData[duty.PayloadAttestation](answer.body)
+}

@@ -1,0 +1,121 @@
+package duty
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+)
+
+const (
+	// MaxBuilders is how many builders a policy may name. Each costs three signatures for each proposal.
+	MaxBuilders = 16
+	// maxBuilderURL is far under the Beacon API's limit, and keeps a policy small.
+	maxBuilderURL = 256
+	// maxAuthData is the builder specification's MAX_DATA_SIZE.
+	maxAuthData = 4096
+	// authDataOffset is where the data begins in the SSZ: after its own offset, and the slot.
+	authDataOffset = 12
+)
+
+var builderAuthTraits = traits{
+	name:         "builder auth",
+	domain:       builderAuthDomain,
+	phase:        idling,
+	part:         func(d Duty) uint64 { return uint64(d.ProposalSlot)*MaxBuilders + d.CommitteeIndex },
+	parseMessage: parseBuilderAuth,
+	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
+		return BuilderAuthFor(config.Builders.URLs()[d.CommitteeIndex], d.ProposalSlot)
+	},
+}
+
+// BuilderList holds the URLs of the builders that a beacon node should ask for bids, with spaces between them.
+// It is text, so that two policies can be compared.
+type BuilderList string
+
+// URLs returns the builders in their order.
+func (l BuilderList) URLs() []string { return strings.Fields(string(l)) }
+
+// Check returns why a beacon node could not be given the list.
+func (l BuilderList) Check() error {
+	urls := l.URLs()
+	if len(urls) > MaxBuilders {
+		return fmt.Errorf("%d builders are named; name %d at most", len(urls), MaxBuilders)
+	}
+	for _, text := range urls {
+		parsed, err := url.Parse(text)
+		isWeb := err == nil && (parsed.Scheme == "https" || parsed.Scheme == "http") && parsed.Hostname() != ""
+		if !isWeb || len(text) > maxBuilderURL {
+			return fmt.Errorf("%.60q is not a builder's URL; give one such as https://builder.example.org, "+
+				"of at most %d bytes", text, maxBuilderURL)
+		}
+	}
+	return nil
+}
+
+// AskedBuilder is a builder that a beacon node may ask for a bid, in the name of one slot's proposer.
+type AskedBuilder struct {
+	URL       string
+	Signature tbls.Signature // on BuilderAuthFor(URL, the slot)
+}
+
+// BuilderAuth is the builder specification's BuilderRequestAuth.
+// It shows one builder that a request for a bid comes from the slot's proposer.
+type BuilderAuth struct {
+	Data string
+	Slot Slot
+}
+
+// BuilderAuthFor returns the auth that a builder expects by default. Its data is the host name in the builder's URL.
+func BuilderAuthFor(builderURL string, s Slot) BuilderAuth {
+	parsed, err := url.Parse(builderURL)
+	if err != nil {
+		return BuilderAuth{Slot: s} // which Check refuses
+	}
+	host := strings.ToLower(parsed.Hostname())
+	if strings.Contains(host, ":") {
+		host = "[" + host + "]"
+	}
+	return BuilderAuth{Data: host, Slot: s}
+}
+
+// Kind implements Message.
+func (BuilderAuth) Kind() Kind { return KindBuilderAuth }
+
+// Root implements Message. go-eth2-client v0.30.1 hashes this container as a progressive one, which it is not.
+func (a BuilderAuth) Root() Root {
+	return merkle(byteListRoot([]byte(a.Data), maxAuthData), leaf(a.Slot))
+}
+
+// SignedIn implements Message. The domain is the same under every fork, but the signer must know the slot's fork.
+func (a BuilderAuth) SignedIn(c *Chain) Epoch { return c.EpochOf(a.Slot) }
+
+// Bytes implements Message.
+func (a BuilderAuth) Bytes() []byte {
+	encoded := binary.LittleEndian.AppendUint32(nil, authDataOffset)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(a.Slot))
+	return append(encoded, a.Data...)
+}
+
+// Check implements Message.
+func (a BuilderAuth) Check(c *Chain, d Duty) error {
+	if a.Data == "" {
+		return errors.New("the builder auth names no builder")
+	}
+	return cmp.Or(
+		differs("kind", a.Kind(), d.Kind),
+		differs("proposal slot", a.Slot, d.ProposalSlot),
+		c.checkKind(a.Kind(), a.Slot),
+	)
+}
+
+func parseBuilderAuth(b []byte) (Message, error) {
+	if len(b) < authDataOffset || len(b) > authDataOffset+maxAuthData || binary.LittleEndian.Uint32(b) != authDataOffset {
+		return nil, fmt.Errorf("these %d bytes are no builder auth", len(b))
+	}
+	return BuilderAuth{Data: string(b[authDataOffset:]), Slot: Slot(binary.LittleEndian.Uint64(b[4:]))}, nil
+}

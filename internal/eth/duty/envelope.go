@@ -1,0 +1,161 @@
+package duty
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+)
+
+// The envelope follows from the block that was decided, so it needs no consensus of its own.
+var envelopeTraits = traits{
+	name:         "envelope",
+	domain:       envelopeDomain,
+	phase:        revealing,
+	parseMessage: parseEnvelopeDigest,
+}
+
+// EnvelopeDigest stands for an Envelope where only the signature matters. It has the envelope's root.
+type EnvelopeDigest struct {
+	Slot     Slot
+	Envelope Root
+}
+
+// Kind implements Message.
+func (EnvelopeDigest) Kind() Kind { return KindEnvelope }
+
+// Root implements Message.
+func (d EnvelopeDigest) Root() Root { return d.Envelope }
+
+// SignedIn implements Message.
+func (d EnvelopeDigest) SignedIn(c *Chain) Epoch { return c.EpochOf(d.Slot) }
+
+// Bytes implements Message.
+func (d EnvelopeDigest) Bytes() []byte { return must(binary.Append(nil, binary.LittleEndian, d)) }
+
+// Check implements Message.
+func (d EnvelopeDigest) Check(c *Chain, owed Duty) error {
+	return cmp.Or(
+		differs("kind", d.Kind(), owed.Kind),
+		differs("slot", d.Slot, owed.Slot),
+		c.checkKind(d.Kind(), d.Slot),
+	)
+}
+
+func parseEnvelopeDigest(b []byte) (Message, error) {
+	var d EnvelopeDigest
+	n, err := binary.Decode(b, binary.LittleEndian, &d)
+	if err != nil || n != len(b) {
+		return nil, fmt.Errorf("an envelope's digest has %d bytes, not %d", binary.Size(d), len(b))
+	}
+	return d, nil
+}
+
+// Envelope is the unsigned payload of a self-built Gloas block, with its blobs.
+type Envelope struct {
+	contents *EnvelopeContents
+	digest   EnvelopeDigest
+	encoded  []byte
+}
+
+// EnvelopeContents is the Beacon API's SignedExecutionPayloadEnvelopeContents.
+type EnvelopeContents = apigloas.SignedExecutionPayloadEnvelopeContents
+
+// NewEnvelope wraps an envelope and its blobs, which must not be changed afterwards.
+func NewEnvelope(e *gloas.ExecutionPayloadEnvelope, proofs []deneb.KZGProof, blobs []deneb.Blob) (*Envelope, error) {
+	if e == nil || e.Payload == nil || e.ExecutionRequests == nil {
+		return nil, errors.New("envelope: no payload or no execution requests")
+	}
+	contents := &EnvelopeContents{
+		SignedExecutionPayloadEnvelope: &gloas.SignedExecutionPayloadEnvelope{Message: e},
+		KZGProofs:                      proofs,
+		Blobs:                          blobs,
+	}
+	encoded, err := contents.MarshalSSZ()
+	if err != nil {
+		return nil, fmt.Errorf("envelope: %w", err)
+	}
+	return newEnvelope(contents, encoded)
+}
+
+// ParseEnvelope reads what Envelope.Bytes gave from untrusted bytes, and may keep them.
+func ParseEnvelope(b []byte) (*Envelope, error) {
+	contents := new(EnvelopeContents)
+	if err := contents.UnmarshalSSZ(b); err != nil {
+		return nil, fmt.Errorf("envelope: %w", err)
+	}
+	return newEnvelope(contents, b)
+}
+
+func newEnvelope(contents *EnvelopeContents, encoded []byte) (*Envelope, error) {
+	if len(encoded) > MaxBlock {
+		return nil, fmt.Errorf("envelope: it takes %d bytes with its blobs, and we take %d", len(encoded), MaxBlock)
+	}
+	e := contents.SignedExecutionPayloadEnvelope.Message
+	if count := len(e.Payload.Transactions); count > maxTransactions {
+		return nil, fmt.Errorf("envelope: it has %d transactions, and we take %d", count, maxTransactions)
+	}
+	root, err := e.HashTreeRoot()
+	if err != nil {
+		return nil, fmt.Errorf("envelope: %w", err)
+	}
+	return &Envelope{contents, EnvelopeDigest{Slot(e.Payload.SlotNumber), root}, encoded}, nil
+}
+
+// Message implements Value.
+func (e *Envelope) Message() Message { return e.digest }
+
+// Bytes implements Value. It is the SSZ of the EnvelopeContents, with a signature of zeros.
+func (e *Envelope) Bytes() []byte { return e.encoded }
+
+// WithSignature returns the envelope in the form in which it is published.
+func (e *Envelope) WithSignature(signature tbls.Signature) *EnvelopeContents {
+	signed := *e.contents
+	signed.SignedExecutionPayloadEnvelope = &gloas.SignedExecutionPayloadEnvelope{
+		Message:   e.spec(),
+		Signature: phase0.BLSSignature(signature),
+	}
+	return &signed
+}
+
+func (e *Envelope) spec() *gloas.ExecutionPayloadEnvelope {
+	return e.contents.SignedExecutionPayloadEnvelope.Message
+}
+
+// Fits implements Value. Reveals has the checks that need the block.
+func (e *Envelope) Fits(v View) error {
+	return cmp.Or(
+		differs("slot", e.digest.Slot, v.Slot),
+		differs("fee recipient", Address(e.spec().Payload.FeeRecipient), v.FeeRecipient),
+	)
+}
+
+// Reveals returns why the envelope is not the one that a block has bid for.
+// It takes the payload's block hash at its word, and does not verify the KZG proofs. A beacon node checks both.
+func (e *Envelope) Reveals(b *BidBlock) error {
+	envelope := e.spec()
+	bid := b.Bid()
+	requestsRoot, err := envelope.ExecutionRequests.HashTreeRoot()
+	if err != nil {
+		return fmt.Errorf("envelope: %w", err)
+	}
+	return cmp.Or(
+		differs("envelope's block", Root(envelope.BeaconBlockRoot), b.header.Root()),
+		differs("envelope's parent block", Root(envelope.ParentBeaconBlockRoot), b.header.ParentRoot),
+		differs("envelope's builder", envelope.BuilderIndex, bid.BuilderIndex),
+		differs("payload's slot", e.digest.Slot, b.header.Slot),
+		differs("payload's hash", envelope.Payload.BlockHash, bid.BlockHash),
+		differs("payload's parent hash", envelope.Payload.ParentHash, bid.ParentBlockHash),
+		differs("payload's gas limit", envelope.Payload.GasLimit, bid.GasLimit),
+		differs("root of the execution requests", Root(requestsRoot), Root(bid.ExecutionRequestsRoot)),
+		differs("number of blobs", len(e.contents.Blobs), len(bid.BlobKZGCommitments)),
+		differs("number of KZG proofs", len(e.contents.KZGProofs), proofsPerBlob*len(bid.BlobKZGCommitments)),
+	)
+}
