@@ -86,7 +86,7 @@ func (a Attestation) Fits(v View) error {
 	if a.Target.Root != own.Target.Root && !v.LacksFirstBlock && !v.hadBeforeEpoch(a.Target.Root) {
 		return differs("target root", a.Target.Root, own.Target.Root)
 	}
-	if !rulesOf(v.Fork).SeparatePayload && a.Index != own.Index {
+	if !v.SeparatePayload && a.Index != own.Index {
 		return differs("index", a.Index, own.Index)
 	}
 	return cmp.Or(

@@ -183,8 +183,8 @@ type Query struct {
 	Kind Kind
 	Slot Slot
 
-	// Fork is the name of the slot's fork, for a proposal or an attestation.
-	Fork string
+	// For an attestation only.
+	SeparatePayload bool // as in the fork's Rules
 
 	// For a proposal only.
 	Proposer     ValidatorIndex
@@ -193,6 +193,7 @@ type Query struct {
 	Graffiti     Graffiti
 	Builder      bool            // a builder's block or bid will do
 	Builders     *[]AskedBuilder // nil if the node is to ask none. It is a pointer so that queries can be compared
+	Fork         string          // its name, which says what a block holds
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex
@@ -207,7 +208,7 @@ func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, a
 	q := Query{Kind: d.Kind, Slot: d.Slot}
 	switch d.Kind {
 	case KindAttestation:
-		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
+		q.SeparatePayload = c.RulesAt(d.Slot).SeparatePayload
 	case KindProposal:
 		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, config.FeeRecipient, needed, config.Graffiti, config.Builder
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name

@@ -18,6 +18,7 @@ var sets = []struct{ folder, origin string }{
 	{"consensus-config", "github.com/ethereum/consensus-specs at a08d8a6: configurations and presets"},
 	{"deposit-data", "github.com/sigp/lighthouse at 2e0eb6d"},
 	{"eip2335", "github.com/ethstaker/ethstaker-deposit-cli at 902eb09, and github.com/ChainSafe/bls-keystore at d6347ef"},
+	{"gloas", "roots from the npm package @lodestar/types 2.1.1; signatures from a private chain of Prysm c40b59a"},
 	{"hash-to-curve", "github.com/cfrg/draft-irtf-cfrg-hash-to-curve at 664b135 (RFC 9380)"},
 	{"slashing-interchange", "github.com/eth-clients/slashing-protection-interchange-tests at bb79006 (EIP-3076)"},
 }
