@@ -85,7 +85,14 @@ type Vault struct {
 
 // Create writes a new vault. Its kind, such as "operator", keeps it from being taken for another.
 func Create(fs disk.FS, name, kind string, password Password, cost Cost, contents []byte) (*Vault, error) {
-	v, err := create(fs, name, kind, password, cost)
+	_, err := fs.ReadFile(name)
+	if err == nil {
+		err = ErrExists
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	v, err := derive(fs, name, kind, password, cost)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -95,13 +102,16 @@ func Create(fs disk.FS, name, kind string, password Password, cost Cost, content
 	return v, nil
 }
 
-func create(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vault, err error) {
+// WithPassword returns the same vault under another password. The file keeps the old password until the result is saved.
+func (v *Vault) WithPassword(password Password, cost Cost) (*Vault, error) {
+	kind := string(firstLine.FindSubmatch(v.header)[2])
+	return derive(v.fs, v.name, kind, password, cost)
+}
+
+// derive returns a vault with a new salt. It writes nothing.
+func derive(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vault, err error) {
 	line := fmt.Appendf(nil, "splitkey vault %s %s\n", Version, kind)
-	switch _, err := fs.ReadFile(name); {
-	case err == nil:
-		return nil, ErrExists
-	case !errors.Is(err, os.ErrNotExist):
-		return nil, err
+	switch {
 	case len(password.Plaintext()) == 0:
 		return nil, errors.New("the password is empty")
 	case !cost.bearable() || !bytes.Equal(firstLine.Find(line), line):

@@ -74,6 +74,35 @@ func TestAPowerCutLeavesTheOldContentsOrTheNew(t *testing.T) {
 	}
 }
 
+func TestAPowerCutLeavesTheOldPasswordOrTheNew(t *testing.T) {
+	const nextPhrase = "another horse altogether"
+	for steps, done := 0, false; !done; steps++ {
+		fs := memdisk.New()
+		v, _ := newVault(t, fs, Light)
+		next, err := v.WithPassword(PasswordOf(nextPhrase), Light)
+		must(t, err)
+		left := steps
+		fs.SetHook(func(memdisk.Op) error {
+			left--
+			if left < 0 {
+				return errors.New("no power")
+			}
+			return nil
+		})
+		done = next.Save([]byte(secret)) == nil
+		fs.SetHook(nil)
+		for seed := range uint64(20) {
+			after := fs.Clone()
+			after.PowerCut(rand.New(rand.NewPCG(seed, 0)))
+			_, withOld, _ := Open(after, "v", "operator", PasswordOf(phrase))
+			_, withNext, _ := Open(after, "v", "operator", PasswordOf(nextPhrase))
+			if string(withOld)+string(withNext) != secret || done && withOld != nil {
+				t.Fatalf("cut after %d steps: the old password gives %q, and the new one %q", steps, withOld, withNext)
+			}
+		}
+	}
+}
+
 func resum(file []byte) []byte {
 	body := slices.Clone(file[:len(file)-sha256.Size])
 	sum := sha256.Sum256(body)

@@ -100,6 +100,22 @@ func (db *DB) Contents() *Contents { return db.contents.Load() }
 // Changed returns a channel, for one receiver, that is signalled after one or more updates.
 func (db *DB) Changed() <-chan struct{} { return db.changed }
 
+// ChangePassword saves the database under another password. After a failure, the file has one of the two passwords.
+func (db *DB) ChangePassword(password vault.Password, cost vault.Cost) error {
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
+	file, err := db.file.WithPassword(password, cost)
+	if err != nil {
+		return err
+	}
+	c := db.Contents()
+	if err := file.SaveFrom(c.size(), c.encode); err != nil {
+		return fmt.Errorf("cannot save the keys; check the disk, and run the command again: %w", err)
+	}
+	db.file = file
+	return nil
+}
+
 // Update calls change on a copy of the contents. If change returns true, the copy is saved, and only then becomes the
 // state that Contents returns.
 func (db *DB) Update(change func(*Contents) bool) error {

@@ -55,6 +55,9 @@ func checkReplaceable(path, original string, password vault.Password, self manif
 		return errors.Join(err, errors.New("it is the vault itself"))
 	}
 	earlier, err := readBackup(path, password)
+	if errors.Is(err, vault.ErrPassword) {
+		return errors.New("it has another password")
+	}
 	if err != nil || earlier.Record.Identity != self.Identity {
 		return errors.New("it is no backup of this operator")
 	}
