@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -35,9 +36,18 @@ func (r *run) checkTimes() {
 	differs("block_kb", c.BlockKB, s.BlockWithBlobsKB())
 	differs("the place of first_slot in its epoch", int(c.FirstSlot)%c.SlotsPerEpoch, 0)
 	for _, f := range c.Forks {
-		differs("deadline_ms under "+f.Name, f.DeadlineMS, s.DeadlineMS)
+		differs("deadline_ms under "+f.Name, f.DeadlineMS, r.timesOf(r.chain.FirstSlot(f.Epoch)).Deadline)
+	}
+	for slot := c.FirstSlot; slot < r.endSlot(); slot += duty.Slot(c.SlotsPerEpoch) {
+		differs(fmt.Sprintf("whether Gloas holds in slot %d", slot), r.network.UnderGloas(slot), s.UnderGloas(r.number(slot)))
 	}
 }
+
+// number counts a slot from measured slot 0, as a scenario does.
+func (r *run) number(s duty.Slot) int { return int(s) - int(r.cluster.FirstSlot) }
+
+// timesOf returns the times that the scenario gives a slot.
+func (r *run) timesOf(s duty.Slot) scenario.Times { return r.scenario.TimesOf(r.number(s)) }
 
 // faultKind is all of a fault but its times.
 type faultKind struct {
@@ -227,10 +237,9 @@ func (r *run) checkOthersBlock(line record.Slot) {
 		return
 	}
 	after := *line.CameMS - r.cluster.StartMS(line.Slot)
-	earliest, latest := r.scenario.BlockRangeMS(line.Slot == r.firstOfEpoch(line.Slot))
-	if after < earliest || after > latest {
+	if t := r.timesOf(line.Slot); after < t.EarliestBlock || after > t.LatestBlock {
 		r.find(KeysAndRecord, "Slot %d's block came after %d ms, but the scenario gives %d to %d.",
-			line.Slot, after, earliest, latest)
+			line.Slot, after, t.EarliestBlock, t.LatestBlock)
 	}
 }
 

@@ -23,13 +23,15 @@ const (
 	Liveness
 	WrongHead
 	KeysAndRecord
-	UnsyncedRelease // a partial that its sender's store, as found after a kill, does not cover
-	Crash           // an operator stopped by itself
-	WrongBlock      // a block or a registration that pays another than the fee recipient, or lacks the graffiti
-	BlindSigning    // under an unknown fork, or on a node that is syncing or optimistic
-	Overlap         // a share signed in an epoch of another generation
-	WrongTarget     // the second part of the format's rule 5
-	WrongSource     // its third part
+	UnsyncedRelease   // a partial that its sender's store, as found after a kill, does not cover
+	Crash             // an operator stopped by itself
+	WrongBlock        // a block or a registration that pays another than the fee recipient, or lacks the graffiti
+	BlindSigning      // under an unknown fork, or on a node that is syncing or optimistic
+	Overlap           // a share signed in an epoch of another generation
+	WrongTarget       // the second part of the format's rule 5
+	WrongSource       // its third part
+	UnrevealedPayload // under 99% of the self-built envelopes came in time
+	LostFees          // the pool earned much less than its honest members were offered
 )
 
 func (r Rule) String() string {
@@ -37,7 +39,7 @@ func (r Rule) String() string {
 		Slashable: "Slashable", DoublePartial: "Double partial", UnsafeRelease: "Unsafe release", Liveness: "Liveness",
 		WrongHead: "Wrong head", KeysAndRecord: "Keys and record", UnsyncedRelease: "Unsynced release", Crash: "Crash",
 		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap", WrongTarget: "Wrong target",
-		WrongSource: "Wrong source",
+		WrongSource: "Wrong source", UnrevealedPayload: "Unrevealed payload", LostFees: "Lost fees",
 	}[r]
 }
 
@@ -91,6 +93,7 @@ func Judge(dir string) (*Result, error) {
 	}
 	r.judgeDuties()
 	r.judgeExtras()
+	r.judgeGloas()
 	for _, crash := range r.launcher.Crashes {
 		r.find(Crash, "%s", crash)
 	}

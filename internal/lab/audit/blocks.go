@@ -31,6 +31,9 @@ func (r *run) checkBlocks() (blinded, blobs int) {
 				blinded++
 			}
 			if b.FeeRecipient != v.FeeRecipient {
+				if r.result.Report.Gloas != nil {
+					r.result.Report.Gloas.PaidOthers++
+				}
 				r.find(WrongBlock, "Validator %d's block of slot %d pays %v, not %v.", v.Index, header.Slot, b.FeeRecipient, v.FeeRecipient)
 			}
 			if r.scenario.Graffiti != "" && v.byzantine == 0 && b.Graffiti != graffiti {
@@ -67,9 +70,13 @@ func (r *run) judgeRegistrations() *tally {
 }
 
 // ableForAnEpoch takes the slot after the epoch too, whose faults cover the end of its last one.
+// Only the epochs before Gloas count, since that fork has no registrations.
 func (r *run) ableForAnEpoch(v *validator) bool {
 	c, inARow := r.newCommittee(v.Operators), 0
 	for s := r.cluster.FirstSlot; s < r.endOfDuties() && inARow <= r.cluster.SlotsPerEpoch; s++ {
+		if r.network.UnderGloas(s - 1) {
+			break
+		}
 		if troubled(r.advance(&c, s)) > tolerance(v.Operators) {
 			inARow = 0
 		} else if inARow > 0 || s == r.chain.FirstSlot(r.chain.EpochOf(s)) {

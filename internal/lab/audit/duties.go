@@ -166,9 +166,11 @@ func fulfils(m duty.Message, d record.Duty) bool {
 }
 
 // checkLiveness wants 99% of a group landed. A small group may miss one.
-func (r *run) checkLiveness(name string, g group) {
+func (r *run) checkLiveness(name string, g group) { r.checkShareLanded(Liveness, name, g) }
+
+func (r *run) checkShareLanded(rule Rule, name string, g group) {
 	if missed := len(g) - g.landed(); missed > 1 && 100*missed > len(g) {
-		r.find(Liveness, "Only %d of the %d %s landed, which is under 99%%.", g.landed(), len(g), name)
+		r.find(rule, "Only %d of the %d %s landed, which is under 99%%.", g.landed(), len(g), name)
 	}
 }
 

@@ -49,6 +49,7 @@ type extras struct {
 	// What verifyExtras found valid.
 	first         map[extraDuty]arrival
 	registrations []arrival
+	preparations  map[extraDuty][]arrival // preferences and builder auths
 }
 
 func (r *run) loadExtras(dir string) (err error) {
@@ -66,12 +67,21 @@ func (r *run) loadExtras(dir string) (err error) {
 			return errors.New(string(record.Committees) + " has an unknown validator, or a slot that was not measured")
 		}
 	}
+	proposers := map[duty.Slot]duty.ValidatorIndex{}
+	for _, d := range r.duties {
+		if d.Kind == record.Proposal {
+			proposers[d.Slot] = d.Validator
+		}
+	}
 	return errors.Join(
 		record.Selections.Each(dir, func(s record.Selection) {
 			r.proofs[extraDuty{committeeID{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof
 		}),
 		record.Extras.Each(dir, func(line record.Extra) {
-			if e, err := r.network.Read(line.Kind, line.Signed); err == nil {
+			if e, err := r.network.Read(line.Kind, line.Signed); err == nil && line.Flaw == "" {
+				if e.Kind == ethspec.BuilderAuth {
+					e.Validator = proposers[e.Slot]
+				}
 				r.arrivals = append(r.arrivals, arrival{e, line.AtMS, line.Subscribed})
 			}
 		}),
@@ -115,12 +125,19 @@ func (r *run) verifyExtras() {
 
 	maps.DeleteFunc(r.proofs, func(t extraDuty, proof tbls.Signature) bool { return !valid[selection(t, proof)] })
 	r.first = map[extraDuty]arrival{}
+	r.preparations = map[extraDuty][]arrival{}
 	for i, a := range r.arrivals {
 		_, seen := r.first[a.task()]
 		switch {
 		case slices.ContainsFunc(claims[i], func(c ethspec.Claim) bool { return !valid[c] }):
 		case a.Kind == ethspec.Registration:
 			r.registrations = append(r.registrations, a)
+		case a.Kind == ethspec.Preferences || a.Kind == ethspec.BuilderAuth:
+			r.preparations[a.task()] = append(r.preparations[a.task()], a)
+		case a.Kind == ethspec.PayloadAttestation:
+			if block := r.slots[a.Slot].Block; !seen && block != nil && a.Head == *block {
+				r.first[a.task()] = a
+			}
 		case !seen && a.Sum.Length == committees[a.task().committeeID].Length:
 			r.first[a.task()] = a
 		}
@@ -201,18 +218,33 @@ func (r *run) voted(v *validator, t extraDuty) bool {
 	return arrived && a.atMS <= r.cluster.DueMS(t.slot)
 }
 
-// judgeExtra returns what landed, if anything did, and whether the committee had an excuse for a wrong head.
-func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool) (landed *arrival, excused bool) {
-	opens, due := r.cluster.DueMS(t.slot), r.cluster.StartMS(t.slot+1)
-	if t.kind == ethspec.SyncMessage {
-		opens, due = r.slots[t.slot].BlockAtMS, r.cluster.DueMS(t.slot)
+// window returns the moments at which an extra duty opens and is due.
+func (r *run) window(t extraDuty) (opens, due int64) {
+	switch t.kind {
+	case ethspec.SyncMessage:
+		return r.slots[t.slot].BlockAtMS, r.cluster.DueMS(t.slot)
+	case ethspec.PayloadAttestation:
+		return r.payloadDueMS(t.slot), r.cluster.StartMS(t.slot) + r.timesOf(t.slot).PayloadAttestationDeadline
 	}
-	conditions := slices.Clone(r.advance(&v.committee, t.slot))
-	for k, id := range v.Operators {
-		if slices.ContainsFunc(r.faults[id], func(f scenario.Fault) bool { return unhealthy(f) && f.Touches(opens, due) }) {
+	return r.cluster.DueMS(t.slot), r.cluster.StartMS(t.slot + 1)
+}
+
+// conditionsUntil takes members' conditions for a slot, which end at its attestations' deadline, on to a later moment.
+func (r *run) conditionsUntil(members []uint32, forSlot []condition, s duty.Slot, ms int64) []condition {
+	conditions := slices.Clone(forSlot)
+	inTheWay := func(f scenario.Fault) bool { return unhealthy(f) && f.Touches(r.cluster.DueMS(s), ms) }
+	for k, id := range members {
+		if slices.ContainsFunc(r.faults[id], inTheWay) {
 			conditions[k] = faulty
 		}
 	}
+	return conditions
+}
+
+// judgeExtra returns what landed, if anything did, and whether the committee had an excuse for a wrong head.
+func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool) (landed *arrival, excused bool) {
+	opens, due := r.window(t)
+	conditions := r.conditionsUntil(v.Operators, r.advance(&v.committee, t.slot), t.slot, due)
 	eligible, latency := possible && troubled(conditions) <= tolerance(v.Operators), int64(never)
 	a, arrived := r.first[t]
 	if arrived && a.atMS <= due {
@@ -240,6 +272,10 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 func (r *run) judgeKind(name string, t *tally) record.Group {
 	r.checkLiveness("eligible "+name, t.eligible)
 	r.checkLiveness("stressed "+name, t.stressed)
+	return t.figures()
+}
+
+func (t *tally) figures() record.Group {
 	return record.Group{
 		Owed: len(t.all), Landed: t.all.landed(), Eligible: len(t.eligible), LandedEligible: t.eligible.landed(),
 		Stressed: len(t.stressed), LandedStressed: t.stressed.landed(), Subscribed: t.subscribed, Latency: t.eligible.latency(),

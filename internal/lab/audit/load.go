@@ -19,6 +19,7 @@ import (
 type run struct {
 	*Timeline
 	extras
+	gloasRecord
 	network    ethspec.Network
 	scenario   *scenario.Scenario
 	plan       *scenario.Plan // the scenario's draws, made again
@@ -93,7 +94,9 @@ func load(dir string) (*run, error) {
 	if err := r.loadSuccessors(dir); err != nil {
 		return nil, err
 	}
-	return r, errors.Join(r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir))
+	return r, errors.Join(
+		r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir), r.loadGloas(dir),
+	)
 }
 
 // optional forgives the absence of a file that the format does not ask for.

@@ -44,6 +44,11 @@ func (r *Result) Summary() string {
 		}
 		say("Blocks      %d blinded, %d blobs; registrations: %s", x.BlindedBlocks, x.Blobs, landedOf(x.Registrations.Landed, x.Registrations.Owed))
 	}
+	if g := report.Gloas; g != nil {
+		lines = append(lines, gloasLines(g)...)
+		missed += g.PayloadAttestations.Eligible - g.PayloadAttestations.LandedEligible
+		missed += g.Envelopes.Eligible - g.Envelopes.LandedEligible
+	}
 	say("Heads       %d of %d eligible attestations landed with the right head; plain clients would have had %.1f",
 		report.RightHead, report.HeadVotes, report.PlainRightHead)
 	say("  stressed  %d of the %d that landed", report.StressedRightHeads, report.LandedStressedAttestations)
@@ -77,6 +82,33 @@ func (r *Result) Summary() string {
 		say("\nVerdict: A PROMISE BROKE.")
 	}
 	return strings.Join(lines, "\n") + "\n"
+}
+
+// gloasLines sums up the duties and the fees under Gloas.
+func gloasLines(report *record.GloasReport) (lines []string) {
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	kind := func(name string, g record.Group, timed bool) {
+		if g.Owed == 0 {
+			return
+		}
+		eligible := landedOf(g.LandedEligible, g.Eligible)
+		if timed {
+			eligible += waits(g.Latency, g.Eligible)
+		}
+		say("%s: %s", name, landedOf(g.Landed, g.Owed))
+		say("  eligible  %s", eligible)
+		say("  stressed  %s", landedOf(g.LandedStressed, g.Stressed))
+	}
+	kind("Payload attestations", report.PayloadAttestations, true)
+	if eligible := report.PayloadAttestations.Eligible; eligible > 0 {
+		say("  with each member signing its own view, %d of the %d could have landed", report.OwnViewLanded, eligible)
+	}
+	kind("Proposer preferences", report.Preferences, false)
+	kind("Builder auths", report.BuilderAuths, false)
+	kind("Self-built envelopes", report.Envelopes, true)
+	say("Statuses    %d wrong, of %d votes on a payload that left no doubt", report.WrongStatuses, report.StatusVotes)
+	say("Fees        %s", report.Fees())
+	return lines
 }
 
 // PossibleGap says, if under 99% of the possible duties landed, how that stands to the third promise.

@@ -91,7 +91,7 @@ func (s *server) syncDuties(c *call) error {
 	return sendJSON(c, object{"execution_optimistic": c.view.optimistic(), "data": data})
 }
 
-var errNoVotes = &apiError{http.StatusNotFound, "the node has no such votes"}
+var errNoVotes = &apiError{Code: http.StatusNotFound, Message: "the node has no such votes"}
 
 // aggregateQuery reads the request for an aggregate or a contribution.
 func (c *call) aggregateQuery(committeeName, rootName string) (slot duty.Slot, committee uint64, root duty.Root, err error) {
@@ -151,7 +151,12 @@ func (s *server) submitExtras(kind ethspec.Kind) func(*call) error {
 				return badRequest(fmt.Errorf("%s %d: %w", kind, i, err))
 			}
 			if kind != ethspec.Registration || s.builder.register(e) {
-				extras = append(extras, extra{e, signed, s.start.Add(c.view.at), s.subscribed.cover(e, c.view.epoch())})
+				extras = append(extras, extra{
+					Extra:      e,
+					signed:     signed,
+					at:         s.start.Add(c.view.at),
+					subscribed: s.subscribed.cover(e, c.view.epoch()),
+				})
 			}
 		}
 		return s.recorder.receive(func(q *inbox) {

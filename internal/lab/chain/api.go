@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,15 +41,15 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v1/beacon/states/{state}/validators/{id}":      s.validator,
 		"POST /eth/v1/validator/liveness/{epoch}":                s.liveness,
 		"POST /eth/v1/beacon/pool/voluntary_exits":               s.submitExit,
-		"POST /eth/v1/validator/prepare_beacon_proposer":         s.prepareProposers,
+		"POST /eth/v1/validator/prepare_beacon_proposer":         s.untilGloas(s.prepareProposers),
 		"GET /eth/v1/events":                                     s.events,
 		"POST /eth/v1/validator/duties/attester/{epoch}":         s.attesterDuties,
 		"GET /eth/v1/validator/duties/proposer/{epoch}":          s.proposerDuties,
 		"GET /eth/v1/validator/attestation_data":                 s.attestationData,
 		"GET /eth/v3/validator/blocks/{slot}":                    s.produceBlock,
 		"POST /eth/v2/beacon/pool/attestations":                  s.submitAttestations,
-		"POST /eth/v2/beacon/blinded_blocks":                     s.submitBlock(s.readBlindedBlock),
-		"POST /eth/v1/validator/register_validator":              s.submitExtras(ethspec.Registration),
+		"POST /eth/v2/beacon/blinded_blocks":                     s.submitBlindedBlock,
+		"POST /eth/v1/validator/register_validator":              s.untilGloas(s.submitExtras(ethspec.Registration)),
 		"POST /eth/v1/validator/beacon_committee_subscriptions":  s.subscribeAttesters,
 		"GET /eth/v2/validator/aggregate_attestation":            s.aggregate,
 		"POST /eth/v2/validator/aggregate_and_proofs":            s.submitExtras(ethspec.Aggregate),
@@ -61,12 +60,16 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
 		"GET /eth/v1/validator/sync_committee_contribution":      s.contribution,
 		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
-		"POST /eth/v2/beacon/blocks":                             s.submitBlock(s.readBlock),
+		"POST /eth/v2/beacon/blocks":                             s.submitBlock,
 	}
 }
 
 func (s *server) routeBeaconAPI(mux *http.ServeMux) {
-	for route, serve := range s.beaconRoutes() {
+	routes := s.beaconRoutes()
+	if s.Plan.HasGloas() {
+		maps.Copy(routes, s.gloasRoutes())
+	}
+	for route, serve := range routes {
 		mux.Handle(route, s.node(serve))
 		mux.Handle(strings.Replace(route, " ", " /operators/{operator}", 1), s.node(serve))
 	}
@@ -79,10 +82,10 @@ func (s *server) node(serve func(*call) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		operator, err := strconv.ParseUint(cmp.Or(r.PathValue("operator"), "0"), 10, 32)
 		if err != nil || operator > uint64(s.Plan.Operators) {
-			return &apiError{http.StatusNotFound, "no such operator"}
+			return &apiError{Code: http.StatusNotFound, Message: "no such operator"}
 		}
 		if !s.hasStarted() {
-			return &apiError{http.StatusNotFound, "chain genesis info is not yet known"}
+			return &apiError{Code: http.StatusNotFound, Message: "chain genesis info is not yet known"}
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
 		if err != nil {
@@ -163,36 +166,6 @@ func (s *server) countBait(bait bool) {
 	}
 }
 
-// events streams changes of the head. Like a real node, it says nothing of the head that it had at the start.
-func (s *server) events(c *call) error {
-	if !slices.Contains(c.list("topics"), "head") {
-		return badRequest(errors.New("the only topic is head"))
-	}
-	c.Header().Set("Content-Type", "text/event-stream")
-	stream := http.NewResponseController(c.ResponseWriter)
-	landed := s.world.nextLanding()
-	view, announced := c.view, c.view.Head()
-	for stream.Flush() == nil {
-		select {
-		case <-c.request.Context().Done():
-			return nil
-		case <-time.After(view.NextChange() - s.now()):
-		case <-landed:
-			landed = s.world.nextLanding()
-		}
-		view = s.world.View(view.operator, s.now())
-		if head := view.Head(); head != announced && !view.Down() {
-			data, err := json.Marshal(head)
-			if err != nil {
-				return err
-			}
-			_, _ = fmt.Fprintf(c, "event: head\ndata: %s\n\n", data) // Flush reports a failure
-			announced = head
-		}
-	}
-	return nil
-}
-
 type proposerDuty struct {
 	PublicKey tbls.PublicKey      `json:"pubkey"`
 	Validator duty.ValidatorIndex `json:"validator_index,string"`
@@ -229,11 +202,16 @@ func (s *server) proposerDuties(c *call) error {
 	}
 	duties, bait := c.view.ProposerDuties(duty.Epoch(epoch))
 	s.countBait(bait)
+	return c.sendDuties(duty.KindProposal, duty.Epoch(epoch), s.describeDuties(duties))
+}
+
+// describeDuties gives each duty's validator and slot, which is all there is to a proposal or a payload attestation.
+func (s *server) describeDuties(duties []duty.Duty) []proposerDuty {
 	data := make([]proposerDuty, len(duties))
 	for i, d := range duties {
 		data[i] = s.proposerDuty(d)
 	}
-	return c.sendDuties(duty.KindProposal, duty.Epoch(epoch), data)
+	return data
 }
 
 func (s *server) proposerDuty(d duty.Duty) proposerDuty {

@@ -15,7 +15,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -29,23 +28,22 @@ const (
 // Under the proposal bait all build the same, and another one at each announcement.
 func (v View) Block(q duty.Query) (block *duty.Block, bait bool, err error) {
 	w := v.world
-	parent := w.rootOn(v.branch(), v.ancestor(max(q.Slot, 1)-1))
-	seed := w.root("block", uint64(q.Slot), uint64(v.operator))
-	if bait = v.baits(scenario.BaitProposal); bait {
-		offer := min((v.at-w.Start(v.slot))/w.offerInterval(), offersPerDeadline-1)
-		parent = w.Head(max(q.Slot, 1) - 1)
-		seed = w.root("bait block", uint64(q.Slot), uint64(v.slot), uint64(offer))
-	}
+	parent, seed, bait := v.buildsOn(q.Slot)
 	contents := buildBlock(q, parent, seed, w.plan.BlockKB<<10)
-	for i := range uint64(w.plan.Blobs) {
-		var commitment deneb.KZGCommitment
-		root := ethspec.Pair(seed, ethspec.Number(i))
-		copy(commitment[:], root[:])
-		contents.Block.Body.BlobKZGCommitments = append(contents.Block.Body.BlobKZGCommitments, commitment)
-	}
+	contents.Block.Body.BlobKZGCommitments = w.commitments(seed)
 	contents.Blobs, contents.KZGProofs = w.blobsOf(q.Slot, contents.Block.Body.BlobKZGCommitments)
 	block, err = duty.NewBlock(contents)
 	return block, bait, err
+}
+
+// buildsOn returns the parent of the block that the node builds for a slot, and the seed of that block's contents.
+func (v View) buildsOn(s duty.Slot) (parent, seed duty.Root, bait bool) {
+	w := v.world
+	if !v.baits(scenario.BaitProposal) {
+		return w.rootOn(v.branch(), v.ancestor(max(s, 1)-1)), w.root("block", uint64(s), uint64(v.operator)), false
+	}
+	offer := min((v.at-w.Start(v.slot))/w.offerInterval(v.slot), offersPerDeadline-1)
+	return w.Head(max(s, 1) - 1), w.root("bait block", uint64(s), uint64(v.slot), uint64(offer)), true
 }
 
 // blobsOf stands in for KZG: it makes a blob and its proofs from the commitment, so that no others fit.
@@ -65,23 +63,20 @@ func (w *World) blobsOf(s duty.Slot, commitments []deneb.KZGCommitment) ([]deneb
 	return blobs, proofs
 }
 
-func (w *World) hasItsBlobs(s duty.Slot, signed *fulu.SignedBlockContents) bool {
-	commitments := signed.SignedBlock.Message.Body.BlobKZGCommitments
-	if len(commitments) != len(signed.Blobs) {
+// areBlobsOf reports whether blobs and proofs are those of some commitments.
+func (w *World) areBlobsOf(
+	s duty.Slot, commitments []deneb.KZGCommitment, blobs []deneb.Blob, proofs []deneb.KZGProof,
+) bool {
+	if len(commitments) != len(blobs) {
 		return false
 	}
-	blobs, proofs := w.blobsOf(s, commitments)
-	return slices.Equal(blobs, signed.Blobs) && slices.Equal(proofs, signed.KZGProofs)
+	trueBlobs, trueProofs := w.blobsOf(s, commitments)
+	return slices.Equal(blobs, trueBlobs) && slices.Equal(proofs, trueProofs)
 }
 
 // buildBlock fills a block with random transactions until it has about the size asked for.
 func buildBlock(q duty.Query, parent, seed duty.Root, size int) *fulu.BlockContents {
-	random := rand.NewChaCha8(seed)
-	noise := func(n int) []byte {
-		b := make([]byte, n)
-		_, _ = random.Read(b) // never fails
-		return b
-	}
+	noise := noiseFrom(seed)
 	payload := &deneb.ExecutionPayload{
 		FeeRecipient:  bellatrix.ExecutionAddress(q.FeeRecipient),
 		BlockNumber:   uint64(q.Slot),

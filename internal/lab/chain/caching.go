@@ -3,14 +3,17 @@ package chain
 import (
 	"sync"
 
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// answerCache holds the first attestation data that each node of the caching dialect gave for each slot.
+// answerCache holds the first data that each node of the caching dialect gave for each slot.
 type answerCache struct {
-	mu    sync.Mutex
-	first map[nodeSlot]cachedAnswer
+	mu       sync.Mutex
+	first    map[nodeSlot]cachedAnswer
+	payloads map[nodeSlot]*gloas.PayloadAttestationData
 }
 
 type nodeSlot struct {
@@ -39,4 +42,20 @@ func (v View) AnswerAttestation(s duty.Slot) (data duty.Attestation, bait bool) 
 		cache.first[key] = answer
 	}
 	return answer.data, answer.bait
+}
+
+// AnswerPayloadAttestation answers a request for the data of a slot's payload attestations, or returns nil.
+// A node of the caching dialect keeps the first data that it gave, even if the payload has come since.
+func (v View) AnswerPayloadAttestation(s duty.Slot) *gloas.PayloadAttestationData {
+	if v.world.plan.Dialect(v.operator) != scenario.DialectCaching {
+		return v.PayloadAttestation(s)
+	}
+	cache := &v.world.answers
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	key := nodeSlot{v.operator, s}
+	if cache.payloads[key] == nil {
+		cache.payloads[key] = v.PayloadAttestation(s)
+	}
+	return cache.payloads[key]
 }

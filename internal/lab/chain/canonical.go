@@ -54,30 +54,31 @@ func (w *World) blockOf(s duty.Slot) block {
 	if w.empty[s] {
 		return block{slot: s, came: never}
 	}
-	earliest, latest := w.plan.BlockRangeMS(s%w.perEpoch == 0)
-	after := milliseconds(earliest + w.random("block time", uint64(s)).Int64N(latest-earliest+1))
+	t := w.plan.TimesOf(w.number(s))
+	after := milliseconds(t.EarliestBlock + w.random("block time", uint64(s)).Int64N(t.LatestBlock-t.EarliestBlock+1))
 	if !w.measured(s) {
-		after = min(after, w.lateAfter())
+		after = min(after, w.lateAfter(s))
 	}
 	return block{slot: s, root: w.root(canonical, uint64(s)), came: w.Start(s) + after}
 }
 
 // lateAfter returns how far into its slot a block can come and not be late.
 // Under a fifth of the network can have voted for a later one. Only with Ethereum's times is any block late.
-func (w *World) lateAfter() time.Duration {
+func (w *World) lateAfter(s duty.Slot) time.Duration {
 	if !w.plan.EthereumTimes {
 		return w.slot
 	}
-	return (w.wait - milliseconds(w.plan.ImportSpreadMS)/5).Truncate(time.Millisecond)
+	wait := milliseconds(w.plan.TimesOf(w.number(s)).Wait)
+	return (wait - milliseconds(w.plan.ImportSpreadMS)/5).Truncate(time.Millisecond)
 }
 
 // orphaned reports whether the next slot's block builds on this block's parent.
 // It does if this block is late, that one comes and is not late, and neither is ours.
 func (w *World) orphaned(b block) bool {
-	if b.came == never || b.came <= w.Start(b.slot)+w.lateAfter() || w.isOurs(b.slot) || w.isOurs(b.slot+1) {
+	if b.came == never || b.came <= w.Start(b.slot)+w.lateAfter(b.slot) || w.isOurs(b.slot) || w.isOurs(b.slot+1) {
 		return false
 	}
-	return w.BlockAt(b.slot+1) <= w.Start(b.slot+1)+w.lateAfter()
+	return w.BlockAt(b.slot+1) <= w.Start(b.slot+1)+w.lateAfter(b.slot+1)
 }
 
 // canonicalAt returns the latest canonical block of a slot or before it.
@@ -97,7 +98,7 @@ func (w *World) BlockAt(s duty.Slot) time.Duration { return w.blockOf(s).came }
 func (w *World) Head(s duty.Slot) duty.Root { return w.canonicalAt(s).root }
 
 // opensAt returns the moment at which a slot's attestations open: when its block comes, or when the wait ends.
-func (w *World) opensAt(s duty.Slot) time.Duration { return min(w.BlockAt(s), w.Start(s)+w.wait) }
+func (w *World) opensAt(s duty.Slot) time.Duration { return min(w.BlockAt(s), w.timesOf(s).waitEnd) }
 
 // Record returns what the run record says of a slot whose deadline has passed.
 // Measured slot 0 began at zeroMS on the record's clock.

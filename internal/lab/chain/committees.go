@@ -9,7 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-// Committees returns a slot's sync subnets that hold our validators and, if the scenario has aggregation, its beacon committees.
+// Committees returns a slot's sync subnets and payload committee, if they hold our validators.
+// If the scenario has aggregation, it returns the slot's beacon committees too.
 func (w *World) Committees(s duty.Slot) []record.Committee {
 	if !w.owes(s) {
 		return nil
@@ -25,6 +26,7 @@ func (w *World) Committees(s duty.Slot) []record.Committee {
 			}
 		}
 	}
+	committees = append(committees, w.payloadCommittee(s))
 	subnets := make([]record.Committee, ethspec.SyncSubnets)
 	for _, m := range w.syncCommittee(w.epochOf(s + 1)) { // a slot's messages go into the next one's block
 		c := &subnets[m.Position/ethspec.SyncSubnetSize]

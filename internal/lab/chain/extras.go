@@ -18,6 +18,7 @@ type extra struct {
 	signed     json.RawMessage
 	at         time.Time
 	subscribed bool
+	flaw       string // why the node refused it at once
 }
 
 // extraDuty names one extra duty within its slot.
@@ -46,7 +47,10 @@ func (rec *recorder) judgeExtras(queue []extra) {
 	lines := make([]record.Extra, len(queue))
 	for i, e := range queue {
 		lines[i] = record.Extra{AtMS: e.at.UnixMilli(), Kind: e.Kind, Signed: e.signed, Subscribed: e.subscribed}
-		if k := slices.IndexFunc(claims[i], func(c ethspec.Claim) bool { return !valid[c] }); k >= 0 {
+		lines[i].Flaw = e.flaw
+		if e.flaw != "" {
+			lines[i].Verdict = "refused: " + e.flaw
+		} else if k := slices.IndexFunc(claims[i], func(c ethspec.Claim) bool { return !valid[c] }); k >= 0 {
 			lines[i].Verdict = "refused: " + []string{"the signature", "the selection proof", "the sum of the votes"}[k] + " is false"
 		} else {
 			lines[i].Verdict = rec.landExtra(e)
@@ -60,12 +64,20 @@ func (rec *recorder) landExtra(e extra) string {
 	if e.Kind == ethspec.Registration {
 		return "passed on to the builder"
 	}
+	if e.Kind == ethspec.Preferences || e.Kind == ethspec.BuilderAuth {
+		return "accepted" // the node has checked it
+	}
 	slot, due := rec.votePool.slot(e.Slot), rec.chain.Start(e.Slot+1)
 	committee := slot.committee(e.Kind, e.Committee)
-	owed := slices.ContainsFunc(committee.Members, func(m ethspec.Member) bool { return m.Validator == e.Validator }) &&
-		e.Sum.Length == committee.Length && ethspec.Selected(e.Proof, committee.Length)
-	if e.Kind == ethspec.SyncMessage {
-		owed, due = slot.syncMembers[e.Validator], rec.chain.Due(e.Slot)
+	owed := slices.ContainsFunc(committee.Members, func(m ethspec.Member) bool { return m.Validator == e.Validator })
+	switch e.Kind {
+	case ethspec.SyncMessage:
+		owed = slot.syncMembers[e.Validator]
+		due = rec.zero.Add(rec.world.timesOf(e.Slot).deadline)
+	case ethspec.PayloadAttestation:
+		due = rec.zero.Add(rec.world.timesOf(e.Slot).payloadAttestationDeadline)
+	default:
+		owed = owed && e.Sum.Length == committee.Length && ethspec.Selected(e.Proof, committee.Length)
 	}
 	switch t := (extraDuty{e.Kind, e.Validator, e.Committee}); {
 	case e.at.UnixMilli() > due.UnixMilli():
@@ -93,7 +105,7 @@ func (rec *recorder) closeExtras(s duty.Slot, stats *SlotStats) {
 		}
 	}
 	for t := range rec.votePool.slot(s - 1).done {
-		if t.kind != ethspec.SyncMessage {
+		if t.kind == ethspec.Aggregate || t.kind == ethspec.Contribution {
 			stats.EarlierAggregates++
 		}
 	}
@@ -108,6 +120,7 @@ func (rec *recorder) withVotePool(use func(*VotePool)) {
 	if in, open := rec.collect(); open {
 		rec.judgeSubmissions(in.submissions)
 		rec.judgeExtras(in.syncMessages)
+		rec.failure = cmp.Or(rec.failure, rec.envelopes.Append(in.envelopes...))
 		_ = rec.receive(func(q *inbox) { q.extras = append(in.extras, q.extras...) }) // cannot finish while we hold mu
 	}
 	use(rec.votePool)

@@ -12,7 +12,7 @@ import (
 // rootHistory is how many slots back a node finds a block by its root. It is SLOTS_PER_HISTORICAL_ROOT.
 const rootHistory = 8192
 
-var errNoBlock = &apiError{http.StatusNotFound, "the node has no such block"}
+var errNoBlock = &apiError{Code: http.StatusNotFound, Message: "the node has no such block"}
 
 // findBlock reads the Beacon API's block_id: "head", "genesis", "finalized", a slot or a root.
 func (v View) findBlock(id string) (block, error) {

@@ -17,13 +17,20 @@ type object = map[string]any
 
 // apiError is the Beacon API's error message.
 type apiError struct {
-	Code    int    `json:"code"`
+	Code     int       `json:"code"`
+	Message  string    `json:"message"`
+	Failures []failure `json:"failures,omitempty"`
+}
+
+// failure says why a node refused one message of a list.
+type failure struct {
+	Index   int    `json:"index"`
 	Message string `json:"message"`
 }
 
 func (p *apiError) Error() string { return p.Message }
 
-func badRequest(err error) error { return &apiError{http.StatusBadRequest, err.Error()} }
+func badRequest(err error) error { return &apiError{Code: http.StatusBadRequest, Message: err.Error()} }
 
 // handler serves a request, or returns an error before it has written anything.
 type handler func(http.ResponseWriter, *http.Request) error
@@ -35,7 +42,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	p, ok := errors.AsType[*apiError](err)
 	if !ok {
-		p = &apiError{http.StatusInternalServerError, err.Error()}
+		p = &apiError{Code: http.StatusInternalServerError, Message: err.Error()}
 	}
 	w.Header().Set("Content-Type", contentJSON)
 	w.WriteHeader(p.Code)

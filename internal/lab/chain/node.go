@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -49,8 +50,32 @@ func dueInBasisPoints(plan *scenario.Plan) (wait, deadline int64) {
 	if plan.EthereumTimes {
 		return ethereumWaitBPS, ethereumDeadlineBPS
 	}
-	basisPoints := func(ms int64) int64 { return (ms*10_000 + plan.SlotMS/2) / plan.SlotMS }
-	return basisPoints(plan.WaitMS()), basisPoints(plan.DeadlineMS)
+	return basisPoints(plan, plan.WaitMS()), basisPoints(plan, plan.DeadlineMS)
+}
+
+func basisPoints(plan *scenario.Plan, ms int64) int64 {
+	return (ms*10_000 + plan.SlotMS/2) / plan.SlotMS
+}
+
+// gloasSpec returns the keys that Gloas adds to a node's spec. Its times are a quarter shorter.
+func (s *server) gloasSpec() map[string]string {
+	wait, deadline := dueInBasisPoints(s.Plan)
+	shrunk := func(points int64) string { return fmt.Sprint((3*points + 2) / 4) }
+	times := s.Plan.GloasTimes()
+	return map[string]string{
+		"ATTESTATION_DUE_BPS_GLOAS":   shrunk(wait),
+		"SYNC_MESSAGE_DUE_BPS_GLOAS":  shrunk(wait),
+		"AGGREGATE_DUE_BPS_GLOAS":     shrunk(deadline),
+		"CONTRIBUTION_DUE_BPS_GLOAS":  shrunk(deadline),
+		"PAYLOAD_DUE_BPS":             fmt.Sprint(basisPoints(s.Plan, times.PayloadDeadline)),
+		"PAYLOAD_ATTESTATION_DUE_BPS": fmt.Sprint(basisPoints(s.Plan, times.PayloadAttestationDeadline)),
+		"PTC_SIZE":                    fmt.Sprint(ethspec.PayloadCommitteeSize),
+		"BUILDER_INDEX_SELF_BUILD":    fmt.Sprint(uint64(ethspec.SelfBuild)),
+		"DOMAIN_BEACON_BUILDER":       string(hextext.Encode(ethspec.BeaconBuilder[:])),
+		"DOMAIN_PTC_ATTESTER":         string(hextext.Encode(ethspec.PayloadAttester[:])),
+		"DOMAIN_PROPOSER_PREFERENCES": string(hextext.Encode(ethspec.ProposerPreferences[:])),
+		"DOMAIN_REQUEST_AUTH":         string(hextext.Encode(ethspec.RequestAuth[:])),
+	}
 }
 
 func (s *server) spec(c *call) error {
@@ -88,6 +113,9 @@ func (s *server) spec(c *call) error {
 		if i > 0 {
 			spec[strings.ToUpper(f.Name)+"_FORK_EPOCH"] = fmt.Sprint(f.Epoch)
 		}
+	}
+	if s.Plan.HasGloas() {
+		maps.Copy(spec, s.gloasSpec())
 	}
 	return c.sendData(spec)
 }

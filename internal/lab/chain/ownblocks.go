@@ -12,7 +12,10 @@ import (
 type ownBlocks struct {
 	mu     sync.RWMutex
 	landed map[duty.Slot]block
-	next   chan struct{} // closed when the next block lands
+	next   chan struct{} // closed when the next block or envelope lands
+
+	// For each self-built block under Gloas, when its envelope came. That is never until it does.
+	envelopes map[duty.Slot]time.Duration
 }
 
 // get returns our block of a slot. If none has landed, the block's arrival is never.
@@ -23,6 +26,20 @@ func (o *ownBlocks) get(s duty.Slot) block {
 		return own
 	}
 	return block{slot: s, came: never}
+}
+
+// envelope returns when the envelope of our block of a slot came, and whether that block is self-built.
+func (o *ownBlocks) envelope(s duty.Slot) (came time.Duration, selfBuilt bool) {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	came, selfBuilt = o.envelopes[s]
+	return came, selfBuilt
+}
+
+// announce wakes those who wait for a landing. The caller holds the lock.
+func (o *ownBlocks) announce() {
+	close(o.next)
+	o.next = make(chan struct{})
 }
 
 // ownProposer returns the validator whose block is the only one that a slot can have, if there is such a validator.
@@ -37,21 +54,42 @@ func (w *World) ownProposer(s duty.Slot) (duty.ValidatorIndex, bool) {
 // Land takes in a whole and validly signed block. Under own_blocks, the first one that is owed and in time becomes the head.
 // Land returns the block's arrival. It reads the clock under its lock, so that no View of a later moment can miss the block.
 func (w *World) Land(header duty.Header, now func() time.Duration) time.Duration {
+	return w.land(header, false, now)
+}
+
+// LandSelfBuilt is Land for a self-built block under Gloas. The block has no payload until Reveal is called.
+func (w *World) LandSelfBuilt(header duty.Header, now func() time.Duration) time.Duration {
+	return w.land(header, true, now)
+}
+
+func (w *World) land(header duty.Header, selfBuilt bool, now func() time.Duration) time.Duration {
 	proposer, ours := w.ownProposer(header.Slot)
 	start := w.Start(header.Slot)
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	at := now().Truncate(time.Millisecond) // the record has whole milliseconds
 	_, taken := w.own.landed[header.Slot]
-	if ours && proposer == header.Proposer && !taken && at <= start+w.proposalDeadline {
+	if ours && proposer == header.Proposer && !taken && at <= w.timesOf(header.Slot).proposalDeadline {
 		w.own.landed[header.Slot] = block{slot: header.Slot, root: header.Root(), came: max(at, start)}
-		close(w.own.next)
-		w.own.next = make(chan struct{})
+		if selfBuilt {
+			w.own.envelopes[header.Slot] = never
+		}
+		w.own.announce()
 	}
 	return at
 }
 
-// nextLanding returns a channel that is closed when the next of our blocks becomes the head.
+// Reveal takes in the valid envelope of a self-built block. Under own_blocks, the nodes then get that block's payload.
+func (w *World) Reveal(s duty.Slot, root duty.Root, now func() time.Duration) {
+	w.own.mu.Lock()
+	defer w.own.mu.Unlock()
+	if b := w.own.landed[s]; b.root == root && w.own.envelopes[s] == never {
+		w.own.envelopes[s] = max(now().Truncate(time.Millisecond), b.came)
+		w.own.announce()
+	}
+}
+
+// nextLanding returns a channel that is closed when the next of our blocks becomes the head, or gets its payload.
 func (w *World) nextLanding() <-chan struct{} {
 	w.own.mu.RLock()
 	defer w.own.mu.RUnlock()
@@ -62,9 +100,16 @@ func (w *World) nextLanding() <-chan struct{} {
 // It returns the moment at which the chain had the block.
 func (s *server) landBlock(block submission) time.Duration {
 	header, isBlock := block.message.(duty.Header)
-	claim := ethspec.Claim{Key: s.registry.key(block.duty.Validator), Root: s.network.Slashable(block.message), Signature: block.signature}
-	if !isBlock || block.block.Flaw != "" || !claim.True() {
+	if !isBlock || block.block.Flaw != "" || !s.validlySigned(block) {
 		return s.now()
 	}
+	if bid := block.block.Bid; bid != nil && bid.SelfBuilt {
+		return s.world.LandSelfBuilt(header, s.now)
+	}
 	return s.world.Land(header, s.now)
+}
+
+func (s *server) validlySigned(sub submission) bool {
+	root := s.network.Slashable(sub.message)
+	return ethspec.Claim{Key: s.registry.key(sub.duty.Validator), Root: root, Signature: sub.signature}.True()
 }

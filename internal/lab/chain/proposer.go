@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -59,6 +58,11 @@ func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
 	if p, told := s.prepared.latest[nodeValidator{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
 		return p.feeRecipient
 	}
+	return s.defaultRecipient(v)
+}
+
+// defaultRecipient returns whom a node pays that has not been told of a validator's fee recipient.
+func (s *server) defaultRecipient(v duty.ValidatorIndex) duty.Address {
 	if s.Plan.Preparation {
 		return nodeAddress
 	}
@@ -70,6 +74,9 @@ func (s *server) produceBlock(c *call) error {
 	q, err := s.blockQuery(c)
 	if err != nil {
 		return err
+	}
+	if s.world.underGloas(q.Slot) {
+		return badRequest(errors.New("this endpoint has no blocks of Gloas: use POST /eth/v4/validator/blocks"))
 	}
 	block, bait, err := c.view.Block(q)
 	if err != nil {
@@ -90,19 +97,11 @@ func (s *server) produceBlock(c *call) error {
 	c.Header().Set("Eth-Execution-Payload-Blinded", fmt.Sprint(blinded))
 	c.Header().Set("Eth-Execution-Payload-Value", "0")
 	c.Header().Set("Eth-Consensus-Block-Value", "0")
-	if strings.HasPrefix(c.request.Header.Get("Accept"), contentSSZ) {
-		encoded, err := data.MarshalSSZ()
-		if err == nil {
-			send(c, contentSSZ, encoded)
-		}
-		return err
-	}
-	return sendJSON(c, object{
+	return c.sendEncoded(data, object{
 		"version":                   s.forkName(q.Slot),
 		"execution_payload_blinded": blinded,
 		"execution_payload_value":   "0",
 		"consensus_block_value":     "0",
-		"data":                      data,
 	})
 }
 

@@ -29,7 +29,8 @@ type submission struct {
 type inbox struct {
 	submissions  []submission
 	syncMessages []extra
-	extras       []extra // the other kinds
+	extras       []extra           // the other kinds
+	envelopes    []record.Envelope // which the nodes have judged
 }
 
 // recorder judges and records submissions. Arriving submissions are only queued. The costly checks run after
@@ -40,6 +41,9 @@ type recorder struct {
 	network  ethspec.Network
 	onSlot   func(SlotStats, int)
 	chain    *duty.Chain
+	zero     time.Time // when measured slot 0 begins
+	offersOf func(proposal duty.Duty) []record.Offer
+	dir      string
 
 	queueMu  sync.Mutex
 	queue    inbox
@@ -58,6 +62,8 @@ type recorder struct {
 	committees  *record.Appender[record.Committee]
 	extras      *record.Appender[record.Extra]
 	blocks      *record.Appender[record.Block]
+	envelopes   *record.Appender[record.Envelope]
+	offers      *record.Appender[record.Offer]
 	failure     error // the first failed write
 
 	finish func() error // judges what is left and completes the files, once
@@ -67,10 +73,15 @@ type recorder struct {
 func (s *server) openRecorder(chain *duty.Chain) (*recorder, error) {
 	rec := &recorder{world: s.world, registry: s.registry, network: s.network, onSlot: s.OnSlot, chain: chain, rosters: map[duty.Slot]map[duty.Duty]time.Time{}}
 	rec.finish, rec.votePool = sync.OnceValue(rec.complete), s.world.NewVotePool()
+	rec.zero = chain.Start(s.world.first)
+	rec.offersOf = s.offersOf
+	rec.dir = s.Dir
 	return rec, errors.Join(
 		create(record.Slots, s.Dir, &rec.slots), create(record.Duties, s.Dir, &rec.duties), create(record.Submissions, s.Dir, &rec.submissions),
 		create(record.Committees, s.Dir, &rec.committees), create(record.Extras, s.Dir, &rec.extras), create(record.Blocks, s.Dir, &rec.blocks),
 		create(record.Imports, s.Dir, &rec.imports),
+		create(record.Envelopes, s.Dir, &rec.envelopes),
+		create(record.Offers, s.Dir, &rec.offers),
 	)
 }
 
@@ -119,6 +130,7 @@ func (rec *recorder) complete() error {
 	return errors.Join(
 		rec.failure, rec.recordImports(), rec.imports.Close(), rec.slots.Close(), rec.duties.Close(),
 		rec.submissions.Close(), rec.committees.Close(), rec.extras.Close(), rec.blocks.Close(),
+		rec.envelopes.Close(), rec.offers.Close(),
 	)
 }
 
@@ -127,13 +139,19 @@ func (rec *recorder) recordImports() error {
 	if rec.world.active.founders == 0 {
 		return nil
 	}
-	zeroMS := rec.chain.Start(rec.world.first).UnixMilli()
-	return rec.imports.Append(rec.world.Imports(rec.nextToClose(), zeroMS)...)
+	zeroMS := rec.zero.UnixMilli()
+	payloads, payloadImports := rec.world.Payloads(rec.nextToClose(), zeroMS)
+	return errors.Join(
+		rec.imports.Append(rec.world.Imports(rec.nextToClose(), zeroMS)...),
+		record.Payloads.Save(rec.dir, payloads),
+		record.PayloadImports.Save(rec.dir, payloadImports),
+	)
 }
 
 func (rec *recorder) judgeAndClose(in inbox, last duty.Slot) {
 	rec.judgeSubmissions(in.submissions)
 	rec.judgeExtras(append(in.syncMessages, in.extras...))
+	rec.failure = cmp.Or(rec.failure, rec.envelopes.Append(in.envelopes...))
 	for s := rec.nextToClose(); s <= last && rec.world.measured(s); s++ {
 		rec.closeSlot(s)
 	}
@@ -182,7 +200,12 @@ func (rec *recorder) nextToClose() duty.Slot { return rec.world.first + duty.Slo
 
 // land counts a validly signed submission towards its duty, and returns the verdict. Any head or target root will do.
 func (rec *recorder) land(s submission) string {
-	if s.at.UnixMilli() > rec.chain.DueAt(s.duty).UnixMilli() || s.duty.Slot < rec.nextToClose() {
+	times := rec.world.timesOf(s.duty.Slot)
+	due := times.deadline
+	if s.duty.Kind == duty.KindProposal {
+		due = times.proposalDeadline
+	}
+	if s.at.UnixMilli() > rec.zero.Add(due).UnixMilli() || s.duty.Slot < rec.nextToClose() {
 		return "late"
 	}
 	roster := rec.roster(s.duty.Slot)
@@ -206,7 +229,14 @@ func (rec *recorder) land(s submission) string {
 
 func (rec *recorder) wellFormed(m duty.Message) bool {
 	vote, isVote := m.(duty.Attestation)
-	return !isVote || vote.Index == 0 && vote.Target.Epoch == rec.world.epochOf(vote.Slot) && vote.Source.Epoch < vote.Target.Epoch
+	if !isVote {
+		return true
+	}
+	w := rec.world
+	// Under Gloas, index 1 says that an older head has its payload.
+	mayBeOne := w.underGloas(vote.Slot) && vote.Head != w.blockOf(vote.Slot).root
+	validIndex := vote.Index == 0 || vote.Index == 1 && mayBeOne
+	return validIndex && vote.Target.Epoch == w.epochOf(vote.Slot) && vote.Source.Epoch < vote.Target.Epoch
 }
 
 // roster returns what a slot owes, each with the moment at which it landed, or zero.
@@ -238,6 +268,9 @@ func (rec *recorder) closeSlot(s duty.Slot) {
 	var lines []record.Duty
 	for _, d := range owed {
 		kind, _ := record.KindOf(d.Kind)
+		if d.Kind == duty.KindProposal {
+			rec.failure = cmp.Or(rec.failure, rec.offers.Append(rec.offersOf(d)...))
+		}
 		// A scenario's record has the keys of its own validators only, so it leaves out the duties of any that join.
 		if founders := rec.world.active.founders; founders == 0 || int(d.Validator) < founders {
 			lines = append(lines, record.Duty{Kind: kind, Validator: d.Validator, Slot: s})

@@ -44,6 +44,7 @@ type server struct {
 	prepared   preparations
 	subscribed subscriptions
 	builder    builder
+	proposals  *proposals
 	baits      atomic.Int64
 	draft      record.ClusterDraft // until the start
 
@@ -62,6 +63,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.prepared.latest = map[nodeValidator]preparation{}
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
+	s.proposals = newProposals()
 	var err error
 	if s.registry, err = newRegistry(cfg, s.world.active); err != nil {
 		return err
@@ -103,7 +105,7 @@ func (s *server) settleEachSlot(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	for slot := s.world.first; s.sleepUntil(ctx, s.world.Start(slot)+s.world.deadline+parseGrace); slot++ {
+	for slot := s.world.first; s.sleepUntil(ctx, s.world.timesOf(slot).deadline+parseGrace); slot++ {
 		s.recorder.settle(slot)
 	}
 }
@@ -205,7 +207,8 @@ func (s *server) clusterFile() record.Cluster {
 		BlockKB:               cfg.Plan.BlockWithBlobsKB(),
 	}
 	for _, f := range s.network.Forks {
-		c.Forks = append(c.Forks, record.Fork{Fork: f, DeadlineMS: cfg.Plan.DeadlineMS})
+		times := cfg.Plan.TimesOf(s.world.number(s.world.firstSlotOf(f.Epoch)))
+		c.Forks = append(c.Forks, record.Fork{Fork: f, DeadlineMS: times.Deadline})
 	}
 	for _, v := range cfg.Cluster.Validators() {
 		operators := make([]uint32, len(v.Operators))

@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-var errNotJSON = &apiError{http.StatusUnsupportedMediaType, "send this as JSON"}
+var errNotJSON = &apiError{Code: http.StatusUnsupportedMediaType, Message: "send this as JSON"}
 
 func (s *server) submitAttestations(c *call) error {
 	if c.hasSSZ() {
@@ -30,15 +30,25 @@ func (s *server) submitAttestations(c *call) error {
 	return s.take(c, submissions...)
 }
 
-// submitBlock takes a full or a blinded block, whichever read reads.
-func (s *server) submitBlock(read func(body []byte, ssz bool) (submission, error)) func(*call) error {
-	return func(c *call) error {
-		block, err := read(c.body, c.hasSSZ())
-		if err != nil {
-			return badRequest(err)
-		}
-		return s.take(c, block)
+func (s *server) submitBlock(c *call) error {
+	if c.checkGloasHeader() == nil {
+		return s.submitGloasBlock(c)
 	}
+	return s.submitOlderBlock(c, s.readBlock)
+}
+
+func (s *server) submitBlindedBlock(c *call) error { return s.submitOlderBlock(c, s.readBlindedBlock) }
+
+// submitOlderBlock takes a full or a blinded block of a fork before Gloas, whichever read reads.
+func (s *server) submitOlderBlock(c *call, read func(body []byte, ssz bool) (submission, error)) error {
+	block, err := read(c.body, c.hasSSZ())
+	if err != nil {
+		return badRequest(err)
+	}
+	if s.world.underGloas(block.duty.Slot) {
+		return badRequest(errors.New("since Gloas, a block holds a bid, and no payload or header of one"))
+	}
+	return s.take(c, block)
 }
 
 func (s *server) readBlock(body []byte, ssz bool) (submission, error) {
@@ -51,7 +61,7 @@ func (s *server) readBlock(body []byte, ssz bool) (submission, error) {
 	}
 	b := signed.SignedBlock.Message
 	details := record.Block{FeeRecipient: duty.Address(b.Body.ExecutionPayload.FeeRecipient), Graffiti: b.Body.Graffiti, Blobs: len(b.Body.BlobKZGCommitments)}
-	if !s.world.hasItsBlobs(duty.Slot(b.Slot), &signed) {
+	if !s.world.areBlobsOf(duty.Slot(b.Slot), b.Body.BlobKZGCommitments, signed.Blobs, signed.KZGProofs) {
 		details.Flaw = "its blobs and proofs are not those of its commitments"
 	}
 	header := phase0.BeaconBlockHeader{Slot: b.Slot, ProposerIndex: b.ProposerIndex, ParentRoot: b.ParentRoot, StateRoot: b.StateRoot}

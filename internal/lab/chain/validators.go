@@ -89,7 +89,7 @@ func (s *server) validator(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	} else if !known {
-		return &apiError{http.StatusNotFound, "no such validator"}
+		return &apiError{Code: http.StatusNotFound, Message: "no such validator"}
 	}
 	return c.sendState(s.describeValidator(v, s.status(v, c.view.epoch())))
 }

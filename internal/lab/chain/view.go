@@ -80,7 +80,8 @@ func (v View) SyncDistance() duty.Slot {
 	return 0
 }
 
-// NextChange returns a later moment before which neither Head nor Down changes, unless one of our own blocks lands.
+// NextChange returns a later moment before which neither Head, the status of its payload nor Down changes.
+// That holds unless one of our own blocks or envelopes lands.
 func (v View) NextChange() time.Duration {
 	next := never
 	consider := func(t time.Duration) {
@@ -91,6 +92,7 @@ func (v View) NextChange() time.Duration {
 	for s := v.headSlot() + 1; s <= v.slot+1; s++ {
 		consider(v.world.readyAt(v.operator, v.world.blockOf(s)))
 	}
+	consider(v.world.payloadSeenAt(v.operator, v.head()))
 	for _, f := range v.world.faults[v.operator] {
 		consider(f.from)
 		consider(f.to)
@@ -105,6 +107,10 @@ func (v View) DependentRoot(kind duty.Kind, e duty.Epoch) duty.Root {
 		e++ // an epoch's proposers depend on the same block as the next one's attesters
 	}
 	latest := time.Duration(math.MinInt64)
+	// Under Gloas a validator signs this root. So a node that is back on the canonical chain must name the true one.
+	if v.world.plan.HasGloas() && !v.under(scenario.Fork) && !v.under(scenario.Bait) {
+		v.operator = faultlessNode
+	}
 	v.eachReorg(func(t time.Duration) {
 		if t <= v.at {
 			latest = max(latest, t)
@@ -131,12 +137,14 @@ func (v View) eachReorg(yield func(time.Duration)) {
 	}
 	if v.baits(scenario.BaitProposal) {
 		for offer := range time.Duration(offersPerDeadline) {
-			yield(w.Start(v.slot) + offer*w.offerInterval())
+			yield(w.Start(v.slot) + offer*w.offerInterval(v.slot))
 		}
 	}
 }
 
-func (w *World) offerInterval() time.Duration { return w.proposalDeadline / offersPerDeadline }
+func (w *World) offerInterval(s duty.Slot) time.Duration {
+	return (w.timesOf(s).proposalDeadline - w.Start(s)) / offersPerDeadline
+}
 
 // AttesterDuties returns some validators' duties in an epoch, past ones included. After a reshuffle a validator
 // may have none or several. The double bait asks all whose turn has passed to attest again in the current slot.
@@ -194,20 +202,24 @@ func (v View) Attestation(s duty.Slot) (data duty.Attestation, bait bool) {
 	head := w.rootOn(v.branch(), v.ancestor(s))
 	target := w.rootOn(v.branch(), v.ancestor(first))
 	source := w.Source(epoch)
+	index := v.payloadStatus(s)
 	// A bait overrides lateness and forks, so that all baited nodes offer the same.
 	if v.baits(scenario.BaitSurround) {
 		bait = true
 		head = w.Head(s)
 		target = w.Head(first)
+		index = 0
 		source = w.surroundingSource(epoch)
 	}
 	if v.baits(scenario.BaitDouble) {
 		bait = true
+		index = 0
 		head = w.root(baited, uint64(s))
 		target = w.root(baited, uint64(first))
 	}
 	return duty.Attestation{
 		Slot:   s,
+		Index:  index,
 		Head:   head,
 		Source: duty.Checkpoint{Epoch: source, Root: w.Head(w.firstSlotOf(source))},
 		Target: duty.Checkpoint{Epoch: epoch, Root: target},

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -27,11 +29,6 @@ type World struct {
 	first    duty.Slot
 	slot     time.Duration
 	perEpoch duty.Slot
-
-	// These count from a slot's start.
-	wait             time.Duration // for the block
-	deadline         time.Duration // of attestations
-	proposalDeadline time.Duration
 
 	reshuffles []time.Duration
 	noFinality []span             // no_finality
@@ -76,19 +73,18 @@ type draw struct {
 // NewWorld returns the world of a plan, which must not be changed afterwards.
 func NewWorld(plan *scenario.Plan) *World {
 	w := &World{
-		plan:             plan,
-		first:            duty.Slot(firstEpoch) * duty.Slot(plan.SlotsPerEpoch),
-		slot:             milliseconds(plan.SlotMS),
-		deadline:         milliseconds(plan.DeadlineMS),
-		wait:             milliseconds(plan.WaitMS()),
-		proposalDeadline: milliseconds(plan.ProposalDeadlineMS()),
-		answers:          answerCache{first: map[nodeSlot]cachedAnswer{}},
-		perEpoch:         duty.Slot(plan.SlotsPerEpoch),
-		faults:           map[uint32][]fault{},
-		draws:            map[shuffle]draw{},
-		active:           &activeSet{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
-		own:              ownBlocks{landed: map[duty.Slot]block{}, next: make(chan struct{})},
+		plan:     plan,
+		first:    duty.Slot(firstEpoch) * duty.Slot(plan.SlotsPerEpoch),
+		slot:     milliseconds(plan.SlotMS),
+		answers:  answerCache{first: map[nodeSlot]cachedAnswer{}},
+		perEpoch: duty.Slot(plan.SlotsPerEpoch),
+		faults:   map[uint32][]fault{},
+		draws:    map[shuffle]draw{},
+		active:   &activeSet{founders: len(plan.Committees), exits: map[duty.ValidatorIndex]duty.Epoch{}},
+		own:      ownBlocks{landed: map[duty.Slot]block{}, next: make(chan struct{})},
 	}
+	w.answers.payloads = map[nodeSlot]*gloas.PayloadAttestationData{}
+	w.own.envelopes = map[duty.Slot]time.Duration{}
 	for _, f := range plan.Faults {
 		w.add(f)
 	}
@@ -126,13 +122,13 @@ func (w *World) Chain(start time.Time, network duty.Network) *duty.Chain {
 		Genesis:               start.Add(w.Start(0)),
 		SlotLength:            w.slot,
 		SlotsPerEpoch:         uint64(w.perEpoch),
-		Deadline:              w.deadline,
+		Deadline:              milliseconds(w.plan.DeadlineMS),
 		GenesisForkVersion:    network.GenesisForkVersion,
 		CapellaVersion:        ethspec.CapellaVersion,
 		GenesisValidatorsRoot: network.GenesisValidatorsRoot,
 	}
 	if w.plan.EthereumTimes {
-		chain.ProposalDeadline = w.proposalDeadline
+		chain.ProposalDeadline = milliseconds(w.plan.ProposalDeadlineMS())
 	}
 	if w.plan.Aggregation {
 		chain.AggregatorsPerCommittee = ethspec.TargetAggregators
@@ -153,6 +149,9 @@ func (w *World) Chain(start time.Time, network duty.Network) *duty.Chain {
 
 func (w *World) forks() []ethspec.Fork {
 	forks := ethspec.Schedule(w.fulu())
+	if w.plan.HasGloas() {
+		forks = append(forks, ethspec.GloasFrom(firstEpoch+duty.Epoch(*w.plan.GloasEpoch)))
+	}
 	if w.plan.UnknownForkEpoch > 0 {
 		forks = append(forks, ethspec.Unknown(firstEpoch+duty.Epoch(w.plan.UnknownForkEpoch)))
 	}
@@ -169,6 +168,32 @@ func (w *World) fulu() duty.Epoch {
 // Start returns the moment at which a slot begins.
 func (w *World) Start(s duty.Slot) time.Duration {
 	return (time.Duration(s) - time.Duration(w.first)) * w.slot
+}
+
+// number counts a slot from measured slot 0, as a scenario does.
+func (w *World) number(s duty.Slot) int { return int(s) - int(w.first) }
+
+// slotTimes are the moments of one slot, in the world's time.
+type slotTimes struct {
+	waitEnd          time.Duration // for the block
+	proposalDeadline time.Duration
+	deadline         time.Duration // of attestations
+
+	// Under Gloas only.
+	payloadDeadline            time.Duration
+	payloadAttestationDeadline time.Duration
+}
+
+func (w *World) timesOf(s duty.Slot) slotTimes {
+	start := w.Start(s)
+	t := w.plan.TimesOf(w.number(s))
+	return slotTimes{
+		waitEnd:                    start + milliseconds(t.Wait),
+		proposalDeadline:           start + milliseconds(t.ProposalDeadline),
+		deadline:                   start + milliseconds(t.Deadline),
+		payloadDeadline:            start + milliseconds(t.PayloadDeadline),
+		payloadAttestationDeadline: start + milliseconds(t.PayloadAttestationDeadline),
+	}
 }
 
 // Source returns the epoch of the source checkpoint for votes in an epoch.

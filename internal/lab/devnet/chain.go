@@ -129,7 +129,7 @@ func slotLine(plan *scenario.Plan, slot chain.SlotStats, slashed int) string {
 	}
 	startMS, touched := int64(slot.Number)*plan.SlotMS, map[scenario.Action]int{}
 	for _, f := range plan.Faults {
-		if f.Touches(startMS, startMS+plan.DeadlineMS-1) {
+		if f.Touches(startMS, startMS+plan.TimesOf(slot.Number).Deadline-1) {
 			touched[f.Do]++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -28,6 +29,9 @@ func writeSelections(dir string, operators Range) error {
 	var orders []*order
 	network, signers := public.Network(), map[uint32][]*order{}
 	for _, c := range committees {
+		if c.Kind == ethspec.PayloadAttestation { // it has no aggregators
+			continue
+		}
 		root := network.Selection(c.Kind, c.Slot, c.Index)
 		digest := tbls.Hash(root[:])
 		for _, m := range c.Members {

@@ -36,6 +36,7 @@ var (
 	GenesisVersion = duty.Version{0x10, 0, 0, 0x38}
 	CapellaVersion = duty.Version{0x40, 0, 0, 0x38}
 	FuluVersion    = duty.Version{0x70, 0, 0, 0x38}
+	GloasVersion   = duty.Version{0x80, 0, 0, 0x38}
 )
 
 // Fork is one set of rules, and the epoch from which it holds.
@@ -45,7 +46,7 @@ type Fork struct {
 	Epoch   duty.Epoch   `json:"epoch"`
 }
 
-// Schedule returns the forks of a simulated chain. All before Fulu happened at genesis.
+// Schedule returns the forks of a simulated chain up to Fulu. All before Fulu happened at genesis.
 func Schedule(fulu duty.Epoch) []Fork {
 	return []Fork{
 		{"genesis", GenesisVersion, 0},
@@ -58,8 +59,8 @@ func Schedule(fulu duty.Epoch) []Fork {
 	}
 }
 
-// Unknown returns a fork after Fulu, whose rules no operator knows.
-func Unknown(from duty.Epoch) Fork { return Fork{"unknown", duty.Version{0x80, 0, 0, 0x38}, from} }
+// Unknown returns a later fork, whose rules no operator knows.
+func Unknown(from duty.Epoch) Fork { return Fork{"unknown", duty.Version{0x90, 0, 0, 0x38}, from} }
 
 // Network is what separates one chain's signatures from any other's.
 type Network struct {

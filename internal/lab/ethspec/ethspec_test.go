@@ -81,7 +81,8 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte(`{"message":{"aggregate":null,"contribution":null},"signature":"0x"}`))
 	f.Add([]byte(`null`))
 	f.Fuzz(func(_ *testing.T, signed []byte) {
-		for _, kind := range []Kind{SyncMessage, Aggregate, Contribution, Registration} {
+		kinds := []Kind{SyncMessage, Aggregate, Contribution, Registration, PayloadAttestation, Preferences, BuilderAuth}
+		for _, kind := range kinds {
 			_, _ = Network{SlotsPerEpoch: 1, Forks: Schedule(0)}.Read(kind, signed)
 		}
 	})

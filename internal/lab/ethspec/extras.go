@@ -32,6 +32,11 @@ const (
 	Aggregate    Kind = "aggregate"
 	Contribution Kind = "contribution"
 	Registration Kind = "registration"
+
+	// From Gloas on.
+	PayloadAttestation Kind = "payload_attestation"
+	Preferences        Kind = "proposer_preferences"
+	BuilderAuth        Kind = "builder_auth"
 )
 
 // Extra is what there is to judge in a signed message of one of those kinds.
@@ -52,8 +57,19 @@ type Extra struct {
 
 	// Of a registration.
 	Key          tbls.PublicKey
-	FeeRecipient duty.Address
+	FeeRecipient duty.Address // of preferences too
 	Timestamp    int64
+
+	// Of a payload attestation.
+	PayloadPresent bool
+	BlobsAvailable bool
+
+	// Of preferences.
+	DependentRoot duty.Root
+	GasTarget     uint64
+
+	// Of a builder auth.
+	BuilderURL string
 }
 
 // Member is a place in a beacon committee or a sync subnet.
@@ -121,6 +137,12 @@ func (n Network) Read(k Kind, signed []byte) (e Extra, err error) {
 		return read(signed, n.contribution)
 	case Registration:
 		return read(signed, n.registration)
+	case PayloadAttestation:
+		return read(signed, n.payloadAttestation)
+	case Preferences:
+		return read(signed, n.preferences)
+	case BuilderAuth:
+		return read(signed, n.builderAuth)
 	}
 	return e, fmt.Errorf("%.40q is no kind of extra duty", k)
 }
@@ -147,8 +169,12 @@ func (n Network) aggregate(signed *electra.SignedAggregateAndProof) (Extra, erro
 	if len(committees) != 1 {
 		return Extra{}, errors.New("an aggregate holds the votes of one committee")
 	}
+	root := RootOf(m)
+	if n.UnderGloas(slot) {
+		root = gloasAggregateRoot(m)
+	}
 	return Extra{
-		Kind: Aggregate, Root: n.SigningRoot(AggregateAndProof, n.epochOf(slot), RootOf(m)), Signature: tbls.Signature(signed.Signature),
+		Kind: Aggregate, Root: n.SigningRoot(AggregateAndProof, n.epochOf(slot), root), Signature: tbls.Signature(signed.Signature),
 		Slot: slot, Validator: duty.ValidatorIndex(m.AggregatorIndex), Head: duty.Root(votes.Data.BeaconBlockRoot),
 		Committee: uint64(committees[0]), Proof: tbls.Signature(m.SelectionProof),
 		Sum: Sum{

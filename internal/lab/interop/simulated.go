@@ -88,7 +88,7 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 func simulatedConfig(slot time.Duration) []byte {
 	config := fmt.Appendf(nil, "CONFIG_NAME: splitkey-devnet\nPRESET_BASE: mainnet\nSECONDS_PER_SLOT: %d\nSLOT_DURATION_MS: %d\n"+
 		"SLOTS_PER_EPOCH: %d\nEPOCHS_PER_SYNC_COMMITTEE_PERIOD: %d\nGLOAS_FORK_VERSION: %v\n",
-		slot/time.Second, slot.Milliseconds(), simulatedEpochSlots, devnet.OpenSyncPeriod, ethspec.Unknown(0).Version)
+		slot/time.Second, slot.Milliseconds(), simulatedEpochSlots, devnet.OpenSyncPeriod, ethspec.GloasVersion)
 	for i, f := range ethspec.Schedule(0) {
 		config = fmt.Appendf(config, "%s_FORK_VERSION: %v\n", strings.ToUpper(f.Name), f.Version)
 		if i > 0 {

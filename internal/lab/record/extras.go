@@ -16,9 +16,9 @@ const (
 	Blocks     Lines[Block]     = "blocks.jsonl"
 )
 
-// Committee is a beacon committee, or a subnet of the sync committee, in one measured slot.
+// Committee is a beacon committee, a subnet of the sync committee or a payload committee, in one measured slot.
 type Committee struct {
-	Kind    ethspec.Kind     `json:"kind"` // what its aggregators make: an aggregate or a contribution
+	Kind    ethspec.Kind     `json:"kind"` // an aggregate, a contribution or a payload attestation
 	Slot    duty.Slot        `json:"slot"`
 	Index   uint64           `json:"index"`
 	Length  int              `json:"length"`
@@ -35,12 +35,13 @@ type Selection struct {
 	Proof     tbls.Signature      `json:"proof"`
 }
 
-// Extra is a sync message, an aggregate, a contribution or a registration as it first reached the chain, refused or not.
+// Extra is a signed message that cannot be slashed, as it reached the chain, refused or not.
 type Extra struct {
 	AtMS       int64           `json:"at_ms"`
 	Kind       ethspec.Kind    `json:"kind"`
 	Signed     json.RawMessage `json:"signed"`               // in the Beacon API's JSON
 	Subscribed bool            `json:"subscribed,omitempty"` // some node had been asked to join the subnet for it
+	Flaw       string          `json:"flaw,omitempty"`       // why the node refused it at once
 	Verdict    string          `json:"verdict"`
 }
 
@@ -51,6 +52,7 @@ type Block struct {
 	Graffiti     duty.Root    `json:"graffiti"`
 	Blinded      bool         `json:"blinded"`
 	Blobs        int          `json:"blobs"`
+	Bid          *Bid         `json:"bid,omitempty"`  // under Gloas
 	Flaw         string       `json:"flaw,omitempty"` // why no network would take it
 }
 

@@ -48,7 +48,7 @@ type Cluster struct {
 	Slots                 int          `json:"slots"`
 	SlotMS                int64        `json:"slot_ms"`
 	SlotsPerEpoch         int          `json:"slots_per_epoch"`
-	DeadlineMS            int64        `json:"deadline_ms"`    // of attestations
+	DeadlineMS            int64        `json:"deadline_ms"`    // of attestations, before Gloas
 	EthereumTimes         bool         `json:"ethereum_times"` // proposals are due at half of that
 	MaxRTTMS              int64        `json:"max_rtt_ms"`
 	ForkVersion           duty.Version `json:"fork_version"`
@@ -115,10 +115,21 @@ func (c *Cluster) Network() ethspec.Network {
 func (c *Cluster) StartMS(s duty.Slot) int64 { return c.GenesisMS + int64(s)*c.SlotMS }
 
 // DueMS returns the deadline of a slot's attestations.
-func (c *Cluster) DueMS(s duty.Slot) int64 { return c.StartMS(s) + c.DeadlineMS }
+func (c *Cluster) DueMS(s duty.Slot) int64 { return c.StartMS(s) + c.deadlineIn(s) }
+
+// deadlineIn returns the deadline under a slot's fork.
+func (c *Cluster) deadlineIn(s duty.Slot) int64 {
+	deadline := c.DeadlineMS
+	for _, f := range c.Forks {
+		if f.Epoch <= duty.Epoch(s)/duty.Epoch(c.SlotsPerEpoch) {
+			deadline = f.DeadlineMS
+		}
+	}
+	return deadline
+}
 
 // WaitEndMS returns the moment at which attesters stop waiting for a slot's block.
-func (c *Cluster) WaitEndMS(s duty.Slot) int64 { return c.StartMS(s) + c.DeadlineMS/2 }
+func (c *Cluster) WaitEndMS(s duty.Slot) int64 { return c.StartMS(s) + c.deadlineIn(s)/2 }
 
 // DutyDueMS returns the deadline of a slot's duties of one kind.
 func (c *Cluster) DutyDueMS(k Kind, s duty.Slot) int64 {

@@ -78,6 +78,8 @@ type Report struct {
 
 	Extras *ExtrasReport `json:"extras,omitempty"` // none of them counts among the duties above
 
+	Gloas *GloasReport `json:"gloas,omitempty"`
+
 	CPUMSPerDuty float64 `json:"cpu_ms_per_duty"`
 	UnitsPerDuty float64 `json:"units_per_duty"`
 	Run

@@ -17,6 +17,8 @@ type Extras struct {
 	Blobs            int     `yaml:"blobs,omitempty"`              // in each block
 	FuluEpoch        int     `yaml:"fulu_epoch,omitempty"`         // measured epoch; Electra holds before it
 	UnknownForkEpoch int     `yaml:"unknown_fork_epoch,omitempty"` // measured epoch from which nothing may be signed
+
+	Gloas `yaml:",inline"`
 }
 
 // HasExtras reports whether any of the keys is set.
@@ -47,5 +49,6 @@ func (s *Scenario) checkExtras() error {
 		within("blobs", s.Blobs, 0, 21),
 		within("fulu_epoch", s.FuluEpoch, 0, maxSlots),
 		within("unknown_fork_epoch", s.UnknownForkEpoch, 0, maxSlots),
+		s.checkGloas(),
 	)
 }

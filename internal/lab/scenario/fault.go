@@ -112,8 +112,11 @@ const (
 	LieMixed      = "mixed"
 )
 
-// LieWrongTarget is the one value of `how` that is not among Lies.
-const LieWrongTarget = "wrong_target"
+// The values of `how` that are not among Lies.
+const (
+	LieWrongTarget = "wrong_target"
+	LieTakeFees    = "take_fees"
+)
 
 // Lies are the values of `how` that the simulation draws from. Their number and order are a part of what each of its seeds means.
 var Lies = []string{

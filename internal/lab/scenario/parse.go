@@ -74,7 +74,6 @@ func (s *Scenario) read(node *yaml.Node) error {
 	var sizes map[int]float64 // replaces the default, where decoding into that would merge
 	var network yaml.Node
 	var events []yaml.Node
-	var gloasEpoch *int
 	keys := fields{
 		"name": &s.Name, "seed": &s.Seed, "validators": &s.Validators, "operators": &s.Operators,
 		"committee_sizes": &sizes, "operator_skew": &s.OperatorSkew,
@@ -84,9 +83,10 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"block_ms": &s.BlockMS, "first_block_ms": &s.FirstBlockMS,
 		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
-		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "gloas_epoch": &gloasEpoch,
+		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects,
 	}
 	maps.Copy(keys, s.fields())
+	maps.Copy(keys, s.gloasFields())
 	given, err := keys.read(node)
 	if err != nil {
 		return err
@@ -96,9 +96,6 @@ func (s *Scenario) read(node *yaml.Node) error {
 			return errors.New("ethereum_times sets the deadlines: remove deadline_ms")
 		}
 		s.UseEthereumTimes()
-	}
-	if gloasEpoch != nil {
-		return notBuilt("gloas_epoch", "the Gloas fork")
 	}
 	if sizes != nil {
 		s.CommitteeSizes = sizes
@@ -113,11 +110,6 @@ func (s *Scenario) read(node *yaml.Node) error {
 		}
 	}
 	return nil
-}
-
-// notBuilt refuses a part of the scenario format that the devnet cannot run. To ignore that part would pass a run that was not asked for.
-func notBuilt(name, feature string) error {
-	return fmt.Errorf("%s asks for %s, which this devnet cannot run yet: remove it", name, feature)
 }
 
 func (n *Network) read(node *yaml.Node) error {

@@ -1,0 +1,222 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/builders"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// This file judges our proposals under Gloas: what goes before them, what follows them, and what they earn.
+
+// leastEarnedPercent is how much of the median honest member's offers the pool must earn.
+const leastEarnedPercent = 98
+
+// proposalTallies adds up the proposals of a run.
+type proposalTallies struct {
+	preferences, auths, envelopes tally
+
+	worstLossGwei uint64 // the most by which one block fell short of its offer
+}
+
+func (r *run) judgeGloasProposals() {
+	var sofar proposalTallies
+	for _, v := range r.validators {
+		v.committee = r.newCommittee(v.Operators) // to go through the run once more
+		r.checkEnvelopeRecipients(v)
+	}
+	for _, d := range r.duties {
+		if d.Kind == record.Proposal && r.network.UnderGloas(d.Slot) {
+			r.judgeGloasProposal(&sofar, d)
+		}
+	}
+	report := r.result.Report.Gloas
+	report.Preferences = r.judgeKind("proposer preferences", &sofar.preferences)
+	report.BuilderAuths = r.judgeKind("builder auths", &sofar.auths)
+	report.Envelopes = sofar.envelopes.figures()
+	r.checkShareLanded(UnrevealedPayload, "eligible envelopes", sofar.envelopes.eligible)
+	r.checkShareLanded(UnrevealedPayload, "stressed envelopes", sofar.envelopes.stressed)
+	r.checkEarnings(sofar.worstLossGwei)
+}
+
+func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
+	v := r.byIndex[d.Validator]
+	conditions := r.advance(&v.committee, d.Slot)
+	class := r.classify(d, v.Operators, conditions)
+	couldPrepare := troubled(conditions) <= tolerance(v.Operators) && r.ableBefore(v, d.Slot)
+	r.judgePreferences(&sofar.preferences, v, d.Slot, couldPrepare, troubled(conditions) > 0)
+	r.judgeAuths(&sofar.auths, v, d.Slot, couldPrepare, troubled(conditions) > 0)
+
+	report := r.result.Report.Gloas
+	counts := class.Eligible && couldPrepare && !v.outnumbered()
+	landed, latency := r.landing(v, d)
+	if landed == nil {
+		if counts {
+			report.MissedGwei += r.medianOffer(v, d.Slot, conditions)
+		}
+		return
+	}
+	block := r.blocks[landed.Root()]
+	if block.Bid == nil {
+		r.find(KeysAndRecord, "The record lacks the bid in validator %d's block of slot %d.", v.Index, d.Slot)
+		return
+	}
+	var earned uint64
+	switch bid := block.Bid; {
+	case bid.SelfBuilt:
+		landedMS := r.cluster.StartMS(d.Slot) + latency
+		envelope := r.judgeEnvelope(&sofar.envelopes, v, d.Slot, block.Root, landedMS, class.Eligible)
+		if envelope != nil && envelope.FeeRecipient == v.FeeRecipient {
+			earned = envelope.Gwei
+		}
+	case block.FeeRecipient != v.FeeRecipient:
+		// checkBlocks has found it.
+	case bid.PaymentMade:
+		earned = bid.Gwei + bid.PaymentGwei
+	case bid.PaymentGwei > 0 && bid.Builder < uint64(r.scenario.BuildersListed()):
+		counts = false // the pool chose to trust this builder, which then kept its payload back
+	default:
+		earned = bid.Gwei
+	}
+	if !counts {
+		return
+	}
+	if block.Bid.SelfBuilt {
+		report.SelfBuiltBlocks++
+	} else {
+		report.BuilderBlocks++
+	}
+	offered := r.medianOffer(v, d.Slot, conditions)
+	report.EarnedGwei += earned
+	report.OfferedGwei += offered
+	sofar.worstLossGwei = max(sofar.worstLossGwei, offered-min(earned, offered))
+}
+
+// ableBefore reports whether a committee could sign in the slot before a proposal, and had known of that proposal.
+func (r *run) ableBefore(v *validator, s duty.Slot) bool {
+	if s == r.cluster.FirstSlot {
+		return false
+	}
+	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
+		return f.Do == scenario.Reshuffle && r.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= r.cluster.DueMS(s)
+	})
+	return !redrawn && troubled(r.conditions(v.Operators, s-1)) <= tolerance(v.Operators)
+}
+
+func (r *run) judgePreferences(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {
+	latency := int64(never)
+	for _, a := range r.preparations[extraDuty{committeeID{ethspec.Preferences, s, 0}, v.Index}] {
+		if a.FeeRecipient == v.FeeRecipient && a.atMS < r.cluster.StartMS(s) {
+			latency = 0
+		}
+		if a.FeeRecipient != v.FeeRecipient && !v.outnumbered() {
+			r.find(WrongBlock, "Validator %d asked builders to pay %v in slot %d, not %v.",
+				v.Index, a.FeeRecipient, s, v.FeeRecipient)
+		}
+	}
+	sofar.add(eligible, stressed, latency)
+}
+
+// judgeAuths wants each listed builder to have had a valid auth while the proposal could still be made.
+func (r *run) judgeAuths(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {
+	auths := r.preparations[extraDuty{committeeID{ethspec.BuilderAuth, s, 0}, v.Index}]
+	for b := range builders.Builder(r.scenario.BuildersListed()) {
+		latency := int64(never)
+		inTime := func(a arrival) bool {
+			return b.Answers(a.BuilderURL) && a.atMS <= r.cluster.DutyDueMS(record.Proposal, s)
+		}
+		if slices.ContainsFunc(auths, inTime) {
+			latency = 0
+		}
+		sofar.add(eligible, stressed, latency)
+	}
+}
+
+// revealed returns the first envelope of a block that a node took, and that has the proposer's signature, or nil.
+func (r *run) revealed(v *validator, s duty.Slot, block duty.Root) (first *record.Envelope) {
+	for _, e := range r.envelopes[block] {
+		if e.Flaw != "" || first != nil && first.AtMS <= e.AtMS {
+			continue
+		}
+		if (ethspec.Claim{Key: v.PublicKey, Root: r.network.Envelope(s, e.Root), Signature: e.Signature}).True() {
+			first = &e
+		}
+	}
+	return first
+}
+
+// judgeEnvelope returns the envelope of a self-built block that landed, or nil if it was not revealed in time.
+// It is eligible if its block was, and at most f members had a fault before its deadline.
+func (r *run) judgeEnvelope(
+	sofar *tally, v *validator, s duty.Slot, block duty.Root, landedMS int64, blockEligible bool,
+) *record.Envelope {
+	due := r.payloadDueMS(s)
+	conditions := r.conditionsUntil(v.Operators, r.advance(&v.committee, s), s, due)
+	eligible := blockEligible && troubled(conditions) <= tolerance(v.Operators)
+	envelope := r.revealed(v, s, block)
+	if envelope != nil && envelope.AtMS < due {
+		sofar.add(eligible, troubled(conditions) > 0, max(envelope.AtMS-landedMS, 0))
+		return envelope
+	}
+	sofar.add(eligible, troubled(conditions) > 0, never)
+	if eligible && len(r.result.Missed) < missedShown {
+		d := record.Duty{Kind: "envelope", Validator: v.Index, Slot: s}
+		r.result.Missed = append(r.result.Missed, r.describeMiss(v, d, conditions, "was not revealed in time"))
+	}
+	return nil
+}
+
+// checkEnvelopeRecipients checks whom a validator's self-built payloads pay. Their bids need not tell the truth.
+func (r *run) checkEnvelopeRecipients(v *validator) {
+	for _, s := range v.submissions {
+		header, isBlock := s.message.(duty.Header)
+		if !isBlock || v.outnumbered() {
+			continue
+		}
+		if e := r.revealed(v, header.Slot, header.Root()); e != nil && e.FeeRecipient != v.FeeRecipient {
+			r.result.Report.Gloas.PaidOthers++
+			r.find(WrongBlock, "Validator %d's payload of slot %d pays %v, not %v.",
+				v.Index, header.Slot, e.FeeRecipient, v.FeeRecipient)
+		}
+	}
+}
+
+// medianOffer returns the median of what the nodes of the healthy, honest members had to offer for a slot.
+func (r *run) medianOffer(v *validator, s duty.Slot, conditions []condition) uint64 {
+	var offers []uint64
+	for k, id := range v.Operators {
+		gwei, recorded := r.offers[nodeSlot{id, s}]
+		if !recorded {
+			r.find(KeysAndRecord, "The record lacks operator %d's offer for slot %d.", id, s)
+		}
+		if conditions[k] != faulty && !r.byzantine[id] {
+			offers = append(offers, gwei)
+		}
+	}
+	if len(offers) == 0 {
+		return 0
+	}
+	slices.Sort(offers)
+	return (offers[(len(offers)-1)/2] + offers[len(offers)/2]) / 2
+}
+
+// checkEarnings applies only where there is something to lose: where builders bid, or a liar wants the fees.
+// Like rule 4, it forgives the worst block of a run that has under 100.
+func (r *run) checkEarnings(worstLossGwei uint64) {
+	takesFees := func(f scenario.Fault) bool { return f.How == scenario.LieTakeFees }
+	if r.scenario.BuilderShare == 0 && !slices.ContainsFunc(r.result.Faults, takesFees) {
+		return
+	}
+	report := r.result.Report.Gloas
+	earned := report.EarnedGwei
+	if report.BuilderBlocks+report.SelfBuiltBlocks < 100 {
+		earned += worstLossGwei
+	}
+	if 100*float64(earned) < leastEarnedPercent*float64(report.OfferedGwei) {
+		r.find(LostFees, "The pool earned %d of the %d Gwei that its median honest members were offered, "+
+			"which is under %d%%.", report.EarnedGwei, report.OfferedGwei, leastEarnedPercent)
+	}
+}

@@ -1,0 +1,206 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/builders"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// This file takes in our blocks and envelopes under Gloas. A node checks both before it answers.
+
+// publishedBlock is a valid block of ours, and which nodes have it.
+type publishedBlock struct {
+	header duty.Header
+	bid    *gloas.ExecutionPayloadBid
+	came   time.Duration
+	sentTo map[uint32]bool // these nodes need not wait for gossip
+}
+
+func (s *server) submitGloasBlock(c *call) error {
+	var signed gloas.SignedBeaconBlock
+	if err := decode(c.body, c.hasSSZ(), &signed); err != nil {
+		return badRequest(err)
+	}
+	b := signed.Message
+	if b == nil || b.Body == nil || b.Body.SignedExecutionPayloadBid == nil ||
+		b.Body.SignedExecutionPayloadBid.Message == nil {
+		return badRequest(errors.New("the block has no bid"))
+	}
+	bid := b.Body.SignedExecutionPayloadBid.Message
+	details := record.Block{
+		FeeRecipient: duty.Address(bid.FeeRecipient),
+		Graffiti:     b.Body.Graffiti,
+		Blobs:        len(bid.BlobKZGCommitments),
+		Bid:          s.describeBid(bid),
+		Flaw:         s.world.bidFlaw(s.network, b),
+	}
+	outline := phase0.BeaconBlockHeader{
+		Slot:          b.Slot,
+		ProposerIndex: b.ProposerIndex,
+		ParentRoot:    b.ParentRoot,
+		StateRoot:     b.StateRoot,
+	}
+	block := proposalOf(outline, ethspec.RootOf(b.Body), signed.Signature, details)
+	if err := s.take(c, block); err != nil {
+		return err
+	}
+	if details.Flaw != "" {
+		return badRequest(fmt.Errorf("invalid block: %s", details.Flaw))
+	}
+	if !s.validlySigned(block) {
+		return badRequest(errors.New("invalid block: the signature is not its proposer's"))
+	}
+	s.proposals.publish(c.view, block.message.(duty.Header), bid)
+	return nil
+}
+
+func (s *server) describeBid(bid *gloas.ExecutionPayloadBid) *record.Bid {
+	described := &record.Bid{
+		SelfBuilt:   bid.BuilderIndex == ethspec.SelfBuild,
+		Gwei:        uint64(bid.Value),
+		PaymentGwei: uint64(bid.ExecutionPayment),
+	}
+	if !described.SelfBuilt {
+		described.Builder = uint64(bid.BuilderIndex)
+		honest := builders.Builder(bid.BuilderIndex) < builders.Thief
+		described.PaymentMade = honest && !s.world.withholds(duty.Slot(bid.Slot))
+	}
+	return described
+}
+
+func (p *proposals) publish(view View, header duty.Header, bid *gloas.ExecutionPayloadBid) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	root := header.Root()
+	if p.published[root] == nil {
+		p.published[root] = &publishedBlock{header, bid, view.at, map[uint32]bool{}}
+	}
+	p.published[root].sentTo[view.operator] = true
+}
+
+// blockAt returns a block of ours if a node has it, from its own operator or by gossip. Otherwise it returns nil.
+func (p *proposals) blockAt(view View, root duty.Root) *publishedBlock {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	b := p.published[root]
+	if b == nil || b.sentTo[view.operator] {
+		return b
+	}
+	if view.world.readyAt(view.operator, block{slot: b.header.Slot, came: b.came}) > view.at {
+		return nil
+	}
+	return b
+}
+
+func (p *proposals) worthOf(payload *gloas.ExecutionPayload) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.payloadGwei[payload.BlockHash]
+}
+
+func (s *server) submitEnvelope(c *call) error {
+	if err := c.checkGloasHeader(); err != nil {
+		return err
+	}
+	contents, err := s.readEnvelope(c)
+	if err != nil {
+		return badRequest(err)
+	}
+	envelope := contents.SignedExecutionPayloadEnvelope.Message
+	line := record.Envelope{
+		AtMS:         s.start.Add(c.view.at).UnixMilli(),
+		Block:        duty.Root(envelope.BeaconBlockRoot),
+		Root:         ethspec.RootOf(envelope),
+		Signature:    tbls.Signature(contents.SignedExecutionPayloadEnvelope.Signature),
+		FeeRecipient: duty.Address(envelope.Payload.FeeRecipient),
+		Gwei:         s.proposals.worthOf(envelope.Payload),
+		Blobs:        len(contents.Blobs),
+	}
+	line.Flaw = s.envelopeFlaw(s.proposals.blockAt(c.view, line.Block), contents, line)
+	if err := s.recorder.receive(func(q *inbox) { q.envelopes = append(q.envelopes, line) }); err != nil {
+		return err
+	}
+	if line.Flaw != "" {
+		return badRequest(fmt.Errorf("invalid envelope: %s", line.Flaw))
+	}
+	s.world.Reveal(duty.Slot(envelope.Payload.SlotNumber), line.Block, s.now)
+	return nil
+}
+
+// readEnvelope reads an envelope with its blobs. Only the node that built it can add them to one that has none.
+func (s *server) readEnvelope(c *call) (*apigloas.SignedExecutionPayloadEnvelopeContents, error) {
+	withBlobs, err := strconv.ParseBool(c.request.Header.Get("Eth-Blob-Data-Included"))
+	if err != nil {
+		return nil, errors.New("the header Eth-Blob-Data-Included must be true or false")
+	}
+	contents := new(apigloas.SignedExecutionPayloadEnvelopeContents)
+	if withBlobs {
+		err = decode(c.body, c.hasSSZ(), contents)
+	} else {
+		contents.SignedExecutionPayloadEnvelope = new(gloas.SignedExecutionPayloadEnvelope)
+		err = decode(c.body, c.hasSSZ(), contents.SignedExecutionPayloadEnvelope)
+	}
+	if err != nil {
+		return nil, err
+	}
+	signed := contents.SignedExecutionPayloadEnvelope
+	if signed == nil || signed.Message == nil || signed.Message.Payload == nil ||
+		signed.Message.ExecutionRequests == nil {
+		return nil, errors.New("the envelope has no payload, or no execution requests")
+	}
+	if withBlobs {
+		return contents, nil
+	}
+	built := s.proposals.cached(c.view, duty.Root(signed.Message.BeaconBlockRoot))
+	if built == nil {
+		return nil, errors.New("the node did not build that block, so it has no blobs to add")
+	}
+	contents.Blobs = built.Blobs
+	contents.KZGProofs = built.KZGProofs
+	return contents, nil
+}
+
+// envelopeFlaw returns why a node refuses an envelope, or "". b is nil if the node lacks the envelope's block.
+func (s *server) envelopeFlaw(
+	b *publishedBlock, contents *apigloas.SignedExecutionPayloadEnvelopeContents, line record.Envelope,
+) string {
+	if b == nil {
+		return "the node does not have its block"
+	}
+	envelope := contents.SignedExecutionPayloadEnvelope.Message
+	payload := envelope.Payload
+	slot := b.header.Slot
+	signature := ethspec.Claim{
+		Key:       s.registry.key(b.header.Proposer),
+		Root:      s.network.Envelope(slot, line.Root),
+		Signature: line.Signature,
+	}
+	switch {
+	case envelope.BuilderIndex != ethspec.SelfBuild || b.bid.BuilderIndex != ethspec.SelfBuild:
+		return "it or its block is not self-built"
+	case duty.Slot(payload.SlotNumber) != slot || envelope.ParentBeaconBlockRoot != b.bid.ParentBlockRoot:
+		return "its slot or parent is not its block's"
+	case payload.BlockHash != b.bid.BlockHash || payload.ParentHash != b.bid.ParentBlockHash,
+		payload.GasLimit != b.bid.GasLimit || payload.PrevRandao != b.bid.PrevRandao,
+		ethspec.RootOf(envelope.ExecutionRequests) != duty.Root(b.bid.ExecutionRequestsRoot):
+		return "its payload is not the one that the bid names"
+	case builders.BlockHash(payload) != payload.BlockHash:
+		return "its payload does not have the block hash that it claims"
+	case !s.world.areBlobsOf(slot, b.bid.BlobKZGCommitments, contents.Blobs, contents.KZGProofs):
+		return "its blobs and proofs are not those of the bid's commitments"
+	case !signature.True():
+		return "the signature is not its proposer's"
+	}
+	return ""
+}

@@ -1,0 +1,264 @@
+package chain
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/builders"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// proposals is what the nodes remember of our proposals under Gloas.
+type proposals struct {
+	mu          sync.Mutex
+	preferences map[preferenceKey]ethspec.Extra // gossip takes them to every node and builder
+	asked       map[nodeSlot]time.Duration      // when each node was first asked for a slot's block
+	payloadGwei map[phase0.Hash32]uint64        // what each payload that a node built pays
+	published   map[duty.Root]*publishedBlock   // the valid blocks
+
+	// Each node's latest self-built block. It is kept until a node builds for a later slot.
+	built map[nodeSlot]*apigloas.BlockContents
+}
+
+type preferenceKey struct {
+	slot          duty.Slot
+	dependentRoot duty.Root
+}
+
+func newProposals() *proposals {
+	return &proposals{
+		preferences: map[preferenceKey]ethspec.Extra{},
+		asked:       map[nodeSlot]time.Duration{},
+		payloadGwei: map[phase0.Hash32]uint64{},
+		published:   map[duty.Root]*publishedBlock{},
+		built:       map[nodeSlot]*apigloas.BlockContents{},
+	}
+}
+
+// preferenceKey returns the name of the preferences that hold for a slot on this node's chain.
+func (v View) preferenceKey(s duty.Slot) preferenceKey {
+	return preferenceKey{s, v.DependentRoot(duty.KindAttestation, v.world.epochOf(s))}
+}
+
+// hearPreferences applies the rules of gossip, and returns why they refuse the preferences, or "".
+// The first valid preferences for a slot and a dependent root stand. A repeat of them is no error.
+func (s *server) hearPreferences(view View, e ethspec.Extra) string {
+	proposal, ours := s.world.proposal(e.Slot, view.at)
+	key := view.preferenceKey(e.Slot)
+	switch {
+	case e.Slot <= view.slot:
+		return "the proposal's slot has begun"
+	case s.world.epochOf(e.Slot) > view.epoch()+1:
+		return "the proposal is later than the next epoch"
+	case e.DependentRoot != key.dependentRoot:
+		return "the proposal's epoch does not depend on that root"
+	case !ours || proposal.Validator != e.Validator:
+		return "that validator does not propose in that slot"
+	case !(ethspec.Claim{Key: s.registry.key(e.Validator), Root: e.Root, Signature: e.Signature}).True():
+		return "the signature is not that validator's"
+	}
+	s.proposals.mu.Lock()
+	defer s.proposals.mu.Unlock()
+	if first, heard := s.proposals.preferences[key]; heard && first.Root != e.Root {
+		return "other preferences for that slot came first"
+	}
+	s.proposals.preferences[key] = e
+	return ""
+}
+
+// noteRequest notes that a node was asked for a slot's block, and returns the preferences that hold for that block.
+func (p *proposals) noteRequest(view View, s duty.Slot) (preferences ethspec.Extra, heard bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, asked := p.asked[nodeSlot{view.operator, s}]; !asked {
+		p.asked[nodeSlot{view.operator, s}] = view.at
+	}
+	preferences, heard = p.preferences[view.preferenceKey(s)]
+	return preferences, heard
+}
+
+func (p *proposals) keepBuilt(operator uint32, contents *apigloas.BlockContents, gwei uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	slot := duty.Slot(contents.Block.Slot)
+	maps.DeleteFunc(p.built, func(old nodeSlot, _ *apigloas.BlockContents) bool { return old.slot < slot })
+	p.built[nodeSlot{operator, slot}] = contents
+	p.payloadGwei[contents.ExecutionPayloadEnvelope.Payload.BlockHash] = gwei
+}
+
+// cached returns what a node built for the current slot, if that is the block with this root. Otherwise it returns nil.
+func (p *proposals) cached(view View, block duty.Root) *apigloas.BlockContents {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	contents := p.built[nodeSlot{view.operator, view.slot}]
+	if contents == nil || duty.Root(contents.ExecutionPayloadEnvelope.BeaconBlockRoot) != block {
+		return nil
+	}
+	return contents
+}
+
+// produceGloasBlock takes the best offer that the node has when it is asked, and answers build_ms later.
+// Without the proposer's preferences no builder bids, and the node's own payload pays whom the node was set up with.
+func (s *server) produceGloasBlock(c *call) error {
+	q, err := s.blockQuery(c)
+	if err != nil {
+		return err
+	}
+	if !s.world.underGloas(q.Slot) {
+		return errBeforeGloas
+	}
+	includePayload, err := strconv.ParseBool(c.request.URL.Query().Get("include_payload"))
+	if err != nil {
+		return badRequest(errors.New("include_payload must be true or false"))
+	}
+	market, err := s.readMarket(c, q)
+	if err != nil {
+		return err
+	}
+	preferences, heard := s.proposals.noteRequest(c.view, q.Slot)
+	q.FeeRecipient = preferences.FeeRecipient
+	if !heard {
+		q.FeeRecipient = s.defaultRecipient(q.Proposer)
+		market = Market{}
+	}
+	offer := c.view.BestOffer(q.Slot, market)
+	contents, bait := c.view.GloasBlock(q, GloasOrder{s.network, offer, preferences.GasTarget})
+	if _, err := s.whenUp(c.request.Context(), c.view.operator, c.view.at+milliseconds(s.Plan.BuildMS)); err != nil {
+		return err
+	}
+	s.countBait(bait)
+	if offer.SelfBuilt {
+		s.proposals.keepBuilt(c.view.operator, contents, offer.Gwei)
+	}
+
+	included := includePayload && offer.SelfBuilt
+	wei := weigh(offer.Gwei, 1e9).String() // like Prysm, it leaves out the execution payment
+	c.Header().Set(versionHeader, ethspec.Gloas)
+	c.Header().Set("Eth-Execution-Payload-Included", fmt.Sprint(included))
+	c.Header().Set("Eth-Execution-Payload-Value", wei)
+	c.Header().Set("Eth-Consensus-Block-Value", "0")
+	if offer.Direct {
+		c.Header().Set("Eth-Builder-Url", offer.Builder.URL())
+	}
+	fields := object{
+		"version":                    ethspec.Gloas,
+		"execution_payload_included": included,
+		"execution_payload_value":    wei,
+		"consensus_block_value":      "0",
+	}
+	if included {
+		return c.sendEncoded(contents, fields)
+	}
+	return c.sendEncoded(contents.Block, fields)
+}
+
+// readMarket reads a request's builder configuration, and records its auths.
+// A builder that refuses its auth just does not bid. As on a real node, the client hears nothing of that.
+func (s *server) readMarket(c *call, q duty.Query) (Market, error) {
+	var config gloas.BuilderConfig
+	if err := decode(c.body, c.hasSSZ(), &config); err != nil {
+		return Market{}, badRequest(fmt.Errorf("the builder configuration: %w", err))
+	}
+	market := Market{
+		Gossip: &Terms{MinBidGwei: uint64(config.MinBid), BoostPercent: config.BuilderBoostFactor},
+		Direct: map[builders.Builder]Terms{},
+	}
+	var auths []extra
+	for _, entry := range config.Builders {
+		if entry == nil {
+			continue
+		}
+		signed, err := json.Marshal(entry.Auth)
+		if err != nil {
+			return Market{}, badRequest(err)
+		}
+		auth, err := s.network.Read(ethspec.BuilderAuth, signed)
+		if err != nil {
+			return Market{}, badRequest(err)
+		}
+		auth.Validator = q.Proposer
+		builder, flaw := s.askBuilder(entry, auth, q)
+		auths = append(auths, extra{Extra: auth, signed: signed, at: s.start.Add(c.view.at), flaw: flaw})
+		keys := entry.BuilderPubkeys
+		if flaw == "" && (len(keys) == 0 || slices.Contains(keys, phase0.BLSPubKey(builder.Key()))) {
+			market.Direct[builder] = Terms{
+				MinBidGwei:     uint64(entry.MinBid),
+				MaxPaymentGwei: uint64(entry.MaxExecutionPayment),
+				BoostPercent:   entry.BuilderBoostFactor,
+			}
+		}
+	}
+	return market, s.recorder.receive(func(q *inbox) { q.extras = append(q.extras, auths...) })
+}
+
+// askBuilder returns the builder at an entry's URL, or else why no builder answers.
+func (s *server) askBuilder(entry *gloas.BuilderEntry, auth ethspec.Extra, q duty.Query) (builders.Builder, string) {
+	for b := range builders.Thief {
+		if string(entry.URL) != b.URL() {
+			continue
+		}
+		if !b.Answers(auth.BuilderURL) || auth.Slot != q.Slot {
+			return b, "it is for another builder or slot"
+		}
+		if !(ethspec.Claim{Key: s.registry.key(q.Proposer), Root: auth.Root, Signature: auth.Signature}).True() {
+			return b, "the signature is not the proposer's"
+		}
+		return b, ""
+	}
+	return 0, "no builder has that URL"
+}
+
+func (s *server) cachedEnvelope(c *call) error {
+	slot, err := c.number("slot")
+	if err != nil {
+		return err
+	}
+	var root duty.Root
+	if err := root.UnmarshalText([]byte(c.request.PathValue("block"))); err != nil {
+		return badRequest(err)
+	}
+	contents := s.proposals.cached(c.view, root)
+	if contents == nil || duty.Slot(slot) != c.view.slot {
+		return &apiError{Code: http.StatusNotFound, Message: "the node has not built that block in the current slot"}
+	}
+	c.Header().Set(versionHeader, ethspec.Gloas)
+	return c.sendEncoded(contents.ExecutionPayloadEnvelope, object{"version": ethspec.Gloas})
+}
+
+// offersOf returns the most that each member's node could have earned with a slot's proposal.
+func (s *server) offersOf(proposal duty.Duty) []record.Offer {
+	v := s.Cluster.Validator(proposal.Validator)
+	if v == nil || !s.world.underGloas(proposal.Slot) {
+		return nil
+	}
+	s.proposals.mu.Lock()
+	defer s.proposals.mu.Unlock()
+	var offers []record.Offer
+	for _, id := range v.Operators {
+		at, asked := s.proposals.asked[nodeSlot{uint32(id), proposal.Slot}]
+		if !asked {
+			at = s.world.Start(proposal.Slot)
+		}
+		best := s.world.View(uint32(id), at).BestOffer(proposal.Slot, s.world.PoolsMarket())
+		offers = append(offers, record.Offer{
+			Slot:     proposal.Slot,
+			Operator: uint32(id),
+			AtMS:     s.start.Add(at).UnixMilli(),
+			Gwei:     best.Gwei + best.PaymentGwei,
+		})
+	}
+	return offers
+}
