@@ -70,7 +70,7 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
 // A block is judged by the query alone, and so only once.
 func (a *agreement) see(view duty.View) {
-	changed := a.id.Kind.WaitsForHead() && view != a.view
+	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
 	if changed {
 		a.misfit = nil
@@ -141,7 +141,7 @@ func (a *agreement) decision() duty.Value {
 // relay sends what consensus has to say.
 func (a *agreement) relay(out []qbft.Outgoing) {
 	for _, o := range out {
-		frame := &wire.Consensus{Instance: a.id, Message: o.Message}
+		frame := &wire.Consensus{Instance: a.id, Message: o.Message, Delays: a.meters.delays()}
 		if o.To == qbft.Everyone {
 			a.broadcast(a.committee.Members, frame)
 		} else {

@@ -5,6 +5,7 @@
 // The [Engine] follows the slots, and makes a task for each committee and kind of duty. The work is in its parts:
 //
 //   - an agreement runs one task's consensus, and its roundTimer gives up on a leader;
+//   - a tripMeter measures the round trip to one peer, for those timers;
 //   - a collector turns one task's partials into signatures;
 //   - the inbox holds the frames that come before their task is ready;
 //   - permission.go answers the question "may we act now?" for all of them.
@@ -52,7 +53,9 @@ type Engine struct {
 	duties   map[duty.Slot][]duty.Duty
 	listed   map[dutyList]bool       // for State alone
 	proofs   map[turn]tbls.Signature // from early selections
+	auths    map[builderTurn]tbls.Signature
 	head     Head
+	payload  PayloadStatus // the node's latest word on a payload
 	heads    headLog
 	lastData duty.Attestation // the beacon node's latest attestation data
 	slot     *slot            // nil before genesis
@@ -75,6 +78,7 @@ type peer struct {
 	account      account   // of the peer's frames in the inbox
 	suspectUntil duty.Slot // the peer sent a bad partial, so its partials are used last until this slot
 	clock        peerClock
+	meter        tripMeter
 }
 
 // New returns an engine, which signs nothing until the beacon nodes' clocks have placed its start.
@@ -88,6 +92,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		duties:  map[duty.Slot][]duty.Duty{},
 		listed:  map[dutyList]bool{},
 		proofs:  map[turn]tbls.Signature{},
+		auths:   map[builderTurn]tbls.Signature{},
 		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
 	e.recovery = recovery.New(recovery.Config{
@@ -111,6 +116,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.onFrame(event)
 	case Head:
 		e.onHead(event)
+	case PayloadStatus:
+		e.onPayloadStatus(event)
 	case ClocksRead:
 		e.onClocksRead(event)
 	case PlansSaved:
@@ -158,7 +165,8 @@ func (e *Engine) takeUpSettings(s duty.Slot) {
 		e.nextSettings = nil
 	}
 	e.AttestationWait = cmp.Or(e.poolsWait(s), e.ownWait)
-	e.recovery.AskAfter = e.askAfter()
+	e.recovery.AskAfter = e.Chain.Hasten(e.askAfter(), s)
+	e.AttestationWait = e.Chain.Hasten(e.AttestationWait, s)
 }
 
 // poolsWait returns how long the pools of a slot's duties want us to wait for its block, or zero if none has said.
@@ -199,8 +207,10 @@ func (e *Engine) onFrame(r Received) {
 		return
 	}
 	from.clock.note(sent.Sub(e.now.Wall))
+	from.meter.note(frame, sent, e.now.Wall)
 	switch frame := frame.(type) {
 	case *wire.Consensus:
+		e.measureRoundTrip(from, frame)
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
