@@ -4,6 +4,7 @@ package builders
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -36,6 +37,15 @@ func (b Builder) Host() string { return fmt.Sprintf("builder-%d.devnet.invalid",
 
 // URL returns the address by which a policy lists the builder.
 func (b Builder) URL() string { return "https://" + b.Host() }
+
+// Listed returns the builders that the pool's policy names in a scenario.
+func Listed(s *scenario.Scenario) duty.BuilderList {
+	var urls []string
+	for b := range Builder(s.BuildersListed()) {
+		urls = append(urls, b.URL())
+	}
+	return duty.BuilderList(strings.Join(urls, " "))
+}
 
 // Answers reports whether the builder takes a request auth with this data.
 // The builder specification asks for the URL. Later clients send the host's name.

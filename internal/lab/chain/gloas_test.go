@@ -81,7 +81,7 @@ func dataOf[T any](t *testing.T, answer []byte) *T {
 func (b gloasBed) blockRoute(version int, d duty.Duty) string {
 	epoch := b.world.epochOf(d.Slot)
 	reveal := b.signRoot(d.Validator, b.network.SigningRoot(ethspec.Randao, epoch, ethspec.Number(epoch)))
-	return fmt.Sprintf("/eth/v%d/validator/blocks/%d?include_payload=true&randao_reveal=%v", version, d.Slot, reveal)
+	return fmt.Sprintf("/eth/v%d/validator/blocks/%d?include_payload=true&randao_reveal=%#x", version, d.Slot, reveal)
 }
 
 func (b gloasBed) signBlock(block *gloas.BeaconBlock) *gloas.SignedBeaconBlock {

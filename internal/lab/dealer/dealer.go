@@ -24,6 +24,7 @@ type Order struct {
 	Committees [][]uint32       // the operators of validators 0, 1, ...
 	Successors map[int][]uint32 // for those that are to be handed over, the operators of the next generation
 	Builder    bool             // the validators' policy is to use builders
+	Builders   duty.BuilderList // which ones it asks under Gloas
 }
 
 // Secrets are what one operator alone holds.
@@ -100,6 +101,7 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}
 		s.Generation = uint32(generation)
 		s.Builder = o.Builder
+		s.Builders = o.Builders
 		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
 		f := cluster.Tolerated(len(members))
 		if s.secrets, err = tbls.Split(key, len(members), 2*f+1, random); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -49,7 +50,11 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 			ChainSpec:  chain.SpecOf(job.Plan),
 			Withdrawal: duty.Address{0xde, 1},
 			Operators:  records,
-			Policy:     manifest.Policy{FeeRecipient: duty.Address{0xde, 2}, Builder: job.Plan.BuilderShare > 0},
+			Policy: manifest.Policy{
+				FeeRecipient: duty.Address{0xde, 2},
+				Builder:      job.Plan.BuilderShare > 0,
+				Builders:     builders.Listed(&job.Plan.Scenario),
+			},
 		},
 		GuardianFile:     filepath.Join(dir, guardianFile),
 		Password:         vault.PasswordOf(password),

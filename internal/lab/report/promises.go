@@ -29,7 +29,7 @@ func promises(result *audit.Result) []promise {
 		Title: "No partial before its fsync, and none that conflicts", rules: []audit.Rule{audit.DoublePartial, audit.UnsafeRelease, audit.UnsyncedRelease},
 		Evidence: fmt.Sprintf("Every honest partial was checked, %s of them also against a store as found after a kill.", count(r.StorePartials)),
 	}, {
-		Title: "At least 99% of eligible duties land", rules: []audit.Rule{audit.Liveness},
+		Title: "At least 99% of eligible duties land", rules: []audit.Rule{audit.Liveness, audit.UnrevealedPayload},
 		Evidence: fmt.Sprintf("%s of %s eligible duties landed, and %s of the %s that had a faulty member.",
 			count(r.LandedEligible), count(r.Eligible), count(r.LandedStressed), count(r.Stressed)),
 	}, {
@@ -43,6 +43,10 @@ func promises(result *audit.Result) []promise {
 	}}
 	if gap := result.PossibleGap(); gap != "" {
 		all[2].Evidence += " " + gap
+	}
+	if g := r.Gloas; g != nil {
+		all[4].Evidence += fmt.Sprintf(" Under Gloas, %s of %s eligible proposer preferences landed. %s.",
+			count(g.Preferences.LandedEligible), count(g.Preferences.Eligible), g.Fees())
 	}
 	if r.NoPartials {
 		all[0].Evidence += " Only what reached the chain was judged."

@@ -30,9 +30,7 @@ type Gloas struct {
 	BidRise         float64   `yaml:"bid_rise,omitempty"`         // bids rise by this share in each second
 	UnenforcedShare float64   `yaml:"unenforced_share,omitempty"` // of a bid, which the chain does not enforce
 
-	// The pool's policy.
-	ListedBuilders int   `yaml:"listed_builders,omitempty"` // see BuildersListed
-	MinBidGwei     int64 `yaml:"min_bid_gwei,omitempty"`
+	ListedBuilders int `yaml:"listed_builders,omitempty"` // see BuildersListed
 }
 
 func (g *Gloas) gloasFields() fields {
@@ -47,7 +45,6 @@ func (g *Gloas) gloasFields() fields {
 		"bid_rise":          &g.BidRise,
 		"unenforced_share":  &g.UnenforcedShare,
 		"listed_builders":   &g.ListedBuilders,
-		"min_bid_gwei":      &g.MinBidGwei,
 	}
 }
 
@@ -135,6 +132,9 @@ func (s *Scenario) checkGloas() error {
 	if s.UnknownForkEpoch > 0 && s.UnknownForkEpoch <= *s.GloasEpoch {
 		return errors.New("the unknown fork follows Gloas: raise unknown_fork_epoch")
 	}
+	if s.ListedBuilders > 0 && s.BuilderShare == 0 {
+		return errors.New("listed_builders needs builders that bid: set builder_share")
+	}
 	soonest, latest := s.PayloadRangeMS()
 	least, most := s.BidRangeGwei()
 	return cmp.Or(
@@ -151,6 +151,5 @@ func (s *Scenario) checkGloas() error {
 		within("bid_rise", s.BidRise, 0, 1),
 		within("unenforced_share", s.UnenforcedShare, 0, 1),
 		within("listed_builders", s.ListedBuilders, 0, HonestBuilders),
-		within("min_bid_gwei", s.MinBidGwei, 0, maxBidGwei),
 	)
 }
