@@ -9,15 +9,14 @@ import (
 const Gloas = "gloas"
 
 var gloasRules = Rules{
-	Name:                  Gloas,
-	deadlineShare:         7500,
-	payloadDue:            5000,
-	payloadAttestationDue: 7500,
-	ProposerLookahead:     true,
-	SeparatePayload:       true,
-	ownKinds:              []Kind{KindPayloadAttestation, KindProposerPreferences, KindBuilderAuth, KindEnvelope},
-	mark:                  markStart + "G",
-	aggregateRoot:         gloasAggregateRoot,
+	Name:              Gloas,
+	deadlineShare:     7500,
+	payloadDue:        5000,
+	ProposerLookahead: true,
+	SeparatePayload:   true,
+	ownKinds:          []Kind{KindPayloadAttestation, KindProposerPreferences, KindBuilderAuth, KindEnvelope},
+	mark:              markStart + "G",
+	aggregateRoot:     gloasAggregateRoot,
 }
 
 // gloasAggregateRoot hashes an aggregate as a progressive container (EIP-7688). Its SSZ is the same as before.

@@ -14,9 +14,8 @@ type Rules struct {
 	Name string // as the Beacon API has it
 
 	// These are in basis points.
-	deadlineShare         time.Duration // how much remains of the chain spec's deadlines, and of the wait for a block
-	payloadDue            time.Duration // how far into the slot a payload still counts as timely
-	payloadAttestationDue time.Duration
+	deadlineShare time.Duration // how much remains of the chain spec's deadlines, and of the wait for a block
+	payloadDue    time.Duration // how far into the slot a payload still counts as timely
 
 	// ProposerLookahead says that an epoch's proposers are known throughout the epoch before.
 	ProposerLookahead bool

@@ -14,7 +14,7 @@ const (
 	aggregating                   // the rest of the slot
 	idling                        // the second half of that rest, when the aggregates are out of the way
 	revealing                     // from the slot's start until its payload is due
-	attestingPayload              // from then until the payload attestations are due
+	attestingPayload              // the first half of what is then left of the slot
 )
 
 // Unhurried reports whether nobody waits for the signature within its slot.
@@ -31,17 +31,18 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 	case idling:
 		return c.Due(s).Add((c.SlotLength - c.DeadlineIn(s)) / 2), end
 	case revealing:
-		return start, c.into(s, c.RulesAt(s).payloadDue)
+		return start, start.Add(c.payloadDeadline(s))
 	case attestingPayload:
-		rules := c.RulesAt(s)
-		return c.into(s, rules.payloadDue), c.into(s, rules.payloadAttestationDue)
+		payloadDeadline := c.payloadDeadline(s)
+		return start.Add(payloadDeadline), start.Add(payloadDeadline + (c.SlotLength-payloadDeadline)/2)
 	}
 	return start, c.Due(s)
 }
 
-// into returns the moment that lies so many basis points into a slot.
-func (c *Chain) into(s Slot, basisPoints time.Duration) time.Time {
-	return c.Start(s).Add(c.SlotLength * basisPoints / wholeSlot)
+// payloadDeadline returns how far into a slot its payload is due. On Ethereum, the attestations are due then too.
+// A test network may give those longer, and the payload then has as long.
+func (c *Chain) payloadDeadline(s Slot) time.Duration {
+	return max(c.SlotLength*c.RulesAt(s).payloadDue/wholeSlot, c.DeadlineIn(s))
 }
 
 // DueAt returns the moment from which a duty may no longer be signed.
