@@ -105,7 +105,7 @@ func (a *agreement) newest(candidates []qbft.Candidate) (best *qbft.Candidate) {
 			continue
 		}
 		head, _ := duty.HeadOf(value)
-		age := a.heads.age(head, a.id.Slot)
+		age := 2*a.heads.age(head, a.id.Slot) + lacksPayload(value)
 		if best == nil || age < bestAge || age == bestAge && c.Proven {
 			best = &c
 			bestAge = age

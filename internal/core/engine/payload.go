@@ -36,19 +36,26 @@ func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
 	return data
 }
 
-// sawNoBlock reports whether our node has said that there is no block for a task's payload attestation.
-func (e *Engine) sawNoBlock(t *task) bool {
-	f := e.slot.fetches[t.query]
-	return f != nil && errors.Is(f.err, duty.ErrNoBlock)
-}
-
 // owedNothing reports whether a duty is a payload attestation in a slot that, for all we know, has no block.
 func (e *Engine) owedNothing(d duty.Duty) bool {
 	if d.Kind != duty.KindPayloadAttestation {
 		return false
 	}
 	t := e.slot.taskByID[e.instanceOf(d)]
-	return t != nil && t.message == nil && e.sawNoBlock(t)
+	if t == nil || t.message != nil {
+		return false
+	}
+	f := e.slot.fetches[t.query]
+	return f != nil && errors.Is(f.err, duty.ErrNoBlock)
+}
+
+// lacksPayload returns 0 for a vote whose head has its payload, and otherwise 1.
+// Of two votes for one head, the leader prefers the first: an honest node has verified that payload.
+func lacksPayload(value duty.Value) duty.Slot {
+	if vote, attests := value.(duty.Attestation); attests && vote.Index == 1 {
+		return 0
+	}
+	return 1
 }
 
 // choosePayloadAttestation is Choose for a payload attestation.

@@ -133,7 +133,12 @@ func (e *Engine) prepareQuery(t *task) {
 func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	v := e.validatorOf(d)
 	epoch := e.Chain.EpochOf(d.PolicySlot())
-	return e.Preferences.For(v.PublicKey, v.PolicyAt(epoch), epoch)
+	inForce := v.PolicyAt(epoch)
+	config := e.Preferences.For(v.PublicKey, inForce, epoch)
+	if e.Chain.RulesIn(epoch).SeparatePayload {
+		config.Builder = inForce.Policy.Builder // a bid names whom it pays, so a new policy needs no pause
+	}
+	return config
 }
 
 // agree joins consensus once we can judge a value, and offers our own value once we have one.
@@ -180,7 +185,8 @@ func (e *Engine) mayJoin(t *task, view duty.View) bool {
 	if !view.Complete() {
 		return false
 	}
-	if (!e.opened(t) || e.sawNoBlock(t)) && !e.inbox.has(t.id) {
+	mayOweNothing := t.id.Kind == duty.KindPayloadAttestation && t.own == nil // the slot may have no block
+	if (!e.opened(t) || mayOweNothing) && !e.inbox.has(t.id) {
 		return false // we have nothing to offer yet, and nothing to judge
 	}
 	act := toBegin

@@ -301,3 +301,21 @@ func TestShippedBugRemovingAndReaddingAValidatorErasesItsHistory(t *testing.T) {
 	r.restart()
 	r.sign(slashing.ErrConflict, attest(0, 50, 3), propose(0, 50, 2))
 }
+
+func TestTheOtherPayloadStatusIsADoubleVote(t *testing.T) {
+	chain.SetForks([]duty.Fork{{Name: duty.Gloas}})
+	defer chain.SetForks([]duty.Fork{{Name: duty.Fulu}})
+	withIndex := func(v duty.ValidatorIndex, index uint64) slashing.SignRequest {
+		request := attest(v, 51, 3)
+		vote := request.Message.(duty.Attestation)
+		vote.Index = index
+		request.Message = vote
+		return request
+	}
+	r := newRig(t)
+	r.sign(nil, withIndex(0, 0), withIndex(1, 1))
+	for range 2 {
+		r.sign(slashing.ErrConflict, withIndex(0, 1), withIndex(1, 0))
+		r.restart()
+	}
+}
