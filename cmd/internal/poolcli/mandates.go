@@ -198,12 +198,12 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err := p.ReadLog(ctx); err != nil {
 			return err
 		}
-		dropped, err := p.Dropped()
+		dropped, err := p.Dropped(ctx)
 		if err != nil {
 			return err
 		}
 		if len(dropped) == 0 {
-			cli.Say(cmd, "This folder knows no dropped entry.")
+			cli.Say(cmd, "Neither this folder nor an operator that answers knows a dropped entry.")
 			return nil
 		}
 		for _, entry := range dropped {
@@ -212,10 +212,11 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err := cli.Confirm(cmd, "append them again, and order their moves again where need be", "yes"); err != nil {
 			return err
 		}
-		if err := p.AppendDropped(ctx); err != nil {
+		err = p.AppendDropped(ctx)
+		if err != nil && !errors.Is(err, coordinator.ErrStillDropped) {
 			return err
 		}
-		return p.resume(ctx)
+		return errors.Join(err, p.resume(ctx))
 	})
 }
 

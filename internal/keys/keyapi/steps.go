@@ -25,7 +25,14 @@ var (
 	FetchNotice = Step[manifest.Digest, poollog.Mandate]{"fetch-notice", maxWithEntries} // or a mandate that waits
 	Notify      = Step[poollog.Mandate, None]{"notify", maxWithEntries}
 	Endorse     = Step[manifest.Digest, poollog.Vote]{"endorse", maxEach} // a takeover, by its mandate's digest
+
+	// The entries that takeovers have dropped from the operator's log, in the order of their heights.
+	ListDropped  = Step[None, []manifest.Digest]{"list-dropped", maxWithEntries}
+	FetchDropped = Step[manifest.Digest, poollog.Decided]{"fetch-dropped", maxWithEntries}
 )
+
+// MostDropped is how many digests an answer to ListDropped has at most.
+const MostDropped = 16384
 
 // OfferBytes is how many bytes of entries to put in one Offer, or in the answer to one Fetch.
 const OfferBytes = maxWithEntries / 2

@@ -22,6 +22,15 @@ func (s *State) Next(entry *Entry) (*State, error) {
 	return next, nil
 }
 
+// NextDecided is Next, and also checks who has decided the entry.
+func (s *State) NextDecided(decided *Decided) (*State, error) {
+	next := s.clone()
+	if err := next.applyDecided(decided); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
 // Fold returns the state after a whole log, and checks every entry and every vote. The definition must be verified.
 func Fold(definition manifest.PoolDefinition, entries []Decided) (*State, error) {
 	state := NewState(definition)
@@ -206,6 +215,7 @@ func (s *State) retire(id cluster.OperatorID) error {
 		return fmt.Errorf("%s is a witness: name other witnesses first", record.Name)
 	}
 	s.Retired[id] = true
+	s.closeMovesTo(id)
 	return nil
 }
 

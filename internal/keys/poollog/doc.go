@@ -35,5 +35,6 @@
 //
 // A takeover ends a fork, a jam, or the loss of over f witnesses. An operator that holds one stops voting. Each of the
 // takeover's own witnesses endorses it after the whole delay, and 2f+1 endorsements make it an entry. That entry
-// follows the last one that the takeover keeps, and so drops all later ones.
+// follows the last one that the takeover keeps, and so drops all later ones. Members may have acted on those. So
+// operators keep them, and a mandate lets the log take a dropped sharing again, with its old watermark.
 package poollog

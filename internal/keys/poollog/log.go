@@ -49,6 +49,9 @@ func Open(d manifest.PoolDefinition, entries []Decided, notes Notes, s Storage, 
 // State returns what the decided entries fold to.
 func (l *Log) State() *State { return l.state }
 
+// Storage returns what the log was opened with.
+func (l *Log) Storage() Storage { return l.storage }
+
 // Entries returns the decided entries, from height 1. The caller must not change them.
 func (l *Log) Entries() []Decided { return slices.Clip(l.entries) }
 

@@ -56,7 +56,7 @@ type Order struct {
 	OwnPolicy *ValidatorsPolicy    `codec:"7,validators_policy"`
 	Vouch     *Vouch               `codec:"8,vouch"`
 	Witnesses []cluster.OperatorID `codec:"9,witnesses"`
-	Retire    []cluster.OperatorID `codec:"10,retire"` // these get no new seat, until they are admitted again
+	Retire    []cluster.OperatorID `codec:"10,retire"` // no new seat for these, even by an open move
 
 	// These wait for the delay, unless Delay makes it longer.
 	Admit    []manifest.OperatorRecord `codec:"11,admit"`

@@ -117,7 +117,8 @@ func (s *State) openResharing(move Move) error {
 	return s.open(v, move)
 }
 
-// open makes a move the validator's open one, in place of any other.
+// open makes a move the validator's open one, in place of any other. But dealing a generation again only postpones a
+// move to the next generation.
 func (s *State) open(v *Validator, move Move) error {
 	if _, err := s.Operators.Committee(move.Members); err != nil {
 		return err
@@ -137,8 +138,12 @@ func (s *State) open(v *Validator, move Move) error {
 			return fmt.Errorf("%d members of generation %d of validator %v have left the pool: admit one again first",
 				len(left), move.Generation, v.PublicKey)
 		}
-	} else if err := s.checkNewcomers(v, move); err != nil {
-		return err
+		v.Postponed = v.NextMove()
+	} else {
+		if err := s.checkNewcomers(v, move); err != nil {
+			return err
+		}
+		v.Postponed = nil
 	}
 	v.Open = &OpenMove{s.LastMandate, move.Generation, move.Members}
 	v.GivenUp = false
@@ -163,14 +168,40 @@ func (s *State) withdraw(ticket manifest.Digest) error {
 	if old == nil || old.Open == nil {
 		return errNoOpenMove
 	}
-	if len(old.Generations) == 0 {
-		delete(s.Validators, ticket)
-		return nil
-	}
-	edited := *old
-	edited.Open = nil
-	s.Validators[ticket] = &edited
+	s.closeMoves(old, func(*OpenMove) bool { return true })
 	return nil
+}
+
+// closeMovesTo closes each move that would give an operator a share of a validator in which it has no seat.
+// Otherwise the hot key alone could give a retired operator a seat.
+func (s *State) closeMovesTo(id cluster.OperatorID) {
+	names := func(move *OpenMove) bool { return move != nil && slices.Contains(move.Members, id) }
+	for _, v := range s.Validators {
+		seated := v.Newest() != nil && slices.Contains(v.Newest().Members, id)
+		if !seated && (names(v.Open) || names(v.Postponed)) {
+			s.closeMoves(v, names)
+		}
+	}
+}
+
+// closeMoves closes some of a validator's moves. A validator that has neither a move nor a sharing leaves the log.
+func (s *State) closeMoves(old *Validator, closes func(*OpenMove) bool) {
+	v := *old
+	if closes(v.Postponed) {
+		v.Postponed = nil
+	}
+	if closes(v.Open) {
+		v.closeOpen()
+	}
+	s.Validators[v.Ticket] = &v
+	if v.Open == nil && len(v.Generations) == 0 {
+		delete(s.Validators, v.Ticket)
+	}
+}
+
+func (v *Validator) closeOpen() {
+	v.Open = v.Postponed
+	v.Postponed = nil
 }
 
 func (s *State) giveUp(ticket manifest.Digest) error {
@@ -185,6 +216,10 @@ func (s *State) giveUp(ticket manifest.Digest) error {
 }
 
 // addSharing closes an open move. If the generation is new, this fixes its list of members.
+//
+// After a takeover the outcome may be a dropped one, with which members already sign. So its watermark may be an early
+// one, and the log may have its sharing. A watermark's place in the log counts only for [State.FirstEpoch], which a
+// takeover ends, and as a bound on the hot key, which needs a mandate for this.
 func (s *State) addSharing(outcome Outcome) error {
 	old := s.Validators[outcome.Ticket]
 	if old == nil || old.Open == nil || old.Open.Generation != outcome.Generation {
@@ -201,13 +236,20 @@ func (s *State) addSharing(outcome Outcome) error {
 	if int(outcome.Generation) == len(v.Generations) {
 		v.Generations = append(v.Generations, Generation{Members: v.Open.Members})
 	}
-	v.Open = nil
+	v.closeOpen()
+	mayBeDropped := s.Takeover != 0
 	generation := &v.Generations[outcome.Generation]
-	if generation.Sharing(outcome.Sharing) != nil {
+	generation.Sharings = slices.Clone(generation.Sharings)
+	if generation.Sharing(outcome.Sharing) == nil {
+		generation.Sharings = append(generation.Sharings, LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry})
+	} else if !mayBeDropped {
 		return fmt.Errorf("the log has this sharing of validator %v already", v.PublicKey)
 	}
-	logged := LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry}
-	generation.Sharings = append(slices.Clip(generation.Sharings), logged)
+	if !mayBeDropped {
+		if err := v.checkLater(outcome); err != nil {
+			return err
+		}
+	}
 	return s.noteWatermark(&v, outcome)
 }
 
@@ -221,6 +263,9 @@ func (s *State) addWatermark(outcome Outcome) error {
 	}
 	if outcome.Generation == 0 && !v.Imported() {
 		return errors.New("a new key has no watermark")
+	}
+	if err := v.checkLater(outcome); err != nil {
+		return err
 	}
 	v.Generations = slices.Clone(v.Generations)
 	generation := &v.Generations[outcome.Generation]
@@ -240,7 +285,7 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 		return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 	}
 	if outcome.Generation > 0 {
-		v.lastEpoch = watermark.Target
+		v.lastEpoch = max(v.lastEpoch, watermark.Target)
 	}
 	logged.Watermarks = append(slices.Clip(logged.Watermarks), watermark)
 	return nil
@@ -248,6 +293,14 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 
 // ErrEpochUsed says that a validator has a watermark for this epoch already, so the next must wait for a later one.
 var ErrEpochUsed = errors.New("the epoch of its watermark is not after the last one's")
+
+func (v *Validator) checkLater(outcome Outcome) error {
+	watermark := outcome.Watermark
+	if outcome.Generation > 0 && watermark.Target <= v.lastEpoch {
+		return fmt.Errorf("validator %v: %w", v.PublicKey, ErrEpochUsed)
+	}
+	return nil
+}
 
 // checkWatermark leaves an import's watermark alone, since that counts only with the proof of the key's owner.
 func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outcome) error {
@@ -260,13 +313,11 @@ func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outc
 		return errors.New("its sharing has too many watermarks: import it anew")
 	case outcome.Generation == 0:
 		return nil
-	case watermark.Target <= v.lastEpoch:
-		return ErrEpochUsed
 	case watermark.Source >= watermark.Target || watermark.Slot != firstSlot:
 		return errors.New("its watermark does not lie at the start of an epoch, with an earlier source")
 	}
 	return nil
 }
 
-// LastEpoch returns the epoch of the last watermark of any resharing. The next watermark must have a later epoch.
+// LastEpoch returns the epoch of the latest watermark of any resharing. The next watermark must have a later epoch.
 func (v *Validator) LastEpoch() duty.Epoch { return v.lastEpoch }

@@ -53,11 +53,12 @@ type Validator struct {
 	Position    int            // orders the validators as their first mandates named them
 	PublicKey   tbls.PublicKey // zero until a new key has a sharing
 	Open        *OpenMove      // nil unless a mandate waits to be carried out
+	Postponed   *OpenMove      // a move to the next generation, which is open again once Open has dealt lost shares
 	Generations []Generation   // by number; each has its list of members for good
 	GivenUp     bool
 
 	own       []ownPolicyChange // by epoch
-	lastEpoch duty.Epoch        // of the last watermark of any resharing
+	lastEpoch duty.Epoch        // of the latest watermark of any resharing
 }
 
 // OpenMove is a move that has no sharing in the log yet.
@@ -158,6 +159,14 @@ func (v *Validator) Newest() *Generation {
 	return &v.Generations[len(v.Generations)-1]
 }
 
+// NextMove returns the open or postponed move to the next generation, or nil.
+func (v *Validator) NextMove() *OpenMove {
+	if v.Open != nil && int(v.Open.Generation) == len(v.Generations) {
+		return v.Open
+	}
+	return v.Postponed
+}
+
 // Seats yields the validators whose newest generation lists an operator.
 func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
 	return func(yield func(*Validator) bool) {
@@ -189,6 +198,21 @@ func (g *Generation) Sharing(digest manifest.Digest) *LoggedSharing {
 		}
 	}
 	return nil
+}
+
+// SharingOf returns the sharing that an outcome names, or nil.
+func (s *State) SharingOf(o Outcome) *LoggedSharing {
+	v := s.Validators[o.Ticket]
+	if v == nil || uint64(o.Generation) >= uint64(len(v.Generations)) {
+		return nil
+	}
+	return v.Generations[o.Generation].Sharing(o.Sharing)
+}
+
+// Has reports whether the log has an outcome's sharing, with its watermark.
+func (s *State) Has(o Outcome) bool {
+	logged := s.SharingOf(o)
+	return logged != nil && slices.Contains(logged.Watermarks, o.Watermark)
 }
 
 // ErrNotLogged says that the log does not have a sharing, or not with a certain watermark. The log may be behind.

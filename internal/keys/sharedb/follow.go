@@ -127,7 +127,8 @@ func (p *PendingShare) hasLost(log *poollog.State) bool {
 		return false
 	}
 	validator := log.Validators[p.Ticket]
-	stillOpen := validator != nil && validator.Open != nil && validator.Open.Mandate == p.Mandate
+	isOurs := func(move *poollog.OpenMove) bool { return move != nil && move.Mandate == p.Mandate }
+	stillOpen := validator != nil && (isOurs(validator.Open) || isOurs(validator.Postponed))
 	return !stillOpen && !p.IsLogged(log)
 }
 

@@ -62,11 +62,9 @@ const (
 
 // The cases that lie outside the promises. They are counted, and need not come up.
 const (
-	caseLostAfterProof = "outside: a fault takes new shares in the epoch of their proofs, and the old ones are erased"
-	caseLogEnded       = "outside: under three serving operators are left, so the log has ended"
-	caseImportedTwice  = "outside: a takeover drops an import, and the key gets a second committee"
-	caseStalled        = "outside: a takeover drops a key's entries, and the key stays stopped"
-	caseTooManyForgot  = "outside: over f former members cheat or lose their limits, and could sign on"
+	caseLogEnded      = "outside: under three serving operators are left, so the log has ended"
+	caseImportedTwice = "outside: a takeover drops an import, and the key gets a second committee"
+	caseTooManyForgot = "outside: over f former members cheat or lose their limits, and could sign on"
 )
 
 const (

@@ -21,6 +21,7 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first history")
 	histories = flag.Uint64("histories", 3, "how many histories to run")
 	tellAll   = flag.Bool("story", false, "print the story of a history that passes, too")
+	takeovers = flag.Bool("takeovers", false, "give every history a takeover, and not one in eight")
 )
 
 func TestHistories(t *testing.T) {
@@ -47,7 +48,7 @@ func runHistory(t *testing.T, seed uint64) {
 		w.sleep(d.upTo(5 * epochLength))
 		beginning = ""
 	}
-	withTakeover := d.split().oneIn(8)
+	withTakeover := d.split().oneIn(8) || *takeovers
 	for i := range 3 + d.IntN(5) {
 		if withTakeover && i == 2 {
 			w.locked(func() { w.takeoverBegun = true })

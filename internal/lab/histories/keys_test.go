@@ -2,9 +2,7 @@ package histories
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -37,7 +35,6 @@ func newKeyWatch() keyWatch {
 type sharing struct {
 	manifest.Sharing
 	digest        manifest.Digest
-	harmedAt      time.Time // when a fault last left it with under a threshold of live shares
 	everHeld      map[id]bool
 	everCertified map[id]bool
 	lowWatermarks map[duty.Watermark]bool    // with which honest members have had it in service
@@ -152,22 +149,12 @@ func (w *world) isLive(s *sharing) bool {
 	return holders >= s.threshold() && w.isLogged(s)
 }
 
-// checkLive is the second promise. A proof of a share is good for its epoch. So if a fault takes new shares after their
-// proofs, an old share may still be erased in that epoch, and that loss is the fault's.
+// checkLive is the second promise.
 func (w *world) checkLive() {
-	for key, sharings := range w.keys.byKey {
+	for key := range w.keys.byKey {
 		was := w.keys.live[key]
 		w.keys.live[key] = w.newestLive(key)
-		if was == nil || w.keys.live[key] != nil {
-			continue
-		}
-		justHarmed := func(next *sharing) bool {
-			inThisEpoch := !next.harmedAt.IsZero() && w.epochAt(next.harmedAt.Add(slotLength)) >= w.epoch()
-			return next != was && next.Generation >= was.Generation && inThisEpoch
-		}
-		if slices.ContainsFunc(sharings, justHarmed) {
-			w.cameUp(caseLostAfterProof)
-		} else {
+		if was != nil && w.keys.live[key] == nil {
 			w.fail("lost: %s had a threshold of live shares, and has lost it through a command", short(key))
 		}
 	}
@@ -185,8 +172,6 @@ func (w *world) newestLive(key tbls.PublicKey) (newest *sharing) {
 // harm lets a fault take shares and limits from an operator that is down.
 func (w *world) harm(o *operator, fault func()) {
 	w.look()
-	wasLive := slices.Collect(maps.Values(w.keys.sharings))
-	wasLive = slices.DeleteFunc(wasLive, func(s *sharing) bool { return !w.isLive(s) })
 	before := o.contents
 	held := o.holding.shares
 	fault()
@@ -194,11 +179,6 @@ func (w *world) harm(o *operator, fault func()) {
 		if !o.holding.shares[s] && w.isLogged(s) {
 			w.tell("%v loses its share of %v", o, s)
 			w.cameUp(caseShareRestoredAway)
-		}
-	}
-	for _, s := range wasLive {
-		if !w.isLive(s) {
-			s.harmedAt = time.Now()
 		}
 	}
 	for name, limit := range before.Limits {

@@ -20,8 +20,6 @@ type logWatch struct {
 	commits  map[proposal]map[id]bool
 	sharings map[tbls.PublicKey][]manifest.Digest // those that decided entries name
 
-	remembered map[poollog.Outcome]bool // the dropped ones that a copy of the pool knows once the faults end
-
 	asked  []askedVote
 	faulty map[manifest.Digest][]id // by place: the witnesses that have lied there, or lost a vote
 }
@@ -46,8 +44,6 @@ func newLogWatch(first *poollog.State) logWatch {
 		commits:  map[proposal]map[id]bool{},
 		sharings: map[tbls.PublicKey][]manifest.Digest{},
 		faulty:   map[manifest.Digest][]id{},
-
-		remembered: map[poollog.Outcome]bool{},
 	}
 }
 

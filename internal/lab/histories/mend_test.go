@@ -1,12 +1,13 @@
 package histories
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -54,24 +55,17 @@ func (w *world) mend(d dice) {
 	// An import's doppelganger check takes three epochs, and needs no command.
 	w.sleep(4 * epochLength)
 	w.mendLog(run)
+	// The status and the other commands tell the staker to append dropped entries again.
+	appendDropped := func() {
+		var tookOver bool
+		w.locked(func() { tookOver = w.log.latest.Takeover != 0 })
+		if tookOver {
+			_ = run(applyDropped)
+		}
+	}
 	w.locked(func() { owed, stranded = w.sortKeys() })
 	if len(stopped()) > 0 {
 		w.locked(func() { w.cameUp(caseNeedsCommands) })
-	}
-	// The status tells the staker to append dropped entries again. Only a copy that once had them knows them.
-	appendDropped := func() {
-		keys := stopped()
-		var needed bool
-		w.locked(func() {
-			needed = slices.ContainsFunc(keys, func(key tbls.PublicKey) bool { return len(w.log.dropped(key)) > 0 })
-		})
-		if needed {
-			for _, each := range w.copies {
-				c := w.newCommand(each, w.appendDropped(), d)
-				c.without = gone
-				_ = c.run()
-			}
-		}
 	}
 	appendDropped()
 	// The status tells the staker to import a key again if members have seen a doppelganger.
@@ -104,72 +98,19 @@ func (w *world) mend(d dice) {
 	}
 }
 
-// failStopped excuses only a key with a dropped sharing or watermark that no command can make good.
 func (w *world) failStopped(key tbls.PublicKey, why string) {
-	for _, o := range w.log.dropped(key) {
-		if excuse := w.whyBeyondMending(o); excuse != "" {
-			w.tell("%s stays stopped: %s", short(key), excuse)
-			w.cameUp(caseStalled)
-			return
-		}
-	}
 	w.fail("stopped: %s: %s\n%s", short(key), why, w.describe(key))
 }
 
-// whyBeyondMending returns why a dropped outcome stops its key for good, or "" if it need not.
-func (w *world) whyBeyondMending(o poollog.Outcome) string {
-	s := w.keys.sharings[o.Sharing]
-	v := w.log.latest.Validators[o.Ticket]
-	if s == nil || v == nil {
-		return ""
-	}
-	if w.overFGone(s.Members.IDs()) {
-		return "over f members of a dropped sharing are gone"
-	}
-	if int(o.Generation) < len(v.Generations) {
-		generation := v.Generations[o.Generation]
-		if logged := generation.Sharing(o.Sharing); logged != nil && slices.Contains(logged.Watermarks, o.Watermark) {
-			return ""
-		}
-		if !slices.Equal(generation.Members, s.Members.IDs()) {
-			return "the log has given the generation to other members" // and a generation has one list
-		}
-	}
-	if o.Generation == 0 && len(v.Generations) > 0 && v.Generations[0].Sharing(o.Sharing) == nil {
-		return "the key was imported again" // against the takeover's warning
-	}
-	if !w.log.remembered[o] {
-		return "no copy of the pool knows the dropped entry"
-	}
-	if o.Generation > 0 && o.Watermark.Target <= v.LastEpoch() {
-		return "the log has a later watermark" // and watermarks only rise
-	}
-	return ""
-}
-
-// appendDropped also notes which dropped outcomes the copy knows.
-func (w *world) appendDropped() task {
-	return plain("apply --dropped", func(ctx context.Context, p *coordinator.Pool) error {
-		if err := p.ReadLog(ctx); err != nil {
-			return err
-		}
-		dropped := must(p.Dropped())
-		w.locked(func() {
-			for _, entry := range dropped {
-				for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
-					w.log.remembered[o] = true
-				}
-			}
-		})
-		return p.AppendDropped(ctx)
-	})
-}
+var applyDropped = plain("apply --dropped", func(ctx context.Context, p *coordinator.Pool) error {
+	return p.AppendDropped(ctx)
+})
 
 // sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a
 // committee's hands, and have a threshold of live shares.
 func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
-	for _, v := range w.log.latest.InOrder() {
-		sharings := w.keys.byKey[v.PublicKey]
+	for _, key := range slices.SortedFunc(maps.Keys(w.log.sharings), compareKeys) { // dropped ones too
+		sharings := w.keys.byKey[key]
 		if !slices.ContainsFunc(sharings, func(s *sharing) bool { return len(s.everCertified) >= s.threshold() }) {
 			continue
 		}
@@ -177,30 +118,34 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 		switch {
 		case len(live) == 0:
 			w.cameUp(caseLostToFaults)
-		case slices.ContainsFunc(live, func(s *sharing) bool { return w.hasMembers(v, s) }):
+		case slices.ContainsFunc(live, w.hasMembers):
 			w.cameUp(caseOwed)
-			owed = append(owed, v.PublicKey)
+			owed = append(owed, key)
 		case slices.ContainsFunc(live, w.hasCertificate):
 			w.cameUp(caseStranded)
-			stranded = append(stranded, v.PublicKey)
+			stranded = append(stranded, key)
 		}
 	}
 	return owed, stranded
 }
+
+func compareKeys(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 func (w *world) hasCertificate(s *sharing) bool {
 	return slices.ContainsFunc(w.living(), func(o *operator) bool { return o.holding.certified[s] })
 }
 
 // hasMembers reports whether at most f are gone of each list that a sharing still needs. Those are its own and every
-// later one. A sharing with no certificate also needs the members that are to hand over to it.
-func (w *world) hasMembers(v *poollog.Validator, s *sharing) bool {
+// later one, dropped or not.
+// A sharing with no certificate also needs the members that are to hand over to it.
+func (w *world) hasMembers(s *sharing) bool {
 	first := s.Generation
 	if first > 0 && !w.hasCertificate(s) {
 		first--
 	}
-	needed := v.Generations[min(int(first), len(v.Generations)):] // a takeover may have dropped some
-	return !slices.ContainsFunc(needed, func(g poollog.Generation) bool { return w.overFGone(g.Members) })
+	return !slices.ContainsFunc(w.keys.byKey[s.PublicKey], func(other *sharing) bool {
+		return w.isLogged(other) && other.Generation >= first && w.overFGone(other.Members.IDs())
+	})
 }
 
 func (w *world) overFGone(members []id) bool {

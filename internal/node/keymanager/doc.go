@@ -29,7 +29,8 @@
 //  5. It hands a generation over to one list of members, for good.
 //  6. 2f+1 handovers for one watermark are the certificate. A new share goes into service only if the log backs it.
 //  7. Lost shares are dealt again to the same members. So limits go by key and generation, never by sharing.
-//  8. An old share is erased only once every new member has proved its share in the present epoch.
+//  8. An old share is erased only once every new member has proved its share in the present epoch, and has just
+//     answered again.
 //
 // # The doppelganger check
 //

@@ -28,7 +28,8 @@ type ShareDB interface {
 
 // Proofs is where a ChainFollower gets the new members' proofs. A *Manager is one.
 type Proofs interface {
-	// Proved returns those sharings of which every member has proved its share in this epoch.
+	// Proved returns those sharings of which every member has proved its share in this epoch, and has just said that
+	// it still holds that share.
 	Proved([]*sharedb.CertifiedShare, duty.Epoch) []*sharedb.CertifiedShare
 }
 

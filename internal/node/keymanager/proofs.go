@@ -3,8 +3,10 @@ package keymanager
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -12,9 +14,14 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// This file has rule 8: the holder of an old share asks every new member for this epoch's proof.
+// This file has rule 8: the holder of an old share asks every new member for this epoch's proof. Once it has them all,
+// it asks every member again, just before it erases. A member may have lost its share since its first answer.
 
-const proofsInFrame = 128
+const (
+	proofsInFrame = 128
+	// secondAnswerWait is how long the members have for their second answers.
+	secondAnswerWait = 2 * time.Second
+)
 
 // shareProof is a member's proof that it holds its share of a certified sharing.
 type shareProof struct {
@@ -29,6 +36,7 @@ type proofBook struct {
 	// awaited has the new members' proofs by place, for each sharing that we ask about. It has nil after a false proof.
 	awaited map[manifest.Digest][]tbls.Signature
 	ours    map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
+	noted   chan struct{}                      // is signalled when a proof has come
 }
 
 // turnTo forgets another epoch's proofs. The caller holds mu.
@@ -72,40 +80,28 @@ func (b *proofBook) giveUp(s *sharedb.CertifiedShare) {
 	b.awaited[s.Digest()] = nil
 }
 
+func (b *proofBook) forget(s *sharedb.CertifiedShare) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.awaited, s.Digest())
+}
+
 func (b *proofBook) note(proof shareProof, place int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	proofs := b.awaited[proof.Digest]
 	if proof.Epoch == b.epoch && place < len(proofs) {
 		proofs[place] = proof.Signature
+		wait.Signal(b.noted)
 	}
 }
 
 // Proved implements Proofs. It asks the members whose proofs are missing, so a later call may return more.
-func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) (proved []*sharedb.CertifiedShare) {
-	ids := m.ShareDB.Contents().LocalIDs()
-	requests := map[cluster.OperatorID][]keyapi.ProofRequest{}
-	for _, s := range sharings {
+func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) []*sharedb.CertifiedShare {
+	var proved []*sharedb.CertifiedShare
+	for _, s := range m.askForProofs(sharings, epoch) {
 		proofs := m.proofs.await(s, epoch)
-		ourPlace := slices.Index(s.Members, m.self.Member())
-		if proofs == nil || ourPlace >= 0 && s.Share == nil {
-			continue
-		}
-		request := keyapi.ProofRequest{
-			SharingName: keyapi.SharingName{PublicKey: s.PublicKey, Digest: s.Digest()},
-			Epoch:       epoch,
-		}
-		complete := true
-		for place, member := range s.Members {
-			if place != ourPlace && proofs[place] == (tbls.Signature{}) {
-				requests[ids[member.Identity]] = append(requests[ids[member.Identity]], request)
-				complete = false
-			}
-		}
-		if !complete {
-			continue
-		}
-		if ourPlace >= 0 {
+		if ourPlace := slices.Index(s.Members, m.self.Member()); ourPlace >= 0 && proofs != nil {
 			proofs[ourPlace] = m.proofs.ourProof(s, epoch)
 		}
 		if s.CountProofs(proofs, s.Entry, epoch) == len(s.Members) {
@@ -114,12 +110,87 @@ func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) (
 			m.proofs.giveUp(s)
 		}
 	}
+	// While we wait in vain for one sharing, the answers for the others grow old. So those are asked for once more.
+	for {
+		stillHeld := m.askAgain(proved, epoch)
+		if len(stillHeld) == len(proved) {
+			return proved
+		}
+		proved = stillHeld
+	}
+}
+
+// askForProofs asks for the proofs that are missing, and returns the sharings that miss none.
+func (m *Manager) askForProofs(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) []*sharedb.CertifiedShare {
+	ids := m.ShareDB.Contents().LocalIDs()
+	requests := map[cluster.OperatorID][]keyapi.ProofRequest{}
+	var complete []*sharedb.CertifiedShare
+	for _, s := range sharings {
+		missing, hopeless := m.missingProofs(s, epoch)
+		if hopeless {
+			continue
+		}
+		if len(missing) == 0 {
+			complete = append(complete, s)
+		}
+		request := keyapi.ProofRequest{
+			SharingName: keyapi.SharingName{PublicKey: s.PublicKey, Digest: s.Digest()},
+			Epoch:       epoch,
+		}
+		for _, member := range missing {
+			requests[ids[member.Identity]] = append(requests[ids[member.Identity]], request)
+		}
+	}
 	for id, wanted := range requests {
 		for chunk := range slices.Chunk(wanted, proofsInFrame) {
 			m.send(id, message{WantedProofs: chunk})
 		}
 	}
-	return proved
+	return complete
+}
+
+// missingProofs returns the other members whose proofs have not come. It is hopeless to ask them after a false proof,
+// or if our own share is missing.
+func (m *Manager) missingProofs(s *sharedb.CertifiedShare, epoch duty.Epoch) (missing manifest.Committee, hopeless bool) {
+	proofs := m.proofs.await(s, epoch)
+	ourPlace := slices.Index(s.Members, m.self.Member())
+	if proofs == nil || ourPlace >= 0 && s.Share == nil {
+		return nil, true
+	}
+	for place, member := range s.Members {
+		if place != ourPlace && proofs[place] == (tbls.Signature{}) {
+			missing = append(missing, member)
+		}
+	}
+	return missing, false
+}
+
+// askAgain returns the sharings of which every member answers once more, within secondAnswerWait. An honest member
+// answers only while it holds its share, and a Byzantine one may have kept its first proof. So nothing is verified.
+func (m *Manager) askAgain(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) []*sharedb.CertifiedShare {
+	for _, s := range sharings {
+		m.proofs.forget(s)
+	}
+	m.askForProofs(sharings, epoch)
+	isAnswered := func(s *sharedb.CertifiedShare) bool {
+		missing, hopeless := m.missingProofs(s, epoch)
+		return len(missing) == 0 && !hopeless
+	}
+	timeout := time.After(secondAnswerWait)
+	for waiting := sharings; len(waiting) > 0; {
+		if isAnswered(waiting[0]) {
+			waiting = waiting[1:]
+			continue
+		}
+		select {
+		case <-m.proofs.noted:
+		case <-timeout:
+			return slices.DeleteFunc(slices.Clone(sharings), func(s *sharedb.CertifiedShare) bool {
+				return !isAnswered(s)
+			})
+		}
+	}
+	return sharings
 }
 
 // exchangeProofs answers a peer's requests for proofs, and notes the proofs that the peer brings.

@@ -13,22 +13,32 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// files is the poollog.Storage of one pool: a file of entries, and a file of notes. In both, each record lies between
-// its length and a checksum.
+// files is the poollog.Storage of one pool: a file of entries, a file of notes, and a file of dropped entries. In each, a
+// record lies between its length and a checksum.
 type files struct {
 	folder      disk.FS
 	entriesName string
 	notesName   string
+	droppedName string
 	log         *slog.Logger
 
 	ends    []int // by height: where that entry ends in the file; ends[0] is zero
 	canGrow bool  // the file of entries exists, and holds nothing after the last entry
+
+	dropped *droppedEntries // nil until it is needed
 }
 
 func openFiles(dir string, pool manifest.Digest, log *slog.Logger) (*files, error) {
 	folder, err := disk.OS(dir)
 	name := fmt.Sprintf("%x", pool[:])
-	return &files{folder: folder, entriesName: name + ".log", notesName: name + ".notes", log: log, ends: []int{0}}, err
+	return &files{
+		folder:      folder,
+		entriesName: name + ".log",
+		notesName:   name + ".notes",
+		droppedName: name + ".dropped",
+		log:         log,
+		ends:        []int{0},
+	}, err
 }
 
 var checksums = crc32.MakeTable(crc32.Castagnoli)
@@ -152,6 +162,9 @@ func (f *files) rewrite(kept int, added []byte) error {
 	}
 	if len(old) < kept {
 		return fmt.Errorf("%s has shrunk while this operator ran", f.entriesName)
+	}
+	if err := f.keepDropped(old[kept:min(len(old), f.ends[len(f.ends)-1])]); err != nil {
+		return err
 	}
 	return disk.Replace(f.folder, f.entriesName, append(old[:kept], added...))
 }

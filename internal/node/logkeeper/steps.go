@@ -42,6 +42,10 @@ func (k *Keeper) Serve(
 		return true, answer(c, keyapi.Notify, notify)
 	case keyapi.Endorse.Name:
 		return true, answer(c, keyapi.Endorse, c.endorse)
+	case keyapi.ListDropped.Name:
+		return true, answer(c, keyapi.ListDropped, withDropped(listDropped))
+	case keyapi.FetchDropped.Name:
+		return true, answer(c, keyapi.FetchDropped, withDropped(fetchDropped))
 	case keyapi.PrepareEntry.Name:
 		return true, answer(c, keyapi.PrepareEntry, c.prepare)
 	case keyapi.CommitEntry.Name:

@@ -1,17 +1,25 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
+// A takeover drops entries, but it cannot undo what members have done by them. So the dropped sharings and watermarks
+// go back into the log before any command touches a key. The operators keep them, for a folder that has not.
+
 // Dropped returns the entries that takeovers have dropped, by height, but for those that the log has made good.
-func (p *Pool) Dropped() ([]poollog.Decided, error) {
-	dropped, err := p.store.Dropped()
+// It asks the operators too, and changes nothing there.
+func (p *Pool) Dropped(ctx context.Context) ([]poollog.Decided, error) {
+	dropped, err := p.allDropped(ctx)
 	return filter(dropped, func(entry poollog.Decided) bool {
 		switch {
 		case entry.Takeover() != nil:
@@ -22,122 +30,245 @@ func (p *Pool) Dropped() ([]poollog.Decided, error) {
 			return !p.log.Confirms(*entry.Confirm)
 		}
 		return slices.ContainsFunc(slices.Concat(entry.Sharings, entry.Watermarks), func(o poollog.Outcome) bool {
-			logged := loggedSharing(p.State(), o)
-			return logged == nil || !slices.Contains(logged.Watermarks, o.Watermark)
+			return !p.State().Has(o)
 		})
 	}), err
 }
 
-// loggedSharing returns the sharing that an outcome names, or nil if the log does not have it.
-func loggedSharing(state *poollog.State, o poollog.Outcome) *poollog.LoggedSharing {
-	v := state.Validators[o.Ticket]
-	if v == nil || int(o.Generation) >= len(v.Generations) {
-		return nil
+// allDropped adds the operators' dropped entries to the store's, and returns them all by height.
+func (p *Pool) allDropped(ctx context.Context) ([]poollog.Decided, error) {
+	known, err := p.store.Dropped()
+	if err != nil || p.State().Takeover == 0 {
+		return known, err
 	}
-	return v.Generations[o.Generation].Sharing(o.Sharing)
+	fetched := p.writer.FetchDropped(ctx, known)
+	if len(fetched) == 0 {
+		return known, ctx.Err()
+	}
+	if err := p.store.AddDropped(fetched); err != nil {
+		return nil, err
+	}
+	return p.store.Dropped()
 }
 
-// AppendDropped appends again, in their order, the dropped entries that still fit the log. The members may be signing
-// with a dropped sharing, and may have erased the shares that could deal it again.
-//
-// A mandate fits while it follows the log's last one.
-// A sharing fits if the same move is open for it as before. The guardian orders that move again if need be.
-// An admission waits for the delay again.
-func (p *Pool) AppendDropped(ctx context.Context) error {
-	if err := p.begin(ctx); err != nil {
-		return err
+// droppedEntry is a dropped entry with the outcomes that the log lacked when it was read.
+type droppedEntry struct {
+	*poollog.Entry
+	outcomes []droppedOutcome
+}
+
+// droppedOutcome is a sharing or a watermark, with the move that the sharing was dealt for.
+type droppedOutcome struct {
+	poollog.Outcome
+	move    poollog.Move
+	mandate *poollog.Mandate
+}
+
+// readDropped returns the dropped entries by height. It leaves out the watermarks that witnesses would refuse today.
+func (p *Pool) readDropped(ctx context.Context) ([]droppedEntry, error) {
+	if p.State().Takeover == 0 {
+		return nil, nil
 	}
-	all, err := p.store.Dropped()
+	p.writer.Spread(ctx) // an operator drops entries only once it has the takeover
+	all, err := p.allDropped(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer p.writer.Spread(ctx)
 	known := map[manifest.Digest]*poollog.Entry{}
 	for _, entry := range slices.Concat(p.log.Entries(), all) {
 		known[entry.Digest()] = &entry.Entry
 	}
-	for i, entry := range all {
-		p.Progress("appending the dropped entries", i, len(all))
-		if err := p.appendAgain(ctx, entry.Change, movesClosedBy(&entry.Entry, known)); err != nil {
-			return fmt.Errorf("entry %d, %s: %w", entry.Height, entry.Summary(), err)
+	chain := p.chainBySpec()
+	var entries []droppedEntry
+	for _, entry := range all {
+		lacking := filter(slices.Concat(entry.Sharings, entry.Watermarks), func(o poollog.Outcome) bool {
+			change := poollog.Change{Watermarks: []poollog.Outcome{o}}
+			return !p.State().Has(o) && poollog.CheckTimely(&change, chain, time.Now()) == nil
+		})
+		entries = append(entries, droppedEntry{&entry.Entry, withTheirMoves(lacking, entry.Previous, known)})
+	}
+	return entries, nil
+}
+
+// chainBySpec needs no beacon node. It returns nil while the genesis time is unknown.
+func (p *Pool) chainBySpec() *duty.Chain {
+	spec, err := p.ChainSpec()
+	if err != nil {
+		return nil
+	}
+	return duty.NewChain(p.Definition().Network, spec)
+}
+
+// withTheirMoves looks back from an entry, along its own branch, for the last move of each outcome's generation.
+func withTheirMoves(
+	outcomes []poollog.Outcome, from manifest.Digest, known map[manifest.Digest]*poollog.Entry,
+) (found []droppedOutcome) {
+	missing := map[manifest.Digest]poollog.Outcome{}
+	for _, o := range outcomes {
+		missing[o.Ticket] = o
+	}
+	for at := known[from]; at != nil && len(missing) > 0; at = known[at.Previous] {
+		if at.Mandate == nil {
+			continue
+		}
+		for _, move := range at.Mandate.Moves() {
+			o, isMissing := missing[move.Ticket]
+			if isMissing && o.Generation == move.Generation {
+				found = append(found, droppedOutcome{o, move, at.Mandate})
+				delete(missing, move.Ticket)
+			}
+		}
+	}
+	return found
+}
+
+// checkNothingDropped fails while the log can take a dropped sharing or watermark again. Until then the log does not
+// say who holds that key, and a command could give the key to other members.
+func (p *Pool) checkNothingDropped(ctx context.Context) error {
+	entries, err := p.readDropped(ctx)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		orders, _ := ordersToReopen(p.State(), entry.outcomes)
+		if len(orders) > 0 || partThatFits(p.State(), entry.outcomes) != nil {
+			return fmt.Errorf("a takeover has dropped entry %d, by which members may hold shares: "+
+				"run `splitkey pool apply --dropped` first", entry.Height)
 		}
 	}
 	return nil
 }
 
-// closedMove is the move that a dropped sharing had closed, and the mandate that had ordered it.
-type closedMove struct {
-	poollog.Move
-	mandate *poollog.Mandate
+// ErrStillDropped says that the log's rules keep out a dropped sharing or watermark.
+var ErrStillDropped = errors.New("the log does not take all of the dropped sharings and watermarks")
+
+// AppendDropped appends again, in their order, the dropped entries that still fit the log. The members may be signing
+// with a dropped sharing, and may have erased the shares that could deal it again.
+//
+// A mandate fits while it follows the log's last one. An admission waits for the delay again.
+// A sharing fits if the same move is open for it as before. The guardian orders that move again if need be.
+func (p *Pool) AppendDropped(ctx context.Context) error {
+	if err := p.begin(ctx); err != nil {
+		return err
+	}
+	entries, err := p.readDropped(ctx)
+	if err != nil {
+		return err
+	}
+	defer p.writer.Spread(ctx)
+	var firstRefusal error
+	for i, entry := range entries {
+		p.Progress("appending the dropped entries", i, len(entries))
+		orders, refusal := ordersToReopen(p.State(), entry.outcomes)
+		if refusal != nil && firstRefusal == nil {
+			firstRefusal = fmt.Errorf("%w: entry %d: %w", ErrStillDropped, entry.Height, refusal)
+		}
+		if err := p.appendAgain(ctx, entry, orders); err != nil {
+			return fmt.Errorf("entry %d, %s: %w", entry.Height, entry.Summary(), err)
+		}
+	}
+	return firstRefusal
 }
 
-// closedMoves go by ticket.
-type closedMoves map[manifest.Digest]closedMove
-
-// movesClosedBy looks back along an entry's own branch, as far as that is known, for the moves of its sharings.
-func movesClosedBy(entry *poollog.Entry, known map[manifest.Digest]*poollog.Entry) closedMoves {
-	missing := map[manifest.Digest]bool{}
-	for _, o := range entry.Sharings {
-		missing[o.Ticket] = true
-	}
-	closed := closedMoves{}
-	for at := known[entry.Previous]; at != nil && len(missing) > 0; at = known[at.Previous] {
-		if at.Mandate == nil {
-			continue
-		}
-		for _, move := range at.Mandate.Moves() {
-			if missing[move.Ticket] {
-				closed[move.Ticket] = closedMove{move, at.Mandate}
-				delete(missing, move.Ticket)
-			}
-		}
-	}
-	return closed
-}
-
-func (p *Pool) appendAgain(ctx context.Context, dropped poollog.Change, closed closedMoves) error {
-	if orders := ordersToReopen(p.State(), dropped.Sharings, closed); len(orders) > 0 {
-		if err := p.order(ctx, orders...); err != nil {
-			return err
-		}
+func (p *Pool) appendAgain(ctx context.Context, entry droppedEntry, orders []poollog.Order) error {
+	if err := p.order(ctx, orders...); err != nil {
+		return err
 	}
 	return p.writer.Append(ctx, func(state *poollog.State) (*poollog.Change, error) {
-		return partThatFits(state, dropped, closed), nil
+		if entry.Mandate != nil && p.mandateFits(state, entry.Mandate) {
+			return &entry.Change, nil
+		}
+		return partThatFits(state, entry.outcomes), nil
 	})
 }
 
-// ordersToReopen returns orders for the moves that dropped sharings need open, as far as the log's rules allow them.
-// It leaves out what another guardian has ordered, since that guardian may have been stolen.
-func ordersToReopen(state *poollog.State, sharings []poollog.Outcome, closed closedMoves) (orders []poollog.Order) {
+// mandateFits is false for a change of witnesses, since the takeover has named later ones.
+func (p *Pool) mandateFits(state *poollog.State, mandate *poollog.Mandate) bool {
+	if mandate.Previous != state.LastMandate || len(mandate.Witnesses) > 0 {
+		return false
+	}
+	_, refusal := poollog.Draft(state, mandate.Order)
+	untimely := poollog.CheckTimely(&poollog.Change{Mandate: mandate}, p.chainBySpec(), time.Now())
+	return cmp.Or(refusal, untimely, mandate.Verify(state.Pool, state.Guardian)) == nil
+}
+
+// partThatFits returns an entry's worth of the outcomes that a state lacks and can take, or nil.
+func partThatFits(state *poollog.State, outcomes []droppedOutcome) *poollog.Change {
+	var sharings, watermarks []poollog.Outcome
+	for _, o := range outcomes {
+		switch {
+		case state.Has(o.Outcome):
+		case o.isLaterWatermark(state):
+			watermarks = append(watermarks, o.Outcome)
+		case o.isOpen(state):
+			sharings = append(sharings, o.Outcome)
+		}
+	}
+	switch {
+	case len(sharings) > 0:
+		return &poollog.Change{Sharings: sharings}
+	case len(watermarks) > 0:
+		return &poollog.Change{Watermarks: watermarks}
+	}
+	return nil
+}
+
+// isLaterWatermark reports whether a state can take an outcome with no mandate.
+func (o droppedOutcome) isLaterWatermark(state *poollog.State) bool {
+	logged := state.SharingOf(o.Outcome)
+	if logged == nil {
+		return false
+	}
+	if o.Generation == 0 {
+		return len(logged.Watermarks) < poollog.MaxImportWatermarks
+	}
+	return o.Watermark.Target > state.Validators[o.Ticket].LastEpoch()
+}
+
+func (o droppedOutcome) isOpen(state *poollog.State) bool {
+	v := state.Validators[o.Ticket]
+	return v != nil && v.Open != nil && v.Open.Generation == o.Generation &&
+		slices.Equal(v.Open.Members, o.move.Members) && !o.isInFullImport(state)
+}
+
+// isInFullImport is true of a watermark for which its sharing has no room. Importing the key anew mends that.
+func (o droppedOutcome) isInFullImport(state *poollog.State) bool {
+	return o.Generation == 0 && state.SharingOf(o.Outcome) != nil
+}
+
+// ordersToReopen returns orders for the moves that dropped outcomes need open, and why the first of the others cannot
+// be ordered. It leaves out what another guardian has ordered, since that guardian may have been stolen.
+func ordersToReopen(state *poollog.State, outcomes []droppedOutcome) (orders []poollog.Order, refusal error) {
 	var mandates []*poollog.Mandate
 	needed := map[*poollog.Mandate][]poollog.Move{}
-	for _, o := range sharings {
-		move, found := closed[o.Ticket]
-		if !found || !canTake(state, o) || isOpen(state, move.Move) || hasOtherFirstSharing(state, o) {
+	for _, o := range outcomes {
+		if state.Has(o.Outcome) || o.isLaterWatermark(state) || o.isOpen(state) || o.isInFullImport(state) {
 			continue
 		}
-		if needed[move.mandate] == nil {
-			mandates = append(mandates, move.mandate)
+		if needed[o.mandate] == nil {
+			mandates = append(mandates, o.mandate)
 		}
-		needed[move.mandate] = append(needed[move.mandate], move.Move)
+		needed[o.mandate] = append(needed[o.mandate], o.move)
 	}
 	for _, mandate := range mandates {
 		if mandate.Verify(state.Pool, state.Guardian) != nil {
+			refusal = cmp.Or(refusal, errors.New("another guardian had ordered it"))
 			continue
 		}
-		allowed := func(moves ...poollog.Move) bool {
+		check := func(moves ...poollog.Move) error {
 			_, err := poollog.Draft(state, withMoves(mandate.Order, moves))
-			return err == nil
+			return err
 		}
 		moves := needed[mandate]
-		if !allowed(moves...) {
-			moves = filter(moves, func(move poollog.Move) bool { return allowed(move) })
+		if err := check(moves...); err != nil {
+			refusal = cmp.Or(refusal, err)
+			moves = filter(moves, func(move poollog.Move) bool { return check(move) == nil })
 		}
 		if len(moves) > 0 {
 			orders = append(orders, withMoves(mandate.Order, moves))
 		}
 	}
-	return orders
+	return orders, refusal
 }
 
 // withMoves returns an order of the same kind and terms as another, for some of its moves.
@@ -153,48 +284,4 @@ func withMoves(order poollog.Order, moves []poollog.Move) poollog.Order {
 		return poollog.Order{Import: &imports}
 	}
 	return poollog.Order{Reshare: moves}
-}
-
-// hasOtherFirstSharing is true of a key that was made or imported anew. Its dropped sharing must not outrank that one.
-func hasOtherFirstSharing(state *poollog.State, o poollog.Outcome) bool {
-	v := state.Validators[o.Ticket]
-	return o.Generation == 0 && v != nil && len(v.Generations) > 0
-}
-
-func isOpen(state *poollog.State, move poollog.Move) bool {
-	v := state.Validators[move.Ticket]
-	return v != nil && v.Open != nil && v.Open.Generation == move.Generation &&
-		slices.Equal(v.Open.Members, move.Members)
-}
-
-// canTake reports whether a state lacks a sharing, and could take it if its move were open.
-func canTake(state *poollog.State, o poollog.Outcome) bool {
-	if state.Validators[o.Ticket] == nil {
-		return o.Generation == 0
-	}
-	return loggedSharing(state, o) == nil && !isLate(state, o)
-}
-
-func isLate(state *poollog.State, o poollog.Outcome) bool {
-	return o.Generation > 0 && o.Watermark.Target <= state.Validators[o.Ticket].LastEpoch()
-}
-
-// partThatFits returns what a state can take of a dropped change, or nil.
-func partThatFits(state *poollog.State, dropped poollog.Change, closed closedMoves) *poollog.Change {
-	if dropped.Mandate != nil && dropped.Mandate.Previous == state.LastMandate {
-		return &dropped
-	}
-	var change poollog.Change
-	change.Sharings = filter(dropped.Sharings, func(o poollog.Outcome) bool {
-		move, found := closed[o.Ticket]
-		return found && canTake(state, o) && isOpen(state, move.Move)
-	})
-	change.Watermarks = filter(dropped.Watermarks, func(o poollog.Outcome) bool {
-		logged := loggedSharing(state, o)
-		return logged != nil && !slices.Contains(logged.Watermarks, o.Watermark) && !isLate(state, o)
-	})
-	if len(change.Sharings)+len(change.Watermarks) == 0 {
-		return nil
-	}
-	return &change
 }

@@ -179,13 +179,17 @@ func (w *world) clearDoppelgangerChecks() {
 // eraseOldShares has every running operator do what its chain follower does once a new generation has begun.
 func (w *world) eraseOldShares() {
 	for range 2 { // the first round asks for proofs
-		for _, n := range w.nodes {
-			if p := n.current(); p != nil {
-				proved := p.Proved(slices.Collect(maps.Values(p.ShareDB.Contents().Replaced())), w.epoch())
-				n.change(func(c *sharedb.Contents) { c.Erase(proved) })
-			}
-		}
+		w.eraseWhatIsProved()
 		time.Sleep(time.Second)
+	}
+}
+
+func (w *world) eraseWhatIsProved() {
+	for _, n := range w.nodes {
+		if p := n.current(); p != nil {
+			proved := p.Proved(slices.Collect(maps.Values(p.ShareDB.Contents().Replaced())), w.epoch())
+			n.change(func(c *sharedb.Contents) { c.Erase(proved) })
+		}
 	}
 }
 

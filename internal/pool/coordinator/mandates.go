@@ -78,6 +78,9 @@ func (p *Pool) beginWithSurvey(ctx context.Context) error {
 	if err := p.begin(ctx); err != nil {
 		return err
 	}
+	if err := p.checkNothingDropped(ctx); err != nil {
+		return err
+	}
 	return p.survey(ctx, p.validators())
 }
 

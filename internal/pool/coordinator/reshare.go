@@ -37,7 +37,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	return m.finish(m.move())
 }
 
-// draftLeaving takes an operator off the witnesses, retires it, and takes it out of the keys that are not dealt yet.
+// draftLeaving takes an operator off the witnesses, takes it out of the keys that are not dealt yet, and retires it.
 func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order, _ error) {
 	state := m.State()
 	if state.Witnesses.Has(leaver) {
@@ -49,9 +49,6 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 				m.record(leaver).Name, err)
 		}
 		orders = append(orders, poollog.Order{Witnesses: witnesses})
-	}
-	if !state.Retired[leaver] {
-		orders = append(orders, poollog.Order{Retire: []cluster.OperatorID{leaver}})
 	}
 
 	var imports poollog.Import
@@ -72,7 +69,12 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 			orders = withCreation(orders, terms, move)
 		}
 	}
-	return append(orders, poollog.Order{Import: &imports}), nil
+	orders = append(orders, poollog.Order{Import: &imports})
+	// The retirement comes last, because it closes the moves that still name the leaver.
+	if !state.Retired[leaver] {
+		orders = append(orders, poollog.Order{Retire: []cluster.OperatorID{leaver}})
+	}
+	return orders, nil
 }
 
 // withCreation adds a move to the last order if that has the same terms, and otherwise adds an order.
@@ -147,6 +149,9 @@ func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
 		return nil, err
 	}
 	if err := p.confirmSoon(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.checkNothingDropped(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.survey(ctx, p.validators()); err != nil {

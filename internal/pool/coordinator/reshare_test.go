@@ -252,7 +252,7 @@ func TestAMemberHandsOverToOneListOnly(t *testing.T) {
 		kept := w.pool.State().Height
 		w.failHandover(1, 2)
 		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
-		w.nodes[1].restart()
+		w.forgetDropped()
 		w.fails("handed it over to other members", must(w.pool.Replace(w.Context(), 4, 6)))
 		w.pass(1)
 		w.done(w.pool.Replace(w.Context(), 6, 5))

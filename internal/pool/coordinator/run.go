@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // job takes one generation of one validator from wherever the log has it to a committed certificate.
@@ -175,19 +176,14 @@ func (r *runner) batches(jobs []*job) (all [][]*job) {
 	return append(all, jobs[first:])
 }
 
-// A failed job always gets a second attempt, so that a member that misses one attempt still gets a share. It gets more
-// only while the ground shifts: another copy of the pool has moved the validator on, or an epoch has ended midway.
 const (
 	leastAttempts = 2
 	mostAttempts  = 4
 )
 
 func (r *runner) runBatch(batch []*job) error {
-	for attempts := 1; r.ctx.Err() == nil; attempts++ {
-		open := filter(batch, func(j *job) bool { return j.err != nil && !j.noRetry })
-		if len(open) == 0 {
-			break
-		}
+	open := batch
+	for attempts := 1; len(open) > 0 && r.ctx.Err() == nil; attempts++ {
 		a := &attempt{runner: r, retry: attempts > 1}
 		if err := a.run(open); err != nil {
 			return err
@@ -195,22 +191,41 @@ func (r *runner) runBatch(batch []*job) error {
 		if err := r.insistOnHandovers(open); err != nil {
 			return err
 		}
-		failed := filter(open, func(j *job) bool { return j.err != nil && !j.noRetry })
-		if len(failed) == 0 || attempts == mostAttempts {
+		open = filter(open, func(j *job) bool { return j.err != nil && !j.noRetry })
+		if len(open) == 0 || attempts == mostAttempts {
 			break
 		}
 		before := r.State()
 		if r.catchUp(r.ctx) != nil {
 			break // interrupted
 		}
-		movedOn := func(j *job) bool { return r.validatorOf(j) != before.Validators[j.ticket] }
-		// Members that stall can make an epoch end in every attempt. So that counts only while attempts finish jobs.
-		cutShort := a.epochEnded() && len(failed) < len(open)
-		if attempts >= leastAttempts && !cutShort && !slices.ContainsFunc(failed, movedOn) {
-			break
+		// A failed job always gets a second attempt, so that a member that misses one attempt still gets a share.
+		if attempts >= leastAttempts {
+			open = filter(open, func(j *job) bool { return a.mayDoBetter(j, before) })
 		}
 	}
 	return nil
+}
+
+// mayDoBetter reports whether a failed job is worth a further attempt. Something else must have come between: another
+// copy of the pool, or the end of the epoch in which its logged sharing had to be handed over.
+// And the job is given up once over f of its members, or of its former members, have failed.
+func (a *attempt) mayDoBetter(j *job, before *poollog.State) bool {
+	v := a.validatorOf(j)
+	if v != before.Validators[j.ticket] {
+		return true
+	}
+	if v == nil || j.dealt == nil || a.hasMove(j) || !a.epochEnded() {
+		return false
+	}
+	return !a.hasLostOverF(j.dealt.Members) && !a.hasLostOverF(j.dealt.Former)
+}
+
+// hasLostOverF counts the members whose connections have failed. It leaves out those that refuse, since honest members
+// refuse too once the epoch has ended.
+func (a *attempt) hasLostOverF(members manifest.Committee) bool {
+	lost := filter(members, func(m manifest.Member) bool { return !a.conns.reachable(m.ID) })
+	return len(lost) > members.F()
 }
 
 // attempt is one pass through the stages, with connections of its own.

@@ -89,7 +89,7 @@ func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return summary, err
 	}
-	summary.Log, err = p.summariseLog()
+	summary.Log, err = p.summariseLog(ctx)
 	if err != nil || !summary.Log.HasHotKey {
 		return summary, err
 	}
@@ -114,7 +114,7 @@ func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
 	return summary, nil
 }
 
-func (p *Pool) summariseLog() (LogSummary, error) {
+func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {
 	summary := LogSummary{
 		Height:    p.State().Height,
 		HotKey:    p.log.HotKey().Key,
@@ -126,7 +126,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 		Forked:    p.report.Forked,
 		Waiting:   p.cancellable(),
 	}
-	dropped, err := p.Dropped()
+	dropped, err := p.Dropped(ctx)
 	for _, entry := range dropped {
 		summary.Dropped = append(summary.Dropped, fmt.Sprintf("entry %d: %s", entry.Height, entry.Summary()))
 	}

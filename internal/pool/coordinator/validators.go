@@ -154,8 +154,8 @@ func (p *Pool) lacksDeposit(v *validator) bool { return !v.Imported() && p.depos
 
 // intended returns the members that a validator has once its mandates are carried out.
 func intended(v *validator) []cluster.OperatorID {
-	if opensGeneration(v) {
-		return v.Open.Members
+	if move := v.NextMove(); move != nil {
+		return move.Members
 	}
 	return v.Newest().Members
 }

@@ -1,0 +1,143 @@
+package coordinator_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// forgetDropped leaves no folder and no operator with the dropped entries.
+func (w *world) forgetDropped() {
+	for _, n := range w.nodes {
+		n.kill()
+		n.last.running.Wait()
+		for _, path := range must(filepath.Glob(filepath.Join(n.folder, "*.dropped"))) {
+			w.ok(os.Remove(path))
+		}
+		n.start()
+	}
+	w.reopen(nil)
+}
+
+// appendLaterWatermark does what a command does that has heard of no dropped entry.
+func (w *world) appendLaterWatermark() {
+	rival := w.hotKey()
+	v := rival.state().InOrder()[0]
+	next := w.epoch() + 1
+	later := poollog.Outcome{
+		Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1, Sharing: v.Generations[1].Sharings[0].Digest,
+		Watermark: duty.Watermark{Source: next - 2, Target: next, Slot: w.chain.FirstSlot(next)},
+	}
+	w.ok(rival.writer.Append(w.Context(), func(state *poollog.State) (*poollog.Change, error) {
+		if state.Validators[v.Ticket].LastEpoch() == next {
+			return nil, nil
+		}
+		return &poollog.Change{Watermarks: []poollog.Outcome{later}}, nil
+	}))
+}
+
+func (w *world) signsWith(generation uint32) {
+	w.Helper()
+	v := w.status().Validators[0]
+	if !v.CanSign() || v.Generation != generation {
+		w.Fatalf("the status says %+v", v)
+	}
+	w.allCanExit(1)
+}
+
+func TestTheOperatorsKeepTheDroppedEntriesForAFolderThatHasLostThem(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		ctx := w.Context()
+		w.create(four)
+		kept := w.pool.State().Height
+		w.done(w.pool.Replace(ctx, 4, 5))
+		w.pass(1)
+		w.eraseOldShares()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		for _, n := range w.nodes {
+			n.restart()
+		}
+		w.reopen(nil)
+		if len(w.status().Log.Dropped) == 0 {
+			w.Error("the status lists no dropped entry")
+		}
+		w.ok(w.pool.AppendDropped(ctx))
+		w.signsWith(1)
+	})
+}
+
+func TestNoKeyIsImportedAgainWhileItsImportIsDropped(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		ctx := w.Context()
+		keys := oneKey()
+		kept := w.pool.State().Height
+		w.done(w.importKeys(keys, 0))
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.reopen(nil)
+		w.refused("pool apply --dropped", errorOf(w.importKeys(keys, 0)))
+		w.refused("pool apply --dropped", errorOf(w.pool.Resume(ctx)))
+		w.ok(w.pool.AppendDropped(ctx))
+		w.done(w.importKeys(keys, 0))
+		w.oneCommittee(keys[0].Secret.PublicKey())
+	})
+}
+
+// The members sign with the second watermark, which the takeover drops. The log then gets a third.
+func TestADroppedWatermarkComesBackAfterALaterOne(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		ctx := w.Context()
+		w.create(four)
+		w.failHandover()
+		kept := w.pool.State().Height
+		w.pass(1)
+		w.done(w.pool.Resume(ctx))
+		w.pass(1)
+		w.eraseOldShares()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.appendLaterWatermark()
+		w.ok(w.pool.AppendDropped(ctx))
+		w.signsWith(1)
+	})
+}
+
+// The members sign with a second dealing, which the takeover drops. The first dealing then gets a later watermark.
+func TestADroppedSharingComesBackAfterALaterWatermark(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		ctx := w.Context()
+		w.create(four)
+		w.failHandover()
+		kept := w.pool.State().Height
+		w.losePending(1, 2)
+		w.pass(1)
+		w.done(w.pool.Resume(ctx))
+		w.pass(1)
+		w.eraseOldShares()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.appendLaterWatermark()
+		w.ok(w.pool.AppendDropped(ctx))
+		w.signsWith(1)
+	})
+}
+
+func TestDroppedWitnessesDoNotComeBack(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		ctx := w.Context()
+		w.ok(w.pool.SetWitnesses(ctx, four))
+		kept := w.pool.State().Height
+		w.ok(w.pool.SetWitnesses(ctx, []id{1, 2, 5, 6}))
+		w.create(four)
+		w.nodes[5].kill()
+		w.nodes[6].kill()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.ok(w.pool.AppendDropped(ctx))
+		if witnesses := w.pool.State().Witnesses.IDs(); !slices.Equal(witnesses, four) {
+			w.Errorf("the witnesses are %v", witnesses)
+		}
+		w.signsWith(0)
+	})
+}
