@@ -128,7 +128,9 @@ pool/vote        holds
 pool/vote        holds                  -DF=2 -DROUNDS=3
 pool/resharing   holds
 pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
+pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
 pool/shares      holds
+pool/shares      holds                  -DMANY_LOSSES
 pool/shares      holds                  -DLIAR
 pool/first_epoch holds
 pool/takeover    holds
@@ -203,7 +205,9 @@ pool/seats       no_way_back            -DGIVEN_UP_KEY_RETURNS
 pool/seats       never_stuck            -DONLY_TWO_NEWEST_DEALT_AGAIN
 pool/seats       leavers_get_no_key     -DTHRESHOLD_MAY_HAVE_LEFT
 pool/seats       old_lists_stay_shut    -DOLD_LIST_WITH_LEAVERS
-pool/seats       no_way_back            -DOPEN_MOVE_UNCOUNTED
+pool/seats       no_way_back            -DMOVE_OUTLASTS_RETIREMENT
+pool/seats       no_way_back            -DPOSTPONED_OUTLASTS_RETIREMENT
+pool/seats       order_stands           -DDEALING_AGAIN_DISPLACES
 pool/seats       goal_unreached         -DGOAL_RETIRED_WITNESS
 pool/seats       goal_unreached         -DGOAL_OLD_GENERATION
 pool/seats       goal_unreached         -DGOAL_LEAVERS_ARE_DEALT
@@ -247,6 +251,7 @@ pool/resharing   never_stuck            -DNO_SECOND_DEALING
 pool/resharing   never_stuck            -DONLY_NEWEST_DEALT_AGAIN
 pool/resharing   never_stuck            -DNO_VOUCH
 pool/resharing   never_stuck            -DTAKEOVER_DROPS_THE_LIST
+pool/resharing   goal_unreached         -DGOAL_EARLIER_WATERMARK -DTAKEN_OVER -DEPOCHS=2
 pool/resharing   goal_unreached         -DGOAL_STOPPED_AT_LIMIT
 pool/resharing   goal_unreached         -DGOAL_UNEQUAL_LIMITS
 pool/shares      stops_only_for_holders -DHANDOVER_ON_FEW_PROOFS -DLIAR
@@ -261,6 +266,7 @@ pool/shares      command_loses_nothing  -DERASE_ON_MIXED_PROOFS
 pool/shares      command_loses_nothing  -DERASE_UNCERTIFIED
 pool/shares      command_loses_nothing  -DLATER_SHARING_REPLACES
 pool/shares      command_loses_nothing  -DEITHER_SHARING_REPLACES
+pool/shares      command_loses_nothing  -DMANY_LOSSES -DNO_SECOND_ANSWER
 pool/shares      goal_unreached         -DGOAL_ERASURE
 pool/first_epoch nothing_planned_before -DCERTIFICATES_OWN_EPOCH
 pool/first_epoch nothing_planned_before -DZERO_AFTER_TAKEOVER

@@ -91,9 +91,9 @@ The first run shared the machine with a run of 600 operators, whose load average
 The second run began when those operators had stopped, with the same scenario, seed and limits, and on later code. So starvation is the likely cause, and is not proved: the dead operator also returns at slot 68.
 
 **Later, at `76e54db`, the same scenario failed for a real reason.** The liars' stalling made an epoch end in every attempt, and that always earned the batch another one. `pool replace` took over 160 s.
-An epoch's end now earns another attempt only if the last one finished a job. The command then took 82 to 86 s, and the scenario passed four times of four.
+An epoch's end then earned another attempt only if the last one had finished a job. The command took 82 to 86 s, and the scenario passed four times of four.
+[Another rule](dropped-entries.md#how-often-a-job-is-tried) has since replaced that one.
 
 ## Left open
 
-- A takeover that drops a finished resharing needs a folder that still has the dropped entries. The operators do not keep them.
 - The log has no later operator records. A folder that has lost its store dials the addresses in the log, until those records are added again.

@@ -34,8 +34,8 @@ That added 32 searches, which take about 16 s on 5 cores.
 
 | Change | Model | Result |
 |---|---|---|
-| A takeover may name a retired operator that has a seat | `seats.pml`, which is new, and `delay.pml` | holds, if an open move counts as a seat |
-| Any generation may be dealt again, unless too many of its members have left | `seats.pml` | holds, on the same condition |
+| A takeover may name a retired operator that has a seat | `seats.pml`, which is new, and `delay.pml` | held only if an open move counted as a seat |
+| Any generation may be dealt again, unless too many of its members have left | `seats.pml` | the same |
 | A share that comes after two later generations signs no duty | `handover.pml` with `DEALT_AGAIN` | holds |
 | A change of guardian, or a lost log, brings no replaced hot key back | `hot_key.pml`, which is new | holds, but not for a straggler |
 | The pool sees and cancels what waits on a rival branch | `delay.pml` with `RIVAL` | **failed**, and is fixed |
@@ -46,13 +46,13 @@ The command asked again, saw nothing waiting, and reported success. That operato
 It was seen in the code, and `SILENCE_CANCELS` confirmed it. `TestACancellationThatMissesTheRivalBranchFails` then printed "the pool has cancelled 1 mandates, and witness 2 has then voted for one".
 Since 5f2a5a1 the command fails unless each operator that showed the mandate holds the cancellation. The checker wrote that fix.
 
-**An open move is as good as a seat.** Retiring an operator closes no move that names it, so the hot key alone can still give it a share (`OPEN_MOVE_UNCOUNTED`).
-`pool replace` orders its leaver's moves anew, which makes this rare. The rule stays, and [safety.md](../../docs/safety.md#what-a-thief-can-do) now counts such an operator.
+**An open move was as good as a seat.** Retiring an operator closed no move that named it, so the hot key alone could still give it a share.
+At first we only documented that. [Now a retirement closes such a move](../decisions/dropped-entries.md#open-moves), and `MOVE_OUTLASTS_RETIREMENT` is the old rule.
 
 ## What the rules do not survive
 
 - A fork of the log, together with a restored member and f liars, can get a reshared key slashed (`FORK`). A fork alone cannot.
-- A takeover that drops a sharing's entry can stall that resharing, or let a key be imported twice (`TAKEOVER_DROPS_THE_LIST`).
+- A takeover that drops a sharing's entry can stall that resharing, or let a key be imported twice (`TAKEOVER_DROPS_THE_LIST`). The commands now [append such an entry again](../decisions/dropped-entries.md) first.
 - A pool-wide vouch while a member runs from a backup can get a validator slashed (`POOL_VOUCH_FOR_OLD_DISK`).
 - An operator that lacks a change of guardian follows the retired guardian's takeover, if that has 2f+1 endorsements (`GOAL_STRAGGLER_MISLED`).
 - A change of guardian can void the notice of a new hot key. An operator that has not held that change for the whole delay then obeys the replaced key, until the new guardian names another (`WARNED_STRAGGLER`).

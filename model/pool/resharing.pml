@@ -38,7 +38,8 @@ byte fixedList;
 byte sharings;      /* how many the generation has; counted up to 2 */
 bool nextIsListed;  /* the generation after this one has a sharing too, which the thief has made up */
 byte source, target;
-byte watermarks;    /* how many the log has */
+byte watermarks;    /* how many the log has, but for those of sharings after a takeover */
+byte latest;        /* the highest target */
 
 byte dealtTo;       /* the list that holds the shares of the latest dealing */
 bool loggedIsHeld;  /* 2f+1 new members can prove shares of the newest logged sharing */
@@ -64,9 +65,9 @@ byte m, list, s, t, i, count;
 #endif
 
 #ifdef SAME_EPOCH_AGAIN
-#define isLater(t) (t >= target)
+#define isLater(t) (t >= latest)
 #else
-#define isLater(t) (t > target)
+#define isLater(t) (t > latest)
 #endif
 
 #if defined(FAR_WATERMARK) || defined(WITNESSES_CLOCKS_WRONG)
@@ -129,16 +130,33 @@ inline pickWatermark() {
 	require(logTakesWatermark(s, t, epoch));
 	source = s;
 	target = t;
+	latest = t;
 	watermarks++;
 #if !defined(WITNESSES_CLOCKS_WRONG) && !defined(FAR_WATERMARK)
 	check(one_watermark_an_epoch, watermarks <= epoch + 1)
 #endif
 }
 
+/* After a takeover, a sharing may bring any watermark that is not ahead: it may be one that the takeover dropped. */
+inline pickAnyWatermark() {
+	select (t : 1 .. epoch + 1);
+	select (s : 0 .. t - 1);
+#ifdef GOAL_EARLIER_WATERMARK
+	goal(t < latest && me.limitTarget == t);
+#endif
+	source = s;
+	target = t;
+	latest = max(latest, t)
+}
+
 /* The sharing is the one that was dealt, or the thief has made it up. */
 inline appendSharing() {
 	require(openList != NO_LIST);
+#ifdef TAKEN_OVER
+	pickAnyWatermark();
+#else
 	pickWatermark();
+#endif
 	if
 	:: loggedIsHeld = dealtTo == openList
 	:: loggedIsHeld = false

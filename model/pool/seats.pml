@@ -17,20 +17,24 @@
 typedef Operator {
 	byte lists;   /* the set of generations that list it */
 	bool named;   /* by the open move */
+	bool awaited; /* by the postponed move */
 	bool retired;
 	bool witness;
-	bool gone     /* it has been retired with no seat and no open move, and has not been admitted since */
+	bool gone     /* it has been retired with no seat, and has not been admitted since */
 }
 
 Operator operators[WATCHED];
 byte listed = 1; /* how many generations the log has */
 byte open;       /* the generation of the open move, or 0 */
+bool postponed;  /* a move to the next generation waits for the open one */
+bool ordered;    /* the guardian has ordered the next generation, and has not taken that back */
 bool givenUp;
 
 bool no_way_back = true;         /* Only an admission gives an operator that is gone a seat or a vote. */
 bool leavers_get_no_key = true;  /* Operators that are gone are never dealt a threshold of one sharing. */
 bool old_lists_stay_shut = true; /* They are dealt no share at all of a generation before the two newest. */
 bool never_stuck = true;         /* Commands can mend a key, whichever generation has its last shares. */
+bool order_stands = true;        /* Dealing again does not undo the order for the next generation. */
 
 /* Scratch values, which are 0 between steps. */
 byte o, g, chosen, count;
@@ -76,7 +80,9 @@ inline openNextGeneration() {
 #endif
 		skip
 	}
-	for (o : 0 .. WATCHED - 1) { me.named = has(chosen, o) }
+	for (o : 0 .. WATCHED - 1) { me.named = has(chosen, o); me.awaited = false }
+	postponed = false;
+	ordered = true;
 	open = listed;
 	givenUp = false
 }
@@ -86,13 +92,50 @@ inline openAgain() {
 	require(g < listed);
 	countLeavers();
 	require(count <= mayHaveLeft(g));
+#ifndef DEALING_AGAIN_DISPLACES
+	for (o : 0 .. WATCHED - 1) { me.awaited = (open == listed -> me.named : me.awaited) }
+	postponed = postponed || open == listed;
+#endif
 	for (o : 0 .. WATCHED - 1) { me.named = has(me.lists, g) }
 	open = g
 }
 
 inline closeMove() {
-	for (o : 0 .. WATCHED - 1) { me.named = false }
-	open = 0
+	for (o : 0 .. WATCHED - 1) { me.named = me.awaited; me.awaited = false }
+	open = (postponed -> listed : 0);
+	postponed = false
+}
+
+inline closePostponed() {
+	for (o : 0 .. WATCHED - 1) { me.awaited = false }
+	ordered = ordered && !postponed;
+	postponed = false
+}
+
+inline withdraw() {
+	closePostponed();
+	closeMove();
+	ordered = false
+}
+
+inline retire() {
+	select (chosen : 0 .. WATCHED - 1);
+	require(!operators[chosen].witness);
+	operators[chosen].retired = true;
+#ifndef MOVE_OUTLASTS_RETIREMENT
+	require(!has(operators[chosen].lists, listed - 1));
+#ifndef POSTPONED_OUTLASTS_RETIREMENT
+	if
+	:: operators[chosen].awaited -> closePostponed()
+	:: else
+	fi;
+#endif
+	if
+	:: operators[chosen].named -> ordered = ordered && open != listed; closeMove()
+	:: else
+	fi;
+#endif
+	skip
 }
 
 /* The hot key is enough for this. No former share is ever erased here, which only helps the thief. */
@@ -109,6 +152,7 @@ inline dealAndLog() {
 #endif
 	/* Generation 0 is never dealt again, so its list matters only while it is the newest. */
 	for (o : 0 .. WATCHED - 1) { me.lists = (me.lists | me.named << open) & ~only(0) }
+	ordered = ordered && open != listed;
 	listed = max(listed, open + 1);
 	closeMove()
 }
@@ -130,15 +174,12 @@ inline takeOver() {
 
 inline checkOperators() {
 	for (o : 0 .. WATCHED - 1) {
-#ifdef OPEN_MOVE_UNCOUNTED
 		me.gone = me.gone || !serving;
-#else
-		me.gone = me.gone || !serving && !me.named;
-#endif
 		check(no_way_back, !me.gone || !serving && !me.witness);
 		/* The log's witnesses may be lost, and the key's last live members may be all that the pool has left. */
 		check(never_stuck, !seated || mayEndorse)
 	}
+	check(order_stands, !ordered || postponed || open == listed);
 	/* The owner first admits those again who have left. */
 	for (g : 1 .. listed - 1) { check(never_stuck, mayHaveLeft(g) >= 0) }
 	skip
@@ -153,11 +194,11 @@ active proctype steps() {
 	do
 	:: atomic {
 		if
-		:: select (o : 0 .. WATCHED - 1); me.retired = !me.witness
+		:: retire()
 		:: select (o : 0 .. WATCHED - 1); me.retired = false; me.gone = false
 		:: select (chosen : 0 .. only(WATCHED) - 1); openNextGeneration()
 		:: openAgain()
-		:: closeMove()
+		:: withdraw()
 		:: dealAndLog()
 		:: listed == 1 && open == 0 -> givenUp = true
 		:: select (chosen : 0 .. only(WATCHED) - 1); takeOver()

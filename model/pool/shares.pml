@@ -4,6 +4,7 @@
  * Two copies of the pool may deal at once, and the generation may be dealt again. Any message may be lost.
  * In each epoch one new member may lose its disk, or get an older one back. With LIAR, no disk is lost, but the fourth
  * new member proves every share and helps with none.
+ * With MANY_LOSSES, any number lose their disks, but none between its second answer and the erasure that follows.
  * One former member is dead, so the first erasure ends the old sharing. Epochs are not counted.
  */
 #include "common.h"
@@ -97,11 +98,23 @@ inline handOver() {
 	require(count >= QUORUM);
 #endif
 	countHolders(sharing);
+#ifndef MANY_LOSSES
 	check(stops_only_for_holders, holders + LIARS + diskLost >= QUORUM);
+#endif
 	add(certified, sharing)
 }
 
+/* Without MANY_LOSSES a disk may be lost after this too, so the second answer adds nothing. */
+inline askAgain() {
+#if defined(MANY_LOSSES) && !defined(NO_SECOND_ANSWER)
+	countHolders(sharing);
+	require(holders == HONEST);
+#endif
+	skip
+}
+
 inline erase() {
+	askAgain();
 #ifndef ERASE_UNCERTIFIED
 	require(has(certified, sharing));
 #endif
@@ -133,6 +146,7 @@ inline dropOtherSharing() {
 	countProofs(only(sharing), false);
 	require(count == SEATS);
 #endif
+	askAgain();
 	me.holds = only(sharing)
 }
 
@@ -146,7 +160,9 @@ inline dropPending() {
 }
 
 inline loseDisk() {
+#ifndef MANY_LOSSES
 	require(LIARS == 0 && !diskLost);
+#endif
 	select (kept : 0 .. 3);
 	me.holds = me.everHeld & kept;
 	diskLost = true

@@ -86,7 +86,7 @@ func New(cfg Config) *Manager {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Manager{
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
-		proofs: proofBook{noted: make(chan struct{}, 1)},
+		proofs:    proofBook{noted: make(chan struct{}, 1)},
 		clearedBy: map[tbls.PublicKey]map[cluster.OperatorID]bool{},
 		learned:   make(chan struct{}, 1),
 		dealt:     map[manifest.Digest]bool{},

@@ -15,6 +15,9 @@
 // The pool's requests are the steps of package keys/keyapi. Package node/keymanager answers them, and package keys/dkg
 // has the cryptography. Below, the names in brackets are this package's functions.
 //
+// After a takeover, step 1 also fetches the dropped entries. While the log can take a dropped sharing again, no command
+// touches a key but [Pool.AppendDropped] (dropped.go).
+//
 // # A DKG
 //
 // [Pool.Plan] chooses the members of each new validator, and [Pool.Create] has that mandated. The log then has an open
@@ -51,7 +54,7 @@
 //
 // If too few hand over, the pool asks again for a while (insistOnHandovers). Once the watermark's epoch has begun, an
 // attempt appends a later one (renewWatermarks). If the new shares are lost, a new mandate deals the same generation to
-// the same members (generationToDealAgain).
+// the same members (generationToDealAgain). An open move to the next generation waits for that.
 //
 // If the pool stops between steps 4 and 5, the validator misses duties from the watermark on, until a command finishes
 // the job. It is never slashed for that, and [Pool.Summary] shows it.

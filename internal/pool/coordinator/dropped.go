@@ -64,7 +64,8 @@ type droppedOutcome struct {
 	mandate *poollog.Mandate
 }
 
-// readDropped returns the dropped entries by height. It leaves out the watermarks that witnesses would refuse today.
+// readDropped returns the dropped entries by height. It leaves out the watermarks that witnesses would refuse today,
+// and the lists of members that have lost to another.
 func (p *Pool) readDropped(ctx context.Context) ([]droppedEntry, error) {
 	if p.State().Takeover == 0 {
 		return nil, nil
@@ -87,7 +88,8 @@ func (p *Pool) readDropped(ctx context.Context) ([]droppedEntry, error) {
 		})
 		entries = append(entries, droppedEntry{&entry.Entry, withTheirMoves(lacking, entry.Previous, known)})
 	}
-	return entries, nil
+	p.leaveOutBeatenLists(ctx, entries)
+	return entries, ctx.Err()
 }
 
 // chainBySpec needs no beacon node. It returns nil while the genesis time is unknown.
@@ -174,12 +176,18 @@ func (p *Pool) appendAgain(ctx context.Context, entry droppedEntry, orders []poo
 	if err := p.order(ctx, orders...); err != nil {
 		return err
 	}
-	return p.writer.Append(ctx, func(state *poollog.State) (*poollog.Change, error) {
+	fitting := func(state *poollog.State) (*poollog.Change, error) {
 		if entry.Mandate != nil && p.mandateFits(state, entry.Mandate) {
 			return &entry.Change, nil
 		}
 		return partThatFits(state, entry.outcomes), nil
-	})
+	}
+	for {
+		err := p.writer.Append(ctx, fitting)
+		if err != nil || partThatFits(p.State(), entry.outcomes) == nil {
+			return err
+		}
+	}
 }
 
 // mandateFits is false for a change of witnesses, since the takeover has named later ones.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -28,17 +27,14 @@ func (w *world) forgetDropped() {
 func (w *world) appendLaterWatermark() {
 	rival := w.hotKey()
 	v := rival.state().InOrder()[0]
-	next := w.epoch() + 1
-	later := poollog.Outcome{
+	rival.appendOutcome(poollog.Change{Watermarks: []poollog.Outcome{{
 		Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1, Sharing: v.Generations[1].Sharings[0].Digest,
-		Watermark: duty.Watermark{Source: next - 2, Target: next, Slot: w.chain.FirstSlot(next)},
-	}
-	w.ok(rival.writer.Append(w.Context(), func(state *poollog.State) (*poollog.Change, error) {
-		if state.Validators[v.Ticket].LastEpoch() == next {
-			return nil, nil
-		}
-		return &poollog.Change{Watermarks: []poollog.Outcome{later}}, nil
-	}))
+		Watermark: w.nextWatermark(),
+	}}})
+}
+
+func (c *caller) appendOutcome(change poollog.Change) {
+	c.w.ok(c.writer.Append(c.w.Context(), func(*poollog.State) (*poollog.Change, error) { return &change, nil }))
 }
 
 func (w *world) signsWith(generation uint32) {
@@ -139,5 +135,31 @@ func TestDroppedWitnessesDoNotComeBack(t *testing.T) {
 			w.Errorf("the witnesses are %v", witnesses)
 		}
 		w.signsWith(0)
+	})
+}
+
+// As after a fork, the log gives a generation to other members than those who have its certificate.
+func TestASecondTakeoverGivesAGenerationBackToItsCertifiedMembers(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		ctx := w.Context()
+		made := w.create(four)[0]
+		kept := w.pool.State().Height
+		must(w.pool.Vouch(ctx))
+		w.done(w.pool.Replace(ctx, 4, 5))
+		w.pass(1)
+		w.eraseOldShares()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+
+		rival := w.bothKeys()
+		move := poollog.Move{Ticket: made.Ticket, PublicKey: made.PublicKey, Generation: 1, Members: []id{1, 2, 3, 6}}
+		w.ok(rival.order(poollog.Order{Reshare: []poollog.Move{move}}))
+		rival.appendOutcome(poollog.Change{Sharings: []poollog.Outcome{{
+			Ticket: made.Ticket, PublicKey: made.PublicKey, Generation: 1, Watermark: w.nextWatermark(),
+		}}})
+		w.refused("belongs to other members", w.pool.AppendDropped(ctx))
+
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.ok(w.pool.AppendDropped(ctx))
+		w.signsWith(1)
 	})
 }
