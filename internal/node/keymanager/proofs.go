@@ -151,7 +151,9 @@ func (m *Manager) askForProofs(sharings []*sharedb.CertifiedShare, epoch duty.Ep
 
 // missingProofs returns the other members whose proofs have not come. It is hopeless to ask them after a false proof,
 // or if our own share is missing.
-func (m *Manager) missingProofs(s *sharedb.CertifiedShare, epoch duty.Epoch) (missing manifest.Committee, hopeless bool) {
+func (m *Manager) missingProofs(
+	s *sharedb.CertifiedShare, epoch duty.Epoch,
+) (missing manifest.Committee, hopeless bool) {
 	proofs := m.proofs.await(s, epoch)
 	ourPlace := slices.Index(s.Members, m.self.Member())
 	if proofs == nil || ourPlace >= 0 && s.Share == nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// files is the poollog.Storage of one pool: a file of entries, a file of notes, and a file of dropped entries. In each, a
-// record lies between its length and a checksum.
+// files is the poollog.Storage of one pool: a file of entries, a file of notes, and a file of dropped entries.
+// In each, a record lies between its length and a checksum.
 type files struct {
 	folder      disk.FS
 	entriesName string
