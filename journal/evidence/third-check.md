@@ -39,7 +39,7 @@ It also reads slashing stores with a reader of its own. It is not in the reposit
 - It objected to each of 16 doctored records, such as late or forged signatures, a partial under a full disk, swapped shares and a store that was cut short.
 - It finds real slashings: in `load` and `liars`, some validators have more than f Byzantine members, and it reported those that were slashed.
 - In every run without pool commands, it has the audit's verdict and the same 11 counts.
-- **The audit exits 1 on every run with pool commands.** It knows only a validator's first and last generation, and its first fee recipient, as [devnet.md](../../docs/devnet.md#changing-committees-during-a-run) says. Those runs rest on this judge alone.
+- **The audit exits 1 on every run with pool commands.** It knew only a validator's first and last generation, and its first fee recipient ([since mended](generations-and-policies.md)). Those runs rest on this judge alone.
 
 The judge was corrected once. It held each partial to its own sharing's watermark, and so objected to five partials of a generation that had been dealt twice.
 Members use the earliest watermark of a generation, on purpose, and the former members stop at that one. safety.md had not said so, and now does.

@@ -90,4 +90,4 @@ Still open:
 - Retiring an operator does not close an open mandate that names it ([models](pool-models.md)).
 - Dealing shares again can displace an open `replace`. The status says so, and a person runs the command again ([the third check](third-check.md)).
 - A flood at every operator can hide a waiting mandate, and hold up a takeover ([review](pool-log-review.md)).
-- The audit knows only a validator's first and last generation, and its first fee recipient.
+- The audit knew only a validator's first and last generation, and its first fee recipient. [It now knows all](generations-and-policies.md).

@@ -25,14 +25,19 @@ func (r *run) checkUnknownFork() {
 	}
 	for _, v := range r.validators {
 		for c := range v.claims {
-			if c.message != nil && ethspec.SlotOf(c.message) >= r.endOfDuties() && ethspec.SlotOf(c.message) < r.endSlot() && (c.from != theChain || v.byzantine == 0) {
+			if c.message == nil {
+				continue
+			}
+			slot := ethspec.SlotOf(c.message)
+			honest := r.generationIn(v, slot).byzantine == 0
+			if slot >= r.endOfDuties() && slot < r.endSlot() && (c.from != theChain || honest) {
 				r.find(BlindSigning, "Validator %d's %s was signed under a fork that no operator knows.", v.Index, describe(c.message))
 				break
 			}
 		}
 	}
 	for _, a := range r.arrivals {
-		if v := r.byIndex[a.Validator]; v != nil && v.byzantine == 0 && a.Slot >= r.endOfDuties() && a.Slot < r.endSlot() {
+		if v := r.byIndex[a.Validator]; v != nil && r.generationIn(v, a.Slot).byzantine == 0 && a.Slot >= r.endOfDuties() && a.Slot < r.endSlot() {
 			r.find(BlindSigning, "Validator %d's %s of slot %d was signed under a fork that no operator knows.", v.Index, a.Kind, a.Slot)
 		}
 	}

@@ -66,7 +66,7 @@ func (r *run) checkSlashable(v *validator) {
 		r.find(Slashable, "Validator %d (operators %v) put on the chain %s.", v.Index, v.Operators, onChain)
 	case possible != "":
 		r.find(Slashable, "Validator %d (operators %v, %d of them Byzantine) has enough partials for %s.",
-			v.Index, v.Operators, v.byzantine, possible)
+			v.Index, v.Operators, v.generations[0].byzantine, possible)
 	default:
 		return
 	}

@@ -72,7 +72,7 @@ func (r *run) judgeDuties() {
 	if first := o.firstWrongHead; 100*o.wrongHeads > o.heads {
 		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed "+
 			"name another head than the canonical one, first validator %d's (operators %v) in slot %d.",
-			o.wrongHeads, o.heads, first.Validator, r.byIndex[first.Validator].Operators, first.Slot)
+			o.wrongHeads, o.heads, first.Validator, r.membersFor(first), first.Slot)
 	}
 }
 
@@ -91,19 +91,20 @@ func (r *run) busiest() (busiest uint32) {
 
 func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 	v := r.byIndex[d.Validator]
-	conditions := r.advance(&v.committee, d.Slot)
-	class := r.classify(d, v.Operators, conditions)
+	owing := r.generationIn(v, d.Slot)
+	conditions := r.advance(&owing.committee, d.Slot)
+	class := r.classify(d, owing.Operators, conditions)
 	eligible, stressed := class.Eligible, class.Stressed
 	landed, latency := r.landing(v, d)
 	outcome := Outcome{Slot: d.Slot, Eligible: eligible, Stressed: stressed, LatencyMS: latency}
 	if landed == nil {
-		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(v, d, conditions)}
+		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(d, conditions)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 
 	o.possible.addIf(class.Possible, latency)
 	o.add(eligible, stressed, latency)
-	o.withBusiest.addIf(eligible && slices.Contains(v.Operators, o.busiest), latency)
+	o.withBusiest.addIf(eligible && slices.Contains(owing.Operators, o.busiest), latency)
 	o.proposals.addIf(d.Kind == record.Proposal, latency)
 	o.eligibleProposals.addIf(eligible && d.Kind == record.Proposal, latency)
 	if eligible && landed == nil && len(r.result.Missed) < missedShown {
@@ -118,7 +119,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 // judgeHead counts an attestation of a slot that has a head. landed is nil if the attestation was missed.
 func (r *run) judgeHead(o *outcomes, d record.Duty, class Class, conditions []condition, landed duty.Message) {
 	report := &r.result.Report
-	members := r.byIndex[d.Validator].Operators
+	members := r.membersFor(d)
 	vote, voted := landed.(duty.Attestation)
 	right := voted && vote.Head == *r.slots[d.Slot].Head
 	if class.Eligible {
@@ -173,8 +174,8 @@ func (r *run) checkLiveness(name string, g group) {
 }
 
 func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, fate string) string {
-	members := make([]string, len(v.Operators))
-	for k, id := range v.Operators {
+	members := make([]string, len(conditions))
+	for k, id := range r.membersFor(d) {
 		var notes []string
 		for _, f := range r.around(id, d.Slot) {
 			notes = append(notes, strings.TrimSpace(string(f.Do)+" "+f.Disk+f.Direction+f.How+f.With))

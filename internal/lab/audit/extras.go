@@ -139,7 +139,9 @@ func (r *run) judgeExtras() {
 	r.verifyExtras()
 	r.checkCommitteesOwed()
 	for _, v := range r.validators {
-		v.committee = r.newCommittee(v.Operators) // to go through the run once more
+		for _, t := range v.generations {
+			t.committee = r.newCommittee(t.Operators) // to go through the run once more
+		}
 	}
 	tallies := map[ethspec.Kind]*tally{ethspec.SyncMessage: {}, ethspec.Aggregate: {}, ethspec.Contribution: {}}
 	r.judgePositions(tallies)
@@ -207,13 +209,14 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 	if t.kind == ethspec.SyncMessage {
 		opens, due = r.slots[t.slot].BlockAtMS, r.cluster.DueMS(t.slot)
 	}
-	conditions := slices.Clone(r.advance(&v.committee, t.slot))
-	for k, id := range v.Operators {
+	owing := r.generationIn(v, t.slot)
+	conditions := slices.Clone(r.advance(&owing.committee, t.slot))
+	for k, id := range owing.Operators {
 		if slices.ContainsFunc(r.faults[id], func(f scenario.Fault) bool { return unhealthy(f) && f.Touches(opens, due) }) {
 			conditions[k] = faulty
 		}
 	}
-	eligible, latency := possible && troubled(conditions) <= tolerance(v.Operators), int64(never)
+	eligible, latency := possible && troubled(conditions) <= tolerance(owing.Operators), int64(never)
 	a, arrived := r.first[t]
 	if arrived && a.atMS <= due {
 		landed, latency = &a, max(a.atMS-opens, 0)
@@ -233,7 +236,7 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 		outcome.Miss = new(Miss)
 	}
 	r.result.ExtraOutcomes = append(r.result.ExtraOutcomes, outcome)
-	return landed, !r.owesRightHead(v.Operators, conditions, t.slot)
+	return landed, !r.owesRightHead(owing.Operators, conditions, t.slot)
 }
 
 // judgeKind holds one kind to rule 4, and returns its figures for the report.

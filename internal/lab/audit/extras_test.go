@@ -85,9 +85,11 @@ func (f *fixture) arrive(k ethspec.Kind, atMS int64, signed any) {
 	f.extras = append(f.extras, record.Extra{AtMS: atMS, Kind: k, Signed: text, Verdict: "accepted"})
 }
 
-func (f *fixture) register(v int, to duty.Address) {
+func (f *fixture) register(v int, to duty.Address) { f.registerAt(v, to, time.Unix(1e9, 0)) }
+
+func (f *fixture) registerAt(v int, to duty.Address, timestamp time.Time) {
 	m := &apiv1.ValidatorRegistration{
-		FeeRecipient: bellatrix.ExecutionAddress(to), GasLimit: 1, Timestamp: time.Unix(1e9, 0), Pubkey: phase0.BLSPubKey(f.cluster.Validators[v].PublicKey),
+		FeeRecipient: bellatrix.ExecutionAddress(to), GasLimit: 1, Timestamp: timestamp, Pubkey: phase0.BLSPubKey(f.cluster.Validators[v].PublicKey),
 	}
 	root := ethspec.SigningRoot(ethspec.ApplicationBuilder, f.cluster.ForkVersion, duty.Root{}, ethspec.RootOf(m))
 	f.arrive(ethspec.Registration, at(0, 0), &apiv1.SignedValidatorRegistration{Message: m, Signature: f.signRoot(v, root)})

@@ -109,6 +109,7 @@ type fixture struct {
 	faults      scenario.Faults
 	stores      []record.Store
 	successors  []record.Successor
+	policies    []record.Policy
 	extraFiles
 }
 
@@ -242,6 +243,7 @@ func (f *fixture) write() (dir string) {
 		record.Slots.Save(dir, f.slots), record.Duties.Save(dir, f.duties),
 		record.Submissions.Save(dir, f.submissions), record.Faults.Save(dir, f.faults), record.Stores.Save(dir, f.stores),
 		partials.Append(f.partials...), partials.Close(), f.extraFiles.write(dir), record.Successors.Save(dir, f.successors),
+		record.Policies.Save(dir, f.policies),
 	))
 	return dir
 }

@@ -14,6 +14,7 @@ type generation struct {
 	record.Validator
 	byzantine int        // members that were Byzantine at any time
 	from      duty.Epoch // its first
+	committee committee
 }
 
 func (r *run) newGeneration(keys record.Validator, from duty.Epoch) (*generation, error) {
@@ -29,6 +30,7 @@ func (r *run) newGeneration(keys record.Validator, from duty.Epoch) (*generation
 			t.byzantine++
 		}
 	}
+	t.committee = r.newCommittee(t.Operators)
 	return t, nil
 }
 
@@ -65,6 +67,16 @@ func (v *validator) generationAt(epoch duty.Epoch) (current *generation) {
 		}
 	}
 	return current
+}
+
+// generationIn returns the generation that owes a validator's duties in a slot.
+func (r *run) generationIn(v *validator, slot duty.Slot) *generation {
+	return v.generationAt(r.chain.EpochOf(slot))
+}
+
+// membersFor returns the members that owe a duty.
+func (r *run) membersFor(d record.Duty) []uint32 {
+	return r.generationIn(r.byIndex[d.Validator], d.Slot).Operators
 }
 
 // checkGeneration checks that no honest member signs outside its generation's epochs, so that two generations never sign for one epoch.

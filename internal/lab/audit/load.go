@@ -33,9 +33,9 @@ type run struct {
 
 // validator gathers all that was signed in one validator's name.
 type validator struct {
-	*generation // the first, by whose members its duties are judged
-	generations []*generation
-	committee   committee
+	record.Validator // as the run began
+	generations      []*generation
+	policies         []record.Policy // by epoch; the first is from epoch 0
 
 	mu     sync.Mutex
 	claims map[claim][]sighting // as read, unchecked
@@ -90,7 +90,7 @@ func load(dir string) (*run, error) {
 	if err := r.indexValidators(); err != nil {
 		return nil, fmt.Errorf("%s: %w", record.ClusterFile, err)
 	}
-	if err := r.loadSuccessors(dir); err != nil {
+	if err := errors.Join(r.loadSuccessors(dir), r.loadPolicies(dir)); err != nil {
 		return nil, err
 	}
 	return r, errors.Join(r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir))
@@ -114,7 +114,7 @@ func (r *run) indexValidators() error {
 		if err != nil {
 			return err
 		}
-		v := &validator{generation: first, generations: []*generation{first}, committee: r.newCommittee(keys.Operators)}
+		v := &validator{Validator: keys, generations: []*generation{first}}
 		r.validators, r.byIndex[v.Index] = append(r.validators, v), v
 	}
 	return nil

@@ -40,8 +40,8 @@ const (
 	NotCombined     Cause = "Enough members signed, but no signature reached the chain"
 )
 
-func (r *run) troubles(v *validator, d record.Duty, conditions []condition) (all []string) {
-	for _, id := range v.Operators {
+func (r *run) troubles(d record.Duty, conditions []condition) (all []string) {
+	for _, id := range r.membersFor(d) {
 		for _, f := range r.around(id, d.Slot).Where(unhealthy) {
 			all = append(all, string(f.Do))
 		}
@@ -59,7 +59,7 @@ func (r *run) troubles(v *validator, d record.Duty, conditions []condition) (all
 // cause returns why an eligible duty did not land.
 func (r *run) cause(v *validator, d record.Duty) Cause {
 	signers := 0
-	for _, id := range v.Operators {
+	for _, id := range r.membersFor(d) {
 		if v.signedBy(id, d) {
 			signers++
 		}
@@ -73,7 +73,7 @@ func (r *run) cause(v *validator, d record.Duty) Cause {
 		return NeverCame
 	case signers == 0:
 		return NobodySigned
-	case signers < threshold(v.Operators):
+	case signers < threshold(r.membersFor(d)):
 		return TooFewSigned
 	}
 	return NotCombined

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // reshare gives validator 1 new shares from the second epoch on, with which the fixture signs from now on.
@@ -41,4 +42,19 @@ func TestSuccessors(t *testing.T) {
 			slices.Reverse(f.successors[0].Shares)
 		}, []Rule{KeysAndRecord}},
 	})
+}
+
+// Operators 1 and 2 are down in the second epoch, so the first members could land nothing there.
+func TestADutyIsJudgedByTheMembersOfItsEpoch(t *testing.T) {
+	f := newFixture(t, 4, 4, 8)
+	f.miss(1, vote(5))
+	f.reshare()
+	f.successors[0].Operators = []uint32{5, 6, 7, 8}
+	before := f.expect().Report.Eligible
+
+	f.fault(5, scenario.Partition, at(4, 0), at(8, 0))
+	f.fault(6, scenario.Partition, at(4, 0), at(8, 0))
+	if after := f.expect().Report.Eligible; after != before-1 {
+		t.Errorf("%d duties are eligible with two new members cut off, and %d without", after, before)
+	}
 }

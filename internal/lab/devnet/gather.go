@@ -63,7 +63,7 @@ func Gather(dir string, folders []string, outside string) error {
 	g.run.ChainCPUS = g.chain.CPUS
 	g.run.UnitMS /= float64(len(g.hosts))
 	g.run.SetupS = millis(g.chain.ReadyMS - s.BeganMS).Seconds()
-	return errors.Join(g.save(outside), writeSuccessors(dir, s.Plan.Validators))
+	return errors.Join(g.save(outside), RecordPoolChanges(dir, filepath.Join(dir, poolDir), s.Plan.Validators))
 }
 
 // save writes the selection proofs, the faults, the looks at stores and the run's figures.

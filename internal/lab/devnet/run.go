@@ -44,7 +44,9 @@ func Run(ctx context.Context, job Job, programs Programs) (err error) {
 		return err
 	}
 	debug.FreeOSMemory() // the dealer's is of more use to the operators
-	if err := launch(ctx, job, programs, over); err != nil {
+	stopWatching := watchGenerations(job.Dir, job.Plan.Validators)
+	err = launch(ctx, job, programs, over)
+	if err := errors.Join(err, stopWatching()); err != nil {
 		return err
 	}
 	over.report(job.Out)

@@ -31,9 +31,10 @@ const (
 	Imports     Lines[Import]         = "imports.jsonl"
 	Duties      Lines[Duty]           = "duties.jsonl"
 	Submissions Lines[Submission]     = "submissions.jsonl"
-	Faults      Lines[scenario.Fault] = "faults.jsonl" // as they really happened, in Unix time
-	Stores      Lines[Store]          = "stores.jsonl" // optional
-	Successors  Lines[Successor]      = "heirs.jsonl"  // optional
+	Faults      Lines[scenario.Fault] = "faults.jsonl"   // as they really happened, in Unix time
+	Stores      Lines[Store]          = "stores.jsonl"   // optional
+	Successors  Lines[Successor]      = "heirs.jsonl"    // optional
+	Policies    Lines[Policy]         = "policies.jsonl" // optional
 )
 
 // OperatorDir returns the folder that holds an operator's pid file.
@@ -142,6 +143,15 @@ type Validator struct {
 type Successor struct {
 	Validator
 	FromEpoch duty.Epoch `json:"from_epoch"`
+}
+
+// Policy is what a pool has ordered for a validator during the run, from an epoch on.
+type Policy struct {
+	Validator    duty.ValidatorIndex `json:"validator"`
+	FromEpoch    duty.Epoch          `json:"from_epoch"`
+	FeeRecipient duty.Address        `json:"fee_recipient"`
+	Graffiti     string              `json:"graffiti,omitempty"` // empty leaves the choice to the operators
+	Builder      bool                `json:"builder"`
 }
 
 // Slot is a measured slot of the canonical chain.

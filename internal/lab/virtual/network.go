@@ -61,8 +61,6 @@ type Network struct {
 	faults  []*scenario.Fault
 	stores  []record.Store
 	crashes []string
-
-	successors []record.Successor // every generation after the first, for the audit
 }
 
 // Operator returns the operator with an id.
@@ -249,7 +247,6 @@ func (n *Network) finish() {
 	stats, err := n.Lab.Finish(n.ctx)
 	n.must(err)
 	n.shutDown()
-	n.must(record.Successors.Save(n.Dir, n.successors))
 	run := record.Run{Crashes: n.crashes, BaitsServed: uint64(stats.BaitsServed)}
 	n.must(n.stage.Complete(n.carriedOut(), n.stores, run))
 }

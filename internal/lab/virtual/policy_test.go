@@ -10,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -35,7 +34,6 @@ func TestAFeeRecipientHoldsFromItsEpochAndNoDutyIsLost(t *testing.T) {
 			*policyLoad,
 			epochs*epochLengthOf(t, *policyLoad),
 		),
-		Allow: []audit.Rule{audit.WrongBlock}, // the audit knows only the first recipient
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		dir = n.Dir

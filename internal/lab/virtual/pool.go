@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -104,6 +103,7 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	n.T.Helper()
 	p, err := devnet.OpenPool(pool.Dir)
 	n.must(err)
+	defer pool.recordChanges()
 	defer func() { n.must(p.Close()) }()
 	p.Sockets = pool.host
 	node, err := beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.nodeURLs...)
@@ -112,7 +112,6 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	n.must(err)
 	node.Require(p.Definition().Network, spec)
 	p.Beacon = node
-	defer pool.noteSuccessors()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	return command(ctx, p)
@@ -141,17 +140,10 @@ func (pool *Pool) Keys() (keys []tbls.PublicKey) {
 	return keys
 }
 
-// noteSuccessors keeps each new generation, since the pool's own files list only the newest.
-func (pool *Pool) noteSuccessors() {
+// recordChanges comes after each command, since the pool's store keeps only the last few generations.
+func (pool *Pool) recordChanges() {
 	n := pool.network
-	newest, err := devnet.Successors(pool.Dir, n.Plan.Validators)
-	n.must(err)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, successor := range newest {
-		same := func(known record.Successor) bool { return slices.Equal(known.Shares, successor.Shares) }
-		if !slices.ContainsFunc(n.successors, same) {
-			n.successors = append(n.successors, successor)
-		}
-	}
+	n.must(devnet.RecordPoolChanges(n.Dir, pool.Dir, n.Plan.Validators))
 }

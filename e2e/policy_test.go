@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+var policyLoad = flag.String("policy-load", "validators: 200\noperators: 8",
+	"the size of the scenario in which the fee recipient changes")
+
+// Every slot has a block of ours, half of them a builder's.
+const policyScenario = `
+committee_sizes: {4: 1}
+slots: 40
+slot_ms: 2000
+slots_per_epoch: 4
+deadline_ms: 1500
+block_kb: 1
+proposal_share: 1
+builder_share: 0.5
+preparation: true
+`
+
+// startPoolRun returns a run whose keys come from a DKG, and a function that runs a command on its pool.
+func startPoolRun(t *testing.T, scenario string) (*run, func(args ...string)) {
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	check(os.WriteFile(path, []byte(scenario), 0o600))
+	r := start(t, path, "--keys", "dkg")
+	r.await("cluster.json")
+	time.Sleep(100 * time.Millisecond) // for the rest of that file
+	public := r.cluster()
+	time.Sleep(time.Until(time.UnixMilli(public.StartMS(public.FirstSlot + 1))))
+	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 1), operator.ConfigFile))
+	r.must(err)
+	return r, func(args ...string) {
+		output, code := splitkey(t, "", slices.Concat([]string{"pool"}, args, r.poolFlags(config.Beacon[0]))...)
+		if code != 0 {
+			t.Errorf("pool %s: exit %d\n%s", args[0], code, output)
+		}
+	}
+}
+
+// The audit judges each block and each registration by the policy of its epoch.
+func TestAFeeRecipientChangesTwiceAndNoDutyIsLost(t *testing.T) {
+	t.Parallel()
+	r, pool := startPoolRun(t, *policyLoad+policyScenario)
+	public := r.cluster()
+	recipients := []duty.Address{public.Validators[0].FeeRecipient, {0xfe, 1}, {0xfe, 2}}
+	pool("policy", "--fee-recipient", recipients[1].String())
+	time.Sleep(time.Until(time.UnixMilli(public.StartMS(public.FirstSlot + 17))))
+	pool("policy", "--fee-recipient", recipients[2].String())
+
+	report := r.held()
+	t.Logf("%d of %d duties landed; registrations: %+v", report.Landed, report.Duties, report.Extras.Registrations)
+	if report.Landed < report.Duties {
+		t.Error("a duty was lost")
+	}
+	paid := map[duty.Address]int{}
+	byBuilders := map[duty.Address]int{}
+	for _, block := range must(record.Blocks.Load(r.dir)) {
+		paid[block.FeeRecipient]++
+		if block.Blinded {
+			byBuilders[block.FeeRecipient]++
+		}
+	}
+	for _, recipient := range recipients {
+		t.Logf("%d blocks pay %v, %d of them a builder's", paid[recipient], recipient, byBuilders[recipient])
+		if byBuilders[recipient] == 0 || byBuilders[recipient] == paid[recipient] {
+			t.Error("that recipient was not paid by both kinds of block")
+		}
+	}
+}
+
+// A pool's store keeps three generations, so the record must have taken the first resharing while the run went on.
+func TestTheAuditJudgesEveryGeneration(t *testing.T) {
+	t.Parallel()
+	const validators, refreshes = 12, 4
+	r, pool := startPoolRun(t, `{validators: 12, operators: 4, committee_sizes: {4: 1}, slots: 30,
+slot_ms: 2000, slots_per_epoch: 2, deadline_ms: 1500, block_kb: 1}`)
+	for range refreshes {
+		pool("refresh", "--all")
+		time.Sleep(4 * time.Second) // until the new shares sign
+	}
+	r.held()
+	if generations := len(must(record.Successors.Load(r.dir))); generations != validators*refreshes {
+		t.Errorf("the record has %d later generations, want %d", generations, validators*refreshes)
+	}
+}

@@ -1,0 +1,139 @@
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// RecordPoolChanges adds to a record what a pool has changed of its first validators: each later generation that the
+// pool's store has, and each later policy. No command may be running in the pool's folder.
+func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
+	definition, err := manifest.LoadPoolDefinition(filepath.Join(poolDir, coordinator.DefinitionFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // a dealer made the keys
+	}
+	if err != nil {
+		return err
+	}
+	db, err := store.Open(filepath.Join(poolDir, coordinator.StoreFile), definition.ID())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	log, err := db.OpenLog(definition)
+	if err != nil {
+		return err
+	}
+	certificates, err := db.Certificates()
+	if err != nil {
+		return err
+	}
+	var successors []record.Successor
+	for i := range certificates {
+		c := &certificates[i]
+		v := log.State().Validators[c.Ticket]
+		if v != nil && v.Position < founders && c.Generation > 0 {
+			successors = append(successors, successorOf(v.Position, c))
+		}
+	}
+	policies := laterPolicies(log.State(), founders)
+	return errors.Join(addSuccessors(recordDir, successors), record.Policies.Save(recordDir, policies))
+}
+
+func successorOf(index int, c *manifest.Certificate) record.Successor {
+	keys := record.Validator{Index: duty.ValidatorIndex(index), PublicKey: c.PublicKey, Shares: c.Shares}
+	for _, m := range c.Members {
+		keys.Operators = append(keys.Operators, uint32(m.ID))
+	}
+	return record.Successor{Validator: keys, FromEpoch: c.LowWatermark.Target}
+}
+
+func laterPolicies(state *poollog.State, founders int) (policies []record.Policy) {
+	for _, v := range state.InOrder() {
+		if v.Position >= founders {
+			break
+		}
+		for _, change := range state.PolicyChanges(v.Ticket)[1:] {
+			policies = append(policies, record.Policy{
+				Validator:    duty.ValidatorIndex(v.Position),
+				FromEpoch:    change.From,
+				FeeRecipient: change.Policy.FeeRecipient,
+				Graffiti:     change.Policy.Graffiti,
+				Builder:      change.Policy.Builder,
+			})
+		}
+	}
+	return policies
+}
+
+// addSuccessors keeps the generations that the record has already. A sharing counts from its earliest certificate.
+func addSuccessors(recordDir string, more []record.Successor) error {
+	all, err := record.Successors.Load(recordDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	all = append(all, more...)
+	slices.SortStableFunc(all, func(a, b record.Successor) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.FromEpoch, b.FromEpoch))
+	})
+	all = slices.CompactFunc(all, func(a, b record.Successor) bool { return slices.Equal(a.Shares, b.Shares) })
+	return record.Successors.Save(recordDir, all)
+}
+
+// watchGenerations records each generation that the run's pool publishes, since its store keeps only the last few.
+// It reads the cluster file, because a command may be using the store. The function that it returns ends the watch.
+func watchGenerations(recordDir string, founders int) (stop func() error) {
+	const interval = 200 * time.Millisecond // far under an epoch, in which a validator is reshared once at most
+	path := filepath.Join(recordDir, poolDir, coordinator.ClusterFile)
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	var failure error
+	watching.Go(func() {
+		var seen time.Time
+		for failure == nil && wait.Sleep(ctx, interval) {
+			info, err := os.Stat(path)
+			if err != nil || info.ModTime().Equal(seen) {
+				continue
+			}
+			if !seen.IsZero() { // the first file has only the first generations
+				failure = recordPublished(recordDir, path, founders)
+			}
+			seen = info.ModTime()
+		}
+	})
+	return func() error {
+		cancel()
+		watching.Wait()
+		return failure
+	}
+}
+
+func recordPublished(recordDir, clusterFile string, founders int) error {
+	public, err := clusterfile.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	var successors []record.Successor
+	for i, c := range public.Validators {
+		if i < founders && c.Generation > 0 {
+			successors = append(successors, successorOf(i, c))
+		}
+	}
+	return addSuccessors(recordDir, successors)
+}
