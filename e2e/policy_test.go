@@ -59,13 +59,19 @@ func TestAFeeRecipientChangesTwiceAndNoDutyIsLost(t *testing.T) {
 	pool("policy", "--fee-recipient", recipients[2].String())
 
 	report := r.held()
-	t.Logf("%d of %d duties landed; registrations: %+v", report.Landed, report.Duties, report.Extras.Registrations)
-	if report.Landed < report.Duties {
+	registrations := report.Extras.Registrations
+	t.Logf("%d of %d duties landed, and %d of %d registrations",
+		report.Landed, report.Duties, registrations.Landed, registrations.Owed)
+	if report.Landed < report.Duties || registrations.Landed < registrations.Owed {
 		t.Error("a duty was lost")
 	}
 	paid := map[duty.Address]int{}
 	byBuilders := map[duty.Address]int{}
+	blocks := map[duty.Root]record.Block{} // several members publish each
 	for _, block := range must(record.Blocks.Load(r.dir)) {
+		blocks[block.Root] = block
+	}
+	for _, block := range blocks {
 		paid[block.FeeRecipient]++
 		if block.Blinded {
 			byBuilders[block.FeeRecipient]++

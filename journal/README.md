@@ -102,6 +102,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [third-check](evidence/third-check.md) | each promise again under the third edition and the pool's log: a new judge, 20 scenarios, real power cuts, and three findings about resharings |
 | **Keys** | |
 | [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
+| [generations-and-policies](evidence/generations-and-policies.md) | the audit by every generation and policy, and a fee recipient changed under load |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
 | [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the seven faults that those found |

@@ -59,20 +59,7 @@ func readKeys(keys []PublicKey) ([]blst.P1, error) {
 	return points, nil
 }
 
-// SumKeys returns the public key of the sum of the keys' secrets.
-func SumKeys(keys []PublicKey) (PublicKey, error) {
-	points, err := readKeys(keys)
-	if err != nil {
-		return PublicKey{}, err
-	}
-	var sum blst.P1
-	for i := range points {
-		sum.AddAssign(&points[i])
-	}
-	return PublicKey(sum.Compress()), nil
-}
-
-// SumSecrets is SumKeys for the secrets.
+// SumSecrets returns the sum of some secrets.
 func SumSecrets(keys []*SecretKey) (*SecretKey, error) {
 	sum := new(blst.Scalar)
 	for _, k := range keys {
@@ -120,27 +107,40 @@ func (p *Proof) UnmarshalText(text []byte) error { return hextext.Decode(p[:], t
 
 // Prove makes a proof that holds in this context only.
 func (k *SecretKey) Prove(context []byte, random io.Reader) (Proof, error) {
+	return k.ProveAs(k.PublicKey(), context, random)
+}
+
+// ProveAs is Prove for a caller that has k's public key at hand.
+func (k *SecretKey) ProveAs(key PublicKey, context []byte, random io.Reader) (Proof, error) {
 	nonce, err := GenerateKey(random)
 	if err != nil {
 		return Proof{}, err
 	}
 	defer nonce.scalar.Zeroize()
 	commitment := nonce.PublicKey()
-	response, _ := k.scalar.Mul(challenge(k.PublicKey(), commitment, context))
+	response, _ := k.scalar.Mul(challenge(key, commitment, context))
 	response.AddAssign(nonce.scalar)
 	return Proof(append(commitment[:], response.Serialize()...)), nil
 }
 
 // Holds reports whether p proves knowledge of key's secret in this context.
 func (p Proof) Holds(key PublicKey, context []byte) bool {
+	point := key.point()
+	return point != nil && p.holds(point, context)
+}
+
+// holds takes a key in G1. It computes what the nonce's key must be, so that one needs no check of its own.
+func (p Proof) holds(key *blst.P1Affine, context []byte) bool {
 	commitment := PublicKey(p[:])
-	points, err := readKeys([]PublicKey{key, commitment})
-	response, unreadable := SecretKeyFromBytes(p[len(commitment):])
-	if err != nil || unreadable != nil {
+	response, err := SecretKeyFromBytes(p[len(commitment):])
+	if err != nil || commitment == Zero {
 		return false
 	}
-	expected := points[0].MultAssign(challenge(key, commitment, context)).AddAssign(&points[1])
-	return PublicKey(expected.Compress()) == response.PublicKey()
+	var challenged blst.P1
+	challenged.FromAffine(key)
+	challenged.MultAssign(challenge(PublicKey(key.Compress()), commitment, context))
+	expected := blst.P1Generator().Mult(response.scalar).SubAssign(&challenged)
+	return PublicKey(expected.Compress()) == commitment
 }
 
 func challenge(key, commitment PublicKey, context []byte) *blst.Scalar {

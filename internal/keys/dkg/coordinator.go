@@ -125,8 +125,8 @@ func (c *Coordinator) HearRequests(from cluster.OperatorID, requests []DealReque
 	dealers := slices.DeleteFunc(c.Dealers().IDs(), needsNoRequest)
 	answerable := func(request DealRequest, dealer cluster.OperatorID) bool {
 		// A dealer may be blamed for not answering only if an honest dealer would have answered.
-		_, err := request.encrypt(nil)
-		return err == nil && request.From == from && request.Dealer == dealer && request.signedIn(c.Name, c.Members)
+		isForDealer := request.From == from && request.Dealer == dealer
+		return isForDealer && request.hasUsableKey() && request.signedIn(c.Name, c.Members)
 	}
 	if !slices.EqualFunc(requests, dealers, answerable) {
 		c.Exclude(from, errors.New("its requests for deals are malformed"))
@@ -157,7 +157,7 @@ func (c *Coordinator) HearSealed(request DealRequest, sealed SealedDeal) bool {
 // hearDealing checks a dealing that is new to us. A dealer that has signed two different dealings is excluded.
 func (c *Coordinator) hearDealing(place int, dealing *Dealing, evidence *Evidence) {
 	dealer := c.Dealers()[place].ID
-	if err := c.checkDealing(c.Name, place, dealing); err != nil {
+	if _, err := c.checkDealing(c.Name, place, dealing); err != nil {
 		c.excludeWithEvidence(dealer, err, evidence)
 		return
 	}

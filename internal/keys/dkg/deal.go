@@ -56,44 +56,54 @@ func proofContext(session manifest.Digest, dealer manifest.Key) []byte {
 
 // Split deals a secret to the session's members, and returns their deals by place.
 func (s *Session) Split(secret *tbls.SecretKey, dealer ed25519.PrivateKey) ([]Deal, error) {
-	session := s.Digest()
+	deals, _, err := s.split(s.Digest(), secret, dealer)
+	return deals, err
+}
+
+func (s *Session) split(
+	session manifest.Digest, secret *tbls.SecretKey, dealer ed25519.PrivateKey,
+) ([]Deal, *tbls.Commitment, error) {
 	shares, err := tbls.Split(secret, len(s.Members), s.Members.Threshold(), rand.Reader)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	d := Dealing{Keys: []tbls.PublicKey{secret.PublicKey()}}
-	for _, share := range shares {
-		d.Keys = append(d.Keys, share.PublicKey())
-	}
-	if d.Proof, err = secret.Prove(proofContext(session, manifest.KeyOf(dealer)), rand.Reader); err != nil {
-		return nil, err
+	commitment := tbls.Commit(secret, shares, s.Members.Threshold())
+	d := Dealing{Keys: commitment.Keys()}
+	d.Proof, err = secret.ProveAs(d.Keys[0], proofContext(session, manifest.KeyOf(dealer)), rand.Reader)
+	if err != nil {
+		return nil, nil, err
 	}
 	d.Signature = manifest.Sign(dealer, d.sighting().statement(session))
 	deals := make([]Deal, len(shares))
 	for place, share := range shares {
 		deals[place] = Deal{Session: session, Dealing: d, Share: share.Bytes()}
 	}
-	return deals, nil
+	return deals, commitment, nil
 }
 
 var errUnsigned = errors.New("it sent a dealing that it had not signed")
 
-// checkDealing returns what is wrong with a dealing from the dealer at this place, or nil.
-func (s *Session) checkDealing(session manifest.Digest, place int, d *Dealing) error {
+// checkDealing returns the commitment in a dealing from the dealer at this place, or what is wrong with the dealing.
+func (s *Session) checkDealing(session manifest.Digest, place int, d *Dealing) (*tbls.Commitment, error) {
 	dealer := s.Dealers()[place]
 	switch {
 	case !d.sighting().signedBy(dealer, session):
-		return errUnsigned
+		return nil, errUnsigned
 	case len(d.Keys) != len(s.Members)+1:
-		return fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(s.Members)+1)
+		return nil, fmt.Errorf("its commitment has %d points, not %d", len(d.Keys), len(s.Members)+1)
 	case slices.Contains(d.Keys, tbls.Zero):
-		return errors.New("its commitment has a point that is not a valid public key")
+		return nil, errors.New("its commitment has a point that is not a valid public key")
 	case s.Previous != nil && d.Keys[0] != s.Previous.Shares[place]:
-		return errors.New("it dealt something else than its share")
-	case !d.Proof.Holds(d.Keys[0], proofContext(session, dealer.Identity)):
-		return errors.New("its proof of knowledge is false")
+		return nil, errors.New("it dealt something else than its share")
 	}
-	return tbls.CheckSharing(d.Keys[0], d.Keys[1:], s.Members.Threshold())
+	commitment, err := tbls.ReadCommitment(d.Keys, s.Members.Threshold())
+	if err != nil {
+		return nil, err
+	}
+	if !commitment.IsProvedBy(d.Proof, proofContext(session, dealer.Identity)) {
+		return nil, errors.New("its proof of knowledge is false")
+	}
+	return commitment, nil
 }
 
 // share decodes the share of the member at a place. It returns nil unless the share matches the dealing, which the

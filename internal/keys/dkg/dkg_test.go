@@ -73,6 +73,8 @@ func (s *stage) redeal(change func(place int, d *Deal)) {
 	}
 	own := s.Dealers().Place(byzantine)
 	s.participants[byzantine].received[own].dealing = s.participants[byzantine].dealt[0].Dealing
+	keys := s.participants[byzantine].dealt[0].Keys
+	s.participants[byzantine].received[own].commitment, _ = tbls.ReadCommitment(keys, s.Members.Threshold())
 }
 
 func (s *stage) run() (*manifest.Sharing, map[id]*tbls.SecretKey, error) {

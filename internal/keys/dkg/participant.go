@@ -1,6 +1,7 @@
 package dkg
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/rand"
@@ -28,10 +29,11 @@ type Participant struct {
 
 // intake is what we have from one dealer.
 type intake struct {
-	dealing Dealing
-	share   *tbls.SecretKey // nil until we have a good one
-	request manifest.Digest // the digest of our request to the dealer, if we made one
-	key     hpke.PrivateKey // decrypts the answer to that request
+	dealing    Dealing
+	commitment *tbls.Commitment // the dealing's keys, checked
+	share      *tbls.SecretKey  // nil until we have a good one
+	request    manifest.Digest  // the digest of our request to the dealer, if we made one
+	key        hpke.PrivateKey  // decrypts the answer to that request
 }
 
 // NewParticipant joins a session that has passed Check, and makes our deals if we are a dealer. In a resharing, secret
@@ -51,13 +53,19 @@ func NewParticipant(s Session, self cluster.OperatorID, identity ed25519.Private
 	if own < 0 || secret == nil {
 		return p, nil
 	}
-	if p.dealt, err = s.Split(secret, identity); err != nil {
+	dealt, commitment, err := s.split(p.digest, secret, identity)
+	if err != nil {
 		return nil, err
 	}
-	if p.place >= 0 {
-		deal := p.dealt[p.place]
-		p.received[own] = intake{dealing: deal.Dealing, share: deal.share(p.place, deal.Share)}
+	p.dealt = dealt
+	if p.place < 0 {
+		return p, nil
 	}
+	share, err := tbls.SecretKeyFromBytes(dealt[p.place].Share)
+	if err != nil {
+		return nil, err
+	}
+	p.received[own] = intake{dealing: dealt[p.place].Dealing, commitment: commitment, share: share}
 	return p, nil
 }
 
@@ -70,7 +78,8 @@ func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 	if dealer < 0 || p.place < 0 || p.received[dealer].share != nil {
 		return errors.New("we expect no deal from it")
 	}
-	if err := p.checkDealing(p.digest, dealer, &d.Dealing); err != nil {
+	commitment, err := p.checkDealing(p.digest, dealer, &d.Dealing)
+	if err != nil {
 		return err
 	}
 	share := d.share(p.place, d.Share)
@@ -78,7 +87,7 @@ func (p *Participant) Receive(from cluster.OperatorID, d Deal) error {
 		return errBadShare
 	}
 	// This also forgets the request's key, or Unseal could disclose a good share.
-	p.received[dealer] = intake{dealing: d.Dealing, share: share}
+	p.received[dealer] = intake{dealing: d.Dealing, commitment: commitment, share: share}
 	return nil
 }
 
@@ -101,7 +110,7 @@ func (p *Participant) Requests() ([]DealRequest, error) {
 		request := DealRequest{Session: p.digest, From: p.self, Dealer: dealer.ID, Key: key.PublicKey().Bytes()}
 		p.received[i].key = key
 		p.received[i].request = request.statement()
-		request.Signature = manifest.Sign(p.identity, request.statement())
+		request.Signature = manifest.Sign(p.identity, p.received[i].request)
 		requests = append(requests, request)
 	}
 	return requests, nil
@@ -163,22 +172,18 @@ func (p *Participant) Finish(dealers []int) (manifest.Sharing, *tbls.SecretKey, 
 func (p *Participant) mix(dealers []int) (*tbls.SecretKey, []tbls.PublicKey, error) {
 	var xs []int
 	var shares []*tbls.SecretKey
+	var commitments []*tbls.Commitment
 	for _, dealer := range dealers {
-		xs, shares = append(xs, dealer+1), append(shares, p.received[dealer].share)
+		xs = append(xs, dealer+1)
+		shares = append(shares, p.received[dealer].share)
+		commitments = append(commitments, p.received[dealer].commitment)
 	}
-	mixSecrets, mixKeys := tbls.SumSecrets, tbls.SumKeys
-	if p.Previous != nil {
-		mixSecrets = func(s []*tbls.SecretKey) (*tbls.SecretKey, error) { return tbls.CombineSecrets(xs, s) }
-		mixKeys = func(k []tbls.PublicKey) (tbls.PublicKey, error) { return tbls.CombineKeys(xs, k) }
+	if p.Previous == nil {
+		share, shareErr := tbls.SumSecrets(shares)
+		keys, keysErr := tbls.SumCommitments(commitments)
+		return share, keys, cmp.Or(shareErr, keysErr)
 	}
-	share, err := mixSecrets(shares)
-	keys := make([]tbls.PublicKey, len(p.Members)+1)
-	for x := 0; x < len(keys) && err == nil; x++ {
-		var column []tbls.PublicKey
-		for _, dealer := range dealers {
-			column = append(column, p.received[dealer].dealing.Keys[x])
-		}
-		keys[x], err = mixKeys(column)
-	}
-	return share, keys, err
+	share, shareErr := tbls.CombineSecrets(xs, shares)
+	keys, keysErr := tbls.CombineCommitments(xs, commitments)
+	return share, keys, cmp.Or(shareErr, keysErr)
 }

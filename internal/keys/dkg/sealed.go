@@ -65,6 +65,20 @@ const boxSize = 32 + tbls.SecretKeySize + 16
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
+// probe is any private key. X25519 fails with every private key or with none: with each, if the other side's key has a
+// small order.
+var probe, _ = ecdh.X25519().NewPrivateKey(make([]byte, 32)) // fails only for another length
+
+// hasUsableKey reports whether encrypt would succeed, at half of its cost.
+func (r *DealRequest) hasUsableKey() bool {
+	key, err := ecdh.X25519().NewPublicKey(r.Key)
+	if err != nil {
+		return false
+	}
+	_, err = probe.ECDH(key)
+	return err == nil
+}
+
 func (r *DealRequest) encrypt(share []byte) ([]byte, error) {
 	key, err := kem.NewPublicKey(r.Key)
 	if err != nil {
