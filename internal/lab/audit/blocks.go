@@ -39,6 +39,9 @@ func (r *run) checkBlocks() (blinded, blobs int) {
 func (r *run) checkBlockByPolicy(v *validator, slot duty.Slot, b record.Block) {
 	policy := v.policyAt(r.chain.EpochOf(slot))
 	if b.FeeRecipient != policy.FeeRecipient {
+		if r.result.Report.Gloas != nil {
+			r.result.Report.Gloas.PaidOthers++
+		}
 		r.find(WrongBlock, "Validator %d's block of slot %d pays %v, not %v.",
 			v.Index, slot, b.FeeRecipient, policy.FeeRecipient)
 	}
@@ -87,11 +90,15 @@ func (r *run) judgeRegistrations() *tally {
 }
 
 // ableForAnEpoch takes the slot after the epoch too, whose faults cover the end of its last one.
+// Only the epochs before Gloas count, since that fork has no registrations.
 func (r *run) ableForAnEpoch(v *validator, first, end duty.Slot) bool {
 	var following *generation
 	var c committee
 	inARow := 0
 	for s := first; s < end && inARow <= r.cluster.SlotsPerEpoch; s++ {
+		if r.network.UnderGloas(s - 1) {
+			break
+		}
 		if owing := r.generationIn(v, s); owing != following {
 			following = owing
 			c = r.newCommittee(owing.Operators)

@@ -69,6 +69,13 @@ func (v *validator) generationAt(epoch duty.Epoch) (current *generation) {
 	return current
 }
 
+// rewind lets a validator's duties be judged from the first slot once more.
+func (r *run) rewind(v *validator) {
+	for _, t := range v.generations {
+		t.committee = r.newCommittee(t.Operators)
+	}
+}
+
 // generationIn returns the generation that owes a validator's duties in a slot.
 func (r *run) generationIn(v *validator, slot duty.Slot) *generation {
 	return v.generationAt(r.chain.EpochOf(slot))

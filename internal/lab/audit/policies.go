@@ -51,3 +51,7 @@ func (r *run) slotsOfPolicy(v *validator, number int) (first, end duty.Slot) {
 	}
 	return first, end
 }
+
+func (r *run) recipientIn(v *validator, slot duty.Slot) duty.Address {
+	return v.policyAt(r.chain.EpochOf(slot)).FeeRecipient
+}
