@@ -86,7 +86,7 @@ type roster struct {
 	epoch duty.Epoch
 }
 
-var issuedKinds = []duty.Kind{duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage}
+var issuedKinds = []duty.Kind{duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage, duty.KindPayloadAttestation}
 
 // pendingFrame is a frame that waits for its moment.
 type pendingFrame struct {
@@ -186,7 +186,7 @@ func (a *adversary) Wake() time.Time {
 	}
 	if a.lies != 0 {
 		consider(a.Chain.Start(a.slot + 1))
-		consider(a.Chain.Start(a.slot).Add(a.AttestationWait))
+		consider(a.waitEnd())
 	}
 	if a.lies.has(flood) {
 		consider(a.flood.next)
@@ -195,6 +195,11 @@ func (a *adversary) Wake() time.Time {
 		consider(a.outbox[0].at)
 	}
 	return wake
+}
+
+// waitEnd returns the moment at which this slot's attesters stop waiting for its block.
+func (a *adversary) waitEnd() time.Time {
+	return a.Chain.Start(a.slot).Add(a.Chain.Hasten(a.AttestationWait, a.slot))
 }
 
 // keepTime follows the clock: lies begin and end, and a new slot drops what is stale.

@@ -110,6 +110,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	}
 	a.sendPartials(bait, a.now, p, p.honest, frame.Message, a.ownPartials(caught, frame.Message))
 	p.decided = frame.Message
+	p.learnDuties(frame)
 	a.advance(p)
 	if p.id.Kind == duty.KindRandaoReveal {
 		a.onReveal(p, frame.Message)

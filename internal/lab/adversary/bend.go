@@ -128,7 +128,7 @@ func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbf
 		return
 	}
 	for k := range p.honest {
-		tell(v.variant(k), p.honest[k:k+1])
+		tell(a.story(p, v, k), p.honest[k:k+1])
 	}
 }
 

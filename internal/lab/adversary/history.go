@@ -77,7 +77,7 @@ func (a *adversary) reportFalsely(asker cluster.OperatorID) {
 
 // probePlans asks each honest member for its reports, once a slot, after the members have had time to plan.
 func (a *adversary) probePlans() {
-	if a.slot < a.nextProbe || a.now.Before(a.Chain.Start(a.slot).Add(a.AttestationWait)) {
+	if a.slot < a.nextProbe || a.now.Before(a.waitEnd()) {
 		return
 	}
 	a.nextProbe = a.slot + 1

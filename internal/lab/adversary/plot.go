@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -129,7 +130,7 @@ func (a *adversary) dropPlots(stale func(*plot) bool) {
 
 // plan starts a plot for each of the slot's duties, and wakes them all when the attestations open.
 func (a *adversary) plan() {
-	opened := a.head >= a.slot || !a.now.Before(a.Chain.Start(a.slot).Add(a.AttestationWait))
+	opened := a.head >= a.slot || !a.now.Before(a.waitEnd())
 	if a.planned && opened == a.opened || !a.Chain.InWindow(duty.KindAttestation, a.slot, a.now) {
 		return
 	}
@@ -210,6 +211,9 @@ func (a *adversary) opensLater(p *plot) bool {
 
 // onlyMessage returns nil where a committee must agree on one.
 func (a *adversary) onlyMessage(p *plot) duty.Message {
+	if learntFromPartials(p.id.Kind) {
+		return p.decided
+	}
 	d, proposer := duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}, duty.ProposerConfig{}
 	if len(p.duties) > 0 {
 		d = p.duties[0]
@@ -230,7 +234,8 @@ func (a *adversary) findOwnValue(p *plot) {
 		p.proposals = []proposal{{value: p.own}}
 		return
 	}
-	if _, sums := p.id.Kind.SumsUp(); sums && len(p.proposals) > 0 {
+	_, sums := p.id.Kind.SumsUp()
+	if (sums || p.id.Kind == duty.KindPayloadAttestation) && len(p.proposals) > 0 {
 		p.own, p.began[1] = p.proposals[0].value, a.now // an honest member's is as good as any
 		return
 	}
@@ -251,7 +256,8 @@ func (a *adversary) findOwnValue(p *plot) {
 func (a *adversary) prepareQuery(p *plot) bool {
 	switch {
 	case p.id.Kind.WaitsForHead() && (len(p.duties) == 0 || a.opened):
-		p.query = duty.Query{Kind: p.id.Kind, Slot: p.id.Slot}
+		d := duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot}
+		p.query = a.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{})
 	case p.id.Kind == duty.KindProposal && len(p.duties) > 0:
 		d := p.duties[0]
 		v := a.validator(d.Validator)

@@ -83,6 +83,17 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 	case duty.Registration:
 		m.FeeRecipient[0] ^= byte(name)
 		edited = &value{message: m}
+	case duty.PayloadAttestation:
+		edited = valueOf(editPayloadAttestation(m, name))
+	case duty.ProposerPreferences:
+		m.FeeRecipient[0] ^= byte(name)
+		edited = &value{message: m}
+	case duty.BuilderAuth:
+		m.Slot += duty.Slot(name)
+		edited = &value{message: m}
+	case duty.EnvelopeDigest:
+		m.Envelope[0] ^= byte(name)
+		edited = &value{message: m}
 	case duty.SyncMessage, duty.Aggregate, duty.Contribution:
 		edited = valueOf(editSum(m, name))
 	case duty.Header:

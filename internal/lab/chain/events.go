@@ -66,7 +66,7 @@ func (s *server) events(c *call) error {
 // latestEvent returns what a node has to say on a topic, as JSON. It returns "" if the node has nothing to say.
 func (s *server) latestEvent(view View, topic string) string {
 	head := view.Head()
-	hasPayload := view.hasPayload(view.head())
+	hasPayload := view.HeadHasPayload()
 	var event any
 	switch {
 	case topic == "head":

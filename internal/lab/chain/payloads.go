@@ -54,6 +54,9 @@ func (w *World) payloadSeenAt(operator uint32, b block) time.Duration {
 
 func (v View) hasPayload(b block) bool { return v.world.payloadSeenAt(v.operator, b) <= v.at }
 
+// HeadHasPayload reports whether the node has the payload of its head. Before Gloas it never has.
+func (v View) HeadHasPayload() bool { return v.hasPayload(v.head()) }
+
 // payloadStatus returns the index of an attestation in a slot: 1 for an older head whose payload the node has.
 func (v View) payloadStatus(s duty.Slot) uint64 {
 	if !v.world.underGloas(s) {

@@ -59,7 +59,7 @@ type server struct {
 // endpoints that Client uses. It completes its files of the record before it returns, if Finish has not.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s := &server{Config: cfg, world: NewWorld(cfg.Plan), started: make(chan struct{})}
-	s.network = ethspec.Network{ValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot, SlotsPerEpoch: cfg.Plan.SlotsPerEpoch, Forks: s.world.forks()}
+	s.network = s.world.Network(cfg.Cluster.Network.GenesisValidatorsRoot)
 	s.prepared.latest = map[nodeValidator]preparation{}
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
@@ -205,10 +205,7 @@ func (s *server) clusterFile() record.Cluster {
 		ForkVersion:           ethspec.FuluVersion,
 		GenesisValidatorsRoot: cfg.Cluster.Network.GenesisValidatorsRoot,
 		BlockKB:               cfg.Plan.BlockWithBlobsKB(),
-	}
-	for _, f := range s.network.Forks {
-		times := cfg.Plan.TimesOf(s.world.number(s.world.firstSlotOf(f.Epoch)))
-		c.Forks = append(c.Forks, record.Fork{Fork: f, DeadlineMS: times.Deadline})
+		Forks:                 s.world.RecordedForks(),
 	}
 	for _, v := range cfg.Cluster.Validators() {
 		operators := make([]uint32, len(v.Operators))

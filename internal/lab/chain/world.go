@@ -15,6 +15,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -145,6 +146,20 @@ func (w *World) Chain(start time.Time, network duty.Network) *duty.Chain {
 	}
 	chain.SetForks(forks)
 	return chain
+}
+
+// Network returns what the chain's signatures are for.
+func (w *World) Network(validatorsRoot duty.Root) ethspec.Network {
+	return ethspec.Network{ValidatorsRoot: validatorsRoot, SlotsPerEpoch: w.plan.SlotsPerEpoch, Forks: w.forks()}
+}
+
+// RecordedForks returns what the run record says of the forks.
+func (w *World) RecordedForks() (forks []record.Fork) {
+	for _, f := range w.forks() {
+		times := w.plan.TimesOf(w.number(w.firstSlotOf(f.Epoch)))
+		forks = append(forks, record.Fork{Fork: f, DeadlineMS: times.Deadline})
+	}
+	return forks
 }
 
 func (w *World) forks() []ethspec.Fork {

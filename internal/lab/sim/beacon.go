@@ -100,9 +100,16 @@ func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err e
 	var bait bool
 	switch view := c.p.view(); q.Kind {
 	case duty.KindProposal:
-		if value, bait, err = view.Block(q); !c.build() {
+		if c.p.network.UnderGloas(q.Slot) {
+			value, bait, err = c.p.gloasBlock(q)
+		} else {
+			value, bait, err = view.Block(q)
+		}
+		if !c.build() {
 			return nil, errNoAnswer
 		}
+	case duty.KindPayloadAttestation:
+		value, err = c.p.payloadAttestation(q.Slot)
 	case duty.KindAttestation:
 		value, bait = c.attestation(q.Slot)
 	case duty.KindSyncMessage:

@@ -68,9 +68,9 @@ func (s *simulation) observeExtra(done duty.Signed) {
 	}
 }
 
-// taskOf keeps what tells one duty from another.
+// taskOf keeps what tells one duty from another. Preferences go by the slot of their proposal.
 func taskOf(d duty.Duty) duty.Duty {
-	task := duty.Duty{Kind: d.Kind, Slot: d.Slot, Validator: d.Validator}
+	task := duty.Duty{Kind: d.Kind, Slot: max(d.Slot, d.ProposalSlot), Validator: d.Validator}
 	if d.Kind == duty.KindContribution {
 		task.CommitteeIndex = d.CommitteeIndex
 	}
@@ -80,12 +80,15 @@ func taskOf(d duty.Duty) duty.Duty {
 // judgeExtras wants each sync message whose committee was able until the deadline. If it
 // was until the slot's end, it wants the registration too, and the sum of any vote that landed.
 func (s *simulation) judgeExtras() {
-	ableEarly, ableLate := s.eligibility(s.plan.DeadlineMS), s.eligibility(s.plan.SlotMS)
+	ableEarly, ableLate := s.eligibility(false), s.eligibility(true)
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {
 		for _, d := range s.extrasOwed(slot) {
 			able := ableLate
 			if d.Kind == duty.KindSyncMessage {
 				able = ableEarly
+			}
+			if d.Kind == duty.KindProposerPreferences {
+				able = func(members []uint32, proposal duty.Slot) bool { return ableLate(members, proposal-1) }
 			}
 			s.counts.Extras.add(d.Kind.String()+" owed", 1)
 			if s.landed[taskOf(d)] {
@@ -105,11 +108,19 @@ func (s *simulation) extrasOwed(slot duty.Slot) (owed []duty.Duty) {
 		}
 	}
 	for _, d := range s.world.Owed(slot) {
-		if d.Kind == duty.KindAttestation && s.plan.BuilderShare > 0 && s.landed[taskOf(d)] {
+		registers := s.plan.BuilderShare > 0 && !s.network.UnderGloas(slot)
+		if d.Kind == duty.KindAttestation && registers && s.landed[taskOf(d)] {
 			owed = append(owed, d.As(duty.KindRegistration))
+		}
+		if s.owesPreferences(d) {
+			owed = append(owed, d.As(duty.KindProposerPreferences))
 		}
 	}
 	for _, c := range s.world.Committees(slot) {
+		if c.Kind == ethspec.PayloadAttestation {
+			owed = append(owed, s.payloadAttestationsOwed(c)...)
+			continue
+		}
 		for _, member := range c.Members {
 			d, vote := duty.Duty{Kind: duty.KindAggregate, Slot: slot, Validator: member.Validator}, duty.KindAttestation
 			var selection duty.Message = duty.Selection{Slot: slot}

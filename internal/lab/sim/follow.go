@@ -14,8 +14,9 @@ import (
 
 // stream is one node's event stream.
 type stream struct {
-	open bool
-	head chain.HeadEvent // the last that it had
+	open       bool
+	head       chain.HeadEvent // the last that it had
+	hasPayload bool            // of that head
 }
 
 func (c *client) SetValidators(followed []beacon.FollowedValidator) {
@@ -38,10 +39,14 @@ func (c *client) Follow(_ context.Context, chain *duty.Chain, _ func() time.Time
 }
 
 // importBlock makes one of our blocks the head, if the scenario has own_blocks. Every operator's nodes then announce the block.
-func (s *simulation) importBlock(block duty.Header) {
+func (s *simulation) importBlock(block duty.Header, whole duty.Value) {
 	before := s.world.BlockAt(block.Slot)
+	land := s.world.Land
+	if withBid, ok := whole.(*duty.BidBlock); ok && withBid.SelfBuilt() {
+		land = s.world.LandSelfBuilt
+	}
 	if !slices.Contains(s.lostBlocks, s.world.Start(block.Slot)) {
-		s.world.Land(block, func() time.Duration { return s.now })
+		land(block, func() time.Duration { return s.now })
 	}
 	if s.world.BlockAt(block.Slot) == before {
 		return
@@ -68,14 +73,17 @@ func (c *client) listen() {
 	})
 	head := view.Head()
 	for i, n := range p.ownNodes() {
-		last, now := c.streams[i], stream{p.answers(n), head}
+		last, now := c.streams[i], stream{p.answers(n), head, view.HeadHasPayload()}
 		switch c.streams[i] = now; {
 		case !now.open:
 			c.lists.Lose(i)
 		case !last.open: // a new stream names no head, so the node is asked for its slot
 			c.lists.Forget()
 			c.listener.Head(head.Slot, duty.Root{})
-		case head != last.head:
+		case now != last:
+			if p.network.UnderGloas(head.Slot) {
+				c.listener.PayloadStatus(head.Block, now.hasPayload)
+			}
 			c.lists.HearHead(i, head.Slot, head.Block, head.PreviousRoot, head.CurrentRoot)
 		}
 	}
@@ -108,7 +116,12 @@ func (c *client) fetchList(r beacon.ListRequest) {
 	err := errNoAnswer
 	c.p.Go(c.p.chain.Span(duty.RequestTimeout), func(context.Context) {
 		if c.reach() {
-			root, duties = c.p.view().DependentRoot(r.Kind, r.Epoch), c.dutiesOn(r)
+			dependsLike := r.Kind
+			if c.p.network.UnderGloas(c.p.chain.FirstSlot(r.Epoch)) { // every list then has the attesters' root
+				dependsLike = duty.KindAttestation
+			}
+			root = c.p.view().DependentRoot(dependsLike, r.Epoch)
+			duties = c.dutiesOn(r)
 			err = c.answer()
 		}
 	}, func() {
@@ -124,6 +137,9 @@ func (c *client) fetchList(r beacon.ListRequest) {
 func (c *client) dutiesOn(list beacon.ListRequest) []duty.Duty {
 	if list.Kind == duty.KindSyncMessage {
 		return c.p.syncDuties(list.Epoch)
+	}
+	if list.Kind == duty.KindPayloadAttestation {
+		return c.p.payloadDuties(list.Epoch, c.validators)
 	}
 	if list.Kind == duty.KindProposal {
 		duties, _ := c.p.view().ProposerDuties(list.Epoch)

@@ -299,23 +299,28 @@ func (s *simulation) require(d duty.Duty, able func(members []uint32, slot duty.
 	return required
 }
 
-// eligibility looks at the faults in so much of each slot.
-func (s *simulation) eligibility(deadlineMS int64) func(members []uint32, slot duty.Slot) bool {
-	return must(audit.Able(s.asRecord(deadlineMS)))
+// eligibility looks at the faults in each slot: up to the attestations' deadline, or in the whole of it.
+func (s *simulation) eligibility(wholeSlot bool) func(members []uint32, slot duty.Slot) bool {
+	clock, slots, faults := s.asRecord()
+	if wholeSlot {
+		clock.DeadlineMS = s.plan.SlotMS
+		clock.Forks = nil // they have deadlines of their own
+	}
+	return must(audit.Able(clock, slots, faults))
 }
 
 // timeline returns the audit's account of the run.
 func (s *simulation) timeline() *audit.Timeline {
-	clock, slots, faults := s.asRecord(s.plan.DeadlineMS)
+	clock, slots, faults := s.asRecord()
 	return must(audit.NewTimeline(clock, slots, s.world.Imports(s.endSlot(), 0), faults))
 }
 
 // asRecord returns the run as the audit's timeline reads it.
-func (s *simulation) asRecord(deadlineMS int64) (*record.Cluster, []record.Slot, scenario.Faults) {
+func (s *simulation) asRecord() (*record.Cluster, []record.Slot, scenario.Faults) {
 	clock := &record.Cluster{
 		GenesisMS: s.world.Start(0).Milliseconds(), FirstSlot: s.world.FirstSlot(),
-		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: deadlineMS,
-		EthereumTimes: s.plan.EthereumTimes, BlockKB: s.plan.BlockWithBlobsKB(),
+		Slots: s.plan.Slots, SlotMS: s.plan.SlotMS, SlotsPerEpoch: s.plan.SlotsPerEpoch, DeadlineMS: s.plan.DeadlineMS,
+		EthereumTimes: s.plan.EthereumTimes, BlockKB: s.plan.BlockWithBlobsKB(), Forks: s.world.RecordedForks(),
 	}
 	var slots []record.Slot
 	for slot := s.world.FirstSlot(); slot < s.endSlot(); slot++ {

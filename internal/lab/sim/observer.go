@@ -160,9 +160,13 @@ func reasonOf(err error) string {
 func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
 	switch k {
 	case duty.KindRandaoReveal, duty.KindProposal:
-		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.ProposalDeadlineMS()))
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).ProposalDeadline))
 	case duty.KindAttestation, duty.KindSyncMessage:
-		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.DeadlineMS))
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).Deadline))
+	case duty.KindEnvelope:
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).PayloadDeadline))
+	case duty.KindPayloadAttestation:
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).PayloadAttestationDeadline))
 	}
 	return origin.Add(s.world.Start(slot + 1))
 }
@@ -236,7 +240,7 @@ func (s *simulation) observeSubmission(done duty.Signed) {
 		}
 	}
 	if block, proposes := m.(duty.Header); proposes {
-		s.importBlock(block)
+		s.importBlock(block, done.Value)
 	}
 }
 
@@ -246,8 +250,8 @@ type described struct{ duty.Message }
 func (d described) String() string {
 	switch m := d.Message.(type) {
 	case duty.Attestation:
-		return fmt.Sprintf("vote %.10s (slot %d, head %.10s, source %d, target %d at %.10s)",
-			m.Root(), m.Slot, m.Head, m.Source.Epoch, m.Target.Epoch, m.Target.Root)
+		return fmt.Sprintf("vote %.10s (slot %d, head %.10s, index %d, source %d, target %d at %.10s)",
+			m.Root(), m.Slot, m.Head, m.Index, m.Source.Epoch, m.Target.Epoch, m.Target.Root)
 	case duty.Header:
 		return fmt.Sprintf("block %.10s (slot %d)", m.Root(), m.Slot)
 	case duty.Aggregate, duty.Contribution:

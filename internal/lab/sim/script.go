@@ -53,6 +53,10 @@ func (s *script) String() string {
 	if s.plan.EthereumTimes {
 		text += fmt.Sprintf(", Ethereum's times, imports spread over %d ms", s.plan.ImportSpreadMS)
 	}
+	if s.plan.HasGloas() {
+		text += fmt.Sprintf(", Gloas from epoch %d, payloads after %v ms and spread over %d ms",
+			*s.plan.GloasEpoch, *s.plan.PayloadMS, s.plan.PayloadSpreadMS)
+	}
 	return text
 }
 
@@ -114,7 +118,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstUptimeSeed/rangeLength + 1
+	ranges      = firstGloasSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -169,6 +173,9 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		addLongOutages(s)
 	} else if inRange(seed, firstEthereumSeed) {
 		addEthereum(s)
+	} else if inRange(seed, firstGloasSeed) {
+		addEthereum(s)
+		addGloas(s)
 	} else if inRange(seed, firstTargetSeed) {
 		addOwnBlocks(s)
 	} else if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {

@@ -14,8 +14,10 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -57,6 +59,7 @@ type simulation struct {
 	*script
 	world     *chain.World
 	chain     *duty.Chain
+	network   ethspec.Network
 	pool      *chain.VotePool
 	keys      *dealer.Keys
 	machines  []*machine // operator id - 1
@@ -82,6 +85,7 @@ func (s *simulation) setUp(seed uint64) {
 	s.world, s.byzantine = chain.NewWorld(s.plan), s.plan.Faults.Doing(scenario.Lie, scenario.Twin).Byzantine(s.plan.SlotMS)
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
 	order.Builder = s.plan.BuilderShare > 0
+	order.Builders = builders.Listed(&s.plan.Scenario)
 	for i := range s.plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
 	}
@@ -93,6 +97,7 @@ func (s *simulation) setUp(seed uint64) {
 	}
 	s.keys = must(dealer.Deal(order, scenario.Stream(seed, "keys")))
 	s.chain = s.world.Chain(origin, order.Network)
+	s.network = s.world.Network(order.Network.GenesisValidatorsRoot)
 	s.pool = s.world.NewVotePool()
 	s.evidence, s.curveCache = newEvidence(), newCurveCache(s.chain)
 

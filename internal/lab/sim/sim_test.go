@@ -147,7 +147,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed, firstUptimeSeed,
+		firstFinalitySeed, firstUptimeSeed, firstGloasSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
