@@ -82,7 +82,13 @@ func (p *process) observeDecision(requests []slashing.SignRequest) {
 	for _, r := range requests {
 		c := p.committeeOf(r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
-		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, r.Message})
+		decided := r.Message
+		if preferences, ok := decided.(duty.ProposerPreferences); ok {
+			// A member on another branch signs for that branch, as the specification has it. All else must be the same.
+			preferences.DependentRoot = duty.Root{}
+			decided = preferences
+		}
+		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, decided})
 	}
 }
 
