@@ -25,7 +25,7 @@ type proposalTallies struct {
 func (r *run) judgeGloasProposals() {
 	var sofar proposalTallies
 	for _, v := range r.validators {
-		v.committee = r.newCommittee(v.Operators) // to go through the run once more
+		r.rewind(v)
 		r.checkEnvelopeRecipients(v)
 	}
 	for _, d := range r.duties {
@@ -44,14 +44,16 @@ func (r *run) judgeGloasProposals() {
 
 func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 	v := r.byIndex[d.Validator]
-	conditions := r.advance(&v.committee, d.Slot)
-	class := r.classify(d, v.Operators, conditions)
-	couldPrepare := troubled(conditions) <= tolerance(v.Operators) && r.ableBefore(v, d.Slot)
+	owing := r.generationIn(v, d.Slot)
+	recipient := r.recipientIn(v, d.Slot)
+	conditions := r.advance(&owing.committee, d.Slot)
+	class := r.classify(d, owing.Operators, conditions)
+	couldPrepare := troubled(conditions) <= tolerance(owing.Operators) && r.ableBefore(v, d.Slot)
 	r.judgePreferences(&sofar.preferences, v, d.Slot, couldPrepare, troubled(conditions) > 0)
 	r.judgeAuths(&sofar.auths, v, d.Slot, couldPrepare, troubled(conditions) > 0)
 
 	report := r.result.Report.Gloas
-	counts := class.Eligible && couldPrepare && !v.outnumbered()
+	counts := class.Eligible && couldPrepare && !owing.outnumbered()
 	landed, latency := r.landing(v, d)
 	if landed == nil {
 		if counts {
@@ -69,10 +71,10 @@ func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 	case bid.SelfBuilt:
 		landedMS := r.cluster.StartMS(d.Slot) + latency
 		envelope := r.judgeEnvelope(&sofar.envelopes, v, d.Slot, block.Root, landedMS, class.Eligible)
-		if envelope != nil && envelope.FeeRecipient == v.FeeRecipient {
+		if envelope != nil && envelope.FeeRecipient == recipient {
 			earned = envelope.Gwei
 		}
-	case block.FeeRecipient != v.FeeRecipient:
+	case block.FeeRecipient != recipient:
 		// checkBlocks has found it.
 	case bid.PaymentMade:
 		earned = bid.Gwei + bid.PaymentGwei
@@ -97,24 +99,27 @@ func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 
 // ableBefore reports whether a committee could sign in the slot before a proposal, and had known of that proposal.
 func (r *run) ableBefore(v *validator, s duty.Slot) bool {
+	owing := r.generationIn(v, s)
 	if s == r.cluster.FirstSlot {
 		return false
 	}
 	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
 		return f.Do == scenario.Reshuffle && r.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= r.cluster.DueMS(s)
 	})
-	return !redrawn && troubled(r.conditions(v.Operators, s-1)) <= tolerance(v.Operators)
+	return !redrawn && troubled(r.conditions(owing.Operators, s-1)) <= tolerance(owing.Operators)
 }
 
 func (r *run) judgePreferences(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {
+	owing := r.generationIn(v, s)
+	recipient := r.recipientIn(v, s)
 	latency := int64(never)
 	for _, a := range r.preparations[extraDuty{committeeID{ethspec.Preferences, s, 0}, v.Index}] {
-		if a.FeeRecipient == v.FeeRecipient && a.atMS < r.cluster.StartMS(s) {
+		if a.FeeRecipient == recipient && a.atMS < r.cluster.StartMS(s) {
 			latency = 0
 		}
-		if a.FeeRecipient != v.FeeRecipient && !v.outnumbered() {
+		if a.FeeRecipient != recipient && !owing.outnumbered() {
 			r.find(WrongBlock, "Validator %d asked builders to pay %v in slot %d, not %v.",
-				v.Index, a.FeeRecipient, s, v.FeeRecipient)
+				v.Index, a.FeeRecipient, s, recipient)
 		}
 	}
 	sofar.add(eligible, stressed, latency)
@@ -153,9 +158,10 @@ func (r *run) revealed(v *validator, s duty.Slot, block duty.Root) (first *recor
 func (r *run) judgeEnvelope(
 	sofar *tally, v *validator, s duty.Slot, block duty.Root, landedMS int64, blockEligible bool,
 ) *record.Envelope {
+	owing := r.generationIn(v, s)
 	due := r.payloadDueMS(s)
-	conditions := r.conditionsUntil(v.Operators, r.advance(&v.committee, s), s, due)
-	eligible := blockEligible && troubled(conditions) <= tolerance(v.Operators)
+	conditions := r.conditionsUntil(owing.Operators, r.advance(&owing.committee, s), s, due)
+	eligible := blockEligible && troubled(conditions) <= tolerance(owing.Operators)
 	envelope := r.revealed(v, s, block)
 	if envelope != nil && envelope.AtMS < due {
 		sofar.add(eligible, troubled(conditions) > 0, max(envelope.AtMS-landedMS, 0))
@@ -173,13 +179,14 @@ func (r *run) judgeEnvelope(
 func (r *run) checkEnvelopeRecipients(v *validator) {
 	for _, s := range v.submissions {
 		header, isBlock := s.message.(duty.Header)
-		if !isBlock || v.outnumbered() {
+		if !isBlock || r.generationIn(v, header.Slot).outnumbered() {
 			continue
 		}
-		if e := r.revealed(v, header.Slot, header.Root()); e != nil && e.FeeRecipient != v.FeeRecipient {
+		recipient := r.recipientIn(v, header.Slot)
+		if e := r.revealed(v, header.Slot, header.Root()); e != nil && e.FeeRecipient != recipient {
 			r.result.Report.Gloas.PaidOthers++
 			r.find(WrongBlock, "Validator %d's payload of slot %d pays %v, not %v.",
-				v.Index, header.Slot, e.FeeRecipient, v.FeeRecipient)
+				v.Index, header.Slot, e.FeeRecipient, recipient)
 		}
 	}
 }
@@ -187,7 +194,7 @@ func (r *run) checkEnvelopeRecipients(v *validator) {
 // medianOffer returns the median of what the nodes of the healthy, honest members had to offer for a slot.
 func (r *run) medianOffer(v *validator, s duty.Slot, conditions []condition) uint64 {
 	var offers []uint64
-	for k, id := range v.Operators {
+	for k, id := range r.generationIn(v, s).Operators {
 		gwei, recorded := r.offers[nodeSlot{id, s}]
 		if !recorded {
 			r.find(KeysAndRecord, "The record lacks operator %d's offer for slot %d.", id, s)
