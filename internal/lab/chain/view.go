@@ -107,16 +107,21 @@ func (v View) DependentRoot(kind duty.Kind, e duty.Epoch) duty.Root {
 		e++ // an epoch's proposers depend on the same block as the next one's attesters
 	}
 	latest := time.Duration(math.MinInt64)
-	// Under Gloas a validator signs this root. So a node that is back on the canonical chain must name the true one.
-	if v.world.plan.HasGloas() && !v.under(scenario.Fork) && !v.under(scenario.Bait) {
-		v.operator = faultlessNode
+	label := "dependent"
+	// Under Gloas a validator signs this root. So a node names the true one if, and only if, it is on the true chain.
+	if v.world.plan.HasGloas() {
+		if v.under(scenario.Fork) || v.under(scenario.Bait) {
+			label = "dependent on another branch"
+		} else {
+			v.operator = faultlessNode
+		}
 	}
 	v.eachReorg(func(t time.Duration) {
 		if t <= v.at {
 			latest = max(latest, t)
 		}
 	})
-	return v.world.root("dependent", uint64(e), uint64(latest))
+	return v.world.root(label, uint64(e), uint64(latest))
 }
 
 // eachReorg yields moments at which the node's dependent roots change, among them the latest and the next.
