@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 
@@ -15,17 +14,19 @@ import (
 // The agreement judges the values, runs the round timer, and carries the messages.
 type agreement struct {
 	*instance
-	duty      duty.Duty // the task's first duty. A value that suits one of the task's duties suits them all
-	voters    qbft.Committee
-	consensus *qbft.Instance
-	timer     roundTimer
-	blocks    blockCache
-	heads     *headLog
-	choice    choice
+	duty          duty.Duty // the task's first duty. A value that suits one of the task's duties suits them all
+	voters        qbft.Committee
+	consensus     *qbft.Instance
+	timer         roundTimer
+	proposalTimer proposalTimer // runs in place of timer, for a kind with a leader from the start
+	bulk          *bulkStore    // nil for a kind with no bulk
+	heads         *headLog
+	choice        choice
 
-	view    duty.View // what we judge a value by
-	offered bool      // consensus has our own value
-	misfit  error     // why another member's value was last found invalid
+	view        duty.View // what we judge a value by
+	judgedBulks int       // how many bulks we held when the values were last judged
+	offered     bool      // consensus has our own value
+	misfit      error     // why another member's value was last found invalid
 }
 
 func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreement {
@@ -35,11 +36,13 @@ func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreemen
 		voters:   Voters(cfg.Cluster, t.id),
 		view:     view,
 		heads:    heads,
+		bulk:     t.bulk,
 	}
 	a.consensus = qbft.New(a.voters, a.memberOf(cfg.Self), cfg.Identity, a)
 	a.timer = roundTimer{instance: a.instance, voters: &a.voters}
 	if t.before != nil {
 		a.timer.before = &t.before.instance
+		a.proposalTimer.reveal = &t.before.instance
 	}
 	return a
 }
@@ -68,10 +71,14 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // see takes our present view. A verdict holds only until that view changes.
 //
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
-// A block is judged by the query alone, and so only once.
+// An outline is judged by the query, and again whenever we hold one more bulk.
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.WaitsForHead() && view != a.view
 	a.view = view
+	if a.bulk != nil && len(a.bulk.held) != a.judgedBulks {
+		a.judgedBulks = len(a.bulk.held)
+		changed = true
+	}
 	if changed {
 		a.misfit = nil
 		a.relay(a.consensus.Rejudge())
@@ -84,30 +91,25 @@ func (a *agreement) offer(own duty.Value) {
 		return
 	}
 	a.offered = true
-	a.relay(a.consensus.Offer(own.Bytes()))
+	a.relay(a.consensus.Offer(duty.ForConsensus(own).Bytes()))
 }
 
-// receive gives consensus a member's message. A message with a block that is not parsed yet comes back later.
-// A message that consensus would ignore or refuse unread does not wait, so its block is never parsed.
-func (a *agreement) receive(f taskFrame, m qbft.Message) {
-	from := a.memberOf(f.from.id)
-	if carriesBlock(f.frame) && a.consensus.Wants(from, m) && a.blocks.find(m.Value) == nil {
-		first := a.blocks.noteRequest(blockMessage{from, m.Type, m.Round})
-		if first {
-			a.do(ParseBlock{f})
-		}
-		return
-	}
-	out, err := a.consensus.Receive(from, m)
+// receive gives consensus a member's message.
+func (a *agreement) receive(from cluster.OperatorID, m qbft.Message) {
+	out, err := a.consensus.Receive(a.memberOf(from), m)
 	if err != nil {
 		a.counters.BadVotes++
-		a.catch(f.from.id, a.committee.Validators[0])
+		a.catch(from, a.committee.Validators[0])
 	}
 	a.relay(out)
 }
 
 // keepTime runs the round timer. When the timer expires, consensus asks for the next round and its leader.
 func (a *agreement) keepTime() {
+	if !a.voters.Leaderless {
+		a.keepProposalTime()
+		return
+	}
 	if a.timer.phase == a.consensus.Phase() {
 		if expiry := a.timer.expiry(); !a.reached(expiry) {
 			a.wakeAt(expiry)
@@ -141,6 +143,9 @@ func (a *agreement) decision() duty.Value {
 // relay sends what consensus has to say.
 func (a *agreement) relay(out []qbft.Outgoing) {
 	for _, o := range out {
+		if o.Type == qbft.Propose && a.bulk != nil {
+			a.bulk.noteProposal(o.Value)
+		}
 		frame := &wire.Consensus{Instance: a.id, Message: o.Message, Delays: a.meters.delays()}
 		if o.To == qbft.Everyone {
 			a.broadcast(a.committee.Members, frame)
@@ -150,33 +155,29 @@ func (a *agreement) relay(out []qbft.Outgoing) {
 	}
 }
 
-// Digest implements qbft.Judge.
-func (a *agreement) Digest(encoded []byte) qbft.Digest { return a.blocks.digestOf(encoded) }
-
 // Verdict implements qbft.Judge.
 func (a *agreement) Verdict(encoded []byte) qbft.Verdict {
 	value, err := a.parse(encoded)
 	if err == nil {
 		err = checkValue(a.chain, value, a.view, a.duty)
 	}
+	outline, outlined := value.(duty.Outline)
+	if err == nil && outlined {
+		err = a.bulk.check(outline, a.view)
+	}
 	switch {
 	case err != nil:
 		a.misfit = err
 		return qbft.Invalid
+	case outlined && a.bulk.awaits(outline):
+		return qbft.Hearsay
 	case a.view.FirstHand(value), a.namesEarlierHead(value):
 		return qbft.FirstHand
 	}
 	return qbft.Hearsay
 }
 
-// parse is duty.ParseValue, without the work for a block that is parsed already or is our own.
 func (a *agreement) parse(encoded []byte) (duty.Value, error) {
-	if block := a.blocks.find(encoded); block != nil {
-		return block.value, block.err
-	}
-	if own := a.view.Own; a.id.Kind == duty.KindProposal && own != nil && bytes.Equal(own.Bytes(), encoded) {
-		return own, nil
-	}
 	return duty.ParseValue(a.id.Kind, encoded)
 }
 

@@ -14,8 +14,9 @@ import (
 // As a rule there are f+1: at least one of them is healthy, and one is enough to submit the signature.
 // For a kind that needs no agreement, such as a RANDAO reveal, every member collects.
 // Each member needs that signature for a further duty, or for its own beacon node.
+// For a kind with a bulk every member collects too, since any one of them may be the only healthy holder of the bulk.
 func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
-	if !id.Kind.Agreed() {
+	if !id.Kind.Agreed() || id.Kind.HasBulk() {
 		return c.Members
 	}
 	return inTurn(c, id, c.F()+1)
@@ -120,6 +121,8 @@ func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 		return min(c.chain.Span(duty.SuspectWait), c.timeLeft()/2)
 	case slices.ContainsFunc(c.committee.Members, c.suspects):
 		return 0
+	case c.id.Kind.HasBulk():
+		return 0 // one pairing is nothing beside a later block
 	case c.id.Kind.Unhurried():
 		return c.timeLeft() / 2
 	case everyoneVoted, isSelection:

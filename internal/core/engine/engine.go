@@ -4,8 +4,9 @@
 //
 // The [Engine] follows the slots, and makes a task for each committee and kind of duty. The work is in its parts:
 //
-//   - an agreement runs one task's consensus, and its roundTimer gives up on a leader;
+//   - an agreement runs one task's consensus, and its roundTimer or proposalTimer gives up on a leader;
 //   - a tripMeter measures the round trip to one peer, for those timers;
+//   - a bulkStore holds the blocks whose outlines are agreed on, and its bulkSender sends ours;
 //   - a collector turns one task's partials into signatures;
 //   - the inbox holds the frames that come before their task is ready;
 //   - permission.go answers the question "may we act now?" for all of them.
@@ -53,6 +54,7 @@ type Engine struct {
 	duties   map[duty.Slot][]duty.Duty
 	listed   map[dutyList]bool       // for State alone
 	proofs   map[turn]tbls.Signature // from early selections
+	reveals  map[turn]earlyReveal    // for the present slot's proposal
 	head     Head
 	heads    headLog
 	lastData duty.Attestation // the beacon node's latest attestation data
@@ -90,6 +92,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		duties:  map[duty.Slot][]duty.Duty{},
 		listed:  map[dutyList]bool{},
 		proofs:  map[turn]tbls.Signature{},
+		reveals: map[turn]earlyReveal{},
 		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
 	e.recovery = recovery.New(recovery.Config{
@@ -125,8 +128,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.onSigned(event.Results)
 	case Combined:
 		e.onCombined(event)
-	case ParsedBlock:
-		e.onParsedBlock(event)
+	case ParsedBulk:
+		e.onParsedBulk(event)
 	case Reseat:
 		e.nextCluster = event.Cluster
 		e.reseat()
@@ -207,6 +210,10 @@ func (e *Engine) onFrame(r Received) {
 		e.measureRoundTrip(from, frame)
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Partials:
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
+	case *wire.Piece:
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
+	case *wire.Receipt:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case wire.PlanFrame:
 		withinAllowance := e.recovery.HearFrame(from.id, frame)

@@ -12,7 +12,7 @@ const (
 	heldPerDuty  = 8 << 10 // two slots' messages for one duty, with round changes
 )
 
-// taskFrame is a peer's frame for one task: a message of consensus, or partials.
+// taskFrame is a peer's frame for one task: a message of consensus, partials, a piece or a receipt.
 type taskFrame struct {
 	from  *peer
 	frame wire.Frame
@@ -36,7 +36,6 @@ type inbox struct {
 // account is how much of the inbox one peer uses.
 type account struct {
 	heldBytes int
-	blockRoom int // the cost of the largest frame that the peer has sent early, while it shared a proposal with us
 }
 
 func newInbox(slotsPerEpoch uint64) inbox {
@@ -50,10 +49,7 @@ func (in *inbox) hold(id wire.Instance, f taskFrame) (held bool) {
 	allowance := wire.SmallFrame + heldPerDuty*shared/in.slotsPerEpoch
 	allowance += heldPerDuty * min(in.syncDuties, shared)
 	if slices.Contains(in.blockSenders, f.from.id) {
-		// The peer gets room for one block of any size.
-		// A fixed allowance for the largest block would hold many small ones.
-		account.blockRoom = max(account.blockRoom, f.cost())
-		allowance += account.blockRoom
+		allowance += largeBulk + wire.SmallFrame // a larger bulk waits for our receipts
 	}
 	if account.heldBytes+f.cost() > allowance {
 		return false

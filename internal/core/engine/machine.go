@@ -125,8 +125,6 @@ type (
 	Submit struct{ duty.Signed }
 	// Subscribe tells the beacon node that a validator will aggregate, so that it gathers that committee's votes.
 	Subscribe struct{ Duty duty.Duty }
-	// ExpectBlocks names the only peers that have a reason to send a large frame, until the next one.
-	ExpectBlocks struct{ From []cluster.OperatorID }
 	// Settled has the traces of duties that are over, in the order of their slots. The driver may keep the slice.
 	Settled struct{ Traces []DutyTrace }
 	// Caught says that a peer has provably lied, in one of a pool's duties or in a step towards one.
@@ -142,16 +140,15 @@ type (
 	}
 )
 
-func (Send) isAction()         {}
-func (Fetch) isAction()        {}
-func (ReadClocks) isAction()   {}
-func (SavePlans) isAction()    {}
-func (LimitAnswer) isAction()  {}
-func (Sign) isAction()         {}
-func (Combine) isAction()      {}
-func (Submit) isAction()       {}
-func (Subscribe) isAction()    {}
-func (ExpectBlocks) isAction() {}
-func (Settled) isAction()      {}
-func (Caught) isAction()       {}
-func (Notice) isAction()       {}
+func (Send) isAction()        {}
+func (Fetch) isAction()       {}
+func (ReadClocks) isAction()  {}
+func (SavePlans) isAction()   {}
+func (LimitAnswer) isAction() {}
+func (Sign) isAction()        {}
+func (Combine) isAction()     {}
+func (Submit) isAction()      {}
+func (Subscribe) isAction()   {}
+func (Settled) isAction()     {}
+func (Caught) isAction()      {}
+func (Notice) isAction()      {}

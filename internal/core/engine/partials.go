@@ -182,8 +182,10 @@ func (e *Engine) onCombined(answer Combined) {
 // useSignature passes on a validator's whole signature.
 func (e *Engine) useSignature(t *task, set *partialSet) {
 	switch {
+	case t.value != nil && t.whole() == nil:
+		// The members that hold the bulk submit it. So will we, if it comes.
 	case t.id.Kind.Submitted():
-		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.value, Signature: *set.signature}})
+		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.whole(), Signature: *set.signature}})
 	case t.id.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)
 	default:

@@ -117,5 +117,8 @@ func (p pace) roundEnd(c *qbft.Committee, r qbft.Round, from time.Time) time.Tim
 
 // RoundEnd returns when an honest member's round timer expires, for a round that gets underway at from.
 func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
+	if !c.Leaderless {
+		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, 0, 2))
+	}
 	return paceOf(cfg, id).roundEnd(c, r, from)
 }

@@ -26,7 +26,7 @@ type tripMeter struct {
 
 // note takes a frame that the peer stamped at sent, and that has come now.
 func (m *tripMeter) note(frame wire.Frame, sent, now time.Time) {
-	if !carriesBlock(frame) { // a block's time on the link is mostly that of its bytes
+	if _, isPiece := frame.(*wire.Piece); !isPiece { // a piece's time on the link is mostly that of its bytes
 		m.inward = wire.DelayOf(sent, now)
 	}
 }

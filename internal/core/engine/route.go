@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"log/slog"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
@@ -11,9 +10,9 @@ import (
 )
 
 var (
-	errUnknownKind      = errors.New("it names no kind of duty that this build knows")
-	errLargeWithNoBlock = errors.New("it is as large as a block, and holds none")
-	errStray            = errors.New("it is about a committee that we do not share; a few are usual when seats change")
+	errUnknownKind = errors.New("it names no kind of duty that this build knows")
+	errNoBulk      = errors.New("it is about a bulk, and its kind of duty has none")
+	errStray       = errors.New("it is about a committee that we do not share; a few are usual when seats change")
 )
 
 // dropMalformed counts a frame that no honest peer sends, and now and then names the sender in the log.
@@ -40,9 +39,6 @@ func (e *Engine) route(id wire.Instance, f taskFrame) {
 	switch {
 	case !id.Kind.Known():
 		e.dropMalformed(f.from.id, errUnknownKind)
-		return
-	case f.size > wire.SmallFrame && !carriesBlock(f.frame):
-		e.dropMalformed(f.from.id, errLargeWithNoBlock)
 		return
 	case committee == nil || committee.Position(f.from.id) < 0:
 		e.dropStray(f.from.id)
@@ -87,13 +83,15 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 		if t.agreement == nil || !e.may(toWork) {
 			return false
 		}
-		t.agreement.receive(f, frame.Message)
+		t.agreement.receive(f.from.id, frame.Message)
 		t.takeDecision()
 	case *wire.Partials:
 		if t.message == nil || len(t.partialSets) == 0 {
 			return false
 		}
 		e.onPartials(t, f.from, frame)
+	case *wire.Piece, *wire.Receipt:
+		e.deliverBulk(t, f)
 	}
 	return true
 }
@@ -103,7 +101,7 @@ func (e *Engine) releaseHeld(t *task) {
 	e.inbox.release(t.id, func(f taskFrame) bool { return e.deliver(t, f) })
 }
 
-// expectBlocks tells the inbox and the driver which peers share a proposal with us in this slot or the next.
+// expectBlocks tells the inbox which peers share a proposal with us in this slot or the next.
 func (e *Engine) expectBlocks() {
 	var from []cluster.OperatorID
 	for _, s := range []duty.Slot{e.slot.number, e.slot.number + 1} {
@@ -113,8 +111,5 @@ func (e *Engine) expectBlocks() {
 			}
 		}
 	}
-	if !slices.Equal(from, e.inbox.blockSenders) {
-		e.inbox.blockSenders = from
-		e.do(ExpectBlocks{from})
-	}
+	e.inbox.blockSenders = from
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// turn names one validator's attestation.
+// turn names one validator's attestation, or its proposal.
 type turn struct {
 	slot      duty.Slot
 	validator duty.ValidatorIndex
@@ -58,6 +58,7 @@ func (s *slot) addMilestone(moment time.Time) {
 func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	registers := func(d duty.Duty) bool { return e.policyOf(d).Builder }
 	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], registers)
+	all = append(all, duty.EarlyReveals(e.duties[s+1])...)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 
@@ -91,8 +92,16 @@ func (e *Engine) needed(d duty.Duty) (signature tbls.Signature, ok bool) {
 		ok = true
 	} else if d.Kind == duty.KindAggregate {
 		signature, ok = e.proofs[turn{d.Slot, d.Validator}]
+	} else if early := e.reveals[turn{d.Slot, d.Validator}]; d.Kind == duty.KindProposal && early.signature != nil {
+		signature = *early.signature
+		ok = true
 	}
 	return signature, ok && e.Chain.Selects(d, signature)
+}
+
+func (e *Engine) hasNeeded(d duty.Duty) bool {
+	_, ok := e.needed(d)
+	return ok
 }
 
 // taskBefore returns the task whose signature a duty needs, or nil.

@@ -136,6 +136,9 @@ func (e *Engine) passMilestone() {
 // The task's vote is kept, decided or not, because the aggregate's query names that vote.
 func (e *Engine) retire(t *task) {
 	delete(e.slot.taskByID, t.id)
+	if t.id.Kind == duty.KindEarlyReveal {
+		e.keepEarlyReveal(t)
+	}
 	if t.id.Kind == duty.KindAttestation && t.agreement != nil && t.agreement.round() > 1 {
 		e.counters.RoundChanges++
 	}

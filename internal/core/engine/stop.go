@@ -31,6 +31,5 @@ func (e *Engine) knownUnselected(d duty.Duty) bool {
 		return true
 	}
 	before := e.taskBefore(d)
-	_, selected := e.needed(d)
-	return before != nil && before.done(d.Validator) && !selected
+	return before != nil && before.done(d.Validator) && !e.hasNeeded(d)
 }

@@ -20,6 +20,7 @@ type task struct {
 	before    *task      // the task whose signature went into the query, such as a proposal's RANDAO reveal
 	own       duty.Value // the beacon node's answer, or nil
 	agreement *agreement // nil until we join consensus
+	bulk      *bulkStore // nil for a kind with no bulk
 
 	value       duty.Value   // the decided value
 	message     duty.Message // what to sign, or nil until that is settled
@@ -57,6 +58,9 @@ func (e *Engine) newTask(id wire.Instance) *task {
 	if slices.Contains(Collectors(committee, id), e.Self) {
 		t.collector = &collector{instance: &t.instance, suspects: e.suspects}
 	}
+	if id.Kind.HasBulk() {
+		t.bulk = newBulkStore(&t.instance)
+	}
 	t.trace = newTrace(t)
 	return t
 }
@@ -82,6 +86,7 @@ func (e *Engine) advance(t *task) {
 	if t.message == nil {
 		e.settleMessage(t)
 	}
+	e.sendBulk(t)
 	if t.message == nil {
 		return
 	}
@@ -117,6 +122,9 @@ func (e *Engine) prepareQuery(t *task) {
 	if !ok {
 		return
 	}
+	if d.Kind == duty.KindProposal && !e.may(toBeginUnanswered) {
+		return // with an early reveal, nothing else would keep the request back until the slot has truly begun
+	}
 	var about duty.Root
 	if kind, sums := d.Kind.SumsUp(); sums {
 		if vote := e.slot.voted[e.instanceOf(d.As(kind))]; vote != nil {
@@ -148,11 +156,15 @@ func (e *Engine) agree(t *task) {
 	if t.own != nil {
 		t.mark(&t.trace.Fetched)
 	}
+	if t.bulk != nil {
+		t.bulk.keepOwn(t.own)
+	}
 	if t.agreement == nil {
 		if !e.mayJoin(t, view) {
 			return
 		}
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
+		t.agreement.proposalTimer.heardEarly = e.heardEarly(t)
 	}
 	t.agreement.see(view)
 	if t.id.Kind.WaitsForHead() {

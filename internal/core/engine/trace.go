@@ -119,7 +119,7 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	t := e.slot.taskByID[e.instanceOf(d)]
 	trace.Done = t != nil && t.done(d.Validator)
 	if !trace.Done {
-		if before := e.taskBefore(d); before != nil && !before.done(d.Validator) && d.Kind == duty.KindProposal {
+		if before := e.taskBefore(d); before != nil && d.Kind == duty.KindProposal && !e.hasNeeded(d) {
 			t = before // the proposal got no further than its RANDAO reveal
 		}
 		trace.Failure = e.failure(t, d)
@@ -129,6 +129,9 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 		return trace
 	}
 	trace.Trace = t.trace
+	if t.value != nil && t.whole() == nil {
+		t.trace.Collecting = false // the bulk never came, so the signature was not ours to submit
+	}
 	if t.agreement != nil {
 		t.trace.Round = uint8(t.agreement.round())
 	}

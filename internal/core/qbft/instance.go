@@ -103,7 +103,7 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 	}
 	err := i.committee.checkShape(from, i.self, m)
 	if err == nil && i.isNew(from, m) {
-		digest := i.valueDigest(m)
+		digest := valueDigest(m)
 		err = i.committee.checkProofs(m, digest)
 		if err == nil {
 			i.store(from, m, digest)
@@ -113,11 +113,6 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 		i.cheats.add(from)
 	}
 	return i.settle(), err
-}
-
-// Wants reports whether Receive would look at the message's value.
-func (i *Instance) Wants(from Member, m Message) bool {
-	return !i.cheats.has(from) && i.committee.checkShape(from, i.self, m) == nil && i.isNew(from, m)
 }
 
 // Timeout says that the round timer ran out for the present phase (Algorithm 3, line 1).
@@ -143,11 +138,11 @@ func (i *Instance) Phase() Phase {
 // Decision returns the decided value, or nil.
 func (i *Instance) Decision() []byte { return i.decision }
 
-func (i *Instance) valueDigest(m Message) Digest {
+func valueDigest(m Message) Digest {
 	if len(m.Value) == 0 {
 		return Digest{}
 	}
-	return i.judge.Digest(m.Value)
+	return DigestOf(m.Value)
 }
 
 // isNew reports whether a message is its sender's first of that type and round.
@@ -229,6 +224,6 @@ func (i *Instance) send(to Member, m Message) {
 		i.outbox = append(i.outbox, Outgoing{to, m})
 	}
 	if (to == i.self || to == Everyone) && i.isNew(i.self, m) {
-		i.store(i.self, m, i.valueDigest(m))
+		i.store(i.self, m, valueDigest(m))
 	}
 }

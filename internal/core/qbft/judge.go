@@ -2,8 +2,6 @@ package qbft
 
 // Judge is what an instance's caller knows about values.
 type Judge interface {
-	// Digest must agree with DigestOf. It lets the caller hash a large value beforehand.
-	Digest(value []byte) Digest
 	// Verdict is asked once for each value, and again after each Rejudge.
 	Verdict(value []byte) Verdict
 	// Choose returns what we propose as a leader that is free to propose anything. input is what was offered, or nil.

@@ -113,7 +113,7 @@ func (i *Instance) ownChoice(l *roundLog) Digest {
 	if len(i.input) == 0 {
 		return Digest{}
 	}
-	digest := i.judge.Digest(i.input)
+	digest := DigestOf(i.input)
 	i.learn(digest, i.input)
 	return digest
 }

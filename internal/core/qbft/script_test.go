@@ -25,8 +25,6 @@ type judge struct {
 	candidates []qbft.Candidate // of the last choice
 }
 
-func (j *judge) Digest(value []byte) qbft.Digest { return qbft.DigestOf(value) }
-
 func (j *judge) Verdict(value []byte) qbft.Verdict {
 	j.asked++
 	if verdict, given := j.verdicts[string(value)]; given {

@@ -26,6 +26,8 @@ func TestSampleFrames(t *testing.T) {
 		"report-request":       &wire.ReportRequest{},
 		"reports":              &wire.Reports{Epoch: 6, NodeSource: 5, Reports: reports},
 		"confirmation-request": &wire.ConfirmationRequest{Plans: plans},
+		"piece":                &wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte{7}},
+		"receipt":              &wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 		"confirmations":        &wire.Confirmations{Plans: plans},
 	} {
 		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, p2p.Version), wire.Encode(stamp, want)))

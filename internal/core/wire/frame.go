@@ -12,15 +12,13 @@ import (
 )
 
 const (
-	// SmallFrame is the most that a frame takes, unless it carries a block.
+	// SmallFrame is the most that a frame takes. A block travels in pieces.
 	SmallFrame = 64 << 10
-	// BlockFrame is the most that a frame with a block takes.
-	BlockFrame = duty.MaxBlock + SmallFrame
 	// MaxItems is how many partial signatures or plans go in one frame, which keeps the frame small.
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials or a PlanFrame.
+// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -78,6 +76,8 @@ const (
 	tagReports             byte = 6
 	tagConfirmationRequest byte = 7
 	tagConfirmations       byte = 8
+	tagPiece               byte = 16
+	tagReceipt             byte = 17
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
@@ -102,6 +102,10 @@ func blank(tag byte) Frame {
 		return new(ConfirmationRequest)
 	case tagConfirmations:
 		return new(Confirmations)
+	case tagPiece:
+		return new(Piece)
+	case tagReceipt:
+		return new(Receipt)
 	}
 	return nil
 }

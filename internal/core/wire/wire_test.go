@@ -76,6 +76,8 @@ func samples() []wire.Frame {
 		&wire.ConfirmationRequest{Plans: plans(1).Plans},
 		&wire.Confirmations{},
 		plans(2),
+		&wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte("pay")},
+		&wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 	}
 }
 
@@ -109,7 +111,7 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 9: 4b1db57cd4f1a18e" {
+	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 9: 0c868bd8bf0cffcc" {
 		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }

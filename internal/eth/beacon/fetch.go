@@ -158,7 +158,7 @@ func parseBlock(answer queryAnswer) (duty.Value, error) {
 	case blinded && ssz:
 		return duty.ParseBlindedBlock(answer.body)
 	case ssz:
-		return duty.ParseValue(duty.KindProposal, answer.body)
+		return duty.ParseBulk(duty.KindProposal, answer.body)
 	case blinded:
 		block, err := parseData[apielectra.BlindedBeaconBlock](answer.body)
 		if err != nil {

@@ -1,8 +1,6 @@
 package duty
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/attestantio/go-eth2-client/api/v1/electra"
@@ -16,7 +14,7 @@ const blindedMark = "\x00\x00\x00\x00"
 // BlindedBlock is an unsigned Fulu block whose payload and blobs a builder reveals only for the signature.
 type BlindedBlock struct {
 	block   *electra.BlindedBeaconBlock
-	header  Header
+	outline BlockOutline
 	encoded []byte
 }
 
@@ -35,27 +33,38 @@ func ParseBlindedBlock(ssz []byte) (*BlindedBlock, error) {
 	if err := b.UnmarshalSSZ(ssz); err != nil {
 		return nil, fmt.Errorf("blinded block: %w", err)
 	}
-	bodyRoot, err := b.Body.HashTreeRoot()
+	outline := BlockOutline{
+		Slot:         Slot(b.Slot),
+		Proposer:     ValidatorIndex(b.ProposerIndex),
+		ParentRoot:   Root(b.ParentRoot),
+		StateRoot:    Root(b.StateRoot),
+		RandaoReveal: tbls.Signature(b.Body.RANDAOReveal),
+		FeeRecipient: Address(b.Body.ExecutionPayloadHeader.FeeRecipient),
+		Blinded:      true,
+	}
+	tree, err := treeOf(b.Body)
+	if err == nil {
+		err = outline.takeBranches(tree)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("blinded block: %w", err)
 	}
-	header := Header{Slot(b.Slot), ValidatorIndex(b.ProposerIndex), Root(b.ParentRoot), Root(b.StateRoot), bodyRoot}
-	return &BlindedBlock{b, header, append([]byte(blindedMark), ssz...)}, nil
+	encoded := append([]byte(blindedMark), ssz...)
+	outline.nameBulk(encoded)
+	return &BlindedBlock{b, outline, encoded}, nil
 }
 
 // Spec returns the block, which must not be changed.
 func (b *BlindedBlock) Spec() *electra.BlindedBeaconBlock { return b.block }
 
 // Message implements Value.
-func (b *BlindedBlock) Message() Message { return b.header }
+func (b *BlindedBlock) Message() Message { return b.outline.Message() }
+
+// Outline implements Bulky.
+func (b *BlindedBlock) Outline() Outline { return b.outline }
 
 // Bytes implements Value.
 func (b *BlindedBlock) Bytes() []byte { return b.encoded }
 
-// Fits implements Value. A builder takes the fees and pays by a transaction that we cannot see, so the fee recipient goes unchecked.
-func (b *BlindedBlock) Fits(v View) error {
-	if !v.Builder {
-		return errors.New("the block is blinded, and we use no builder")
-	}
-	return cmp.Or(b.header.fits(v), differs("RANDAO reveal", tbls.Signature(b.block.Body.RANDAOReveal), v.RandaoReveal))
-}
+// Fits implements Value.
+func (b *BlindedBlock) Fits(v View) error { return b.outline.Fits(v) }

@@ -21,6 +21,7 @@ const (
 	KindSyncSelection  Kind = 8
 	KindContribution   Kind = 9
 	KindRegistration   Kind = 10
+	KindEarlyReveal    Kind = 16
 )
 
 // traits is all that the pipeline needs to know about a kind.
@@ -40,6 +41,7 @@ type traits struct {
 
 	parseMessage func([]byte) (Message, error)
 	parseValue   func([]byte) (Value, error)                // for kinds that are agreed on
+	parseBulk    func([]byte) (Bulky, error)                // for those of them whose values are outlines
 	onlyMessage  func(*Chain, Duty, ProposerConfig) Message // for kinds that are not
 }
 
@@ -55,6 +57,7 @@ var kinds = [256]traits{
 	KindSyncSelection:  syncSelectionTraits,
 	KindContribution:   contributionTraits,
 	KindRegistration:   registrationTraits,
+	KindEarlyReveal:    earlyRevealTraits,
 }
 
 // Known reports whether k is a kind of duty at all.
@@ -138,10 +141,11 @@ type Message interface {
 	Check(*Chain, Duty) error
 }
 
-// Value is what a committee agrees on: a block, or for other kinds the message itself.
+// Value is what a committee agrees on: a block's outline, or for other kinds the message itself.
+// A block is a Value too: see Bulky.
 type Value interface {
 	Message() Message
-	// Bytes is what ParseValue reads. It must not be changed.
+	// Bytes is what ParseValue reads, or for a Bulky value ParseBulk. It must not be changed.
 	Bytes() []byte
 	// Fits returns why the value is not valid for a member with this view.
 	Fits(View) error

@@ -146,6 +146,7 @@ func TestABlockMustFitTheQuery(t *testing.T) {
 		"RANDAO":        chain.NewQuery(Duty{Kind: KindProposal, Slot: 100, Validator: 7}, ProposerConfig{FeeRecipient: Address{9}}, tbls.Signature{1}, Root{}),
 	} {
 		checkVerdict(t, q, block(t).Fits(View{Query: q}), want)
+		checkVerdict(t, q, block(t).Outline().Fits(View{Query: q}), want)
 	}
 	if _, err := NewBlock(&fulu.BlockContents{}); err == nil {
 		t.Error("contents with no block were accepted")
@@ -163,7 +164,7 @@ func TestWhatIsWrittenCanBeRead(t *testing.T) {
 			}
 		}
 	}
-	for _, v := range []Value{vote, block(t, []byte("pay"))} {
+	for _, v := range []Value{vote, block(t, []byte("pay")).Outline()} {
 		if got, err := ParseValue(v.Message().Kind(), v.Bytes()); err != nil || got.Message() != v.Message() {
 			t.Errorf("%+v came back as %+v, %v", v, got, err)
 		}
@@ -184,7 +185,7 @@ func FuzzParseMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if m.Kind() != Kind(kind) && Kind(kind) != KindEarlySelection || !bytes.Equal(m.Bytes(), b) {
+		if m.Kind() != Kind(kind) && Kind(kind) != KindEarlySelection && Kind(kind) != KindEarlyReveal || !bytes.Equal(m.Bytes(), b) {
 			t.Errorf("%x was read as %+v", b, m)
 		}
 		_, _ = chain.SigningRoot(m), m.Check(chain, Duty{Kind: m.Kind(), Slot: 100})
@@ -197,6 +198,7 @@ func FuzzParseValue(f *testing.F) {
 	f.Add(uint8(KindProposal), block(f, []byte("pay"), []byte("swap")).Bytes())
 	f.Add(uint8(KindProposal), block(f, make([]bellatrix.Transaction, 1000)...).Bytes())
 	f.Add(uint8(KindProposal), blindedBlock().Bytes())
+	f.Add(uint8(KindProposal), block(f).Outline().Bytes())
 	for m, d := range laterMessages() {
 		f.Add(uint8(d.Kind), m.Bytes())
 	}
@@ -207,6 +209,9 @@ func FuzzParseValue(f *testing.F) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		v, err := ParseValue(Kind(kind), b)
+		if err != nil {
+			v, err = ParseBulk(Kind(kind), b)
+		}
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > 1<<20+64*uint64(len(b)) {
 			t.Errorf("%d bytes made it allocate %d", len(b), used)
@@ -218,6 +223,9 @@ func FuzzParseValue(f *testing.F) {
 		switch v := v.(type) {
 		case *Block:
 			again = must(v.Contents().MarshalSSZ())
+			if v.Message().Root() != must(v.Contents().Block.HashTreeRoot()) {
+				t.Errorf("the outline of %x has another root than the block", b)
+			}
 		case *BlindedBlock:
 			again = must(v.Spec().MarshalSSZTo([]byte(blindedMark)))
 		case Aggregate:
@@ -235,7 +243,7 @@ func FuzzParseValue(f *testing.F) {
 func TestABlockThatWouldTakeSecondsToHashIsRefused(t *testing.T) {
 	for count, fits := range map[int]bool{maxTransactions: true, maxTransactions + 1: false} {
 		encoded := must(contents(slices.Repeat([]bellatrix.Transaction{{1}}, count)...).MarshalSSZ())
-		if _, err := ParseValue(KindProposal, encoded); (err == nil) != fits {
+		if _, err := ParseBulk(KindProposal, encoded); (err == nil) != fits {
 			t.Errorf("%d transactions: %v", count, err)
 		}
 	}

@@ -17,6 +17,7 @@ var kindNames = map[Kind]string{
 	8:  "sync selection",
 	9:  "contribution",
 	10: "registration",
+	16: "early reveal",
 }
 
 func TestEachKindKeepsItsNumber(t *testing.T) {

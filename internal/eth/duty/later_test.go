@@ -194,7 +194,7 @@ func TestGraffiti(t *testing.T) {
 }
 
 func TestABlindedBlockFitsOnlyWithABuilder(t *testing.T) {
-	v := must(ParseValue(KindProposal, blindedBlock().Bytes()))
+	v := must(ParseBulk(KindProposal, blindedBlock().Bytes()))
 	if v.Message().Root() != must(blindedBlock().Spec().HashTreeRoot()) {
 		t.Error("the header's root is not the block's")
 	}
@@ -205,6 +205,7 @@ func TestABlindedBlockFitsOnlyWithABuilder(t *testing.T) {
 		"proposer": {Slot: 100, RandaoReveal: tbls.Signature{8}, Builder: true},
 	} {
 		checkVerdict(t, q, v.Fits(View{Query: q}), want)
+		checkVerdict(t, q, v.Outline().Fits(View{Query: q}), want)
 	}
 }
 
@@ -225,7 +226,7 @@ func TestBlobsMustMatchTheirCommitmentsAndFitTheLinks(t *testing.T) {
 		full := contents(make(bellatrix.Transaction, c.payload))
 		full.Block.Body.BlobKZGCommitments = make([]deneb.KZGCommitment, c.commitments)
 		full.Blobs, full.KZGProofs = make([]deneb.Blob, c.blobs), make([]deneb.KZGProof, c.proofs)
-		v, err := ParseValue(KindProposal, must(full.MarshalSSZ()))
+		v, err := ParseBulk(KindProposal, must(full.MarshalSSZ()))
 		if view.Fork = c.fork; err == nil {
 			err = v.Fits(view)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
+	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -29,7 +30,8 @@ var proposalTraits = traits{
 	slashable:    true,
 	needs:        KindRandaoReveal,
 	parseMessage: parseHeader,
-	parseValue:   parseBlock,
+	parseValue:   parseOutline,
+	parseBulk:    parseBlock,
 }
 
 // Header is the specification's BeaconBlockHeader, and marshals to the Beacon API's JSON.
@@ -63,10 +65,6 @@ func (h Header) Check(_ *Chain, d Duty) error {
 	)
 }
 
-func (h Header) fits(v View) error {
-	return cmp.Or(differs("slot", h.Slot, v.Slot), differs("proposer", h.Proposer, v.Proposer))
-}
-
 func (h Header) spec() *phase0.BeaconBlockHeader {
 	return &phase0.BeaconBlockHeader{
 		Slot:          phase0.Slot(h.Slot),
@@ -88,7 +86,7 @@ func parseHeader(b []byte) (Message, error) {
 // Block is an unsigned Fulu block with its blobs.
 type Block struct {
 	contents *fulu.BlockContents
-	header   Header
+	outline  BlockOutline
 	encoded  []byte
 }
 
@@ -101,7 +99,7 @@ func NewBlock(contents *fulu.BlockContents) (*Block, error) {
 	return newBlock(contents, encoded)
 }
 
-func parseBlock(b []byte) (Value, error) {
+func parseBlock(b []byte) (Bulky, error) {
 	if ssz, blinded := bytes.CutPrefix(b, []byte(blindedMark)); blinded {
 		return ParseBlindedBlock(ssz)
 	}
@@ -123,19 +121,47 @@ func newBlock(contents *fulu.BlockContents, encoded []byte) (*Block, error) {
 	if count := len(b.Body.ExecutionPayload.Transactions); count > maxTransactions {
 		return nil, fmt.Errorf("block: it has %d transactions, and we take %d", count, maxTransactions)
 	}
-	bodyRoot, err := b.Body.HashTreeRoot()
+	outline, err := outlineOf(b)
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	header := Header{Slot(b.Slot), ValidatorIndex(b.ProposerIndex), Root(b.ParentRoot), Root(b.StateRoot), bodyRoot}
-	return &Block{contents, header, encoded}, nil
+	outline.nameBulk(encoded)
+	return &Block{contents, outline, encoded}, nil
+}
+
+// outlineOf returns a block's outline, but for the bulk's size and digest.
+func outlineOf(b *electra.BeaconBlock) (BlockOutline, error) {
+	outline := BlockOutline{
+		Slot:         Slot(b.Slot),
+		Proposer:     ValidatorIndex(b.ProposerIndex),
+		ParentRoot:   Root(b.ParentRoot),
+		StateRoot:    Root(b.StateRoot),
+		RandaoReveal: tbls.Signature(b.Body.RANDAOReveal),
+		FeeRecipient: Address(b.Body.ExecutionPayload.FeeRecipient),
+	}
+	emptyPayload := *b.Body.ExecutionPayload
+	emptyPayload.Transactions = nil
+	body := *b.Body
+	body.ExecutionPayload = &emptyPayload
+	tree, err := treeOf(&body)
+	if err != nil {
+		return outline, err
+	}
+	if err := outline.takeBranches(tree); err != nil {
+		return outline, err
+	}
+	err = outline.addTransactions(tree, b.Body.ExecutionPayload.Transactions)
+	return outline, err
 }
 
 // Contents returns the block and its blobs, which must not be changed.
 func (b *Block) Contents() *fulu.BlockContents { return b.contents }
 
 // Message implements Value.
-func (b *Block) Message() Message { return b.header }
+func (b *Block) Message() Message { return b.outline.Message() }
+
+// Outline implements Bulky.
+func (b *Block) Outline() Outline { return b.outline }
 
 // Bytes implements Value.
 func (b *Block) Bytes() []byte { return b.encoded }
@@ -148,10 +174,8 @@ func (b *Block) Fits(v View) error {
 		proofs *= proofsPerBlob
 	}
 	return cmp.Or(
-		b.header.fits(v),
+		b.outline.Fits(v),
 		differs("number of blobs", len(b.contents.Blobs), len(body.BlobKZGCommitments)),
 		differs("number of KZG proofs", len(b.contents.KZGProofs), proofs),
-		differs("RANDAO reveal", tbls.Signature(body.RANDAOReveal), v.RandaoReveal),
-		differs("fee recipient", Address(body.ExecutionPayload.FeeRecipient), v.FeeRecipient),
 	)
 }

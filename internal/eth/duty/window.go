@@ -13,6 +13,7 @@ const (
 	proposing                // from the slot's start, and on a real chain half as long
 	aggregating              // the rest of the slot
 	idling                   // the second half of that rest, when the aggregates are out of the way
+	closing                  // the slot's last third, even if the attestations may take the whole slot
 )
 
 // Unhurried reports whether nobody waits for the signature within its slot.
@@ -26,6 +27,8 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 		return start, start.Add(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)))
 	case aggregating:
 		return c.Due(s), end
+	case closing:
+		return end.Add(-c.SlotLength / 3), end
 	case idling:
 		return c.Due(s).Add((c.SlotLength - c.Deadline) / 2), end
 	}

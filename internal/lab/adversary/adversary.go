@@ -73,6 +73,8 @@ type adversary struct {
 	fetched  map[duty.Query]*value // nil while the beacon node is being asked
 	digests  map[duty.Message]*tbls.Digest
 
+	assemblies map[bulkName]*wire.Assembly // of this slot's bulks
+
 	nextProbe duty.Slot // the first slot in which the honest members have not been asked for their plans
 	memory    memory
 	badPoints []tbls.Point
@@ -100,12 +102,13 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 	a := &adversary{
 		Config: cfg.Engine, honest: honest, gang: cfg.Gang, seed: cfg.Seed,
 		how: cfg.How, count: cfg.Lie, floodPause: cfg.FloodPause,
-		random:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Engine.Self))),
-		rosters:  map[roster][]duty.Duty{},
-		plotByID: map[wire.Instance]*plot{},
-		fetched:  map[duty.Query]*value{},
-		digests:  map[duty.Message]*tbls.Digest{},
-		memory:   memory{signings: map[duty.ValidatorIndex][]*signing{}},
+		random:     rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Engine.Self))),
+		rosters:    map[roster][]duty.Duty{},
+		plotByID:   map[wire.Instance]*plot{},
+		fetched:    map[duty.Query]*value{},
+		digests:    map[duty.Message]*tbls.Digest{},
+		assemblies: map[bulkName]*wire.Assembly{},
+		memory:     memory{signings: map[duty.ValidatorIndex][]*signing{}},
 	}
 	if a.floodPause <= 0 {
 		a.floodPause = 2 * time.Millisecond
@@ -162,12 +165,12 @@ func (a *adversary) stepHonestly(now engine.Instant, event engine.Event) []engin
 // The engine receives no votes or partials, and none of its frames are sent.
 func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire.Frame) {
 	switch frame.(type) {
-	case *wire.Consensus, *wire.Partials:
+	case *wire.Consensus, *wire.Partials, *wire.Piece, *wire.Receipt:
 		event = engine.Tick{}
 	}
 	for _, action := range a.honest.Step(now, event) {
 		switch action.(type) {
-		case engine.ExpectBlocks, engine.ReadClocks, engine.SavePlans, engine.LimitAnswer:
+		case engine.ReadClocks, engine.SavePlans, engine.LimitAnswer:
 			a.actions = append(a.actions, action)
 		}
 	}
@@ -214,6 +217,7 @@ func (a *adversary) keepTime(now time.Time) {
 	a.slot, a.planned, a.opened, a.flood.bulk = slot, false, false, nil
 	a.dropPlots(func(p *plot) bool { return p.id.Slot != slot && p.born+1 != slot })
 	clear(a.digests)
+	clear(a.assemblies)
 	if epoch := a.Chain.EpochOf(slot); epoch >= 2 {
 		for _, kind := range issuedKinds {
 			delete(a.rosters, roster{kind, epoch - 2})
@@ -232,6 +236,8 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.onConsensus(r.From, frame)
 	case *wire.Partials:
 		a.onPartials(r.From, frame)
+	case *wire.Piece:
+		a.onPiece(r.From, frame)
 	case wire.PlanFrame:
 		a.falsifyHistory(r.From, frame)
 	}

@@ -19,8 +19,9 @@ func (a *adversary) takePart(p *plot) {
 		a.changeRounds(p)
 		a.lead(p, "lead", p.misdirect(p.own), func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
-				a.memory.seeValue(p.id.Kind, told.bytes)
+				a.memory.seeBlock(told.whole)
 				a.bend(p, to, propose(r, told, grounds))
+				a.bendBulk(p, to, r, told)
 			})
 		})
 	}
@@ -103,7 +104,7 @@ func (a *adversary) lead(p *plot, purpose string, wanted *value, propose func(qb
 		}
 		if v, grounds := p.justify(r, wanted); v != nil {
 			p.done[m], p.proposals = true, append(p.proposals, proposal{r, v})
-			a.memory.seeValue(p.id.Kind, v.bytes)
+			a.memory.seeBlock(v.whole)
 			propose(r, v, grounds)
 		}
 	}
@@ -176,13 +177,18 @@ func (a *adversary) bend(p *plot, to []qbft.Member, m qbft.Message) {
 	}
 	at := a.now
 	if p.lies.has(stall) {
-		began := p.began[m.Round]
-		if began.IsZero() {
-			began = a.now
-		}
-		at = a.lastMoment(p, a.roundEnd(p, m.Round, began))
+		at = a.stallUntil(p, m.Round)
 	}
 	a.sayAt(told, at, p, to, m)
+}
+
+// stallUntil returns the last moment at which a message still counts in a round.
+func (a *adversary) stallUntil(p *plot, r qbft.Round) time.Time {
+	began := p.began[r]
+	if began.IsZero() {
+		began = a.now
+	}
+	return a.lastMoment(p, a.roundEnd(p, r, began))
 }
 
 func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
@@ -217,7 +223,7 @@ func (a *adversary) due(p *plot) time.Time {
 // lastMoment returns when to send what must arrive by end. The links' delays are not
 // known, so the margin varies: at times a message is just in time for some members only.
 func (a *adversary) lastMoment(p *plot, end time.Time) time.Time {
-	margin := a.roundEnd(p, qbft.MaxRound, end).Sub(end) / time.Duration(4<<a.gangRandom(p.id, "margin").IntN(4))
+	margin := a.roundEnd(p, 2, end).Sub(end) / time.Duration(4<<a.gangRandom(p.id, "margin").IntN(4))
 	due := a.due(p)
 	return a.now.Add(max(0, min(end.Sub(a.now), due.Sub(a.now))-margin))
 }

@@ -70,6 +70,8 @@ func (a *adversary) newBulk() bulkFrame {
 	switch made := len(a.flood.bulk); {
 	case made == bulkFrames-1:
 		frame = p.frame(decision(rawValue(make([]byte, hugeValue))))
+	case made == 0:
+		frame = &wire.Piece{Instance: p.id, BulkSize: duty.MaxBlock, Bytes: make([]byte, wire.MaxPiece)}
 	case made%3 == 0:
 		frame = p.frame(decision(rawValue(make([]byte, wire.SmallFrame-1024))))
 	case made%3 == 1:

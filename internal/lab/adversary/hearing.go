@@ -40,9 +40,6 @@ func (p *plot) choiceOf(member qbft.Member) *value {
 
 func (a *adversary) onConsensus(from cluster.OperatorID, frame *wire.Consensus) {
 	honest := !a.inGang(from)
-	if honest {
-		a.memory.seeValue(frame.Instance.Kind, frame.Value)
-	}
 	p := a.join(from, frame.Instance)
 	if p == nil || frame.Round < 1 || frame.Round > qbft.MaxRound {
 		return

@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -17,7 +16,7 @@ const (
 // memory is what honest members were seen to sign, or to agree on.
 type memory struct {
 	signings map[duty.ValidatorIndex][]*signing
-	blocks   [][]byte // a header's signature can be submitted only with its block
+	blocks   []duty.Bulky // a header's signature can be submitted only with its block
 }
 
 // signing is one message of one validator, with those honest partials on it that came our way.
@@ -77,10 +76,11 @@ func offends(message, other duty.Message) bool {
 	return false
 }
 
-func (m *memory) seeValue(kind duty.Kind, encoded []byte) {
-	same := func(b []byte) bool { return bytes.Equal(b, encoded) }
-	if kind == duty.KindProposal && len(encoded) > 0 && !slices.ContainsFunc(m.blocks, same) {
-		m.blocks = keepLast(m.blocks, encoded, blocksKept)
+// seeBlock remembers a block, unless that is nil.
+func (m *memory) seeBlock(block duty.Bulky) {
+	same := func(b duty.Bulky) bool { return b.Outline() == block.Outline() }
+	if block != nil && !slices.ContainsFunc(m.blocks, same) {
+		m.blocks = keepLast(m.blocks, block, blocksKept)
 	}
 }
 
@@ -89,9 +89,9 @@ func (m *memory) valueBehind(message duty.Message) duty.Value {
 	if v, ok := message.(duty.Value); ok {
 		return v
 	}
-	for _, encoded := range m.blocks {
-		if v, err := duty.ParseValue(duty.KindProposal, encoded); err == nil && v.Message() == message {
-			return v
+	for _, block := range m.blocks {
+		if block.Message() == message {
+			return block
 		}
 	}
 	return nil

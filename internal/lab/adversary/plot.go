@@ -242,6 +242,9 @@ func (a *adversary) findOwnValue(p *plot) {
 		a.fetched[p.query] = nil
 		a.actions = append(a.actions, engine.Fetch{Query: p.query})
 	}
+	if own != nil && p.id.Kind.HasBulk() {
+		p.began[1] = a.now // the honest members' timers start once their own blocks are built
+	}
 	if p.own = own; own != nil && a.isBait(p, own, p.id.Slot) {
 		p.bait = own
 	}
@@ -275,7 +278,8 @@ func (a *adversary) onFetched(f engine.Fetched) {
 		delete(a.fetched, f.Query)
 		return
 	}
-	a.memory.seeValue(f.Query.Kind, f.Value.Bytes())
+	block, _ := f.Value.(duty.Bulky)
+	a.memory.seeBlock(block)
 	if own, asked := a.fetched[f.Query]; asked && own == nil {
 		a.fetched[f.Query] = valueOf(f.Value)
 		a.advanceAll()

@@ -134,8 +134,9 @@ func (a *adversary) ambush(p *plot, first qbft.Round, fake forgery) {
 // proposeEarly proposes without waiting for the round to come.
 func (a *adversary) proposeEarly(p *plot, r qbft.Round, v *value, fake forgery, to []qbft.Member) {
 	p.proposals = append(p.proposals, proposal{r, v})
-	a.memory.seeValue(p.id.Kind, v.bytes)
+	a.memory.seeBlock(v.whole)
 	a.say(roundSpam, p, to, propose(r, v, fake.grounds(p, r, v)))
+	a.sendBulk(roundSpam, p, to, v.bulk(), a.now, 0)
 }
 
 // back casts both votes for a value at once.

@@ -13,11 +13,13 @@ type value struct {
 	bytes   []byte
 	digest  qbft.Digest
 	message duty.Message   // nil if the bytes are no value
+	whole   duty.Bulky     // the block, if the bytes are its outline and we hold it
 	edits   map[int]*value // its variants and, below zero, its spoilt forms
 }
 
 func valueOf(v duty.Value) *value {
-	made := rawValue(v.Bytes())
+	made := rawValue(duty.ForConsensus(v).Bytes())
+	made.whole, _ = v.(duty.Bulky)
 	made.message = v.Message()
 	return made
 }
@@ -86,29 +88,45 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 	case duty.SyncMessage, duty.Aggregate, duty.Contribution:
 		edited = valueOf(editSum(m, name))
 	case duty.Header:
-		copied, _ := duty.ParseValue(duty.KindProposal, v.bytes)
-		switch b := copied.(type) {
-		case *duty.BlindedBlock:
-			if name > 0 {
-				b.Spec().StateRoot[0] ^= byte(name)
-			} else {
-				b.Spec().Body.RANDAOReveal[95] ^= byte(name)
-			}
-			if b, err := duty.NewBlindedBlock(b.Spec()); err == nil {
-				edited = valueOf(b)
-			}
-		case *duty.Block:
-			block(b.Contents().Block)
-			if b, err := duty.NewBlock(b.Contents()); err == nil {
-				edited = valueOf(b)
-			}
-		}
+		edited = v.editBlock(name, block)
 	}
 	if v.edits == nil {
 		v.edits = map[int]*value{}
 	}
 	v.edits[name] = edited
 	return edited
+}
+
+// editBlock is edit for a block. Without the block's bulk, it can change only the outline.
+func (v *value) editBlock(name int, change func(*electra.BeaconBlock)) *value {
+	if v.whole == nil {
+		parsed, _ := duty.ParseValue(duty.KindProposal, v.bytes)
+		outline, _ := parsed.(duty.BlockOutline)
+		if name > 0 {
+			outline.StateRoot[0] ^= byte(name)
+		} else {
+			outline.RandaoReveal[95] ^= byte(name)
+		}
+		return valueOf(outline)
+	}
+	copied, _ := duty.ParseBulk(duty.KindProposal, v.whole.Bytes())
+	switch b := copied.(type) {
+	case *duty.BlindedBlock:
+		if name > 0 {
+			b.Spec().StateRoot[0] ^= byte(name)
+		} else {
+			b.Spec().Body.RANDAOReveal[95] ^= byte(name)
+		}
+		if b, err := duty.NewBlindedBlock(b.Spec()); err == nil {
+			return valueOf(b)
+		}
+	case *duty.Block:
+		change(b.Contents().Block)
+		if b, err := duty.NewBlock(b.Contents()); err == nil {
+			return valueOf(b)
+		}
+	}
+	return v
 }
 
 // editSum gives a vote that cannot be slashed, or a sum of votes, another head. Below zero it gives it a flaw.

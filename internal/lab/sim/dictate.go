@@ -18,7 +18,7 @@ func (p *process) dictate(q duty.Query, shown duty.Value) {
 		if !q.Kind.WaitsForHead() && p.committeeOf(d) != c {
 			continue
 		}
-		value := shown
+		value := duty.ForConsensus(shown)
 		if vote, ok := shown.(duty.Attestation); ok && p.chance(0.15) {
 			vote.Head[0]++
 			value = vote

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,13 +65,12 @@ type Driver struct {
 	limit   engine.LimitAnswer // the engine's last answer
 	queues
 
-	running      atomic.Bool // once it is set, chain and duties may be read anywhere
-	inService    atomic.Pointer[cluster.Cluster]
-	blockSenders atomic.Pointer[engine.ExpectBlocks]
-	stopping     atomic.Pointer[string] // what an ordinary stop waits for
-	stateMu      sync.Mutex
-	state        engine.State
-	complaints   throttle // of beacon nodes
+	running    atomic.Bool // once it is set, chain and duties may be read anywhere
+	inService  atomic.Pointer[cluster.Cluster]
+	stopping   atomic.Pointer[string] // what an ordinary stop waits for
+	stateMu    sync.Mutex
+	state      engine.State
+	complaints throttle // of beacon nodes
 }
 
 // New returns a driver, and takes this moment for the start of the process. So call it as soon as
@@ -112,8 +110,8 @@ func (d *Driver) perform(action engine.Action) {
 		d.writes.push(write{requests: a.Requests})
 	case engine.Combine:
 		d.combines.push(a)
-	case engine.ParseBlock:
-		d.blocks.push(a)
+	case engine.ParseBulk:
+		d.bulks.push(a)
 	case engine.Submit:
 		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
 		d.submits.add(a.Signed)
@@ -121,8 +119,6 @@ func (d *Driver) perform(action engine.Action) {
 		d.subscriptions.add(a.Duty)
 	case engine.LimitAnswer:
 		d.limit = a
-	case engine.ExpectBlocks:
-		d.blockSenders.Store(&a)
 	case engine.Settled:
 		d.settle(a.Traces)
 	case engine.Caught:
@@ -181,10 +177,4 @@ func (d *Driver) State() engine.State {
 	d.stateMu.Lock()
 	defer d.stateMu.Unlock()
 	return d.state
-}
-
-// ExpectsBlock reports whether a peer has a reason to send a large frame. It may be called anywhere.
-func (d *Driver) ExpectsBlock(from cluster.OperatorID) bool {
-	expected := d.blockSenders.Load()
-	return expected != nil && slices.Contains(expected.From, from)
 }

@@ -15,7 +15,7 @@ const combineBatch = 64
 type queues struct {
 	writes        *queue[write]
 	combines      *queue[engine.Combine]
-	blocks        *queue[engine.ParseBlock]
+	bulks         *queue[engine.ParseBulk]
 	reseats       *queue[struct{}]
 	submits       outbox[duty.Signed]
 	subscriptions outbox[duty.Duty]
@@ -37,7 +37,7 @@ func (d *Driver) makeQueues() {
 	d.queues = queues{
 		writes:        newQueue(d.platform, wholeQueue, d.write),
 		combines:      newQueue(d.platform, combineBatch, combiners...),
-		blocks:        newQueue(d.platform, 1, d.parseBlock),
+		bulks:         newQueue(d.platform, 1, d.parseBulk),
 		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
 		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstSlotBegins, send: d.cfg.Beacon.Subscribe},
@@ -73,7 +73,7 @@ func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func())
 	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) })))
 }
 
-func (d *Driver) parseBlock(jobs []engine.ParseBlock) (done func()) {
+func (d *Driver) parseBulk(jobs []engine.ParseBulk) (done func()) {
 	parsed := jobs[0].Run()
 	return func() { d.step(parsed) }
 }

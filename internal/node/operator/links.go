@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
@@ -47,14 +48,17 @@ type driverLinks struct{ p2p.Links }
 func (l driverLinks) Send(to cluster.OperatorID, frame []byte) { l.Links.Send(p2p.ID(to), frame) }
 func (l driverLinks) Twinned() bool                            { return len(l.Stats().SelfTwinReporters) > 0 }
 
+// bulkFrames is room for the pieces of a block, or for their receipts.
+const bulkFrames = 512
+
 // budget is a peer's fair part of our work. The budget covers a duty in every slot for every validator that we both serve,
 // round changes included. So the budget holds back only a flood.
 func (o *operator) budget(seats int) p2p.Budget {
 	frames := 64 + 16*seats
-	bytes := 2*wire.BlockFrame + 4096*seats
+	bytes := 2*duty.MaxBlock + 4096*seats
 	window := o.config.pace().Seconds()
 	return p2p.Budget{
-		FrameBurst: frames, FramesPerSecond: float64(frames) / window,
+		FrameBurst: frames + bulkFrames, FramesPerSecond: float64(frames) / window,
 		ByteBurst: bytes, BytesPerSecond: float64(bytes) / window / 4,
 	}
 }
@@ -72,12 +76,7 @@ func (o *operator) Frame(from p2p.ID, frame []byte) {
 }
 
 // MaxFrame implements p2p.Handler.
-func (o *operator) MaxFrame(from p2p.ID) int {
-	if o.driver.ExpectsBlock(cluster.OperatorID(from)) {
-		return wire.BlockFrame
-	}
-	return wire.SmallFrame
-}
+func (o *operator) MaxFrame(p2p.ID) int { return wire.SmallFrame }
 
 // Linked implements p2p.Handler.
 func (o *operator) Linked(peer p2p.ID) {

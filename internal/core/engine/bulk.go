@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// A committee agrees on the outline of a duty.Bulky value, and the bulk follows from the member that proposed it.
+// Every member collects the partials, and each one that holds the bulk submits the signature.
+//
+// An outline whose bulk we lack is hearsay: we vote for it once f+1 members have.
+// So a decided outline's bulk is with a healthy member, and the slowest links hold nobody up.
+//
+// A large bulk may not reach anybody in time. So there is one exception: if the leader's bulk is large,
+// and so is our own node's, we vote for the outline alone. The leader is then the only member sure to hold the bulk.
+// A Byzantine leader cannot bring that exception about by making its own bulk large.
+
+// largeBulk is the size over which a bulk is large: 256 KiB, and room for the proofs of two blobs.
+const largeBulk = 272 << 10
+
+// ParseBulk asks the driver to call Run beside the engine, and to hand back the result.
+// The largest block takes a tenth of a second to hash and decode, and the votes of other duties must not wait for that.
+type ParseBulk struct {
+	id     wire.Instance
+	pieces *wire.Assembly // complete, and so never changed again
+}
+
+// ParsedBulk answers a ParseBulk.
+type ParsedBulk struct {
+	id    wire.Instance
+	value duty.Bulky
+	err   error
+}
+
+func (ParseBulk) isAction() {}
+func (ParsedBulk) isEvent() {}
+
+// Run joins, hashes and decodes the bulk. It reads nothing that the engine changes.
+func (p ParseBulk) Run() ParsedBulk {
+	value, err := duty.ParseBulk(p.id.Kind, p.pieces.Join())
+	return ParsedBulk{p.id, value, err}
+}
+
+// bulkStore holds the bulks of one task: our own, and one from each other member at most.
+type bulkStore struct {
+	*instance
+	own      duty.Bulky // nil until our beacon node has answered
+	held     []heldBulk
+	incoming []incomingBulk // by the sender's place
+	sender   *bulkSender    // nil until we propose our own value
+}
+
+type heldBulk struct {
+	outline []byte
+	value   duty.Bulky
+}
+
+type incomingBulk struct {
+	pieces    wire.Assembly
+	lastPiece time.Time
+}
+
+func newBulkStore(in *instance) *bulkStore {
+	return &bulkStore{instance: in, incoming: make([]incomingBulk, len(in.committee.Members))}
+}
+
+// keepOwn holds our own beacon node's value, if that is Bulky.
+func (s *bulkStore) keepOwn(value duty.Value) {
+	own, bulky := value.(duty.Bulky)
+	if bulky && s.own == nil {
+		s.own = own
+		s.keep(own)
+	}
+}
+
+func (s *bulkStore) keep(value duty.Bulky) {
+	s.held = append(s.held, heldBulk{value.Outline().Bytes(), value})
+}
+
+// behind returns the value that has an encoded outline, or nil if we do not hold it.
+func (s *bulkStore) behind(outline []byte) duty.Bulky {
+	for _, h := range s.held {
+		if bytes.Equal(h.outline, outline) {
+			return h.value
+		}
+	}
+	return nil
+}
+
+// check returns why an outline's bulk is not valid, if we hold that bulk.
+func (s *bulkStore) check(outline duty.Outline, view duty.View) error {
+	if whole := s.behind(outline.Bytes()); whole != nil {
+		return whole.Fits(view)
+	}
+	return nil
+}
+
+// awaits reports whether we lack an outline's bulk, and may not vote for the outline alone.
+func (s *bulkStore) awaits(outline duty.Outline) bool {
+	bothLarge := outline.BulkSize() > largeBulk && s.own != nil && len(s.own.Bytes()) > largeBulk
+	return !bothLarge && s.behind(outline.Bytes()) == nil
+}
+
+// noteProposal begins to send our bulk, if it is our own value that we have proposed.
+func (s *bulkStore) noteProposal(outline []byte) {
+	if s.sender == nil && s.own != nil && s.behind(outline) == s.own {
+		s.sender = newBulkSender(s.instance, s.own.Bytes())
+	}
+}
+
+// receive takes a member's piece, and has the bulk parsed once it is complete.
+func (s *bulkStore) receive(from cluster.OperatorID, piece *wire.Piece) error {
+	in := &s.incoming[s.committee.Position(from)]
+	fresh, err := in.pieces.Add(piece)
+	if !fresh {
+		return err
+	}
+	in.lastPiece = s.now.Wall
+	if piece.BulkSize > largeBulk {
+		s.send(from, &wire.Receipt{Instance: s.id, Index: piece.Index})
+	}
+	if in.pieces.Complete() {
+		s.do(ParseBulk{s.id, &in.pieces})
+	}
+	return nil
+}
+
+// deliverBulk gives a task a piece or a receipt.
+func (e *Engine) deliverBulk(t *task, f taskFrame) {
+	if t.bulk == nil {
+		e.dropMalformed(f.from.id, errNoBulk)
+		return
+	}
+	switch frame := f.frame.(type) {
+	case *wire.Piece:
+		if err := t.bulk.receive(f.from.id, frame); err != nil {
+			e.dropMalformed(f.from.id, err)
+		}
+	case *wire.Receipt:
+		if t.bulk.sender != nil {
+			t.bulk.sender.onReceipt(f.from.id, frame.Index)
+		}
+	}
+}
+
+// onParsedBulk lets a task vote for, or submit, the value whose bulk has come.
+func (e *Engine) onParsedBulk(parsed ParsedBulk) {
+	t := e.slot.taskByID[parsed.id]
+	if t == nil {
+		return
+	}
+	if parsed.err != nil {
+		e.counters.Malformed++
+		return
+	}
+	lacked := t.whole() == nil
+	t.bulk.keep(parsed.value)
+	for _, d := range t.duties {
+		if set := t.partialSets[d.Validator]; lacked && set != nil && set.signature != nil {
+			e.useSignature(t, set)
+		}
+	}
+	e.advance(t)
+}
+
+// sendBulk sends those of our pieces whose turn has come. Call it after a step's votes, which then leave first.
+func (e *Engine) sendBulk(t *task) {
+	if t.bulk == nil || t.bulk.sender == nil {
+		return
+	}
+	sender := t.bulk.sender
+	switch {
+	case t.message == nil:
+		sender.sendUntil(len(t.committee.Members) - 1) // each further holder may be the vote that we lack
+	case t.whole() != duty.Value(t.bulk.own):
+		// Another member's value was decided.
+	case e.head.Root == t.message.Root():
+		// The network has the block. Our uplink is now needed for the votes on that block.
+	default:
+		sender.sendUntil(t.committee.F()) // with us, that makes f+1 holders
+	}
+}
+
+// whole returns the decided value with its bulk, if it has one. It returns nil while we lack either.
+func (t *task) whole() duty.Value {
+	outline, outlined := t.value.(duty.Outline)
+	if !outlined {
+		return t.value
+	}
+	if whole := t.bulk.behind(outline.Bytes()); whole != nil {
+		return whole
+	}
+	return nil
+}

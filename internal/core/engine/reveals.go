@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"maps"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+)
+
+// earlyReveal is what came of signing a proposer's RANDAO reveal in the slot before its proposal.
+// The committee signs the reveal again in the slot itself, for the members that missed the early one.
+type earlyReveal struct {
+	signature *tbls.Signature // nil if it was not completed
+	heard     []cluster.OperatorID
+}
+
+// keepEarlyReveal remembers a task's early reveals for the next slot, as the task is dropped.
+func (e *Engine) keepEarlyReveal(t *task) {
+	var heard []cluster.OperatorID
+	for place, id := range t.committee.Members {
+		if t.heard.has(place) {
+			heard = append(heard, id)
+		}
+	}
+	maps.DeleteFunc(e.reveals, func(kept turn, _ earlyReveal) bool { return kept.slot != t.id.Slot+1 })
+	for _, d := range t.duties {
+		if set := t.partialSets[d.Validator]; set != nil {
+			e.reveals[turn{d.Slot + 1, d.Validator}] = earlyReveal{set.signature, heard}
+		}
+	}
+}
+
+// heardEarly returns the members of a proposal's committee that took part in its early reveal.
+func (e *Engine) heardEarly(t *task) (heard placeSet) {
+	for _, id := range e.reveals[turn{t.id.Slot, t.duties[0].Validator}].heard {
+		if place := t.committee.Position(id); place >= 0 {
+			heard = heard.with(place)
+		}
+	}
+	return heard
+}

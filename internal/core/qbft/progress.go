@@ -1,0 +1,20 @@
+package qbft
+
+// Progress is how far the present round has got, if it has a leader. It changes no rule: it is for the round timer.
+type Progress struct {
+	Proposed bool // the leader's proposal is here
+	Hopeless bool // the leader has cheated, or has proposed a value that is invalid for us
+	Prepares int  // how many members have voted, for any value
+}
+
+// Progress returns how far the present round has got.
+func (i *Instance) Progress() Progress {
+	l := i.log(i.round)
+	proposed := l.proposal != Digest{}
+	cheated := !proposed && i.cheats.has(i.committee.Leader(i.round))
+	return Progress{
+		Proposed: proposed,
+		Hopeless: cheated || proposed && i.valid(l.proposal) == nil,
+		Prepares: l.prepares.voters.size(),
+	}
+}

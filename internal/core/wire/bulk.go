@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+const (
+	// MaxPiece is the most bytes of a bulk that one frame carries.
+	MaxPiece = 48 << 10
+	// MaxPieces is the most pieces that a bulk is cut into.
+	MaxPieces = 2048
+)
+
+// ErrPieces says that a member's pieces cannot be those of one bulk.
+var ErrPieces = errors.New("the pieces do not fit together")
+
+// Piece is a part of the bulk that its sender has proposed in an instance. A member has one bulk for each instance.
+// The pieces may differ in length, and may come in any order.
+type Piece struct {
+	Instance Instance
+	BulkSize uint32
+	Index    uint32 // from 0
+	Bytes    []byte
+}
+
+// Receipt tells the sender of a piece that the piece has come.
+type Receipt struct {
+	Instance Instance
+	Index    uint32
+}
+
+func (*Piece) tag() byte   { return tagPiece }
+func (*Receipt) tag() byte { return tagReceipt }
+
+func (f *Piece) code(c *coder) {
+	f.Instance.code(c)
+	number(c, &f.BulkSize)
+	number(c, &f.Index)
+	c.blob(&f.Bytes)
+}
+
+func (f *Receipt) code(c *coder) {
+	f.Instance.code(c)
+	number(c, &f.Index)
+}
+
+// Assembly gathers the pieces of one bulk. It holds only bytes that have come, whatever size they claim.
+type Assembly struct {
+	size     int
+	received int
+	pieces   [][]byte // by index
+}
+
+// Add takes a piece, and reports whether the piece is new.
+func (a *Assembly) Add(p *Piece) (fresh bool, err error) {
+	index := int(p.Index)
+	if index < len(a.pieces) && a.pieces[index] != nil {
+		return false, nil
+	}
+	size := int(p.BulkSize)
+	switch {
+	case index >= MaxPieces, len(p.Bytes) == 0, size > duty.MaxBlock:
+		return false, ErrPieces
+	case a.received > 0 && size != a.size, a.received+len(p.Bytes) > size:
+		return false, ErrPieces
+	}
+	for len(a.pieces) <= index {
+		a.pieces = append(a.pieces, nil)
+	}
+	a.pieces[index] = p.Bytes
+	a.size = size
+	a.received += len(p.Bytes)
+	return true, nil
+}
+
+// Complete reports whether all bytes have come. From then on, Add changes nothing.
+func (a *Assembly) Complete() bool { return a.received > 0 && a.received == a.size }
+
+// Join returns the bulk, once the assembly is complete.
+func (a *Assembly) Join() []byte { return slices.Concat(a.pieces...) }
