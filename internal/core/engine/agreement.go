@@ -73,7 +73,7 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
 // An outline is judged by the query, and again whenever we hold one more bulk.
 func (a *agreement) see(view duty.View) {
-	changed := a.id.Kind.WaitsForHead() && view != a.view
+	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
 	if a.bulk != nil && len(a.bulk.held) != a.judgedBulks {
 		a.judgedBulks = len(a.bulk.held)

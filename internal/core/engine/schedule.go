@@ -59,6 +59,7 @@ func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	registers := func(d duty.Duty) bool { return e.policyOf(d).Builder }
 	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], registers)
 	all = append(all, duty.EarlyReveals(e.duties[s+1])...)
+	all = append(all, e.preparations(s)...)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
 

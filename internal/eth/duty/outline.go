@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -30,7 +31,13 @@ const (
 	transactionBytesLimit = 1 << 30
 )
 
-// BlockOutline stands for a block in consensus, full or blinded. Its encoding is its fields, in this order.
+// An outline's first byte is its form.
+const (
+	blockOutlineForm = 1
+	bidOutlineForm   = 2
+)
+
+// BlockOutline stands for a block in consensus, full or blinded. Its encoding is its form, and its fields in this order.
 //
 // It holds no body root. That root is computed from the RANDAO reveal, the fee recipient and their Merkle branches.
 // So a signature on the outline's header is valid only for a block with that reveal and that fee recipient.
@@ -51,13 +58,14 @@ type BlockOutline struct {
 }
 
 func parseOutline(b []byte) (Value, error) {
+	if len(b) > 0 && b[0] == bidOutlineForm {
+		return parseBidOutline(b)
+	}
 	var o BlockOutline
-	read, err := binary.Decode(b, binary.LittleEndian, &o)
+	_, err := binary.Decode(b[min(1, len(b)):], binary.LittleEndian, &o)
 	switch {
-	case err != nil || read != len(b):
-		return nil, fmt.Errorf("a block's outline has %d bytes, not %d", binary.Size(o), len(b))
-	case string(o.Bytes()) != string(b):
-		return nil, errors.New("a block's outline has a flag that is neither 0 nor 1")
+	case err != nil || !bytes.Equal(o.Bytes(), b):
+		return nil, errors.New("it is no outline of a block")
 	case o.Size > MaxBlock:
 		return nil, fmt.Errorf("the block takes %d bytes with its blobs, and the links carry %d", o.Size, MaxBlock)
 	}
@@ -66,21 +74,23 @@ func parseOutline(b []byte) (Value, error) {
 
 // Message implements Value.
 func (o BlockOutline) Message() Message {
-	reveal := merkle(
-		merkle(Root(o.RandaoReveal[:32]), Root(o.RandaoReveal[32:64])),
-		merkle(Root(o.RandaoReveal[64:]), Root{}),
-	)
 	var recipient Root
 	copy(recipient[:], o.FeeRecipient[:])
 	bodyRoot := merkle(
-		climb(reveal, revealNode, o.RevealBranch[:]),
+		climb(revealRoot(o.RandaoReveal), revealNode, o.RevealBranch[:]),
 		climb(recipient, feeRecipientNode, o.FeeRecipientBranch[:]),
 	)
 	return Header{o.Slot, o.Proposer, o.ParentRoot, o.StateRoot, bodyRoot}
 }
 
+func revealRoot(reveal tbls.Signature) Root {
+	return merkle(merkle(Root(reveal[:32]), Root(reveal[32:64])), merkle(Root(reveal[64:]), Root{}))
+}
+
 // Bytes implements Value.
-func (o BlockOutline) Bytes() []byte { return must(binary.Append(nil, binary.LittleEndian, o)) }
+func (o BlockOutline) Bytes() []byte {
+	return must(binary.Append([]byte{blockOutlineForm}, binary.LittleEndian, o))
+}
 
 // BulkSize implements Outline.
 func (o BlockOutline) BulkSize() int { return int(o.Size) }
@@ -96,6 +106,7 @@ func (o BlockOutline) Fits(v View) error {
 		payment = errors.New("the block is blinded, and we use no builder")
 	}
 	return cmp.Or(
+		v.checkPayloadInBlock(),
 		differs("slot", o.Slot, v.Slot),
 		differs("proposer", o.Proposer, v.Proposer),
 		differs("RANDAO reveal", o.RandaoReveal, v.RandaoReveal),

@@ -100,6 +100,9 @@ func NewBlock(contents *fulu.BlockContents) (*Block, error) {
 }
 
 func parseBlock(b []byte) (Bulky, error) {
+	if rules, ssz := cutMark(b); rules.SeparatePayload {
+		return ParseBidBlock(ssz)
+	}
 	if ssz, blinded := bytes.CutPrefix(b, []byte(blindedMark)); blinded {
 		return ParseBlindedBlock(ssz)
 	}

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -78,7 +79,7 @@ func offends(message, other duty.Message) bool {
 
 // seeBlock remembers a block, unless that is nil.
 func (m *memory) seeBlock(block duty.Bulky) {
-	same := func(b duty.Bulky) bool { return b.Outline() == block.Outline() }
+	same := func(b duty.Bulky) bool { return bytes.Equal(b.Outline().Bytes(), block.Outline().Bytes()) }
 	if block != nil && !slices.ContainsFunc(m.blocks, same) {
 		m.blocks = keepLast(m.blocks, block, blocksKept)
 	}

@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"slices"
+
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
@@ -100,12 +102,17 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 // editBlock is edit for a block. Without the block's bulk, it can change only the outline.
 func (v *value) editBlock(name int, change func(*electra.BeaconBlock)) *value {
 	if v.whole == nil {
-		parsed, _ := duty.ParseValue(duty.KindProposal, v.bytes)
-		outline, _ := parsed.(duty.BlockOutline)
+		// After its form, every outline begins with the slot, the proposer, the parent's root and the state's root.
+		const proposerAt, stateRootAt = 1 + 8, 1 + 8 + 8 + 32
+		edited := slices.Clone(v.bytes)
 		if name > 0 {
-			outline.StateRoot[0] ^= byte(name)
+			edited[stateRootAt] ^= byte(name)
 		} else {
-			outline.RandaoReveal[95] ^= byte(name)
+			edited[proposerAt] ^= byte(name)
+		}
+		outline, err := duty.ParseValue(duty.KindProposal, edited)
+		if err != nil {
+			return v
 		}
 		return valueOf(outline)
 	}
@@ -118,6 +125,15 @@ func (v *value) editBlock(name int, change func(*electra.BeaconBlock)) *value {
 			b.Spec().Body.RANDAOReveal[95] ^= byte(name)
 		}
 		if b, err := duty.NewBlindedBlock(b.Spec()); err == nil {
+			return valueOf(b)
+		}
+	case *duty.BidBlock:
+		if name > 0 {
+			b.Spec().StateRoot[0] ^= byte(name)
+		} else {
+			b.Spec().Body.RANDAOReveal[95] ^= byte(name)
+		}
+		if b, err := duty.NewBidBlock(b.Spec()); err == nil {
 			return valueOf(b)
 		}
 	case *duty.Block:
@@ -146,7 +162,7 @@ func editSum(m duty.Message, name int) duty.Value {
 		a.SelectionProof[95] ^= proof
 		a.Aggregate.Data.Slot += phase0.Slot(slot)
 		a.AggregatorIndex += phase0.ValidatorIndex(aggregator)
-		edited, _ := duty.NewAggregate(a)
+		edited, _ := duty.NewAggregate(m.Fork(), a)
 		return edited
 	case duty.Contribution:
 		c := m.Spec()

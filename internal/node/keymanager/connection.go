@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
@@ -118,6 +119,14 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 	if handled {
 		return err
 	}
+	// A request outlives its connection. Without this bound, a thief could pile up work by calling again and again.
+	working := pc.workingFor(pc.pool)
+	select {
+	case working <- struct{}{}:
+		defer func() { <-working }()
+	case <-ctx.Done():
+		return net.ErrClosed
+	}
 	// The guardian may have named another hot key since the last request.
 	if pc.Logs.Access(pc.pool, pc.key) != logkeeper.Hot {
 		return fmt.Errorf("it asked for the step %.40q, and does not hold the pool's hot key", r.Step)
@@ -131,6 +140,15 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 		return errNotServed
 	}
 	return pc.serveHotKey(r)
+}
+
+func (m *Manager) workingFor(pool manifest.Digest) chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.working[pool] == nil {
+		m.working[pool] = make(chan struct{}, mostConnections)
+	}
+	return m.working[pool]
 }
 
 func (pc *poolConnection) serveHotKey(r keyapi.Request) error {
@@ -190,15 +208,15 @@ func refuseAll(refusals []error, err error) {
 
 var errNotServed = errors.New("we do not serve this pool")
 
-func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.None, _ error) {
-	if g.Version != keyapi.Version {
+func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.Welcome, _ error) {
+	if !keyapi.Speaks(g.Version) {
 		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", keyapi.Version, g.Version)
 	}
 	if pc.Logs.Access(g.Pool, pc.key) == logkeeper.None {
 		return none, errors.New("we do not serve this pool, or this is not its hot key")
 	}
 	pc.pool = g.Pool
-	return none, nil
+	return keyapi.Welcome{Version: keyapi.Version, Release: buildinfo.Version()}, nil
 }
 
 // meet serves the Meet step. One of the pool's operators may have moved, and signed a later record than the log has.
