@@ -91,7 +91,7 @@ func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return summary, err
 	}
-	summary.Log, err = p.summariseLog()
+	summary.Log, err = p.summariseLog(ctx)
 	if err != nil || !summary.Log.HasHotKey {
 		return summary, err
 	}
@@ -116,7 +116,7 @@ func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
 	return summary, nil
 }
 
-func (p *Pool) summariseLog() (LogSummary, error) {
+func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {
 	summary := LogSummary{
 		Height:    p.State().Height,
 		HotKey:    p.log.HotKey().Key,
@@ -129,7 +129,7 @@ func (p *Pool) summariseLog() (LogSummary, error) {
 		Waiting:   p.cancellable(),
 		Releases:  p.report.Releases,
 	}
-	dropped, err := p.Dropped()
+	dropped, err := p.Dropped(ctx)
 	for _, entry := range dropped {
 		summary.Dropped = append(summary.Dropped, fmt.Sprintf("entry %d: %s", entry.Height, entry.Summary()))
 	}
