@@ -11,11 +11,15 @@ import (
 
 // takePart follows the protocol as an honest member would, and lets each of the plot's lies alter ("bend") the messages.
 func (a *adversary) takePart(p *plot) {
+	early := p.id.Kind == duty.KindEarlyReveal
+	if p.lies.has(stall) && (p.id.Kind.Agreed() || early) && p.once(move{what: "sign of life"}) {
+		// A vote that can never count. It earns a leader its whole round, and makes the collectors wait.
+		a.say(stall, p, p.honest, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
+	}
+	if p.lies.has(stall) && early {
+		return // the last moment for this partial is in the next slot
+	}
 	if p.id.Kind.Agreed() {
-		if p.lies.has(stall) && p.once(move{what: "sign of life"}) {
-			// A vote that can never count. It earns a leader its whole round, and makes the collectors wait.
-			a.say(stall, p, p.honest, qbft.Message{Type: qbft.Commit, Round: qbft.MaxRound})
-		}
 		a.changeRounds(p)
 		a.lead(p, "lead", p.misdirect(p.own), func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {

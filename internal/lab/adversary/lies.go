@@ -59,6 +59,10 @@ func (a *adversary) liesFor(id wire.Instance) lies {
 	if !a.lies.has(mixed) {
 		return a.lies
 	}
+	if id.Kind == duty.KindEarlyReveal {
+		// A leader that was silent here is passed over, and never gets to tell the lie that its proposal draws.
+		return a.lies&^mixed | stall
+	}
 	return a.lies&^mixed | 1<<a.gangRandom(id, "mixed").IntN(slices.Index(lieNames, "flood"))
 }
 

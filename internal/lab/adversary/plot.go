@@ -143,7 +143,9 @@ func (a *adversary) plan() {
 		v := a.validator(d.Validator)
 		return v != nil && v.PolicyAt(a.Chain.EpochOf(d.Slot)).Policy.Builder
 	}
-	for _, d := range a.Chain.Agenda(a.issued(a.slot), a.issued(a.slot+duty.SelectionLead), registers) {
+	agenda := a.Chain.Agenda(a.issued(a.slot), a.issued(a.slot+duty.SelectionLead), registers)
+	agenda = append(agenda, duty.EarlyReveals(a.issued(a.slot+1))...)
+	for _, d := range agenda {
 		if v := a.validator(d.Validator); v != nil {
 			p := a.plot(wire.InstanceOf(v.Committee(), d))
 			p.duties = append(p.duties, d)
