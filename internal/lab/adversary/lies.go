@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // lies is a set of ways to lie.
