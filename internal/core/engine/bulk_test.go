@@ -188,6 +188,21 @@ func TestABulkThatTheOutlineDoesNotNameIsNotVotedFor(t *testing.T) {
 	p.expectBlock(2, time.Second)
 }
 
+// On a cold link, a lost packet holds the pieces up for longer than any message takes.
+func TestARoundOutlastsAGapInTheBulk(t *testing.T) {
+	p := newProposal(t, 4, smallBlock)
+	p.hold = func(m *member, action engine.Action) bool {
+		send, sends := action.(engine.Send)
+		if !sends || len(send.Frame) < 2000 {
+			return false
+		}
+		at := p.now.Add(900 * time.Millisecond)
+		p.delayed[at] = append(p.delayed[at], func() { p.post(send.To, engine.Received{From: m.Self, Frame: send.Frame}) })
+		return true
+	}
+	p.expectBlock(1, time.Second)
+}
+
 func TestALargeBlockDoesNotWaitForItsBulk(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
 	p.withhold()

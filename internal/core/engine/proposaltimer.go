@@ -21,10 +21,11 @@ type proposalTimer struct {
 	backed   time.Time // f+1 members had voted, so every member can vote
 
 	// These are the same in all rounds.
-	asked      time.Time // we joined, and asked our node for a value
-	built      time.Time // our node answered
-	reveal     *instance // the RANDAO reveal of this slot, or nil
-	heardEarly placeSet  // the other members that sent their partial of the early RANDAO reveal
+	asked      time.Time                     // we joined, and asked our node for a value
+	built      time.Time                     // our node answered
+	reveal     *instance                     // the RANDAO reveal of this slot, or nil
+	suspects   func(cluster.OperatorID) bool // reports whether a member has lately sent a bad partial
+	heardEarly placeSet                      // the other members that sent their partial of the early RANDAO reveal
 }
 
 // keepProposalTime runs the proposalTimer.
@@ -109,16 +110,21 @@ func (a *agreement) votesExpiry(voted bool) time.Time {
 	timer := &a.proposalTimer
 	from := later(timer.proposed, timer.backed)
 
-	// The bulk may take its time while its pieces keep coming. But a Byzantine leader can send them one by one,
-	// so the limit leaves each of the first f+1 leaders its share of the time.
+	// A bulk that has begun to come may take its time: a cold link needs many round trips, and a lost packet more.
+	// But a Byzantine leader can be slow on purpose. So the limit leaves each of the first f+1 leaders its share.
 	shares := max(2, a.voters.F()+2-int(timer.round))
 	limit := from.Add(a.pace.due.Sub(from) / time.Duration(shares))
-	lastPiece := a.bulk.incoming[a.voters.Leader(timer.round)].lastPiece
-	forBulk := lastPiece.Add(a.allowance(3))
+	leader := a.voters.Leader(timer.round)
+	bulk := &a.bulk.incoming[leader]
+	forBulk := bulk.lastPiece.Add(a.allowance(3)) // the leader's votes can be behind its pieces
 	switch {
+	case int(timer.round) <= a.voters.F() && timer.suspects(a.committee.Members[leader]):
+		forBulk = from
 	case !timer.backed.IsZero():
 	case voted:
 		forBulk = limit // we have the bulk, and cannot see how the others fare. If they give up, we follow
+	case !bulk.lastPiece.IsZero() && !bulk.pieces.Complete():
+		forBulk = limit
 	default:
 		forBulk = later(forBulk, a.othersBuilt()) // our own value may show that we need not wait for the bulk
 	}

@@ -51,19 +51,24 @@ func (a *adversary) bendBulk(p *plot, to []qbft.Member, r qbft.Round, v *value) 
 		bulk = slices.Clone(bulk)
 		bulk[len(bulk)-1] ^= 1
 	case p.lies.has(stall):
-		// The first piece comes with the proposal, and each further one only just keeps the round alive.
+		// The first piece comes with the proposal, and the others just before the members give up on them.
 		start = a.stallUntil(p, r)
-		pause = a.roundEnd(p, r, a.now).Sub(a.now) / 2
+		share := a.due(p).Sub(start) / time.Duration(max(2, p.voters.F()+2-int(r)))
+		pause = a.lastMoment(p, start.Add(share)).Sub(start)
 	}
 	a.sendBulk(p.bendingLies(), p, to, bulk, start, pause)
 }
 
-// sendBulk sends a bulk in pieces: the first at start, and each further one a pause later.
+// sendBulk sends a bulk in pieces: a short one at start, and the others a pause later.
 func (a *adversary) sendBulk(l lies, p *plot, to []qbft.Member, bulk []byte, start time.Time, pause time.Duration) {
-	piece := wire.Piece{Instance: p.id, BulkSize: uint32(len(bulk))}
-	for piece.Bytes = range slices.Chunk(bulk, wire.MaxPiece) {
-		a.send(l, start.Add(time.Duration(piece.Index)*pause), p, to, &piece)
+	if len(bulk) == 0 {
+		return
+	}
+	piece := wire.Piece{Instance: p.id, BulkSize: uint32(len(bulk)), Bytes: bulk[:1]}
+	a.send(l, start, p, to, &piece)
+	for piece.Bytes = range slices.Chunk(bulk[1:], wire.MaxPiece) {
 		piece.Index++
+		a.send(l, start.Add(pause), p, to, &piece)
 	}
 }
 
