@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 )
 
