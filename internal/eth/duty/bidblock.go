@@ -1,15 +1,12 @@
 package duty
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
 
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
-
-	"github.com/splitkey/splitkey/internal/base/tbls"
 )
 
 const (
@@ -22,7 +19,7 @@ const (
 // BidBlock is an unsigned Gloas block. It holds a bid for a payload, and neither the payload nor its blobs.
 type BidBlock struct {
 	block   *gloas.BeaconBlock
-	header  Header
+	outline *BidOutline
 	encoded []byte
 
 	// These are no part of the value. Only the member whose node has built the block knows them.
@@ -64,12 +61,12 @@ func ParseBidBlock(ssz []byte) (*BidBlock, error) {
 	if err := b.UnmarshalSSZ(ssz); err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	bodyRoot, err := b.Body.HashTreeRoot()
+	encoded := append([]byte(gloasRules.mark), ssz...)
+	outline, err := newBidOutline(b, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	header := Header{Slot(b.Slot), ValidatorIndex(b.ProposerIndex), Root(b.ParentRoot), Root(b.StateRoot), bodyRoot}
-	return &BidBlock{block: b, header: header, encoded: append([]byte(gloasRules.mark), ssz...)}, nil
+	return &BidBlock{block: b, outline: outline, encoded: encoded}, nil
 }
 
 // Spec returns the block, which must not be changed.
@@ -81,39 +78,22 @@ func (b *BidBlock) Bid() *gloas.ExecutionPayloadBid {
 }
 
 // SelfBuilt reports whether the proposer itself owes the block's envelope.
-func (b *BidBlock) SelfBuilt() bool { return b.Bid().BuilderIndex == SelfBuild }
+func (b *BidBlock) SelfBuilt() bool { return b.outline.SelfBuilt() }
 
 // Message implements Value.
-func (b *BidBlock) Message() Message { return b.header }
+func (b *BidBlock) Message() Message { return b.outline.Message() }
+
+// Outline implements Bulky.
+func (b *BidBlock) Outline() Outline { return b.outline }
 
 // Bytes implements Value.
 func (b *BidBlock) Bytes() []byte { return b.encoded }
 
 // Fits implements Value.
 func (b *BidBlock) Fits(v View) error {
-	bid := b.Bid()
-	return cmp.Or(
-		differs("fork", Gloas, v.Fork),
-		b.header.fits(v),
-		differs("RANDAO reveal", tbls.Signature(b.block.Body.RANDAOReveal), v.RandaoReveal),
-		differs("bid's slot", Slot(bid.Slot), b.header.Slot),
-		differs("bid's parent", Root(bid.ParentBlockRoot), b.header.ParentRoot),
-		b.checkPayment(v),
-	)
-}
-
-// checkPayment returns why the block does not pay the pool.
-// The chain pays a builder's bid to the bid's fee recipient. A self-built block pays its payload's.
-func (b *BidBlock) checkPayment(v View) error {
-	switch {
-	case !b.SelfBuilt() && !v.Builder:
-		return errors.New("the block has a builder's bid, and we use no builder")
-	case !b.SelfBuilt():
-		return differs("fee recipient", Address(b.Bid().FeeRecipient), v.FeeRecipient)
-	case b.Bid().Value != 0:
-		return errors.New("the block is self-built, and its bid has a value")
-	case b.Envelope != nil:
+	err := b.outline.Fits(v)
+	if err == nil && b.SelfBuilt() && b.Envelope != nil {
 		return b.Envelope.Fits(v)
 	}
-	return nil
+	return err
 }

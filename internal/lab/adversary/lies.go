@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // lies is a set of ways to lie.
@@ -58,6 +59,10 @@ func parseLies(names []string) (l lies) {
 func (a *adversary) liesFor(id wire.Instance) lies {
 	if !a.lies.has(mixed) {
 		return a.lies
+	}
+	if id.Kind == duty.KindEarlyReveal {
+		// A leader that was silent here is passed over, and never gets to tell the lie that its proposal draws.
+		return a.lies&^mixed | stall
 	}
 	return a.lies&^mixed | 1<<a.gangRandom(id, "mixed").IntN(slices.Index(lieNames, "flood"))
 }

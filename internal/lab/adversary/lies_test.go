@@ -174,7 +174,14 @@ func stalls(n *network) error {
 		if m, ok := s.frame.(*wire.Consensus); ok && m.Type == qbft.Commit && m.Round == qbft.MaxRound && m.Digest == (qbft.Digest{}) {
 			continue // its sign of life
 		}
-		if s.from == adversaryID && (into < 700*time.Millisecond || partial && into < 3700*time.Millisecond || into >= n.chain.Deadline) {
+		earliest := 700 * time.Millisecond // of a round of 1 s
+		if m, ok := s.frame.(*wire.Consensus); ok && m.Instance.Kind == duty.KindProposal {
+			earliest = 126 * time.Millisecond // of a proposal's shortest round, which has 180 ms
+		}
+		if _, ok := s.frame.(*wire.Piece); ok {
+			earliest = 126 * time.Millisecond
+		}
+		if s.from == adversaryID && (into < earliest || partial && into < 3700*time.Millisecond || into >= n.chain.Deadline) {
 			return fmt.Errorf("a %T left %v into its slot", s.frame, into)
 		}
 	}
