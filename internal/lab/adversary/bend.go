@@ -20,8 +20,11 @@ func (a *adversary) takePart(p *plot) {
 		return // the last moment for this partial is in the next slot
 	}
 	if p.id.Kind.Agreed() {
+		if p.bendingLies().has(takeFees) && p.once(move{what: "ask to lead"}) {
+			a.askForRounds(takeFees, p)
+		}
 		a.changeRounds(p)
-		a.lead(p, "lead", p.misdirect(p.own), func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
+		a.lead(p, "lead", a.steal(p, p.misdirect(p.own)), func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
 				a.memory.seeBlock(told.whole)
 				a.bend(p, to, propose(r, told, grounds))
@@ -33,12 +36,12 @@ func (a *adversary) takePart(p *plot) {
 		if p.lies.has(badPartial) && p.once(move{"bad partials", 0, o.digest}) {
 			a.sendBadPartials(p, o.message)
 		}
-		if o.round > 0 && p.once(move{what: "vote", round: o.round}) {
+		if o.round > 0 && !p.spurns(o.round) && p.once(move{what: "vote", round: o.round}) {
 			a.castVotes(p, o)
 		}
 		if o.message == p.decided && p.lies.has(bending) && p.once(move{what: "partials"}) {
 			a.eachStory(p, o.value, func(told *value, to []qbft.Member) {
-				a.bendPartials(p, to, told.message)
+				a.bendPartials(p, to, p.redirect(told.message))
 				if told.bytes != nil {
 					a.bend(p, to, decision(told))
 				}
@@ -137,12 +140,17 @@ func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbf
 	}
 }
 
-// bendingLies returns the lies that alter this plot's messages. Only an attestation has a target.
+// bendingLies returns the lies that alter this plot's messages.
+// Only an attestation has a target, and only some kinds say who gets the fees.
 func (p *plot) bendingLies() lies {
+	told := p.lies & bending
 	if p.id.Kind != duty.KindAttestation {
-		return p.lies & bending &^ wrongTarget
+		told &^= wrongTarget
 	}
-	return p.lies & bending
+	if !concernsFees(p.id.Kind) {
+		told &^= takeFees
+	}
+	return told
 }
 
 // madeUpTarget is the root of no block. The whole gang names the same one.

@@ -11,7 +11,7 @@ import (
 )
 
 // lies is a set of ways to lie.
-type lies uint16
+type lies uint32
 
 const (
 	silent lies = 1 << iota
@@ -27,6 +27,7 @@ const (
 	falseHistory
 	flood // mixed draws from those above
 	wrongTarget
+	takeFees
 	mixed
 	bait // no scenario asks for it: every Byzantine operator takes one
 )
@@ -34,12 +35,12 @@ const (
 // lieNames are in the order of the bits.
 var lieNames = []string{
 	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
-	"round_spam", "replay", "garbage", "false_history", "flood", "wrong_target", "mixed", "bait",
+	"round_spam", "replay", "garbage", "false_history", "flood", "wrong_target", "take_fees", "mixed", "bait",
 }
 
 const (
 	// bending lies send the votes and partials that an honest member would, but alter them.
-	bending = equivocate | invalidValue | stall | withhold | wrongTarget
+	bending = equivocate | invalidValue | stall | withhold | wrongTarget | takeFees
 	// voting lies take part in the rounds. The last two need honest members to sign, so their votes are valid.
 	voting = bending | badSignature | badPartial | falseHistory
 )

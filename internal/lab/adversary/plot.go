@@ -32,6 +32,7 @@ type plot struct {
 	query   duty.Query
 	own     *value
 	bait    *value
+	stolen  *value       // what take_fees proposes
 	decided duty.Message // what the honest members sign
 
 	proposals []proposal // in a round with no leader, each value that an honest member chose

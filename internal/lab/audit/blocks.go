@@ -57,7 +57,7 @@ func (r *run) checkBlockByPolicy(v *validator, slot duty.Slot, b record.Block) {
 // sign for a whole epoch.
 func (r *run) judgeRegistrations() *tally {
 	t := new(tally)
-	if r.scenario.BuilderShare == 0 {
+	if r.scenario.BuilderShare == 0 || r.network.UnderGloas(r.cluster.FirstSlot) {
 		return t
 	}
 	byKey := map[tbls.PublicKey][]arrival{}

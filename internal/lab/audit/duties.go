@@ -205,6 +205,8 @@ func (r *run) fate(v *validator, d record.Duty) string {
 	switch {
 	case came == nil:
 		return "never reached the chain"
+	case r.blocks[came.message.Root()].Bid != nil && !r.complete(came.message):
+		return "was invalid: " + r.blocks[came.message.Root()].Flaw
 	case !r.complete(came.message):
 		return "came without its blobs or payload"
 	}

@@ -111,6 +111,7 @@ type fixture struct {
 	successors  []record.Successor
 	policies    []record.Policy
 	extraFiles
+	gloasFiles
 }
 
 const receiver = 9
@@ -243,6 +244,7 @@ func (f *fixture) write() (dir string) {
 		record.Slots.Save(dir, f.slots), record.Duties.Save(dir, f.duties),
 		record.Submissions.Save(dir, f.submissions), record.Faults.Save(dir, f.faults), record.Stores.Save(dir, f.stores),
 		partials.Append(f.partials...), partials.Close(), f.extraFiles.write(dir), record.Successors.Save(dir, f.successors),
+		f.writeGloas(dir),
 		record.Policies.Save(dir, f.policies),
 	))
 	return dir

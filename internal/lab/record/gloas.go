@@ -78,7 +78,10 @@ type GloasReport struct {
 
 // Fees says in one sentence what the pool's blocks earned.
 func (g *GloasReport) Fees() string {
-	percent := 100 * float64(g.EarnedGwei) / float64(max(g.OfferedGwei, 1))
+	if g.OfferedGwei == 0 {
+		return fmt.Sprintf("no block counts towards the earnings; %d paid somebody else", g.PaidOthers)
+	}
+	percent := 100 * float64(g.EarnedGwei) / float64(g.OfferedGwei)
 	return fmt.Sprintf("%d builders' blocks and %d self-built ones earned %.2f%% of the median honest member's offer; "+
 		"%d paid somebody else", g.BuilderBlocks, g.SelfBuiltBlocks, percent, g.PaidOthers)
 }

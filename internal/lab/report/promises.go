@@ -45,7 +45,7 @@ func promises(result *audit.Result) []promise {
 		all[2].Evidence += " " + gap
 	}
 	if g := r.Gloas; g != nil {
-		all[4].Evidence += fmt.Sprintf(" Under Gloas, %s of %s eligible proposer preferences landed. %s.",
+		all[4].Evidence += fmt.Sprintf(" Under Gloas, %s of %s eligible proposer preferences landed. Fees: %s.",
 			count(g.Preferences.LandedEligible), count(g.Preferences.Eligible), g.Fees())
 	}
 	if r.NoPartials {

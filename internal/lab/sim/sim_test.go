@@ -121,6 +121,16 @@ func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldAcrossTheGloasFork(t *testing.T) {
+	t.Parallel()
+	total := runSeeds(t, firstGloasSeed, 6, 1)
+	for _, kind := range []string{"payload attestation", "proposer preferences"} {
+		if total.Extras[kind+" required"] == 0 {
+			t.Errorf("no %s had to land:\n%v", kind, total)
+		}
+	}
+}
+
 // In these seeds a member whose clock was far ahead once asked a caching node too early. The node kept that answer.
 func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	t.Parallel()
