@@ -184,8 +184,13 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 	switch {
 	case t.value != nil && t.whole() == nil:
 		// The members that hold the bulk submit it. So will we, if it comes.
+	case t.id.Kind == duty.KindEnvelope:
+		e.wakeAt(e.now.Wall) // for publishEnvelope
 	case t.id.Kind.Submitted():
 		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.whole(), Signature: *set.signature}})
+		if _, hasBid := t.value.(*duty.BidOutline); hasBid {
+			e.wakeAt(e.now.Wall) // an envelope may wait for this block
+		}
 	case t.id.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)
 	case t.id.Kind == duty.KindBuilderAuth:

@@ -36,17 +36,20 @@ func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
 	return data
 }
 
-// owedNothing reports whether a duty is a payload attestation in a slot that, for all we know, has no block.
+// owedNothing reports whether a duty has come to nothing, for all we know.
+// An envelope is owed only for a self-built block, and a payload attestation only in a slot that has a block.
 func (e *Engine) owedNothing(d duty.Duty) bool {
-	if d.Kind != duty.KindPayloadAttestation {
-		return false
-	}
 	t := e.slot.taskByID[e.instanceOf(d)]
-	if t == nil || t.message != nil {
+	switch {
+	case t != nil && t.message != nil:
 		return false
+	case d.Kind == duty.KindEnvelope:
+		return true
+	case d.Kind == duty.KindPayloadAttestation && t != nil:
+		f := e.slot.fetches[t.query]
+		return f != nil && errors.Is(f.err, duty.ErrNoBlock)
 	}
-	f := e.slot.fetches[t.query]
-	return f != nil && errors.Is(f.err, duty.ErrNoBlock)
+	return false
 }
 
 // lacksPayload returns 0 for a vote whose head has its payload, and otherwise 1.

@@ -22,7 +22,7 @@ type task struct {
 	agreement *agreement // nil until we join consensus
 	bulk      *bulkStore // nil for a kind with no bulk
 
-	value       duty.Value   // the decided value
+	value       duty.Value   // the decided value; for an envelope, what we have submitted
 	message     duty.Message // what to sign, or nil until that is settled
 	partialSets map[duty.ValidatorIndex]*partialSet
 	early       []slashing.SignRequest // to be made again once our clock is back in the slot
@@ -96,11 +96,21 @@ func (e *Engine) advance(t *task) {
 	if t.collector != nil {
 		t.collector.stopWaiting()
 	}
+	switch t.id.Kind {
+	case duty.KindProposal:
+		e.advanceEnvelope(t)
+	case duty.KindEnvelope:
+		e.publishEnvelope(t)
+	}
 }
 
 // settleMessage works towards the task's message: by consensus, unless the duty can have only one message.
 func (e *Engine) settleMessage(t *task) {
 	d := t.duties[0]
+	if d.Kind == duty.KindEnvelope {
+		e.settleEnvelope(t)
+		return
+	}
 	if !d.Kind.Agreed() {
 		if e.may(toBeginUnanswered) {
 			t.message = d.OnlyMessage(e.Chain, e.proposerConfigOf(d))

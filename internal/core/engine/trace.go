@@ -135,6 +135,9 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	if t.value != nil && t.whole() == nil {
 		t.trace.Collecting = false // the bulk never came, so the signature was not ours to submit
 	}
+	if d.Kind == duty.KindEnvelope && t.value == nil {
+		t.trace.Collecting = false // likewise, or its block never came
+	}
 	if t.agreement != nil {
 		t.trace.Round = uint8(t.agreement.round())
 	}

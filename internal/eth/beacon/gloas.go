@@ -83,9 +83,6 @@ func parseBidBlock(answer queryAnswer) (duty.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	if block.SelfBuilt() && block.Envelope == nil {
-		return nil, errors.New("the block is self-built, and comes without the payload that we asked for")
-	}
 	block.BuilderURL = answer.header.Get(builderURLHeader)
 	return block, nil
 }

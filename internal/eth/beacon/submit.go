@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
@@ -40,13 +41,24 @@ func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 	type list struct{ path, fork string }
 	lists := map[list][]any{}
 	var sends []func() error
+	var blocks sync.WaitGroup // a node refuses an envelope until it has the block
 	for _, s := range done {
 		fork := chain.ForkAt(chain.EpochOf(s.Duty.PolicySlot())).Name
-		if s.Duty.Kind == duty.KindProposal || s.Duty.Kind == duty.KindEnvelope {
-			sends = append(sends, func() error { return c.submitBlock(ctx, s, fork) })
-		} else if path, item := itemFor(s); item != nil {
+		switch path, item := itemFor(s); {
+		case s.Duty.Kind == duty.KindProposal:
+			blocks.Add(1)
+			sends = append(sends, func() error {
+				defer blocks.Done()
+				return c.submitBlock(ctx, s, fork)
+			})
+		case s.Duty.Kind == duty.KindEnvelope:
+			sends = append(sends, func() error {
+				blocks.Wait()
+				return c.submitBlock(ctx, s, fork)
+			})
+		case item != nil:
 			lists[list{path, fork}] = append(lists[list{path, fork}], item)
-		} else {
+		default:
 			sends = append(sends, func() error { return fmt.Errorf("a beacon node takes no %v", s.Duty.Kind) })
 		}
 	}

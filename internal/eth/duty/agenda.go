@@ -13,6 +13,9 @@ func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda 
 	}
 	for _, d := range issued {
 		add(d)
+		if d.Kind == KindProposal && c.RulesAt(d.Slot).Has(KindEnvelope) {
+			add(d.As(KindEnvelope)) // which is owed only if the block is self-built
+		}
 		if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 {
 			add(d.As(KindAggregate))
 		}

@@ -1,6 +1,8 @@
 package duty
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -16,19 +18,32 @@ const (
 	maxBidBlock = 3 << 20
 )
 
-// BidBlock is an unsigned Gloas block. It holds a bid for a payload, and neither the payload nor its blobs.
+// BidBlock is an unsigned Gloas block, which holds a bid for a payload. A self-built one comes with its envelope.
+//
+// Its encoding is the fork's mark, the length of the block's SSZ in four bytes, that SSZ, and any envelope's bytes.
 type BidBlock struct {
-	block   *gloas.BeaconBlock
-	outline *BidOutline
-	encoded []byte
+	block    *gloas.BeaconBlock
+	envelope *Envelope // nil unless the block is self-built
+	outline  *BidOutline
+	encoded  []byte
 
-	// These are no part of the value. Only the member whose node has built the block knows them.
-	Envelope   *Envelope // of a self-built block
-	BuilderURL string    // of the builder whose bid has won, if the node asked that builder itself
+	// BuilderURL names the builder whose bid has won, if our own node asked that builder. It is no part of the value.
+	BuilderURL string
 }
 
-// NewBidBlock wraps a block, which must not be changed afterwards.
-func NewBidBlock(b *gloas.BeaconBlock) (*BidBlock, error) {
+// NewBidBlock wraps a block with a builder's bid. The block must not be changed afterwards.
+func NewBidBlock(b *gloas.BeaconBlock) (*BidBlock, error) { return newBidBlock(b, nil) }
+
+// NewSelfBuiltBlock wraps a block with its envelope and blobs, which must not be changed afterwards.
+func NewSelfBuiltBlock(contents *apigloas.BlockContents) (*BidBlock, error) {
+	envelope, err := NewEnvelope(contents.ExecutionPayloadEnvelope, contents.KZGProofs, contents.Blobs)
+	if err != nil {
+		return nil, err
+	}
+	return newBidBlock(contents.Block, envelope)
+}
+
+func newBidBlock(b *gloas.BeaconBlock, envelope *Envelope) (*BidBlock, error) {
 	if b == nil {
 		return nil, errors.New("block: there is none")
 	}
@@ -36,38 +51,65 @@ func NewBidBlock(b *gloas.BeaconBlock) (*BidBlock, error) {
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	return ParseBidBlock(ssz)
+	return joinBidBlock(ssz, envelope)
 }
 
-// NewSelfBuiltBlock wraps a block with its envelope and blobs, which must not be changed afterwards.
-func NewSelfBuiltBlock(contents *apigloas.BlockContents) (*BidBlock, error) {
-	block, err := NewBidBlock(contents.Block)
-	if err != nil {
-		return nil, err
+// ParseBidBlock reads the SSZ of a block with a builder's bid.
+func ParseBidBlock(ssz []byte) (*BidBlock, error) { return joinBidBlock(ssz, nil) }
+
+func joinBidBlock(ssz []byte, envelope *Envelope) (*BidBlock, error) {
+	encoded := binary.LittleEndian.AppendUint32([]byte(gloasRules.mark), uint32(len(ssz)))
+	encoded = append(encoded, ssz...)
+	if envelope != nil {
+		encoded = append(encoded, envelope.encoded...)
 	}
-	block.Envelope, err = NewEnvelope(contents.ExecutionPayloadEnvelope, contents.KZGProofs, contents.Blobs)
-	if err != nil {
-		return nil, err
-	}
-	return block, block.Envelope.Reveals(block)
+	return decodeBidBlock(ssz, envelope, encoded)
 }
 
-// ParseBidBlock reads a block's SSZ.
-func ParseBidBlock(ssz []byte) (*BidBlock, error) {
+// parseBidBulk reads what BidBlock.Bytes gave from untrusted bytes, and keeps them.
+func parseBidBulk(encoded []byte) (*BidBlock, error) {
+	_, rest := cutMark(encoded)
+	var length uint32
+	read, err := binary.Decode(rest, binary.LittleEndian, &length)
+	rest = rest[read:]
+	if err != nil || uint64(length) > uint64(len(rest)) {
+		return nil, errors.New("block: it is cut short")
+	}
+	var envelope *Envelope
+	if len(rest) > int(length) {
+		envelope, err = ParseEnvelope(rest[length:])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return decodeBidBlock(rest[:length], envelope, encoded)
+}
+
+func decodeBidBlock(ssz []byte, envelope *Envelope, encoded []byte) (*BidBlock, error) {
 	if len(ssz) > maxBidBlock {
 		return nil, fmt.Errorf("block: it takes %d bytes, and we take %d", len(ssz), maxBidBlock)
 	}
-	b := new(gloas.BeaconBlock)
-	if err := b.UnmarshalSSZ(ssz); err != nil {
+	b := &BidBlock{block: new(gloas.BeaconBlock), envelope: envelope, encoded: encoded}
+	if err := b.block.UnmarshalSSZ(ssz); err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	encoded := append([]byte(gloasRules.mark), ssz...)
-	outline, err := newBidOutline(b, encoded)
+	var proof payloadProof
+	var err error
+	if envelope != nil {
+		proof, err = newPayloadProof(envelope.spec().Payload)
+		if err != nil {
+			return nil, fmt.Errorf("envelope: %w", err)
+		}
+	}
+	b.outline, err = newBidOutline(b.block, proof, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	return &BidBlock{block: b, outline: outline, encoded: encoded}, nil
+	return b, nil
 }
+
+// Envelope returns the envelope of a self-built block, or nil.
+func (b *BidBlock) Envelope() *Envelope { return b.envelope }
 
 // Spec returns the block, which must not be changed.
 func (b *BidBlock) Spec() *gloas.BeaconBlock { return b.block }
@@ -91,9 +133,13 @@ func (b *BidBlock) Bytes() []byte { return b.encoded }
 
 // Fits implements Value.
 func (b *BidBlock) Fits(v View) error {
-	err := b.outline.Fits(v)
-	if err == nil && b.SelfBuilt() && b.Envelope != nil {
-		return b.Envelope.Fits(v)
+	switch {
+	case b.SelfBuilt() && b.envelope == nil:
+		return errors.New("the block is self-built, and comes without its payload")
+	case !b.SelfBuilt() && b.envelope != nil:
+		return errors.New("the block has a builder's bid, and comes with a payload")
+	case b.SelfBuilt():
+		return cmp.Or(b.outline.Fits(v), b.envelope.reveals(b.outline))
 	}
-	return err
+	return b.outline.Fits(v)
 }

@@ -40,19 +40,21 @@ type bidOutlineFields struct {
 	StateRoot  Root
 
 	RandaoReveal tbls.Signature
-	BidBranch    [7]Root // up to node 5
+	BidBranch    [7]Root      // up to node 5
+	Payload      payloadProof // of a self-built block, and otherwise zero
 
 	Size   uint32   // of the bulk
 	Digest [32]byte // the bulk's SHA-256
 }
 
-func newBidOutline(b *gloas.BeaconBlock, bulk []byte) (*BidOutline, error) {
+func newBidOutline(b *gloas.BeaconBlock, payload payloadProof, bulk []byte) (*BidOutline, error) {
 	fields := bidOutlineFields{
 		Slot:         Slot(b.Slot),
 		Proposer:     ValidatorIndex(b.ProposerIndex),
 		ParentRoot:   Root(b.ParentRoot),
 		StateRoot:    Root(b.StateRoot),
 		RandaoReveal: tbls.Signature(b.Body.RANDAOReveal),
+		Payload:      payload,
 		Size:         uint32(len(bulk)),
 		Digest:       sha256.Sum256(bulk),
 	}
@@ -77,6 +79,9 @@ func parseBidOutline(encoded []byte) (*BidOutline, error) {
 	if err != nil {
 		return nil, errors.New("a block's outline is cut short")
 	}
+	if o.fields.Size > MaxBlock {
+		return nil, fmt.Errorf("the block takes %d bytes with its envelope, and we take %d", o.fields.Size, MaxBlock)
+	}
 	bid := encoded[1+read:]
 	if len(bid) > maxBid {
 		return nil, fmt.Errorf("the bid takes %d bytes, and we take %d", len(bid), maxBid)
@@ -99,6 +104,11 @@ func (o *BidOutline) Bid() *gloas.ExecutionPayloadBid { return o.bid }
 
 // SelfBuilt reports whether the proposer itself owes the block's envelope.
 func (o *BidOutline) SelfBuilt() bool { return o.bid.BuilderIndex == SelfBuild }
+
+// Envelope returns the message that reveals a self-built block's payload.
+func (o *BidOutline) Envelope() EnvelopeDigest {
+	return o.fields.Payload.envelopeDigest(o.header, o.bid)
+}
 
 // Message implements Value.
 func (o *BidOutline) Message() Message { return o.header }
@@ -123,7 +133,7 @@ func (o *BidOutline) Fits(v View) error {
 }
 
 // checkPayment returns why the bid does not pay the pool. The chain pays a builder's bid to the bid's fee recipient.
-// A self-built block pays its payload's recipient, which only the envelope shows.
+// A self-built block pays its payload's recipient.
 func (o *BidOutline) checkPayment(v View) error {
 	switch {
 	case !o.SelfBuilt() && !v.Builder:
@@ -133,5 +143,5 @@ func (o *BidOutline) checkPayment(v View) error {
 	case o.bid.Value != 0:
 		return errors.New("the block is self-built, and its bid has a value")
 	}
-	return nil
+	return differs("payload's fee recipient", o.fields.Payload.FeeRecipient, v.FeeRecipient)
 }

@@ -152,7 +152,7 @@ func (d Duty) Part() uint64 {
 	return 0
 }
 
-// OnlyMessage returns the one message that a duty can have, or nil where a committee must agree on one.
+// OnlyMessage returns the one message that a duty can have, or nil where consensus must settle that.
 func (d Duty) OnlyMessage(c *Chain, config ProposerConfig) Message {
 	if only := kinds[d.Kind].onlyMessage; only != nil {
 		return only(c, d, config)
@@ -226,7 +226,7 @@ func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, a
 type Signed struct {
 	Duty      Duty
 	Message   Message
-	Value     Value // nil for a kind that is not agreed on
+	Value     Value // nil for a kind that is not agreed on, but for an envelope
 	Signature tbls.Signature
 }
 

@@ -19,6 +19,7 @@ var envelopeTraits = traits{
 	name:         "envelope",
 	domain:       envelopeDomain,
 	phase:        revealing,
+	forEveryNode: true,
 	parseMessage: parseEnvelopeDigest,
 }
 
@@ -129,7 +130,7 @@ func (e *Envelope) spec() *gloas.ExecutionPayloadEnvelope {
 	return e.contents.SignedExecutionPayloadEnvelope.Message
 }
 
-// Fits implements Value. Reveals has the checks that need the block.
+// Fits implements Value. BidBlock.Fits has the checks that need the block.
 func (e *Envelope) Fits(v View) error {
 	return cmp.Or(
 		differs("slot", e.digest.Slot, v.Slot),
@@ -137,24 +138,17 @@ func (e *Envelope) Fits(v View) error {
 	)
 }
 
-// Reveals returns why the envelope is not the one that a block has bid for.
+// reveals returns why the envelope is not the one that a block has bid for.
 // It takes the payload's block hash at its word, and does not verify the KZG proofs. A beacon node checks both.
-func (e *Envelope) Reveals(b *BidBlock) error {
-	envelope := e.spec()
-	bid := b.Bid()
-	requestsRoot, err := envelope.ExecutionRequests.HashTreeRoot()
-	if err != nil {
-		return fmt.Errorf("envelope: %w", err)
-	}
+func (e *Envelope) reveals(block *BidOutline) error {
+	payload := e.spec().Payload
+	bid := block.Bid()
 	return cmp.Or(
-		differs("envelope's block", Root(envelope.BeaconBlockRoot), b.outline.header.Root()),
-		differs("envelope's parent block", Root(envelope.ParentBeaconBlockRoot), b.outline.header.ParentRoot),
-		differs("envelope's builder", envelope.BuilderIndex, bid.BuilderIndex),
-		differs("payload's slot", e.digest.Slot, b.outline.header.Slot),
-		differs("payload's hash", envelope.Payload.BlockHash, bid.BlockHash),
-		differs("payload's parent hash", envelope.Payload.ParentHash, bid.ParentBlockHash),
-		differs("payload's gas limit", envelope.Payload.GasLimit, bid.GasLimit),
-		differs("root of the execution requests", Root(requestsRoot), Root(bid.ExecutionRequestsRoot)),
+		// This covers the envelope's block, parent block, builder, execution requests and slot.
+		differs("envelope", e.digest, block.Envelope()),
+		differs("payload's hash", payload.BlockHash, bid.BlockHash),
+		differs("payload's parent hash", payload.ParentHash, bid.ParentBlockHash),
+		differs("payload's gas limit", payload.GasLimit, bid.GasLimit),
 		differs("number of blobs", len(e.contents.Blobs), len(bid.BlobKZGCommitments)),
 		differs("number of KZG proofs", len(e.contents.KZGProofs), proofsPerBlob*len(bid.BlobKZGCommitments)),
 	)

@@ -100,8 +100,8 @@ func NewBlock(contents *fulu.BlockContents) (*Block, error) {
 }
 
 func parseBlock(b []byte) (Bulky, error) {
-	if rules, ssz := cutMark(b); rules.SeparatePayload {
-		return ParseBidBlock(ssz)
+	if rules, _ := cutMark(b); rules.SeparatePayload {
+		return parseBidBulk(b)
 	}
 	if ssz, blinded := bytes.CutPrefix(b, []byte(blindedMark)); blinded {
 		return ParseBlindedBlock(ssz)

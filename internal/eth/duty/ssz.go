@@ -3,6 +3,7 @@ package duty
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // merkle is the root of an SSZ container of two 32-byte fields.
@@ -14,19 +15,52 @@ func leaf[T ~uint64](n T) (root Root) {
 	return root
 }
 
-// byteListRoot is the root of an SSZ list of bytes. limit is a power of two, and no less than the list's length.
-func byteListRoot(list []byte, limit int) Root {
-	level := make([]Root, limit/len(Root{}))
-	for i := 0; i*len(Root{}) < len(list); i++ {
-		copy(level[i][:], list[i*len(Root{}):])
+// chunksOf cuts bytes into leaves, and fills the last one with zeros.
+func chunksOf(list []byte) []Root {
+	chunks := make([]Root, (len(list)+len(Root{})-1)/len(Root{}))
+	for i := range chunks {
+		copy(chunks[i][:], list[i*len(Root{}):])
 	}
-	for len(level) > 1 {
+	return chunks
+}
+
+// treeRoot is the root of a tree with room for so many leaves. width is a power of two, and holds all the leaves.
+func treeRoot(leaves []Root, width int) Root {
+	level := slices.Clone(leaves)
+	var empty Root // the root of a subtree of this level with nothing in it
+	for ; width > 1; width /= 2 {
+		if len(level)%2 == 1 {
+			level = append(level, empty)
+		}
 		for i := range len(level) / 2 {
 			level[i] = merkle(level[2*i], level[2*i+1])
 		}
 		level = level[:len(level)/2]
+		empty = merkle(empty, empty)
 	}
-	return merkle(level[0], leaf(uint64(len(list))))
+	if len(level) == 0 {
+		return empty
+	}
+	return level[0]
+}
+
+// byteListRoot is the root of an SSZ list of bytes. limit is a power of two, and no less than the list's length.
+func byteListRoot(list []byte, limit int) Root {
+	return merkle(treeRoot(chunksOf(list), limit/len(Root{})), leaf(uint64(len(list))))
+}
+
+// progressiveRoot is EIP-7916's merkleize_progressive: a tree of width leaves, beside the rest in ever wider trees.
+func progressiveRoot(leaves []Root, width int) Root {
+	if len(leaves) == 0 {
+		return Root{}
+	}
+	first := min(width, len(leaves))
+	return merkle(treeRoot(leaves[:first], width), progressiveRoot(leaves[first:], 4*width))
+}
+
+// progressiveListRoot is the root of a progressive list of so many items.
+func progressiveListRoot(leaves []Root, items int) Root {
+	return merkle(progressiveRoot(leaves, 1), leaf(uint64(items)))
 }
 
 // must unwraps the encoding or hashing of a fixed-size container, which no input can make fail.
