@@ -178,7 +178,7 @@ func (e *Engine) sendBulk(t *task) {
 		sender.sendUntil(len(t.committee.Members) - 1) // each further holder may be the vote that we lack
 	case t.whole() != duty.Value(t.bulk.own):
 		// Another member's value was decided.
-	case e.head.Root == t.message.Root():
+	case e.head.Root == t.message.Root() && !e.owesEnvelope(t):
 		// The network has the block. Our uplink is now needed for the votes on that block.
 	default:
 		sender.sendUntil(t.committee.F()) // with us, that makes f+1 holders

@@ -45,3 +45,10 @@ func (e *Engine) publishEnvelope(t *task) {
 	t.value = block.Envelope()
 	e.do(Submit{duty.Signed{Duty: d, Message: t.message, Value: t.value, Signature: *set.signature}})
 }
+
+// owesEnvelope reports whether a proposal's task has decided a self-built block, whose payload our node still lacks.
+func (e *Engine) owesEnvelope(proposal *task) bool {
+	outline, hasBid := proposal.value.(*duty.BidOutline)
+	revealed := PayloadStatus{Block: proposal.message.Root(), Present: true}
+	return hasBid && outline.SelfBuilt() && e.payload != revealed
+}

@@ -1,6 +1,9 @@
 package adversary
 
 import (
+	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -49,4 +52,24 @@ func editPayloadAttestation(vote duty.PayloadAttestation, name int) duty.Payload
 	}
 	vote.Block[0] ^= byte(name / 4)
 	return vote
+}
+
+// rewrap makes a value of a block that was edited. Any envelope is edited to match.
+func rewrap(b *duty.BidBlock) (*duty.BidBlock, error) {
+	if b.Envelope() == nil {
+		return duty.NewBidBlock(b.Spec())
+	}
+	root, err := b.Spec().HashTreeRoot()
+	if err != nil {
+		return nil, err
+	}
+	contents := b.Envelope().WithSignature(tbls.Signature{})
+	envelope := *contents.SignedExecutionPayloadEnvelope.Message
+	envelope.BeaconBlockRoot = root
+	return duty.NewSelfBuiltBlock(&apigloas.BlockContents{
+		Block:                    b.Spec(),
+		ExecutionPayloadEnvelope: &envelope,
+		KZGProofs:                contents.KZGProofs,
+		Blobs:                    contents.Blobs,
+	})
 }

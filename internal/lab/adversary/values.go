@@ -144,7 +144,7 @@ func (v *value) editBlock(name int, change func(*electra.BeaconBlock)) *value {
 		} else {
 			b.Spec().Body.RANDAOReveal[95] ^= byte(name)
 		}
-		if b, err := duty.NewBidBlock(b.Spec()); err == nil {
+		if b, err := rewrap(b); err == nil {
 			return valueOf(b)
 		}
 	case *duty.Block:
