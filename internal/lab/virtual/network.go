@@ -154,6 +154,9 @@ func (n *Network) ExpectNoneLanded(first, end int) {
 	}
 }
 
+// DropDatagrams has the network lose each datagram for which drop reports true. With nil, the network loses none.
+func (n *Network) DropDatagrams(drop func(from, to netip.AddrPort) bool) { n.wires.DropDatagrams(drop) }
+
 // must ends the test on an error of the lab itself.
 func (n *Network) must(err error) {
 	n.T.Helper()
