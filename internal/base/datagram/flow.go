@@ -81,7 +81,8 @@ func (p *Port) Add(terms Terms, link Link) *Flow {
 		return nil
 	}
 	p.flows[f.in.id] = f
-	p.reschedule(f)
+	f.reschedule()
+	p.setAlarm(f.began)
 	return f
 }
 
@@ -98,7 +99,7 @@ func (f *Flow) Retire() {
 	defer f.port.mu.Unlock()
 	f.retired = true
 	f.makeRepairs()
-	f.port.reschedule(f)
+	f.reschedule()
 }
 
 // Close ends the flow at once, and drops the frames that it holds.

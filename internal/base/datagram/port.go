@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 type Port struct {
 	socket sockets.UDP
 	number uint16
-	wake   chan struct{} // tells the writer that it has work sooner than it thought
+	wake   chan struct{} // tells the writer that it has work now
+	alarm  *time.Timer   // tells the writer that the time has come for a flow
 	closed chan struct{}
 	outbox outbox // only the writer uses it
 
@@ -31,7 +33,7 @@ type Port struct {
 	mu      sync.Mutex
 	flows   map[uint64]*Flow // by the id in the datagrams that they receive
 	agenda  agenda
-	wakesAt time.Time // when the writer will look at the agenda by itself; zero for never
+	wakesAt time.Time // what setAlarm has last arranged
 	losses  losses
 	stats   Stats
 }
@@ -51,6 +53,7 @@ func Open(socket sockets.UDP, number uint16) *Port {
 		socket: socket,
 		number: number,
 		wake:   make(chan struct{}, 1),
+		alarm:  time.NewTimer(0),
 		closed: make(chan struct{}),
 		flows:  map[uint64]*Flow{},
 	}
@@ -90,7 +93,10 @@ func (p *Port) read() {
 				p.stats.Refused++
 			}
 		}
+		p.setAlarm(now)
 		p.mu.Unlock()
+		// On one thread, a flood would otherwise keep the engine from the frames that have come.
+		runtime.Gosched()
 	}
 }
 
@@ -105,24 +111,19 @@ func (p *Port) receive(datagram []byte, from netip.AddrPort, now time.Time) bool
 
 // write gives each flow its turn when the flow is due, and writes what all have to send in one batch.
 func (p *Port) write() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for {
 		select {
-		case <-timer.C:
+		case <-p.alarm.C:
 		case <-p.wake:
 		case <-p.closed:
 			return
 		}
 		p.mu.Lock()
-		repairing := p.takeTurns(time.Now())
+		now := time.Now()
+		repairing := p.takeTurns(now)
 		p.stats.Sent += uint64(len(p.outbox.datagrams))
-		p.wakesAt = p.agenda.earliest()
-		if p.wakesAt.IsZero() {
-			timer.Stop()
-		} else {
-			timer.Reset(time.Until(p.wakesAt))
-		}
+		p.wakesAt = time.Time{}
+		p.setAlarm(now)
 		p.mu.Unlock()
 
 		p.socket.Write(p.outbox.datagrams)
@@ -142,17 +143,24 @@ func (p *Port) takeTurns(now time.Time) (repairing []Link) {
 			repairing = append(repairing, f.link)
 		}
 		f.transmit(now)
-		p.agenda.move(f, f.nextTurn())
+		f.reschedule()
 	}
 	return repairing
 }
 
-// reschedule follows every change to a flow that is made outside its turn.
-func (p *Port) reschedule(f *Flow) {
-	due := f.nextTurn()
-	p.agenda.move(f, due)
-	if !due.IsZero() && (p.wakesAt.IsZero() || due.Before(p.wakesAt)) {
-		p.wakesAt = due
+// setAlarm has the writer woken when the earliest flow is due, and no sooner: a wake-up costs more than a datagram.
+func (p *Port) setAlarm(now time.Time) {
+	due := p.agenda.earliest()
+	if due.Equal(p.wakesAt) {
+		return
+	}
+	p.wakesAt = due
+	switch {
+	case due.IsZero():
+		p.alarm.Stop()
+	case due.After(now):
+		p.alarm.Reset(due.Sub(now))
+	default:
 		wait.Signal(p.wake)
 	}
 }

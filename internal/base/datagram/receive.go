@@ -87,7 +87,7 @@ func (f *Flow) receive(datagram []byte, from netip.AddrPort, now time.Time) bool
 	case len(body) > headerSize:
 		f.ackDue = earlier(f.ackDue, onGrid(now.Add(ackDelay), ackGrid))
 	}
-	f.port.reschedule(f)
+	f.reschedule()
 	return true
 }
 

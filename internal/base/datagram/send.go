@@ -63,7 +63,8 @@ func (f *Flow) Send(frame []byte, now time.Time) bool {
 	f.inFlight = append(f.inFlight, outbound{number: f.nextFrame, frame: frame, taken: now, copies: copies, copyDue: now})
 	f.nextFrame++
 	f.allowance.earn(datagramsPerFrame)
-	f.port.reschedule(f)
+	f.reschedule()
+	f.port.setAlarm(now)
 	return true
 }
 
@@ -108,15 +109,15 @@ func (f *Flow) TakeRepair() (repair Repair, found bool) {
 	return repair, true
 }
 
-// nextTurn returns when the flow next has something to do.
-func (f *Flow) nextTurn() time.Time {
+// reschedule puts the flow on the agenda for when it next has something to do. It follows every change to the flow.
+func (f *Flow) reschedule() {
 	due := earlier(f.ackDue, f.probeDue)
 	due = earlier(due, f.repairDue())
 	due = earlier(due, f.keepAliveDue())
 	for _, o := range f.inFlight {
 		due = earlier(due, o.copyDue)
 	}
-	return due
+	f.port.agenda.move(f, due)
 }
 
 func (f *Flow) repairDue() time.Time {
