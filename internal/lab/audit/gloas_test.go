@@ -121,8 +121,8 @@ func (f *fixture) postpone(k ethspec.Kind, ms int64) {
 	}
 }
 
-// revote replaces a slot's attestation with one for an older head.
-func (f *fixture) revote(s, headSlot int, index uint64) {
+// voteForOlder replaces a slot's attestation with one for an older head.
+func (f *fixture) voteForOlder(s, headSlot int, index uint64) {
 	f.miss(s%slotsPerEpoch, vote(s))
 	changed := vote(s)
 	changed.Head = vote(headSlot).Head
@@ -147,9 +147,9 @@ func TestGloas(t *testing.T) {
 			other.Index = 1
 			f.submit(2, other, 400)
 		}, []Rule{Slashable, WrongHead, KeysAndRecord}},
-		{"index 1 for an older head with its payload", func(f *fixture) { f.revote(2, 1, 1) }, nil},
-		{"index 0 for an older head with its payload", func(f *fixture) { f.revote(2, 1, 0) }, []Rule{WrongHead}},
-		{"index 2", func(f *fixture) { f.revote(2, 1, 2) }, []Rule{WrongHead}},
+		{"index 1 for an older head with its payload", func(f *fixture) { f.voteForOlder(2, 1, 1) }, nil},
+		{"index 0 for an older head with its payload", func(f *fixture) { f.voteForOlder(2, 1, 0) }, []Rule{WrongHead}},
+		{"index 2", func(f *fixture) { f.voteForOlder(2, 1, 2) }, []Rule{WrongHead}},
 
 		{"payload attestations just in time", func(f *fixture) {
 			f.postpone(ethspec.PayloadAttestation, payloadVoteMS-payloadDueMS-200)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/altair"
 	"github.com/attestantio/go-eth2-client/spec/electra"
@@ -59,6 +60,10 @@ func (p *process) fetchSum(q duty.Query) (duty.Value, error) {
 // observeExtra takes a valid signature that cannot be slashed.
 func (s *simulation) observeExtra(done duty.Signed) {
 	d := done.Duty
+	if block, owed := s.selfBuilt[taskOf(d)]; owed && s.plan.OwnBlocks {
+		s.world.Reveal(d.Slot, block, func() time.Duration { return s.now })
+		s.announce()
+	}
 	if origin.Add(s.now).After(s.dueAt(d.Kind, d.Slot)) {
 		return
 	}
@@ -111,6 +116,10 @@ func (s *simulation) extrasOwed(slot duty.Slot) (owed []duty.Duty) {
 		registers := s.plan.BuilderShare > 0 && !s.network.UnderGloas(slot)
 		if d.Kind == duty.KindAttestation && registers && s.landed[taskOf(d)] {
 			owed = append(owed, d.As(duty.KindRegistration))
+		}
+		_, selfBuilt := s.selfBuilt[taskOf(d.As(duty.KindEnvelope))]
+		if d.Kind == duty.KindProposal && selfBuilt && s.landed[taskOf(d)] {
+			owed = append(owed, d.As(duty.KindEnvelope))
 		}
 		if s.owesPreferences(d) {
 			owed = append(owed, d.As(duty.KindProposerPreferences))

@@ -44,6 +44,7 @@ func (s *simulation) importBlock(block duty.Header, whole duty.Value) {
 	land := s.world.Land
 	if withBid, ok := whole.(*duty.BidBlock); ok && withBid.SelfBuilt() {
 		land = s.world.LandSelfBuilt
+		s.selfBuilt[duty.Duty{Kind: duty.KindEnvelope, Slot: block.Slot, Validator: block.Proposer}] = block.Root()
 	}
 	if !slices.Contains(s.lostBlocks, s.world.Start(block.Slot)) {
 		land(block, func() time.Duration { return s.now })
@@ -52,6 +53,11 @@ func (s *simulation) importBlock(block duty.Header, whole duty.Value) {
 		return
 	}
 	s.log("chain: %v is the head", described{block})
+	s.announce()
+}
+
+// announce has every operator's nodes look for what has changed.
+func (s *simulation) announce() {
 	for _, m := range s.machines {
 		for _, p := range []*process{m.main, m.twin, m.suspended} {
 			if p != nil && p.client.listener != nil {

@@ -30,6 +30,7 @@ type evidence struct {
 	partials           map[tbls.Point]signerState
 	landed             map[duty.Duty]bool      // by taskOf
 	headNamed          map[duty.Duty]duty.Root // by the first attestation that landed
+	selfBuilt          map[duty.Duty]duty.Root // the block that each envelope is owed for
 }
 
 // decision is what one member took to its signer.
@@ -64,7 +65,7 @@ type signerState struct {
 func newEvidence() evidence {
 	return evidence{
 		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
-		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{},
+		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, selfBuilt: map[duty.Duty]duty.Root{},
 	}
 }
 

@@ -124,7 +124,7 @@ func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
 func TestPromisesHoldAcrossTheGloasFork(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, firstGloasSeed, 6, 1)
-	for _, kind := range []string{"payload attestation", "proposer preferences"} {
+	for _, kind := range []string{"payload attestation", "proposer preferences", "envelope"} {
 		if total.Extras[kind+" required"] == 0 {
 			t.Errorf("no %s had to land:\n%v", kind, total)
 		}
