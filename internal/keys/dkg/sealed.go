@@ -4,6 +4,8 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
+	"encoding/hex"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -65,18 +67,27 @@ const boxSize = 32 + tbls.SecretKeySize + 16
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-// probe is any private key. X25519 fails with every private key or with none: with each, if the other side's key has a
-// small order.
-var probe, _ = ecdh.X25519().NewPrivateKey(make([]byte, 32)) // fails only for another length
+// smallOrder has every encoding of a point of small order, less the top bit, which X25519 ignores. These are the only
+// keys for which X25519 fails: 0, 1, the two points of order 8, and the field's prime less 1, itself and plus 1.
+var smallOrder = []string{
+	"0000000000000000000000000000000000000000000000000000000000000000",
+	"0100000000000000000000000000000000000000000000000000000000000000",
+	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+	"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+	"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+}
 
-// hasUsableKey reports whether encrypt would succeed, at half of its cost.
+// hasUsableKey reports whether encrypt would succeed, with none of its arithmetic.
 func (r *DealRequest) hasUsableKey() bool {
-	key, err := ecdh.X25519().NewPublicKey(r.Key)
-	if err != nil {
+	const keySize = 32
+	if len(r.Key) != keySize {
 		return false
 	}
-	_, err = probe.ECDH(key)
-	return err == nil
+	key := [keySize]byte(r.Key)
+	key[keySize-1] &= 0x7f
+	return !slices.Contains(smallOrder, hex.EncodeToString(key[:]))
 }
 
 func (r *DealRequest) encrypt(share []byte) ([]byte, error) {

@@ -16,7 +16,7 @@ import (
 // Next returns the state after one more entry, or why the entry cannot follow. It does not check who has decided it.
 func (s *State) Next(entry *Entry) (*State, error) {
 	next := s.clone()
-	if err := next.apply(entry); err != nil {
+	if err := next.apply(entry.measure()); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -44,9 +44,10 @@ func Fold(definition manifest.PoolDefinition, entries []Decided) (*State, error)
 
 // applyDecided checks who has decided an entry, and applies it. After an error the state must be thrown away.
 func (s *State) applyDecided(decided *Decided) error {
-	err := s.checkQuorum(decided)
+	entry := decided.measure()
+	err := s.checkQuorum(decided, entry.digest)
 	if err == nil {
-		err = s.apply(&decided.Entry)
+		err = s.apply(entry)
 	}
 	if err != nil {
 		return fmt.Errorf("entry %d: %w", decided.Height, err)
@@ -54,21 +55,21 @@ func (s *State) applyDecided(decided *Decided) error {
 	return nil
 }
 
-func (s *State) checkQuorum(decided *Decided) error {
+func (s *State) checkQuorum(decided *Decided, digest manifest.Digest) error {
 	takeover := decided.Takeover()
 	if takeover == nil {
 		// Rule 7: these are the witnesses from before the entry.
-		return decided.Quorum.Check(s.Witnesses, Commit, decided.Digest())
+		return decided.Quorum.Check(s.Witnesses, Commit, digest)
 	}
 	witnesses, err := s.witnessesFrom(takeover.Witnesses, s.Serving)
 	if err != nil {
 		return err
 	}
-	return decided.Quorum.Check(witnesses, Endorse, decided.Digest())
+	return decided.Quorum.Check(witnesses, Endorse, digest)
 }
 
 // apply changes the state by one entry. After an error the state must be thrown away.
-func (s *State) apply(entry *Entry) error {
+func (s *State) apply(entry measured) error {
 	if err := entry.checkShape(); err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (s *State) apply(entry *Entry) error {
 		return fmt.Errorf("it does not follow our last entry, which is number %d", s.Height)
 	}
 	s.Height = entry.Height
-	s.Entry = entry.Digest()
+	s.Entry = entry.digest
 	if entry.HotKey != nil {
 		if err := s.checkHotKeyNotice(entry.HotKey); err != nil {
 			return err
@@ -258,6 +259,7 @@ func (s *State) takeOver(takeover *Takeover) error {
 		return err
 	}
 	s.Takeover = takeover.Number
+	s.takeoverHeight = s.Height
 	s.HotKey = HotKey{takeover.Number, takeover.HotKey}
 	for _, id := range takeover.Witnesses {
 		delete(s.Retired, id)

@@ -2,6 +2,7 @@ package poollog
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -72,20 +73,30 @@ func TakeoverEntry(notice Mandate) Entry {
 // Digest names the entry. A takeover's entry has its mandate's digest, so that two copies of the mandate with
 // different signatures cannot make two entries.
 func (e *Entry) Digest() manifest.Digest {
-	if e.Takeover() != nil {
-		return e.Mandate.Digest()
-	}
-	return manifest.Hash(entryFormat, *e)
+	return e.measure().digest
 }
 
-func (e *Entry) size() int { return len(entryFormat.Encode(e)) }
+// measured is an entry with all that takes an encoding to know.
+type measured struct {
+	*Entry
+	digest manifest.Digest
+	size   int
+}
 
-func (e *Entry) checkShape() error {
+func (e *Entry) measure() measured {
+	record := entryFormat.Encode(e)
+	if e.Takeover() != nil {
+		return measured{e, e.Mandate.Digest(), len(record)}
+	}
+	return measured{e, sha256.Sum256(record), len(record)}
+}
+
+func (e measured) checkShape() error {
 	set := countTrue(e.Mandate != nil, len(e.Sharings) > 0, len(e.Watermarks) > 0, e.Confirm != nil)
 	if set != 1 {
 		return fmt.Errorf("an entry has one change, and this has %d", set)
 	}
-	if len(e.Sharings)+len(e.Watermarks) > MaxItems || e.size() > MaxEntry {
+	if len(e.Sharings)+len(e.Watermarks) > MaxItems || e.size > MaxEntry {
 		return fmt.Errorf("an entry has at most %d validators and %d bytes", MaxItems, MaxEntry)
 	}
 	takeover := e.Takeover()

@@ -3,6 +3,7 @@ package poollog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -16,16 +17,27 @@ type Storage interface {
 	SaveNotes(notes *Notes) error
 }
 
+// Archive is a Storage that can read each entry back. A Log on an Archive does not keep its entries in memory.
+type Archive interface {
+	Storage
+	// Height returns that of the last stored entry.
+	Height() uint64
+	ReadEntry(height uint64) (*Decided, error)
+}
+
 // Log is one copy of a pool's log, with the notices that it has heard. It saves each change before it acts on it.
 // It is not safe for concurrent use.
 type Log struct {
 	storage Storage
+	archive Archive // the same as storage, or nil
 	now     func() time.Time
 
 	state   *State
-	entries []Decided         // entries[i] has height i+1
+	entries []Decided         // the last ones: with an archive those that were last saved, and otherwise all
 	digests []manifest.Digest // by height
 	notes   Notes
+	// lastChecked is the entry that a witness last found to follow its previous one. That check copies the state.
+	lastChecked manifest.Digest
 
 	// branch is a decided takeover that we cannot follow yet, after those of the entries before it that have arrived.
 	// We fetch them backwards, since the takeover names the last one by its digest, and each names the one before.
@@ -34,16 +46,39 @@ type Log struct {
 
 // Open returns the log that a storage holds. It checks the stored entries again, but not their votes.
 func Open(d manifest.PoolDefinition, entries []Decided, notes Notes, s Storage, now func() time.Time) (*Log, error) {
+	l := &Log{storage: s, now: now, entries: entries, notes: notes}
+	return l.open(d, uint64(len(entries)))
+}
+
+// OpenArchive is Open for a log that reads its entries when it needs them.
+func OpenArchive(d manifest.PoolDefinition, notes Notes, a Archive, now func() time.Time) (*Log, error) {
+	l := &Log{storage: a, archive: a, now: now, notes: notes}
+	return l.open(d, a.Height())
+}
+
+func (l *Log) open(d manifest.PoolDefinition, height uint64) (_ *Log, err error) {
+	l.state, l.digests, err = l.foldStored(d, height)
+	if err != nil {
+		return nil, err
+	}
+	return l, l.tidyNotes()
+}
+
+// foldStored returns the state after the stored entries up to a height, and their digests from entry 0.
+func (l *Log) foldStored(d manifest.PoolDefinition, height uint64) (*State, []manifest.Digest, error) {
 	state := NewState(d)
 	digests := []manifest.Digest{state.Pool}
-	for i := range entries {
-		if err := state.apply(&entries[i].Entry); err != nil {
-			return nil, fmt.Errorf("entry %d of the pool's log is damaged: %w", i+1, err)
+	for next := uint64(1); next <= height; next++ {
+		entry, err := l.Entry(next)
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := state.apply(entry.measure()); err != nil {
+			return nil, nil, fmt.Errorf("entry %d of the pool's log is damaged: %w", next, err)
 		}
 		digests = append(digests, state.Entry)
 	}
-	l := &Log{storage: s, now: now, state: state, entries: entries, digests: digests, notes: notes}
-	return l, l.tidyNotes()
+	return state, digests, nil
 }
 
 // State returns what the decided entries fold to.
@@ -52,8 +87,26 @@ func (l *Log) State() *State { return l.state }
 // Storage returns what the log was opened with.
 func (l *Log) Storage() Storage { return l.storage }
 
-// Entries returns the decided entries, from height 1. The caller must not change them.
-func (l *Log) Entries() []Decided { return slices.Clip(l.entries) }
+// Entry returns the decided entry at a height, from 1 to the log's. Only an archive can fail.
+// The caller must not change the entry.
+func (l *Log) Entry(height uint64) (*Decided, error) {
+	if l.archive == nil {
+		return &l.entries[height-1], nil
+	}
+	if len(l.entries) > 0 && height >= l.entries[0].Height {
+		return &l.entries[height-l.entries[0].Height], nil
+	}
+	return l.archive.ReadEntry(height)
+}
+
+// Entries returns the decided entries, from height 1, up to any that an archive fails to read.
+// The caller must not change them.
+func (l *Log) Entries() []Decided {
+	if l.archive == nil || l.state.Height == 0 {
+		return slices.Clip(l.entries)
+	}
+	return l.fitting(1, l.state.Height, math.MaxInt)
+}
 
 // Head says how far a copy of the log has come.
 type Head struct {
@@ -89,43 +142,46 @@ func (l *Log) ForksFrom(other Head) bool {
 }
 
 // After returns the entries to offer next to a copy with this head. Beside our last takeover, they are as many as fit
-// in so many bytes, and at least one.
+// in so many bytes, and at least one that can be read.
 func (l *Log) After(other Head, bytes int) []Decided {
 	if !l.Head().AheadOf(other) {
 		return nil
 	}
 	var offer []Decided
 	if other.Takeover < l.state.Takeover {
-		offer = append(offer, l.lastTakeover())
+		offer = l.fitting(l.state.takeoverHeight, l.state.takeoverHeight, bytes)
 	}
 	switch {
 	case other.Wanted > 0 && other.Wanted <= l.state.Height:
-		backwards := slices.Clone(l.entries[:other.Wanted])
-		slices.Reverse(backwards)
-		return append(offer, fitting(backwards, bytes)...)
-	case l.Has(other.Height, other.Entry):
-		return append(offer, fitting(l.entries[other.Height:], bytes)...)
+		return append(offer, l.fitting(other.Wanted, 1, bytes)...)
+	case l.Has(other.Height, other.Entry) && other.Height < l.state.Height:
+		return append(offer, l.fitting(other.Height+1, l.state.Height, bytes)...)
 	}
 	return offer
 }
 
-// lastTakeover returns the entry of the log's last takeover. There must be one.
-func (l *Log) lastTakeover() Decided {
-	at := len(l.entries) - 1
-	for l.entries[at].Takeover() == nil {
-		at--
-	}
-	return l.entries[at]
-}
-
-func fitting(entries []Decided, bytes int) []Decided {
-	for i := range entries {
-		bytes -= len(DecidedFormat.Encode(&entries[i]))
-		if bytes < 0 {
-			return entries[:max(i, 1)]
+// fitting returns the entries from one height to another, which may be lower. It stops before the first that cannot be
+// read, or that does not fit in so many bytes with those before it.
+func (l *Log) fitting(from, to uint64, bytes int) (entries []Decided) {
+	for height := from; ; {
+		entry, err := l.Entry(height)
+		if err != nil {
+			return entries
+		}
+		bytes -= len(DecidedFormat.Encode(entry))
+		if bytes < 0 && len(entries) > 0 {
+			return entries
+		}
+		entries = append(entries, *entry)
+		switch {
+		case height < to:
+			height++
+		case height > to:
+			height--
+		default:
+			return entries
 		}
 	}
-	return entries
 }
 
 // ErrForged says that no honest copy of the log would have offered an entry.
@@ -182,10 +238,10 @@ func (l *Log) beginBranch(decided *Decided) error {
 		return nil
 	}
 	err := errors.Join(
-		decided.checkShape(),
+		decided.measure().checkShape(),
 		decided.Mandate.Verify(l.state.Pool, l.state.Guardian),
 		l.state.checkTakeover(takeover),
-		l.state.checkQuorum(decided),
+		l.state.checkQuorum(decided, decided.Digest()),
 	)
 	if err != nil {
 		return errUnverified
@@ -202,11 +258,9 @@ func (l *Log) followBranch() error {
 		return nil
 	}
 	l.branch = nil
-	state := NewState(*l.state.Definition)
-	for i := range l.entries[:kept] {
-		if err := state.apply(&l.entries[i].Entry); err != nil {
-			return err
-		}
+	state, _, err := l.foldStored(*l.state.Definition, kept)
+	if err != nil {
+		return err
 	}
 	return l.continueFrom(state, branch)
 }
@@ -226,7 +280,11 @@ func (l *Log) continueFrom(state *State, entries []Decided) error {
 	}
 	l.state = state
 	l.digests = digests
-	l.entries = slices.Concat(l.entries[:kept], entries)
+	if l.archive == nil {
+		l.entries = slices.Concat(l.entries[:kept], entries)
+	} else {
+		l.entries = slices.Clone(entries)
+	}
 	if len(l.branch) > 0 {
 		if err := l.followBranch(); err != nil {
 			return err
@@ -239,11 +297,11 @@ func (l *Log) continueFrom(state *State, entries []Decided) error {
 func (l *Log) HasMandate(digest manifest.Digest) bool {
 	// Each mandate names the one before, so none has to be hashed.
 	namesIt := func(entry Decided) bool { return entry.Mandate != nil && entry.Mandate.Previous == digest }
-	return digest == l.state.LastMandate || slices.ContainsFunc(l.entries, namesIt)
+	return digest == l.state.LastMandate || slices.ContainsFunc(l.Entries(), namesIt)
 }
 
 // Confirms reports whether the log has carried out a mandate that had to wait: by its second entry, or as a takeover.
 func (l *Log) Confirms(mandate manifest.Digest) bool {
 	isSecond := func(entry Decided) bool { return entry.Confirm != nil && *entry.Confirm == mandate }
-	return slices.Contains(l.digests, mandate) || slices.ContainsFunc(l.entries, isSecond)
+	return slices.Contains(l.digests, mandate) || slices.ContainsFunc(l.Entries(), isSecond)
 }

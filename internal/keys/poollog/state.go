@@ -36,6 +36,7 @@ type State struct {
 	Vouched        duty.Epoch                     // the latest epoch that a vouch has named
 	Validators     map[manifest.Digest]*Validator // by ticket
 	guardianHeight uint64                         // of the entry that put the guardian in force
+	takeoverHeight uint64                         // of the last takeover's entry
 	tickets        int                            // how many tickets the log has had
 }
 

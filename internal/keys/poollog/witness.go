@@ -121,7 +121,7 @@ func (w Witness) Prepare(p Proposal) (Vote, error) {
 	if p.Round == b.Round && b.Prepared != digest && b.Prepared != (manifest.Digest{}) {
 		return Vote{}, errors.New("we have voted for another entry in this round")
 	}
-	if err := w.checkFollows(&p.Entry); err != nil {
+	if err := w.checkFollows(&p.Entry, digest); err != nil {
 		return Vote{}, err
 	}
 	if p.Prepares == nil {
@@ -153,7 +153,7 @@ func (w Witness) Commit(lock Lock) (Vote, error) {
 	}
 	digest := lock.Entry.Digest()
 	// Rule 2: shown 2f+1 prepares of one round, a witness commits and locks.
-	err = cmp.Or(lock.Prepares.Check(w.Log.state.Witnesses, Prepare, digest), w.checkFollows(&lock.Entry))
+	err = cmp.Or(lock.Prepares.Check(w.Log.state.Witnesses, Prepare, digest), w.checkFollows(&lock.Entry, digest))
 	if err != nil {
 		return Vote{}, err
 	}
@@ -163,12 +163,19 @@ func (w Witness) Commit(lock Lock) (Vote, error) {
 	return w.vote(Commit, b, &lock.Entry)
 }
 
-func (w Witness) checkFollows(entry *Entry) error {
+func (w Witness) checkFollows(entry *Entry, digest manifest.Digest) error {
 	if entry.Takeover() != nil {
 		return errors.New("a takeover is not voted on")
 	}
-	_, err := w.Log.state.Next(entry)
-	return err
+	l := w.Log
+	if digest == l.lastChecked && entry.Previous == l.state.Entry {
+		return nil
+	}
+	if _, err := l.state.Next(entry); err != nil {
+		return err
+	}
+	l.lastChecked = digest
+	return nil
 }
 
 // vote saves a ballot, and only then signs.

@@ -5,18 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// files is the poollog.Storage of one pool: a file of entries, a file of notes, and a file of dropped entries.
+// files is the poollog.Archive of one pool: a file of entries, a file of notes, and a file of dropped entries.
 // In each, a record lies between its length and a checksum.
 type files struct {
 	folder      disk.FS
+	entriesPath string
 	entriesName string
 	notesName   string
 	droppedName string
@@ -33,6 +37,7 @@ func openFiles(dir string, pool manifest.Digest, log *slog.Logger) (*files, erro
 	name := fmt.Sprintf("%x", pool[:])
 	return &files{
 		folder:      folder,
+		entriesPath: filepath.Join(dir, name+".log"),
 		entriesName: name + ".log",
 		notesName:   name + ".notes",
 		droppedName: name + ".dropped",
@@ -69,32 +74,79 @@ func firstFramed(data []byte) (record []byte, size int) {
 	return data[lengthSize:end], end + checksumSize
 }
 
-// readEntries returns the entries up to the first damaged one. The peers and the pool have the rest.
-func (f *files) readEntries() ([]poollog.Decided, error) {
-	data, err := f.folder.ReadFile(f.entriesName)
+// findEntries notes where each entry ends, up to the first damaged one. The peers and the pool have the rest.
+func (f *files) findEntries() error {
+	file, err := os.Open(f.entriesPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var entries []poollog.Decided
-	for at := 0; at < len(data); {
-		record, size := firstFramed(data[at:])
-		if size == 0 {
-			f.log.Warn("the end of our copy of the pool's log is damaged, and we fetch it again", "kept", len(entries))
-			return entries, nil
-		}
-		entry, err := poollog.DecidedFormat.Decode(record)
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	for at := 0; at < int(info.Size()); {
+		_, size, err := readFramed(file, at)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", f.entriesName, err)
+			return err
 		}
-		entries = append(entries, *entry)
+		if size == 0 {
+			f.log.Warn("the end of our copy of the pool's log is damaged, and we fetch it again", "kept", f.Height())
+			return nil
+		}
 		at += size
 		f.ends = append(f.ends, at)
 	}
 	f.canGrow = true
-	return entries, nil
+	return nil
+}
+
+// readFramed is firstFramed for the entry at a place in a file.
+func readFramed(file *os.File, at int) (record []byte, size int, _ error) {
+	const longest = 1 << 20 // far over any entry with its votes
+	var length [lengthSize]byte
+	if _, err := file.ReadAt(length[:], int64(at)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, 0, err
+	}
+	frame := make([]byte, lengthSize+min(binary.BigEndian.Uint32(length[:]), longest)+checksumSize)
+	read, err := file.ReadAt(frame, int64(at))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, 0, err
+	}
+	record, size = firstFramed(frame[:read])
+	return record, size, nil
+}
+
+// Height implements poollog.Archive.
+func (f *files) Height() uint64 { return uint64(len(f.ends) - 1) }
+
+// ReadEntry implements poollog.Archive.
+func (f *files) ReadEntry(height uint64) (*poollog.Decided, error) {
+	entry, err := f.readEntry(height)
+	if err != nil {
+		f.log.Error("we cannot read an entry of the pool's log; check the disk", "height", height, "error", err)
+		return nil, fmt.Errorf("%s: %w", f.entriesName, err)
+	}
+	return entry, nil
+}
+
+func (f *files) readEntry(height uint64) (*poollog.Decided, error) {
+	file, err := os.Open(f.entriesPath)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	record, size, err := readFramed(file, f.ends[height-1])
+	if err != nil {
+		return nil, err
+	}
+	if size == 0 {
+		return nil, errors.New("the file has changed while this operator ran")
+	}
+	return poollog.DecidedFormat.Decode(record)
 }
 
 // readNotes returns empty notes if the file is damaged. The witness has then lost its vote, as after a restore.

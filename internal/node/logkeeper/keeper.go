@@ -36,6 +36,8 @@ type Config struct {
 	Chain    func() *duty.Chain // the operator's, which is nil until it has reached its beacon node
 	Log      *slog.Logger
 	Peers    Peers // nil for an operator with no links
+	// Holds, if set, is told about how many more bytes of memory the logs take now. For fewer, the number is negative.
+	Holds func(moreBytes int)
 }
 
 // Keeper is safe for concurrent use.

@@ -25,6 +25,7 @@ type pool struct {
 
 	mu      sync.Mutex
 	log     *poollog.Log // nil while it is only on disk
+	held    int          // about how many bytes the log takes, as Config.Holds was last told
 	usedAt  time.Time
 	failure error // why the log could not be read at usedAt
 }
@@ -88,15 +89,14 @@ func (p *pool) read() (*poollog.Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := files.readEntries()
-	if err != nil {
+	if err := files.findEntries(); err != nil {
 		return nil, err
 	}
 	notes, err := files.readNotes()
 	if err != nil {
 		return nil, err
 	}
-	return poollog.Open(p.definition, entries, notes, files, p.keeper.Now)
+	return poollog.OpenArchive(p.definition, notes, files, p.keeper.Now)
 }
 
 func (p *pool) summarise() *summary {
@@ -112,6 +112,7 @@ func (p *pool) summarise() *summary {
 		}
 	}
 	p.summary.Store(s)
+	p.hold(bytesEach * len(p.log.State().Validators))
 	return s
 }
 
@@ -123,8 +124,11 @@ func (p *pool) report(before *poollog.State, noticesBefore []manifest.Digest) {
 		log.Warn("a takeover has dropped entries of the pool's log; we keep our shares and limits")
 		first = p.log.State().Height - 1
 	}
-	for _, entry := range p.log.Entries()[first:] {
-		log.Info("the pool's log has a new entry", "height", entry.Height, "entry", entry.Summary())
+	for height := first + 1; height <= p.log.State().Height; height++ {
+		entry, err := p.log.Entry(height)
+		if err == nil { // the archive has logged any failure
+			log.Info("the pool's log has a new entry", "height", height, "entry", entry.Summary())
+		}
 	}
 	for _, notice := range p.log.Notices() {
 		if !slices.Contains(noticesBefore, notice.Digest()) {
@@ -176,5 +180,16 @@ func (p *pool) dropIfIdle() {
 	defer p.mu.Unlock()
 	if time.Since(p.usedAt) >= idleLife {
 		p.log = nil
+		p.hold(0)
 	}
+}
+
+// bytesEach is about what a validator of one generation takes in a folded log.
+const bytesEach = 500
+
+func (p *pool) hold(bytes int) {
+	if bytes != p.held && p.keeper.Holds != nil {
+		p.keeper.Holds(bytes - p.held)
+	}
+	p.held = bytes
 }

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -14,6 +15,18 @@ const (
 	// ampleHeap is where a heap stops getting room to double. Half of a larger one is certificates, which make no garbage.
 	ampleHeap = 64 << 20
 )
+
+// logHeap is the part of the heap that pools' logs take. It gets no room to double, since duties never use it.
+var logHeap atomic.Int64
+
+// noteLogHeap also gives a dropped log's memory back at once. A quiet operator might not collect for hours.
+func noteLogHeap(moreBytes int) {
+	const worthACollection = 1 << 20
+	logHeap.Add(int64(moreBytes))
+	if -moreBytes >= worthACollection {
+		debug.FreeOSMemory()
+	}
+}
 
 // collectOnlyWhenFull has the process collect garbage once its heap has doubled, as Go does, but not also every two
 // minutes. That collection finds little, scans every link's stack, and tends to start just when a slot does.
@@ -38,7 +51,8 @@ func moveMemoryLimit() {
 	metrics.Read(samples)
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
-	debug.SetMemoryLimit(besidesHeap + live + min(live, max(ampleHeap, live/4)) + spareHeap)
+	inUse := max(0, live-logHeap.Load())
+	debug.SetMemoryLimit(besidesHeap + live + min(inUse, max(ampleHeap, inUse/4)) + spareHeap)
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
 }

@@ -26,6 +26,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Chain:    o.Chain,
 		Log:      o.log.Logger,
 		Peers:    o,
+		Holds:    noteLogHeap,
 	})
 	o.profiles = profiles.NewExchange(o.config.profile(), o.Send)
 	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger})

@@ -37,8 +37,8 @@ func excludeOnError[A any](s *sessionState, id cluster.OperatorID, hear func(A))
 	}
 }
 
-// runSessions runs one session for each job, from the Meet step to the Store step. All sessions go through each step
-// together. Afterwards each job that succeeded has a sharing and its receipts.
+// runSessions runs one session for each job, from the Meet step to the Store step. The sessions of a lane go through
+// each step together. Afterwards each job that succeeded has a sharing and its receipts.
 func (a *attempt) runSessions(jobs []*job) {
 	all := make([]*sessionState, len(jobs))
 	fanout.Cores(len(jobs), func(i int) { all[i], jobs[i].err = a.newSession(jobs[i]) })
@@ -46,28 +46,47 @@ func (a *attempt) runSessions(jobs []*job) {
 	if len(all) == 0 {
 		return
 	}
-	live := slices.Clone(all)
-	prune := func() []*sessionState { // drops the sessions that have failed, and returns the rest
-		live = slices.DeleteFunc(live, func(s *sessionState) bool {
-			s.job.err = cmp.Or(s.job.err, a.whyAbort(s))
-			return s.job.err != nil
-		})
-		return live
-	}
 
 	a.step("connecting")
-	a.introduce(prune())
-	watermark := a.watermarkToOpenWith(prune())
+	a.introduce(a.alive(all))
+	watermark := a.watermarkToOpenWith(a.alive(all))
 	a.step("dealing")
-	askAll(a.conns, keyapi.Open, prune(), func(s *sessionState, ask asker[keyapi.Opening, keyapi.Joining]) {
+	lanes := lanesOf(all)
+	fanout.Over(len(lanes), len(lanes), func(i int) { a.exchangeDeals(lanes[i], watermark) })
+	a.step("storing")
+	askAll(a.conns, keyapi.Store, a.alive(all), (*sessionState).store)
+	a.alive(all)
+	fanout.Cores(len(all), func(i int) { all[i].conclude() })
+}
+
+// alive fails the job of each session that cannot go on, and returns the other sessions.
+func (a *attempt) alive(sessions []*sessionState) []*sessionState {
+	return filter(sessions, func(s *sessionState) bool {
+		if s.job.err == nil {
+			s.job.err = a.whyAbort(s)
+		}
+		return s.job.err == nil
+	})
+}
+
+// laneSize is how many sessions exchange their deals in step. While the pool checks one lane's answers, or waits for
+// its slowest operator, the operators work on the other lanes.
+const laneSize = 256
+
+// lanesOf keeps resharings in one lane. They must end within an epoch, and a Byzantine member can stall each request.
+func lanesOf(sessions []*sessionState) [][]*sessionState {
+	if slices.ContainsFunc(sessions, func(s *sessionState) bool { return s.Previous != nil }) {
+		return [][]*sessionState{sessions}
+	}
+	return slices.Collect(slices.Chunk(sessions, laneSize))
+}
+
+func (a *attempt) exchangeDeals(lane []*sessionState, watermark duty.Watermark) {
+	askAll(a.conns, keyapi.Open, a.alive(lane), func(s *sessionState, ask asker[keyapi.Opening, keyapi.Joining]) {
 		s.open(watermark, ask)
 	})
-	askAll(a.conns, keyapi.Deal, prune(), (*sessionState).deal)
-	askAll(a.conns, keyapi.Receive, prune(), (*sessionState).receive)
-	a.step("storing")
-	askAll(a.conns, keyapi.Store, prune(), (*sessionState).store)
-	prune()
-	fanout.Cores(len(all), func(i int) { all[i].conclude() })
+	askAll(a.conns, keyapi.Deal, a.alive(lane), (*sessionState).deal)
+	askAll(a.conns, keyapi.Receive, a.alive(lane), (*sessionState).receive)
 }
 
 func (a *attempt) newSession(j *job) (*sessionState, error) {
