@@ -37,26 +37,42 @@ func excludeOnError[A any](s *sessionState, id cluster.OperatorID, hear func(A))
 	}
 }
 
-// runSessions runs one session for each job, from the Meet step to the Store step. The sessions of a lane go through
-// each step together. Afterwards each job that succeeded has a sharing and its receipts.
-func (a *attempt) runSessions(jobs []*job) {
+// beginSessions begins one session for each job, with the Meet step. The deals are then exchanged in the background.
+// That work uses only the attempt's connections and its jobs, so the log may change meanwhile.
+func (a *attempt) beginSessions(jobs []*job) {
 	all := make([]*sessionState, len(jobs))
 	fanout.Cores(len(jobs), func(i int) { all[i], jobs[i].err = a.newSession(jobs[i]) })
-	all = filter(all, func(s *sessionState) bool { return s != nil })
-	if len(all) == 0 {
+	a.sessions = filter(all, func(s *sessionState) bool { return s != nil })
+	if len(a.sessions) == 0 {
 		return
 	}
-
 	a.step("connecting")
-	a.introduce(a.alive(all))
-	watermark := a.watermarkToOpenWith(a.alive(all))
+	a.introduce(a.alive(a.sessions))
+	watermark := a.watermarkToOpenWith(a.alive(a.sessions))
 	a.step("dealing")
-	lanes := lanesOf(all)
-	fanout.Over(len(lanes), len(lanes), func(i int) { a.exchangeDeals(lanes[i], watermark) })
+	for _, lane := range a.lanes() {
+		a.exchanging.Go(func() { a.exchangeDeals(lane, watermark) })
+	}
+}
+
+// endSessions waits for the deals, and runs the Store step. It returns the jobs that now have a sharing and receipts.
+func (a *attempt) endSessions() (dealt []*job) {
+	a.exchanging.Wait()
+	all := a.sessions
+	a.sessions = nil
+	if len(all) == 0 {
+		return nil
+	}
 	a.step("storing")
 	askAll(a.conns, keyapi.Store, a.alive(all), (*sessionState).store)
 	a.alive(all)
 	fanout.Cores(len(all), func(i int) { all[i].conclude() })
+	for _, s := range all {
+		if s.job.err == nil {
+			dealt = append(dealt, s.job)
+		}
+	}
+	return dealt
 }
 
 // alive fails the job of each session that cannot go on, and returns the other sessions.
@@ -69,16 +85,15 @@ func (a *attempt) alive(sessions []*sessionState) []*sessionState {
 	})
 }
 
-// laneSize is how many sessions exchange their deals in step. While the pool checks one lane's answers, or waits for
-// its slowest operator, the operators work on the other lanes.
-const laneSize = 256
-
-// lanesOf keeps resharings in one lane. They must end within an epoch, and a Byzantine member can stall each request.
-func lanesOf(sessions []*sessionState) [][]*sessionState {
-	if slices.ContainsFunc(sessions, func(s *sessionState) bool { return s.Previous != nil }) {
-		return [][]*sessionState{sessions}
+// lanes divides the sessions. Those of one lane go through each step together. While the pool checks one lane's
+// answers, or waits for its slowest operator, the operators work on the other lanes.
+// Resharings stay in one lane: they must end within an epoch, and a Byzantine member can stall each request.
+func (a *attempt) lanes() [][]*sessionState {
+	const lanesInAFullBatch = 8
+	if slices.ContainsFunc(a.sessions, func(s *sessionState) bool { return s.Previous != nil }) {
+		return [][]*sessionState{a.sessions}
 	}
-	return slices.Collect(slices.Chunk(sessions, laneSize))
+	return slices.Collect(slices.Chunk(a.sessions, a.mostAtOnce/lanesInAFullBatch))
 }
 
 func (a *attempt) exchangeDeals(lane []*sessionState, watermark duty.Watermark) {
