@@ -42,7 +42,11 @@ var junkTLS = sync.OnceValue(func() *tls.Config {
 // forge returns a knock with a true hello, and with a signature that takes a whole check to refuse.
 func forge(h hello) []byte {
 	var first bytes.Buffer
-	must(0, (&proofs{conn: &first, identity: key(9), own: h}).prove(stepKnock, h.bytes()...))
+	opening := h.bytes()
+	if h.isClient() {
+		opening = append(opening, 0) // no pass
+	}
+	must(0, (&proofs{conn: &first, identity: key(9), own: h}).prove(stepKnock, opening...))
 	return first.Bytes()
 }
 
