@@ -12,6 +12,7 @@ set -eu
 # The longest come first, so that the short ones fill the other cores.
 searches='
 rounds   holds
+rounds   holds                 -DTWO_HEADS
 recovery holds                 -DEPOCHS=3 -DSLOTS=1
 recovery holds
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
@@ -38,6 +39,7 @@ rounds   agreement             -DNO_UNOPPOSED
 rounds   agreement             -DF_CLAIMS
 rounds   leader_can_propose    -DVOTE_TWICE
 rounds   leader_can_propose    -DLAST_VOTE_ONLY
+rounds   head_proven           -DTWO_HEADS -DLEAVE_WITHOUT_VOTE
 rounds   validity              -DANY_VALUE
 rounds   first_hand            -DF_SUPPORTERS
 rounds   goal_unreached        -DGOAL

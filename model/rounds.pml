@@ -34,6 +34,13 @@
 #define SUPPORTERS 2
 #endif
 
+/* With TWO_HEADS, round 1 has no leader, and each honest member's node has one of two heads. */
+#if defined(TWO_HEADS) && !defined(LEAVE_WITHOUT_VOTE)
+#define mayLeave (log[1].prepare[me] != 0)
+#else
+#define mayLeave true
+#endif
+
 #define HONEST 3
 #define INVALID 4 /* a value is a bit: 1 and 2 are valid, and 0 is none */
 #define HEARSAY 8 /* valid too, but no honest member has it at first hand */
@@ -49,7 +56,7 @@ byte round[HONEST] = 1;
 byte decision[HONEST];
 
 /* The properties. Each has a name so that check.sh can tell which one failed. */
-bool agreement = true, validity = true, first_hand = true, leader_can_propose = true, goal_unreached = true;
+bool agreement = true, validity = true, first_hand = true, leader_can_propose = true, head_proven = true, goal_unreached = true;
 
 #define me _pid
 #define here log[round[me]]
@@ -127,7 +134,12 @@ inline checkLeader() {
 		leader_can_propose = justified;
 		justify(2, 0);
 		leader_can_propose = leader_can_propose || justified;
-		assert(leader_can_propose)
+		assert(leader_can_propose);
+#ifdef TWO_HEADS
+		/* The honest reports alone show f+1 first votes for one head, so every member votes for a proposal of that head. */
+		head_proven = votes(log[1].prepare, 1) - 1 >= SUPPORTERS || votes(log[1].prepare, 2) - 1 >= SUPPORTERS;
+		assert(head_proven)
+#endif
 	:: else
 	fi
 }
@@ -176,8 +188,8 @@ active [HONEST] proctype member() {
 end:	do
 	:: atomic {
 		if
-		/* Any later round at any time, which covers a timeout, a split and skipping ahead. */
-		:: round[me] < ROUNDS ->
+		/* Any later round at any time, which covers a timeout, a split, passing over a leader and skipping ahead. */
+		:: round[me] < ROUNDS && mayLeave ->
 			select (r : round[me] + 1 .. ROUNDS);
 			round[me] = r;
 			here.reported[me] = true;

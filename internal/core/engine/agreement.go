@@ -72,6 +72,9 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.WaitsForHead() && view != a.view
 	a.view = view
+	if a.voters.Leaderless && view.Own != nil && !a.offered {
+		a.consensus.SetDefault(view.Own.Bytes())
+	}
 	if changed {
 		a.misfit = nil
 		a.relay(a.consensus.Rejudge())

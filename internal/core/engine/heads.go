@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 //
 // Mostly the first round settles it: a member that lacks the block follows f+1 members that have it.
 // If their votes come too late for that, the first round is split, and the next leader applies the rule.
+//
+// Every member casts a first vote, at the latest as it leaves that round. So of two heads, one always has the votes
+// of f+1 honest members. Only with three heads or more can none have, and the leader then falls back on a common vote.
 
 // keptHeads is how many of the beacon node's heads are remembered. Healthy nodes are a block or two apart.
 const keptHeads = 8
@@ -79,26 +83,42 @@ func (a *agreement) Choose(own []byte, candidates []qbft.Candidate) []byte {
 	if !a.id.Kind.WaitsForHead() {
 		return own
 	}
-	best := a.newest(candidates)
+	best := a.newest(candidates, func(c qbft.Candidate) bool { return !c.Hopeless })
 	if best != nil && !best.Proven && a.putChoiceOff() {
 		return nil
 	}
-	proven := slices.DeleteFunc(candidates, func(c qbft.Candidate) bool { return !c.Proven })
-	if best := a.newest(proven); best != nil {
+	if best := a.newest(candidates, func(c qbft.Candidate) bool { return c.Proven }); best != nil {
 		return best.Value
 	}
 	if own == nil {
 		return nil
 	}
-	return a.view.CommonVote().Bytes()
+	return a.commonVote(candidates)
 }
 
-// newest returns the candidate with the newest head, or nil. Of two that are as new, it prefers a proven one.
-func (a *agreement) newest(candidates []qbft.Candidate) (best *qbft.Candidate) {
+// commonVote returns a vote that the other members should have at first hand, for when no head is proven.
+// The slot's own block will not do. In its place comes another member's vote for a head that our node has had too.
+func (a *agreement) commonVote(candidates []qbft.Candidate) []byte {
+	common := a.view.CommonVote()
+	head, _ := duty.HeadOf(common)
+	if a.heads.age(head, a.id.Slot) > 0 {
+		return common.Bytes()
+	}
+	earlier := a.newest(candidates, func(c qbft.Candidate) bool {
+		return !bytes.Equal(c.Value, common.Bytes()) && a.Verdict(c.Value) == qbft.FirstHand
+	})
+	if earlier == nil {
+		return common.Bytes()
+	}
+	return earlier.Value
+}
+
+// newest returns the wanted candidate with the newest head, or nil. Of two that are as new, it prefers a proven one.
+func (a *agreement) newest(candidates []qbft.Candidate, wanted func(qbft.Candidate) bool) (best *qbft.Candidate) {
 	var bestAge duty.Slot
 	for _, c := range candidates {
 		value, err := a.parse(c.Value)
-		if err != nil {
+		if err != nil || !wanted(c) {
 			continue
 		}
 		head, _ := duty.HeadOf(value)

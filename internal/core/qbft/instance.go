@@ -32,15 +32,16 @@ type Instance struct {
 	key       ed25519.PrivateKey
 	judge     Judge
 
-	input    []byte
-	round    Round
-	prepared Round                  // the last round in which we saw a quorum of Prepares
-	rounds   []*roundLog            // by round, made on first use
-	reached  []Round                // each member's highest RoundChange
-	values   map[Digest]judgedValue // those that we have seen
-	seen     []Digest               // the keys of values, in the order of their arrival
-	claims   tally                  // of Decided
-	decision []byte
+	input       []byte
+	defaultVote []byte
+	round       Round
+	prepared    Round                  // the last round in which we saw a quorum of Prepares
+	rounds      []*roundLog            // by round, made on first use
+	reached     []Round                // each member's highest RoundChange
+	values      map[Digest]judgedValue // those that we have seen
+	seen        []Digest               // the keys of values, in the order of their arrival
+	claims      tally                  // of Decided
+	decision    []byte
 
 	cheats   memberSet // sent something that no honest member would, and are not heard again
 	answered []Round   // the RoundChange of each member that we last answered with the decision
@@ -79,6 +80,10 @@ func (i *Instance) Offer(value []byte) []Outgoing {
 	i.input = value
 	return i.settle()
 }
+
+// SetDefault gives the value that we vote for if we must leave a round with no leader before Offer.
+// So no report lacks a first vote, and of two values one always has the first votes of f+1 honest members.
+func (i *Instance) SetDefault(value []byte) { i.defaultVote = value }
 
 // Rejudge has every value that we have seen judged again, because the judge has learnt something.
 // The votes that we have cast stand, and so does a decision.

@@ -29,8 +29,9 @@ type Candidate struct {
 	Value []byte
 	// Proven says that the leader's reports show f+1 votes for the value. The reports go with the proposal,
 	// so even a member that has the value only by Hearsay votes for it.
-	// A candidate that is not proven can still be, by the reports that have not come.
 	Proven bool
+	// Hopeless says that the reports which have not come cannot prove the value either.
+	Hopeless bool
 }
 
 type judgedValue struct {

@@ -38,7 +38,7 @@ func (i *Instance) propose() bool {
 	return true
 }
 
-// candidates returns the valid values of the first round that have, or may yet get, f+1 reports of a vote.
+// candidates returns the valid values of the first round.
 func (i *Instance) candidates(l *roundLog) (candidates []Candidate) {
 	firstVotes := &i.log(1).prepares
 	// A member whose first vote we lack counts for every value, unless a round timer has run out on that member.
@@ -51,8 +51,12 @@ func (i *Instance) candidates(l *roundLog) (candidates []Candidate) {
 		value := i.valid(c.digest)
 		reported := reportedVoters(l.reports, c.digest)
 		stillToReport := (c.voters | unheard) &^ l.reporters
-		if value != nil && (reported|stillToReport).size() > i.committee.F() {
-			candidates = append(candidates, Candidate{Value: value, Proven: reported.size() > i.committee.F()})
+		if value != nil {
+			candidates = append(candidates, Candidate{
+				Value:    value,
+				Proven:   reported.size() > i.committee.F(),
+				Hopeless: (reported | stillToReport).size() <= i.committee.F(),
+			})
 		}
 	}
 	return candidates
@@ -70,14 +74,17 @@ func reportedVoters(reports []RoundChangeReport, d Digest) (voters memberSet) {
 
 // prepare: vote once a round, for the leader's first justified proposal, if we may vote for its value
 // (Algorithm 2, line 1).
-func (i *Instance) prepare() bool {
+func (i *Instance) prepare() bool { return i.prepareWith(i.input) }
+
+// prepareWith takes our own value, which counts only in a round with no leader.
+func (i *Instance) prepareWith(own []byte) bool {
 	l := i.log(i.round)
 	if l.voted != (Digest{}) {
 		return false
 	}
 	m := Message{Type: Prepare, Round: i.round, Digest: l.proposal}
 	if !i.committee.Led(i.round) {
-		m.Digest = i.ownChoice(l)
+		m.Digest = i.ownChoice(l, own)
 		m.Value = i.valid(m.Digest)
 	}
 	if !i.mayVoteFor(m.Digest) {
@@ -104,17 +111,17 @@ func (i *Instance) mayVoteFor(d Digest) bool {
 	return supporters.size() > i.committee.F()
 }
 
-// ownChoice is our vote in a round with no leader. What f+1 others chose comes before our input:
+// ownChoice is our vote in a round with no leader. What f+1 others chose comes before our own value:
 // an honest member stands behind it, and it is the likelier to win. Safety needs only that we vote once.
-func (i *Instance) ownChoice(l *roundLog) Digest {
+func (i *Instance) ownChoice(l *roundLog, own []byte) Digest {
 	if popular := l.prepares.leading(); popular.votes() > i.committee.F() && i.valid(popular.digest) != nil {
 		return popular.digest
 	}
-	if len(i.input) == 0 {
+	if len(own) == 0 {
 		return Digest{}
 	}
-	digest := i.judge.Digest(i.input)
-	i.learn(digest, i.input)
+	digest := i.judge.Digest(own)
+	i.learn(digest, own)
 	return digest
 }
 
@@ -200,7 +207,11 @@ func (i *Instance) answerLaggards() {
 	}
 }
 
+// enter leaves our round for a later one. Nobody leaves a round with no leader without voting in it.
 func (i *Instance) enter(r Round) {
+	if !i.committee.Led(i.round) {
+		i.prepareWith(i.defaultVote)
+	}
 	i.round = r
 	i.announceRound()
 }

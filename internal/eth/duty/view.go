@@ -37,10 +37,9 @@ func (v View) FirstHand(value Value) bool {
 	if _, votes := HeadOf(value); !votes {
 		return true
 	}
-	// Nodes that lack an epoch's first block may differ on the block before it too, and then need one that all have had.
-	// A member that has the first block offers no such help, so a liar gains nothing where all honest members have it.
+	// In an epoch's first slot, nodes that differ on the head share no target. They need a block that all have had.
 	vote, attests := value.(Attestation)
-	if attests && v.LacksFirstBlock && vote.Head == vote.Target.Root && v.hadBeforeEpoch(vote.Head) {
+	if attests && vote.Head == vote.Target.Root && v.hadBeforeEpoch(vote.Head) {
 		return true
 	}
 	return value == v.Own || value == v.CommonVote()
