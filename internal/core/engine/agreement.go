@@ -37,7 +37,7 @@ func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreemen
 		heads:    heads,
 	}
 	a.consensus = qbft.New(a.voters, a.memberOf(cfg.Self), cfg.Identity, a)
-	a.timer = roundTimer{instance: a.instance, voters: &a.voters}
+	a.timer = roundTimer{instance: a.instance, voters: &a.voters, consensus: a.consensus}
 	if t.before != nil {
 		a.timer.before = &t.before.instance
 	}

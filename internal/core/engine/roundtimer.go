@@ -12,8 +12,9 @@ import (
 // The timer starts afresh for each new phase: when a round gets underway, and when its leader has proposed.
 type roundTimer struct {
 	*instance
-	before *instance // of the task whose signature this one needed, or nil
-	voters *qbft.Committee
+	before    *instance // of the task whose signature this one needed, or nil
+	voters    *qbft.Committee
+	consensus *qbft.Instance // only read
 
 	phase      qbft.Phase // the phase that the timer runs for
 	phaseStart time.Time
@@ -49,7 +50,8 @@ func (r *roundTimer) expiry() time.Time {
 		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
 	}
 	healthyLeaderHasSpoken := round > 1 || r.before != nil && !r.voters.Leaderless
-	if r.phase.Underway && healthyLeaderHasSpoken && !alive.has(int(r.voters.Leader(round))) {
+	leader := r.voters.Leader(round)
+	if r.phase.Underway && healthyLeaderHasSpoken && (!alive.has(int(leader)) || r.consensus.Absent(leader)) {
 		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)
 	}
 	return end

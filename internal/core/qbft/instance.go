@@ -132,10 +132,32 @@ func (i *Instance) Timeout() []Outgoing {
 	case !i.Phase().Underway:
 		i.announceRound() // the first one may have been lost
 	case i.round < MaxRound:
-		i.enter(i.round + 1)
+		i.enter(i.nextRound())
 	}
 	return i.settle()
 }
+
+// nextRound returns the next round whose leader is not absent. So a member that sends only garbage, or nothing, costs
+// no round. Members may differ on who is absent: they then meet in the later round, as after any timeout.
+func (i *Instance) nextRound() Round {
+	r := i.round + 1
+	for r < MaxRound && i.Absent(i.committee.Leader(r)) {
+		r++
+	}
+	return r
+}
+
+// Absent reports whether a quorum has voted in a round with no leader, and a member has not or has cheated.
+func (i *Instance) Absent(m Member) bool {
+	return i.QuorumHasVoted() && !i.firstVoters().has(m)
+}
+
+// QuorumHasVoted reports whether the first round has no leader, and a quorum has voted in it, for whatever values.
+func (i *Instance) QuorumHasVoted() bool {
+	return i.committee.Leaderless && i.firstVoters().size() >= i.committee.Quorum()
+}
+
+func (i *Instance) firstVoters() memberSet { return i.log(1).prepares.voters &^ i.cheats }
 
 // Phase returns where the instance stands.
 func (i *Instance) Phase() Phase {

@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"encoding/json"
 	"flag"
 	"path/filepath"
 	"strings"
@@ -73,7 +74,9 @@ func TestScenarioFiles(t *testing.T) {
 				}
 			}
 			report := virtual.Run(t, virtual.Options{File: path}, nil).Report
-			t.Logf("%d of %d possible duties landed", report.LandedPossible, report.Possible)
+			latency, _ := json.Marshal(report.Latency)
+			t.Logf("%d of %d possible duties landed, %d with the right head; latency %s",
+				report.LandedPossible, report.Possible, report.RightHead, latency)
 		})
 	}
 }
