@@ -131,11 +131,11 @@ func (a *agreement) newest(candidates []qbft.Candidate, wanted func(qbft.Candida
 	return best
 }
 
-// putChoiceOff reports whether the leader can still wait for more reports. It has a third of a round for that.
+// putChoiceOff reports whether the leader can still wait for more reports.
 func (a *agreement) putChoiceOff() bool {
 	if round := a.round(); a.choice.round != round {
 		a.choice.round = round
-		a.choice.until = a.now.Wall.Add(a.pace.shortestRound(&a.voters) / 3)
+		a.choice.until = a.now.Wall.Add(a.timer.budget().reportWait(round, a.now.Wall))
 	}
 	a.choice.pending = !a.reached(a.choice.until)
 	if a.choice.pending {

@@ -31,49 +31,54 @@ func (r *roundTimer) start(phase qbft.Phase) {
 	r.phaseStart = r.now.Wall
 }
 
+// budget returns the instance's budget, by the round trips that have been measured so far.
+func (r *roundTimer) budget() budget {
+	return budgetOf(r.chain, r.pace, r.voters, r.quorumTrip())
+}
+
 // expiry returns when the timer expires.
-// A round is halved if its leader has given no sign of life in this duty.
-// That shortens only our own wait, and never changes who leads.
 func (r *roundTimer) expiry() time.Time {
+	b := r.budget()
 	round := r.phase.Round
-	end := r.pace.roundEnd(r.voters, round, r.phaseStart)
-	if r.phase.Proposed {
-		return r.votesEnd(end)
+	if !r.voters.Led(round) {
+		return r.firstRoundExpiry(b)
 	}
-	alive := r.heard.with(r.committee.Position(r.self))
-	if !r.voters.Led(round) && alive.size() < r.voters.Quorum() {
-		// The healthy members make a quorum, and we have not heard one.
-		// So the links are slow, and a later round would fare no better.
-		return end.Add(r.pace.shortestRound(r.voters))
-	}
-	if r.before != nil {
-		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
-	}
-	healthyLeaderHasSpoken := round > 1 || r.before != nil && !r.voters.Leaderless
-	leader := r.voters.Leader(round)
-	if r.phase.Underway && healthyLeaderHasSpoken && (!alive.has(int(leader)) || r.consensus.Absent(leader)) {
+	end := b.leaderEnd(round, r.phaseStart)
+	switch {
+	case r.phase.Proposed:
+		// The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
+		// Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
+		return later(b.leaderEnd(round, r.roundStart), earlier(end, b.spareUntil(round)))
+	case r.phase.Underway && r.leaderSeemsDead():
+		// This shortens only our own wait, and never changes who leads.
 		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)
 	}
 	return end
 }
 
-// votesEnd returns when the wait for votes ends, after a leader has proposed.
-// The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
-// Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
-func (r *roundTimer) votesEnd(wanted time.Time) time.Time {
-	leadersLeft := r.voters.F() + 1 - int(r.phase.Round)
-	if r.voters.Leaderless {
-		leadersLeft++
+// firstRoundExpiry returns when the timer of a round with no leader expires.
+func (r *roundTimer) firstRoundExpiry(b budget) time.Time {
+	if r.consensus.Contested() {
+		return b.splitEnd(r.phaseStart)
 	}
-	spareUntil := r.pace.due.Add(-time.Duration(leadersLeft) * r.pace.shortestRound(r.voters))
-	plainEnd := r.pace.roundEnd(r.voters, r.phase.Round, r.roundStart)
-	switch {
-	case wanted.Before(spareUntil):
-		return wanted
-	case plainEnd.Before(spareUntil):
-		return spareUntil
+	end := b.roundEnd(r.voters, 1, r.phaseStart)
+	if !r.consensus.QuorumHasVoted() {
+		// The healthy members make a quorum. So the links are slow, and a later round would fare no better.
+		return end.Add(b.shortestRound(r.voters))
 	}
-	return plainEnd
+	return end
+}
+
+// leaderSeemsDead reports whether a healthy leader would have given a sign of life by now, and this one has not.
+func (r *roundTimer) leaderSeemsDead() bool {
+	round := r.phase.Round
+	leader := r.voters.Leader(round)
+	alive := r.heard.with(r.committee.Position(r.self))
+	if r.before != nil {
+		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
+	}
+	healthyLeaderHasSpoken := round > 1 || r.before != nil
+	return healthyLeaderHasSpoken && !alive.has(int(leader)) || r.consensus.Absent(leader)
 }
 
 // pace is the time that an instance has.
@@ -99,6 +104,8 @@ func (p pace) shortestRound(c *qbft.Committee) time.Duration {
 	return p.due.Sub(p.ready) / time.Duration(c.F()+2)
 }
 
+func (p pace) longestRound() time.Duration { return p.due.Sub(p.opens) / 4 }
+
 // roundEnd returns when the round timer expires for a round that gets underway at from.
 // The timer leaves room for f faulty leaders, an honest one and the partials,
 // even if the duty opened as late as it may.
@@ -113,11 +120,17 @@ func (p pace) roundEnd(c *qbft.Committee, r qbft.Round, from time.Time) time.Tim
 		return from.Add(shortest * 2 / 3)
 	}
 	portion := p.due.Sub(from) / time.Duration(c.F()+2)
-	longest := p.due.Sub(p.opens) / 4
-	return from.Add(min(max(portion, shortest), longest))
+	return from.Add(min(max(portion, shortest), p.longestRound()))
 }
 
 // RoundEnd returns when an honest member's round timer expires, for a round that gets underway at from.
-func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
-	return paceOf(cfg, id).roundEnd(c, r, from)
+// trip is that member's round trip to a quorum, or zero. For a round with no leader, RoundEnd takes it to be contested.
+func RoundEnd(
+	cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time, trip time.Duration,
+) time.Time {
+	b := budgetOf(cfg.Chain, paceOf(cfg, id), c, trip)
+	if !c.Led(r) {
+		return b.splitEnd(from)
+	}
+	return b.leaderEnd(r, from)
 }

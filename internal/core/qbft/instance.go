@@ -132,7 +132,7 @@ func (i *Instance) Timeout() []Outgoing {
 	case !i.Phase().Underway:
 		i.announceRound() // the first one may have been lost
 	case i.round < MaxRound:
-		i.enter(i.nextRound())
+		i.enter(i.round + 1)
 	}
 	return i.settle()
 }
@@ -155,6 +155,11 @@ func (i *Instance) Absent(m Member) bool {
 // QuorumHasVoted reports whether the first round has no leader, and a quorum has voted in it, for whatever values.
 func (i *Instance) QuorumHasVoted() bool {
 	return i.committee.Leaderless && i.firstVoters().size() >= i.committee.Quorum()
+}
+
+// Contested reports whether a quorum has voted in a round with no leader, and no value has a quorum yet.
+func (i *Instance) Contested() bool {
+	return i.QuorumHasVoted() && i.log(1).prepares.leading().votes() < i.committee.Quorum()
 }
 
 func (i *Instance) firstVoters() memberSet { return i.log(1).prepares.voters &^ i.cheats }

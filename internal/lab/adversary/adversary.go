@@ -73,6 +73,8 @@ type adversary struct {
 	fetched  map[duty.Query]*value // nil while the beacon node is being asked
 	digests  map[duty.Message]*tbls.Digest
 
+	delays map[link]wire.Delay // as the honest members have told each other
+
 	nextProbe duty.Slot // the first slot in which the honest members have not been asked for their plans
 	memory    memory
 	badPoints []tbls.Point
@@ -105,6 +107,7 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 		plotByID: map[wire.Instance]*plot{},
 		fetched:  map[duty.Query]*value{},
 		digests:  map[duty.Message]*tbls.Digest{},
+		delays:   map[link]wire.Delay{},
 		memory:   memory{signings: map[duty.ValidatorIndex][]*signing{}},
 	}
 	if a.floodPause <= 0 {
@@ -229,6 +232,7 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	}
 	switch frame := frame.(type) {
 	case *wire.Consensus:
+		a.noteDelays(r.From, frame)
 		a.onConsensus(r.From, frame)
 	case *wire.Partials:
 		a.onPartials(r.From, frame)

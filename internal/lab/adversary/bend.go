@@ -207,15 +207,15 @@ func (p *plot) among(to, favoured []qbft.Member) []qbft.Member {
 }
 
 func (a *adversary) roundEnd(p *plot, r qbft.Round, began time.Time) time.Time {
-	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began)
+	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began, a.quorumTrip(p))
 }
 
 func (a *adversary) due(p *plot) time.Time {
 	return a.Chain.DueAt(duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot})
 }
 
-// lastMoment returns when to send what must arrive by end. The links' delays are not
-// known, so the margin varies: at times a message is just in time for some members only.
+// lastMoment returns when to send what must arrive by end. The members' timers
+// differ, so the margin varies: at times a message is just in time for some members only.
 func (a *adversary) lastMoment(p *plot, end time.Time) time.Time {
 	margin := a.roundEnd(p, qbft.MaxRound, end).Sub(end) / time.Duration(4<<a.gangRandom(p.id, "margin").IntN(4))
 	due := a.due(p)
