@@ -111,18 +111,15 @@ func (a *agreement) receive(f taskFrame, m qbft.Message) {
 
 // keepTime runs the round timer. When the timer expires, consensus asks for the next round and its leader.
 func (a *agreement) keepTime() {
-	if a.timer.phase == a.consensus.Phase() {
-		if expiry := a.timer.expiry(); !a.reached(expiry) {
-			a.wakeAt(expiry)
-			return
-		}
+	if phase := a.consensus.Phase(); phase != a.timer.phase {
+		a.timer.start(phase)
+	}
+	if a.reached(a.timer.expiry()) {
 		a.counters.Timeouts++
 		a.relay(a.consensus.Timeout())
+		a.timer.start(a.consensus.Phase())
 	}
-	a.timer.start(a.consensus.Phase())
-	if expiry := a.timer.expiry(); !a.reached(expiry) {
-		a.wakeAt(expiry)
-	}
+	a.wakeAt(a.timer.expiry())
 }
 
 // round returns the round that we are in.

@@ -33,12 +33,12 @@ func (b budget) hop() time.Duration { return b.trip / 2 }
 // That is two hops if all members entered the round together. The rest is for those that did not.
 // On near links a busy machine counts for more than the trips, so a round is never under half of the pace's shortest.
 func (b budget) leastRound() time.Duration {
-	return max(2*b.hop()+b.hop()/2+b.grace/2, b.shortestRound(b.voters)/2)
+	return max(2*b.hop()+b.grace, b.shortestRound(b.voters)/2)
 }
 
 // finish is the time from an honest leader's round getting underway to the signature:
-// a hop each for the proposal, the Prepares, the Commits and the partials.
-func (b budget) finish() time.Duration { return 4*b.hop() + 2*b.grace }
+// a hop each for the proposal, the Prepares, the Commits and the partials, and one for members that are out of step.
+func (b budget) finish() time.Duration { return 5*b.hop() + 2*b.grace }
 
 // faultyLeft returns how many faulty leaders can still come in a row, from a round with a leader on.
 func (b budget) faultyLeft(r qbft.Round) int {
@@ -51,12 +51,15 @@ func (b budget) faultyLeft(r qbft.Round) int {
 
 // splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and has not agreed.
 // Every healthy member votes as the wait for the block ends, so its vote is here one hop later.
+// A member that is farther than the quorum gets a second hop, if the later rounds can spare that.
 func (b budget) splitEnd(from time.Time) time.Time {
 	end := b.roundEnd(b.voters, 1, from)
 	if b.trip == 0 {
 		return end
 	}
-	return earlier(end, later(from, b.ready).Add(b.hop()+b.grace))
+	soonest := later(from, b.ready).Add(b.hop() + b.grace)
+	withSecondHop := earlier(soonest.Add(b.hop()), b.spareUntil(1))
+	return earlier(end, later(soonest, withSecondHop))
 }
 
 // leaderEnd returns when we stop waiting for the leader of a round that got underway at from.

@@ -123,7 +123,7 @@ func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 	case c.id.Kind.Unhurried():
 		return c.timeLeft() / 2
 	case everyoneVoted, isSelection:
-		return c.chain.Span(duty.Grace)
+		return min(c.chain.Span(duty.Grace), c.timeLeft()/8)
 	}
 	return 0
 }

@@ -49,6 +49,8 @@ func (r *roundTimer) expiry() time.Time {
 		// The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
 		// Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
 		return later(b.leaderEnd(round, r.roundStart), earlier(end, b.spareUntil(round)))
+	case r.phase.Underway && r.voters.Leaderless && r.consensus.LeaderHasFailed():
+		return r.phaseStart
 	case r.phase.Underway && r.leaderSeemsDead():
 		// This shortens only our own wait, and never changes who leads.
 		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)

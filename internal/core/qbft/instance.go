@@ -132,7 +132,7 @@ func (i *Instance) Timeout() []Outgoing {
 	case !i.Phase().Underway:
 		i.announceRound() // the first one may have been lost
 	case i.round < MaxRound:
-		i.enter(i.round + 1)
+		i.enter(i.nextRound())
 	}
 	return i.settle()
 }
@@ -160,6 +160,15 @@ func (i *Instance) QuorumHasVoted() bool {
 // Contested reports whether a quorum has voted in a round with no leader, and no value has a quorum yet.
 func (i *Instance) Contested() bool {
 	return i.QuorumHasVoted() && i.log(1).prepares.leading().votes() < i.committee.Quorum()
+}
+
+// LeaderHasFailed reports whether the present round's leader has cheated, or has proposed a value that is invalid for us.
+func (i *Instance) LeaderHasFailed() bool {
+	l := i.log(i.round)
+	if !i.committee.Led(i.round) || l.voted != (Digest{}) {
+		return false
+	}
+	return i.cheats.has(i.committee.Leader(i.round)) || l.proposal != Digest{} && i.valid(l.proposal) == nil
 }
 
 func (i *Instance) firstVoters() memberSet { return i.log(1).prepares.voters &^ i.cheats }

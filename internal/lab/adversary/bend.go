@@ -180,7 +180,11 @@ func (a *adversary) bend(p *plot, to []qbft.Member, m qbft.Message) {
 		if began.IsZero() {
 			began = a.now
 		}
-		at = a.lastMoment(p, a.roundEnd(p, m.Round, began))
+		end := a.roundEnd(p, m.Round, began)
+		if !p.voters.Led(m.Round) {
+			end = end.Add(-a.quorumTrip(p) / 2) // a first vote that came too late would cost us our turn to lead
+		}
+		at = a.lastMoment(p, end)
 	}
 	a.sayAt(told, at, p, to, m)
 }
