@@ -7,38 +7,32 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// budget shares out an instance's time among its rounds, by the measured round trip.
-// It is for instances whose first round has no leader.
+// budget shares out an instance's time among its rounds. It counts in hops: a hop is one message's way to a quorum.
 //
-// After a split there must be time for f faulty leaders, and then for an honest leader's round and the partials.
-// On near links that leaves the rounds as long as the pace allows. On far links it is the round trip that counts.
+// The worst case is a split at the wait's end, then f leaders that each use up their time, and then an honest leader:
+//
+//	the first votes                                          1 hop
+//	each faulty leader: the round change, and its round      1 + 2.25 hops
+//	the honest leader: the round change, and finish          1 + 4 hops
+//
+// The timers allow for the longest hop with which that fits, or for the measured hop if the links are slower.
+// A shorter measured hop would not do: Byzantine members can claim to be near, and then withhold their votes.
 type budget struct {
 	pace
 	voters *qbft.Committee
 	trip   time.Duration // the round trip to a quorum, or zero if that has not been measured
-	grace  time.Duration // for work that is no trip: a beacon node's answer, an fsync, a pairing
+	hop    time.Duration // what the timers allow for
+	grace  time.Duration // for work that is no hop: a beacon node's answer, an fsync, a pairing
 }
 
 func budgetOf(chain *duty.Chain, p pace, voters *qbft.Committee, trip time.Duration) budget {
-	if !voters.Leaderless {
-		trip = 0 // a block takes longer than a vote
-	}
-	return budget{pace: p, voters: voters, trip: trip, grace: chain.Span(duty.Grace)}
+	b := budget{pace: p, voters: voters, trip: trip, grace: chain.Span(duty.Grace)}
+	f := time.Duration(voters.F())
+	forHops := p.due.Sub(p.ready) - (f+2)*b.grace
+	quarterHops := 4 + f*13 + 20
+	b.hop = max(4*forHops/quarterHops, trip/2)
+	return b
 }
-
-// hop is the time for one message to reach a quorum.
-func (b budget) hop() time.Duration { return b.trip / 2 }
-
-// leastRound is the time that an honest leader's round may need, from getting underway to a quorum of Prepares.
-// That is two hops if all members entered the round together. The rest is for those that did not.
-// On near links a busy machine counts for more than the trips, so a round is never under half of the pace's shortest.
-func (b budget) leastRound() time.Duration {
-	return max(2*b.hop()+b.grace, b.shortestRound(b.voters)/2)
-}
-
-// finish is the time from an honest leader's round getting underway to the signature:
-// a hop each for the proposal, the Prepares, the Commits and the partials, and one for members that are out of step.
-func (b budget) finish() time.Duration { return 5*b.hop() + 2*b.grace }
 
 // faultyLeft returns how many faulty leaders can still come in a row, from a round with a leader on.
 func (b budget) faultyLeft(r qbft.Round) int {
@@ -49,42 +43,51 @@ func (b budget) faultyLeft(r qbft.Round) int {
 	return max(0, b.voters.F()+1-led)
 }
 
+// finish is the time from an honest leader's round getting underway to the signature:
+// a hop each for the proposal, the Prepares, the Commits and the partials.
+func (b budget) finish() time.Duration { return 4*b.hop + b.grace }
+
 // splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and has not agreed.
-// Every healthy member votes as the wait for the block ends, so its vote is here one hop later.
-// A member that is farther than the quorum gets a second hop, if the later rounds can spare that.
+// Every healthy member has voted when the wait for the block ends. Its vote gets twice the time that a quorum's take,
+// if that is under a hop.
 func (b budget) splitEnd(from time.Time) time.Time {
-	end := b.roundEnd(b.voters, 1, from)
-	if b.trip == 0 {
-		return end
+	wait := b.hop
+	if b.trip > 0 {
+		wait = min(wait, b.trip)
 	}
-	soonest := later(from, b.ready).Add(b.hop() + b.grace)
-	withSecondHop := earlier(soonest.Add(b.hop()), b.spareUntil(1))
-	return earlier(end, later(soonest, withSecondHop))
+	return later(from, b.ready).Add(wait + b.grace)
 }
 
-// leaderEnd returns when we stop waiting for the leader of a round that got underway at from.
-func (b budget) leaderEnd(r qbft.Round, from time.Time) time.Time {
-	length := b.roundEnd(b.voters, r, from).Sub(from)
-	if faulty := b.faultyLeft(r); faulty > 0 && b.trip > 0 {
-		share := (b.due.Sub(from) - b.finish()) / time.Duration(faulty)
-		length = min(length, share-b.hop()) // the round change takes a hop
+// share returns how long a round that got underway at from can last, and leave as much for each later faulty leader.
+func (b budget) share(r qbft.Round, from time.Time) time.Duration {
+	faulty := time.Duration(b.faultyLeft(r))
+	if faulty == 0 {
+		return b.longestRound()
 	}
-	return from.Add(min(max(length, b.leastRound()), b.longestRound()))
+	return (b.due.Sub(from)-b.finish())/faulty - b.hop
 }
 
-// spareUntil returns the last moment at which we can leave a round, and still have time for the rounds after it.
-func (b budget) spareUntil(r qbft.Round) time.Time {
-	rounds := time.Duration(b.faultyLeft(r))
-	if rounds == 0 {
-		return b.due
-	}
-	needed := rounds*b.hop() + (rounds-1)*b.leastRound() + b.finish()
-	return b.due.Add(-max(needed, rounds*b.shortestRound(b.voters)))
+// proposalEnd returns when we stop waiting for the proposal of a round that got underway at from.
+// The proposal takes one hop. Half a hop more is for a leader whose round got underway later than ours.
+func (b budget) proposalEnd(r qbft.Round, from time.Time) time.Time {
+	usual := b.roundEnd(b.voters, r, from).Sub(from)
+	spared := min(usual, b.share(r, from)-b.hop)
+	return from.Add(max(spared, b.hop*3/2+b.grace))
+}
+
+// votesEnd returns when we stop waiting for a quorum's votes on a proposal.
+// The others have the proposal a hop after us at the latest, and their votes take another.
+// But the round keeps to its share. Otherwise each Byzantine leader could double its round,
+// by proposing at the last moment to some members only.
+func (b budget) votesEnd(r qbft.Round, underway, proposed time.Time) time.Time {
+	wanted := proposed.Add(max(2*b.hop+b.grace, b.roundEnd(b.voters, r, proposed).Sub(proposed)))
+	least := b.hop*9/4 + b.grace
+	return earlier(wanted, underway.Add(max(least, b.share(r, underway))))
 }
 
 // reportWait returns how long a leader that has a quorum of reports can wait for more, without losing its round.
 func (b budget) reportWait(r qbft.Round, from time.Time) time.Duration {
-	spare := b.leaderEnd(r, from).Sub(from) - b.trip
+	spare := b.votesEnd(r, from, from).Sub(from) - b.trip - b.grace
 	return min(spare, b.shortestRound(b.voters)/3)
 }
 

@@ -43,12 +43,10 @@ func (r *roundTimer) expiry() time.Time {
 	if !r.voters.Led(round) {
 		return r.firstRoundExpiry(b)
 	}
-	end := b.leaderEnd(round, r.phaseStart)
+	end := b.proposalEnd(round, r.phaseStart)
 	switch {
 	case r.phase.Proposed:
-		// The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
-		// Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
-		return later(b.leaderEnd(round, r.roundStart), earlier(end, b.spareUntil(round)))
+		return b.votesEnd(round, r.roundStart, r.phaseStart)
 	case r.phase.Underway && r.voters.Leaderless && r.consensus.LeaderHasFailed():
 		return r.phaseStart
 	case r.phase.Underway && r.leaderSeemsDead():
@@ -134,5 +132,5 @@ func RoundEnd(
 	if !c.Led(r) {
 		return b.splitEnd(from)
 	}
-	return b.leaderEnd(r, from)
+	return b.proposalEnd(r, from)
 }
