@@ -92,7 +92,8 @@ func (o *poolOptions) saveIfUnheard(err error) error {
 	if saveErr := manifest.Save(path, poollog.MandateFile{Mandates: unheard.Notices}); saveErr != nil {
 		return errors.Join(err, saveErr)
 	}
-	return fmt.Errorf("%w\nSend %s to any one operator, who runs:  splitkey hear %s\n"+
+	return fmt.Errorf("%w\nIf a flood keeps this folder out, see `splitkey pool pass --help`.\n"+
+		"Send %s to any one operator, who runs:  splitkey hear %s\n"+
 		"The file is signed, and holds no secret. That operator passes it on to those that it shares validators with, "+
 		"and they to theirs. If in doubt, send it to each witness", err, path, name)
 }
@@ -198,12 +199,12 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err := p.ReadLog(ctx); err != nil {
 			return err
 		}
-		dropped, err := p.Dropped()
+		dropped, err := p.Dropped(ctx)
 		if err != nil {
 			return err
 		}
 		if len(dropped) == 0 {
-			cli.Say(cmd, "This folder knows no dropped entry.")
+			cli.Say(cmd, "Neither this folder nor an operator that answers knows a dropped entry.")
 			return nil
 		}
 		for _, entry := range dropped {
@@ -212,10 +213,11 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err := cli.Confirm(cmd, "append them again, and order their moves again where need be", "yes"); err != nil {
 			return err
 		}
-		if err := p.AppendDropped(ctx); err != nil {
+		err = p.AppendDropped(ctx)
+		if err != nil && !errors.Is(err, coordinator.ErrStillDropped) {
 			return err
 		}
-		return p.resume(ctx)
+		return errors.Join(err, p.resume(ctx))
 	})
 }
 

@@ -80,6 +80,9 @@ type choice struct {
 // and the other members would then refuse the proposal.
 func (a *agreement) Choose(own []byte, candidates []qbft.Candidate) []byte {
 	a.choice.pending = false
+	if a.id.Kind == duty.KindPayloadAttestation {
+		return a.choosePayloadAttestation(candidates)
+	}
 	if !a.id.Kind.WaitsForHead() {
 		return own
 	}
@@ -122,7 +125,7 @@ func (a *agreement) newest(candidates []qbft.Candidate, wanted func(qbft.Candida
 			continue
 		}
 		head, _ := duty.HeadOf(value)
-		age := a.heads.age(head, a.id.Slot)
+		age := 2*a.heads.age(head, a.id.Slot) + lacksPayload(value)
 		if best == nil || age < bestAge || age == bestAge && c.Proven {
 			best = &c
 			bestAge = age

@@ -125,12 +125,20 @@ func (e *Engine) prepareQuery(t *task) {
 	}
 	t.before = e.taskBefore(d)
 	t.query = e.Chain.NewQuery(d, e.proposerConfigOf(d), needed, about)
+	if d.Kind == duty.KindProposal {
+		t.query.Builders = e.buildersToAsk(d)
+	}
 }
 
 func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	v := e.validatorOf(d)
-	epoch := e.Chain.EpochOf(d.Slot)
-	return e.Preferences.For(v.PublicKey, v.PolicyAt(epoch), epoch)
+	epoch := e.Chain.EpochOf(d.PolicySlot())
+	inForce := v.PolicyAt(epoch)
+	config := e.Preferences.For(v.PublicKey, inForce, epoch)
+	if e.Chain.RulesIn(epoch).SeparatePayload {
+		config.Builder = inForce.Policy.Builder // a bid names whom it pays, so a new policy needs no pause
+	}
+	return config
 }
 
 // agree joins consensus once we can judge a value, and offers our own value once we have one.
@@ -155,7 +163,7 @@ func (e *Engine) agree(t *task) {
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 	}
 	t.agreement.see(view)
-	if t.id.Kind.WaitsForHead() {
+	if t.id.Kind.Observed() {
 		e.releaseHeld(t) // before our own vote, which follows f+1 members if we have heard them
 	}
 	if t.own != nil {
@@ -177,7 +185,8 @@ func (e *Engine) mayJoin(t *task, view duty.View) bool {
 	if !view.Complete() {
 		return false
 	}
-	if !e.opened(t) && !e.inbox.has(t.id) {
+	mayOweNothing := t.id.Kind == duty.KindPayloadAttestation && t.own == nil // the slot may have no block
+	if (!e.opened(t) || mayOweNothing) && !e.inbox.has(t.id) {
 		return false // we have nothing to offer yet, and nothing to judge
 	}
 	act := toBegin

@@ -34,12 +34,15 @@ func HeadOf(value Value) (head Root, votes bool) {
 // FirstHand reports whether our own node has validated the blocks that a value votes for.
 // The value must fit the view.
 func (v View) FirstHand(value Value) bool {
+	if vote, ok := value.(PayloadAttestation); ok {
+		return vote.FirstHand(v)
+	}
 	if _, votes := HeadOf(value); !votes {
 		return true
 	}
 	// In an epoch's first slot, nodes that differ on the head share no target. They need a block that all have had.
 	vote, attests := value.(Attestation)
-	if attests && vote.Head == vote.Target.Root && v.hadBeforeEpoch(vote.Head) {
+	if attests && vote.Head == vote.Target.Root && vote.Index == 0 && v.hadBeforeEpoch(vote.Head) {
 		return true
 	}
 	return value == v.Own || value == v.CommonVote()
@@ -52,6 +55,7 @@ func (v View) FirstHand(value Value) bool {
 func (v View) CommonVote() Value {
 	if vote, attests := v.Own.(Attestation); attests {
 		vote.Head = vote.Target.Root
+		vote.Index = 0 // which claims no payload
 		return vote
 	}
 	return v.Own

@@ -9,10 +9,12 @@ import (
 type phase uint8
 
 const (
-	attesting   phase = iota // from the slot's start until aggregation starts
-	proposing                // from the slot's start, and on a real chain half as long
-	aggregating              // the rest of the slot
-	idling                   // the second half of that rest, when the aggregates are out of the way
+	attesting        phase = iota // from the slot's start until aggregation starts
+	proposing                     // from the slot's start, and on a real chain half as long
+	aggregating                   // the rest of the slot
+	idling                        // the second half of that rest, when the aggregates are out of the way
+	revealing                     // from the slot's start until its payload is due
+	attestingPayload              // the first half of what is then left of the slot
 )
 
 // Unhurried reports whether nobody waits for the signature within its slot.
@@ -23,13 +25,24 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 	start, end := c.Start(s), c.Start(s+1)
 	switch kinds[k].phase {
 	case proposing:
-		return start, start.Add(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)))
+		return start, start.Add(c.Hasten(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)), s))
 	case aggregating:
 		return c.Due(s), end
 	case idling:
-		return c.Due(s).Add((c.SlotLength - c.Deadline) / 2), end
+		return c.Due(s).Add((c.SlotLength - c.DeadlineIn(s)) / 2), end
+	case revealing:
+		return start, start.Add(c.payloadDeadline(s))
+	case attestingPayload:
+		payloadDeadline := c.payloadDeadline(s)
+		return start.Add(payloadDeadline), start.Add(payloadDeadline + (c.SlotLength-payloadDeadline)/2)
 	}
 	return start, c.Due(s)
+}
+
+// payloadDeadline returns how far into a slot its payload is due. On Ethereum, the attestations are due then too.
+// A test network may give those longer, and the payload then has as long.
+func (c *Chain) payloadDeadline(s Slot) time.Duration {
+	return max(c.SlotLength*c.RulesAt(s).payloadDue/wholeSlot, c.DeadlineIn(s))
 }
 
 // DueAt returns the moment from which a duty may no longer be signed.
