@@ -65,7 +65,7 @@ func (a *agreement) choosePayloadAttestation(candidates []qbft.Candidate) []byte
 	mostClaims := -1 // of any candidate, whether or not it is proven yet
 	for _, c := range candidates {
 		value, err := a.parse(c.Value)
-		if err != nil {
+		if err != nil || c.Hopeless {
 			continue
 		}
 		claims := value.(duty.PayloadAttestation).Claims()
