@@ -156,7 +156,7 @@ func (r *run) judgeExtras() {
 	r.verifyExtras()
 	r.checkCommitteesOwed()
 	for _, v := range r.validators {
-		v.committee = r.newCommittee(v.Operators) // to go through the run once more
+		r.rewind(v)
 	}
 	tallies := map[ethspec.Kind]*tally{ethspec.SyncMessage: {}, ethspec.Aggregate: {}, ethspec.Contribution: {}}
 	r.judgePositions(tallies)
@@ -243,9 +243,10 @@ func (r *run) conditionsUntil(members []uint32, forSlot []condition, s duty.Slot
 
 // judgeExtra returns what landed, if anything did, and whether the committee had an excuse for a wrong head.
 func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool) (landed *arrival, excused bool) {
+	owing := r.generationIn(v, t.slot)
 	opens, due := r.window(t)
-	conditions := r.conditionsUntil(v.Operators, r.advance(&v.committee, t.slot), t.slot, due)
-	eligible, latency := possible && troubled(conditions) <= tolerance(v.Operators), int64(never)
+	conditions := r.conditionsUntil(owing.Operators, r.advance(&owing.committee, t.slot), t.slot, due)
+	eligible, latency := possible && troubled(conditions) <= tolerance(owing.Operators), int64(never)
 	a, arrived := r.first[t]
 	if arrived && a.atMS <= due {
 		landed, latency = &a, max(a.atMS-opens, 0)
@@ -265,7 +266,7 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 		outcome.Miss = new(Miss)
 	}
 	r.result.ExtraOutcomes = append(r.result.ExtraOutcomes, outcome)
-	return landed, !r.owesRightHead(v.Operators, conditions, t.slot)
+	return landed, !r.owesRightHead(owing.Operators, conditions, t.slot)
 }
 
 // judgeKind holds one kind to rule 4, and returns its figures for the report.
