@@ -62,18 +62,22 @@ func (r *roundTimer) firstRoundExpiry(b budget) time.Time {
 		return b.splitEnd(r.phaseStart)
 	}
 	end := b.roundEnd(r.voters, 1, r.phaseStart)
-	if !r.consensus.QuorumHasVoted() {
-		// The healthy members make a quorum. So the links are slow, and a later round would fare no better.
+	if r.alive().size() < r.voters.Quorum() {
+		// The healthy members make a quorum, and we have not heard one.
+		// So the links are slow, and a later round would fare no better.
 		return end.Add(b.shortestRound(r.voters))
 	}
 	return end
 }
 
+// alive returns the members that have given a sign of life in this task, ourselves too.
+func (r *roundTimer) alive() placeSet { return r.heard.with(r.committee.Position(r.self)) }
+
 // leaderSeemsDead reports whether a healthy leader would have given a sign of life by now, and this one has not.
 func (r *roundTimer) leaderSeemsDead() bool {
 	round := r.phase.Round
 	leader := r.voters.Leader(round)
-	alive := r.heard.with(r.committee.Position(r.self))
+	alive := r.alive()
 	if r.before != nil {
 		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
 	}

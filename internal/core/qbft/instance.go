@@ -137,42 +137,6 @@ func (i *Instance) Timeout() []Outgoing {
 	return i.settle()
 }
 
-// nextRound returns the next round whose leader is not absent. So a member that sends only garbage, or nothing, costs
-// no round. Members may differ on who is absent: they then meet in the later round, as after any timeout.
-func (i *Instance) nextRound() Round {
-	r := i.round + 1
-	for r < MaxRound && i.Absent(i.committee.Leader(r)) {
-		r++
-	}
-	return r
-}
-
-// Absent reports whether a quorum has voted in a round with no leader, and a member has not or has cheated.
-func (i *Instance) Absent(m Member) bool {
-	return i.QuorumHasVoted() && !i.firstVoters().has(m)
-}
-
-// QuorumHasVoted reports whether the first round has no leader, and a quorum has voted in it, for whatever values.
-func (i *Instance) QuorumHasVoted() bool {
-	return i.committee.Leaderless && i.firstVoters().size() >= i.committee.Quorum()
-}
-
-// Contested reports whether a quorum has voted in a round with no leader, and no value has a quorum yet.
-func (i *Instance) Contested() bool {
-	return i.QuorumHasVoted() && i.log(1).prepares.leading().votes() < i.committee.Quorum()
-}
-
-// LeaderHasFailed reports whether the present round's leader has cheated, or has proposed a value that is invalid for us.
-func (i *Instance) LeaderHasFailed() bool {
-	l := i.log(i.round)
-	if !i.committee.Led(i.round) || l.voted != (Digest{}) {
-		return false
-	}
-	return i.cheats.has(i.committee.Leader(i.round)) || l.proposal != Digest{} && i.valid(l.proposal) == nil
-}
-
-func (i *Instance) firstVoters() memberSet { return i.log(1).prepares.voters &^ i.cheats }
-
 // Phase returns where the instance stands.
 func (i *Instance) Phase() Phase {
 	// A proposal rests on a quorum's reports, and a quorum of Prepares on a proposal, even one that we missed.

@@ -1,0 +1,146 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// farHop is half of the longest round trip between two continents.
+const farHop = 140 * time.Millisecond
+
+// splitSlot is the slot that these tests watch. The one before it lets the members measure their round trips.
+const splitSlot = firstSlot + 1
+
+// newSplitNetwork is a committee of 7 whose heads are split at the wait's end: 3 healthy members against 2.
+// The two members that it returns lead a round and the one after it. The test makes them faulty.
+func newSplitNetwork(t *testing.T, hop time.Duration, round qbft.Round) (*network, [2]*member) {
+	n := newNetwork(t, 7)
+	for _, m := range n.members {
+		m.lag = hop
+	}
+	n.runTo(splitSlot, -step)
+	for k := range qbft.Round(7) {
+		m := n.members[n.leader(splitSlot, round+k)]
+		m.headless = true
+		m.seeHead(byte(k % 2))
+	}
+	return n, [2]*member{n.members[n.leader(splitSlot, round)], n.members[n.leader(splitSlot, round+1)]}
+}
+
+// tamperWith passes some members' messages of consensus through lie, and drops their partials.
+func (n *network) tamperWith(liars [2]*member, lie func(from, to cluster.OperatorID, m *wire.Consensus) (sent bool)) {
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if from != liars[0].Self && from != liars[1].Self {
+			return f
+		}
+		if m, ok := f.(*wire.Consensus); ok && lie(from, to, m) {
+			return f
+		}
+		return nil
+	}
+}
+
+// afterTheWait runs the split slot, and returns how long after the wait's end its duty landed.
+func (n *network) afterTheWait() time.Duration {
+	n.t.Helper()
+	n.runTo(splitSlot+1, -step)
+	into, landed := n.landed[splitSlot]
+	if !landed {
+		n.t.Fatal("the duty was missed")
+	}
+	return into - n.attestationWait
+}
+
+// The first votes, the round change, the proposal, the Prepares, the Commits and the partials make six hops.
+func TestLeadersThatCastNoFirstVoteCostNoRound(t *testing.T) {
+	faults := map[string]func(from, to cluster.OperatorID, m *wire.Consensus) bool{
+		"dead": func(_, _ cluster.OperatorID, _ *wire.Consensus) bool { return false },
+		"garbage": func(_, _ cluster.OperatorID, m *wire.Consensus) bool {
+			m.Message = qbft.Message{Type: qbft.Commit, Round: 1}
+			return true
+		},
+		"caught": func(_, _ cluster.OperatorID, m *wire.Consensus) bool {
+			m.Digest[0]++ // the vote no longer fits its value
+			return m.Round == 1
+		},
+	}
+	for name, lie := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, liars := newSplitNetwork(t, farHop, 2)
+			n.tamperWith(liars, lie)
+			if took, limit := n.afterTheWait(), 6*farHop+2*grace+2*step; took > limit {
+				t.Errorf("the duty landed %v after the wait, want at most %v", took, limit)
+			}
+		})
+	}
+}
+
+func TestOnNearLinksASplitBesideDeadMembersEndsAfterARoundTrip(t *testing.T) {
+	const hop = 10 * time.Millisecond
+	n, dead := newSplitNetwork(t, hop, 4)
+	n.kill(dead[0].Self)
+	n.kill(dead[1].Self)
+	if took, limit := n.afterTheWait(), 7*hop+grace; took > limit {
+		t.Errorf("the duty landed %v after the wait, want at most %v", took, limit)
+	}
+}
+
+// With these links the worst case cannot fit, but an honest leader's round must.
+func TestOnSlowLinksTheRoundsAreAsLongAsTheyNeed(t *testing.T) {
+	const hop = 300 * time.Millisecond
+	n, dead := newSplitNetwork(t, hop, 4)
+	n.kill(dead[0].Self)
+	n.kill(dead[1].Self)
+	if took, limit := n.afterTheWait(), 6*hop+grace; took > limit {
+		t.Errorf("the duty landed %v after the wait, want at most %v", took, limit)
+	}
+}
+
+func TestALeaderThatProposesAnInvalidValueIsLeftAtOnce(t *testing.T) {
+	const hop = 10 * time.Millisecond
+	n, liars := newSplitNetwork(t, hop, 2)
+	n.tamperWith(liars, func(_, _ cluster.OperatorID, m *wire.Consensus) bool {
+		if m.Type == qbft.Propose {
+			m.Value = duty.Attestation{Slot: splitSlot + 1}.Bytes()
+		}
+		return true
+	})
+	if took, limit := n.afterTheWait(), 10*hop+grace; took > limit {
+		t.Errorf("the duty landed %v after the wait, want at most %v", took, limit)
+	}
+}
+
+// The liars cast first votes, so that they keep their turns, and claim to be next door.
+// Each then sends its proposal to all healthy members but one, at every moment of its round in turn.
+// They lead first, or just after an honest leader whose round must therefore not be lost.
+func TestTwoLyingLeadersOfSevenCannotUseUpTheSlotOnFarLinks(t *testing.T) {
+	for _, round := range []qbft.Round{2, 3} {
+		for delay := farHop; delay <= 3*farHop; delay += 7 * step {
+			t.Run(fmt.Sprint("from round ", round, " after ", delay), func(t *testing.T) {
+				t.Parallel()
+				n, liars := newSplitNetwork(t, farHop, round)
+				spared := n.leader(splitSlot, round+2)
+				n.tamperWith(liars, func(from, to cluster.OperatorID, m *wire.Consensus) bool {
+					for place := range m.Delays {
+						m.Delays[place] = -wire.DelayOf(n.now, n.now.Add(farHop))
+					}
+					if m.Type == qbft.Propose && to != spared {
+						late := engine.Received{From: from, Frame: wire.Encode(n.now, m)}
+						at := n.now.Add(delay)
+						n.delayed[at] = append(n.delayed[at], func() { n.post(to, late) })
+					}
+					return m.Round == 1 && m.Type == qbft.Prepare
+				})
+				n.afterTheWait()
+			})
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package qbft
+
+// This file has what a first round with no leader shows about the later rounds' leaders.
+// None of it bears on safety: a member may enter any later round at any time.
+
+// nextRound returns the next round whose leader is not absent. So a member that sends only garbage, or nothing,
+// costs no round. Members may differ on who is absent. They then meet in the later round, as after any timeout.
+func (i *Instance) nextRound() Round {
+	r := i.round + 1
+	for r < MaxRound && i.Absent(i.committee.Leader(r)) {
+		r++
+	}
+	return r
+}
+
+// Absent reports whether a quorum has voted in a round with no leader, while a member has not voted or has cheated.
+func (i *Instance) Absent(m Member) bool {
+	return i.quorumHasVoted() && !i.firstVoters().has(m)
+}
+
+// Contested reports whether a quorum has voted in a round with no leader, and no value has a quorum's votes yet.
+func (i *Instance) Contested() bool {
+	return i.quorumHasVoted() && i.log(1).prepares.leading().votes() < i.committee.Quorum()
+}
+
+// LeaderHasFailed reports whether we have no proposal to vote for in the present round, and can expect none:
+// the leader has cheated, or has proposed a value that is invalid for us.
+func (i *Instance) LeaderHasFailed() bool {
+	l := i.log(i.round)
+	if !i.committee.Led(i.round) || l.voted != (Digest{}) {
+		return false
+	}
+	proposedInvalid := l.proposal != Digest{} && i.valid(l.proposal) == nil
+	return proposedInvalid || i.cheats.has(i.committee.Leader(i.round))
+}
+
+func (i *Instance) quorumHasVoted() bool {
+	return i.committee.Leaderless && i.firstVoters().size() >= i.committee.Quorum()
+}
+
+func (i *Instance) firstVoters() memberSet { return i.log(1).prepares.voters &^ i.cheats }
