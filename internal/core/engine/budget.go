@@ -13,7 +13,7 @@ import (
 //
 //	the first votes                                          1 hop
 //	each faulty leader: the round change, and its round      1 + 2.25 hops
-//	the honest leader: the round change, and finish          1 + 4 hops
+//	the honest leader: the round change, and its finish      1 + 4 hops
 //
 // The timers allow for the longest hop with which that fits, or for the measured hop if the links are slower.
 // A shorter measured hop would not do: Byzantine members can claim to be near, and then withhold their votes.
@@ -29,27 +29,36 @@ func budgetOf(chain *duty.Chain, p pace, voters *qbft.Committee, trip time.Durat
 	b := budget{pace: p, voters: voters, trip: trip, grace: chain.Span(duty.Grace)}
 	f := time.Duration(voters.F())
 	forHops := p.due.Sub(p.ready) - (f+2)*b.grace
-	quarterHops := 4 + f*13 + 20
+	quarterHops := 4 + 13*f + 20 // the table above
 	b.hop = max(4*forHops/quarterHops, trip/2)
 	return b
 }
 
-// faultyLeft returns how many faulty leaders can still come in a row, from a round with a leader on.
-func (b budget) faultyLeft(r qbft.Round) int {
-	led := int(r)
-	if b.voters.Leaderless {
-		led--
-	}
-	return max(0, b.voters.F()+1-led)
+// shortestRound is the usual length of a round when the duty has opened as late as it may.
+func (b budget) shortestRound() time.Duration {
+	return b.due.Sub(b.ready) / time.Duration(b.voters.F()+2)
+}
+
+// usualRound is how long we wait for a leader from some moment on, if the worst case leaves time for that.
+// It is a quarter of the duty's time at most.
+func (b budget) usualRound(from time.Time) time.Duration {
+	portion := b.due.Sub(from) / time.Duration(b.voters.F()+2)
+	return min(max(portion, b.shortestRound()), b.due.Sub(b.opens)/4)
 }
 
 // finish is the time from an honest leader's round getting underway to the signature:
 // a hop each for the proposal, the Prepares, the Commits and the partials.
 func (b budget) finish() time.Duration { return 4*b.hop + b.grace }
 
+// firstRoundEnd returns when we stop waiting for a first round that we began at from, and that is not contested.
+// That round cannot have failed before the last healthy member has voted.
+func (b budget) firstRoundEnd(from time.Time) time.Time {
+	return later(from, b.ready).Add(b.shortestRound() * 2 / 3)
+}
+
 // splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and has not agreed.
-// Every healthy member has voted when the wait for the block ends. Its vote gets twice the time that a quorum's take,
-// if that is under a hop.
+// Every healthy member has voted when the wait for the block ends, so its vote is here a hop later.
+// On near links a measured round trip will do, which is twice the time that a quorum's votes take.
 func (b budget) splitEnd(from time.Time) time.Time {
 	wait := b.hop
 	if b.trip > 0 {
@@ -60,18 +69,19 @@ func (b budget) splitEnd(from time.Time) time.Time {
 
 // share returns how long a round that got underway at from can last, and leave as much for each later faulty leader.
 func (b budget) share(r qbft.Round, from time.Time) time.Duration {
-	faulty := time.Duration(b.faultyLeft(r))
-	if faulty == 0 {
-		return b.longestRound()
+	faultyLeft := b.voters.F() + 2 - int(r) // round 2 has the first leader
+	if faultyLeft <= 0 {
+		return b.due.Sub(from)
 	}
-	return (b.due.Sub(from)-b.finish())/faulty - b.hop
+	roundChange := b.hop
+	return (b.due.Sub(from)-b.finish())/time.Duration(faultyLeft) - roundChange
 }
 
 // proposalEnd returns when we stop waiting for the proposal of a round that got underway at from.
 // The proposal takes one hop. Half a hop more is for a leader whose round got underway later than ours.
 func (b budget) proposalEnd(r qbft.Round, from time.Time) time.Time {
-	usual := b.roundEnd(b.voters, r, from).Sub(from)
-	spared := min(usual, b.share(r, from)-b.hop)
+	votes := b.hop
+	spared := min(b.usualRound(from), b.share(r, from)-votes)
 	return from.Add(max(spared, b.hop*3/2+b.grace))
 }
 
@@ -80,7 +90,7 @@ func (b budget) proposalEnd(r qbft.Round, from time.Time) time.Time {
 // But the round keeps to its share. Otherwise each Byzantine leader could double its round,
 // by proposing at the last moment to some members only.
 func (b budget) votesEnd(r qbft.Round, underway, proposed time.Time) time.Time {
-	wanted := proposed.Add(max(2*b.hop+b.grace, b.roundEnd(b.voters, r, proposed).Sub(proposed)))
+	wanted := proposed.Add(max(2*b.hop+b.grace, b.usualRound(proposed)))
 	least := b.hop*9/4 + b.grace
 	return earlier(wanted, underway.Add(max(least, b.share(r, underway))))
 }
@@ -88,7 +98,7 @@ func (b budget) votesEnd(r qbft.Round, underway, proposed time.Time) time.Time {
 // reportWait returns how long a leader that has a quorum of reports can wait for more, without losing its round.
 func (b budget) reportWait(r qbft.Round, from time.Time) time.Duration {
 	spare := b.votesEnd(r, from, from).Sub(from) - b.trip - b.grace
-	return min(spare, b.shortestRound(b.voters)/3)
+	return min(spare, b.shortestRound()/3)
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -7,7 +7,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// roundTimer is QBFT's timeout. It limits the leader's time, and every member runs it.
+// roundTimer is QBFT's timeout, for a kind whose first round has no leader. The budget has its lengths.
+// It limits the leader's time, and every member runs it.
 // When the timer expires, the leader has had its chance, and consensus asks for the next round and its leader.
 // The timer starts afresh for each new phase: when a round gets underway, and when its leader has proposed.
 type roundTimer struct {
@@ -40,49 +41,50 @@ func (r *roundTimer) budget() budget {
 func (r *roundTimer) expiry() time.Time {
 	b := r.budget()
 	round := r.phase.Round
-	if !r.voters.Led(round) {
+	if round == 1 {
 		return r.firstRoundExpiry(b)
 	}
 	end := b.proposalEnd(round, r.phaseStart)
 	switch {
+	case round == qbft.MaxRound:
+		return r.pace.due
+	case !r.phase.Underway:
+		return end // to ask for the round again
 	case r.phase.Proposed:
 		return b.votesEnd(round, r.roundStart, r.phaseStart)
-	case r.phase.Underway && r.voters.Leaderless && r.consensus.LeaderHasFailed():
+	case r.consensus.Progress().Hopeless:
 		return r.phaseStart
-	case r.phase.Underway && r.leaderSeemsDead():
-		// This shortens only our own wait, and never changes who leads.
+	case r.leaderSeemsDead():
 		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)
 	}
 	return end
 }
 
-// firstRoundExpiry returns when the timer of a round with no leader expires.
+// firstRoundExpiry returns when the timer of the round with no leader expires.
+// Consensus leaves that round with no timer, once no value can win it.
 func (r *roundTimer) firstRoundExpiry(b budget) time.Time {
-	if r.consensus.Contested() {
+	switch {
+	case r.consensus.Contested():
 		return b.splitEnd(r.phaseStart)
-	}
-	end := b.roundEnd(r.voters, 1, r.phaseStart)
-	if r.alive().size() < r.voters.Quorum() {
+	case r.alive().size() < r.voters.Quorum():
 		// The healthy members make a quorum, and we have not heard one.
 		// So the links are slow, and a later round would fare no better.
-		return end.Add(b.shortestRound(r.voters))
+		return b.firstRoundEnd(r.phaseStart).Add(b.shortestRound())
 	}
-	return end
+	return b.firstRoundEnd(r.phaseStart)
 }
 
 // alive returns the members that have given a sign of life in this task, ourselves too.
 func (r *roundTimer) alive() placeSet { return r.heard.with(r.committee.Position(r.self)) }
 
-// leaderSeemsDead reports whether a healthy leader would have given a sign of life by now, and this one has not.
+// leaderSeemsDead reports whether the leader has given no sign of life in this duty, or has left out its first vote.
 func (r *roundTimer) leaderSeemsDead() bool {
-	round := r.phase.Round
-	leader := r.voters.Leader(round)
+	leader := r.voters.Leader(r.phase.Round)
 	alive := r.alive()
 	if r.before != nil {
-		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
+		alive |= r.before.heard // a member that sent its selection is alive too
 	}
-	healthyLeaderHasSpoken := round > 1 || r.before != nil
-	return healthyLeaderHasSpoken && !alive.has(int(leader)) || r.consensus.Absent(leader)
+	return !alive.has(int(leader)) || r.consensus.Absent(leader)
 }
 
 // pace is the time that an instance has.
@@ -104,34 +106,15 @@ func paceOf(cfg Config, id wire.Instance) pace {
 	return pace{opens, opens.Add(wait), due}
 }
 
-func (p pace) shortestRound(c *qbft.Committee) time.Duration {
-	return p.due.Sub(p.ready) / time.Duration(c.F()+2)
-}
-
-func (p pace) longestRound() time.Duration { return p.due.Sub(p.opens) / 4 }
-
-// roundEnd returns when the round timer expires for a round that gets underway at from.
-// The timer leaves room for f faulty leaders, an honest one and the partials,
-// even if the duty opened as late as it may.
-func (p pace) roundEnd(c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
-	shortest := p.shortestRound(c)
-	if !c.Led(r) {
-		// A round with no leader cannot have failed before the last healthy member has voted.
-		// A split vote ends the round sooner.
-		if from.Before(p.ready) {
-			from = p.ready
-		}
-		return from.Add(shortest * 2 / 3)
-	}
-	portion := p.due.Sub(from) / time.Duration(c.F()+2)
-	return from.Add(min(max(portion, shortest), p.longestRound()))
-}
-
 // RoundEnd returns when an honest member's round timer expires, for a round that gets underway at from.
 // trip is that member's round trip to a quorum, or zero. For a round with no leader, RoundEnd takes it to be contested.
 func RoundEnd(
 	cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time, trip time.Duration,
 ) time.Time {
+	if !c.Leaderless {
+		const shortestTrip = 1 // a member that has measured longer round trips waits longer
+		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, shortestTrip, 2))
+	}
 	b := budgetOf(cfg.Chain, paceOf(cfg, id), c, trip)
 	if !c.Led(r) {
 		return b.splitEnd(from)

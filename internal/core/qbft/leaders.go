@@ -23,17 +23,6 @@ func (i *Instance) Contested() bool {
 	return i.quorumHasVoted() && i.log(1).prepares.leading().votes() < i.committee.Quorum()
 }
 
-// LeaderHasFailed reports whether we have no proposal to vote for in the present round, and can expect none:
-// the leader has cheated, or has proposed a value that is invalid for us.
-func (i *Instance) LeaderHasFailed() bool {
-	l := i.log(i.round)
-	if !i.committee.Led(i.round) || l.voted != (Digest{}) {
-		return false
-	}
-	proposedInvalid := l.proposal != Digest{} && i.valid(l.proposal) == nil
-	return proposedInvalid || i.cheats.has(i.committee.Leader(i.round))
-}
-
 func (i *Instance) quorumHasVoted() bool {
 	return i.committee.Leaderless && i.firstVoters().size() >= i.committee.Quorum()
 }

@@ -120,7 +120,7 @@ func (i *Instance) ownChoice(l *roundLog, own []byte) Digest {
 	if len(own) == 0 {
 		return Digest{}
 	}
-	digest := i.judge.Digest(own)
+	digest := DigestOf(own)
 	i.learn(digest, own)
 	return digest
 }

@@ -147,10 +147,10 @@ func (e *Envelope) Reveals(b *BidBlock) error {
 		return fmt.Errorf("envelope: %w", err)
 	}
 	return cmp.Or(
-		differs("envelope's block", Root(envelope.BeaconBlockRoot), b.header.Root()),
-		differs("envelope's parent block", Root(envelope.ParentBeaconBlockRoot), b.header.ParentRoot),
+		differs("envelope's block", Root(envelope.BeaconBlockRoot), b.outline.header.Root()),
+		differs("envelope's parent block", Root(envelope.ParentBeaconBlockRoot), b.outline.header.ParentRoot),
 		differs("envelope's builder", envelope.BuilderIndex, bid.BuilderIndex),
-		differs("payload's slot", e.digest.Slot, b.header.Slot),
+		differs("payload's slot", e.digest.Slot, b.outline.header.Slot),
 		differs("payload's hash", envelope.Payload.BlockHash, bid.BlockHash),
 		differs("payload's parent hash", envelope.Payload.ParentHash, bid.ParentBlockHash),
 		differs("payload's gas limit", envelope.Payload.GasLimit, bid.GasLimit),

@@ -49,10 +49,31 @@ type statement struct {
 // ballot is how far a statement got.
 type ballot struct {
 	statement
-	signers   [2][]cluster.OperatorID // by generation: who released a partial, Byzantine members aside
-	forgetful []cluster.OperatorID    // those that had promised a signing limit, and had an older vault since
-	onChain   bool
-	released  map[cluster.OperatorID]time.Duration // when each signer first released its partial
+	signers map[signer]release // who released a partial, Byzantine members aside
+	onChain bool
+}
+
+// signer is a member of one generation. An operator that stays through a resharing is two signers.
+type signer struct {
+	generation int
+	id         cluster.OperatorID
+}
+
+// release is how a signer's partial first left it.
+type release struct {
+	at        time.Duration
+	forgetful bool // the signer had promised a signing limit, and had an older vault since
+}
+
+// signersOf returns the signers of one generation, in the order of their ids.
+func (b *ballot) signersOf(generation int) (ids []cluster.OperatorID) {
+	for s := range b.signers {
+		if s.generation == generation {
+			ids = append(ids, s.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // signerState is how an honest signer stood when it made a partial.
@@ -71,7 +92,7 @@ func newEvidence() evidence {
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 	key := statement{v, m}
 	if e.ballotFor[key] == nil {
-		e.ballotFor[key] = &ballot{released: map[cluster.OperatorID]time.Duration{}, statement: key}
+		e.ballotFor[key] = &ballot{statement: key, signers: map[signer]release{}}
 		e.ballots = append(e.ballots, e.ballotFor[key])
 	}
 	return e.ballotFor[key]
@@ -82,7 +103,13 @@ func (p *process) observeDecision(requests []slashing.SignRequest) {
 	for _, r := range requests {
 		c := p.committeeOf(r.Duty)
 		p.log("operator %d: decides for validator %d on %v", p.id, r.Duty.Validator, described{r.Message})
-		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, r.Message})
+		decided := r.Message
+		if preferences, ok := decided.(duty.ProposerPreferences); ok {
+			// A member on another branch signs for that branch, as the specification has it. All else must be the same.
+			preferences.DependentRoot = duty.Root{}
+			decided = preferences
+		}
+		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, decided})
 	}
 }
 
@@ -160,9 +187,13 @@ func reasonOf(err error) string {
 func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
 	switch k {
 	case duty.KindRandaoReveal, duty.KindProposal:
-		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.ProposalDeadlineMS()))
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).ProposalDeadline))
 	case duty.KindAttestation, duty.KindSyncMessage:
-		return origin.Add(s.world.Start(slot) + milliseconds(s.plan.DeadlineMS))
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).Deadline))
+	case duty.KindEnvelope:
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).PayloadDeadline))
+	case duty.KindPayloadAttestation:
+		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).PayloadAttestationDeadline))
 	}
 	return origin.Add(s.world.Start(slot + 1))
 }
@@ -195,12 +226,11 @@ func (p *process) observeRelease(f *wire.Partials) {
 		if offence := p.volume.signed.Hear(v.Index, f.Message); offence != "" {
 			p.violate(DoublePartial, "operator %d lost no disk, yet released a %s: validator %d's %v", p.id, offence, v.Index, described{f.Message})
 		}
-		if b := p.ballot(v.Index, f.Message); !slices.Contains(b.signers[v.Generation], p.id) {
+		b := p.ballot(v.Index, f.Message)
+		us := signer{int(v.Generation), p.id}
+		if _, released := b.signers[us]; !released {
 			p.log("operator %d: releases for validator %d %v", p.id, v.Index, described{f.Message})
-			b.released[p.id] = p.now
-			if b.signers[v.Generation] = append(b.signers[v.Generation], p.id); made.forgetful {
-				b.forgetful = append(b.forgetful, p.id)
-			}
+			b.signers[us] = release{at: p.now, forgetful: made.forgetful}
 		}
 	}
 }
@@ -236,7 +266,7 @@ func (s *simulation) observeSubmission(done duty.Signed) {
 		}
 	}
 	if block, proposes := m.(duty.Header); proposes {
-		s.importBlock(block)
+		s.importBlock(block, done.Value)
 	}
 }
 
@@ -246,8 +276,8 @@ type described struct{ duty.Message }
 func (d described) String() string {
 	switch m := d.Message.(type) {
 	case duty.Attestation:
-		return fmt.Sprintf("vote %.10s (slot %d, head %.10s, source %d, target %d at %.10s)",
-			m.Root(), m.Slot, m.Head, m.Source.Epoch, m.Target.Epoch, m.Target.Root)
+		return fmt.Sprintf("vote %.10s (slot %d, head %.10s, index %d, source %d, target %d at %.10s)",
+			m.Root(), m.Slot, m.Head, m.Index, m.Source.Epoch, m.Target.Epoch, m.Target.Root)
 	case duty.Header:
 		return fmt.Sprintf("block %.10s (slot %d)", m.Root(), m.Slot)
 	case duty.Aggregate, duty.Contribution:

@@ -102,12 +102,6 @@ func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
 	}
 }
 
-// In this seed the epoch's first block comes just after two members have stopped waiting for it. A liar then leads.
-func TestABlockThatComesAfterTheWaitStillCounts(t *testing.T) {
-	t.Parallel()
-	reportViolations(t, Run(firstTargetSeed+5785, nil))
-}
-
 func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, firstEthereumSeed, 10, 1)
@@ -129,25 +123,11 @@ func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	}
 }
 
-// In this seed two members decide in an epoch's second slot, a moment before their nodes repeat the source that their
-// plans wait for. The signer once refused, and was never asked again.
-func TestAPlanThatComesAfterTheDecisionStillCounts(t *testing.T) {
-	t.Parallel()
-	reportViolations(t, Run(firstFinalitySeed+304, nil))
-}
-
-// In this seed a member restarts, and the next block is an epoch's first. Only that member has the block in time.
-// The member once refused the others' target, since no event had named the block before.
-func TestAMemberThatHasSeenNoBlockSinceItsStartKnowsTheHeadBefore(t *testing.T) {
-	t.Parallel()
-	reportViolations(t, Run(firstFinalitySeed+6081, nil))
-}
-
 func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed, firstUptimeSeed,
+		firstFinalitySeed, firstUptimeSeed, firstGloasSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
@@ -185,36 +165,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// In an epoch's first slot, the three healthy members have three heads: the slot's block, its parent, and an orphan.
-func TestThreeHeadsInAnEpochsFirstSlot(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, 6_405_517_529, 1, 1)
-}
-
-// Three Byzantine successors sign a wrong source by themselves. The judge once blamed the former members.
-func TestAVoteIsHeldAgainstTheGenerationThatSignedIt(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, 2_233_439_229, 1, 1)
-}
-
-// A node on a member's machine falls silent while that machine's clock is far ahead, and keeps its veto afterwards.
-func TestASilentNodeOnAMachineWithAWrongClockCountsAsAWrongClock(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, 3_734_772_404, 1, 1)
-}
-
-// Two snapshots of 3.3 s are resumed near an epoch's edge. Their clocks are put right while the processes sleep.
-func TestASnapshotsClockThatIsPutRightBeforeTheEdgeCostsNoEpoch(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, 8_000_000_420, 1, 1)
-}
-
-// Three snapshots of 5.9 s are resumed after a slot's deadline, and sign the bait that all their nodes then offer.
-func TestSeedsThatSignBaitAfterTheDeadline(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, 8_462_882_762, 1, 1)
-}
-
 // In these seeds a snapshot is resumed with its old time. The first two are away for under two seconds, and once planned an epoch twice.
 // The other two are asked for a signing limit at once, and once gave one that was too low.
 func TestSnapshotsThatOnceWentUnnoticed(t *testing.T) {
@@ -232,12 +182,6 @@ func TestTheWaitRunsFromTheNodesSecondHoweverFarAheadWeAre(t *testing.T) {
 	}
 }
 
-// A wrong clock is put right 19 ms before a start would fall in the next epoch.
-func TestAClockThatIsPutRightJustInTimeCostsNoEpoch(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, firstFinalitySeed+5532, 1, 1)
-}
-
 func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
 	t.Parallel()
 	total := runSeeds(t, firstUptimeSeed, 1, 1)
@@ -253,5 +197,49 @@ func TestSeedsThatTheClockOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{9001, 174, 3091} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
+	}
+}
+
+// Each of these seeds once showed one fault, of the product or of the judge.
+func TestSeedsThatEachShowedOneFault(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		// The epoch's first block comes just after two members have stopped waiting for it. A liar then leads.
+		"a block that comes after the wait still counts": firstTargetSeed + 5785,
+
+		// Two members decide in an epoch's second slot, a moment before their nodes repeat the source that their plans
+		// wait for. The signer once refused, and was never asked again.
+		"a plan that comes after the decision still counts": firstFinalitySeed + 304,
+
+		// A member restarts, and the next block is an epoch's first. Only that member has the block in time.
+		// The member once refused the others' target, since no event had named the block before.
+		"a member that has seen no block since its start knows the head before": firstFinalitySeed + 6081,
+
+		// The three healthy members have the slot's block, its parent, and an orphan.
+		"three heads in an epoch's first slot": 6_405_517_529,
+
+		// Two members of seven are misled, and the others' heads are split three against two.
+		// One member once left the first round without a vote, and the reports then proved neither head.
+		"a member that joins after the split still votes": 7_000_005_288,
+
+		// Three Byzantine successors sign a wrong source by themselves. The judge once blamed the former members.
+		"a vote is held against the generation that signed it": 2_233_439_229,
+
+		// A node on a member's machine falls silent while that machine's clock is far ahead, and keeps its veto.
+		"a silent node on a machine with a wrong clock counts as a wrong clock": 3_734_772_404,
+
+		// Two snapshots of 3.3 s are resumed near an epoch's edge. Their clocks are put right while they sleep.
+		"a snapshot's clock that is put right before the edge costs no epoch": 8_000_000_420,
+
+		// Three snapshots of 5.9 s are resumed after a slot's deadline, and sign the bait that all their nodes offer.
+		"snapshots sign bait after the deadline": 8_462_882_762,
+
+		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
+		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reportViolations(t, Run(seed, nil))
+		})
 	}
 }

@@ -1,0 +1,137 @@
+package duty
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+)
+
+const (
+	// bidNode is the bid's place in the tree of a Gloas body, which is a progressive container.
+	// Node 4 is the RANDAO reveal, and node 5 is all other fields.
+	bidNode = 714
+	// maxBid leaves room for over 300 blobs, and keeps an outline well within a frame.
+	maxBid = 16 << 10
+)
+
+// gloasBodyFields is node 3 of that tree: a bit for each of the body's 13 fields.
+var gloasBodyFields = Root{0xff, 0x1f}
+
+// BidOutline stands for a Gloas block in consensus. It holds the whole bid.
+// As in a BlockOutline, the body's root is computed from the fields that the members check.
+type BidOutline struct {
+	fields  bidOutlineFields
+	bid     *gloas.ExecutionPayloadBid
+	header  Header
+	encoded []byte
+}
+
+// bidOutlineFields is an outline's encoding, between its form and its bid's SSZ.
+type bidOutlineFields struct {
+	Slot       Slot
+	Proposer   ValidatorIndex
+	ParentRoot Root
+	StateRoot  Root
+
+	RandaoReveal tbls.Signature
+	BidBranch    [7]Root // up to node 5
+
+	Size   uint32   // of the bulk
+	Digest [32]byte // the bulk's SHA-256
+}
+
+func newBidOutline(b *gloas.BeaconBlock, bulk []byte) (*BidOutline, error) {
+	fields := bidOutlineFields{
+		Slot:         Slot(b.Slot),
+		Proposer:     ValidatorIndex(b.ProposerIndex),
+		ParentRoot:   Root(b.ParentRoot),
+		StateRoot:    Root(b.StateRoot),
+		RandaoReveal: tbls.Signature(b.Body.RANDAOReveal),
+		Size:         uint32(len(bulk)),
+		Digest:       sha256.Sum256(bulk),
+	}
+	tree, err := treeOf(b.Body)
+	if err != nil {
+		return nil, err
+	}
+	if err := readBranch(tree, bidNode, fields.BidBranch[:]); err != nil {
+		return nil, err
+	}
+	encoded := must(binary.Append([]byte{bidOutlineForm}, binary.LittleEndian, fields))
+	encoded, err = b.Body.SignedExecutionPayloadBid.Message.MarshalSSZTo(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return parseBidOutline(encoded)
+}
+
+func parseBidOutline(encoded []byte) (*BidOutline, error) {
+	o := &BidOutline{bid: new(gloas.ExecutionPayloadBid), encoded: encoded}
+	read, err := binary.Decode(encoded[1:], binary.LittleEndian, &o.fields)
+	if err != nil {
+		return nil, errors.New("a block's outline is cut short")
+	}
+	bid := encoded[1+read:]
+	if len(bid) > maxBid {
+		return nil, fmt.Errorf("the bid takes %d bytes, and we take %d", len(bid), maxBid)
+	}
+	if err := o.bid.UnmarshalSSZ(bid); err != nil {
+		return nil, fmt.Errorf("bid: %w", err)
+	}
+	bidRoot, err := o.bid.HashTreeRoot()
+	if err != nil {
+		return nil, fmt.Errorf("bid: %w", err)
+	}
+	f := o.fields
+	allFields := merkle(revealRoot(f.RandaoReveal), climb(bidRoot, bidNode, f.BidBranch[:]))
+	o.header = Header{f.Slot, f.Proposer, f.ParentRoot, f.StateRoot, merkle(allFields, gloasBodyFields)}
+	return o, nil
+}
+
+// Bid returns the block's bid, which must not be changed.
+func (o *BidOutline) Bid() *gloas.ExecutionPayloadBid { return o.bid }
+
+// SelfBuilt reports whether the proposer itself owes the block's envelope.
+func (o *BidOutline) SelfBuilt() bool { return o.bid.BuilderIndex == SelfBuild }
+
+// Message implements Value.
+func (o *BidOutline) Message() Message { return o.header }
+
+// Bytes implements Value.
+func (o *BidOutline) Bytes() []byte { return o.encoded }
+
+// BulkSize implements Outline.
+func (o *BidOutline) BulkSize() int { return int(o.fields.Size) }
+
+// Fits implements Value.
+func (o *BidOutline) Fits(v View) error {
+	return cmp.Or(
+		differs("fork", Gloas, v.Fork),
+		differs("slot", o.header.Slot, v.Slot),
+		differs("proposer", o.header.Proposer, v.Proposer),
+		differs("RANDAO reveal", o.fields.RandaoReveal, v.RandaoReveal),
+		differs("bid's slot", Slot(o.bid.Slot), o.header.Slot),
+		differs("bid's parent", Root(o.bid.ParentBlockRoot), o.header.ParentRoot),
+		o.checkPayment(v),
+	)
+}
+
+// checkPayment returns why the bid does not pay the pool. The chain pays a builder's bid to the bid's fee recipient.
+// A self-built block pays its payload's recipient, which only the envelope shows.
+func (o *BidOutline) checkPayment(v View) error {
+	switch {
+	case !o.SelfBuilt() && !v.Builder:
+		return errors.New("the block has a builder's bid, and we use no builder")
+	case !o.SelfBuilt():
+		return differs("fee recipient", Address(o.bid.FeeRecipient), v.FeeRecipient)
+	case o.bid.Value != 0:
+		return errors.New("the block is self-built, and its bid has a value")
+	}
+	return nil
+}
