@@ -118,29 +118,42 @@ func TestALeaderThatProposesAnInvalidValueIsLeftAtOnce(t *testing.T) {
 	}
 }
 
-// The liars cast first votes, so that they keep their turns, and claim to be next door.
-// Each then sends its proposal to all healthy members but one, at every moment of its round in turn.
-// They lead first, or just after an honest leader whose round must therefore not be lost.
+// proposeLate has liars cast first votes, so that they keep their turns, and claim to be next door.
+// As leaders they send their proposals with a delay, and to all members but one.
+func (n *network) proposeLate(liars [2]*member, delay time.Duration, leftOut cluster.OperatorID) {
+	n.tamperWith(liars, func(from, to cluster.OperatorID, m *wire.Consensus) bool {
+		for place := range m.Delays {
+			m.Delays[place] = -wire.DelayOf(n.now, n.now.Add(n.members[from].lag))
+		}
+		if m.Type == qbft.Propose && to != leftOut {
+			late := engine.Received{From: from, Frame: wire.Encode(n.now, m)}
+			at := n.now.Add(delay)
+			n.delayed[at] = append(n.delayed[at], func() { n.post(to, late) })
+		}
+		return m.Round == 1 && m.Type == qbft.Prepare
+	})
+}
+
+// The liars try every moment of their rounds. They lead first, or just after an honest leader.
+// That leader's round must then not be lost.
 func TestTwoLyingLeadersOfSevenCannotUseUpTheSlotOnFarLinks(t *testing.T) {
 	for _, round := range []qbft.Round{2, 3} {
 		for delay := farHop; delay <= 3*farHop; delay += 7 * step {
 			t.Run(fmt.Sprint("from round ", round, " after ", delay), func(t *testing.T) {
 				t.Parallel()
 				n, liars := newSplitNetwork(t, farHop, round)
-				spared := n.leader(splitSlot, round+2)
-				n.tamperWith(liars, func(from, to cluster.OperatorID, m *wire.Consensus) bool {
-					for place := range m.Delays {
-						m.Delays[place] = -wire.DelayOf(n.now, n.now.Add(farHop))
-					}
-					if m.Type == qbft.Propose && to != spared {
-						late := engine.Received{From: from, Frame: wire.Encode(n.now, m)}
-						at := n.now.Add(delay)
-						n.delayed[at] = append(n.delayed[at], func() { n.post(to, late) })
-					}
-					return m.Round == 1 && m.Type == qbft.Prepare
-				})
+				n.proposeLate(liars, delay, n.leader(splitSlot, round+2))
 				n.afterTheWait()
 			})
 		}
 	}
+}
+
+// With the liars, a quorum is near. Without them, it takes a member that is far.
+func TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds(t *testing.T) {
+	n, liars := newSplitNetwork(t, step, 2)
+	far := n.members[n.leader(splitSlot, 4)]
+	far.lag = farHop
+	n.proposeLate(liars, 2*farHop, far.Self)
+	n.afterTheWait()
 }

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,10 @@ func TestAnHonestLeaderSettlesAnySplitOfAnEpochsFirstSlot(t *testing.T) {
 				n.runTo(s+1, -step)
 				if into, landed := n.landed[s]; !landed || into > n.attestationWait+200*time.Millisecond {
 					t.Errorf("landed: %v, after %v; want that before any round's timer", landed, into)
+				}
+				holders := len(slices.DeleteFunc(slices.Clone(behind), func(short duty.Slot) bool { return short > 0 }))
+				if head := n.votes[s].Head; holders > f && head != blockOf(s) {
+					t.Errorf("%d members have the block, but the head %v landed", holders, head)
 				}
 			})
 		}
