@@ -192,7 +192,11 @@ func (a *adversary) stallUntil(p *plot, r qbft.Round) time.Time {
 	if began.IsZero() {
 		began = a.now
 	}
-	return a.lastMoment(p, a.roundEnd(p, r, began))
+	end := a.roundEnd(p, r, began)
+	if !p.voters.Led(r) {
+		end = end.Add(-a.quorumTrip(p) / 2) // a first vote that came too late would cost us our turn to lead
+	}
+	return a.lastMoment(p, end)
 }
 
 func (a *adversary) bendPartials(p *plot, to []qbft.Member, m duty.Message) {
@@ -217,15 +221,15 @@ func (p *plot) among(to, favoured []qbft.Member) []qbft.Member {
 }
 
 func (a *adversary) roundEnd(p *plot, r qbft.Round, began time.Time) time.Time {
-	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began)
+	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began, a.quorumTrip(p))
 }
 
 func (a *adversary) due(p *plot) time.Time {
 	return a.Chain.DueAt(duty.Duty{Kind: p.id.Kind, Slot: p.id.Slot})
 }
 
-// lastMoment returns when to send what must arrive by end. The links' delays are not
-// known, so the margin varies: at times a message is just in time for some members only.
+// lastMoment returns when to send what must arrive by end. The members' timers
+// differ, so the margin varies: at times a message is just in time for some members only.
 func (a *adversary) lastMoment(p *plot, end time.Time) time.Time {
 	margin := a.roundEnd(p, 2, end).Sub(end) / time.Duration(4<<a.gangRandom(p.id, "margin").IntN(4))
 	due := a.due(p)

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// budget shares out an instance's time among its rounds. It counts in hops: a hop is one message's way to a quorum.
+//
+// The worst case is a split at the wait's end, then f leaders that each use up their time, and then an honest leader:
+//
+//	the first votes                                          1 hop
+//	each faulty leader: the round change, and its round      1 + 2.25 hops
+//	the honest leader: the round change, and its finish      1 + 4 hops
+//
+// The timers allow for the longest hop with which that fits, or for the measured hop if the links are slower.
+// A shorter measured hop would not do: Byzantine members can claim to be near, and then withhold their votes.
+type budget struct {
+	pace
+	voters *qbft.Committee
+	trip   time.Duration // the round trip to a quorum, or zero if that has not been measured
+	hop    time.Duration // what the timers allow for
+	grace  time.Duration // for work that is no hop: a beacon node's answer, an fsync, a pairing
+}
+
+func budgetOf(chain *duty.Chain, p pace, voters *qbft.Committee, trip time.Duration) budget {
+	b := budget{pace: p, voters: voters, trip: trip, grace: chain.Span(duty.Grace)}
+	f := time.Duration(voters.F())
+	forHops := p.due.Sub(p.ready) - (f+2)*b.grace
+	quarterHops := 4 + 13*f + 20 // the table above
+	b.hop = max(4*forHops/quarterHops, trip/2)
+	return b
+}
+
+// shortestRound is the usual length of a round when the duty has opened as late as it may.
+func (b budget) shortestRound() time.Duration {
+	return b.due.Sub(b.ready) / time.Duration(b.voters.F()+2)
+}
+
+// usualRound is how long we wait for a leader from some moment on, if the worst case leaves time for that.
+// It is a quarter of the duty's time at most.
+func (b budget) usualRound(from time.Time) time.Duration {
+	portion := b.due.Sub(from) / time.Duration(b.voters.F()+2)
+	return min(max(portion, b.shortestRound()), b.due.Sub(b.opens)/4)
+}
+
+// finish is the time from an honest leader's round getting underway to the signature:
+// a hop each for the proposal, the Prepares, the Commits and the partials.
+func (b budget) finish() time.Duration { return 4*b.hop + b.grace }
+
+// firstRoundEnd returns when we stop waiting for a first round that we began at from, and that is not contested.
+// That round cannot have failed before the last healthy member has voted.
+func (b budget) firstRoundEnd(from time.Time) time.Time {
+	return later(from, b.ready).Add(b.shortestRound() * 2 / 3)
+}
+
+// splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and has not agreed.
+// Every healthy member has voted when the wait for the block ends, so its vote is here a hop later.
+// On near links a measured round trip will do, which is twice the time that a quorum's votes take.
+func (b budget) splitEnd(from time.Time) time.Time {
+	wait := b.hop
+	if b.trip > 0 {
+		wait = min(wait, b.trip)
+	}
+	return later(from, b.ready).Add(wait + b.grace)
+}
+
+// share returns how long a round that got underway at from can last, and leave as much for each later faulty leader.
+func (b budget) share(r qbft.Round, from time.Time) time.Duration {
+	faultyLeft := b.voters.F() + 2 - int(r) // round 2 has the first leader
+	if faultyLeft <= 0 {
+		return b.due.Sub(from)
+	}
+	roundChange := b.hop
+	return (b.due.Sub(from)-b.finish())/time.Duration(faultyLeft) - roundChange
+}
+
+// proposalEnd returns when we stop waiting for the proposal of a round that got underway at from.
+// The proposal takes one hop. Half a hop more is for a leader whose round got underway later than ours.
+func (b budget) proposalEnd(r qbft.Round, from time.Time) time.Time {
+	votes := b.hop
+	spared := min(b.usualRound(from), b.share(r, from)-votes)
+	return from.Add(max(spared, b.hop*3/2+b.grace))
+}
+
+// votesEnd returns when we stop waiting for a quorum's votes on a proposal.
+// The others have the proposal a hop after us at the latest, and their votes take another.
+// But the round keeps to its share. Otherwise each Byzantine leader could double its round,
+// by proposing at the last moment to some members only.
+func (b budget) votesEnd(r qbft.Round, underway, proposed time.Time) time.Time {
+	wanted := proposed.Add(max(2*b.hop+b.grace, b.usualRound(proposed)))
+	least := b.hop*9/4 + b.grace
+	return earlier(wanted, underway.Add(max(least, b.share(r, underway))))
+}
+
+// reportWait returns how long a leader that has a quorum of reports can wait for more, without losing its round.
+func (b budget) reportWait(r qbft.Round, from time.Time) time.Duration {
+	spare := b.votesEnd(r, from, from).Sub(from) - b.trip - b.grace
+	return min(spare, b.shortestRound()/3)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
