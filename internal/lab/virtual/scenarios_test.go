@@ -77,6 +77,12 @@ func TestScenarioFiles(t *testing.T) {
 			latency, _ := json.Marshal(report.Latency)
 			t.Logf("%d of %d possible duties landed, %d with the right head; latency %s",
 				report.LandedPossible, report.Possible, report.RightHead, latency)
+			if gloas := report.Gloas; gloas != nil {
+				votes := gloas.PayloadAttestations
+				t.Logf("%d of %d eligible payload attestations landed, and %d could have on each member's own view",
+					votes.LandedEligible, votes.Eligible, gloas.OwnViewLanded)
+				t.Logf("Fees: %s", gloas.Fees())
+			}
 		})
 	}
 }
