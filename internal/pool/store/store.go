@@ -1,21 +1,18 @@
-// Package store is a pool's database: one SQLite file, which needs no set-up.
+// Package store is a pool's database: one SQLite file, which needs no set-up, or a schema of a PostgreSQL server.
 //
 // The store is a cache. The operators hold the log and the certificates, and a pool with an empty store fetches both
 // again. What is lost with a store is a plan that was never mandated, and notes that only spare the pool some
 // warnings.
 //
-// Records are stored in the encoding of package codec. The statements are plain SQL.
+// Records are stored in the encoding of package codec. The statements are plain SQL, and the same for both databases.
 package store
 
 import (
-	"database/sql"
+	"context"
 	"errors"
 	"fmt"
-	"net/url"
-	"os"
-	"path/filepath"
-
-	_ "modernc.org/sqlite" // the driver
+	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -24,87 +21,121 @@ import (
 // version is that of the tables. A build refuses a store of any other.
 const version = 1
 
-const schema = `
-CREATE TABLE IF NOT EXISTS owner        (version BIGINT, pool BYTEA);
-CREATE TABLE IF NOT EXISTS entries      (height BIGINT PRIMARY KEY, digest BYTEA, record BYTEA);
-CREATE TABLE IF NOT EXISTS dropped      (digest BYTEA PRIMARY KEY, height BIGINT, record BYTEA);
-CREATE TABLE IF NOT EXISTS documents    (name TEXT PRIMARY KEY, record BYTEA);
-CREATE TABLE IF NOT EXISTS operators    (id BIGINT PRIMARY KEY, record BYTEA);
-CREATE TABLE IF NOT EXISTS certificates (ticket BYTEA, sharing BYTEA, generation BIGINT, record BYTEA,
-                                         PRIMARY KEY (ticket, sharing));
-CREATE TABLE IF NOT EXISTS erasures     (ticket BYTEA, operator BIGINT, generation BIGINT,
-                                         PRIMARY KEY (ticket, operator));
-CREATE TABLE IF NOT EXISTS planned_here (ticket BYTEA PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS deposits     (pubkey BYTEA PRIMARY KEY, batch BIGINT);
-`
+type table struct {
+	name    string
+	columns []string
+	key     string
+}
+
+var tables = []table{
+	{"owner", []string{"version BIGINT", "pool BYTEA"}, "pool"},
+	{"entries", []string{"height BIGINT", "digest BYTEA", "record BYTEA"}, "height"},
+	{"dropped", []string{"digest BYTEA", "height BIGINT", "record BYTEA"}, "digest"},
+	{"documents", []string{"name TEXT", "record BYTEA"}, "name"},
+	{"operators", []string{"id BIGINT", "record BYTEA"}, "id"},
+	{"certificates", []string{"ticket BYTEA", "sharing BYTEA", "generation BIGINT", "record BYTEA"}, "ticket, sharing"},
+	{"erasures", []string{"ticket BYTEA", "operator BIGINT", "generation BIGINT"}, "ticket, operator"},
+	{"planned_here", []string{"ticket BYTEA"}, "ticket"},
+	{"deposits", []string{"pubkey BYTEA", "batch BIGINT"}, "pubkey"},
+}
+
+func (t table) create() statement {
+	columns := slices.Concat(t.columns, []string{"PRIMARY KEY (" + t.key + ")"})
+	return do(fmt.Sprintf(`CREATE TABLE IF NOT EXISTS %s (%s)`, t.name, strings.Join(columns, ", ")))
+}
+
+// database is what SQLite and PostgreSQL have in common.
+type database interface {
+	// commit runs statements in one transaction.
+	commit([]statement) error
+	// eachRow runs a query. For each row it fills the columns, and calls take.
+	eachRow(query statement, columns []any, take func() error) error
+	// freeze makes all later queries see one state of the database.
+	freeze() error
+	// isEmpty reports whether the store has no tables yet.
+	isEmpty() (bool, error)
+	close() error
+}
+
+// ErrUnavailable marks a failure of the store's disk or server. The store's contents are whole.
+var ErrUnavailable = errors.New("the store has failed")
 
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
-	path string
-	db   *sql.DB
+	name   string // for messages
+	remote bool
+	db     database
 }
 
-// Open opens a pool's store, and creates an empty one if there is none.
-func Open(path string, pool manifest.Digest) (*Store, error) {
-	absolute, err := filepath.Abs(path)
+// Open opens a pool's store, and creates an empty one if there is none. The location is a file's path, or a URL.
+//
+// Only one command at a time may have a store open. For a file, the caller sees to that.
+// For a server, Open waits for its turn, and calls waiting first.
+func Open(ctx context.Context, location string, pool manifest.Digest, waiting func()) (*Store, error) {
+	if !IsURL(location) {
+		db, err := createSQLite(location)
+		if err != nil {
+			return nil, err
+		}
+		return (&Store{name: location, db: db}).claimFor(pool)
+	}
+	db, name, err := connect(ctx, location, pool)
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(absolute, os.O_CREATE|os.O_RDWR, 0o600) // SQLite would let everybody read it
-	if err != nil {
-		return nil, err
+	if err := db.lock(ctx, waiting); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot open %s, so nothing was changed: %w", name, err), db.close())
 	}
-	if err := file.Close(); err != nil {
-		return nil, err
-	}
-	address := url.URL{Scheme: "file", Path: absolute}
-	db, err := sql.Open("sqlite", address.String())
-	if err != nil {
-		return nil, err
-	}
-	db.SetMaxOpenConns(1)
-	s := &Store{path: path, db: db}
+	return (&Store{name: name, remote: true, db: db}).claimFor(pool)
+}
+
+// claimFor returns the store if it can serve the pool, and otherwise closes it.
+func (s *Store) claimFor(pool manifest.Digest) (*Store, error) {
 	if err := s.claim(pool); err != nil {
-		return nil, errors.Join(s.Damaged(err), db.Close())
+		return nil, errors.Join(s.Damaged(err), s.Close())
 	}
 	return s, nil
 }
 
 // claim makes the tables of an empty store, and refuses the store of another pool or version.
 func (s *Store) claim(pool manifest.Digest) error {
-	tx, err := s.db.Begin()
-	if err != nil {
-		return err
+	var creations []statement
+	for _, t := range tables {
+		creations = append(creations, t.create())
 	}
-	defer func() { _ = tx.Rollback() }() // does nothing after a commit
-	if _, err := tx.Exec(schema); err != nil {
+	if err := s.db.commit(creations); err != nil {
 		return err
 	}
 	var storedVersion int
 	var owner []byte
-	err = tx.QueryRow(`SELECT version, pool FROM owner`).Scan(&storedVersion, &owner)
+	err := s.db.eachRow(do(`SELECT version, pool FROM owner`), []any{&storedVersion, &owner}, func() error { return nil })
 	switch {
-	case errors.Is(err, sql.ErrNoRows):
-		if _, err := tx.Exec(`INSERT INTO owner VALUES ($1, $2)`, version, pool[:]); err != nil {
-			return err
-		}
 	case err != nil:
 		return err
+	case owner == nil:
+		return s.db.commit([]statement{do(`INSERT INTO owner VALUES ($1, $2)`, version, pool[:])})
 	case storedVersion != version:
 		return fmt.Errorf("it has version %d, and this build reads version %d", storedVersion, version)
 	case string(owner) != string(pool[:]):
 		return errors.New("it belongs to another pool")
 	}
-	return tx.Commit()
+	return nil
 }
 
 // Close closes the database.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error { return s.db.close() }
 
 // Damaged returns the error for a store whose contents cannot be used.
 func (s *Store) Damaged(why error) error {
-	return fmt.Errorf("%s cannot be used: %w. It is only a cache: move it away, "+
-		"and the next command fetches the pool's log from the operators", s.path, why)
+	if errors.Is(why, ErrUnavailable) {
+		return fmt.Errorf("cannot read %s; check the server: %w", s.name, why)
+	}
+	remedy := "move it away"
+	if s.remote {
+		remedy = "rename the schema"
+	}
+	return fmt.Errorf("%s cannot be used: %w. It is only a cache: %s, "+
+		"and the next command fetches the pool's log from the operators", s.name, why, remedy)
 }
 
 // statement is one SQL statement with its arguments.
@@ -120,45 +151,42 @@ func (s *Store) change(statements ...statement) error {
 	if len(statements) == 0 {
 		return nil
 	}
-	if err := s.commit(statements); err != nil {
-		return fmt.Errorf("cannot write to %s; check the disk: %w", s.path, err)
+	err := s.db.commit(statements)
+	if err == nil {
+		return nil
 	}
-	return nil
-}
-
-func (s *Store) commit(statements []statement) error {
-	tx, err := s.db.Begin()
-	if err != nil {
-		return err
+	suspect := "disk"
+	if s.remote {
+		suspect = "server"
 	}
-	defer func() { _ = tx.Rollback() }() // does nothing after a commit
-	for _, one := range statements {
-		if _, err := tx.Exec(one.text, one.arguments...); err != nil {
-			return err
-		}
-	}
-	return tx.Commit()
+	return fmt.Errorf("cannot write to %s; check the %s: %w: %w", s.name, suspect, ErrUnavailable, err)
 }
 
 // eachRow runs a query. For each row it fills the columns, and calls take.
 func (s *Store) eachRow(query statement, columns []any, take func() error) error {
-	rows, err := s.db.Query(query.text, query.arguments...)
-	if err != nil {
-		return s.Damaged(err)
-	}
-	defer func() { _ = rows.Close() }() // rows.Err has any failure
-	for rows.Next() {
-		if err := rows.Scan(columns...); err != nil {
-			return s.Damaged(err)
-		}
-		if err := take(); err != nil {
-			return s.Damaged(err)
-		}
-	}
-	if err := rows.Err(); err != nil {
+	if err := s.db.eachRow(query, columns, take); err != nil {
 		return s.Damaged(err)
 	}
 	return nil
+}
+
+// rows is the result of a query, from either database.
+type rows interface {
+	Next() bool
+	Scan(columns ...any) error
+	Err() error
+}
+
+func scanAll(result rows, columns []any, take func() error) error {
+	for result.Next() {
+		if err := result.Scan(columns...); err != nil {
+			return err
+		}
+		if err := take(); err != nil {
+			return err
+		}
+	}
+	return result.Err()
 }
 
 // records decodes the one column of a query.

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	connectTimeout = 15 * time.Second
+	// requestTimeout ends the wait for a server that has vanished without a word.
+	requestTimeout = 2 * time.Minute
+)
+
+// sessionSettings make each commit durable. They also let the server notice within a minute that a command's machine
+// has died, and give that command's lock to the next.
+const sessionSettings = `
+SET synchronous_commit = on;
+SET tcp_keepalives_idle = 30;
+SET tcp_keepalives_interval = 10;
+SET tcp_keepalives_count = 3;
+`
+
+// postgres is one session with a PostgreSQL server. Each pool has a schema of its own there.
+//
+// A command that writes holds an advisory lock, which ends with the session. A broken session is never opened again.
+// So a command that has lost the lock cannot write.
+type postgres struct {
+	conn   *pgx.Conn
+	pool   manifest.Digest
+	schema string
+}
+
+// IsURL reports whether a store's location is a PostgreSQL server, and not a file.
+func IsURL(location string) bool {
+	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
+}
+
+// connect also returns a name for the store, which has no password in it.
+func connect(ctx context.Context, url string, pool manifest.Digest) (_ *postgres, name string, _ error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil { // the error may quote the password
+		return nil, "", errors.New("the store's URL is malformed; write it as postgres://USER@HOST:5432/DATABASE")
+	}
+	schema := fmt.Sprintf("splitkey_%x", pool[:8])
+	name = fmt.Sprintf("the store in schema %s of database %q at %s:%d", schema, config.Database, config.Host, config.Port)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, "", fmt.Errorf("cannot reach %s, so nothing was changed: %w", name, err)
+	}
+	if _, err := conn.Exec(ctx, sessionSettings+"SET search_path = "+schema); err != nil {
+		return nil, "", errors.Join(fmt.Errorf("%s: %w", name, err), conn.Close(ctx))
+	}
+	return &postgres{conn: conn, pool: pool, schema: schema}, name, nil
+}
+
+// lock waits until no other command writes to the pool's store. If it has to wait, it first calls waiting.
+func (p *postgres) lock(ctx context.Context, waiting func()) error {
+	key := int64(binary.BigEndian.Uint64(p.pool[:]))
+	var locked bool
+	if err := p.conn.QueryRow(ctx, `SELECT pg_try_advisory_lock($1)`, key).Scan(&locked); err != nil {
+		return err
+	}
+	if !locked {
+		waiting()
+		if _, err := p.conn.Exec(ctx, `SELECT pg_advisory_lock($1)`, key); err != nil {
+			return err
+		}
+	}
+	// Only the first command needs the right to create a schema.
+	empty, err := p.isEmpty()
+	if err != nil || !empty {
+		return err
+	}
+	return p.commit([]statement{do(`CREATE SCHEMA IF NOT EXISTS ` + p.schema)})
+}
+
+// commit sends all statements in one round trip. The server runs them as one transaction.
+func (p *postgres) commit(statements []statement) error {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	var batch pgx.Batch
+	for _, one := range statements {
+		batch.Queue(one.text, one.arguments...)
+	}
+	return p.conn.SendBatch(ctx, &batch).Close()
+}
+
+func (p *postgres) eachRow(query statement, columns []any, take func() error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	rows, err := p.conn.Query(ctx, query.text, query.arguments...)
+	if err == nil {
+		err = scanAll(rows, columns, take)
+		rows.Close()
+	}
+	if err != nil && p.conn.IsClosed() {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
+func (p *postgres) freeze() error {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	_, err := p.conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
+	return err
+}
+
+func (p *postgres) isEmpty() (empty bool, _ error) {
+	query := do(`SELECT count(*) = 0 FROM pg_tables WHERE schemaname = $1`, p.schema)
+	err := p.eachRow(query, []any{&empty}, func() error { return nil })
+	return empty, err
+}
+
+func (p *postgres) close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	_ = p.conn.Close(ctx) // the server drops a session that cannot say goodbye
+	return nil
+}

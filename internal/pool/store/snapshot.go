@@ -1,0 +1,78 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Snapshot returns a copy in memory of a pool's store, as that store was at one moment.
+// It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
+func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
+	memory, err := openSQLite("snapshot", "memory")
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{name: location, db: memory}
+	if err := s.copyFrom(ctx, location, pool); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s.claimFor(pool)
+}
+
+func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Digest) (err error) {
+	var source database
+	if IsURL(location) {
+		source, s.name, err = connect(ctx, location, pool)
+		s.remote = true
+	} else if _, missing := os.Stat(location); errors.Is(missing, fs.ErrNotExist) {
+		return nil
+	} else {
+		source, err = openSQLite(location, "ro")
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, source.close()) }()
+	if err := source.freeze(); err != nil {
+		return s.Damaged(err)
+	}
+	empty, err := source.isEmpty()
+	if err != nil {
+		return s.Damaged(err)
+	}
+	if empty {
+		return nil
+	}
+	for _, t := range tables {
+		if err := s.copyTable(source, t); err != nil {
+			return s.Damaged(err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) copyTable(source database, t table) error {
+	row := make([]any, len(t.columns))
+	var columns []any
+	var places []string
+	for i := range row {
+		columns = append(columns, &row[i])
+		places = append(places, fmt.Sprint("$", i+1))
+	}
+	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s)`, t.name, strings.Join(places, ", "))
+	statements := []statement{t.create()}
+	err := source.eachRow(do(`SELECT * FROM `+t.name), columns, func() error {
+		statements = append(statements, do(insert, append([]any(nil), row...)...))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.db.commit(statements)
+}
